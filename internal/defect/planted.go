@@ -1,0 +1,57 @@
+//go:build defects
+
+package defect
+
+import (
+	"fmt"
+	"os"
+)
+
+// EnvironmentVariable names the one defect that a build with the tag "defects" plants.
+const EnvironmentVariable = "LEASEKV_DEFECT"
+
+var (
+	// LeaseFromAck times the lease from the arrival of the acknowledgement instead of the send.
+	LeaseFromAck bool
+	// NoDriftMargin computes the effective lease as if max_clock_drift were 0.
+	NoDriftMargin bool
+	// NoPauseMargin computes the effective lease as if max_clock_pause were 0.
+	NoPauseMargin bool
+	// PromiseForgotten restarts a node without its stored promise.
+	PromiseForgotten bool
+	// LeaseKeptOnRelease keeps serving lease reads after a transfer has released the promises.
+	LeaseKeptOnRelease bool
+	// ReadBeforeApply serves reads before the first entry of the leader's term is applied.
+	ReadBeforeApply bool
+	// ReplyBeforeSync counts log entries as durable before they are synced.
+	ReplyBeforeSync bool
+	// WipedNodeVotes lets a recovering node vote.
+	WipedNodeVotes bool
+	// NoDeduplication applies a repeated request ID again.
+	NoDeduplication bool
+)
+
+// Switches maps the name of each defect to its switch.
+var Switches = map[string]*bool{
+	"lease-from-ack":         &LeaseFromAck,
+	"no-drift-margin":        &NoDriftMargin,
+	"no-pause-margin":        &NoPauseMargin,
+	"promise-forgotten":      &PromiseForgotten,
+	"lease-kept-on-transfer": &LeaseKeptOnRelease,
+	"read-before-apply":      &ReadBeforeApply,
+	"reply-before-sync":      &ReplyBeforeSync,
+	"wiped-node-votes":       &WipedNodeVotes,
+	"no-deduplication":       &NoDeduplication,
+}
+
+func init() {
+	name := os.Getenv(EnvironmentVariable)
+	if name == "" {
+		return
+	}
+	enabled, found := Switches[name]
+	if !found {
+		panic(fmt.Sprintf("%s=%q names no defect", EnvironmentVariable, name))
+	}
+	*enabled = true
+}

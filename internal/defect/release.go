@@ -1,0 +1,19 @@
+//go:build !defects
+
+// Package defect holds the switches that plant one safety defect each, to show that the
+// simulator and the fault tests detect it. Without the build tag "defects" every switch is
+// the constant false, so the compiler removes the code that it guards.
+package defect
+
+// The switches. See planted.go for the effect of each.
+const (
+	LeaseFromAck       = false
+	NoDriftMargin      = false
+	NoPauseMargin      = false
+	PromiseForgotten   = false
+	LeaseKeptOnRelease = false
+	ReadBeforeApply    = false
+	ReplyBeforeSync    = false
+	WipedNodeVotes     = false
+	NoDeduplication    = false
+)

@@ -1,0 +1,132 @@
+package raft
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+// The encodings in this file are part of both the disk format and the peer format.
+
+// AppendEntries appends the encoding of consecutive entries.
+func AppendEntries(buffer []byte, entries []Entry) []byte {
+	buffer = wire.AppendUint(buffer, len(entries))
+	if len(entries) > 0 {
+		buffer = wire.AppendUint(buffer, entries[0].Index)
+	}
+	for i := range entries {
+		buffer = wire.AppendUint(buffer, entries[i].Term)
+		buffer = wire.AppendUint(buffer, entries[i].Time)
+		buffer = wire.AppendUint(buffer, entries[i].Type)
+		buffer = wire.AppendBytes(buffer, entries[i].Data)
+	}
+	return buffer
+}
+
+// ReadEntries reads a value of AppendEntries and appends it to entries. It copies the data.
+func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
+	const minEntrySize = 4
+	entryCount := reader.ReadCount(minEntrySize)
+	if entryCount == 0 {
+		return entries
+	}
+	firstIndex := Index(reader.ReadBounded(math.MaxInt64))
+	for offset := range Index(entryCount) {
+		entry := Entry{
+			Index: firstIndex + offset,
+			Term:  Term(reader.ReadUint()),
+			Time:  LogTime(reader.ReadBounded(math.MaxInt64)),
+			Type:  EntryType(reader.ReadBounded(uint64(entryTypeCount - 1))),
+			Data:  bytes.Clone(reader.ReadBytes()),
+		}
+		if entry.Type == EntryMembership {
+			if _, err := decodeMembership(entry.Data); err != nil {
+				reader.Fail("membership at index %d: %v", entry.Index, err)
+			}
+		}
+		if reader.Err() != nil {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// AppendHardState appends the encoding of state.
+func AppendHardState(buffer []byte, state HardState) []byte {
+	buffer = wire.AppendUint(buffer, state.Term)
+	buffer = wire.AppendUint(buffer, state.Vote)
+	buffer = wire.AppendUint(buffer, state.Promise.Leader)
+	buffer = wire.AppendUint(buffer, state.Promise.Term)
+	buffer = wire.AppendUint(buffer, state.Promise.Duration)
+	buffer = append(buffer, state.Promise.Lock[:]...)
+	return wire.AppendBool(buffer, state.IsRecovering)
+}
+
+// ReadHardState reads a value of AppendHardState.
+func ReadHardState(reader *wire.Reader) HardState {
+	state := HardState{Term: Term(reader.ReadUint()), Vote: readNodeID(reader)}
+	state.Promise = PromiseRecord{Leader: readNodeID(reader), Term: Term(reader.ReadUint()), Duration: readPromiseDuration(reader)}
+	copy(state.Promise.Lock[:], reader.ReadFixed(len(state.Promise.Lock)))
+	state.IsRecovering = reader.ReadBool()
+	return state
+}
+
+// AppendSnapshotMetadata appends the encoding of metadata.
+func AppendSnapshotMetadata(buffer []byte, metadata SnapshotMetadata) []byte {
+	buffer = appendPosition(buffer, metadata.Position)
+	buffer = wire.AppendUint(buffer, metadata.Time)
+	return appendMembership(buffer, metadata.Membership)
+}
+
+// ReadSnapshotMetadata reads a value of AppendSnapshotMetadata.
+func ReadSnapshotMetadata(reader *wire.Reader) SnapshotMetadata {
+	return SnapshotMetadata{
+		Position:   readPosition(reader),
+		Time:       LogTime(reader.ReadBounded(math.MaxInt64)),
+		Membership: readMembership(reader),
+	}
+}
+
+func appendMembership(buffer []byte, membership Membership) []byte {
+	buffer = wire.AppendUint(buffer, len(membership))
+	for _, member := range membership {
+		buffer = wire.AppendUint(buffer, member.ID)
+		buffer = wire.AppendBool(buffer, member.IsLearner)
+		buffer = wire.AppendBytes(buffer, member.Location)
+	}
+	return buffer
+}
+
+func readMembership(reader *wire.Reader) Membership {
+	var membership Membership
+	for range reader.ReadBounded(MaxMemberCount) {
+		membership = append(membership, Member{ID: readNodeID(reader), IsLearner: reader.ReadBool(), Location: string(reader.ReadBytes())})
+	}
+	return membership
+}
+
+func decodeMembership(data []byte) (Membership, error) {
+	reader := wire.NewReader(data)
+	membership := readMembership(&reader)
+	return membership, reader.Finish()
+}
+
+// MaxMemberCount bounds the voters and learners of one shard.
+const MaxMemberCount = 16
+
+func appendPosition(buffer []byte, position Position) []byte {
+	return wire.AppendUint(wire.AppendUint(buffer, position.Index), position.Term)
+}
+
+func readPosition(reader *wire.Reader) Position {
+	return Position{Index: Index(reader.ReadBounded(math.MaxInt64)), Term: Term(reader.ReadUint())}
+}
+
+func readNodeID(reader *wire.Reader) NodeID { return NodeID(reader.ReadBounded(math.MaxUint32)) }
+
+func readPromiseDuration(reader *wire.Reader) time.Duration {
+	return time.Duration(reader.ReadBounded(uint64(maxPromiseDuration)))
+}
