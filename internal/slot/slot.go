@@ -1,0 +1,49 @@
+// Package slot maps keys to Redis Cluster hash slots, and slots to shards.
+package slot
+
+import "bytes"
+
+// Count is the number of hash slots.
+const Count = 16384
+
+// crcTable is the table of CRC-16/XMODEM: polynomial 0x1021, initial value 0, no reflection.
+var crcTable = func() (table [256]uint16) {
+	for index := range table {
+		crc := uint16(index) << 8
+		for range 8 {
+			crc = crc<<1 ^ (crc>>15)*0x1021
+		}
+		table[index] = crc
+	}
+	return table
+}()
+
+// Compute returns the slot of key. If the first "{" is followed by a "}" and the hash tag
+// between them is not empty, only the tag is hashed.
+func Compute(key []byte) int {
+	if start := bytes.IndexByte(key, '{'); start >= 0 {
+		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
+			key = key[start+1 : start+1+length]
+		}
+	}
+	var crc uint16
+	for _, value := range key {
+		crc = crc<<8 ^ crcTable[byte(crc>>8)^value]
+	}
+	return int(crc % Count)
+}
+
+// Range holds the slots from First to Last inclusive.
+type Range struct{ First, Last int }
+
+// Contains reports whether slot is in the range.
+func (r Range) Contains(slot int) bool { return r.First <= slot && slot <= r.Last }
+
+// GetRange returns the slots of shard. Range sizes differ by at most one.
+// shardCount must be between 1 and Count.
+func GetRange(shard, shardCount int) Range {
+	return Range{First: shard * Count / shardCount, Last: (shard+1)*Count/shardCount - 1}
+}
+
+// FindShard returns the shard whose range contains slot.
+func FindShard(slot, shardCount int) int { return ((slot+1)*shardCount - 1) / Count }

@@ -1,0 +1,38 @@
+package slot
+
+import "testing"
+
+func TestComputeMatchesRedis(t *testing.T) {
+	// The expected values are replies of CLUSTER KEYSLOT on a Redis server.
+	for key, expected := range map[string]int{"": 0, "123456789": 12739, "foo": 12182, "bar": 5061, "a{foo}{bar}": 12182} {
+		if actual := Compute([]byte(key)); actual != expected {
+			t.Errorf("key %q: expected slot %d, actual %d", key, expected, actual)
+		}
+	}
+}
+
+func TestComputeIgnoresIncompleteHashTags(t *testing.T) {
+	tagSlot := Compute([]byte("foo"))
+	for _, key := range []string{"{}{foo}", "{foo", "foo}", "{{foo}}"} {
+		if actual := Compute([]byte(key)); actual == tagSlot {
+			t.Errorf("key %q: expected a slot other than %d", key, tagSlot)
+		}
+	}
+}
+
+func TestRangesPartitionTheSlots(t *testing.T) {
+	for _, shardCount := range []int{1, 3, 7, 64, 1000, Count} {
+		next := 0
+		for expected := range shardCount {
+			slots := GetRange(expected, shardCount)
+			for ; slots.Contains(next); next++ {
+				if actual := FindShard(next, shardCount); actual != expected {
+					t.Fatalf("slot %d of %d shards: expected shard %d, actual %d", next, shardCount, expected, actual)
+				}
+			}
+		}
+		if next != Count {
+			t.Errorf("%d shards: expected %d slots, actual %d", shardCount, Count, next)
+		}
+	}
+}

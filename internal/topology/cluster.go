@@ -1,0 +1,131 @@
+// Package topology describes a cluster (settings, machines and the placement of nodes), and
+// generates, reads and writes the cluster file.
+package topology
+
+import (
+	"cmp"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+)
+
+// Cluster is the validated content of a cluster file. It is immutable once it is shared.
+type Cluster struct {
+	ID                 string
+	ShardCount         int
+	ReplicaCount       int
+	Timing             raft.Timing
+	IsQuorumRead       bool
+	RequestTimeout     time.Duration
+	RequestIDRetention time.Duration
+	AllowInsecure      bool
+	Machines           []Machine
+	// Nodes is ordered by shard, then by replica.
+	Nodes []Node
+	// PreferredLeaders is indexed by shard.
+	PreferredLeaders []raft.NodeID
+}
+
+// Machine is a failure domain. It holds at most one replica of each shard.
+type Machine struct {
+	Name string
+	// Host is the host name or IP address that clients and peers connect to.
+	Host string
+	// ListenHost is the address that listeners bind to. Empty means Host.
+	ListenHost string
+}
+
+// Node is one replica of one shard.
+type Node struct {
+	// ID is 1 + Shard*ReplicaCount + Replica in a generated cluster, but any unique ID is valid.
+	ID             raft.NodeID
+	Shard, Replica int
+	// Machine, Host and ListenHost are those of the node's machine.
+	Machine, Host, ListenHost       string
+	ClientPort, PeerPort, AdminPort int
+}
+
+// GetClientAddress returns the host:port that clients connect to.
+func (n Node) GetClientAddress() string { return joinAddress(n.Host, n.ClientPort) }
+
+// GetPeerAddress returns the host:port that other nodes connect to.
+func (n Node) GetPeerAddress() string { return joinAddress(n.Host, n.PeerPort) }
+
+// GetAdminAddress returns the host:port of the admin API.
+func (n Node) GetAdminAddress() string { return joinAddress(n.Host, n.AdminPort) }
+
+// GetListenAddress returns the host:port that the node binds for one of its ports.
+func (n Node) GetListenAddress(port int) string {
+	return joinAddress(cmp.Or(n.ListenHost, n.Host), port)
+}
+
+func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// IsLoopback reports whether host is "localhost" or a loopback IP address. It resolves no names.
+func IsLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
+}
+
+// FindNode returns the node with the given id.
+func (c *Cluster) FindNode(id raft.NodeID) (Node, bool) {
+	// A generated ID is the node's index plus one.
+	index := int(id) - 1
+	if index < 0 || index >= len(c.Nodes) || c.Nodes[index].ID != id {
+		index = slices.IndexFunc(c.Nodes, func(node Node) bool { return node.ID == id })
+	}
+	if index < 0 {
+		return Node{}, false
+	}
+	return c.Nodes[index], true
+}
+
+// GetShardNodes returns the nodes of shard. The caller must not modify them.
+func (c *Cluster) GetShardNodes(shard int) []Node {
+	return slices.Clip(c.Nodes[shard*c.ReplicaCount : (shard+1)*c.ReplicaCount])
+}
+
+// GetMachineNodes returns the nodes on the named machine.
+func (c *Cluster) GetMachineNodes(name string) []Node {
+	var nodes []Node
+	for _, node := range c.Nodes {
+		if node.Machine == name {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// GetMachineNames returns the names of the machines in file order.
+func (c *Cluster) GetMachineNames() []string {
+	var names []string
+	for _, machine := range c.Machines {
+		names = append(names, machine.Name)
+	}
+	return names
+}
+
+// GetMembers returns the initial membership of shard. Each Location is a peer address.
+func (c *Cluster) GetMembers(shard int) raft.Membership {
+	var members raft.Membership
+	for _, node := range c.GetShardNodes(shard) {
+		members = append(members, raft.Member{ID: node.ID, Location: node.GetPeerAddress()})
+	}
+	return members
+}
+
+// GetPreferredLeader returns the node that ranks first in the elections of shard.
+func (c *Cluster) GetPreferredLeader(shard int) raft.NodeID { return c.PreferredLeaders[shard] }
+
+// GetReadMode returns the value of read_mode.
+func (c *Cluster) GetReadMode() string {
+	if c.IsQuorumRead {
+		return ReadModeQuorum
+	}
+	return ReadModeLease
+}

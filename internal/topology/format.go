@@ -1,0 +1,72 @@
+package topology
+
+import (
+	"fmt"
+	"strconv"
+)
+
+const settingsTemplate = `# leasekv cluster file. Every machine needs the same content.
+format_version = %d
+
+# Data directories and peers of another cluster are refused. Never change these three values.
+cluster_id = %q
+shard_count = %d
+replica_count = %d
+
+# "lease": the leader answers reads from its lease, within the clock bounds of [timing].
+# "quorum": a majority confirms each batch of reads, which needs no clock bound.
+read_mode = %q
+
+# How long a request waits for a lease before it is refused as retryable.
+request_timeout = "%v"
+
+# How long the request ID of a DEBIT or CREDIT is remembered, at least.
+request_id_retention = "%v"
+
+# Connections are neither encrypted nor authenticated. An address other than loopback
+# needs true here, and a network that only trusted hosts can reach.
+allow_insecure = %t
+
+`
+
+const timingTemplate = `# A leader uses this lease:
+#   min(lease_duration, (election_timeout / (1 + max_clock_drift) - max_clock_pause) * (1 - max_clock_drift))
+[timing]
+# How long followers wait for a silent leader before they elect another.
+election_timeout = "%v"
+lease_duration = "%v"
+# The rate of each clock must be within this fraction of real time.
+max_clock_drift = %s
+# The total time for which a clock may stand still within one election_timeout.
+max_clock_pause = "%v"
+heartbeat_interval = "%v"
+
+# Clients and peers connect to host. Nodes bind listen_host if it is set, otherwise host.
+# Adding a machine moves no node: only the [[shard]] tables assign nodes to machines.
+`
+
+// Format returns the commented cluster file from which Parse returns an equal cluster.
+// Validated names and hosts are ASCII without escapes, so Go's quoting is valid TOML.
+func (c *Cluster) Format() []byte {
+	data := fmt.Appendf(nil, settingsTemplate, formatVersion, c.ID, c.ShardCount, c.ReplicaCount,
+		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.AllowInsecure)
+	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, c.Timing.LeaseDuration,
+		strconv.FormatFloat(c.Timing.MaxClockDrift, 'f', -1, 64), c.Timing.MaxClockPause, c.Timing.HeartbeatInterval)
+	for _, machine := range c.Machines {
+		data = fmt.Appendf(data, "[[machine]]\nname = %q\nhost = %q\n", machine.Name, machine.Host)
+		if machine.ListenHost != "" {
+			data = fmt.Appendf(data, "listen_host = %q\n", machine.ListenHost)
+		}
+		data = append(data, '\n')
+	}
+	data = append(data, "# The nodes of a shard are on different machines. After init, do not add, remove or renumber nodes."...)
+	for shard := range c.ShardCount {
+		data = fmt.Appendf(data, "\n[[shard]]\nindex = %d\npreferred_leader = %d\nnodes = [\n", shard, c.GetPreferredLeader(shard))
+		for _, node := range c.GetShardNodes(shard) {
+			data = fmt.Appendf(data, "  { id = %d, machine = %q, client_port = %d, peer_port = %d, admin_port = %d },\n",
+				node.ID, node.Machine, node.ClientPort, node.PeerPort, node.AdminPort)
+		}
+		data = append(data, "]\n"...)
+	}
+	return data
+}

@@ -1,0 +1,78 @@
+package topology
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+)
+
+// MaxFileSize bounds a cluster file, in bytes.
+const MaxFileSize = 16 << 20
+
+// Load reads and validates the cluster file at path.
+func Load(path string) (*Cluster, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file: %w", err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("cluster file: %w", err)
+	}
+	cluster, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	return cluster, nil
+}
+
+// Parse validates the content of a cluster file. An error names the line, the key and the value.
+func Parse(data []byte) (*Cluster, error) {
+	if len(data) > MaxFileSize {
+		return nil, fmt.Errorf("size exceeds the limit of %d bytes", MaxFileSize)
+	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	file := newClusterFile(raft.NewDefaultTiming())
+	file.Timing.HeartbeatInterval = nil // Its default depends on election_timeout.
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file); err != nil {
+		return nil, describeDecodeError(data, err)
+	}
+	cluster, err := file.buildCluster()
+	if invalid, ok := errors.AsType[*valueError](err); ok {
+		return nil, locateValueError(data, invalid)
+	}
+	return cluster, err
+}
+
+func describeDecodeError(data []byte, err error) error {
+	if missing, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := missing.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q in %#q", line, strings.Join(first.Key(), "."), getLine(data, line))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		return fmt.Errorf("line %d: %#q: %w", line, getLine(data, line), err)
+	}
+	return err
+}
+
+// getLine returns the start of the line with the given 1-based number.
+func getLine(data []byte, number int) []byte {
+	const maxLength = 160
+	for line := range bytes.Lines(data) {
+		if number--; number == 0 {
+			line = bytes.TrimSpace(line)
+			return line[:min(len(line), maxLength)]
+		}
+	}
+	return nil
+}
