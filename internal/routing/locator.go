@@ -1,0 +1,157 @@
+package routing
+
+import (
+	"slices"
+	"time"
+)
+
+// The retry and silent-leader policy. journal/client-failover.md gives the reasons for the values.
+const (
+	// SuspicionTimeout is the time without a reply after which a connection gets no further
+	// requests and the other members of its shard are probed. Suspicion fails no request.
+	SuspicionTimeout = 200 * time.Millisecond
+	// ReadTimeout is the time without a reply after which a read connection is closed.
+	// It also limits a dial and a probe.
+	ReadTimeout = 900 * time.Millisecond
+	// WriteTimeout is ReadTimeout for a write connection. It is longer because closing the
+	// connection leaves the outcome of its writes unknown.
+	WriteTimeout = 5 * time.Second
+	// DefaultRetryTimeout is two default election timeouts.
+	DefaultRetryTimeout = 20 * time.Second
+
+	minRetryDelay = time.Millisecond
+	maxRetryDelay = 20 * time.Millisecond
+	// maxMemberCount bounds the addresses that redirects can add to a shard.
+	maxMemberCount = 16
+)
+
+// ComputeRetryDelay returns the delay after failureCount consecutive failures: 1 ms, doubling up to 20 ms.
+func ComputeRetryDelay(failureCount int) time.Duration {
+	return min(minRetryDelay<<min(max(failureCount-1, 0), 8), maxRetryDelay)
+}
+
+// Locator tracks the leader of one shard. When the leader fails, requests wait while probes look
+// for its successor, so the load on a shard without a leader is independent of the request rate.
+// A probe is a read of Shard.ProbeKey on a connection of its own. Only a node that answers
+// a probe without an error becomes the leader; a redirect only selects the next node to probe.
+//
+// Times are readings of one monotonic clock. A Locator is not safe for concurrent use.
+type Locator struct {
+	members     []string
+	probing     map[string]bool // members with an unanswered probe
+	leader      string
+	isFailed    bool
+	isSuspected bool
+
+	redirect      string // the member to probe next, without a delay
+	followedCount int    // redirects followed since the last probe in rotation order
+	cursor        int
+	probeCount    int
+	nextProbeTime time.Duration
+}
+
+// NewLocator returns a Locator that assumes that addresses[0] leads.
+func NewLocator(addresses []string) *Locator {
+	return &Locator{members: slices.Clone(addresses), probing: map[string]bool{}, leader: addresses[0]}
+}
+
+// GetLeader returns the last known leader, and whether requests may be sent to it.
+func (l *Locator) GetLeader() (address string, isUsable bool) { return l.leader, !l.isFailed }
+
+// IsSearching reports whether the caller must send probes.
+func (l *Locator) IsSearching() bool { return l.isFailed || l.isSuspected }
+
+// SetMembers replaces the addresses to probe with those of a newer slot map.
+func (l *Locator) SetMembers(addresses []string) { l.members = slices.Clone(addresses) }
+
+// SetSuspected states whether the leader is silent or refuses requests. A suspected leader stays usable.
+func (l *Locator) SetSuspected(isSuspected bool) {
+	if isSuspected && !l.IsSearching() {
+		l.beginSearch()
+	}
+	l.isSuspected = isSuspected
+}
+
+// ReportFailure records that the connection to address failed, or that address redirected a
+// request to redirect (otherwise empty). It has no effect unless address is the usable leader.
+func (l *Locator) ReportFailure(address, redirect string) {
+	if address != l.leader || l.isFailed {
+		return
+	}
+	l.beginSearch()
+	l.isFailed = true
+	l.redirect = redirect
+	if redirect == "" {
+		l.redirect = address // the failure may be the connection's alone
+	}
+	l.addMember(l.redirect)
+}
+
+// BeginProbe returns the member to probe at time now, or "" if no probe is due, and the time until
+// the next call. The caller reports each probe to EndProbe and then calls BeginProbe again.
+func (l *Locator) BeginProbe(now time.Duration) (address string, delay time.Duration) {
+	if !l.IsSearching() {
+		return "", maxRetryDelay
+	}
+	address, l.redirect = l.redirect, ""
+	if l.canProbe(address) {
+		l.followedCount++
+	} else {
+		if now < l.nextProbeTime {
+			return "", l.nextProbeTime - now
+		}
+		address = l.selectNextMember()
+		l.followedCount = 0
+		l.probeCount++
+	}
+	delay = ComputeRetryDelay(l.probeCount)
+	l.nextProbeTime = now + delay
+	if address != "" {
+		l.probing[address] = true
+	}
+	return address, delay
+}
+
+// EndProbe records the result of the probe of address: an answer (isLeader), a redirect, or
+// neither. It reports whether GetLeader has changed.
+func (l *Locator) EndProbe(address string, isLeader bool, redirect string) (hasChanged bool) {
+	delete(l.probing, address)
+	if !l.IsSearching() {
+		return false
+	}
+	if isLeader {
+		l.leader, l.isFailed, l.isSuspected = address, false, false
+		return true
+	}
+	// Two nodes may name each other, so the chain of undelayed probes is bounded.
+	if redirect != "" && l.followedCount < 2 {
+		l.redirect = redirect
+		l.addMember(redirect)
+	}
+	return false
+}
+
+func (l *Locator) beginSearch() {
+	l.redirect, l.followedCount, l.probeCount, l.nextProbeTime = "", 0, 0, 0
+}
+
+// canProbe excludes a leader that is only suspected: its own connections show when it recovers.
+func (l *Locator) canProbe(address string) bool {
+	return address != "" && !l.probing[address] && (l.isFailed || address != l.leader)
+}
+
+func (l *Locator) selectNextMember() string {
+	for range l.members {
+		l.cursor = (l.cursor + 1) % len(l.members)
+		if l.canProbe(l.members[l.cursor]) {
+			return l.members[l.cursor]
+		}
+	}
+	return ""
+}
+
+func (l *Locator) addMember(address string) {
+	if len(l.members) < maxMemberCount && !slices.Contains(l.members, address) {
+		l.members = append(l.members, address)
+	}
+}
