@@ -1,0 +1,304 @@
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxKeptInputSize bounds the unconsumed input of one connection. Handlers enforce lower limits.
+	MaxKeptInputSize = 64 << 20
+	// closeTimeout bounds the time from CloseAfterFlush to the release of the socket.
+	closeTimeout = 5 * time.Second
+	// maxIdleBufferSize is the capacity that a connection keeps however long it is unused.
+	maxIdleBufferSize = 1 << 10
+	trimInterval      = 2 * time.Second
+)
+
+// ErrInputLimit is the cause of a close when a handler leaves MaxKeptInputSize bytes unconsumed.
+var ErrInputLimit = errors.New("unconsumed input exceeds the limit")
+
+// Handler receives the events of one connection.
+type Handler interface {
+	// HandleInput returns the number of bytes that it consumed. The loop keeps the rest and
+	// presents it again with later input. The slice is valid only during the call.
+	HandleInput(input []byte) (consumed int)
+	// HandleClose is called once, at the end of an iteration and never inside Close. The error
+	// is nil after Close or CloseAfterFlush, and io.EOF if the remote side ended its input.
+	HandleClose(err error)
+}
+
+// DrainHandler is an optional extension of Handler, for back pressure.
+type DrainHandler interface {
+	// HandleDrain is called when a write empties Output while input is paused.
+	HandleDrain()
+}
+
+// EndOfInputHandler is an optional extension of Handler. Without it, the end of input has the
+// effect of CloseAfterFlush.
+type EndOfInputHandler interface {
+	// HandleEndOfInput is called once. The handler closes the connection after its last reply.
+	HandleEndOfInput()
+}
+
+type connState uint8
+
+const (
+	stateOpen connState = iota
+	// stateFlushing follows CloseAfterFlush. Input is discarded.
+	stateFlushing
+	// stateLingering discards input until the remote side closes: closing a socket with unread
+	// input resets the connection, which can destroy the last reply.
+	stateLingering
+	stateClosed
+)
+
+// Conn is a TCP connection of a Loop. Handlers see only plaintext buffers, and readInput and
+// writeOutput are the only code that transfers bytes, so an encryption layer fits in those two.
+type Conn struct {
+	// Output holds the bytes to send. Append to it and call MarkDirty. The loop removes sent bytes
+	// at the end of an iteration, so an offset into it is valid only within one iteration.
+	Output []byte
+
+	loop          *Loop
+	fd            int
+	priority      Priority
+	remoteAddress netip.AddrPort
+	handler       Handler
+	keptInput     []byte
+	sentSize      int    // the prefix of Output that is already in the socket
+	interest      uint32 // the events enabled in the epoll set
+	readIteration uint64 // one more than the number of the last iteration that read
+	state         connState
+	closeCause    error
+	closeTimer    *Timer
+
+	isDirty, isWriteBlocked             bool
+	isPaused, isResumed, hasEndedInput  bool
+	isInLargeConns, wasUsedSinceTrimmed bool
+}
+
+// addConn takes the ownership of fd, also if it fails.
+func (l *Loop) addConn(fd int, priority Priority, remoteAddress netip.AddrPort) (*Conn, error) {
+	c := &Conn{loop: l, fd: fd, priority: priority, remoteAddress: remoteAddress, interest: unix.EPOLLIN}
+	release := func() { closeDescriptor(fd) }
+	if err := l.register(fd, c.interest, source{priority: priority, handleEvent: c.handleEvent, release: release}); err != nil {
+		release()
+		return nil, err
+	}
+	if priority == PriorityPeer {
+		l.peerConns = append(l.peerConns, c)
+	}
+	return c, nil
+}
+
+func (c *Conn) setHandler(handler Handler) {
+	if c.handler = handler; handler == nil {
+		c.CloseAfterFlush()
+	}
+}
+
+// GetRemoteAddress returns the address of the remote side.
+func (c *Conn) GetRemoteAddress() netip.AddrPort { return c.remoteAddress }
+
+// MarkDirty schedules one write of Output for the end of the iteration.
+func (c *Conn) MarkDirty() {
+	if !c.isDirty && !c.isWriteBlocked && c.state <= stateFlushing {
+		c.isDirty = true
+		c.loop.dirtyConns[c.priority] = append(c.loop.dirtyConns[c.priority], c)
+	}
+}
+
+// CountUnsent returns the number of bytes of Output that the socket has not accepted yet.
+func (c *Conn) CountUnsent() int { return len(c.Output) - c.sentSize }
+
+// PauseInput stops the calls of HandleInput. It makes no system call unless more input arrives.
+func (c *Conn) PauseInput() { c.isPaused = true }
+
+// ResumeInput ends a pause. The kept bytes are presented again soon, never inside this call.
+func (c *Conn) ResumeInput() {
+	if !c.isPaused || c.state != stateOpen {
+		return
+	}
+	c.isPaused = false
+	if !c.isResumed {
+		c.isResumed = true
+		c.loop.resumedConns = append(c.loop.resumedConns, c)
+	}
+}
+
+// CloseAfterFlush stops the calls of HandleInput and closes the connection once Output is sent,
+// or after a timeout of 5 s.
+func (c *Conn) CloseAfterFlush() {
+	if c.state != stateOpen {
+		return
+	}
+	c.state, c.isPaused = stateFlushing, false
+	c.closeTimer = c.loop.NewTimer(c.Close)
+	c.closeTimer.Reset(closeTimeout)
+	c.updateInterest()
+	c.MarkDirty()
+}
+
+// Close closes the connection at the end of the iteration and discards Output. It is idempotent.
+func (c *Conn) Close() { c.closeWithCause(nil) }
+
+func (c *Conn) closeWithCause(err error) {
+	if c.state == stateClosed {
+		return
+	}
+	if c.state == stateOpen {
+		c.closeCause = err
+	}
+	c.state = stateClosed
+	c.loop.closedConns = append(c.loop.closedConns, c)
+}
+
+func (c *Conn) handleEvent(events uint32) {
+	if events&unix.EPOLLOUT != 0 {
+		c.isWriteBlocked = false
+		c.MarkDirty()
+	}
+	switch {
+	case events == unix.EPOLLOUT:
+	case !c.isPaused && !c.hasEndedInput:
+		c.readInput()
+	case events&(unix.EPOLLERR|unix.EPOLLHUP) != 0:
+		c.closeWithCause(getSocketError(c.fd, io.EOF))
+	default:
+		c.updateInterest()
+	}
+}
+
+func (c *Conn) updateInterest() {
+	var interest uint32
+	if !c.isPaused && !c.hasEndedInput {
+		interest |= unix.EPOLLIN
+	}
+	if c.isWriteBlocked {
+		interest |= unix.EPOLLOUT
+	}
+	if interest == c.interest || c.state == stateClosed {
+		return
+	}
+	c.interest = interest
+	if err := c.loop.poller.control(unix.EPOLL_CTL_MOD, c.fd, interest); err != nil {
+		c.closeWithCause(err)
+	}
+}
+
+// readInput reads at most once in an iteration. After a pause it lets the handler consume the
+// kept bytes first, so that they cannot accumulate.
+func (c *Conn) readInput() {
+	iteration := c.loop.meter.iterationCount + 1
+	if c.state == stateClosed || c.isPaused || c.hasEndedInput || c.readIteration == iteration || (c.isResumed && len(c.keptInput) > 0) {
+		return
+	}
+	c.readIteration = iteration
+	buffer := c.loop.readBuffer
+	if c.priority == PriorityClient {
+		buffer = buffer[:clientReadSize]
+	}
+	size, errno := receiveBytes(c.fd, buffer)
+	switch {
+	case isRetryable(errno):
+	case errno != 0:
+		c.closeWithCause(fmt.Errorf("read: %w", errno))
+	case size == 0:
+		c.handleEndOfInput()
+	case c.state != stateOpen:
+	case len(c.keptInput) == 0:
+		c.presentInput(buffer[:size])
+	default:
+		c.keptInput = append(c.keptInput, buffer[:size]...)
+		c.presentInput(c.keptInput)
+	}
+}
+
+func (c *Conn) presentInput(input []byte) {
+	rest := input[c.handler.HandleInput(input):]
+	if len(rest) != len(c.keptInput) || len(rest) != len(input) {
+		c.keptInput = append(c.keptInput[:0], rest...)
+	}
+	if len(rest) > MaxKeptInputSize {
+		c.closeWithCause(fmt.Errorf("%w of %d bytes", ErrInputLimit, MaxKeptInputSize))
+	}
+	c.trackBuffers()
+}
+
+func (c *Conn) handleEndOfInput() {
+	c.hasEndedInput = true
+	c.updateInterest()
+	handler, hasHandler := c.handler.(EndOfInputHandler)
+	switch {
+	case c.state == stateLingering:
+		c.Close()
+	case c.state != stateOpen:
+	case hasHandler:
+		handler.HandleEndOfInput()
+	default:
+		c.closeCause = io.EOF
+		c.CloseAfterFlush()
+	}
+}
+
+func (c *Conn) writeOutput() {
+	c.isDirty = false
+	if c.state > stateFlushing {
+		return
+	}
+	hadOutput := c.CountUnsent() > 0
+	if hadOutput {
+		size, errno := sendBytes(c.fd, c.Output[c.sentSize:])
+		if errno == 0 {
+			c.sentSize += size
+		} else if !isRetryable(errno) {
+			c.closeWithCause(fmt.Errorf("write: %w", errno))
+			return
+		}
+	}
+	// Compacting only when half is sent keeps the cost of the copies linear.
+	if c.sentSize >= c.CountUnsent() {
+		c.Output, c.sentSize = c.Output[:copy(c.Output, c.Output[c.sentSize:])], 0
+	}
+	c.trackBuffers()
+	c.isWriteBlocked = len(c.Output) > 0
+	if c.isWriteBlocked || c.interest&unix.EPOLLOUT != 0 {
+		c.updateInterest()
+	}
+	switch {
+	case c.isWriteBlocked || c.state == stateClosed:
+	case c.state == stateFlushing && c.hasEndedInput:
+		c.Close()
+	case c.state == stateFlushing:
+		c.state = stateLingering
+		shutDownOutput(c.fd)
+	case c.isPaused && hadOutput:
+		if handler, ok := c.handler.(DrainHandler); ok {
+			c.loop.hasPendingWork = true
+			handler.HandleDrain()
+		}
+	}
+}
+
+// release frees the socket of a closed connection and notifies its handler.
+func (c *Conn) release() {
+	c.loop.unregister(c.fd)
+	closeDescriptor(c.fd)
+	if c.closeTimer != nil {
+		c.closeTimer.Stop()
+	}
+	if c.priority == PriorityPeer {
+		c.loop.peerConns = slices.DeleteFunc(c.loop.peerConns, func(other *Conn) bool { return other == c })
+	}
+	c.Output, c.sentSize, c.keptInput = nil, 0, nil
+	if c.handler != nil {
+		c.handler.HandleClose(c.closeCause)
+	}
+}

@@ -1,0 +1,94 @@
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// dialer is one connection attempt.
+type dialer struct {
+	loop     *Loop
+	address  string
+	priority Priority
+	done     func(*Conn, error) Handler // nil once it has been called
+	timer    *Timer
+	resolved netip.AddrPort
+	fd       int // -1 unless a connect is in progress
+}
+
+// Dial connects to address, a host and a port. It calls done once, on the loop and never inside
+// this call, with a connection or an error. The result of done is treated as in Listen, and is
+// ignored after an error.
+func (l *Loop) Dial(address string, timeout time.Duration, priority Priority, done func(*Conn, error) Handler) {
+	d := &dialer{loop: l, address: address, priority: priority, done: done, fd: -1}
+	d.timer = l.NewTimer(func() { d.finish(nil, fmt.Errorf("no answer within %v: %w", timeout, os.ErrDeadlineExceeded)) })
+	d.timer.Reset(timeout)
+	if resolved, err := netip.ParseAddrPort(address); err == nil {
+		l.Post(func() { d.connect(resolved) })
+		return
+	}
+	go func() {
+		resolved, err := resolveAddress(address)
+		l.Post(func() {
+			if err != nil {
+				d.finish(nil, err)
+			}
+			d.connect(resolved)
+		})
+	}()
+}
+
+func (d *dialer) connect(address netip.AddrPort) {
+	if d.done == nil {
+		return
+	}
+	fd, socketAddress, err := openSocket(address)
+	if err != nil {
+		d.finish(nil, err)
+		return
+	}
+	release := func() { closeDescriptor(fd) }
+	if err = unix.Connect(fd, socketAddress); err == nil || errors.Is(err, unix.EINPROGRESS) {
+		err = d.loop.register(fd, unix.EPOLLOUT, source{priority: PriorityPeer, handleEvent: d.handleEvent, release: release})
+	}
+	if err != nil {
+		release()
+		d.finish(nil, err)
+		return
+	}
+	d.fd, d.resolved = fd, address
+}
+
+func (d *dialer) handleEvent(uint32) {
+	if err := getSocketError(d.fd, nil); err != nil {
+		d.finish(nil, err)
+		return
+	}
+	fd := d.fd
+	d.fd = -1
+	d.loop.unregister(fd)
+	d.finish(d.loop.addConn(fd, d.priority, d.resolved))
+}
+
+func (d *dialer) finish(conn *Conn, err error) {
+	done := d.done
+	if done == nil {
+		return
+	}
+	d.done = nil
+	d.timer.Stop()
+	if d.fd >= 0 {
+		d.loop.unregister(d.fd)
+		closeDescriptor(d.fd)
+	}
+	if err != nil {
+		done(nil, fmt.Errorf("connect to %s: %w", d.address, err))
+		return
+	}
+	conn.setHandler(done(conn, nil))
+}

@@ -1,0 +1,145 @@
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A loop is busy after busyWaitCount waits within busyWindow.
+	busyWindow    = 32 * time.Millisecond
+	busyWaitCount = 32
+	// maxBlockDuration bounds a raw wait, so that a loop without events returns to the idle mode.
+	maxBlockDuration = 10 * time.Millisecond
+)
+
+// poller waits for events in one of two ways (journal/event-loop-wait.md has the measurements).
+//
+// A busy loop blocks in a raw epoll_pwait2. That is the cheapest wake-up, but the Go runtime
+// regards the goroutine as running, so its monitor thread polls and sends preemption signals.
+// An idle loop parks in the runtime's poller, with its timeout in a timerfd. With no Go timer
+// and no ordinary system call, the monitor thread stays asleep.
+type poller struct {
+	epollFD int
+	timerFD int
+	// parkFD is an epoll set of epollFD and timerFD, and is itself in the runtime's poller. While
+	// the loop is busy, epollFD is disabled in it, so that events wake no second thread.
+	parkFD   int
+	parkFile *os.File
+	parkConn syscall.RawConn
+	// canBlock is false if a raw wait would occupy the runtime's only processor.
+	canBlock bool
+
+	isBusy          bool
+	windowStart     time.Duration
+	windowWaitCount int
+
+	// The fields below are the arguments and results of pollParked, which is bound once to
+	// pollParkedFunc so that a wait does not allocate.
+	pollParkedFunc func(uintptr) bool
+	events         []unix.EpollEvent
+	deadline       time.Duration
+	eventCount     int
+	err            error
+}
+
+func newPoller() (*poller, error) {
+	p := &poller{epollFD: -1, timerFD: -1, canBlock: runtime.GOMAXPROCS(0) > 1}
+	p.pollParkedFunc = p.pollParked
+	if err := p.open(); err != nil {
+		p.close()
+		return nil, fmt.Errorf("create event loop descriptors: %w", err)
+	}
+	return p, nil
+}
+
+func (p *poller) open() (err error) {
+	if p.epollFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	if p.timerFD, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
+		return err
+	}
+	if p.parkFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	// os.NewFile adds only a non-blocking descriptor to the runtime's poller.
+	nonblockErr := unix.SetNonblock(p.parkFD, true)
+	p.parkFile = os.NewFile(uintptr(p.parkFD), "epoll")
+	p.parkConn, err = p.parkFile.SyscallConn()
+	return errors.Join(nonblockErr, err,
+		controlEpoll(p.parkFD, unix.EPOLL_CTL_ADD, p.epollFD, unix.EPOLLIN),
+		controlEpoll(p.parkFD, unix.EPOLL_CTL_ADD, p.timerFD, unix.EPOLLIN))
+}
+
+func (p *poller) close() {
+	_ = p.parkFile.Close()
+	closeDescriptor(p.timerFD)
+	closeDescriptor(p.epollFD)
+}
+
+func (p *poller) control(operation, fd int, events uint32) error {
+	return controlEpoll(p.epollFD, operation, fd, events)
+}
+
+// wait fills events and returns their number. It may return 0 before deadline.
+func (p *poller) wait(events []unix.EpollEvent, now, deadline time.Duration) (int, error) {
+	if err := p.updateMode(now); err != nil {
+		return 0, err
+	}
+	timeout := max(deadline-now, 0)
+	if p.isBusy || timeout == 0 {
+		return waitEpoll(p.epollFD, events, min(timeout, maxBlockDuration))
+	}
+	if err := setTimerFD(p.timerFD, timeout); err != nil {
+		return 0, err
+	}
+	p.events, p.deadline = events, deadline
+	if err := p.parkConn.Read(p.pollParkedFunc); err != nil {
+		return 0, fmt.Errorf("park in the runtime's poller: %w", err)
+	}
+	return p.eventCount, p.err
+}
+
+// pollParked reports whether the wait is over. The runtime calls it before it parks the
+// goroutine and after each wake-up.
+func (p *poller) pollParked(uintptr) bool {
+	p.eventCount, p.err = waitEpoll(p.epollFD, p.events, 0)
+	return p.eventCount > 0 || p.err != nil || readMonotonic() >= p.deadline
+}
+
+// updateMode counts one wait and chooses the mode from the rate of waits.
+func (p *poller) updateMode(now time.Duration) error {
+	p.windowWaitCount++
+	hasHighRate := p.windowWaitCount >= busyWaitCount
+	if now-p.windowStart < busyWindow {
+		return p.setBusy(p.isBusy || hasHighRate)
+	}
+	p.windowStart, p.windowWaitCount = now, 0
+	return p.setBusy(hasHighRate)
+}
+
+func (p *poller) setBusy(isBusy bool) error {
+	if isBusy == p.isBusy {
+		return nil
+	}
+	if isBusy {
+		// Other goroutines depend on the monitor thread while this one never parks.
+		wakeRuntimeMonitor()
+		if !p.canBlock {
+			return nil
+		}
+	}
+	p.isBusy = isBusy
+	events := uint32(unix.EPOLLIN)
+	if isBusy {
+		events = 0
+	}
+	return controlEpoll(p.parkFD, unix.EPOLL_CTL_MOD, p.epollFD, events)
+}
