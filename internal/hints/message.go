@@ -1,0 +1,57 @@
+package hints
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+const (
+	formatVersion = 1
+	minEntrySize  = 3
+)
+
+type entry struct {
+	shard int
+	hint  Hint
+}
+
+// message is encoded as the format version, isRetry, the entry count, and the shard, leader and term
+// of each entry, all as varints.
+type message struct {
+	// isRetry asks the receiver to send its own hints for the same shards, even if it did so before.
+	isRetry bool
+	entries []entry
+}
+
+func appendMessage(buffer []byte, source *message) []byte {
+	buffer = wire.AppendUint(buffer, formatVersion)
+	buffer = wire.AppendBool(buffer, source.isRetry)
+	buffer = wire.AppendUint(buffer, len(source.entries))
+	for _, item := range source.entries {
+		buffer = wire.AppendUint(buffer, item.shard)
+		buffer = wire.AppendUint(buffer, item.hint.Leader)
+		buffer = wire.AppendUint(buffer, item.hint.Term)
+	}
+	return buffer
+}
+
+func decodeMessage(payload []byte, shardCount int, target *message) error {
+	reader := wire.NewReader(payload)
+	if version := reader.ReadUint(); version != formatVersion {
+		reader.Fail("format version is %d, expected %d", version, formatVersion)
+	}
+	target.isRetry = reader.ReadBool()
+	target.entries = target.entries[:0]
+	for range reader.ReadCount(minEntrySize) {
+		shard := int(reader.ReadBounded(uint64(shardCount - 1)))
+		leader := raft.NodeID(reader.ReadBounded(math.MaxUint32))
+		target.entries = append(target.entries, entry{shard, Hint{leader, raft.Term(reader.ReadUint())}})
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode leader hints: %w", err)
+	}
+	return nil
+}
