@@ -59,5 +59,8 @@ func joinAddress(host string, port int64, senderAddress string) (address string,
 	}
 	address = net.JoinHostPort(host, strconv.FormatInt(port, 10))
 	_, _, err := net.SplitHostPort(address)
-	return address, err == nil && host != "" && port > 0 && port <= 65535
+	if err != nil || host == "" || port <= 0 || port > 65535 {
+		return "", false
+	}
+	return address, true
 }

@@ -75,7 +75,7 @@ func parseShard(entry resp.Reply, senderAddress string) (Shard, error) {
 		host, port := node.PopElement(), node.PopElement()
 		address, isValid := joinAddress(string(host.Bytes), port.Integer, senderAddress)
 		if !isValid {
-			return Shard{}, fmt.Errorf("%w: range %d-%d has the invalid address %q", ErrInvalidSlotMap, first.Integer, last.Integer, address)
+			return Shard{}, fmt.Errorf("%w: range %d-%d has the invalid host %q or port %d", ErrInvalidSlotMap, first.Integer, last.Integer, host.Bytes, port.Integer)
 		}
 		shard.Addresses = append(shard.Addresses, address)
 	}

@@ -1,0 +1,222 @@
+// Package client is the Go client of leasekv.
+//
+// A [Client] is safe for concurrent use. It routes each request to the leader of the key's shard,
+// pipelines concurrent requests, and keeps reads and writes on separate connections. During a
+// failover it holds requests until the new leader is known. It resends only reads, writes that
+// were refused, and DEBIT and CREDIT, which the cluster deduplicates by request ID.
+//
+// An error matches [ErrNotExecuted] if the request had no effect, or [ErrUnknownOutcome] if
+// a write may have taken effect.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/routing"
+)
+
+const (
+	defaultMaxPendingCount = 1 << 17
+	defaultMaxPendingSize  = 64 << 20
+	monitorInterval        = 50 * time.Millisecond
+	// slotMapRefreshInterval applies only while a shard has been without a leader for that long.
+	slotMapRefreshInterval = time.Second
+	slotMapTimeout         = 5 * time.Second
+)
+
+// Options configures a Client. Only Addresses is required.
+type Options struct {
+	// Addresses holds host:port of one or more nodes. The others are discovered.
+	Addresses []string
+	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
+	// twice the cluster's election_timeout. The default is 20 s.
+	RetryTimeout time.Duration
+	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
+	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
+	MaxPendingCount, MaxPendingSize int
+	// DialConnection opens every connection. The default is plain TCP.
+	DialConnection func(ctx context.Context, address string) (net.Conn, error)
+}
+
+func (o *Options) applyDefaults() error {
+	if len(o.Addresses) == 0 {
+		return fmt.Errorf("%w: Options.Addresses is empty", ErrInvalidArgument)
+	}
+	if o.RetryTimeout < 0 || o.MaxPendingCount < 0 || o.MaxPendingSize < 0 {
+		return fmt.Errorf("%w: RetryTimeout %v, MaxPendingCount %d and MaxPendingSize %d must not be negative",
+			ErrInvalidArgument, o.RetryTimeout, o.MaxPendingCount, o.MaxPendingSize)
+	}
+	o.Addresses = slices.Clone(o.Addresses)
+	o.RetryTimeout = cmp.Or(o.RetryTimeout, routing.DefaultRetryTimeout)
+	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, defaultMaxPendingCount)
+	o.MaxPendingSize = cmp.Or(o.MaxPendingSize, defaultMaxPendingSize)
+	if o.DialConnection == nil {
+		o.DialConnection = respconn.DialTCP
+	}
+	return nil
+}
+
+// Client is a connection to a whole cluster. Create it with Dial and share it.
+type Client struct {
+	options   Options
+	startTime time.Time
+	layout    atomic.Pointer[layout]
+	// refreshRequests asks the refresh goroutine for a new slot map.
+	refreshRequests chan struct{}
+
+	ctx        context.Context // ends on Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// layout is a slot map and the state of each of its shards.
+type layout struct {
+	table  *routing.Table
+	shards []*shard
+}
+
+// Dial fetches the slot map from the first of options.Addresses to answer. ctx limits only this call.
+func Dial(ctx context.Context, options Options) (*Client, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	c := &Client{options: options, startTime: time.Now(), refreshRequests: make(chan struct{})}
+	table, err := c.fetchFirstTable(ctx, options.Addresses)
+	if err != nil {
+		return nil, fmt.Errorf("leasekv: no address returned a slot map: %w", err)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.layout.Store(c.newLayout(table))
+	c.goroutines.Go(c.monitorShards)
+	c.goroutines.Go(c.refreshSlotMap)
+	return c, nil
+}
+
+// Close fails all pending requests with ErrClosed, and returns once their handlers have run.
+func (c *Client) Close() error {
+	c.cancel()
+	c.goroutines.Wait()
+	return nil
+}
+
+// CountShards returns the number of shards.
+func (c *Client) CountShards() int { return len(c.layout.Load().shards) }
+
+// FindShard returns the number of the shard that holds key.
+func (c *Client) FindShard(key string) int { return c.layout.Load().table.FindShard([]byte(key)) }
+
+func (c *Client) readClock() time.Duration { return time.Since(c.startTime) }
+
+func (c *Client) newLayout(table *routing.Table) *layout {
+	result := &layout{table: table}
+	for _, description := range table.Shards {
+		result.shards = append(result.shards, newShard(c, description))
+	}
+	return result
+}
+
+func (c *Client) monitorShards() {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+			for _, shard := range c.layout.Load().shards {
+				shard.checkTimeouts()
+			}
+		}
+	}
+}
+
+// refreshSlotMap is the only goroutine that replaces the layout, so it also closes the last one.
+func (c *Client) refreshSlotMap() {
+	defer func() { c.layout.Load().close(ErrClosed) }()
+	var nextRefreshTime time.Duration
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.refreshRequests:
+		}
+		if c.readClock() < nextRefreshTime {
+			continue
+		}
+		nextRefreshTime = c.readClock() + slotMapRefreshInterval
+		shards := c.layout.Load().table.Shards
+		candidates := []string{pickRandom(c.options.Addresses), pickRandom(pickRandom(shards).Addresses)}
+		if table, err := c.fetchFirstTable(c.ctx, candidates); err == nil {
+			c.adoptTable(table)
+		}
+	}
+}
+
+func pickRandom[T any](values []T) T { return values[rand.IntN(len(values))] }
+
+func (c *Client) adoptTable(table *routing.Table) {
+	previous := c.layout.Load()
+	if !previous.table.HasSameRanges(table) {
+		c.layout.Store(c.newLayout(table))
+		previous.close(errors.New("the cluster's slot ranges changed"))
+		return
+	}
+	c.layout.Store(&layout{table: table, shards: previous.shards})
+	for index, shard := range previous.shards {
+		shard.setMembers(table.Shards[index].Addresses)
+	}
+}
+
+func (l *layout) close(cause error) {
+	for _, shard := range l.shards {
+		shard.close(cause)
+	}
+}
+
+func (c *Client) fetchFirstTable(ctx context.Context, addresses []string) (*routing.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, slotMapTimeout)
+	defer cancel()
+	type result struct {
+		table *routing.Table
+		err   error
+	}
+	results := make(chan result, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			table, err := c.fetchTable(ctx, address)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", address, err)
+			}
+			results <- result{table, err}
+		}()
+	}
+	var failures []error
+	for range addresses {
+		result := <-results
+		if result.err == nil {
+			return result.table, nil
+		}
+		failures = append(failures, result.err)
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c *Client) fetchTable(ctx context.Context, address string) (*routing.Table, error) {
+	connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
+	defer connection.Close()
+	reply, err := connection.Execute(ctx, "CLUSTER", "SLOTS")
+	if err != nil {
+		return nil, err
+	}
+	return routing.ParseTable(reply, address)
+}

@@ -1,0 +1,239 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"iter"
+	"strconv"
+	"time"
+)
+
+// Keys and values are binary-safe. All keys of one call must share a hash slot.
+
+// Get returns the value of key.
+func (c *Client) Get(ctx context.Context, key string) (value []byte, found bool, err error) {
+	reply, err := c.Execute(ctx, "GET", key)
+	return reply.Bytes, reply.Kind == KindBulk, err
+}
+
+// GetInteger returns the value of a key that holds a decimal integer, such as a balance.
+func (c *Client) GetInteger(ctx context.Context, key string) (value int64, found bool, err error) {
+	text, found, err := c.Get(ctx, key)
+	if !found {
+		return 0, false, err
+	}
+	if value, err = strconv.ParseInt(string(text), 10, 64); err != nil {
+		return 0, false, newArgumentError("the key's value of %d bytes is not a 64-bit decimal integer", len(text))
+	}
+	return value, true, nil
+}
+
+// GetMultiple reads keys atomically (MGET). The value of a missing key is nil.
+func (c *Client) GetMultiple(ctx context.Context, keys ...string) ([][]byte, error) {
+	reply, err := c.Execute(ctx, append([]string{"MGET"}, keys...)...)
+	var values [][]byte
+	for reply.Count > 0 {
+		values = append(values, reply.PopElement().Bytes)
+	}
+	return values, err
+}
+
+// CountExisting returns how many of keys exist (EXISTS).
+func (c *Client) CountExisting(ctx context.Context, keys ...string) (int64, error) {
+	return getInteger(c.Execute(ctx, append([]string{"EXISTS"}, keys...)...))
+}
+
+// NoExpiry is the time to live of a key that does not expire.
+const NoExpiry time.Duration = -1
+
+// GetTTL returns the time to live of key (PTTL), or NoExpiry.
+func (c *Client) GetTTL(ctx context.Context, key string) (ttl time.Duration, found bool, err error) {
+	const missingKey, persistentKey = -2, -1
+	switch milliseconds, err := getInteger(c.Execute(ctx, "PTTL", key)); {
+	case err != nil || milliseconds == missingKey:
+		return 0, false, err
+	case milliseconds == persistentKey:
+		return NoExpiry, true, nil
+	default:
+		return time.Duration(milliseconds) * time.Millisecond, true, nil
+	}
+}
+
+// CountKeys returns the number of keys (DBSIZE). It reads one shard after another.
+func (c *Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
+	for _, shard := range c.layout.Load().shards {
+		count, err := getInteger(readShard(ctx, shard, "DBSIZE"))
+		if err != nil {
+			return 0, err
+		}
+		keyCount += count
+	}
+	return keyCount, nil
+}
+
+// ScanKeys iterates over the keys that match a glob pattern (SCAN), one shard after another.
+// A key may appear more than once. An error ends the iteration.
+func (c *Client) ScanKeys(ctx context.Context, pattern string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, shard := range c.layout.Load().shards {
+			for cursor, isDone := "0", false; !isDone; isDone = cursor == "0" {
+				reply, err := readShard(ctx, shard, "SCAN", cursor, "MATCH", pattern, "COUNT", "256")
+				if err != nil {
+					yield("", err)
+					return
+				}
+				cursor = string(reply.PopElement().Bytes)
+				for keys := reply.PopElement(); keys.Count > 0; {
+					if !yield(string(keys.PopElement().Bytes), nil) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// Set stores value at key and removes any expiry.
+func (c *Client) Set(ctx context.Context, key string, value []byte) error {
+	_, err := c.Execute(ctx, "SET", key, string(value))
+	return err
+}
+
+// SetOptions holds the options of SET. At most one of the three conditions may be set.
+type SetOptions struct {
+	IfAbsent  bool   // NX
+	IfPresent bool   // XX
+	IfEqual   []byte // IFEQ, unless nil
+	// TTL (PX) is rounded up to milliseconds. Zero means no expiry, unless KeepTTL is set.
+	TTL     time.Duration
+	KeepTTL bool
+}
+
+func (o SetOptions) buildArguments(key string, value []byte) []string {
+	arguments := []string{"SET", key, string(value)}
+	if o.IfAbsent {
+		arguments = append(arguments, "NX")
+	}
+	if o.IfPresent {
+		arguments = append(arguments, "XX")
+	}
+	if o.IfEqual != nil {
+		arguments = append(arguments, "IFEQ", string(o.IfEqual))
+	}
+	if o.TTL != 0 {
+		arguments = append(arguments, "PX", formatMilliseconds(o.TTL))
+	}
+	if o.KeepTTL {
+		arguments = append(arguments, "KEEPTTL")
+	}
+	return arguments
+}
+
+// SetWithOptions stores value at key if the condition in options holds, and reports whether it did.
+func (c *Client) SetWithOptions(ctx context.Context, key string, value []byte, options SetOptions) (isSet bool, err error) {
+	reply, err := c.Execute(ctx, options.buildArguments(key, value)...)
+	return reply.Kind == KindSimpleString, err
+}
+
+// SwapValue is SetWithOptions that returns the previous value, whether or not the condition held (SET GET).
+func (c *Client) SwapValue(ctx context.Context, key string, value []byte, options SetOptions) (previous []byte, found bool, err error) {
+	reply, err := c.Execute(ctx, append(options.buildArguments(key, value), "GET")...)
+	return reply.Bytes, reply.Kind == KindBulk, err
+}
+
+// SetMultiple stores all values atomically (MSET).
+func (c *Client) SetMultiple(ctx context.Context, values map[string][]byte) error {
+	arguments := []string{"MSET"}
+	for key, value := range values {
+		arguments = append(arguments, key, string(value))
+	}
+	_, err := c.Execute(ctx, arguments...)
+	return err
+}
+
+// Delete removes keys atomically and returns how many existed.
+func (c *Client) Delete(ctx context.Context, keys ...string) (deletedCount int64, err error) {
+	return getInteger(c.Execute(ctx, append([]string{"DEL"}, keys...)...))
+}
+
+// DeleteIfEqual removes key if it holds expected (DELIFEQ).
+func (c *Client) DeleteIfEqual(ctx context.Context, key string, expected []byte) (isDeleted bool, err error) {
+	return getBoolean(c.Execute(ctx, "DELIFEQ", key, string(expected)))
+}
+
+// IncrementBy adds delta, which may be negative, and returns the new value (INCRBY).
+// It has no request ID, so a failover can leave its outcome unknown. Use Debit and Credit for money.
+func (c *Client) IncrementBy(ctx context.Context, key string, delta int64) (int64, error) {
+	return getInteger(c.Execute(ctx, "INCRBY", key, strconv.FormatInt(delta, 10)))
+}
+
+// SetTTL makes key expire after ttl, rounded up to milliseconds (PEXPIRE).
+func (c *Client) SetTTL(ctx context.Context, key string, ttl time.Duration) (found bool, err error) {
+	return getBoolean(c.Execute(ctx, "PEXPIRE", key, formatMilliseconds(ttl)))
+}
+
+// RemoveTTL removes the expiry of key (PERSIST), and reports whether it had one.
+func (c *Client) RemoveTTL(ctx context.Context, key string) (hadTTL bool, err error) {
+	return getBoolean(c.Execute(ctx, "PERSIST", key))
+}
+
+// Decision is the result of a debit or credit.
+type Decision struct {
+	// IsApproved is false if a debit exceeded the balance, which is then unchanged.
+	IsApproved bool
+	Remaining  int64
+}
+
+// NewRequestID returns 16 random bytes, which are unique across processes and machines.
+func NewRequestID() string {
+	var id [16]byte
+	rand.Read(id[:]) //nolint:errcheck // It never returns an error.
+	return string(id[:])
+}
+
+// Debit subtracts a positive amount from the balance at key, unless the result would be negative.
+// It is applied at most once. If the outcome is unknown, the error holds the generated request ID.
+func (c *Client) Debit(ctx context.Context, key string, amount int64) (Decision, error) {
+	return c.DebitWithID(ctx, key, amount, NewRequestID())
+}
+
+// DebitWithID is Debit with the caller's request ID. Within the cluster's request_id_retention,
+// every call with the same key and ID returns the first call's result and changes nothing more.
+func (c *Client) DebitWithID(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
+	return c.changeBalance(ctx, "DEBIT", key, amount, requestID)
+}
+
+// Credit adds a positive amount to the balance at key, at most once.
+func (c *Client) Credit(ctx context.Context, key string, amount int64) (Decision, error) {
+	return c.CreditWithID(ctx, key, amount, NewRequestID())
+}
+
+// CreditWithID is Credit with the caller's request ID. See DebitWithID.
+func (c *Client) CreditWithID(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
+	return c.changeBalance(ctx, "CREDIT", key, amount, requestID)
+}
+
+func (c *Client) changeBalance(ctx context.Context, command, key string, amount int64, requestID string) (Decision, error) {
+	reply, err := c.Execute(ctx, command, key, strconv.FormatInt(amount, 10), requestID)
+	if err != nil {
+		return Decision{}, err
+	}
+	approval, remaining := reply.PopElement(), reply.PopElement()
+	if approval.Kind != KindInteger || remaining.Kind != KindInteger {
+		return Decision{}, &UnknownOutcomeError{RequestID: requestID, Cause: fmt.Errorf("the reply to %s is not two integers", command)}
+	}
+	return Decision{IsApproved: approval.Integer == 1, Remaining: remaining.Integer}, nil
+}
+
+func getInteger(reply Reply, err error) (int64, error) { return reply.Integer, err }
+
+func getBoolean(reply Reply, err error) (bool, error) { return reply.Integer == 1, err }
+
+func formatMilliseconds(duration time.Duration) string {
+	milliseconds := duration.Milliseconds()
+	if duration%time.Millisecond > 0 {
+		milliseconds++
+	}
+	return strconv.FormatInt(milliseconds, 10)
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// The two outcomes of a failed request. No error matches both.
+var (
+	// ErrNotExecuted means that the call changed no value and never will.
+	ErrNotExecuted = errors.New("leasekv: not executed")
+	// ErrUnknownOutcome means that a write may have taken effect, or still may. See UnknownOutcomeError.
+	ErrUnknownOutcome = errors.New("leasekv: unknown outcome")
+)
+
+// Causes of a failure, for errors.Is. A context's error and *ServerError are causes too.
+var (
+	// ErrInvalidArgument reports a request or option that the client rejects without sending it.
+	ErrInvalidArgument = errors.New("invalid argument")
+	// ErrOverloaded reports that Options.MaxPendingCount or Options.MaxPendingSize is reached.
+	ErrOverloaded = errors.New("the shard's pending requests have reached MaxPendingCount or MaxPendingSize")
+	// ErrRetryTimeout reports that no leader accepted the request within Options.RetryTimeout.
+	ErrRetryTimeout = errors.New("no leader accepted the request within RetryTimeout")
+	// ErrClosed reports that the Client is closed.
+	ErrClosed = errors.New("the client is closed")
+	// ErrNoKey reports a Debit or Credit of a key that does not exist.
+	ErrNoKey = errors.New("the key does not exist")
+	// ErrIDConflict reports a request ID that was already used on the key with other arguments.
+	ErrIDConflict = errors.New("the request ID was used with other arguments")
+)
+
+// UnknownOutcomeError reports a write that may or may not take effect.
+type UnknownOutcomeError struct {
+	// RequestID is set for DEBIT and CREDIT. Repeating the call with it returns the outcome, and
+	// applies the amount only if no earlier attempt did.
+	RequestID string
+	Cause     error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	if e.RequestID == "" {
+		return fmt.Sprintf("%v: %v", ErrUnknownOutcome, e.Cause)
+	}
+	return fmt.Sprintf("%v of request ID %+q: %v", ErrUnknownOutcome, e.RequestID, e.Cause)
+}
+
+// Unwrap returns ErrUnknownOutcome and the cause.
+func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcome, e.Cause} }
+
+// ServerError is an error reply.
+type ServerError struct {
+	// Message starts with the error code, such as ERR or NOKEY.
+	Message string
+}
+
+func (e *ServerError) Error() string { return e.Message }
+
+// Unwrap returns ErrNoKey or ErrIDConflict for those codes, and otherwise nil.
+func (e *ServerError) Unwrap() error {
+	switch code, _, _ := strings.Cut(e.Message, " "); code {
+	case "NOKEY":
+		return ErrNoKey
+	case "IDCONFLICT":
+		return ErrIDConflict
+	}
+	return nil
+}
+
+type notExecutedError struct{ cause error }
+
+func (e notExecutedError) Error() string   { return fmt.Sprintf("%v: %v", ErrNotExecuted, e.cause) }
+func (e notExecutedError) Unwrap() []error { return []error{ErrNotExecuted, e.cause} }
+
+func newArgumentError(format string, values ...any) error {
+	return notExecutedError{fmt.Errorf("%w: %s", ErrInvalidArgument, fmt.Sprintf(format, values...))}
+}

@@ -1,0 +1,199 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+)
+
+// Reply is a RESP reply. The elements of an array are read with its PopElement method.
+type Reply = resp.Reply
+
+// The values of Reply.Kind.
+const (
+	KindSimpleString = resp.KindSimpleString
+	KindInteger      = resp.KindInteger
+	KindBulk         = resp.KindBulk
+	KindNull         = resp.KindNull
+	KindArray        = resp.KindArray
+)
+
+// Handler receives the result of a request made with Submit.
+type Handler interface {
+	// HandleReply runs on one of the client's goroutines. It must not block or call Close, and
+	// may call Submit. reply.Bytes is valid only until it returns. Error replies arrive as err.
+	HandleReply(reply Reply, err error)
+}
+
+// HandlerFunc adapts a function to Handler.
+type HandlerFunc func(reply Reply, err error)
+
+// HandleReply calls f.
+func (f HandlerFunc) HandleReply(reply Reply, err error) { f(reply, err) }
+
+// commandClass decides on which connection a command travels and whether it may be resent.
+type commandClass uint8
+
+const (
+	classRead commandClass = iota
+	classDeduplicatedWrite
+	// classPlainWrite includes SET and DEL: a second execution could undo another client's write.
+	classPlainWrite
+)
+
+// maxPooledSize is the largest request buffer that is reused.
+const maxPooledSize = 4 << 10
+
+// request is one command in progress. From shard.submit until isFinished is set, the shard's mutex guards it.
+type request struct {
+	data          []byte // the encoded command
+	class         commandClass
+	requestIDSize int // of the last argument, for classDeduplicatedWrite
+	handler       Handler
+	deadline      time.Duration
+	isPooled      bool
+
+	isInFlight  bool
+	isUncertain bool // an earlier attempt may have taken effect
+	isFinished  bool // the result is decided, or the caller's context has ended
+}
+
+var requestPool = sync.Pool{New: func() any { return new(request) }}
+
+// encodeRequest resets r to the given command and returns the command's key.
+func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err error) {
+	if len(arguments) < 2 || len(arguments) > resp.MaxArgumentCount {
+		return nil, newArgumentError("the command has %d arguments, expected 2 to %d", len(arguments), resp.MaxArgumentCount)
+	}
+	*r = request{data: r.data[:0]}
+	switch string(arguments[0]) {
+	case "GET", "MGET", "EXISTS", "TTL", "PTTL":
+		r.class = classRead
+	case "DEBIT", "CREDIT":
+		r.class, r.requestIDSize = classDeduplicatedWrite, len(arguments[len(arguments)-1])
+	case "SET", "MSET", "DEL", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST":
+		r.class = classPlainWrite
+	default:
+		return nil, newArgumentError("%.32q is not the upper-case name of a command with a key", string(arguments[0]))
+	}
+	r.data = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(r.data, len(arguments)), arguments[0]), arguments[1])
+	key = getLastArgument(r.data, len(arguments[1]))
+	for _, argument := range arguments[2:] {
+		r.data = resp.AppendBulk(r.data, argument)
+	}
+	if len(r.data) > resp.MaxRequestSize {
+		return nil, newArgumentError("the request has %d bytes, the maximum request size is %d", len(r.data), resp.MaxRequestSize)
+	}
+	return key, nil
+}
+
+func getLastArgument(data []byte, size int) []byte {
+	end := len(data) - len("\r\n")
+	return data[end-size : end]
+}
+
+// describeFailure returns the error for a request that ends with cause.
+func (r *request) describeFailure(cause error) error {
+	if r.class == classRead || !r.isUncertain && !r.isInFlight {
+		return notExecutedError{cause}
+	}
+	return &UnknownOutcomeError{RequestID: string(getLastArgument(r.data, r.requestIDSize)), Cause: cause}
+}
+
+// completion is a decided result, delivered after the shard's mutex is released.
+type completion struct {
+	request *request
+	reply   Reply
+	err     error
+}
+
+func (c *completion) deliver() {
+	request := c.request
+	handler := request.handler
+	if request.isPooled && cap(request.data) <= maxPooledSize {
+		request.handler = nil
+		requestPool.Put(request)
+	}
+	handler.HandleReply(c.reply, c.err)
+}
+
+// Submit starts a command and returns without blocking or allocating. arguments holds the
+// upper-case command name, the key and the remaining arguments, and is copied. If Submit returns
+// nil, handler is called exactly once. Requests that are pending together may execute in any order.
+func (c *Client) Submit(handler Handler, arguments ...[]byte) error {
+	request := requestPool.Get().(*request)
+	key, err := encodeRequest(request, arguments)
+	if err != nil {
+		return err
+	}
+	request.handler, request.isPooled = handler, true
+	return c.selectShard(key).submit(request)
+}
+
+func (c *Client) selectShard(key []byte) *shard {
+	layout := c.layout.Load()
+	return layout.shards[layout.table.FindShard(key)]
+}
+
+// call is a request whose caller waits for the result.
+type call struct {
+	request request
+	reply   Reply
+	err     error
+	done    chan struct{}
+}
+
+var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+
+func (c *call) HandleReply(reply Reply, err error) {
+	reply.Bytes = bytes.Clone(reply.Bytes)
+	c.reply, c.err = reply, err
+	c.done <- struct{}{}
+}
+
+// Execute runs a command and waits for its reply. The arguments are as for Submit.
+func (c *Client) Execute(ctx context.Context, arguments ...string) (Reply, error) {
+	call := callPool.Get().(*call)
+	key, err := encodeRequest(&call.request, arguments)
+	if err != nil {
+		return Reply{}, err
+	}
+	return call.run(ctx, c.selectShard(key))
+}
+
+// readShard runs a read command that has no key.
+func readShard(ctx context.Context, shard *shard, arguments ...string) (Reply, error) {
+	call := callPool.Get().(*call)
+	call.request = request{data: resp.AppendCommand(call.request.data[:0], arguments...), class: classRead}
+	if len(call.request.data) > resp.MaxRequestSize {
+		return Reply{}, newArgumentError("the request has %d bytes, the maximum request size is %d", len(call.request.data), resp.MaxRequestSize)
+	}
+	return call.run(ctx, shard)
+}
+
+func (c *call) run(ctx context.Context, shard *shard) (Reply, error) {
+	if err := ctx.Err(); err != nil {
+		return Reply{}, notExecutedError{err}
+	}
+	c.request.handler = c
+	if err := shard.submit(&c.request); err != nil {
+		return Reply{}, err
+	}
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		if err := shard.cancel(&c.request, ctx.Err()); err != nil {
+			return Reply{}, err // a queue still refers to c, so it is not reused
+		}
+		<-c.done
+	}
+	reply, err := c.reply, c.err
+	if cap(c.request.data) <= maxPooledSize {
+		c.reply, c.err = Reply{}, nil
+		callPool.Put(c)
+	}
+	return reply, err
+}

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/routing"
+)
+
+// needsSearch requires the mutex. An idle shard sends no probes.
+func (s *shard) needsSearch() bool {
+	return s.locator.IsSearching() && s.reads.pendingCount+s.writes.pendingCount > 0 && s.closeCause == nil
+}
+
+// startSearch requires the mutex.
+func (s *shard) startSearch() {
+	if !s.hasSearch && s.needsSearch() {
+		s.hasSearch = true
+		s.client.goroutines.Go(s.searchLeader)
+	}
+}
+
+// reportFailure requires the mutex.
+func (s *shard) reportFailure(address, redirect string) {
+	s.locator.ReportFailure(address, redirect)
+	s.signalSearch()
+	s.startSearch()
+}
+
+func (s *shard) signalSearch() {
+	select {
+	case s.searchSignal <- struct{}{}:
+	default:
+	}
+}
+
+// searchLeader sends the probes that the locator asks for, until it asks for no more.
+func (s *shard) searchLeader() {
+	ctx, cancel := context.WithCancel(s.ctx)
+	connections := map[string]*respconn.Conn{}
+	var probes sync.WaitGroup
+	defer func() {
+		cancel()
+		probes.Wait()
+		for _, connection := range connections {
+			connection.Close()
+		}
+	}()
+	startTime := s.client.readClock()
+	for {
+		address, delay, isNeeded := s.beginProbe()
+		if !isNeeded {
+			return
+		}
+		if address != "" {
+			if connections[address] == nil {
+				connections[address] = &respconn.Conn{Address: address, Dial: s.client.options.DialConnection}
+			}
+			connection := connections[address]
+			probes.Go(func() { s.probeMember(ctx, connection) })
+		}
+		if s.client.readClock()-startTime > slotMapRefreshInterval {
+			select { // the shard may have new members
+			case s.client.refreshRequests <- struct{}{}:
+			default:
+			}
+		}
+		select {
+		case <-s.searchSignal:
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (s *shard) beginProbe() (address string, delay time.Duration, isNeeded bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasSearch = s.needsSearch()
+	if s.hasSearch {
+		address, delay = s.locator.BeginProbe(s.client.readClock())
+	}
+	return address, delay, s.hasSearch
+}
+
+func (s *shard) probeMember(ctx context.Context, connection *respconn.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, routing.ReadTimeout)
+	defer cancel()
+	reply, _ := connection.Execute(ctx, "EXISTS", s.probeKey) // an error leaves reply empty, which proves nothing
+	redirect, _ := routing.ParseMoved(reply.Bytes, connection.Address)
+	s.mutex.Lock()
+	defer s.unlockAndDeliver()
+	if s.locator.EndProbe(connection.Address, reply.Kind == resp.KindInteger, redirect) {
+		s.adoptLeader(connection.Address)
+	}
+	s.signalSearch()
+}
+
+// adoptLeader requires the mutex.
+func (s *shard) adoptLeader(leader string) {
+	for _, connection := range slices.Backward(s.connections) {
+		if connection.address != leader {
+			connection.retire()
+		}
+	}
+	for _, pipeline := range s.getPipelines() {
+		s.dispatch(pipeline)
+	}
+}
