@@ -4,6 +4,7 @@ package topology
 
 import (
 	"cmp"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -99,6 +100,15 @@ func (c *Cluster) GetMachineNodes(name string) []Node {
 		}
 	}
 	return nodes
+}
+
+// FindMachineNodes is GetMachineNodes for a name from a user. It fails if there is no such node.
+func (c *Cluster) FindMachineNodes(name string) ([]Node, error) {
+	nodes := c.GetMachineNodes(name)
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("machine %q has no nodes; the machines are %s", name, strings.Join(c.GetMachineNames(), ", "))
+	}
+	return nodes, nil
 }
 
 // GetMachineNames returns the names of the machines in file order.

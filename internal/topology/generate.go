@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ const (
 
 // Defaults of optional settings.
 const (
+	DefaultShardCount         = 4
+	DefaultReplicaCount       = 5
 	DefaultBasePort           = 7000
 	DefaultRequestTimeout     = 1500 * time.Millisecond
 	DefaultRequestIDRetention = time.Hour
@@ -59,7 +62,7 @@ func FindProfile(name string) (raft.Timing, error) {
 	return raft.Timing{}, fmt.Errorf("profile %q must be %q or %q", name, ProfileDefault, ProfileFast)
 }
 
-// Plan is the input of Generate. A zero field after ReplicaCount selects its default.
+// Plan is the input of Generate. A zero field selects its default.
 type Plan struct {
 	ShardCount   int
 	ReplicaCount int
@@ -86,6 +89,8 @@ func NewLocalMachines(count int) []Machine {
 // Generate returns a cluster with a random ID. The node at index i has ID i+1 and the ports
 // BasePort+i (client), BasePort+nodeCount+i (peer) and BasePort+2*nodeCount+i (admin).
 func Generate(plan Plan) (*Cluster, error) {
+	plan.ShardCount = cmp.Or(plan.ShardCount, DefaultShardCount)
+	plan.ReplicaCount = cmp.Or(plan.ReplicaCount, DefaultReplicaCount)
 	plan.BasePort = cmp.Or(plan.BasePort, DefaultBasePort)
 	if plan.Machines == nil {
 		plan.Machines = NewLocalMachines(min(plan.ReplicaCount, MaxReplicaCount))
@@ -150,4 +155,36 @@ func (p Plan) placeNodes() []shardTable {
 		shards[shard] = shardTable{Index: shard, PreferredLeader: leader.ID, Nodes: nodes}
 	}
 	return shards
+}
+
+// CheckMatch returns an error for each non-zero field of the plan that differs from cluster.
+func (p Plan) CheckMatch(cluster *Cluster) error {
+	failures := []error{
+		compareSetting("shard count", p.ShardCount, cluster.ShardCount),
+		compareSetting("replica count", p.ReplicaCount, cluster.ReplicaCount),
+		compareSetting("machine count", len(p.Machines), len(cluster.Machines)),
+		compareSetting("base port", p.BasePort, cluster.Nodes[0].ClientPort),
+		compareSetting("read mode", p.ReadMode, cluster.GetReadMode()),
+		compareSetting("request ID retention", p.RequestIDRetention, cluster.RequestIDRetention),
+	}
+	if p.Profile != "" {
+		timing, err := FindProfile(p.Profile)
+		failures = append(failures, err, compareSetting("timing of profile "+p.Profile, timing, cluster.Timing))
+	}
+	if p.LeaderMachine != "" {
+		nodes, err := cluster.FindMachineNodes(p.LeaderMachine)
+		if slices.ContainsFunc(nodes, func(node Node) bool { return cluster.GetPreferredLeader(node.Shard) != node.ID }) {
+			err = fmt.Errorf("leader machine %s was requested, but the cluster has other preferred leaders", p.LeaderMachine)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+func compareSetting[T comparable](name string, requested, actual T) error {
+	var zero T
+	if requested == zero || requested == actual {
+		return nil
+	}
+	return fmt.Errorf("%s %+v was requested, but the cluster has %+v", name, requested, actual)
 }

@@ -119,7 +119,7 @@ func TestGeneratePrefersLeaderMachine(t *testing.T) {
 
 func TestGenerateRejectsInvalidPlans(t *testing.T) {
 	for expected, plan := range map[string]Plan{
-		"shard count 0":    {ReplicaCount: 3},
+		"shard count -1":   {ShardCount: -1},
 		"replica count 10": {ShardCount: 1, ReplicaCount: 10},
 		"machine count 2":  {ShardCount: 1, ReplicaCount: 3, Machines: NewLocalMachines(2)},
 		"base port 65000":  {ShardCount: 64, ReplicaCount: 5, BasePort: 65000},
