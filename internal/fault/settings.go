@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 )
 
@@ -38,16 +39,8 @@ type Settings struct {
 	Links []LinkRule `json:"links,omitempty"`
 }
 
-// ClockSettings distorts one clock source. No change of them moves the clock backwards.
-type ClockSettings struct {
-	// Skew is the error of the rate: -0.005 is 0.5% slow.
-	Skew float64 `json:"skew,omitzero"`
-	// Step is the sum of all forward steps. Raising it steps the clock by the difference;
-	// lowering it has no effect on the clock.
-	Step time.Duration `json:"step_ns,omitzero"`
-	// IsFrozen stops the clock. Afterwards it continues from the value at which it stopped.
-	IsFrozen bool `json:"is_frozen,omitzero"`
-}
+// ClockSettings distorts one clock source.
+type ClockSettings = clock.Distortion
 
 // DiskSettings are the faults of the node's data directory.
 type DiskSettings struct {
