@@ -1,0 +1,225 @@
+package kv
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/defect"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/slot"
+)
+
+const (
+	// keyExpiryGranularity bounds the number of expiry times that one step of log time can pass.
+	keyExpiryGranularity = time.Millisecond
+	// cohortsPerRetention divides the retention into the granularity of request expiry times.
+	cohortsPerRetention = 1024
+)
+
+// Apply executes a value of AppendCommand at the current log time. It returns an error, and
+// changes nothing, only if the command cannot be decoded.
+func (s *State) Apply(encoded []byte, result *Result) error {
+	if err := DecodeCommand(encoded, &s.command); err != nil {
+		return fmt.Errorf("decode command of %d bytes: %w", len(encoded), err)
+	}
+	// Each command frees more than it adds, so memory stays bounded however rarely Maintain runs.
+	const sweepBudgetPerKey = 8
+	s.sweep(sweepBudgetPerKey * len(s.command.Keys))
+	*result = s.execute(&s.command)
+	return nil
+}
+
+func (s *State) execute(command *Command) Result {
+	if command.Validate() != nil {
+		return Result{Kind: ResultInvalid}
+	}
+	switch command.Op {
+	case OpSet:
+		return s.executeSet(command)
+	case OpMSet:
+		return s.executeMSet(command)
+	case OpDel:
+		return s.executeDel(command)
+	case OpDelIfEq:
+		return s.executeDelIfEq(command)
+	case OpIncrBy:
+		return s.executeIncrBy(command)
+	case OpExpire:
+		return s.executeExpire(command)
+	case OpPersist:
+		return s.executePersist(command)
+	default:
+		return s.executeRequest(command)
+	}
+}
+
+func newIntegerResult(value int64) Result { return Result{Kind: ResultInteger, Integer: value} }
+
+func (s *State) executeSet(command *Command) Result {
+	lookup := s.keys.find(command.Keys[0])
+	previous, expiry := lookup.getVisible()
+	isAllowed := command.Condition == ConditionNone ||
+		command.Condition == ConditionIfAbsent && !lookup.isLive ||
+		command.Condition == ConditionIfPresent && lookup.isLive ||
+		command.Condition == ConditionIfEqual && lookup.hasValue(command.Expected)
+
+	result := Result{Kind: ResultNil}
+	if command.ReturnsPrevious && lookup.isLive {
+		s.previousValue = append(s.previousValue[:0], previous...)
+		result = Result{Kind: ResultBulk, Value: s.previousValue}
+	} else if !command.ReturnsPrevious && isAllowed {
+		result.Kind = ResultOK
+	}
+	if !isAllowed {
+		return result
+	}
+	if command.TTL > 0 {
+		expiry = computeExpiry(s.keys.now, command.TTL, keyExpiryGranularity)
+	} else if !command.KeepsTTL {
+		expiry = noExpiry
+	}
+	s.keys.put(&lookup, command.Keys[0], command.Values[0], expiry)
+	return result
+}
+
+func (s *State) executeMSet(command *Command) Result {
+	for i, key := range command.Keys {
+		lookup := s.keys.find(key)
+		s.keys.put(&lookup, key, command.Values[i], noExpiry)
+	}
+	return Result{Kind: ResultOK}
+}
+
+func (s *State) executeDel(command *Command) Result {
+	var deletedCount int64
+	for _, key := range command.Keys {
+		if lookup := s.keys.find(key); lookup.isLive {
+			s.keys.remove(&lookup)
+			deletedCount++
+		}
+	}
+	return newIntegerResult(deletedCount)
+}
+
+func (s *State) executeDelIfEq(command *Command) Result {
+	lookup := s.keys.find(command.Keys[0])
+	if !lookup.hasValue(command.Expected) {
+		return newIntegerResult(0)
+	}
+	s.keys.remove(&lookup)
+	return newIntegerResult(1)
+}
+
+func (s *State) executeIncrBy(command *Command) Result {
+	lookup := s.keys.find(command.Keys[0])
+	text, _ := lookup.getVisible()
+	current, isInteger := ParseInteger(text)
+	if lookup.isLive && !isInteger {
+		return Result{Kind: ResultNotInteger}
+	}
+	sum, isValid := addIntegers(current, command.Amount)
+	if !isValid {
+		return Result{Kind: ResultOverflow}
+	}
+	s.putInteger(&lookup, command.Keys[0], sum)
+	return newIntegerResult(sum)
+}
+
+// putInteger stores value and keeps the expiry time of key.
+func (s *State) putInteger(lookup *keyLookup, key []byte, value int64) {
+	var buffer [20]byte
+	_, expiry := lookup.getVisible()
+	s.keys.put(lookup, key, strconv.AppendInt(buffer[:0], value, 10), expiry)
+}
+
+func (s *State) executeExpire(command *Command) Result {
+	lookup := s.keys.find(command.Keys[0])
+	value, oldExpiry := lookup.getVisible()
+	newExpiry := s.keys.now
+	if command.TTL > 0 {
+		newExpiry = computeExpiry(s.keys.now, command.TTL, keyExpiryGranularity)
+	}
+	if !lookup.isLive || command.ExpireFlags&^findSatisfiedFlags(oldExpiry, newExpiry) != 0 {
+		return newIntegerResult(0)
+	}
+	if command.TTL > 0 {
+		s.keys.put(&lookup, command.Keys[0], value, newExpiry)
+	} else {
+		s.keys.remove(&lookup)
+	}
+	return newIntegerResult(1)
+}
+
+func findSatisfiedFlags(oldExpiry, newExpiry raft.LogTime) ExpireFlags {
+	switch {
+	case oldExpiry == noExpiry:
+		return ExpireIfPersistent | ExpireIfLess
+	case newExpiry < oldExpiry:
+		return ExpireIfVolatile | ExpireIfLess
+	case newExpiry > oldExpiry:
+		return ExpireIfVolatile | ExpireIfGreater
+	default:
+		return ExpireIfVolatile
+	}
+}
+
+func (s *State) executePersist(command *Command) Result {
+	lookup := s.keys.find(command.Keys[0])
+	value, expiry := lookup.getVisible()
+	if expiry == noExpiry {
+		return newIntegerResult(0)
+	}
+	s.keys.put(&lookup, command.Keys[0], value, noExpiry)
+	return newIntegerResult(1)
+}
+
+// executeRequest executes a debit or a credit, unless its request ID is remembered.
+func (s *State) executeRequest(command *Command) Result {
+	key := command.Keys[0]
+	current := request{digest: computeRequestDigest(key, command.RequestID), change: command.Amount}
+	if command.Op == OpDebit {
+		current.change = -command.Amount
+	}
+	if first, found := s.requests.find(current.digest); found && !defect.NoDeduplication {
+		if first.change != current.change {
+			return Result{Kind: ResultIDConflict}
+		}
+		return first.getResult()
+	}
+	current.slot = uint16(slot.Compute(key))
+	current.outcome, current.remaining = s.changeBalance(key, current.change)
+	granularity := max(1, command.Retention/cohortsPerRetention)
+	s.requests.add(&current, computeExpiry(s.keys.now, command.Retention, granularity))
+	return current.getResult()
+}
+
+func (s *State) changeBalance(key []byte, change int64) (result outcome, remaining int64) {
+	lookup := s.keys.find(key)
+	if !lookup.isLive {
+		return outcomeNoKey, 0
+	}
+	balance, isInteger := ParseInteger(lookup.record.value)
+	if !isInteger {
+		return outcomeNotInteger, 0
+	}
+	sum, isValid := addIntegers(balance, change)
+	if !isValid || change < 0 && sum < 0 {
+		return outcomeOutOfRange, balance
+	}
+	s.putInteger(&lookup, key, sum)
+	return outcomeApproved, sum
+}
+
+func (r *request) getResult() Result {
+	switch {
+	case r.outcome == outcomeNoKey:
+		return Result{Kind: ResultNoKey}
+	case r.outcome == outcomeNotInteger:
+		return Result{Kind: ResultNotInteger}
+	case r.outcome == outcomeOutOfRange && r.change > 0:
+		return Result{Kind: ResultOverflow}
+	default:
+		return Result{Kind: ResultDecision, IsApproved: r.outcome == outcomeApproved, Integer: r.remaining}
+	}
+}

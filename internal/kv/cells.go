@@ -1,0 +1,85 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A reference to a cell is its size class above positionBits bits of position.
+const positionBits = referenceBits - 6
+
+// cellSizes lists the size classes: multiples of 8 up to 64, then four for each doubling.
+var cellSizes = func() []int {
+	sizes := []int{32, 40, 48, 56}
+	for base := 64; base <= MaxValueSize; base *= 2 {
+		sizes = append(sizes, base, base*5/4, base*6/4, base*7/4)
+	}
+	return sizes
+}()
+
+func findSizeClass(size int) int {
+	class, _ := slices.BinarySearch(cellSizes, size)
+	return class
+}
+
+func newCellReference(class, position int) reference {
+	return reference(class<<positionBits | position)
+}
+func (r reference) getClass() int    { return int(r >> positionBits) }
+func (r reference) getPosition() int { return int(r & (1<<positionBits - 1)) }
+
+// cellArray holds the cells of one size class, without gaps.
+type cellArray struct {
+	memory    region
+	cellCount int
+}
+
+// cellStore allocates the memory of key records. Only the last cell of a size class can be
+// freed, so the caller fills a gap by moving that cell, and nothing fragments. The zero value
+// is empty.
+type cellStore struct {
+	arrays      []cellArray // by size class, up to the largest that was used
+	cellCount   int
+	memoryUsage int64
+}
+
+// getCell returns the memory of a cell, valid until the next allocation or release.
+func (s *cellStore) getCell(cell reference) []byte {
+	size := cellSizes[cell.getClass()]
+	start := cell.getPosition() * size
+	return s.arrays[cell.getClass()].memory.data[start : start+size]
+}
+
+func (s *cellStore) getLastCell(class int) reference {
+	return newCellReference(class, s.arrays[class].cellCount-1)
+}
+
+func (s *cellStore) allocateCell(class int) reference {
+	for len(s.arrays) <= class {
+		s.arrays = append(s.arrays, cellArray{})
+	}
+	array := &s.arrays[class]
+	if array.cellCount == 1<<positionBits {
+		panic(fmt.Sprintf("kv: %d records of %d bytes exceed MaxMemoryUsage", array.cellCount, cellSizes[class]))
+	}
+	array.cellCount++
+	array.memory.grow(array.cellCount * cellSizes[class])
+	s.cellCount++
+	s.memoryUsage += int64(cellSizes[class])
+	return s.getLastCell(class)
+}
+
+func (s *cellStore) releaseLastCell(class int) {
+	array := &s.arrays[class]
+	array.cellCount--
+	array.memory.shrink(array.cellCount * cellSizes[class])
+	s.cellCount--
+	s.memoryUsage -= int64(cellSizes[class])
+}
+
+func (s *cellStore) free() {
+	for i := range s.arrays {
+		s.arrays[i].memory.free()
+	}
+	*s = cellStore{}
+}

@@ -1,0 +1,60 @@
+package kv
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func checkSnapshotRoundTrip(t *testing.T, state *State) {
+	restored := restoreState(t, 2, takeSnapshot(state))
+	defer restored.Close()
+	checkEqual(t, "hash", state.GetHash(), restored.GetHash())
+	checkEqual(t, "key count", len(scanAllKeys(state)), restored.CountKeys())
+}
+
+func FuzzApply(f *testing.F) {
+	f.Add(AppendCommand(nil, newSet("a", "1", time.Second)))
+	f.Add(AppendCommand(nil, newDebit("a", 1, "id")))
+	for op := range opLimit {
+		f.Add(AppendCommand(nil, &Command{Op: op, Keys: [][]byte{[]byte("a")}, Values: [][]byte{nil}}))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		state := newTestState(t, 1)
+		applyCommand(t, state, newSet("a", "100", time.Minute))
+		oldHash := state.GetHash()
+		var result Result
+		if err := state.Apply(encoded, &result); err != nil || result.Kind == ResultInvalid {
+			checkEqual(t, "hash", oldHash, state.GetHash())
+		}
+		checkSnapshotRoundTrip(t, state)
+	})
+}
+
+func FuzzRestoreChunk(f *testing.F) {
+	source := newTestState(f, 1)
+	applyCommand(f, source, newSet("a", "100", time.Minute))
+	applyCommand(f, source, newSet("b", "", 0))
+	applyCommand(f, source, newDebit("a", 1, "id"))
+	f.Add(slices.Concat(takeSnapshot(source)...))
+	f.Fuzz(func(t *testing.T, chunk []byte) {
+		if state := newTestState(t, 1); state.RestoreChunk(chunk) == nil {
+			checkSnapshotRoundTrip(t, state)
+		}
+	})
+}
+
+func FuzzParseInteger(f *testing.F) {
+	for _, text := range []string{"", "-", "0", "-0", "+1", "01", " 1", "1 ", "12", "9223372036854775807", "9223372036854775808",
+		"-9223372036854775808", "-9223372036854775809", "18446744073709551617"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		expected, expectedIsValid := parseCanonicalInteger(text)
+		actual, actualIsValid := ParseInteger([]byte(text))
+		checkEqual(t, "is valid", expectedIsValid, actualIsValid)
+		if expectedIsValid {
+			checkEqual(t, "value", expected, actual)
+		}
+	})
+}

@@ -1,0 +1,244 @@
+package kv
+
+import (
+	"fmt"
+	"iter"
+	"unsafe"
+
+	"github.com/dchest/siphash"
+)
+
+const (
+	hashBits      = 30
+	referenceBits = 64 - hashBits
+	referenceMask = 1<<referenceBits - 1
+
+	minSegmentSize = 16
+	maxSegmentSize = 2048
+	entrySize      = 8
+)
+
+// keyHash is the seeded hash of a key or a request digest. It has hashBits bits and is not 0.
+type keyHash uint32
+
+// hashSeed is a SipHash key. While it is secret, nobody can compute keys that collide.
+type hashSeed [2]uint64
+
+func (s hashSeed) computeHash(data []byte) keyHash {
+	return max(1, keyHash(siphash.Hash(s[0], s[1], data)>>referenceBits))
+}
+
+// reference locates a record in referenceBits bits. The owner of an index defines its meaning.
+type reference uint64
+
+// indexEntry packs a keyHash above a reference. 0 is an empty entry.
+type indexEntry uint64
+
+func newIndexEntry(hash keyHash, target reference) indexEntry {
+	return indexEntry(hash)<<referenceBits | indexEntry(target)
+}
+
+func (e indexEntry) getHash() keyHash        { return keyHash(e >> referenceBits) }
+func (e indexEntry) getReference() reference { return reference(e & referenceMask) }
+
+// segmentPointer names the segment that holds all hashes with one prefix of depth bits.
+type segmentPointer struct{ number, depth uint32 }
+
+// hashIndex is a multimap from keyHash to reference, by extendible hashing. The top bits of a
+// hash select a segment, and a full segment splits alone, so growth never touches more than
+// maxSegmentSize entries. Within a segment, entries are sorted by hash and each is at or after
+// its home position, with no empty entry in between. Probing never wraps, and the last entry of a
+// segment stays empty. The zero value is empty.
+type hashIndex struct {
+	memory  region
+	entries []indexEntry // a view of memory
+	// directory has 1<<depth elements.
+	directory   []segmentPointer
+	depth       uint32
+	segmentSize int
+	// entryCounts holds the number of entries in each segment.
+	entryCounts []uint16
+}
+
+// locate returns the segment of hash and the home position of hash in it.
+func (x *hashIndex) locate(hash keyHash) (pointer segmentPointer, segment []indexEntry, home int) {
+	pointer = x.directory[hash>>(hashBits-x.depth)]
+	start := int(pointer.number) * x.segmentSize
+	return pointer, x.entries[start : start+x.segmentSize], x.computeHome(hash, pointer.depth)
+}
+
+// computeHome scales the bits of hash after its prefix to a position. The end of a segment is
+// nobody's home, and takes the overflow.
+func (x *hashIndex) computeHome(hash keyHash, depth uint32) int {
+	homeCount := x.segmentSize - x.segmentSize/32 - 1
+	return int(uint64(hash<<(32-hashBits+depth)) * uint64(homeCount) >> 32)
+}
+
+// skipSmaller returns the first position from home whose entry is empty or not below hash.
+func skipSmaller(segment []indexEntry, home int, hash keyHash) int {
+	position := home
+	for segment[position] != 0 && segment[position].getHash() < hash {
+		position++
+	}
+	return position
+}
+
+// seek returns the rest of a segment. The entries with hash, if any, are at its start.
+func (x *hashIndex) seek(hash keyHash) []indexEntry {
+	if x.directory == nil {
+		return nil
+	}
+	_, segment, home := x.locate(hash)
+	return segment[skipSmaller(segment, home, hash):]
+}
+
+// findReferences yields the references that are stored with hash.
+func (x *hashIndex) findReferences(hash keyHash) iter.Seq[reference] {
+	return func(yield func(reference) bool) {
+		for _, entry := range x.seek(hash) {
+			if entry.getHash() != hash || !yield(entry.getReference()) {
+				return
+			}
+		}
+	}
+}
+
+func (x *hashIndex) insert(entry indexEntry) {
+	if x.directory == nil {
+		x.directory, x.entryCounts, x.segmentSize = []segmentPointer{{}}, []uint16{0}, minSegmentSize
+		x.growMemory()
+	}
+	for !x.tryInsert(entry) {
+		x.growSegment(entry.getHash())
+	}
+}
+
+// tryInsert returns false if the segment of entry is full.
+func (x *hashIndex) tryInsert(entry indexEntry) bool {
+	pointer, segment, home := x.locate(entry.getHash())
+	position := skipSmaller(segment, home, entry.getHash())
+	end := position
+	for segment[end] != 0 {
+		end++
+	}
+	// A load of at most 27/32 keeps runs short, and an entry below 20 bytes just after a split.
+	if end == len(segment)-1 || int(x.entryCounts[pointer.number]) >= len(segment)*27/32 {
+		return false
+	}
+	copy(segment[position+1:end+1], segment[position:end])
+	segment[position] = entry
+	x.entryCounts[pointer.number]++
+	return true
+}
+
+// growSegment doubles the room for the segment of hash. Only the first segment changes its size.
+func (x *hashIndex) growSegment(hash keyHash) {
+	pointer, segment, _ := x.locate(hash)
+	var buffer [maxSegmentSize]indexEntry
+	oldEntries := buffer[:copy(buffer[:], segment)]
+	clear(segment)
+	x.entryCounts[pointer.number] = 0
+	if x.segmentSize < maxSegmentSize {
+		x.segmentSize *= 2
+	} else {
+		x.addSegment(hash, pointer)
+	}
+	x.growMemory()
+	for _, entry := range oldEntries {
+		if entry != 0 {
+			x.insert(entry)
+		}
+	}
+}
+
+// addSegment directs the upper half of the hashes of the segment of hash to a new segment.
+func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
+	if pointer.depth == hashBits {
+		panic(fmt.Sprintf("kv: too many index entries have hash %#x", hash))
+	}
+	if pointer.depth == x.depth {
+		directory := make([]segmentPointer, 2*len(x.directory))
+		for i := range directory {
+			directory[i] = x.directory[i/2]
+		}
+		x.directory = directory
+		x.depth++
+	}
+	aliasCount := 1 << (x.depth - pointer.depth)
+	start := int(hash>>(hashBits-pointer.depth)) * aliasCount
+	for i := range aliasCount / 2 {
+		x.directory[start+i].depth++
+		x.directory[start+aliasCount/2+i] = segmentPointer{number: uint32(len(x.entryCounts)), depth: pointer.depth + 1}
+	}
+	x.entryCounts = append(x.entryCounts, 0)
+}
+
+func (x *hashIndex) growMemory() {
+	x.memory.grow(int(x.getMemoryUsage()))
+	x.entries = unsafe.Slice((*indexEntry)(unsafe.Pointer(&x.memory.data[0])), len(x.memory.data)/entrySize)
+}
+
+// findEntry returns the position of entry, which must exist.
+func (x *hashIndex) findEntry(entry indexEntry) (pointer segmentPointer, segment []indexEntry, position int) {
+	pointer, segment, position = x.locate(entry.getHash())
+	for ; segment[position] != entry; position++ {
+		if segment[position] == 0 {
+			panic(fmt.Sprintf("kv: index has no entry with hash %#x and reference %#x", entry.getHash(), entry.getReference()))
+		}
+	}
+	return pointer, segment, position
+}
+
+// redirect changes the reference of an entry.
+func (x *hashIndex) redirect(hash keyHash, source, target reference) {
+	_, segment, position := x.findEntry(newIndexEntry(hash, source))
+	segment[position] = newIndexEntry(hash, target)
+}
+
+// remove deletes entry and moves the displaced entries after it one position back.
+func (x *hashIndex) remove(entry indexEntry) {
+	pointer, segment, position := x.findEntry(entry)
+	for segment[position+1] != 0 && x.computeHome(segment[position+1].getHash(), pointer.depth) <= position {
+		segment[position] = segment[position+1]
+		position++
+	}
+	segment[position] = 0
+	x.entryCounts[pointer.number]--
+}
+
+// scan visits about count entries in hash order, beginning at start. It returns the hash at
+// which to continue, or 0 at the end. It never stops between entries with equal hashes.
+func (x *hashIndex) scan(start keyHash, count int, visit func(reference)) (next keyHash) {
+	// segmentCost is charged against count, which bounds the work in an almost empty index.
+	const segmentCost = 16
+	if x.directory == nil {
+		return 0
+	}
+	var previous keyHash
+	for ; count > 0 && start < 1<<hashBits; count -= segmentCost {
+		for _, entry := range x.seek(start) {
+			if entry == 0 {
+				continue
+			}
+			if count <= 0 && entry.getHash() != previous {
+				return entry.getHash()
+			}
+			visit(entry.getReference())
+			previous = entry.getHash()
+			count--
+		}
+		pointer, _, _ := x.locate(start)
+		suffixBits := hashBits - pointer.depth
+		start = (start>>suffixBits + 1) << suffixBits
+	}
+	return start % (1 << hashBits)
+}
+
+func (x *hashIndex) getMemoryUsage() int64 {
+	return int64(len(x.entryCounts)) * int64(x.segmentSize) * entrySize
+}
+
+func (x *hashIndex) free() {
+	x.memory.free()
+	*x = hashIndex{}
+}

@@ -1,0 +1,204 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+)
+
+// keyTable maps keys to values. An expired record stays stored, but invisible, until it is
+// overwritten or swept.
+type keyTable struct {
+	seed  hashSeed
+	now   raft.LogTime
+	index hashIndex
+	cells cellStore
+
+	// live and expired partition the stored records.
+	live, expired totals
+	schedule      expirySchedule
+	isSweeping    bool
+	sweepCursor   reference
+
+	// snapshot, if not nil, must see every cell before it changes.
+	snapshot *keySnapshot
+	scratch  []byte
+	// prefetchSum keeps the compiler from removing the loads of prefetch.
+	prefetchSum uint64
+}
+
+// keyLookup is the result of a search. It is valid until the table changes.
+type keyLookup struct {
+	hash keyHash
+	// cell and record are set if isStored.
+	cell             reference
+	record           keyRecord
+	isStored, isLive bool
+}
+
+// getVisible returns the value and the expiry time of a live key, and otherwise zero values.
+func (l *keyLookup) getVisible() (value []byte, expiry raft.LogTime) {
+	if !l.isLive {
+		return nil, noExpiry
+	}
+	return l.record.value, l.record.expiry
+}
+
+func (l *keyLookup) hasValue(expected []byte) bool {
+	return l.isLive && bytes.Equal(l.record.value, expected)
+}
+
+func (t *keyTable) readRecord(cell reference, record *keyRecord) {
+	if !record.decode(t.cells.getCell(cell)) {
+		panic(fmt.Sprintf("kv: cell %d of size class %d holds no valid record", cell.getPosition(), cell.getClass()))
+	}
+}
+
+func (t *keyTable) find(key []byte) (lookup keyLookup) {
+	lookup.hash = t.seed.computeHash(key)
+	for cell := range t.index.findReferences(lookup.hash) {
+		if t.readRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
+			lookup.cell, lookup.isStored, lookup.isLive = cell, true, !lookup.record.isExpired(t.now)
+			break
+		}
+	}
+	return lookup
+}
+
+// put stores a record. lookup is the result of find for key. value may alias the old record.
+func (t *keyTable) put(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
+	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry)
+	class := findSizeClass(len(t.scratch))
+	cell := lookup.cell
+	if lookup.isStored && cell.getClass() == class {
+		t.retireRecord(lookup)
+	} else {
+		if lookup.isStored {
+			t.remove(lookup)
+		}
+		cell = t.cells.allocateCell(class)
+		t.index.insert(newIndexEntry(lookup.hash, cell))
+	}
+	copy(t.cells.getCell(cell), t.scratch)
+	record := keyRecord{expiry: expiry, encoded: t.scratch}
+	t.updateTotals(&record, summarizeRecord(&record))
+}
+
+// remove deletes a stored record, and moves the last record of its size class into the gap.
+func (t *keyTable) remove(lookup *keyLookup) {
+	t.retireRecord(lookup)
+	t.index.remove(newIndexEntry(lookup.hash, lookup.cell))
+	class := lookup.cell.getClass()
+	if last := t.cells.getLastCell(class); last != lookup.cell {
+		var moved keyRecord
+		t.readRecord(last, &moved)
+		t.snapshot.preserveRecord(last, &moved)
+		t.index.redirect(t.seed.computeHash(moved.key), last, lookup.cell)
+		copy(t.cells.getCell(lookup.cell), moved.encoded)
+	}
+	t.cells.releaseLastCell(class)
+}
+
+// retireRecord prepares a stored record for being overwritten.
+func (t *keyTable) retireRecord(lookup *keyLookup) {
+	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
+	t.updateTotals(&lookup.record, summarizeRecord(&lookup.record).negate())
+}
+
+func summarizeRecord(record *keyRecord) totals {
+	return totals{count: 1, size: int64(len(record.encoded)), hash: xxhash.Sum64(record.encoded)}
+}
+
+func (t *keyTable) updateTotals(record *keyRecord, change totals) {
+	if record.isExpired(t.now) {
+		t.expired.add(change)
+		return
+	}
+	t.live.add(change)
+	if record.expiry != noExpiry {
+		t.schedule.add(record.expiry, change)
+	}
+}
+
+func (t *keyTable) advanceTime(now raft.LogTime) {
+	t.now = now
+	expired := t.schedule.removeExpired(now)
+	t.live.add(expired.negate())
+	t.expired.add(expired)
+}
+
+// needsSweep reports whether a pass over the cells is in progress or worthwhile. The ratio
+// bounds both the wasted memory and the work for each freed byte.
+func (t *keyTable) needsSweep() bool {
+	const liveToExpiredRatio = 32
+	return t.expired.count > 0 && (t.isSweeping || t.expired.size*liveToExpiredRatio >= t.live.size)
+}
+
+// sweep frees expired records. A unit of budget is about the work of one random memory access.
+func (t *keyTable) sweep(budget int) {
+	// The work is counted in bytes of sequential access.
+	const bytesPerUnit, inspectionCost, removalCost = 512, 64, 3 * 512
+	for remaining := budget * bytesPerUnit; remaining > 0 && t.needsSweep(); remaining -= inspectionCost {
+		class, position := t.sweepCursor.getClass(), t.sweepCursor.getPosition()
+		t.isSweeping = class < len(t.cells.arrays)
+		switch {
+		case !t.isSweeping:
+			t.sweepCursor = 0
+		case position >= t.cells.arrays[class].cellCount:
+			t.sweepCursor = newCellReference(class+1, 0)
+		default:
+			lookup := keyLookup{cell: t.sweepCursor}
+			if t.readRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) {
+				lookup.hash = t.seed.computeHash(lookup.record.key)
+				t.remove(&lookup)
+				remaining -= removalCost + cellSizes[class]
+			} else {
+				t.sweepCursor++
+			}
+		}
+	}
+	t.isSweeping = t.isSweeping && t.expired.count > 0
+}
+
+// prefetchBatchSize is about the number of cache misses that one core can overlap.
+const prefetchBatchSize = 32
+
+// prefetch loads the index entries and then the records of at most prefetchBatchSize keys. Each
+// loop has independent loads and little else, so the processor overlaps their cache misses.
+func (t *keyTable) prefetch(keys [][]byte) {
+	if t.cells.cellCount == 0 {
+		return
+	}
+	var hashes [prefetchBatchSize]keyHash
+	for i, key := range keys {
+		hashes[i] = t.seed.computeHash(key)
+	}
+	for _, hash := range hashes[:len(keys)] {
+		const typicalDisplacement = 4
+		_, segment, home := t.index.locate(hash)
+		t.prefetchSum += uint64(segment[home] + segment[min(home+typicalDisplacement, len(segment)-1)])
+	}
+	var entries [prefetchBatchSize]indexEntry
+	for i, hash := range hashes[:len(keys)] {
+		entries[i] = t.index.seek(hash)[0]
+	}
+	for i, entry := range entries[:len(keys)] {
+		if entry.getHash() == hashes[i] {
+			const cacheLineSize = 64
+			cell := t.cells.getCell(entry.getReference())
+			t.prefetchSum += uint64(cell[0] + cell[min(len(cell), cacheLineSize)-1])
+		}
+	}
+}
+
+func (t *keyTable) getMemoryUsage() int64 {
+	return t.index.getMemoryUsage() + t.cells.memoryUsage + t.schedule.getMemoryUsage()
+}
+
+func (t *keyTable) free() {
+	t.index.free()
+	t.cells.free()
+}

@@ -1,0 +1,95 @@
+package kv
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxHeapRegionSize is the size up to which a region stays on the Go heap, so that a small
+	// State needs no system call.
+	maxHeapRegionSize = 64 << 10
+	hugePageSize      = 2 << 20
+	// minHugeRegionSize is the capacity from which a region asks for huge pages. The unused
+	// part of its last huge page is resident, which a smaller region cannot afford.
+	minHugeRegionSize = 4 * hugePageSize
+)
+
+// region is a byte array that grows without copying: the kernel moves page table entries
+// instead. The zero value is empty. Growth invalidates every slice of data.
+type region struct {
+	data []byte
+	// touchedSize is the length of the prefix of data that may be resident.
+	touchedSize int
+}
+
+// grow makes the first size bytes usable. Bytes that were never written are zero.
+func (r *region) grow(size int) {
+	r.touchedSize = max(r.touchedSize, size)
+	if size <= len(r.data) {
+		return
+	}
+	capacity := max(len(r.data), 128)
+	for capacity < size {
+		capacity *= 2
+	}
+	if r.isMapped() {
+		data, err := unix.Mremap(r.data, capacity, unix.MREMAP_MAYMOVE)
+		checkMemoryCall("mremap", capacity, err)
+		r.data = data
+	} else {
+		data := allocateMemory(capacity)
+		copy(data, r.data)
+		r.data = data
+	}
+	if capacity >= minHugeRegionSize {
+		// The advice fails only on a kernel without huge pages, where small pages work as well.
+		_ = unix.Madvise(r.data, unix.MADV_HUGEPAGE)
+	}
+}
+
+// shrink returns the memory after the first size bytes to the kernel. It keeps some slack, so
+// that a size that oscillates causes no system calls.
+func (r *region) shrink(size int) {
+	granularity := maxHeapRegionSize
+	if len(r.data) >= minHugeRegionSize && size >= hugePageSize {
+		granularity = hugePageSize
+	}
+	keptSize := roundUp(size+granularity/2, granularity)
+	if keptSize >= r.touchedSize {
+		return
+	}
+	unused := r.data[keptSize:min(len(r.data), roundUp(r.touchedSize, hugePageSize))]
+	checkMemoryCall("madvise", len(unused), unix.Madvise(unused, unix.MADV_DONTNEED))
+	r.touchedSize = keptSize
+}
+
+// free empties the region.
+func (r *region) free() {
+	if r.isMapped() {
+		checkMemoryCall("munmap", len(r.data), unix.Munmap(r.data))
+	}
+	*r = region{}
+}
+
+func (r *region) isMapped() bool { return len(r.data) > maxHeapRegionSize }
+
+func allocateMemory(size int) []byte {
+	if size <= maxHeapRegionSize {
+		return make([]byte, size)
+	}
+	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	checkMemoryCall("mmap", size, err)
+	return data
+}
+
+// checkMemoryCall panics on an error, as the Go runtime does when it is out of memory: a
+// replica cannot skip a committed command.
+func checkMemoryCall(name string, size int, err error) {
+	if err != nil {
+		panic(fmt.Sprintf("kv: %s of %d bytes failed: %v", name, size, err))
+	}
+}
+
+func roundUp(size, granularity int) int { return (size + granularity - 1) / granularity * granularity }

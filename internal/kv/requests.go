@@ -1,0 +1,206 @@
+package kv
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+// requestDigest identifies a request ID on one key: the first 128 bits of a SHA-256 digest.
+// With a billion IDs remembered, a new one collides with a probability below 1e-29.
+type requestDigest [16]byte
+
+func computeRequestDigest(key, requestID []byte) requestDigest {
+	var buffer [256]byte
+	digest := sha256.Sum256(append(wire.AppendBytes(buffer[:0], key), requestID...))
+	return requestDigest(digest[:])
+}
+
+// outcome is the remembered result of a debit or credit. The values are part of the snapshot format.
+type outcome uint8
+
+const (
+	outcomeApproved outcome = iota
+	// outcomeOutOfRange is a declined debit, or a credit that would overflow.
+	outcomeOutOfRange
+	outcomeNoKey
+	outcomeNotInteger
+	outcomeCount
+)
+
+// request is a remembered debit or credit. Memory and snapshots share its encoding:
+//
+//	[16]byte       digest
+//	uint16         slot*outcomeCount + outcome, little endian
+//	zigzag varint  change
+//	zigzag varint  remaining
+type request struct {
+	digest requestDigest
+	// slot is the hash slot of the key, which lets a restore assign the request to another shard.
+	slot    uint16
+	outcome outcome
+	// change is the amount, negated for a debit.
+	change    int64
+	remaining int64
+}
+
+const maxRequestSize = len(requestDigest{}) + 2 + 2*binary.MaxVarintLen64
+
+func appendRequest(buffer []byte, r *request) []byte {
+	buffer = append(buffer, r.digest[:]...)
+	buffer = binary.LittleEndian.AppendUint16(buffer, r.slot*uint16(outcomeCount)+uint16(r.outcome))
+	return appendInt(appendInt(buffer, r.change), r.remaining)
+}
+
+func readRequest(reader *wire.Reader) (r request) {
+	prefix := reader.ReadFixed(len(r.digest) + 2)
+	if prefix == nil {
+		return r
+	}
+	packed := binary.LittleEndian.Uint16(prefix[len(r.digest):])
+	r.digest, r.slot, r.outcome = requestDigest(prefix), packed/uint16(outcomeCount), outcome(packed%uint16(outcomeCount))
+	r.change = readInt(reader)
+	r.remaining = readInt(reader)
+	return r
+}
+
+// requestBlockSize is the unit in which the queue of requests is allocated and freed.
+const requestBlockSize = 512 << 10
+
+// queueOffset counts the bytes that have ever entered the queue. Its low bits are the reference.
+type queueOffset int64
+
+// advance returns the offset of the request that follows size bytes. No request spans two blocks.
+func (o queueOffset) advance(size int) queueOffset {
+	o += queueOffset(size)
+	if room := requestBlockSize - o%requestBlockSize; int(room) < maxRequestSize {
+		o += room
+	}
+	return o
+}
+
+// cohort summarizes consecutive requests with one expiry time.
+type cohort struct {
+	expiry raft.LogTime
+	end    queueOffset
+	totals
+}
+
+// requestTable remembers requests in a queue that is ordered by expiry time, so a request stores
+// no time of its own, and memory is freed in whole blocks.
+type requestTable struct {
+	seed   hashSeed
+	index  hashIndex
+	blocks []region
+	// The requests in [storedStart, liveStart) have expired but are still indexed. cohorts
+	// partition the rest, [liveStart, end).
+	storedStart, liveStart, end queueOffset
+	cohorts                     []cohort
+	live                        totals
+
+	// snapshot, if not nil, pins the requests that it has yet to copy.
+	snapshot *requestSnapshot
+}
+
+func (t *requestTable) getBlock(offset queueOffset) *region {
+	return &t.blocks[offset/requestBlockSize-t.storedStart/requestBlockSize]
+}
+
+// readAt returns the request at offset, and its encoding.
+func (t *requestTable) readAt(offset queueOffset) (request, []byte) {
+	data := t.getBlock(offset).data[offset%requestBlockSize:]
+	reader := wire.NewReader(data)
+	stored := readRequest(&reader)
+	return stored, data[:len(data)-reader.Len()]
+}
+
+func (t *requestTable) newIndexEntry(digest requestDigest, offset queueOffset) indexEntry {
+	return newIndexEntry(t.seed.computeHash(digest[:]), reference(offset&referenceMask))
+}
+
+// find returns the live request with digest.
+func (t *requestTable) find(digest requestDigest) (request, bool) {
+	for target := range t.index.findReferences(t.seed.computeHash(digest[:])) {
+		offset := t.storedStart + (queueOffset(target)-t.storedStart)&referenceMask
+		if offset < t.liveStart {
+			continue
+		}
+		if stored, _ := t.readAt(offset); stored.digest == digest {
+			return stored, true
+		}
+	}
+	return request{}, false
+}
+
+// add remembers r until expiry, or until the previous request expires if that is later.
+func (t *requestTable) add(r *request, expiry raft.LogTime) {
+	if t.end-t.storedStart >= referenceMask {
+		panic(fmt.Sprintf("kv: %d bytes of request IDs exceed MaxMemoryUsage", t.end-t.storedStart))
+	}
+	var buffer [maxRequestSize]byte
+	encoded := appendRequest(buffer[:0], r)
+	start := int(t.end % requestBlockSize)
+	if start == 0 {
+		t.blocks = append(t.blocks, region{})
+	}
+	block := t.getBlock(t.end)
+	if t.end < requestBlockSize {
+		block.grow(start + len(encoded))
+	} else {
+		block.grow(requestBlockSize)
+	}
+	copy(block.data[start:], encoded)
+	t.index.insert(t.newIndexEntry(r.digest, t.end))
+	t.end = t.end.advance(len(encoded))
+
+	if len(t.cohorts) == 0 || t.cohorts[len(t.cohorts)-1].expiry < expiry {
+		t.cohorts = append(t.cohorts, cohort{expiry: expiry})
+	}
+	last := &t.cohorts[len(t.cohorts)-1]
+	// The odd factor makes the hash depend on the expiry time and loses none of its bits.
+	change := totals{count: 1, hash: xxhash.Sum64(encoded) * (2*uint64(last.expiry) + 1)}
+	last.end = t.end
+	last.add(change)
+	t.live.add(change)
+}
+
+func (t *requestTable) advanceTime(now raft.LogTime) {
+	for len(t.cohorts) > 0 && t.cohorts[0].expiry <= now {
+		t.liveStart = t.cohorts[0].end
+		t.live.add(t.cohorts[0].negate())
+		t.cohorts = t.cohorts[1:]
+	}
+}
+
+func (t *requestTable) needsSweep() bool {
+	return t.storedStart < t.liveStart && !t.snapshot.isPinned(t.storedStart)
+}
+
+// sweep frees up to count expired requests.
+func (t *requestTable) sweep(count int) {
+	for ; count > 0 && t.needsSweep(); count-- {
+		stored, encoded := t.readAt(t.storedStart)
+		t.index.remove(t.newIndexEntry(stored.digest, t.storedStart))
+		t.storedStart = t.storedStart.advance(len(encoded))
+		if t.storedStart%requestBlockSize == 0 {
+			t.blocks[0].free()
+			t.blocks = t.blocks[1:]
+		}
+	}
+}
+
+func (t *requestTable) getMemoryUsage() int64 {
+	return t.index.getMemoryUsage() + int64(t.end-t.storedStart)
+}
+
+func (t *requestTable) free() {
+	t.index.free()
+	for i := range t.blocks {
+		t.blocks[i].free()
+	}
+}

@@ -1,0 +1,149 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/bellhaven-pay/leasekv/internal/defect"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+const snapshotVersion = 1
+
+// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, the keys in
+// any order, the requests in order of expiry, and a trailer. A chunk holds whole elements.
+type RecordKind uint8
+
+// The values are part of the snapshot format.
+const (
+	// RecordHeader is followed by the version and the log time, as varints.
+	RecordHeader RecordKind = iota + 1
+	// RecordKey is followed by a keyRecord.
+	RecordKey
+	// RecordRequest is followed by an expiry time as a varint, a little-endian uint16 count, and
+	// that many requests.
+	RecordRequest
+	// RecordTrailer is followed by the state hash, as a little-endian uint64.
+	RecordTrailer
+)
+
+// Record is one item of a snapshot.
+type Record struct {
+	Kind RecordKind
+	// Key and Value are set in a RecordKey, and alias the chunk.
+	Key, Value []byte
+	// Time is the log time of the snapshot in a RecordHeader. Otherwise it is the expiry time on
+	// the same clock, or 0 for none.
+	Time raft.LogTime
+
+	request request
+	hash    uint64
+}
+
+// GetSlot returns the hash slot of the key that a RecordKey or RecordRequest belongs to.
+func (r *Record) GetSlot() int {
+	if r.Kind == RecordRequest {
+		return int(r.request.slot)
+	}
+	return slot.Compute(r.Key)
+}
+
+// DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error. The
+// record is reused between calls. A chunk can be decoded without the chunks before it.
+func DecodeSnapshotChunk(chunk []byte, visit func(*Record) error) error {
+	reader := wire.NewReader(chunk)
+	var record Record
+	for reader.Len() > 0 {
+		record = Record{Kind: RecordKind(reader.ReadFixed(1)[0])}
+		count := readElement(&reader, chunk[len(chunk)-reader.Len():], &record)
+		for range count {
+			if record.Kind == RecordRequest {
+				record.request = readRequest(&reader)
+			}
+			if reader.Err() != nil {
+				break
+			}
+			visited := record.Time
+			if err := visit(&record); err != nil {
+				return err
+			}
+			record.Time = visited // visit may shift the time, which the next request shares.
+		}
+	}
+	return reader.Err()
+}
+
+// readElement reads an element, except its requests, and returns the number of its records.
+// unread holds the remaining bytes of reader.
+func readElement(reader *wire.Reader, unread []byte, record *Record) (count int) {
+	switch record.Kind {
+	case RecordHeader:
+		if version := reader.ReadUint(); version != snapshotVersion {
+			reader.Fail("snapshot version %d is not the supported version %d", version, snapshotVersion)
+		}
+		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
+	case RecordKey:
+		var stored keyRecord
+		if !stored.decode(unread) {
+			reader.Fail("key record is truncated or has a field out of range")
+		}
+		reader.ReadFixed(len(stored.encoded))
+		record.Key, record.Value, record.Time = stored.key, stored.value, stored.expiry
+	case RecordRequest:
+		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
+		if field := reader.ReadFixed(2); field != nil {
+			return int(binary.LittleEndian.Uint16(field))
+		}
+	case RecordTrailer:
+		if field := reader.ReadFixed(8); field != nil {
+			record.hash = binary.LittleEndian.Uint64(field)
+		}
+	default:
+		reader.Fail("snapshot record kind %d is unknown", record.Kind)
+	}
+	return 1
+}
+
+// RestoreChunk adds the next chunk of a snapshot to a new State. With the last chunk it verifies
+// the state hash. After an error, s must be closed.
+func (s *State) RestoreChunk(chunk []byte) error {
+	return DecodeSnapshotChunk(chunk, func(record *Record) error {
+		previous := s.lastRestored
+		if (record.Kind == RecordHeader) != (previous == 0) || previous == RecordTrailer {
+			return fmt.Errorf("%w: snapshot record of kind %d follows kind %d", wire.ErrMalformed, record.Kind, previous)
+		}
+		s.lastRestored = record.Kind
+		if record.Kind == RecordHeader {
+			s.AdvanceTime(record.Time)
+		}
+		if record.Kind == RecordTrailer && record.hash != s.GetHash() {
+			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
+		}
+		return s.AddRecord(record)
+	})
+}
+
+// AddRecord adds a decoded key or request, which may come from the snapshot of another shard,
+// and ignores the other kinds. record.Time must be on the log clock of s. A request is kept at
+// least as long as those added before it.
+func (s *State) AddRecord(record *Record) error {
+	switch record.Kind {
+	case RecordKey:
+		lookup := s.keys.find(record.Key)
+		if lookup.isStored {
+			return fmt.Errorf("%w: a key of slot %d occurs twice", wire.ErrMalformed, record.GetSlot())
+		}
+		s.keys.put(&lookup, record.Key, record.Value, record.Time)
+	case RecordRequest:
+		if _, found := s.requests.find(record.request.digest); found && !defect.NoDeduplication {
+			return fmt.Errorf("%w: a request ID of slot %d occurs twice", wire.ErrMalformed, record.GetSlot())
+		}
+		if record.Time > s.keys.now {
+			s.requests.add(&record.request, record.Time)
+		}
+	}
+	return nil
+}
