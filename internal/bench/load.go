@@ -1,0 +1,208 @@
+package bench
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+const nonceSize = 10
+
+// driver moves the requests of one worker.
+type driver interface {
+	// runLoad returns once the load and all its requests have ended, or ctx has.
+	runLoad(ctx context.Context) error
+	closeConnections()
+}
+
+// Load is a prepared load. It can be run once.
+type Load struct {
+	options       Options
+	store         Store
+	cluster       *clusterStore // nil if Options.Store is set
+	hasRequestIDs bool
+	nonce         string
+	keys          *keyspace
+	checker       *checker
+	timeline      *Timeline
+	gaps          []gapDetector
+	workers       []*worker
+	drivers       []driver
+
+	preloadDuration   time.Duration
+	preloadedKeyCount atomic.Int64
+	visitedKeyCount   atomic.Int64
+
+	startTime time.Time
+	started   chan struct{}
+	endTime   atomic.Int64 // from startTime; no later request is generated
+}
+
+// Run prepares a load, runs it and closes it.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	load, err := Prepare(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer load.Close()
+	return load.Run(ctx)
+}
+
+// Prepare connects to the cluster and creates the keys that are missing. The caller must close the Load.
+func Prepare(ctx context.Context, options Options) (*Load, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	l := &Load{options: options, store: options.Store, nonce: rand.Text()[:nonceSize], started: make(chan struct{})}
+	l.endTime.Store(int64(never))
+	if options.Duration > 0 {
+		l.endTime.Store(int64(options.WarmUp + options.Duration))
+	}
+	if err := l.prepareLoad(ctx); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Load) prepareLoad(ctx context.Context) (err error) {
+	if l.store == nil {
+		if l.cluster, err = connectCluster(ctx, &l.options); err != nil {
+			return err
+		}
+		l.store = l.cluster
+	}
+	l.hasRequestIDs = l.store.HasRequestIDs()
+	if l.keys, err = newKeyspace(&l.options, l.store.FindShard); err != nil {
+		return err
+	}
+	if l.checker, err = newChecker(l.keys, l.options.ValueSize, l.getTime); err != nil {
+		return err
+	}
+	l.createWorkers()
+	preloadStart := time.Now()
+	if err := l.runPhase(PhasePreload, func() error { return l.preloadKeys(ctx) }); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	l.preloadDuration = time.Since(preloadStart)
+	if l.options.Driver == DriverLoop {
+		return l.createLoopDrivers(ctx)
+	}
+	for _, w := range l.workers {
+		l.drivers = append(l.drivers, newStoreDriver(w))
+	}
+	return nil
+}
+
+func (l *Load) createWorkers() {
+	distribution := newPopularity(l.keys, &l.options)
+	shardWeights := distribution.getShardWeights()
+	l.timeline = newTimeline(len(shardWeights), l.options.SeriesInterval)
+	l.gaps = make([]gapDetector, len(shardWeights))
+	for shard, weight := range shardWeights {
+		threshold := min(gapArrivalCount*float64(time.Second)/(l.options.ReadRate*weight), float64(never/2))
+		l.gaps[shard].shard, l.gaps[shard].threshold = shard, max(time.Duration(threshold), l.options.MinGap)
+	}
+	bursts := apportioner{total: l.options.BurstSize}
+	for index, assigned := range assignShards(shardWeights, l.options.ThreadCount) {
+		l.workers = append(l.workers, newWorker(l, index, assigned, bursts.takeShare(assigned.weight), distribution))
+	}
+}
+
+// apportioner divides total into integer shares whose rounding errors do not accumulate.
+type apportioner struct {
+	total, taken int
+	fraction     float64
+}
+
+func (a *apportioner) takeShare(fraction float64) int {
+	a.fraction += fraction
+	share := int(math.Round(a.fraction*float64(a.total))) - a.taken
+	a.taken += share
+	return share
+}
+
+// Run sends the load until its Duration has passed or Stop is called, waits for the pending requests,
+// and reads the written keys back. Ending ctx abandons all of that at once.
+//
+// The error reports that the run or its check is incomplete, and the Result then holds what was
+// seen until then. Violations and failed requests are no error: see Result.Check.
+func (l *Load) Run(ctx context.Context) (*Result, error) {
+	l.startTime = time.Now()
+	close(l.started)
+	startCPUTime := getCPUTime()
+	err := l.runPhase(PhaseLoad, func() error {
+		group, ctx := errgroup.WithContext(ctx)
+		for _, current := range l.drivers {
+			group.Go(func() error { return current.runLoad(ctx) })
+		}
+		return group.Wait()
+	})
+	l.Stop()
+	result := l.collectResult()
+	result.CPUCores = (getCPUTime() - startCPUTime).Seconds() / l.getTime().Seconds()
+	if err == nil {
+		err = l.runPhase(PhaseReadBack, func() (err error) {
+			if result.ReadBackKeyCount, err = l.readBackKeys(ctx); err != nil {
+				return fmt.Errorf("read-back: %w", err)
+			}
+			return nil
+		})
+	}
+	result.IsComplete = err == nil
+	result.Violations, result.ViolationCounts = l.checker.violations, l.checker.violationCounts
+	return result, err
+}
+
+// WaitForStart waits until Run has been called, and returns the origin of all times in the Result.
+func (l *Load) WaitForStart() time.Time {
+	<-l.started
+	return l.startTime
+}
+
+// Stop ends the load early; Run then completes its checks. It may be called from any goroutine.
+func (l *Load) Stop() {
+	var now time.Duration
+	select {
+	case <-l.started:
+		now = l.getTime()
+	default:
+	}
+	if end := l.getEndTime(); now < end {
+		l.endTime.CompareAndSwap(int64(end), int64(now))
+	}
+}
+
+// GetTimeline returns the Timeline, which may be read while the load runs.
+func (l *Load) GetTimeline() *Timeline { return l.timeline }
+
+// Close releases the connections and the checker's memory. Run must not be running.
+func (l *Load) Close() {
+	for _, current := range l.drivers {
+		current.closeConnections()
+	}
+	if l.cluster != nil {
+		l.cluster.closeClient()
+	}
+	if l.checker != nil {
+		_ = l.checker.releaseMemory() // fails only if it is already released
+	}
+	l.drivers, l.cluster = nil, nil
+}
+
+func (l *Load) getTime() time.Duration { return time.Since(l.startTime) }
+
+func (l *Load) getEndTime() time.Duration { return time.Duration(l.endTime.Load()) }
+
+// getCPUTime returns the user and system time of this process.
+func getCPUTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // cannot fail with these arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,174 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/routing"
+)
+
+const (
+	// maxIssueCount bounds the requests of one iteration, so that a late generator still reads replies.
+	maxIssueCount = 2048
+	// maxBacklogCount bounds the unsent reads, and the unsent writes, of all shards together:
+	// 20 s of peak load, in 256 MiB.
+	maxBacklogCount = 1 << 23
+	minBacklogLimit = 4096
+	// readConnectionFraction of Options.ConnectionCount carry reads, if there are reads and writes.
+	readConnectionFraction = 0.5
+	monitorInterval        = 50 * time.Millisecond
+	connectTimeout         = 30 * time.Second
+	// spareProcessorCount lets probes and progress reports run while every loop holds a processor.
+	spareProcessorCount = 2
+)
+
+// loopDriver sends one worker's requests from an event loop. Except where noted, its methods and
+// those of its routes, pipelines and connections run on that loop.
+type loopDriver struct {
+	*worker
+	loop    *eventloop.Loop
+	routes  []*route // by shard; nil for the shards of other threads
+	monitor *eventloop.Timer
+
+	isRunning    bool
+	pendingCount int
+	// unflushedTimes are the intended times of the requests of the last iteration, whose lag is
+	// known once the loop has written them.
+	unflushedTimes []time.Duration
+	argument       []byte // scratch space for a value or request ID
+	lastFailure    error  // of a connection
+
+	connected chan struct{} // closed once every connection has been open
+	stopped   chan struct{} // closed once loopErr is set
+	loopErr   error
+}
+
+// createLoopDrivers starts a loop for each worker and waits until its connections are open.
+func (l *Load) createLoopDrivers(ctx context.Context) error {
+	if err := l.cluster.discoverCluster(ctx); err != nil { // leaders may have moved during the preload
+		return err
+	}
+	if processorCount := len(l.workers) + spareProcessorCount; runtime.GOMAXPROCS(0) < processorCount {
+		runtime.GOMAXPROCS(processorCount)
+	}
+	connections := apportioner{total: l.options.ConnectionCount}
+	var drivers []*loopDriver
+	for _, w := range l.workers {
+		d, err := startLoopDriver(w, l.cluster.table, &connections)
+		if err != nil {
+			return err
+		}
+		drivers, l.drivers = append(drivers, d), append(l.drivers, d)
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for _, d := range drivers {
+		select {
+		case <-d.connected:
+		case <-d.stopped:
+			return d.loopErr
+		case <-ctx.Done():
+			d.closeConnections()
+			return fmt.Errorf("open the connections within %v: %w", connectTimeout, cmp.Or(d.lastFailure, context.Cause(ctx)))
+		}
+	}
+	return nil
+}
+
+func startLoopDriver(w *worker, table *routing.Table, connections *apportioner) (*loopDriver, error) {
+	loop, err := eventloop.New()
+	if err != nil {
+		return nil, err
+	}
+	d := &loopDriver{
+		worker: w, loop: loop, routes: make([]*route, len(table.Shards)),
+		unflushedTimes: make([]time.Duration, 0, maxIssueCount),
+		connected:      make(chan struct{}), stopped: make(chan struct{}),
+	}
+	for index, shard := range w.shards {
+		d.routes[shard] = newRoute(d, table.Shards[shard], w.weights[index], connections)
+	}
+	d.monitor = loop.NewTimer(d.checkRoutes)
+	d.monitor.Reset(0)
+	go func() {
+		defer close(d.stopped)
+		d.loopErr = loop.Run(d.issueRequests)
+		for _, shard := range d.shards {
+			d.routes[shard].closeProbes()
+		}
+	}()
+	return d, nil
+}
+
+// runLoad does not run on the loop.
+func (d *loopDriver) runLoad(ctx context.Context) error {
+	d.loop.Post(func() { d.isRunning = true })
+	select {
+	case <-d.stopped:
+		return d.loopErr
+	case <-ctx.Done():
+		d.closeConnections()
+		return context.Cause(ctx)
+	}
+}
+
+// closeConnections does not run on the loop.
+func (d *loopDriver) closeConnections() {
+	d.loop.Stop()
+	<-d.stopped
+}
+
+// readClock returns the time, and records the lag of the requests that the last iteration wrote.
+func (d *loopDriver) readClock() time.Duration {
+	if !d.isRunning {
+		return 0
+	}
+	now := d.load.getTime()
+	for _, intendedTime := range d.unflushedTimes {
+		d.recordLag(intendedTime, now)
+	}
+	d.unflushedTimes = d.unflushedTimes[:0]
+	return now
+}
+
+// issueRequests appends the requests that are due to their connections, which the loop then writes once each.
+func (d *loopDriver) issueRequests() (sleep time.Duration) {
+	if !d.isRunning {
+		return eventloop.Forever
+	}
+	now, next := d.readClock(), d.getNextTime()
+	var req request
+	for count := 0; next <= now && count < maxIssueCount; count, next = count+1, d.getNextTime() {
+		if d.generateRequest(&req, now) {
+			d.unflushedTimes = append(d.unflushedTimes, req.intendedTime)
+			d.routes[req.shard].pipelines[req.op].submitRequest(&req, now)
+		}
+	}
+	if len(d.unflushedTimes) > 0 {
+		return 0 // a sleep would begin only after the writes
+	}
+	if next == never && d.pendingCount == 0 && now >= d.load.getEndTime() {
+		d.loop.Stop()
+	}
+	return min(next-now, maxSleep)
+}
+
+func (d *loopDriver) checkRoutes() {
+	now, isConnected := d.readClock(), true
+	for _, shard := range d.shards {
+		d.routes[shard].checkTimeouts(now)
+		isConnected = isConnected && d.routes[shard].isConnected()
+	}
+	select {
+	case <-d.connected:
+	default:
+		if isConnected {
+			close(d.connected)
+		}
+	}
+	d.monitor.Reset(monitorInterval)
+}

@@ -1,0 +1,139 @@
+package bench
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/routing"
+)
+
+const (
+	// pipelinedWindow bounds the unanswered requests of a pipelined connection.
+	pipelinedWindow = 4096
+	// maxDialCount bounds a pipeline's concurrent dials, which must fit in the server's listen queue.
+	maxDialCount = 16
+)
+
+// pipeline holds the reads or the writes of one route, and their connections.
+type pipeline struct {
+	driver *loopDriver
+	route  *route
+	op     operation
+
+	// backlog holds requests that were never sent, oldest first. retries is sent first, and is
+	// bounded by the windows of the connections.
+	backlog, retries queue[request]
+	backlogLimit     int
+
+	connections []*connection      // includes retired ones that await replies
+	available   queue[*connection] // have room in their window, or have been retired since
+	window      int
+	// activeCount includes dialingCount and excludes retired connections.
+	targetCount, activeCount, dialingCount int
+
+	backOffTimer *eventloop.Timer
+	refusalCount int // back-off periods since the last answer
+}
+
+func newPipeline(r *route, op operation, connectionCount, backlogLimit int) *pipeline {
+	p := &pipeline{driver: r.driver, route: r, op: op, targetCount: connectionCount, backlogLimit: backlogLimit, window: 1}
+	if r.driver.options.ConnectionCount == 0 {
+		p.window = pipelinedWindow
+	}
+	p.backOffTimer = r.driver.loop.NewTimer(p.dispatchRequests)
+	return p
+}
+
+func (p *pipeline) isConnected() bool { return p.activeCount-p.dialingCount == p.targetCount }
+
+func (p *pipeline) submitRequest(req *request, now time.Duration) {
+	if p.backlog.count >= p.backlogLimit {
+		p.driver.failRequest(req, FailureBacklog, now)
+		return
+	}
+	p.driver.pendingCount++
+	p.backlog.push(*req)
+	p.dispatchRequests()
+}
+
+// dispatchRequests opens the missing connections and sends as many requests as the windows allow.
+func (p *pipeline) dispatchRequests() {
+	leader, isUsable := p.route.locator.GetLeader()
+	if !isUsable || p.backOffTimer.IsScheduled() {
+		return
+	}
+	for p.activeCount < p.targetCount && p.dialingCount < maxDialCount {
+		openConnection(p, leader)
+	}
+	for p.backlog.count+p.retries.count > 0 && p.available.count > 0 {
+		c := *p.available.peek()
+		switch {
+		case c.isRetired:
+		case c.isSilent():
+			// Its next reply makes it available again.
+		case p.retries.count > 0:
+			c.sendRequest(p.retries.pop())
+		default:
+			c.sendRequest(p.backlog.pop())
+		}
+		if c.isRetired || c.isSilent() || c.inFlight.count == p.window {
+			p.available.pop()
+			c.isAvailable = false
+		}
+	}
+}
+
+// retryRequest queues req again after an attempt without an answer, unless that is unsafe.
+func (p *pipeline) retryRequest(req *request, mayBeExecuted bool, now time.Duration) {
+	d := p.driver
+	req.isUncertain = req.op == opWrite && (req.isUncertain || mayBeExecuted)
+	switch {
+	case req.isUncertain && (!d.load.hasRequestIDs || d.options.ValueSize > 0):
+		p.abandonRequest(req, FailureNotResent, now)
+	case p.isExpired(req, now):
+		p.abandonRequest(req, FailureTimeout, now)
+	default:
+		d.retryCount++
+		p.retries.push(*req)
+		p.beginBackOff()
+	}
+}
+
+func (p *pipeline) abandonRequest(req *request, cause FailureCause, now time.Duration) {
+	p.driver.pendingCount--
+	p.driver.failRequest(req, cause, now)
+}
+
+func (p *pipeline) isExpired(req *request, now time.Duration) bool {
+	return now-req.intendedTime >= p.driver.options.getTimeout(p.op)
+}
+
+// beginBackOff suspends the whole pipeline, so that a refusing leader sees one burst for each delay.
+func (p *pipeline) beginBackOff() {
+	if !p.backOffTimer.IsScheduled() {
+		p.refusalCount++
+		p.backOffTimer.Reset(routing.ComputeRetryDelay(p.refusalCount))
+	}
+}
+
+// checkTimeouts ends the requests and connections that have timed out, and reports whether the
+// leader is silent or refuses requests.
+func (p *pipeline) checkTimeouts(now time.Duration) (isSuspected bool) {
+	for _, c := range slices.Backward(p.connections) { // a connection may remove itself
+		c.checkSilence()
+		isSuspected = isSuspected || c.isSilent() && !c.isRetired
+	}
+	for range p.retries.count {
+		if req := p.retries.pop(); p.isExpired(req, now) {
+			p.abandonRequest(req, FailureTimeout, now)
+		} else {
+			p.retries.push(*req)
+		}
+	}
+	for p.backlog.count > 0 && p.isExpired(p.backlog.peek(), now) {
+		p.abandonRequest(p.backlog.pop(), FailureTimeout, now)
+	}
+	p.dispatchRequests()
+	return isSuspected || p.refusalCount > 0 && p.retries.count > 0
+}
