@@ -1,0 +1,229 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// ErrProcessEnded is returned by the handles of a process that Memory has killed or stopped.
+var ErrProcessEnded = errors.New("the simulated process has ended")
+
+// Memory is the disk of one simulated machine that runs one process at a time. Its behavior is a
+// function of the seed and the calls. It is not safe for concurrent use. Paths are opaque names.
+type Memory struct {
+	random      *rand.Rand
+	directories []*memoryDirectory
+	bootNumber  uint64
+	// processNumber invalidates the handles of earlier processes.
+	processNumber uint64
+	// logicalTime is the source of timestamps and inode numbers.
+	logicalTime int64
+	capacity    int64
+
+	operationCount   int
+	stopOperation    int
+	failingOperation int
+	operationErr     error
+	syncErr          error
+}
+
+// NewMemory returns an empty disk of unlimited capacity.
+func NewMemory(seed uint64) *Memory {
+	return &Memory{random: rand.New(rand.NewPCG(seed, 0)), bootNumber: seed << 16, capacity: math.MaxInt64}
+}
+
+func (m *Memory) advanceTime() int64 {
+	m.logicalTime++
+	return m.logicalTime
+}
+
+// findDirectory creates the directory if it is missing.
+func (m *Memory) findDirectory(path string) *memoryDirectory {
+	for _, directory := range m.directories {
+		if directory.path == path {
+			return directory
+		}
+	}
+	directory := &memoryDirectory{path: path, inode: uint64(m.advanceTime())}
+	m.directories = append(m.directories, directory)
+	return directory
+}
+
+// LockDirectory implements FS.
+func (m *Memory) LockDirectory(path string) (Directory, error) {
+	directory := m.findDirectory(path)
+	if directory.isLocked {
+		return nil, ErrLocked
+	}
+	directory.isLocked = true
+	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, directory: directory}, nil
+}
+
+// link is one entry of a directory.
+type link struct {
+	name string
+	file *memoryFile
+}
+
+// linkTable is sorted by name.
+type linkTable []link
+
+func (t linkTable) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(t, name, func(entry link, name string) int { return strings.Compare(entry.name, name) })
+}
+
+func (t linkTable) findFile(operation, name string) (*memoryFile, error) {
+	index, found := t.search(name)
+	if !found {
+		return nil, &fs.PathError{Op: operation, Path: name, Err: fs.ErrNotExist}
+	}
+	return t[index].file, nil
+}
+
+// applyChange makes change.name the only name of change.file. An empty name removes the file.
+func (t linkTable) applyChange(change link) linkTable {
+	t = slices.DeleteFunc(t, func(entry link) bool { return entry.file == change.file || entry.name == change.name })
+	if change.name == "" {
+		return t
+	}
+	index, _ := t.search(change.name)
+	return slices.Insert(t, index, change)
+}
+
+type memoryDirectory struct {
+	path            string
+	inode           uint64
+	isLocked        bool
+	links           linkTable
+	syncedLinks     linkTable
+	unsyncedChanges []link
+}
+
+func (d *memoryDirectory) recordChange(change link) {
+	d.links = d.links.applyChange(change)
+	d.unsyncedChanges = append(d.unsyncedChanges, change)
+}
+
+func (d *memoryDirectory) syncLinks() {
+	d.syncedLinks = append(d.syncedLinks[:0], d.links...)
+	d.unsyncedChanges = nil
+}
+
+// handle is the part that open files and directories share.
+type handle struct {
+	memory        *Memory
+	processNumber uint64
+	isClosed      bool
+}
+
+func (h *handle) checkOpen() error {
+	if h.processNumber != h.memory.processNumber || h.memory.IsStopped() {
+		return ErrProcessEnded
+	}
+	if h.isClosed {
+		return fs.ErrClosed
+	}
+	return nil
+}
+
+// beginOperation counts an operation that modifies the disk, and returns the injected error.
+func (h *handle) beginOperation(isSync bool) error {
+	if err := h.checkOpen(); err != nil {
+		return err
+	}
+	m := h.memory
+	m.operationCount++
+	switch {
+	case m.IsStopped():
+		return ErrProcessEnded
+	case m.operationCount == m.failingOperation:
+		return m.operationErr
+	case isSync && m.syncErr != nil:
+		err := m.syncErr
+		m.syncErr = nil
+		return err
+	}
+	return nil
+}
+
+type directoryHandle struct {
+	handle
+	directory *memoryDirectory
+}
+
+// GetLockKey reports another device number in every boot, as a real kernel may.
+func (h *directoryHandle) GetLockKey() LockKey {
+	bootNumber := h.memory.bootNumber
+	return LockKey{BootID: strconv.FormatUint(bootNumber, 16), Device: bootNumber, Inode: h.directory.inode}
+}
+
+func (h *directoryHandle) List() ([]string, error) {
+	if err := h.checkOpen(); err != nil {
+		return nil, err
+	}
+	return h.memory.ListFiles(h.directory.path), nil
+}
+
+func (h *directoryHandle) Create(name string) (File, error) {
+	if err := h.beginOperation(false); err != nil {
+		return nil, err
+	}
+	if !h.memory.hasSpace(1) {
+		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
+	}
+	file := h.memory.createFile()
+	h.directory.recordChange(link{name, file})
+	return &fileHandle{handle: h.handle, name: name, file: file}, nil
+}
+
+func (h *directoryHandle) Open(name string) (File, error) {
+	if err := h.checkOpen(); err != nil {
+		return nil, err
+	}
+	file, err := h.directory.links.findFile("open", name)
+	if err != nil {
+		return nil, err
+	}
+	return &fileHandle{handle: h.handle, name: name, file: file}, nil
+}
+
+func (h *directoryHandle) Rename(oldName, newName string) error {
+	return h.relinkFile("rename", oldName, newName)
+}
+
+func (h *directoryHandle) Remove(name string) error { return h.relinkFile("remove", name, "") }
+
+func (h *directoryHandle) relinkFile(operation, oldName, newName string) error {
+	if err := h.beginOperation(false); err != nil {
+		return err
+	}
+	file, err := h.directory.links.findFile(operation, oldName)
+	if err != nil {
+		return err
+	}
+	file.attributes.ChangeTime = h.memory.advanceTime()
+	h.directory.recordChange(link{newName, file})
+	return nil
+}
+
+func (h *directoryHandle) Sync() error {
+	if err := h.beginOperation(true); err != nil {
+		return err
+	}
+	h.directory.syncLinks()
+	return nil
+}
+
+func (h *directoryHandle) Close() error {
+	if err := h.checkOpen(); err != nil {
+		return err
+	}
+	h.isClosed, h.directory.isLocked = true, false
+	return nil
+}

@@ -1,0 +1,104 @@
+// Package vfs is the file system interface of the storage layer. OS is the real file system, and
+// Memory is a deterministic one that injects crashes, errors and damage.
+//
+// All I/O is direct: it bypasses the page cache, so a read never returns data that exists only
+// there. Offsets, lengths and buffer addresses are multiples of BlockSize; see AllocateBlocks.
+package vfs
+
+import (
+	"errors"
+	"unsafe"
+)
+
+const (
+	// SectorSize is the unit that a disk writes atomically.
+	SectorSize = 512
+	// BlockSize is the unit of I/O, and the largest supported physical sector.
+	BlockSize = 4096
+)
+
+// ErrLocked means that another process holds the lock on a directory.
+var ErrLocked = errors.New("locked by another process")
+
+// FS gives access to directories.
+type FS interface {
+	// LockDirectory durably creates the directory if it is missing, and locks it exclusively
+	// until Directory.Close or the end of the process.
+	LockDirectory(path string) (Directory, error)
+}
+
+// Directory is a locked directory. Its changes are durable only after Sync. An error for a
+// missing file matches fs.ErrNotExist.
+type Directory interface {
+	// GetLockKey returns the kernel boot ID and the device and inode numbers of the directory.
+	GetLockKey() LockKey
+	// List returns the names of the entries in ascending order.
+	List() ([]string, error)
+	// Create returns an empty file with a new inode. It replaces any file of that name.
+	Create(name string) (File, error)
+	Open(name string) (File, error)
+	// Rename atomically replaces newName.
+	Rename(oldName, newName string) error
+	// Remove deletes a name. Open files stay readable.
+	Remove(name string) error
+	Sync() error
+	Close() error
+}
+
+// LockKey identifies a directory lock within one kernel boot.
+type LockKey struct {
+	BootID        string
+	Device, Inode uint64
+}
+
+// File is an open file.
+type File interface {
+	// ReadAt returns fewer than len(buffer) bytes, and no error, only at the end of the file.
+	ReadAt(buffer []byte, offset int64) (int, error)
+	// WriteAt writes data. Until Sync, a power loss may keep any subset of its sectors.
+	WriteAt(data []byte, offset int64) error
+	// WriteDurably writes data with the semantics of O_DSYNC: timestamps are not synced.
+	WriteDurably(data []byte, offset int64) error
+	// Sync makes data and attributes durable.
+	Sync() error
+	Stat() (Attributes, error)
+	Close() error
+}
+
+// Attributes describes a file. Times are in nanoseconds, and only their equality is meaningful.
+type Attributes struct {
+	Size  int64
+	Inode uint64
+	// BirthTime is 0 if the file system records none.
+	BirthTime int64
+	// ModifyTime is set by a write, and by any program that preserves timestamps.
+	ModifyTime int64
+	// ChangeTime is set by a write and by any change of attributes. Only the kernel chooses it.
+	ChangeTime int64
+}
+
+// RoundUpToBlock returns the smallest multiple of BlockSize that is at least size.
+func RoundUpToBlock[T int | int64](size T) T { return (size + BlockSize - 1) &^ (BlockSize - 1) }
+
+// AllocateBlocks returns a zeroed buffer for direct I/O, of size rounded up to BlockSize.
+func AllocateBlocks(size int) []byte {
+	size = RoundUpToBlock(size)
+	// The allocator aligns most multiples of BlockSize by itself.
+	if buffer := make([]byte, size); getMisalignment(buffer) == 0 {
+		return buffer
+	}
+	buffer := make([]byte, size+BlockSize)
+	start := (BlockSize - getMisalignment(buffer)) % BlockSize
+	return buffer[start : start+size : start+size]
+}
+
+func getMisalignment(buffer []byte) int {
+	if cap(buffer) == 0 {
+		return 0
+	}
+	return int(getAddress(buffer) % BlockSize)
+}
+
+// getAddress is a variable so that escape analysis allocates its argument on the heap:
+// a buffer on the stack could move.
+var getAddress = func(buffer []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) }
