@@ -1,0 +1,194 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/vfs"
+)
+
+const (
+	// maxRetainedBufferSize bounds the buffers that are kept between batches.
+	maxRetainedBufferSize = 2 << 20
+	// reportedCause applies when a Write, not this package, sets IsRecovering.
+	reportedCause = "the node holds less than it acknowledged to its leader"
+)
+
+// logWriter appends batches, one at a time. All its methods run on the event loop.
+type logWriter struct {
+	store *Store
+	// segments mirrors the manifest. Those after activeIndex are prepared and still blank.
+	segments    []*segment
+	activeIndex int
+	// offset and nextBatch are the position in the active segment and the number of the next batch.
+	offset    int64
+	nextBatch uint64
+	// err is the first error of a write or of background work. It is final.
+	err error
+
+	// These fields describe the synced log.
+	state     raft.HardState
+	snapshot  raft.Position
+	lastIndex raft.Index
+
+	pending         pendingBatch
+	payload, blocks []byte
+	// onWritten is the method value of finishBatch, allocated once.
+	onWritten func(error)
+
+	maintenance
+}
+
+// pendingBatch is the batch between Append and its completion.
+type pendingBatch struct {
+	// done is nil if there is none.
+	done func(error)
+	// isWaiting is true while no segment has room for the batch.
+	isWaiting     bool
+	state         raft.HardState
+	recoveryCause string
+	adopted       snapshotFile
+	lastIndex     raft.Index
+	discardsLog   bool
+	// maxIndex is that of the batch's own entries.
+	maxIndex raft.Index
+}
+
+func (w *logWriter) start(store *Store, contents *Contents) {
+	w.store, w.onWritten = store, w.finishBatch
+	w.state, w.snapshot, w.lastIndex = contents.State, contents.Snapshot.Position, contents.getLastIndex()
+}
+
+// Append makes write durable, atomically, and then calls done on the event loop. It encodes write
+// before it returns and never blocks. The next Append may start once done has been called.
+//
+// A snapshot counts once a Write that names it is durable; older files are then deleted or recycled
+// in the background. Any error, also from that work, is final: the caller must end the process.
+func (s *Store) Append(write *raft.Write, done func(error)) {
+	w := &s.log
+	if w.store == nil || w.pending.done != nil {
+		panic("storage: Append was called before Load returned or before the previous Append completed")
+	}
+	if w.err == nil {
+		w.err = s.wrapError(w.encodeBatch(write))
+	}
+	if err := w.err; err != nil {
+		s.options.Executor.Run(func() error { return err }, done)
+		return
+	}
+	w.pending.done = done
+	w.submitBatch()
+}
+
+// encodeBatch validates write and sets w.pending and w.payload.
+func (w *logWriter) encodeBatch(write *raft.Write) error {
+	b := batch{state: write.State, commit: write.Commit, snapshot: w.snapshot, discardsLog: write.DiscardsLog, entries: write.Entries}
+	pending := pendingBatch{state: write.State, lastIndex: w.lastIndex, discardsLog: write.DiscardsLog, maxIndex: b.getLastIndex()}
+	if write.Snapshot != nil {
+		b.snapshot = write.Snapshot.Position
+		var found bool
+		if pending.adopted, found = w.store.snapshots.findFile(b.snapshot); !found || b.snapshot.Index < w.snapshot.Index {
+			return fmt.Errorf("Write.Snapshot %+v is not committed, or precedes the adopted snapshot %+v", b.snapshot, w.snapshot)
+		}
+	}
+	if write.DiscardsLog {
+		pending.lastIndex = 0
+	}
+	if len(b.entries) > 0 {
+		if limit := max(pending.lastIndex, b.snapshot.Index) + 1; b.entries[0].Index > limit {
+			return fmt.Errorf("Write.Entries starts at index %d, beyond the next index %d", b.entries[0].Index, limit)
+		}
+		pending.lastIndex = pending.maxIndex
+	}
+	if b.state.IsRecovering {
+		if b.recoveryCause = w.store.GetRecoveryCause(); b.recoveryCause == "" {
+			b.recoveryCause = reportedCause
+		}
+	}
+	pending.recoveryCause = b.recoveryCause
+	w.pending, w.payload = pending, appendBatch(w.payload[:0], &b)
+	return nil
+}
+
+// submitBatch writes the pending batch to the first segment that has room for it.
+func (w *logWriter) submitBatch() {
+	size := getFramedSize(len(w.payload))
+	for w.offset+size > w.getActive().size {
+		if w.pending.isWaiting = !w.hasPreparedSegment(); w.pending.isWaiting {
+			w.startMaintenance()
+			return
+		}
+		w.rollOver()
+	}
+	if int64(cap(w.blocks)) < size {
+		w.blocks = vfs.AllocateBlocks(int(size + size/4))
+	}
+	w.blocks = w.blocks[:size]
+	active := w.getActive()
+	framePayload(w.blocks, w.payload, active.id, w.nextBatch, w.offset)
+	w.store.options.Executor.WriteDurably(active.file, w.blocks, w.offset, w.onWritten)
+}
+
+func (w *logWriter) getActive() *segment { return w.segments[w.activeIndex] }
+
+func (w *logWriter) hasPreparedSegment() bool { return w.activeIndex+1 < len(w.segments) }
+
+func (w *logWriter) rollOver() {
+	sealed := w.getActive()
+	// Everything in the file is synced, so an error from Close loses nothing.
+	_ = sealed.file.Close()
+	sealed.file = nil
+	w.activeIndex++
+	w.offset, w.getActive().firstBatch = firstBatchOffset, w.nextBatch
+}
+
+func (w *logWriter) finishBatch(err error) {
+	if w.err == nil {
+		w.err = w.store.wrapError(err)
+	}
+	pending := w.pending
+	w.pending = pendingBatch{}
+	if w.err == nil {
+		w.recordSyncedBatch(&pending)
+		w.startMaintenance()
+	}
+	pending.done(w.err)
+}
+
+func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
+	size := int64(len(w.blocks))
+	w.offset += size
+	w.nextBatch++
+	w.state, w.lastIndex = synced.state, synced.lastIndex
+	if synced.recoveryCause != w.store.GetRecoveryCause() {
+		w.store.setRecoveryCause(synced.recoveryCause)
+	}
+	if synced.adopted.position.Index > w.snapshot.Index {
+		w.snapshot = synced.adopted.position
+		w.store.logSize.Store(0)
+		w.store.snapshotSize.Store(synced.adopted.size)
+		w.removeFiles(w.store.snapshots.dropFilesBefore(w.snapshot.Index))
+	}
+	w.store.logSize.Add(size)
+	updateMaxIndexes(w.segments[:w.activeIndex+1], synced.discardsLog, synced.maxIndex)
+	for w.obsoleteCount < w.activeIndex && w.segments[w.obsoleteCount].maxIndex <= w.snapshot.Index {
+		w.obsoleteCount++
+	}
+	if cap(w.blocks) > maxRetainedBufferSize {
+		w.payload, w.blocks = nil, nil
+	}
+}
+
+func (w *logWriter) closeFiles() error {
+	var err error
+	for _, current := range w.segments {
+		if current.file != nil {
+			err = errors.Join(err, current.file.Close())
+		}
+	}
+	if w.unfinished != nil && w.unfinished.file != nil {
+		err = errors.Join(err, w.unfinished.file.Close())
+	}
+	return err
+}
