@@ -1,0 +1,51 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func newConfigCommand() *cobra.Command {
+	var (
+		plan       topology.Plan
+		listenHost string
+	)
+	command := &cobra.Command{
+		Use:   "config [NAME=]HOST...",
+		Short: "Print a new cluster file for a list of machines",
+		Long: `Print a commented cluster file with a random cluster ID.
+
+Each argument is one machine: a host name or an IP address, optionally with a name.
+The default names are m1, m2, ... Generate the file once and copy it to every machine.`,
+		Example: "  leasekv config --shards 64 --replicas 3 --allow-insecure a=10.0.0.1 b=10.0.0.2 c=db3.internal > cluster.toml",
+		Args:    cobra.MinimumNArgs(1),
+		PreRunE: rejectExplicitZeros,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			plan.Machines = topology.NewLocalMachines(len(arguments))
+			for index, argument := range arguments {
+				name, host, hasName := strings.Cut(argument, "=")
+				if !hasName {
+					name, host = "", argument
+				}
+				plan.Machines[index] = topology.Machine{Name: cmp.Or(name, plan.Machines[index].Name), Host: host, ListenHost: listenHost}
+			}
+			cluster, err := topology.Generate(plan)
+			if err != nil {
+				return err
+			}
+			if _, err := command.OutOrStdout().Write(cluster.Format()); err != nil {
+				return fmt.Errorf("write the cluster file: %w", err)
+			}
+			return nil
+		},
+	}
+	registerPlanFlags(command.Flags(), &plan)
+	command.Flags().StringVar(&listenHost, "listen-host", "", "address that nodes bind, such as 0.0.0.0 (default: each machine's HOST)")
+	command.Flags().BoolVar(&plan.AllowInsecure, "allow-insecure", false, "set allow_insecure = true, which any address other than loopback needs")
+	return command
+}

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/spf13/pflag"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// nodeSelector is a group of flags that selects the union of some nodes.
+type nodeSelector struct {
+	ids          []uint
+	leaderShards []int
+	machines     []string
+}
+
+func (s *nodeSelector) registerFlags(flags *pflag.FlagSet, prefix, subject string) {
+	flags.UintSliceVar(&s.ids, prefix+"node", nil, subject+" the nodes with these `IDS`")
+	flags.IntSliceVar(&s.leaderShards, prefix+"leader", nil, subject+" the current leaders of these `SHARDS`")
+	flags.StringSliceVar(&s.machines, prefix+"machine", nil, subject+" all nodes of the machines with these `NAMES`")
+}
+
+// selectNodes returns the nodes in order of ID, or none if no flag was given.
+func (s *nodeSelector) selectNodes(ctx context.Context, client *admin.Client) ([]topology.Node, error) {
+	cluster := client.GetCluster()
+	var nodes []topology.Node
+	var failures []error
+	for _, id := range s.ids {
+		node, err := findNode(cluster, id)
+		nodes, failures = append(nodes, node), append(failures, err)
+	}
+	for _, name := range s.machines {
+		machineNodes, err := cluster.FindMachineNodes(name)
+		nodes, failures = append(nodes, machineNodes...), append(failures, err)
+	}
+	for _, shard := range s.leaderShards {
+		if err := checkShard(cluster, shard); err != nil {
+			return nil, err
+		}
+		leader, err := client.FindLeader(ctx, shard)
+		nodes, failures = append(nodes, leader), append(failures, err)
+	}
+	slices.SortFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.Compact(nodes), errors.Join(failures...)
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// clusterFlags locate the cluster file for commands that talk to a running cluster.
+type clusterFlags struct {
+	clusterFile   string
+	dataDirectory string
+}
+
+func (f *clusterFlags) registerFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.clusterFile, "config", "", "cluster `FILE`")
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "`DIR` of leasekv local, which contains the cluster file")
+}
+
+func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
+	switch {
+	case f.clusterFile != "":
+		return topology.Load(f.clusterFile)
+	case f.dataDirectory != "":
+		return topology.Load(supervisor.Directory(f.dataDirectory).GetClusterFile())
+	}
+	return nil, errors.New("--config FILE or --data-dir DIR is required")
+}
+
+// registerPlanFlags adds the flags that describe a new cluster. An omitted flag leaves its field
+// zero, which means the default for a new cluster and no constraint for an existing one.
+func registerPlanFlags(flags *pflag.FlagSet, plan *topology.Plan) {
+	flags.IntVar(&plan.ShardCount, "shards", 0, fmt.Sprintf("number of shards (default %d)", topology.DefaultShardCount))
+	flags.IntVar(&plan.ReplicaCount, "replicas", 0, fmt.Sprintf("nodes per shard (default %d)", topology.DefaultReplicaCount))
+	flags.IntVar(&plan.BasePort, "base-port", 0, fmt.Sprintf("first of %d ports per node (default %d)", topology.PortsPerNode, topology.DefaultBasePort))
+	flags.StringVar(&plan.Profile, "profile", "", "timing: default (10s election timeout) or fast (1s; tolerates clock pauses of only 50ms)")
+	flags.StringVar(&plan.ReadMode, "read-mode", "", "lease (default), or quorum, which needs no clock bounds")
+	flags.DurationVar(&plan.RequestIDRetention, "request-id-retention", 0, "how long DEBIT and CREDIT request IDs are remembered (default 1h)")
+	flags.StringVar(&plan.LeaderMachine, "leader-machine", "", "prefer this machine as the leader of all its shards (default: spread evenly)")
+}
+
+// rejectExplicitZeros returns an error for a number, duration or string flag set to its zero
+// value, which the command would otherwise treat as omitted.
+func rejectExplicitZeros(command *cobra.Command, _ []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if value := flag.Value.String(); slices.Contains([]string{"", "0", "0s"}, value) {
+			err = fmt.Errorf("--%s %q must not be zero or empty", flag.Name, value)
+		}
+	})
+	return err
+}
+
+func markFlagsRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func applyTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("--timeout %v expired", timeout))
+}
+
+func findNode(cluster *topology.Cluster, id uint) (topology.Node, error) {
+	node, found := cluster.FindNode(raft.NodeID(id))
+	if !found || id > math.MaxUint32 {
+		return node, fmt.Errorf("the cluster file has no node with id %d", id)
+	}
+	return node, nil
+}
+
+func checkShard(cluster *topology.Cluster, shard int) error {
+	if shard < 0 || shard >= cluster.ShardCount {
+		return fmt.Errorf("shard %d must be between 0 and %d", shard, cluster.ShardCount-1)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+)
+
+func newInitCommand() *cobra.Command {
+	var (
+		location clusterFlags
+		timeout  time.Duration
+	)
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Initialize a new cluster",
+		Long: `Initialize a new cluster and wait until every shard holds a lease.
+
+Every node must be running, and all members of a shard must be empty. Running init again
+resumes an interrupted run and leaves initialized shards unchanged.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := location.loadCluster()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := applyTimeout(command.Context(), timeout)
+			defer cancel()
+			client := admin.NewClient(cluster)
+			shardCount, err := client.InitializeCluster(ctx)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "initialized %d shards; %d were already initialized\n", shardCount, cluster.ShardCount-shardCount)
+			return client.WaitUntilServing(ctx)
+		},
+	}
+	location.registerFlags(command.Flags())
+	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to wait for nodes and leases")
+	return command
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func newLocalCommand() *cobra.Command {
+	var (
+		options      supervisor.Options
+		plan         topology.Plan
+		machineCount int
+	)
+	command := &cobra.Command{
+		Use:   "local --data-dir DIR",
+		Short: "Run a whole cluster on this host",
+		Long: `Run a whole cluster on this host, in the foreground, with one process per node.
+
+A new directory is initialized. An existing one is reopened with the settings in
+DIR/cluster.toml. A line that starts with "ready" is printed once every shard holds a lease.`,
+		Example: "  leasekv local --shards 64 --replicas 5 --machines 5 --data-dir /tmp/leasekv",
+		Args:    cobra.NoArgs,
+		PreRunE: rejectExplicitZeros,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if machineCount < 0 || machineCount > topology.MaxMachineCount {
+				return fmt.Errorf("--machines %d must be between 1 and %d", machineCount, topology.MaxMachineCount)
+			}
+			plan.Machines = topology.NewLocalMachines(machineCount)
+			options.OnReady = func(cluster *topology.Cluster) {
+				fmt.Fprintf(command.OutOrStdout(), supervisor.ReadyPrefix+": %d shards x %d replicas at %s\n",
+					cluster.ShardCount, cluster.ReplicaCount, cluster.Nodes[0].GetClientAddress())
+			}
+			if err := completeSupervisorOptions(command, &options); err != nil {
+				return err
+			}
+			return supervisor.RunLocal(command.Context(), options, plan)
+		},
+	}
+	registerSupervisorFlags(command, &options)
+	registerPlanFlags(command.Flags(), &plan)
+	command.Flags().IntVar(&machineCount, "machines", 0, "number of simulated machines, named m1, m2, ... (default: one per replica)")
+	return command
+}
+
+const enableFaultsUsage = "accept leasekv fault (for tests only)"
+
+func registerSupervisorFlags(command *cobra.Command, options *supervisor.Options) {
+	command.Flags().StringVar((*string)(&options.Directory), "data-dir", "", "`DIR` for the nodes' data and logs")
+	command.Flags().BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
+	markFlagsRequired(command, "data-dir")
+}
+
+func completeSupervisorOptions(command *cobra.Command, options *supervisor.Options) (err error) {
+	options.Logger = newLogger(command)
+	options.Executable, err = os.Executable()
+	return err
+}

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func newMachineCommand() *cobra.Command {
+	var (
+		options           supervisor.Options
+		clusterFile, name string
+	)
+	command := &cobra.Command{
+		Use:   "machine --config FILE --name NAME --data-dir DIR",
+		Short: "Run all nodes of one machine",
+		Long: `Run all nodes of one machine, in the foreground, and restart those that exit.
+
+A line that starts with "ready" is printed once each of them has loaded its data.
+A new cluster serves only after leasekv init.`,
+		Args:    cobra.NoArgs,
+		PreRunE: rejectExplicitZeros,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.OnReady = func(cluster *topology.Cluster) {
+				fmt.Fprintf(command.OutOrStdout(), supervisor.ReadyPrefix+": machine %s runs %d nodes\n", name, len(cluster.GetMachineNodes(name)))
+			}
+			if err := completeSupervisorOptions(command, &options); err != nil {
+				return err
+			}
+			return supervisor.RunMachine(command.Context(), options, clusterFile, name)
+		},
+	}
+	registerSupervisorFlags(command, &options)
+	command.Flags().StringVar(&clusterFile, "config", "", "cluster `FILE`")
+	command.Flags().StringVar(&name, "name", "", "`NAME` of this machine in the cluster file")
+	markFlagsRequired(command, "config", "name")
+	return command
+}

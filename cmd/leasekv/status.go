@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+)
+
+func newStatusCommand() *cobra.Command {
+	var (
+		location           clusterFlags
+		isJSON, showsNodes bool
+	)
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the leader, lease and members of every shard",
+		Long:  "Show the leader, lease and members of every shard. The exit status is 1 if a shard is not serving.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := location.loadCluster()
+			if err != nil {
+				return err
+			}
+			status := admin.NewClient(cluster).GetClusterStatus(command.Context())
+			switch output := command.OutOrStdout(); {
+			case isJSON:
+				err = printJSON(output, status)
+			case showsNodes:
+				err = printNodeTable(output, status)
+			default:
+				err = printShardTable(output, status)
+			}
+			return cmp.Or(err, status.CheckServing())
+		},
+	}
+	location.registerFlags(command.Flags())
+	command.Flags().BoolVar(&isJSON, "json", false, "print the full status of every node as JSON")
+	command.Flags().BoolVar(&showsNodes, "nodes", false, "print one row per node instead of one per shard")
+	return command
+}
+
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+func newTable(output io.Writer, header string) *tabwriter.Writer {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, header)
+	return table
+}
+
+func printShardTable(output io.Writer, status admin.ClusterStatus) error {
+	table := newTable(output, "SHARD\tLEADER\tMACHINE\tADDRESS\tTERM\tLEASE\tCOMMIT\tKEYS\tSTATE")
+	for _, shard := range status.Shards {
+		columns := "-\t-\t-\t-\t-\t-\t-"
+		if leader := shard.GetLeaderStatus(); leader != nil {
+			replica := leader.Status.Replica
+			columns = fmt.Sprintf("%d\t%s\t%s\t%d\t%v\t%d\t%d", leader.ID, leader.Machine, leader.Address,
+				replica.Term, replica.LeaseRemaining.Round(time.Millisecond), replica.CommitIndex, replica.KeyCount)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\n", shard.Shard, columns, cmp.Or(shard.DescribeProblems(), "ok"))
+	}
+	return table.Flush()
+}
+
+func printNodeTable(output io.Writer, status admin.ClusterStatus) error {
+	table := newTable(output, "NODE\tSHARD\tMACHINE\tADDRESS\tPID\tTERM\tAPPLIED\tKEYS\tROLE")
+	for _, shard := range status.Shards {
+		for _, member := range shard.Members {
+			columns := "-\t-\t-\t-\tunreachable (" + member.Error + ")"
+			if member.Status != nil {
+				replica := member.Status.Replica
+				role := replica.Role
+				if replica.IsRecovering {
+					role += ", recovering (" + replica.RecoveryCause + ")"
+				}
+				columns = fmt.Sprintf("%d\t%d\t%d\t%d\t%s", member.Status.ProcessID, replica.Term, replica.AppliedIndex, replica.KeyCount, role)
+			}
+			fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\n", member.ID, shard.Shard, member.Machine, member.Address, columns)
+		}
+	}
+	return table.Flush()
+}

@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// queryTimeout bounds a GET request, so that a paused node delays a status report only briefly.
+const queryTimeout = 2 * time.Second
+
+// Client calls the admin servers of one cluster. It is safe for concurrent use, and holds no
+// connection between calls.
+type Client struct {
+	cluster *topology.Cluster
+	http    *http.Client
+}
+
+// NewClient returns a client for cluster.
+func NewClient(cluster *topology.Cluster) *Client {
+	return &Client{cluster: cluster, http: &http.Client{
+		Transport:     &http.Transport{DisableKeepAlives: true},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Timeout:       writeTimeout,
+	}}
+}
+
+// GetCluster returns the cluster that the client calls.
+func (c *Client) GetCluster() *topology.Cluster { return c.cluster }
+
+// GetStatus returns the status of node.
+func (c *Client) GetStatus(ctx context.Context, node topology.Node) (NodeStatus, error) {
+	var status NodeStatus
+	err := c.sendQuery(ctx, node, statusPath, &status)
+	return status, err
+}
+
+// GetFaults returns the fault settings of node and their effects so far.
+func (c *Client) GetFaults(ctx context.Context, node topology.Node) (fault.Status, error) {
+	var status fault.Status
+	err := c.sendQuery(ctx, node, faultsPath, &status)
+	return status, err
+}
+
+// SetFaults replaces the fault settings of node.
+func (c *Client) SetFaults(ctx context.Context, node topology.Node, settings fault.Settings) error {
+	return c.sendCommand(ctx, node, faultsPath, settings)
+}
+
+func (c *Client) sendQuery(ctx context.Context, node topology.Node, path string, response any) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return c.sendRequest(ctx, node, http.MethodGet, path, nil, response)
+}
+
+func (c *Client) sendCommand(ctx context.Context, node topology.Node, path string, request any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.sendRequest(ctx, node, http.MethodPost, path, body, &emptyBody{})
+}
+
+func (c *Client) sendRequest(ctx context.Context, node topology.Node, method, path string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+node.GetAdminAddress()+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", contentType)
+	request.Header.Set(targetHeader, formatTarget(c.cluster.ID, node.ID))
+	response, err := c.http.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok && failure.Timeout() {
+		return fmt.Errorf("no response from %s: %w", node.GetAdminAddress(), failure.Err)
+	} else if err != nil {
+		return errors.Unwrap(err) // Without the URL, which repeats the address.
+	}
+	defer response.Body.Close()
+	decoder := json.NewDecoder(io.LimitReader(response.Body, maxBodySize))
+	if response.StatusCode == http.StatusOK {
+		if err := decoder.Decode(result); err != nil {
+			return fmt.Errorf("invalid response from %s: %w", node.GetAdminAddress(), err)
+		}
+		return nil
+	}
+	var refusal errorResponse
+	switch err := decoder.Decode(&refusal); {
+	case err != nil || refusal.Error == "":
+		return fmt.Errorf("%s is not a leasekv admin port: HTTP status %d", node.GetAdminAddress(), response.StatusCode)
+	case refusal.Error == ErrFaultsDisabled.Error():
+		return ErrFaultsDisabled
+	}
+	return errors.New(refusal.Error)
+}

@@ -1,0 +1,172 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// Values of replica.Status.Role.
+const (
+	roleLoading = "loading"
+	roleLeader  = "leader"
+)
+
+// ClusterStatus is the state of all shards. Nodes are queried at slightly different times.
+type ClusterStatus struct {
+	ClusterID string        `json:"cluster_id"`
+	Shards    []ShardStatus `json:"shards"`
+}
+
+// ShardStatus is the state of one shard.
+type ShardStatus struct {
+	Shard int `json:"shard"`
+	// Leader is the responding leader of the highest term, or raft.None.
+	Leader raft.NodeID `json:"leader"`
+	// IsServing is true if Leader can answer reads.
+	IsServing bool           `json:"is_serving"`
+	Members   []MemberStatus `json:"members"`
+}
+
+// MemberStatus holds either the status of a node or the reason why it is unknown.
+type MemberStatus struct {
+	ID      raft.NodeID `json:"id"`
+	Machine string      `json:"machine"`
+	Address string      `json:"address"`
+	Status  *NodeStatus `json:"status,omitempty"`
+	Error   string      `json:"error,omitempty"`
+}
+
+// IsLoading reports whether the node is still reading its data directory.
+func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == roleLoading }
+
+// IsServing reports whether the node can answer reads.
+func (s *NodeStatus) IsServing() bool { return s.Replica.LeaseRemaining > 0 }
+
+// GetClusterStatus queries every node.
+func (c *Client) GetClusterStatus(ctx context.Context) ClusterStatus {
+	status := ClusterStatus{ClusterID: c.cluster.ID, Shards: make([]ShardStatus, c.cluster.ShardCount)}
+	_ = runConcurrently(len(status.Shards), func(shard int) error { // Failures are in MemberStatus.Error.
+		status.Shards[shard] = c.GetShardStatus(ctx, shard)
+		return nil
+	})
+	return status
+}
+
+// GetShardStatus queries every node of shard.
+func (c *Client) GetShardStatus(ctx context.Context, shard int) ShardStatus {
+	return c.queryShard(ctx, shard, func(*NodeStatus) bool { return false })
+}
+
+// queryShard cancels the remaining queries once isSufficient accepts a status.
+func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*NodeStatus) bool) ShardStatus {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes := c.cluster.GetShardNodes(shard)
+	members := make([]MemberStatus, len(nodes))
+	_ = ForEachNode(nodes, func(node topology.Node) error { // Failures are in MemberStatus.Error.
+		member := &members[node.Replica]
+		*member = MemberStatus{ID: node.ID, Machine: node.Machine, Address: node.GetClientAddress()}
+		if status, err := c.GetStatus(ctx, node); err != nil {
+			member.Error = err.Error()
+		} else if member.Status = &status; isSufficient(&status) {
+			cancel()
+		}
+		return nil
+	})
+	result := ShardStatus{Shard: shard, Members: members}
+	var leaderTerm raft.Term
+	for _, member := range members {
+		if status := member.Status; status != nil && status.Replica.Role == roleLeader && status.Replica.Term >= leaderTerm {
+			result.Leader, result.IsServing, leaderTerm = member.ID, status.IsServing(), status.Replica.Term
+		}
+	}
+	return result
+}
+
+// FindLeader returns the node that serves shard. It does not wait for paused followers.
+func (c *Client) FindLeader(ctx context.Context, shard int) (topology.Node, error) {
+	status := c.queryShard(ctx, shard, (*NodeStatus).IsServing)
+	if !status.IsServing {
+		return topology.Node{}, fmt.Errorf("shard %d: %s", shard, status.DescribeProblems())
+	}
+	leader, _ := c.cluster.FindNode(status.Leader)
+	return leader, nil
+}
+
+// WaitForLeader calls FindLeader until it succeeds or ctx is done.
+func (c *Client) WaitForLeader(ctx context.Context, shard int) (leader topology.Node, err error) {
+	err = RetryUntilSuccess(ctx, func() (err error) {
+		leader, err = c.FindLeader(ctx, shard)
+		return err
+	})
+	return leader, err
+}
+
+// WaitUntilServing waits until each shard has been seen with a lease.
+func (c *Client) WaitUntilServing(ctx context.Context) error {
+	return runConcurrently(c.cluster.ShardCount, func(shard int) error {
+		_, err := c.WaitForLeader(ctx, shard)
+		return err
+	})
+}
+
+// CheckServing returns an error that describes the shards that cannot answer reads.
+func (s ClusterStatus) CheckServing() error {
+	var failures []error
+	for _, shard := range s.Shards {
+		if !shard.IsServing {
+			failures = append(failures, fmt.Errorf("shard %d: %s", shard.Shard, shard.DescribeProblems()))
+		}
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("%d of %d shards are not serving", len(failures), len(s.Shards)), joinErrors(failures))
+}
+
+// GetLeaderStatus returns the status of Leader, or nil.
+func (s ShardStatus) GetLeaderStatus() *MemberStatus {
+	index := slices.IndexFunc(s.Members, func(member MemberStatus) bool { return member.ID == s.Leader })
+	if index < 0 {
+		return nil
+	}
+	return &s.Members[index]
+}
+
+// DescribeProblems says why the shard is not serving and which members cannot vote.
+// It returns an empty string for a healthy shard.
+func (s ShardStatus) DescribeProblems() string {
+	var problems []string
+	emptyCount, recoveringCount := 0, 0
+	for _, member := range s.Members {
+		switch status := member.Status; {
+		case status == nil:
+			problems = append(problems, fmt.Sprintf("node %d is unreachable (%s)", member.ID, member.Error))
+		case status.IsLoading():
+			problems = append(problems, fmt.Sprintf("node %d is loading", member.ID))
+		case status.Replica.IsEmpty:
+			emptyCount++
+			recoveringCount++
+			problems = append(problems, fmt.Sprintf("node %d is empty", member.ID))
+		case status.Replica.IsRecovering:
+			recoveringCount++
+			problems = append(problems, fmt.Sprintf("node %d is recovering (%s)", member.ID, status.Replica.RecoveryCause))
+		}
+	}
+	switch {
+	case s.IsServing:
+	case emptyCount == len(s.Members):
+		return "every node is empty: the shard is not initialized, or has lost its data"
+	case 2*recoveringCount >= len(s.Members):
+		problems = slices.Insert(problems, 0, "too many nodes are empty or recovering to form a majority")
+	default:
+		problems = slices.Insert(problems, 0, "no node holds a lease")
+	}
+	return strings.Join(problems, "; ")
+}

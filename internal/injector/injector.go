@@ -1,0 +1,74 @@
+// Package injector applies faults to the nodes of a running cluster: settings through the admin
+// API, and pauses and kills through signals. Nodes refuse both without --enable-faults.
+package injector
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// Injector injects faults into one cluster. It is safe for concurrent use.
+type Injector struct {
+	client    *admin.Client
+	directory supervisor.Directory
+	// nodeLocks maps each raft.NodeID to the mutex that serializes changes of its settings.
+	nodeLocks sync.Map
+}
+
+// New returns an injector. directory is needed only for KillAndHold, and may be empty.
+func New(client *admin.Client, directory supervisor.Directory) *Injector {
+	return &Injector{client: client, directory: directory}
+}
+
+// Change modifies the fault settings of one node.
+type Change func(settings *fault.Settings)
+
+// Apply reads, changes and writes the settings of each node, so that faults accumulate.
+func (i *Injector) Apply(ctx context.Context, nodes []topology.Node, changes ...Change) error {
+	return admin.ForEachNode(nodes, func(node topology.Node) error { return i.applyToNode(ctx, node, changes...) })
+}
+
+func (i *Injector) applyToNode(ctx context.Context, node topology.Node, changes ...Change) error {
+	value, _ := i.nodeLocks.LoadOrStore(node.ID, &sync.Mutex{})
+	lock := value.(*sync.Mutex)
+	lock.Lock()
+	defer lock.Unlock()
+	status, err := i.client.GetFaults(ctx, node)
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		change(&status.Settings)
+	}
+	return i.client.SetFaults(ctx, node, status.Settings)
+}
+
+// Heal ends every fault of the nodes: it releases holds, resumes paused processes and clears the
+// settings. It retries until ctx is done, because a node may be restarting.
+func (i *Injector) Heal(ctx context.Context, nodes []topology.Node) error {
+	return admin.ForEachNode(nodes, func(node topology.Node) error {
+		if i.directory != "" {
+			if err := i.directory.ReleaseNode(node.ID); err != nil {
+				return err
+			}
+		}
+		if err := i.resumeNode(node); err != nil && !errors.Is(err, admin.ErrNoProcess) {
+			return err
+		}
+		var refusal error
+		err := admin.RetryUntilSuccess(ctx, func() error {
+			err := i.applyToNode(ctx, node, func(settings *fault.Settings) { *settings = fault.Settings{} })
+			if errors.Is(err, admin.ErrFaultsDisabled) {
+				refusal, err = err, nil
+			}
+			return err
+		})
+		return errors.Join(refusal, err)
+	})
+}

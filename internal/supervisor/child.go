@@ -1,0 +1,136 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+const (
+	// shutdownTimeout is the time between SIGTERM and SIGKILL.
+	shutdownTimeout  = 5 * time.Second
+	holdPollInterval = 5 * time.Millisecond
+)
+
+// nodeExit describes the end of one process.
+type nodeExit struct {
+	cause  error
+	uptime time.Duration
+	// wasSignaled is true after SIGKILL or SIGTERM, as opposed to a failure of the node itself.
+	wasSignaled bool
+}
+
+// superviseNode keeps one node running until ctx is done. It returns earlier only if the node
+// fails before the supervisor is ready.
+func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) error {
+	if err := fault.RemoveState(s.Directory.GetNodeDirectory(node.ID)); err != nil {
+		return admin.AnnotateError(node, err)
+	}
+	var backoff restartBackoff
+	for ctx.Err() == nil {
+		if s.EnableFaults && s.Directory.IsHeld(node.ID) {
+			sleepUntilDone(ctx, holdPollInterval)
+			continue
+		}
+		exit := s.runNode(ctx, node)
+		if ctx.Err() != nil {
+			break
+		}
+		if !exit.wasSignaled && !s.isReady.Load() {
+			return admin.AnnotateError(node, exit.cause)
+		}
+		delay := backoff.computeDelay(exit)
+		s.Logger.Warn("node exited", "node", node.ID, "cause", exit.cause, "restart_delay", delay)
+		sleepUntilDone(ctx, delay)
+	}
+	return ctx.Err()
+}
+
+// runNode runs one process to its end. It waits for the end of the output before it calls Wait,
+// which would otherwise occupy one thread for each running node.
+func (s *supervisor) runNode(ctx context.Context, node topology.Node) nodeExit {
+	startTime := time.Now()
+	command := s.newNodeCommand(node)
+	output, err := command.StderrPipe()
+	if err == nil {
+		err = startProcess(command)
+	}
+	if err != nil {
+		return nodeExit{cause: fmt.Errorf("start process: %w", err)}
+	}
+	s.processIDs.Store(node.ID, command.Process.Pid)
+	cancelStop := context.AfterFunc(ctx, func() { stopProcess(command.Process, shutdownTimeout) })
+	defer cancelStop()
+	cause := copyOutput(output, s.Directory.GetLogFile(node.ID))
+	if err := command.Wait(); command.ProcessState == nil {
+		return nodeExit{cause: err}
+	}
+	status := command.ProcessState.Sys().(syscall.WaitStatus)
+	if cause == "" {
+		cause = command.ProcessState.String()
+	}
+	return nodeExit{
+		cause:       errors.New(cause),
+		uptime:      time.Since(startTime),
+		wasSignaled: status.ExitStatus() == 0 || status.Signal() == syscall.SIGKILL || status.Signal() == syscall.SIGTERM,
+	}
+}
+
+func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
+	command := exec.Command(s.Executable, "node", "--config", s.clusterFile,
+		"--id", strconv.FormatUint(uint64(node.ID), 10), "--data-dir", s.Directory.GetNodeDirectory(node.ID))
+	if s.EnableFaults {
+		command.Args = append(command.Args, "--enable-faults")
+	}
+	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
+	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
+	command.ExtraFiles = []*os.File{s.lock}
+	return command
+}
+
+// stopProcess sends SIGTERM, and SIGKILL after timeout. It does not wait.
+func stopProcess(process *os.Process, timeout time.Duration) {
+	// These calls fail only if the process has exited. SIGCONT lets a paused process handle SIGTERM.
+	_ = process.Signal(syscall.SIGTERM)
+	_ = process.Signal(syscall.SIGCONT)
+	time.AfterFunc(timeout, func() { _ = process.Kill() })
+}
+
+func sleepUntilDone(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// restartBackoff delays restarts only in a crash loop.
+type restartBackoff struct{ shortRunCount int }
+
+func (b *restartBackoff) computeDelay(exit nodeExit) time.Duration {
+	const (
+		immediateRestartCount = 3
+		minDelay, maxDelay    = 100 * time.Millisecond, 5 * time.Second
+		// A run that ends by a signal is short only if the node never got to serve, for example
+		// under a memory limit. Repeated kills by an operator or a test cause no delay.
+		shortFailedRun, shortSignaledRun = 10 * time.Second, 100 * time.Millisecond
+	)
+	if exit.uptime >= shortFailedRun || exit.wasSignaled && exit.uptime >= shortSignaledRun {
+		b.shortRunCount = 0
+		return 0
+	}
+	b.shortRunCount++
+	if b.shortRunCount <= immediateRestartCount {
+		return 0
+	}
+	const maxShift = 16
+	return min(minDelay<<min(b.shortRunCount-immediateRestartCount-1, maxShift), maxDelay)
+}

@@ -1,0 +1,120 @@
+// Package supervisor runs node processes: all nodes of a cluster (RunLocal) or those of one
+// machine (RunMachine). It restarts nodes that exit, and its nodes never outlive it.
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// Options are common to RunLocal and RunMachine.
+type Options struct {
+	// Executable is the path of the leasekv binary.
+	Executable   string
+	Directory    Directory
+	EnableFaults bool
+	Logger       *slog.Logger
+	// OnReady is called at most once, on another goroutine.
+	OnReady func(cluster *topology.Cluster)
+}
+
+type supervisor struct {
+	Options
+	clusterFile string
+	client      *admin.Client
+	nodes       []topology.Node
+	lock        *os.File
+	// processIDs maps each raft.NodeID to the ID of its latest process.
+	processIDs sync.Map
+	isReady    atomic.Bool
+}
+
+// RunMachine runs the nodes of the named machine until ctx is done. It is ready once each of
+// them has loaded its data. It never initializes a shard.
+func RunMachine(ctx context.Context, options Options, clusterFile, machineName string) error {
+	cluster, err := topology.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	nodes, err := cluster.FindMachineNodes(machineName)
+	if err != nil {
+		return err
+	}
+	s, err := newSupervisor(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer s.lock.Close()
+	// Once it has logs, the directory is known to be a supervisor's, and may hold other files.
+	if _, err := os.Stat(s.Directory.joinPath(logDirectoryName)); err != nil {
+		if err := s.Directory.checkEntries(machineEntryPattern); err != nil {
+			return err
+		}
+	}
+	s.clusterFile, s.client, s.nodes = clusterFile, admin.NewClient(cluster), nodes
+	return s.runNodes(ctx, func(context.Context, admin.NodeStatuses) error { return nil })
+}
+
+// newSupervisor locks the directory. The caller closes the lock.
+func newSupervisor(ctx context.Context, options Options) (*supervisor, error) {
+	path, err := filepath.Abs(string(options.Directory))
+	if err != nil {
+		return nil, err
+	}
+	options.Directory = Directory(path)
+	lock, err := options.Directory.acquireLock(ctx)
+	return &supervisor{Options: options, lock: lock}, err
+}
+
+// runNodes returns after every process has exited. finishStartup runs once all nodes respond.
+func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Context, admin.NodeStatuses) error) error {
+	if err := s.Directory.createSubdirectories(s.EnableFaults); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, node := range s.nodes {
+		group.Go(func() error { return s.superviseNode(groupContext, node) })
+	}
+	group.Go(func() error {
+		statuses, err := s.waitForOwnNodes(groupContext)
+		if err == nil {
+			err = finishStartup(groupContext, statuses)
+		}
+		if err == nil {
+			s.isReady.Store(true)
+			s.OnReady(s.client.GetCluster())
+		}
+		return err
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// waitForOwnNodes also compares process IDs, because the responses could come from a running
+// copy of this directory. In that case our own node fails with "address already in use".
+func (s *supervisor) waitForOwnNodes(ctx context.Context) (statuses admin.NodeStatuses, err error) {
+	err = admin.RetryUntilSuccess(ctx, func() (err error) {
+		if statuses, err = s.client.WaitForNodes(ctx, s.nodes); err != nil {
+			return err
+		}
+		for index, node := range s.nodes {
+			if expected, _ := s.processIDs.Load(node.ID); expected != statuses[index].ProcessID {
+				return admin.AnnotateError(node, fmt.Errorf("process %d responded instead of process %v", statuses[index].ProcessID, expected))
+			}
+		}
+		return nil
+	})
+	return statuses, err
+}
