@@ -15,8 +15,6 @@ const (
 	snapshotPrefix  = "snapshot-"
 	temporaryPrefix = "temporary-"
 	damagedPrefix   = "damaged-"
-	// AuxiliaryPrefix starts the names of the files that other packages keep in the directory.
-	AuxiliaryPrefix = "serving"
 )
 
 // formatNumberedName pads number, so that names sort in numeric order.
@@ -54,8 +52,7 @@ func isTemporaryName(name string) bool {
 
 // isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
 func isAllowedInEmptyDirectory(name string) bool {
-	return name == "lost+found" || isTemporaryName(name) ||
-		strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, AuxiliaryPrefix)
+	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix)
 }
 
 // findNextSequence returns a segment sequence number above those in names and in m.
