@@ -32,11 +32,11 @@ func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
 	if entryCount == 0 {
 		return entries
 	}
-	firstIndex := Index(reader.ReadBounded(math.MaxInt64))
+	firstIndex := readIndex(reader)
 	for offset := range Index(entryCount) {
 		entry := Entry{
 			Index: firstIndex + offset,
-			Term:  Term(reader.ReadUint()),
+			Term:  readTerm(reader),
 			Time:  LogTime(reader.ReadBounded(math.MaxInt64)),
 			Type:  EntryType(reader.ReadBounded(uint64(entryTypeCount - 1))),
 			Data:  bytes.Clone(reader.ReadBytes()),
@@ -58,17 +58,14 @@ func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
 func AppendHardState(buffer []byte, state HardState) []byte {
 	buffer = wire.AppendUint(buffer, state.Term)
 	buffer = wire.AppendUint(buffer, state.Vote)
-	buffer = wire.AppendUint(buffer, state.Promise.Leader)
-	buffer = wire.AppendUint(buffer, state.Promise.Term)
-	buffer = wire.AppendUint(buffer, state.Promise.Duration)
+	buffer = appendPromise(buffer, state.Promise)
 	buffer = append(buffer, state.Promise.Lock[:]...)
 	return wire.AppendBool(buffer, state.IsRecovering)
 }
 
 // ReadHardState reads a value of AppendHardState.
 func ReadHardState(reader *wire.Reader) HardState {
-	state := HardState{Term: Term(reader.ReadUint()), Vote: readNodeID(reader)}
-	state.Promise = PromiseRecord{Leader: readNodeID(reader), Term: Term(reader.ReadUint()), Duration: readPromiseDuration(reader)}
+	state := HardState{Term: readTerm(reader), Vote: readNodeID(reader), Promise: readPromise(reader)}
 	copy(state.Promise.Lock[:], reader.ReadFixed(len(state.Promise.Lock)))
 	state.IsRecovering = reader.ReadBool()
 	return state
@@ -122,11 +119,26 @@ func appendPosition(buffer []byte, position Position) []byte {
 }
 
 func readPosition(reader *wire.Reader) Position {
-	return Position{Index: Index(reader.ReadBounded(math.MaxInt64)), Term: Term(reader.ReadUint())}
+	return Position{Index: readIndex(reader), Term: readTerm(reader)}
 }
 
 func readNodeID(reader *wire.Reader) NodeID { return NodeID(reader.ReadBounded(math.MaxUint32)) }
 
 func readPromiseDuration(reader *wire.Reader) time.Duration {
 	return time.Duration(reader.ReadBounded(uint64(maxPromiseDuration)))
+}
+
+func readTerm(reader *wire.Reader) Term { return Term(reader.ReadBounded(math.MaxInt64)) }
+
+func readIndex(reader *wire.Reader) Index { return Index(reader.ReadBounded(math.MaxInt64)) }
+
+// appendPromise appends record without its Lock.
+func appendPromise(buffer []byte, record PromiseRecord) []byte {
+	buffer = wire.AppendUint(buffer, record.Leader)
+	buffer = wire.AppendUint(buffer, record.Term)
+	return wire.AppendUint(buffer, record.Duration)
+}
+
+func readPromise(reader *wire.Reader) PromiseRecord {
+	return PromiseRecord{Leader: readNodeID(reader), Term: readTerm(reader), Duration: readPromiseDuration(reader)}
 }

@@ -1,0 +1,51 @@
+package raft
+
+import "github.com/bellhaven-pay/leasekv/internal/clock"
+
+// contactWindowDivisor gives, from the election timeout, the silence after which a peer counts
+// as unreachable.
+const contactWindowDivisor = 10
+
+// contact tracks which peers a node without a leader can reach.
+type contact struct {
+	heard           nodeTimes
+	leaderlessSince clock.Instant
+	probeTime       clock.Instant
+	isCutOff        bool
+}
+
+// GetLeader returns the leader of the current term, or None, as of the last call with a clock reading.
+func (c *Core) GetLeader() NodeID {
+	switch {
+	case c.leader != nil:
+		return c.config.ID
+	case c.follower.leader != None && c.isPromised():
+		return c.follower.leader
+	}
+	return None
+}
+
+// IsCutOff reports whether this node has no leader and cannot reach a majority.
+func (c *Core) IsCutOff() bool { return c.contact.isCutOff }
+
+// advanceContact probes the peers while there is no leader. The answers serve the restart
+// check and show whether this node is cut off.
+func (c *Core) advanceContact() clock.Instant {
+	state, membership := &c.contact, c.log.getMembership()
+	if c.GetLeader() != None {
+		state.leaderlessSince, state.isCutOff = clock.Never, false
+		return c.promise.until
+	}
+	state.leaderlessSince = min(state.leaderlessSince, c.now.Raw)
+	since := c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
+	state.isCutOff = state.leaderlessSince < since && 1+state.heard.countVoters(membership, since) < membership.CountQuorum()
+	if c.now.Raw >= state.probeTime {
+		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
+		for _, member := range membership {
+			if member.ID != c.config.ID && !member.IsLearner {
+				c.send(Message{Type: MessageProbe, To: member.ID, Nonce: c.nonce})
+			}
+		}
+	}
+	return state.probeTime
+}

@@ -1,0 +1,220 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/defect"
+)
+
+// Election intervals, as divisors of the election timeout (L7).
+const (
+	// rankDelayDivisor gives the delay between the campaigns of consecutive ranks.
+	rankDelayDivisor = 400
+	// resendDivisor gives the interval at which unanswered requests are sent again.
+	resendDivisor = 200
+	// backoffDivisor gives the shortest wait after standing or voting; the longest is twice that.
+	backoffDivisor = 10
+	// preVoteLifetimeDivisor gives the time for which a granted pre-vote counts.
+	preVoteLifetimeDivisor = 2
+)
+
+// election is the state of a node's campaign and of its votes. A candidate that starts a new
+// pre-vote remains a candidate, and counts votes until its term changes.
+type election struct {
+	isPreVoting bool
+	preVotes    nodeTimes
+	isCandidate bool
+	votes       nodeTimes
+	resendTime  clock.Instant
+
+	// waitUntil is the earliest start of the next pre-vote.
+	waitUntil clock.Instant
+	// votedUntil is the time up to which the election that this node voted in may finish
+	// undisturbed: it grants no pre-vote before.
+	votedUntil clock.Instant
+	// isSuccessor is true if a release has named this node, which then skips its rank delay.
+	isSuccessor bool
+	// hasYielded is true once this node has deferred to a better candidate in this term.
+	hasYielded bool
+	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
+	pendingGrant Message
+}
+
+func (e *election) resetForTerm() {
+	e.preVotes, e.votes, e.resendTime = e.preVotes[:0], e.votes[:0], 0
+	e.isCandidate, e.hasYielded, e.pendingGrant.To = false, false, None
+}
+
+// cancel ends the campaign and clears the waits, because a leader exists.
+func (e *election) cancel() {
+	e.isPreVoting, e.isCandidate, e.isSuccessor = false, false, false
+	e.waitUntil, e.votedUntil = 0, 0
+}
+
+func (c *Core) getResendInterval() time.Duration { return c.scaleTimeout(resendDivisor) }
+
+// postponeCampaign abandons the pre-vote in progress and delays the next by a random backoff.
+func (c *Core) postponeCampaign() {
+	backoff := c.scaleTimeout(backoffDivisor)
+	c.election.isPreVoting, c.election.isSuccessor = false, false
+	c.election.waitUntil = c.now.Raw.Add(backoff + time.Duration(c.random.Int64N(int64(backoff)+1)))
+}
+
+func (c *Core) castVote(candidate NodeID) {
+	c.state.Vote = candidate
+	c.election.votedUntil = c.now.Raw.Add(c.scaleTimeout(backoffDivisor))
+	c.postponeCampaign()
+}
+
+// computePriority orders candidates with equal logs; lower is better. The hash spreads the
+// leaders of a failed machine over the others.
+func (c *Core) computePriority(id NodeID) uint64 {
+	if id == c.config.PreferredLeader {
+		return 0
+	}
+	hash := uint64(id) * 0x9e3779b97f4a7c15
+	return (hash^hash>>29)*0xbf58476d1ce4e5b9 | 1
+}
+
+func (c *Core) computeRank() int {
+	rank := 0
+	for _, member := range c.log.getMembership() {
+		if !member.IsLearner && c.computePriority(member.ID) < c.computePriority(c.config.ID) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// getVoteTime returns the instant from which this node may vote for a log that ends at position.
+func (c *Core) getVoteTime(position Position) clock.Instant {
+	if c.state.IsRecovering && !defect.WipedNodeVotes || position.IsBefore(c.log.getLastPosition()) {
+		return clock.Never
+	}
+	return max(c.promise.until, c.getRestartVoteTime(position))
+}
+
+// getCampaignTime returns the instant from which this node may ask for pre-votes.
+func (c *Core) getCampaignTime() clock.Instant {
+	start := c.getVoteTime(c.log.getLastPosition())
+	// A node with a stalled disk would collect votes and be unable to use them.
+	isStalled := c.getWriteDuration() > c.scaleTimeout(backoffDivisor)
+	if start == clock.Never || isStalled || !c.log.getMembership().IsVoter(c.config.ID) {
+		return clock.Never
+	}
+	if !c.election.isSuccessor {
+		start = start.Add(time.Duration(c.computeRank()) * c.scaleTimeout(rankDelayDivisor))
+	}
+	return max(start, c.election.waitUntil)
+}
+
+// advanceElection moves a node that does not lead through pre-vote and vote to leadership.
+func (c *Core) advanceElection() clock.Instant {
+	state, membership := &c.election, c.log.getMembership()
+	isVoteDurable := c.stableState.Term == c.state.Term && c.stableState.Vote == c.state.Vote
+	if state.pendingGrant.To != None && isVoteDurable {
+		c.send(state.pendingGrant)
+		state.pendingGrant.To = None
+	}
+	if state.isCandidate && isVoteDurable && 1+state.votes.countVoters(membership, beginning) >= membership.CountQuorum() {
+		c.becomeLeader()
+		return clock.Never
+	}
+	deadline := c.getCampaignTime()
+	if c.now.Raw < deadline {
+		state.isPreVoting = false
+	} else if !state.isPreVoting {
+		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
+		c.emit(EventPreVoteStarted, None)
+	}
+	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
+	if state.isPreVoting && 1+state.preVotes.countVoters(membership, since) >= membership.CountQuorum() {
+		c.becomeCandidate()
+		deadline = state.waitUntil
+	}
+	if !state.isPreVoting && !state.isCandidate {
+		return deadline
+	}
+	if c.now.Raw >= state.resendTime {
+		c.sendVoteRequests()
+	}
+	return state.resendTime
+}
+
+func (c *Core) becomeCandidate() {
+	c.adoptTerm(c.state.Term + 1)
+	c.castVote(c.config.ID)
+	c.election.isCandidate = true
+	c.emit(EventCampaignStarted, None)
+}
+
+// sendVoteRequests does not wait for the candidate's own vote to be durable. That vote counts
+// only once it is, and a grant counts only for the log position that it was requested with.
+func (c *Core) sendVoteRequests() {
+	state := &c.election
+	state.resendTime = c.now.Raw.Add(c.getResendInterval())
+	for _, member := range c.log.getMembership() {
+		if member.ID == c.config.ID || member.IsLearner {
+			continue
+		}
+		if state.isCandidate && !state.votes.contains(member.ID) {
+			c.send(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
+		}
+		if state.isPreVoting {
+			c.send(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition()})
+		}
+	}
+}
+
+func newVoteResponse(request *Message, isGranted bool) Message {
+	return Message{Type: request.Type + 1, To: request.From, RequestTerm: request.Term, Position: request.Position, IsRejected: !isGranted}
+}
+
+func (c *Core) handlePreVote(message *Message) {
+	state := &c.election
+	isGranted := message.Term >= c.state.Term && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
+	c.send(newVoteResponse(message, isGranted))
+	isBetter := c.log.getLastPosition().IsBefore(message.Position) || c.computePriority(message.From) < c.computePriority(c.config.ID)
+	if isGranted && isBetter && !state.isCandidate && !state.hasYielded {
+		state.hasYielded = true
+		c.postponeCampaign()
+	}
+}
+
+func (c *Core) handlePreVoteResponse(message *Message) {
+	if !c.election.isPreVoting || message.RequestTerm != c.state.Term {
+		return
+	}
+	if message.IsRejected {
+		c.election.preVotes.remove(message.From)
+	} else {
+		c.election.preVotes.add(message.From, c.now.Raw)
+	}
+}
+
+func (c *Core) handleVote(message *Message) {
+	if c.isPromised() {
+		c.emit(EventVoteRefusedByPromise, message.From)
+		c.send(newVoteResponse(message, false))
+		return
+	}
+	if message.Term > c.state.Term {
+		c.adoptTerm(message.Term)
+	}
+	isVoteAvailable := message.Term == c.state.Term && (c.state.Vote == None || c.state.Vote == message.From)
+	if !isVoteAvailable || c.now.Raw < c.getVoteTime(message.Position) {
+		c.send(newVoteResponse(message, false))
+		return
+	}
+	if c.state.Vote == None {
+		c.castVote(message.From)
+	}
+	c.election.pendingGrant = newVoteResponse(message, true)
+}
+
+func (c *Core) handleVoteResponse(message *Message) {
+	if c.election.isCandidate && !message.IsRejected && message.RequestTerm == c.state.Term && message.Position == c.log.getLastPosition() {
+		c.election.votes.add(message.From, c.now.Raw)
+	}
+}

@@ -1,0 +1,56 @@
+package raft
+
+import "fmt"
+
+// EventKind names something that happened in a Core.
+type EventKind string
+
+// The kinds of events.
+const (
+	EventPreVoteStarted          EventKind = "pre-vote-started"
+	EventCampaignStarted         EventKind = "campaign-started"
+	EventElectionWon             EventKind = "election-won"
+	EventVoteRefusedByPromise    EventKind = "vote-refused-by-promise"
+	EventReleaseForTransfer      EventKind = "release-for-transfer"
+	EventReleaseWithoutQuorum    EventKind = "release-without-quorum"
+	EventReleaseOnHigherTerm     EventKind = "release-on-higher-term"
+	EventReleaseAfterCrash       EventKind = "release-after-crash"
+	EventLateAppendIgnored       EventKind = "late-append-ignored"
+	EventTransferAbandoned       EventKind = "transfer-abandoned"
+	EventDiskStalled             EventKind = "disk-stalled"
+	EventAppendRejected          EventKind = "append-rejected"
+	EventLogTruncated            EventKind = "log-truncated"
+	EventSnapshotTaken           EventKind = "snapshot-taken"
+	EventSnapshotInstalled       EventKind = "snapshot-installed"
+	EventRecoveryStarted         EventKind = "recovery-started"
+	EventAcknowledgedEntriesLost EventKind = "acknowledged-entries-lost"
+	EventRecoveryRequested       EventKind = "recovery-requested"
+	EventRecoveryFinished        EventKind = "recovery-finished"
+	EventMembershipChanged       EventKind = "membership-changed"
+	EventDriftExceeded           EventKind = "drift-exceeded"
+)
+
+// Event is a notable step of the protocol, for logs, metrics and test coverage.
+type Event struct {
+	Kind EventKind
+	Term Term
+	// Peer is the other node concerned, or None.
+	Peer NodeID
+}
+
+// String returns the name of the event's kind.
+func (e Event) String() string { return string(e.Kind) }
+
+// Describe returns the event with its term and peer.
+func (e Event) Describe() string {
+	if e.Peer == None {
+		return fmt.Sprintf("%s term=%d", e.Kind, e.Term)
+	}
+	return fmt.Sprintf("%s term=%d peer=n%d", e.Kind, e.Term, e.Peer)
+}
+
+func (c *Core) emit(kind EventKind, peer NodeID) {
+	if c.config.OnEvent != nil {
+		c.config.OnEvent(Event{Kind: kind, Term: c.state.Term, Peer: peer})
+	}
+}

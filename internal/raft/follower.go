@@ -1,0 +1,95 @@
+package raft
+
+// followerState is what a node knows of the leader of its current term.
+type followerState struct {
+	leader NodeID
+	// round is the newest round that renewed the promise.
+	round Round
+	// received is the highest index at which the log is known to match the leader's.
+	received Index
+	// reported is the Match of the last response.
+	reported      Index
+	isResponseDue bool
+	// isRejecting is true if the last append did not connect to the log; hint then says where it might.
+	isRejecting bool
+	hint        Position
+	// recoveryIndex, unless 0, ends recovery once it is durable.
+	recoveryIndex Index
+}
+
+func (c *Core) handleAppend(message *Message) {
+	if message.Term < c.state.Term {
+		// The response carries the higher term and acknowledges no round.
+		c.send(Message{Type: MessageAppendResponse, To: message.From, IsRejected: true})
+		return
+	}
+	if message.Term <= c.release.newest.Term || c.leader != nil && message.Term == c.state.Term {
+		c.emit(EventLateAppendIgnored, message.From)
+		return
+	}
+	if message.Term > c.state.Term {
+		if c.leader != nil {
+			c.stepDown(None, EventReleaseOnHigherTerm)
+		}
+		c.adoptTerm(message.Term)
+	}
+	c.election.cancel()
+	c.renewPromise(message.From, message.Duration)
+	state := &c.follower
+	state.leader, state.round = message.From, max(state.round, message.Round)
+	state.isRejecting = !c.log.contains(message.Position)
+	if message.Match > c.log.getLastIndex() || state.isRejecting && message.Position.Index <= message.Match {
+		c.beginRecovery()
+	}
+	if message.RecoveryIndex != 0 && message.Nonce == c.nonce {
+		state.recoveryIndex = message.RecoveryIndex
+	}
+	if state.isRejecting {
+		state.hint = c.log.getPosition(max(c.log.findLastPossibleMatch(message.Position), c.log.base.Index))
+		state.isResponseDue = true
+		return
+	}
+	c.acceptEntries(message)
+}
+
+func (c *Core) acceptEntries(message *Message) {
+	state := &c.follower
+	if c.log.merge(message.Entries) {
+		c.emit(EventLogTruncated, message.From)
+	}
+	state.received = max(state.received, message.Position.Index+Index(len(message.Entries)))
+	c.log.advanceCommit(min(message.Commit, state.received))
+	// New entries are answered once, after their sync. A heartbeat never waits for the disk (L5).
+	if len(message.Entries) == 0 || state.received <= state.reported {
+		state.isResponseDue = true
+	}
+	if c.restart != nil && c.log.commit >= message.Commit && c.log.getEntry(c.log.commit).Term == c.state.Term {
+		c.restart = nil
+	}
+}
+
+// advanceFollower answers the leader once the promise is durable (L5).
+func (c *Core) advanceFollower() {
+	state := &c.follower
+	if state.leader == None || c.state.Term <= c.release.newest.Term {
+		return
+	}
+	// Every leader of this term holds the entries that this node knows to be committed.
+	state.received = max(state.received, c.log.commit)
+	match := min(state.received, c.log.getDurableIndex())
+	if c.state.IsRecovering && state.recoveryIndex != 0 && match >= state.recoveryIndex {
+		c.finishRecovery()
+	}
+	if !c.isPromiseDurable() || !state.isResponseDue && match <= state.reported {
+		return
+	}
+	response := Message{
+		Type: MessageAppendResponse, To: state.leader, Round: state.round, Match: match, Received: state.received,
+		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
+	}
+	if state.isRejecting && state.hint.Index >= c.log.base.Index {
+		response.IsRejected, response.Position = true, state.hint
+	}
+	c.send(response)
+	state.reported, state.isResponseDue, state.isRejecting = match, false, false
+}

@@ -1,0 +1,145 @@
+package raft
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+)
+
+// ErrNotLeader means that the operation needs a leader and was not started.
+var ErrNotLeader = errors.New("this node is not the leader")
+
+// leaderState exists while a node leads its current term.
+type leaderState struct {
+	followers []*progress
+	// firstIndex is the first entry of the term.
+	firstIndex Index
+
+	// round is the newest round that was sent. sendTimes holds the clock readings before the
+	// last len(sendTimes) rounds.
+	round     Round
+	sendTimes []clock.Reading
+	// confirmedRound is the newest round that a majority has acknowledged.
+	confirmedRound Round
+	lease          lease
+	// quorumDeadline is when the leader steps down unless a majority acknowledges a newer round.
+	quorumDeadline clock.Instant
+	heartbeatTime  clock.Instant
+	// requestedRound is the round that waiting reads need; heartbeatRound is the last one sent to all.
+	requestedRound, heartbeatRound Round
+
+	// Log time was startLogTime at the raw instant start.
+	start        clock.Instant
+	startLogTime LogTime
+
+	transfer transfer
+}
+
+func (l *leaderState) findProgress(id NodeID) *progress {
+	for _, follower := range l.followers {
+		if follower.id == id {
+			return follower
+		}
+	}
+	return nil
+}
+
+func (c *Core) becomeLeader() {
+	timing := c.config.Timing
+	c.election.cancel()
+	c.restart = nil
+	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
+	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
+	c.leader = &leaderState{
+		firstIndex:     c.log.getLastIndex() + 1,
+		quorumDeadline: c.now.Raw.Add(timing.ComputeEffectiveLease()),
+		heartbeatTime:  c.now.Raw.Add(timing.HeartbeatInterval),
+		start:          c.now.Raw,
+		startLogTime:   c.log.getEntry(c.log.getLastIndex()).Time,
+	}
+	c.updateFollowers()
+	if c.log.getMembershipIndex() == 0 {
+		// From here on the log defines the membership, whatever the configuration says.
+		c.appendEntry(EntryMembership, appendMembership(nil, c.log.getMembership()))
+	} else {
+		c.appendEntry(EntryEmpty, nil)
+	}
+	c.emit(EventElectionWon, None)
+}
+
+// Propose appends an entry of commands, or an empty entry if data is empty, and returns its
+// position. The log keeps data.
+func (c *Core) Propose(now clock.Reading, data []byte) (Position, error) {
+	c.now = now
+	if c.leader == nil {
+		return Position{}, ErrNotLeader
+	}
+	entryType := EntryCommands
+	if len(data) == 0 {
+		entryType = EntryEmpty
+	}
+	return c.log.getPosition(c.appendEntry(entryType, data)), nil
+}
+
+// IsAcceptingWrites reports whether this node leads, has applied an entry of its term, and is
+// not about to hand over.
+func (c *Core) IsAcceptingWrites() bool {
+	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining
+}
+
+// GetLogTime returns the log time that an entry proposed at now would carry. The node must lead.
+// Dividing by 1+drift keeps log time from running ahead of real time.
+func (c *Core) GetLogTime(now clock.Reading) LogTime {
+	elapsed := float64(now.Raw.Sub(c.leader.start)) / (1 + c.config.Timing.MaxClockDrift)
+	return max(c.leader.startLogTime+LogTime(elapsed), c.log.getEntry(c.log.getLastIndex()).Time)
+}
+
+func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
+	index := c.log.getLastIndex() + 1
+	c.log.append(Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data})
+	return index
+}
+
+func (c *Core) advanceLeader() clock.Instant {
+	state := c.leader
+	if c.now.Raw >= state.quorumDeadline && c.log.getMembership().CountQuorum() > 1 {
+		c.stepDown(None, EventReleaseWithoutQuorum)
+		c.postponeCampaign()
+		return c.now.Raw
+	}
+	c.updateCommit()
+	c.advanceTransfer()
+	if c.leader == nil {
+		return c.now.Raw
+	}
+	deadline := c.replicate()
+	c.updateLease()
+	return min(deadline, state.quorumDeadline)
+}
+
+// updateCommit commits what a majority has synced, if it ends in an entry of this term.
+func (c *Core) updateCommit() {
+	index := computeQuorumValue(c, c.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
+	if index >= c.leader.firstIndex {
+		c.log.advanceCommit(index)
+	}
+}
+
+// computeQuorumValue returns the highest value that a majority of the current voters has
+// reached. Learners and recovering nodes never count (L9).
+func computeQuorumValue[T Index | Round](c *Core, own T, getValue func(*progress) T) T {
+	var buffer [MaxMemberCount]T
+	values := append(buffer[:0], own)
+	for _, follower := range c.leader.followers {
+		if follower.isCounted() {
+			values = append(values, getValue(follower))
+		}
+	}
+	quorum := c.log.getMembership().CountQuorum()
+	if len(values) < quorum {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)-quorum]
+}

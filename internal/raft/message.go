@@ -1,0 +1,205 @@
+package raft
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+// MaxMessageSize bounds the encoding of a message.
+const MaxMessageSize = 4 << 20
+
+// MessageType says which fields of a Message are set.
+type MessageType uint8
+
+// The values are part of the peer format. Each request is even, and its response follows it.
+const (
+	// MessageAppend carries entries, or none as a heartbeat, and requests a promise.
+	MessageAppend MessageType = iota
+	MessageAppendResponse
+	// MessagePreVote asks whether the receiver would vote for the sender in Term+1.
+	MessagePreVote
+	MessagePreVoteResponse
+	MessageVote
+	MessageVoteResponse
+	// MessageRelease ends the promises to a leader that has given up its lease.
+	MessageRelease
+	MessageReleaseResponse
+	// MessageProbe asks for the receiver's last log position.
+	MessageProbe
+	MessageProbeResponse
+	// MessageSnapshot carries one chunk of a snapshot. The core leaves the transfer to its caller.
+	MessageSnapshot
+	MessageSnapshotResponse
+	messageTypeCount
+)
+
+var messageTypeNames = [messageTypeCount]string{
+	"Append", "AppendResponse", "PreVote", "PreVoteResponse", "Vote", "VoteResponse",
+	"Release", "ReleaseResponse", "Probe", "ProbeResponse", "Snapshot", "SnapshotResponse",
+}
+
+func (t MessageType) String() string { return messageTypeNames[t] }
+
+func (t MessageType) isResponse() bool { return t%2 == 1 }
+
+// Release states that Leader has irrevocably given up Term and its lease.
+type Release struct {
+	Leader NodeID
+	Term   Term
+	// Successor, unless None, campaigns at once while the other nodes wait.
+	Successor NodeID
+}
+
+// Message is the unit of communication between the nodes of a shard.
+type Message struct {
+	Type     MessageType
+	From, To NodeID
+	// Term is the sender's current term.
+	Term Term
+	// IsRejected marks a negative response.
+	IsRejected bool
+	// Position is, by type:
+	//   - Append: the entry before Entries;
+	//   - rejected AppendResponse: the last entry that may match the leader's log;
+	//   - PreVote, Vote and their responses: the candidate's last entry;
+	//   - ProbeResponse: the sender's last entry.
+	Position Position
+	// Nonce is the follower's nonce in Probe, ProbeResponse and AppendResponse, and in an Append
+	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer.
+	Nonce uint64
+	// Release is the newest release that the sender knows. Append and its response omit it.
+	Release Release
+
+	// Round is the round of an Append, or the newest round that an AppendResponse acknowledges.
+	Round Round
+	// Match is, in an Append, the highest index that the follower has acknowledged to this
+	// leader; in an AppendResponse, the highest index that is durable and matches the leader.
+	Match Index
+
+	// Duration is the promise that an Append requests.
+	Duration time.Duration
+	Commit   Index
+	Entries  []Entry
+	// RecoveryIndex, unless 0, is a committed entry that readmits the follower with Nonce.
+	RecoveryIndex Index
+
+	// Received is the highest index, durable or not, at which the follower matches the leader.
+	Received     Index
+	IsRecovering bool
+	// SenderTime is the follower's raw clock, from which the leader measures drift.
+	SenderTime clock.Instant
+
+	// RequestTerm is the term of the vote request or release that a response answers.
+	RequestTerm Term
+	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock.
+	Promise PromiseRecord
+
+	// Snapshot describes the snapshot of which Chunk is number Sequence, from 0.
+	Snapshot SnapshotMetadata
+	Sequence uint64
+	Chunk    []byte
+	IsLast   bool
+}
+
+// AppendMessage appends the encoding of message.
+func AppendMessage(buffer []byte, message *Message) []byte {
+	buffer = wire.AppendUint(buffer, message.Type)
+	buffer = wire.AppendUint(buffer, message.From)
+	buffer = wire.AppendUint(buffer, message.To)
+	buffer = wire.AppendUint(buffer, message.Term)
+	buffer = wire.AppendBool(buffer, message.IsRejected)
+	buffer = appendPosition(buffer, message.Position)
+	buffer = wire.AppendUint(buffer, message.Nonce)
+	switch message.Type {
+	case MessageAppend:
+		buffer = wire.AppendUint(buffer, message.Round)
+		buffer = wire.AppendUint(buffer, message.Match)
+		buffer = wire.AppendUint(buffer, message.Duration)
+		buffer = wire.AppendUint(buffer, message.Commit)
+		buffer = wire.AppendUint(buffer, message.RecoveryIndex)
+		return AppendEntries(buffer, message.Entries)
+	case MessageAppendResponse:
+		buffer = wire.AppendUint(buffer, message.Round)
+		buffer = wire.AppendUint(buffer, message.Match)
+		buffer = wire.AppendUint(buffer, message.Received)
+		buffer = wire.AppendBool(buffer, message.IsRecovering)
+		return wire.AppendUint(buffer, message.SenderTime)
+	case MessageSnapshot, MessageSnapshotResponse:
+		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
+		buffer = wire.AppendUint(buffer, message.Sequence)
+		buffer = wire.AppendBool(buffer, message.IsLast)
+		return wire.AppendBytes(buffer, message.Chunk)
+	default:
+		buffer = wire.AppendUint(buffer, message.Release.Leader)
+		buffer = wire.AppendUint(buffer, message.Release.Term)
+		buffer = wire.AppendUint(buffer, message.Release.Successor)
+		buffer = wire.AppendUint(buffer, message.RequestTerm)
+		return appendPromise(buffer, message.Promise)
+	}
+}
+
+// DecodeMessage decodes data into message, whose Entries slice it reuses. The result does not
+// alias data.
+func DecodeMessage(data []byte, message *Message) error {
+	reader := wire.NewReader(data)
+	*message = Message{
+		Type:       MessageType(reader.ReadBounded(uint64(messageTypeCount - 1))),
+		From:       readNodeID(&reader),
+		To:         readNodeID(&reader),
+		Term:       readTerm(&reader),
+		IsRejected: reader.ReadBool(),
+		Position:   readPosition(&reader),
+		Nonce:      reader.ReadUint(),
+		Entries:    message.Entries[:0],
+	}
+	switch message.Type {
+	case MessageAppend:
+		message.Round, message.Match = Round(reader.ReadUint()), readIndex(&reader)
+		message.Duration = readPromiseDuration(&reader)
+		message.Commit, message.RecoveryIndex = readIndex(&reader), readIndex(&reader)
+		message.Entries = ReadEntries(&reader, message.Entries)
+		if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
+			reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
+		}
+	case MessageAppendResponse:
+		message.Round, message.Match, message.Received = Round(reader.ReadUint()), readIndex(&reader), readIndex(&reader)
+		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
+	case MessageSnapshot, MessageSnapshotResponse:
+		message.Snapshot = ReadSnapshotMetadata(&reader)
+		message.Sequence, message.IsLast = reader.ReadBounded(math.MaxInt64), reader.ReadBool()
+		message.Chunk = bytes.Clone(reader.ReadBytes())
+	default:
+		message.Release = Release{Leader: readNodeID(&reader), Term: readTerm(&reader), Successor: readNodeID(&reader)}
+		message.RequestTerm, message.Promise = readTerm(&reader), readPromise(&reader)
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("peer message: %w", err)
+	}
+	return nil
+}
+
+// String describes the message on one line, without the data of its entries.
+func (m *Message) String() string {
+	text := fmt.Sprintf("n%d->n%d %v term=%d", m.From, m.To, m.Type, m.Term)
+	appendIf := func(condition bool, format string, arguments ...any) {
+		if condition {
+			text += fmt.Sprintf(format, arguments...)
+		}
+	}
+	appendIf(m.Round != 0, " round=%d", m.Round)
+	appendIf(m.Position != Position{}, " position=%d/%d", m.Position.Index, m.Position.Term)
+	appendIf(len(m.Entries) > 0, " entries=%d", len(m.Entries))
+	appendIf(m.Type == MessageAppend, " commit=%d", m.Commit)
+	appendIf(m.Type == MessageAppendResponse, " match=%d", m.Match)
+	appendIf(m.RecoveryIndex != 0, " recovery-index=%d", m.RecoveryIndex)
+	appendIf(m.Release.Term != 0, " release=n%d/%d", m.Release.Leader, m.Release.Term)
+	appendIf(m.Type == MessageSnapshot, " snapshot=%d chunk=%d", m.Snapshot.Index, m.Sequence)
+	appendIf(m.IsRecovering, " recovering")
+	appendIf(m.IsRejected, " rejected")
+	return text
+}

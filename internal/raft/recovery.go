@@ -1,0 +1,55 @@
+package raft
+
+// A recovering node may have lost entries, votes and promises, so it does not vote, campaign,
+// release or count in a quorum. Its responses carry a fresh nonce, for which the leader appends
+// an entry. A majority commits that entry without the node. This proves that the leader is
+// current, and it defeats any candidate for whom the node voted and forgot, since that
+// candidate's log lacks the entry. With the entry durable, the node is a voter again.
+
+// beginRecovery is called when the leader shows that this node holds less than it acknowledged.
+func (c *Core) beginRecovery() {
+	if c.state.IsRecovering {
+		return
+	}
+	c.state.IsRecovering = true
+	c.restart, c.follower.recoveryIndex, c.election.pendingGrant.To = nil, 0, None
+	c.renewNonce()
+	c.emit(EventAcknowledgedEntriesLost, c.follower.leader)
+}
+
+func (c *Core) finishRecovery() {
+	c.state.IsRecovering = false
+	if c.state.Vote == None {
+		// The node may have voted in this term and forgotten it.
+		c.state.Vote = c.follower.leader
+	}
+	c.emit(EventRecoveryFinished, c.follower.leader)
+}
+
+// handleRecoveryRequest forgets what a follower acknowledged before it lost its state.
+func (c *Core) handleRecoveryRequest(follower *progress, nonce uint64) {
+	*follower = c.newProgress(follower.id)
+	follower.isRecovering, follower.recoveryNonce = true, nonce
+	follower.minRound = c.leader.round + 1
+	follower.lastResponse = c.now.Raw
+	follower.recoveryIndex = c.appendEntry(EntryEmpty, nil)
+	c.emit(EventRecoveryRequested, follower.id)
+}
+
+// IsEmpty reports whether this node has never been activated and has never followed a leader.
+func (c *Core) IsEmpty() bool {
+	return c.state.IsRecovering && c.state.Promise.Term == 0 && c.log.getLastIndex() == 0
+}
+
+// Activate makes an empty node a voter of a new shard. The caller must know that the node's
+// directory was created for this shard's initialization. A node that is not empty is left to
+// its leader to readmit.
+func (c *Core) Activate() {
+	if !c.IsEmpty() {
+		return
+	}
+	c.state.IsRecovering = false
+	if c.config.PreferredLeader != None && c.config.PreferredLeader != c.config.ID {
+		c.postponeCampaign()
+	}
+}

@@ -1,0 +1,61 @@
+package raft
+
+import "github.com/bellhaven-pay/leasekv/internal/clock"
+
+// restartCheck guards against a volume that was rolled back at block level, which looks like a
+// crash. Until a leader has caught it up, a restarted node compares itself with its peers.
+type restartCheck struct {
+	start    clock.Instant
+	answered nodeTimes
+	// best is the most up-to-date log among the answers.
+	best Position
+}
+
+// getRestartVoteTime returns the instant from which the restart check allows a vote for a log
+// that ends at position: once all voters have answered or the election timeout has passed, and
+// for a log older than the best answer only after 1.5 election timeouts.
+func (c *Core) getRestartVoteTime(position Position) clock.Instant {
+	check := c.restart
+	if check == nil {
+		return beginning
+	}
+	timeout := c.config.Timing.ElectionTimeout
+	if position.IsBefore(check.best) {
+		return check.start.Add(timeout + timeout/2)
+	}
+	voteTime := check.start
+	for _, member := range c.log.getMembership() {
+		if member.ID == c.config.ID || member.IsLearner {
+			continue
+		}
+		index := check.answered.findIndex(member.ID)
+		if index < 0 {
+			return check.start.Add(timeout)
+		}
+		voteTime = max(voteTime, check.answered[index].time)
+	}
+	return min(voteTime, check.start.Add(timeout))
+}
+
+func (c *Core) handleProbe(message *Message) {
+	record := c.state.Promise
+	record.Lock = LockID{}
+	c.send(Message{Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(), Promise: record})
+}
+
+func (c *Core) handleProbeResponse(message *Message) {
+	check := c.restart
+	if check == nil || message.Nonce != c.nonce || check.answered.contains(message.From) {
+		return
+	}
+	check.answered.add(message.From, c.now.Raw)
+	if check.best.IsBefore(message.Position) {
+		check.best = message.Position
+	}
+	// A rollback also loses promises and votes. Assume the peer's promise, and that the vote of
+	// the peer's term is spent.
+	c.assumePromise(message.Promise)
+	if message.Term == c.state.Term && c.state.Vote == None {
+		c.state.Vote = c.config.ID
+	}
+}

@@ -1,0 +1,78 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Role is the part that a node plays in its term.
+type Role = string
+
+// The roles.
+const (
+	RoleLoading   Role = "loading"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	RoleLeader    Role = "leader"
+)
+
+// Status is a summary of a Core that is cheap to obtain.
+type Status struct {
+	Role                                 Role
+	Term                                 Term
+	IsRecovering                         bool
+	LastIndex, CommitIndex, AppliedIndex Index
+}
+
+// PeerStatus is a leader's view of one follower.
+type PeerStatus struct {
+	ID           NodeID `json:"id"`
+	MatchIndex   Index  `json:"match_index"`
+	IsLearner    bool   `json:"is_learner"`
+	IsRecovering bool   `json:"is_recovering"`
+	IsResponsive bool   `json:"is_responsive"`
+	// ClockDrift is the measured rate of the follower's clock relative to the leader's, minus 1.
+	ClockDrift float64 `json:"clock_drift"`
+}
+
+// GetStatus returns the current status.
+func (c *Core) GetStatus() Status {
+	role := RoleFollower
+	switch {
+	case !c.isLoaded:
+		role = RoleLoading
+	case c.leader != nil:
+		role = RoleLeader
+	case c.election.isCandidate:
+		role = RoleCandidate
+	}
+	return Status{
+		Role: role, Term: c.state.Term, IsRecovering: c.state.IsRecovering,
+		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied,
+	}
+}
+
+// GetTerm returns the current term.
+func (c *Core) GetTerm() Term { return c.state.Term }
+
+// IsLeader reports whether this node leads its current term.
+func (c *Core) IsLeader() bool { return c.leader != nil }
+
+// GetUnsyncedSize returns the size of the entries that are not on this node's stable storage.
+func (c *Core) GetUnsyncedSize() int { return c.log.measureSize(c.log.stable, c.log.getLastIndex()) }
+
+// GetPeers returns the followers of a leader, ordered by ID.
+func (c *Core) GetPeers() []PeerStatus {
+	if c.leader == nil {
+		return nil
+	}
+	var peers []PeerStatus
+	for _, follower := range c.leader.followers {
+		peers = append(peers, PeerStatus{
+			ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner,
+			IsRecovering: follower.isRecovering, IsResponsive: c.isResponsive(follower), ClockDrift: follower.drift.drift,
+		})
+	}
+	slices.SortFunc(peers, func(a, b PeerStatus) int { return cmp.Compare(a.ID, b.ID) })
+	return peers
+}

@@ -1,0 +1,99 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+)
+
+// ErrNoTransferTarget means that no voter, or not the requested one, is able to take over.
+var ErrNoTransferTarget = errors.New("no eligible transfer target")
+
+const (
+	// diskStallLimit is the duration of one write after which a leader hands over (L8).
+	diskStallLimit = 4 * time.Second
+	// drainTimeoutDivisor gives, from the election timeout, the longest time for which a
+	// transfer blocks writes.
+	drainTimeoutDivisor = 10
+)
+
+// transfer is a handover of leadership that has not released yet, and so can still be abandoned.
+// The target first catches up to catchUpIndex. Then the leader drains: it takes no new writes
+// until the target has its whole log. It serves reads throughout.
+type transfer struct {
+	target       NodeID
+	catchUpIndex Index
+	isDraining   bool
+	deadline     clock.Instant
+}
+
+// TransferLeadership starts a handover to target, or to the most up-to-date voter if target is None.
+func (c *Core) TransferLeadership(now clock.Reading, target NodeID) error {
+	c.now = now
+	if c.leader == nil {
+		return ErrNotLeader
+	}
+	if target == c.config.ID {
+		return nil
+	}
+	var best *progress
+	for _, follower := range c.leader.followers {
+		if (target == None || target == follower.id) && c.isSyncing(follower) && (best == nil || follower.match > best.match) {
+			best = follower
+		}
+	}
+	if best == nil {
+		return fmt.Errorf("%w: target %d must be a voter that responds, syncs its log and is not recovering", ErrNoTransferTarget, target)
+	}
+	c.leader.transfer = transfer{target: best.id, catchUpIndex: c.log.commit, deadline: now.Raw.Add(c.config.Timing.ElectionTimeout)}
+	return nil
+}
+
+func (c *Core) isSyncing(follower *progress) bool {
+	return follower.isCounted() && c.isResponsive(follower) && follower.lastSync > c.now.Raw.Add(-diskStallLimit/2)
+}
+
+// advanceTransfer runs at least once per heartbeat interval, which is precise enough for its timeouts.
+func (c *Core) advanceTransfer() {
+	state := &c.leader.transfer
+	if state.target == None {
+		c.handOverIfStalled()
+		return
+	}
+	target := c.leader.findProgress(state.target)
+	if target == nil || !target.isCounted() || c.now.Raw >= state.deadline {
+		c.emit(EventTransferAbandoned, state.target)
+		*state = transfer{}
+		return
+	}
+	if !state.isDraining {
+		if target.match >= state.catchUpIndex {
+			state.isDraining, state.deadline = true, c.now.Raw.Add(c.scaleTimeout(drainTimeoutDivisor))
+			// The response calls Advance again, after the caller has proposed its last batch.
+			target.needsHeartbeat = true
+		}
+		return
+	}
+	if last := c.log.getLastIndex(); target.match == last && c.log.applied == last {
+		c.stepDown(target.id, EventReleaseForTransfer)
+	}
+}
+
+// handOverIfStalled starts a transfer if this node's disk is stalled while a majority without
+// it is syncing (L8).
+func (c *Core) handOverIfStalled() {
+	if c.getWriteDuration() < diskStallLimit {
+		return
+	}
+	syncingCount := 0
+	for _, follower := range c.leader.followers {
+		if c.isSyncing(follower) {
+			syncingCount++
+		}
+	}
+	if syncingCount >= c.log.getMembership().CountQuorum() && c.TransferLeadership(c.now, None) == nil {
+		c.emit(EventDiskStalled, c.leader.transfer.target)
+	}
+}
