@@ -172,3 +172,11 @@ func (t *Timeline) GetGaps(shards []int) (gaps []Gap) {
 	slices.SortStableFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.Start, b.Start) })
 	return gaps
 }
+
+// FindLongestGap returns the longest of gaps, or the zero Gap if there is none.
+func FindLongestGap(gaps []Gap) Gap {
+	if len(gaps) == 0 {
+		return Gap{}
+	}
+	return slices.MaxFunc(gaps, compareGapDurations)
+}

@@ -1,0 +1,65 @@
+package console
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxCPUCount is the capacity of a unix.CPUSet.
+const maxCPUCount = 1024
+
+// ParseCPUList parses a list such as "0-3,8".
+func ParseCPUList(list string) (*unix.CPUSet, error) {
+	var set unix.CPUSet
+	for part := range strings.SplitSeq(list, ",") {
+		firstText, lastText, isRange := strings.Cut(part, "-")
+		if !isRange {
+			lastText = firstText
+		}
+		first, firstErr := strconv.Atoi(firstText)
+		last, lastErr := strconv.Atoi(lastText)
+		if firstErr != nil || lastErr != nil || first > last || last >= maxCPUCount {
+			return nil, fmt.Errorf("CPU list %q: %q must be a number or an ascending range below %d, such as 0-7", list, part, maxCPUCount)
+		}
+		for cpu := first; cpu <= last; cpu++ {
+			set.Set(cpu)
+		}
+	}
+	return &set, nil
+}
+
+// ConfineProcess restricts every thread of this process, and the processes that it starts later, to cpus.
+func ConfineProcess(cpus *unix.CPUSet) error {
+	confined := map[int]bool{}
+	// A thread that is not confined yet may start another, so the list is read until it has no new thread.
+	for hasNewThread := true; hasNewThread; {
+		hasNewThread = false
+		entries, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			threadID, err := strconv.Atoi(entry.Name())
+			if err != nil || confined[threadID] {
+				continue
+			}
+			confined[threadID], hasNewThread = true, true
+			if err := unix.SchedSetaffinity(threadID, cpus); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("set the CPU affinity: %w", err)
+			}
+		}
+	}
+	var actual unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &actual); err != nil {
+		return fmt.Errorf("get the CPU affinity: %w", err)
+	}
+	if actual != *cpus {
+		return fmt.Errorf("only %d of the %d listed CPUs are available", actual.Count(), cpus.Count())
+	}
+	return nil
+}
