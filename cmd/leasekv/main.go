@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newTransferCommand(),
 		newFaultCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

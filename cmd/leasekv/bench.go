@@ -1,0 +1,28 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/bench/console"
+)
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under an open-loop load, and check every answer",
+		Long: `Measure a leasekv cluster, or any Redis Cluster, under an open-loop load, and check every answer.
+
+The keys start with --key-prefix. They stay in the cluster, and a later run reuses them.
+The exit status is 1 if an answer was wrong or a request failed. Ctrl-C ends the load early.`,
+		Example: "  leasekv bench --address 127.0.0.1:7000 --read-rate 400000 --write-rate 25000 --cpus 0-7",
+		Args:    cobra.NoArgs,
+	}
+	addresses := command.Flags().StringSlice("address", bench.NewDefaultOptions().Addresses, "client `HOST:PORT` of one or more nodes")
+	settings := console.BindFlags(command.Flags())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings.Options.Addresses = *addresses
+		return settings.RunLoad(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
+	}
+	return command
+}
