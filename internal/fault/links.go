@@ -31,7 +31,6 @@ type linkFilter struct {
 type linkState struct {
 	// Frames are numbered, to count those that are delivered after a later one.
 	lastSequence, highestDeliveredSequence uint64
-	hasDroppedFrames                       bool
 }
 
 // linkEffect is the sum of the rules for one frame.
@@ -57,9 +56,8 @@ func (f *linkFilter) wrap(deliver transport.FrameFunc) transport.FrameFunc {
 		switch effect := f.drawEffect(peer); {
 		case effect.isCut:
 			f.counters.Cut++
-			link.hasDroppedFrames = true
 		case effect.isLost:
-			f.dropFrame(frame)
+			f.counters.Lost++
 		case effect.isDuplicated:
 			f.counters.Duplicated++
 			f.scheduleFrame(frame, effect)
@@ -93,11 +91,6 @@ func (f *linkFilter) drawEffect(peer raft.NodeID) linkEffect {
 	return effect
 }
 
-func (f *linkFilter) dropFrame(frame frame) {
-	f.counters.Lost++
-	frame.link.hasDroppedFrames = true
-}
-
 func (f *linkFilter) scheduleFrame(frame frame, effect linkEffect) {
 	if effect.delay == 0 && effect.jitter == 0 {
 		f.deliverFrame(frame)
@@ -110,7 +103,7 @@ func (f *linkFilter) scheduleFrame(frame frame, effect linkEffect) {
 func (f *linkFilter) holdFrame(frame frame, delay time.Duration) {
 	size := len(frame.payload) + heldFrameOverhead
 	if f.heldSize+size > maxHeldSize {
-		f.dropFrame(frame)
+		f.counters.Lost++
 		return
 	}
 	f.counters.Delayed++
@@ -128,25 +121,4 @@ func (f *linkFilter) deliverFrame(frame frame) {
 	}
 	frame.link.highestDeliveredSequence = max(frame.link.highestDeliveredSequence, frame.sequence)
 	frame.deliver(frame.peer, frame.channel, frame.payload)
-}
-
-// setRules replaces the rules. It returns the peers whose link dropped frames and drops no more.
-func (f *linkFilter) setRules(rules []LinkRule) (healedPeers []raft.NodeID) {
-	f.rules = rules
-	for peer, link := range f.links {
-		if link.hasDroppedFrames && !f.canDropFrames(peer) {
-			link.hasDroppedFrames = false
-			healedPeers = append(healedPeers, peer)
-		}
-	}
-	return healedPeers
-}
-
-func (f *linkFilter) canDropFrames(peer raft.NodeID) bool {
-	for index := range f.rules {
-		if rule := &f.rules[index]; rule.matchesFrame(peer, f.direction) && (rule.IsCut || rule.Loss > 0) {
-			return true
-		}
-	}
-	return false
 }

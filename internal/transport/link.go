@@ -98,6 +98,7 @@ func (l *link) detach(session *session) {
 	switch session {
 	case l.current:
 		l.current = nil
+		l.transport.options.OnDisconnected(l.peer.ID)
 	case l.outgoing:
 		l.outgoing = nil
 	}

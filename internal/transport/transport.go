@@ -51,7 +51,9 @@ type Options struct {
 	OnFrame         FrameFunc
 	// OnConnected is called for each new connection. Frames sent before it may have been lost.
 	OnConnected func(peer raft.NodeID)
-	Logger      *slog.Logger
+	// OnDisconnected is called when a connection ends without a replacement.
+	OnDisconnected func(peer raft.NodeID)
+	Logger         *slog.Logger
 }
 
 // Counters describe the traffic of a Transport since its creation.
@@ -106,13 +108,6 @@ func (t *Transport) RemovePeer(id raft.NodeID) {
 	if link := t.links[id]; link != nil {
 		delete(t.links, id)
 		link.close()
-	}
-}
-
-// Reconnect replaces the connection to the peer, so that both nodes get OnConnected.
-func (t *Transport) Reconnect(id raft.NodeID) {
-	if link := t.links[id]; link != nil && link.current != nil {
-		link.current.close()
 	}
 }
 

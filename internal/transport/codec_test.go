@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestNegotiateVersion(t *testing.T) {
+	for _, test := range []struct {
+		local, remote versionRange
+		expected      uint64
+	}{
+		{versionRange{1, 3}, versionRange{2, 5}, 3},
+		{versionRange{1, 3}, versionRange{1, 1}, 1},
+		{versionRange{2, 3}, versionRange{1, 1}, 0},
+		{versionRange{1, 3}, versionRange{0, 0}, 0},
+		{versionRange{1, 3}, versionRange{3, 1}, 0},
+	} {
+		if actual, err := negotiateVersion(test.local, test.remote); actual != test.expected || (err != nil) != (test.expected == 0) {
+			t.Errorf("%v and %v: expected %d, actual %d, error %v", test.local, test.remote, test.expected, actual, err)
+		}
+	}
+}
+
+func FuzzParseFrame(f *testing.F) {
+	f.Add(appendFrame(nil, ChannelRaft, []byte("payload")))
+	f.Add([]byte{1, 0xff, 0xff, 0xff, 0xff})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		channel, payload, size, err := parseFrame(input, maxHandshakeSize)
+		if err != nil || size == 0 {
+			return
+		}
+		if expected, actual := input[:size], appendFrame(nil, channel, payload); !bytes.Equal(expected, actual) || len(payload) > maxHandshakeSize {
+			t.Errorf("expected %x, actual %x", expected, actual)
+		}
+	})
+}
+
+func FuzzDecodeHello(f *testing.F) {
+	f.Add(appendHello(nil, hello{versions: versionRange{1, 2}, sender: Identity{"blue", 3, 4, 5}, receiver: 6, rank: rank{1 << 63, 8}}))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		expected, err := decodeHello(input)
+		if err != nil {
+			return
+		}
+		if actual, err := decodeHello(appendHello(nil, expected)); err != nil || actual != expected {
+			t.Errorf("expected %+v, actual %+v, error %v", expected, actual, err)
+		}
+	})
+}
