@@ -18,7 +18,7 @@ const (
 	closeTimeout = 5 * time.Second
 	// maxIdleBufferSize is the capacity that a connection keeps however long it is unused.
 	maxIdleBufferSize = 1 << 10
-	trimInterval      = 2 * time.Second
+	trimInterval      = time.Second
 )
 
 // ErrInputLimit is the cause of a close when a handler leaves MaxKeptInputSize bytes unconsumed.

@@ -1,0 +1,136 @@
+package fault
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/transport"
+)
+
+// minStoppedClockSleep keeps the loop from spinning on a deadline that a stopped clock never reaches.
+const minStoppedClockSleep = time.Millisecond
+
+// Disk is the fault interface of the node's file system. It is called on the event loop.
+type Disk interface {
+	SetFaults(settings DiskSettings)
+	CountStalledOperations() uint64
+}
+
+// Options configure an Injector.
+type Options struct {
+	Loop *eventloop.Loop
+	// DataDirectory must be locked by this process.
+	DataDirectory string
+	Disk          Disk
+	Seed          uint64
+}
+
+// Injector applies the Settings of one node. Its methods run on the event loop, except SetSettings.
+type Injector struct {
+	options           Options
+	settings          Settings
+	clock             *clock.Faulty
+	inbound, outbound *linkFilter
+	record            *servingRecord
+	laggedIterations  uint64
+	// updateMutex keeps the stored and the applied settings in the same order.
+	updateMutex sync.Mutex
+}
+
+// NewInjector applies the settings that the node's previous process stored, if any.
+func NewInjector(options Options) (*Injector, error) {
+	settings, err := loadSettings(options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	record, err := openServingRecord(getRecordPath(options.DataDirectory))
+	if err != nil {
+		return nil, err
+	}
+	injector := &Injector{
+		options:  options,
+		clock:    clock.NewFaulty(clock.System{}),
+		inbound:  newLinkFilter(options.Loop, DirectionIn, options.Seed),
+		outbound: newLinkFilter(options.Loop, DirectionOut, ^options.Seed),
+		record:   record,
+	}
+	injector.applySettings(settings)
+	return injector, nil
+}
+
+// Close releases the serving record. The loop must have stopped.
+func (i *Injector) Close() error { return i.record.close() }
+
+// SetSettings validates, stores and applies settings. It must not be called on the event loop.
+func (i *Injector) SetSettings(ctx context.Context, settings Settings) error {
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	i.updateMutex.Lock()
+	defer i.updateMutex.Unlock()
+	if err := storeSettings(i.options.DataDirectory, settings); err != nil {
+		return err
+	}
+	return i.options.Loop.Call(ctx, func() { i.applySettings(settings) })
+}
+
+func (i *Injector) applySettings(settings Settings) {
+	i.settings = settings
+	i.clock.SetDistortions(settings.RawClock, settings.BootClock)
+	i.inbound.rules, i.outbound.rules = settings.Links, settings.Links
+	i.options.Disk.SetFaults(settings.Disk)
+}
+
+// GetStatus returns the settings and their effects.
+func (i *Injector) GetStatus() Status {
+	counters := Counters{
+		LaggedIterations:      i.laggedIterations,
+		StalledDiskOperations: i.options.Disk.CountStalledOperations(),
+		Inbound:               i.inbound.counters,
+		Outbound:              i.outbound.counters,
+	}
+	counters.RawClockOffset, counters.BootClockOffset = i.clock.GetOffsets()
+	return Status{Settings: i.settings, Counters: counters}
+}
+
+// GetClock returns the node's distorted clock.
+func (i *Injector) GetClock() clock.Clock { return i.clock }
+
+// FilterInbound returns a function that passes received frames to receive as the link rules permit.
+func (i *Injector) FilterInbound(receive transport.FrameFunc) transport.FrameFunc {
+	return i.inbound.wrap(receive)
+}
+
+// FilterOutbound returns a function that passes frames to send as the link rules permit.
+func (i *Injector) FilterOutbound(send transport.FrameFunc) transport.FrameFunc {
+	return i.outbound.wrap(send)
+}
+
+// WrapProcess returns a process function for Loop.Run that adds the loop lag to process, and
+// converts its sleep from the node's clock to the host's.
+func (i *Injector) WrapProcess(process func() time.Duration) func() time.Duration {
+	return func() time.Duration {
+		if i.settings.LoopLag > 0 {
+			i.laggedIterations++
+			time.Sleep(i.settings.LoopLag)
+		}
+		sleep := process()
+		switch rate := max(i.settings.RawClock.GetRate(), i.settings.BootClock.GetRate()); {
+		case rate > 1:
+			sleep = time.Duration(float64(sleep) / rate)
+		case sleep > 0 && i.settings.RawClock.GetRate() == 0:
+			sleep = max(sleep, minStoppedClockSleep)
+		}
+		return sleep
+	}
+}
+
+// RecordLeaseRead records that a lease check of term passed on the last reading of GetClock.
+// The clock must not be read between that check and this call.
+func (i *Injector) RecordLeaseRead(term raft.Term) {
+	i.record.addCheck(term, i.clock.GetLastHostReading().Raw)
+}
