@@ -25,7 +25,7 @@ func TestSystemAdvancesWithRealTime(t *testing.T) {
 
 func TestFaultyAccumulatesOffsets(t *testing.T) {
 	host := &manualClock{Reading{Raw: 1000, Boot: 5000}}
-	faulty := NewFaulty(host)
+	faulty := NewFaulty(host, Distortion{}, Distortion{})
 	for index, step := range []struct {
 		raw, boot                 Distortion
 		expectedRaw, expectedBoot time.Duration // after a further 2 s of host time
@@ -36,6 +36,8 @@ func TestFaultyAccumulatesOffsets(t *testing.T) {
 		{Distortion{}, Distortion{Step: 3 * time.Second}, -2500 * time.Millisecond, 4 * time.Second},
 		{Distortion{}, Distortion{Step: 3 * time.Second}, -2500 * time.Millisecond, 4 * time.Second},
 		{Distortion{}, Distortion{}, -2500 * time.Millisecond, 4 * time.Second},
+		{Distortion{Pause: 3 * time.Second}, Distortion{Pause: time.Second}, -4500 * time.Millisecond, 3 * time.Second},
+		{Distortion{}, Distortion{Pause: time.Second}, -5500 * time.Millisecond, 3 * time.Second},
 	} {
 		faulty.SetDistortions(step.raw, step.boot)
 		host.advance(2 * time.Second)
@@ -49,13 +51,23 @@ func TestFaultyAccumulatesOffsets(t *testing.T) {
 	}
 }
 
+func TestFaultyDoesNotReplayInitialStepAndPause(t *testing.T) {
+	host, distortion := &manualClock{}, Distortion{Step: time.Hour, Pause: time.Minute}
+	faulty := NewFaulty(host, distortion, distortion)
+	faulty.SetDistortions(distortion, distortion)
+	host.advance(time.Second)
+	if expected, actual := host.reading, faulty.Now(); expected != actual {
+		t.Errorf("expected %+v, actual %+v", expected, actual)
+	}
+}
+
 func TestFaultyNeverMovesBackwards(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	drawDistortion := func() Distortion {
-		return Distortion{Skew: 2*random.Float64() - 1, Step: time.Duration(random.IntN(1000)), IsFrozen: random.IntN(3) == 0}
+		return Distortion{Skew: 2*random.Float64() - 1, Step: time.Duration(random.IntN(1000)), Pause: time.Duration(random.IntN(1000)), IsFrozen: random.IntN(3) == 0}
 	}
 	host := &manualClock{}
-	faulty := NewFaulty(host)
+	faulty := NewFaulty(host, Distortion{}, Distortion{})
 	previous := faulty.Now()
 	for range 100_000 {
 		if random.IntN(2) == 0 {

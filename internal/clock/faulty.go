@@ -9,11 +9,14 @@ type Distortion struct {
 	// Step is the sum of all forward steps. Raising it steps the clock by the difference;
 	// lowering it has no effect on the clock.
 	Step time.Duration `json:"step_ns,omitzero"`
+	// Pause is the sum of all timed freezes. Raising it stops the clock for exactly the difference,
+	// after any timed freeze in progress; lowering it has no effect on the clock.
+	Pause time.Duration `json:"pause_ns,omitzero"`
 	// IsFrozen stops the clock. Afterwards it continues from the value at which it stopped.
 	IsFrozen bool `json:"is_frozen,omitzero"`
 }
 
-// GetRate returns the time that the source advances in one unit of host time.
+// GetRate returns the time that the source advances in one unit of host time, outside a Pause.
 func (d Distortion) GetRate() float64 {
 	if d.IsFrozen {
 		return 0
@@ -28,13 +31,15 @@ type Faulty struct {
 	lastHostReading Reading
 }
 
-// NewFaulty returns a clock that equals host until SetDistortions is called.
-func NewFaulty(host Clock) *Faulty {
+// NewFaulty returns a clock that starts at the value of host. The Step and Pause of the initial
+// distortions count as having happened already.
+func NewFaulty(host Clock, raw, boot Distortion) *Faulty {
 	now := host.Now()
 	return &Faulty{
-		host: host,
-		raw:  distortedSource{hostOrigin: now.Raw, origin: now.Raw},
-		boot: distortedSource{hostOrigin: now.Boot, origin: now.Boot},
+		host:            host,
+		lastHostReading: now,
+		raw:             distortedSource{hostOrigin: now.Raw, origin: now.Raw, distortion: raw},
+		boot:            distortedSource{hostOrigin: now.Boot, origin: now.Boot, distortion: boot},
 	}
 }
 
@@ -54,6 +59,11 @@ func (f *Faulty) SetDistortions(raw, boot Distortion) {
 	f.boot.setDistortion(now.Boot, boot)
 }
 
+// IsRawStopped reports whether the raw source stood still at the last call of Now.
+func (f *Faulty) IsRawStopped() bool {
+	return f.raw.distortion.GetRate() == 0 || f.lastHostReading.Raw < f.raw.hostOrigin
+}
+
 // GetOffsets returns, for each source, this clock minus the host's.
 func (f *Faulty) GetOffsets() (raw, boot time.Duration) {
 	now := f.host.Now()
@@ -61,16 +71,18 @@ func (f *Faulty) GetOffsets() (raw, boot time.Duration) {
 }
 
 // distortedSource is a linear function of the host's source that maps hostOrigin to origin.
+// During a timed freeze, hostOrigin is its end, and the source stays at origin until then.
 type distortedSource struct {
 	hostOrigin, origin Instant
 	distortion         Distortion
 }
 
 func (s *distortedSource) convert(host Instant) Instant {
-	return s.origin.Add(time.Duration(float64(host.Sub(s.hostOrigin)) * s.distortion.GetRate()))
+	return s.origin.Add(time.Duration(float64(max(0, host.Sub(s.hostOrigin))) * s.distortion.GetRate()))
 }
 
 func (s *distortedSource) setDistortion(host Instant, distortion Distortion) {
 	origin := s.convert(host).Add(max(0, distortion.Step-s.distortion.Step))
-	*s = distortedSource{hostOrigin: host, origin: origin, distortion: distortion}
+	hostOrigin := max(host, s.hostOrigin).Add(max(0, distortion.Pause-s.distortion.Pause))
+	*s = distortedSource{hostOrigin: hostOrigin, origin: origin, distortion: distortion}
 }

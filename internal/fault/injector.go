@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/diskio"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/transport"
@@ -14,10 +15,10 @@ import (
 // minStoppedClockSleep keeps the loop from spinning on a deadline that a stopped clock never reaches.
 const minStoppedClockSleep = time.Millisecond
 
-// Disk is the fault interface of the node's file system. It is called on the event loop.
+// Disk is the part of *diskio.Executor that injects faults.
 type Disk interface {
-	SetFaults(settings DiskSettings)
-	CountStalledOperations() uint64
+	SetFaults(faults diskio.Faults)
+	CountFaultedOperations() uint64
 }
 
 // Options configure an Injector.
@@ -53,7 +54,7 @@ func NewInjector(options Options) (*Injector, error) {
 	}
 	injector := &Injector{
 		options:  options,
-		clock:    clock.NewFaulty(clock.System{}),
+		clock:    clock.NewFaulty(clock.System{}, settings.RawClock, settings.BootClock),
 		inbound:  newLinkFilter(options.Loop, DirectionIn, options.Seed),
 		outbound: newLinkFilter(options.Loop, DirectionOut, ^options.Seed),
 		record:   record,
@@ -82,14 +83,14 @@ func (i *Injector) applySettings(settings Settings) {
 	i.settings = settings
 	i.clock.SetDistortions(settings.RawClock, settings.BootClock)
 	i.inbound.rules, i.outbound.rules = settings.Links, settings.Links
-	i.options.Disk.SetFaults(settings.Disk)
+	i.options.Disk.SetFaults(diskio.Faults(settings.Disk))
 }
 
 // GetStatus returns the settings and their effects.
 func (i *Injector) GetStatus() Status {
 	counters := Counters{
 		LaggedIterations:      i.laggedIterations,
-		StalledDiskOperations: i.options.Disk.CountStalledOperations(),
+		FaultedDiskOperations: i.options.Disk.CountFaultedOperations(),
 		Inbound:               i.inbound.counters,
 		Outbound:              i.outbound.counters,
 	}
@@ -119,10 +120,10 @@ func (i *Injector) WrapProcess(process func() time.Duration) func() time.Duratio
 			time.Sleep(i.settings.LoopLag)
 		}
 		sleep := process()
-		switch rate := max(i.settings.RawClock.GetRate(), i.settings.BootClock.GetRate()); {
-		case rate > 1:
+		if rate := max(i.settings.RawClock.GetRate(), i.settings.BootClock.GetRate()); rate > 1 {
 			sleep = time.Duration(float64(sleep) / rate)
-		case sleep > 0 && i.settings.RawClock.GetRate() == 0:
+		}
+		if sleep > 0 && i.clock.IsRawStopped() {
 			sleep = max(sleep, minStoppedClockSleep)
 		}
 		return sleep

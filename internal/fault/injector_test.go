@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/diskio"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop/looptest"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/transport"
@@ -22,8 +23,8 @@ import (
 
 type testDisk struct{ settings DiskSettings }
 
-func (d *testDisk) SetFaults(settings DiskSettings) { d.settings = settings }
-func (d *testDisk) CountStalledOperations() uint64  { return 0 }
+func (d *testDisk) SetFaults(faults diskio.Faults) { d.settings = DiskSettings(faults) }
+func (d *testDisk) CountFaultedOperations() uint64 { return 0 }
 
 type testInjector struct {
 	*Injector

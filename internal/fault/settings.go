@@ -17,7 +17,7 @@ const (
 	MaxLinkRuleCount = 256
 	// MaxDelay bounds LoopLag, Delay and Jitter.
 	MaxDelay = time.Minute
-	// MaxClockStep bounds the sum of the steps of one clock source.
+	// MaxClockStep bounds the sum of the steps, and that of the pauses, of one clock source.
 	MaxClockStep = 365 * 24 * time.Hour
 	// MaxClockSkew bounds the skew from above: the clock then runs at 11 times the real rate.
 	MaxClockSkew = 10.0
@@ -96,8 +96,10 @@ func (s Settings) Validate() error {
 	errs := []error{
 		checkRange("raw_clock skew", s.RawClock.Skew, -1, MaxClockSkew),
 		checkRange("raw_clock step", s.RawClock.Step, 0, MaxClockStep),
+		checkRange("raw_clock pause", s.RawClock.Pause, 0, MaxClockStep),
 		checkRange("boot_clock skew", s.BootClock.Skew, -1, MaxClockSkew),
 		checkRange("boot_clock step", s.BootClock.Step, 0, MaxClockStep),
+		checkRange("boot_clock pause", s.BootClock.Pause, 0, MaxClockStep),
 		checkRange("loop_lag", s.LoopLag, 0, MaxDelay),
 	}
 	for _, rule := range s.Links {
@@ -123,8 +125,8 @@ type Counters struct {
 	RawClockOffset   time.Duration `json:"raw_clock_offset_ns"`
 	BootClockOffset  time.Duration `json:"boot_clock_offset_ns"`
 	LaggedIterations uint64        `json:"lagged_iterations"`
-	// StalledDiskOperations counts the writes and syncs that were held.
-	StalledDiskOperations uint64       `json:"stalled_disk_operations"`
+	// FaultedDiskOperations counts the disk operations that were stalled, failed or kept unsynced.
+	FaultedDiskOperations uint64       `json:"faulted_disk_operations"`
 	Inbound               LinkCounters `json:"inbound"`
 	Outbound              LinkCounters `json:"outbound"`
 }
