@@ -1,0 +1,47 @@
+package supervisor
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestBackoffDelaysOnlyCrashLoops(t *testing.T) {
+	failed, killed := nodeExit{uptime: time.Second}, nodeExit{uptime: 200 * time.Millisecond, wasSignaled: true}
+	exits := slices.Concat(slices.Repeat([]nodeExit{killed}, 5), slices.Repeat([]nodeExit{failed}, 11), []nodeExit{{uptime: time.Minute}, failed})
+	expected := []int64{0, 0, 0, 0, 0, 0, 0, 0, 100, 200, 400, 800, 1600, 3200, 5000, 5000, 0, 0}
+	var backoff restartBackoff
+	var actual []int64
+	for _, exit := range exits {
+		actual = append(actual, backoff.computeDelay(exit).Milliseconds())
+	}
+	if !slices.Equal(expected, actual) {
+		t.Errorf("delays in ms: expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestCopyOutputReturnsCauseWithoutWritableLog(t *testing.T) {
+	for output, expected := range map[string]string{
+		"level=INFO\nleasekv: disk full\nleasekv: more\n":  "disk full",
+		strings.Repeat("x", 10000) + "\npanic: bad\nstack": "panic: bad",
+		"level=INFO\n": "",
+	} {
+		if actual := copyOutput(strings.NewReader(output), filepath.Join(t.TempDir(), "missing", "log")); actual != expected {
+			t.Errorf("expected cause %q, actual %q", expected, actual)
+		}
+	}
+}
+
+func TestCopyOutputBoundsTheLog(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	const line = "0123456789abcde\n"
+	copyOutput(strings.NewReader(strings.Repeat(line, 5*maxLogSize/2/len(line))+"end"), path)
+	current, _ := os.ReadFile(path)
+	previous, _ := os.ReadFile(path + ".1")
+	if len(previous) < maxLogSize || len(previous)+len(current) > 2*maxLogSize || !strings.HasSuffix(string(current), line+"end") {
+		t.Errorf("expected one full log and the end of the output, actual sizes %d and %d", len(previous), len(current))
+	}
+}
