@@ -11,7 +11,10 @@ const (
 	inlineWhitespace = " \t\r"
 )
 
-var errUnbalancedQuotes = fmt.Errorf("%w: unbalanced quotes in inline command", ErrProtocol)
+var (
+	errUnbalancedQuotes = fmt.Errorf("%w: unbalanced quotes in inline command", ErrProtocol)
+	errHTTPRequest      = fmt.Errorf("%w: received an HTTP request on a RESP port", ErrProtocol)
+)
 
 // parseInline parses one line of words separated by spaces, as typed into a terminal.
 func (p *RequestParser) parseInline(input []byte, arguments [][]byte) ([][]byte, int, error) {
@@ -34,10 +37,20 @@ func (p *RequestParser) parseInline(input []byte, arguments [][]byte) ([][]byte,
 	if err != nil {
 		return nil, 0, err
 	}
+	if isHTTPLine(arguments) {
+		return nil, 0, errHTTPRequest
+	}
 	if len(arguments) > MaxArgumentCount {
 		return nil, lineSize + 1, newArgumentCountError(len(arguments))
 	}
 	return arguments, lineSize + 1, nil
+}
+
+// isHTTPLine recognizes an HTTP request line or Host header. Without this check, a web page could make
+// a browser send a request whose body lines run as commands.
+func isHTTPLine(words [][]byte) bool {
+	return len(words) >= 3 && bytes.HasPrefix(words[len(words)-1], []byte("HTTP/")) ||
+		len(words) > 0 && bytes.EqualFold(words[0], []byte("host:"))
 }
 
 func splitWords(line []byte, words [][]byte) ([][]byte, error) {
