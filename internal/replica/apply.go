@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+// applyStepSize bounds the entry data that one Process applies before reads get their turn.
+const applyStepSize = 16 << 10
+
+func (r *Replica) applyCommitted() {
+	for size := 0; size < applyStepSize && !r.hasFailed; {
+		committed := r.core.GetCommitted()
+		if committed == nil {
+			return
+		}
+		// Callbacks may append to the log, which can move its entries.
+		entry := *committed
+		size += len(entry.Data) + 1
+		var onResult func()
+		if r.matchBatch(&entry) {
+			onResult = func() { r.writes.waiters.pop().CompleteWrite(&r.result, nil) }
+		}
+		if r.checkFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
+			return
+		}
+		r.core.MarkApplied()
+		if r.options.OnApply != nil {
+			r.options.OnApply(new(entry))
+		}
+	}
+}
+
+// matchBatch decides the batches that the committed entry settles, and reports whether it holds
+// the oldest batch, which is then removed. Terms never decrease along the log, so a batch from
+// a term before the entry's cannot be committed after it.
+func (r *Replica) matchBatch(entry *raft.Entry) bool {
+	queue := &r.writes
+	for oldest := queue.batches.peek(); oldest != nil; oldest = queue.batches.peek() {
+		switch position := oldest.position; {
+		case position == raft.Position{Index: entry.Index, Term: entry.Term}:
+			queue.popBatch()
+			return true
+		case position.Index != 0 && position.Index < entry.Index:
+			// A snapshot has covered that index.
+			queue.failBatch(ErrUncertain)
+		case position.Index == entry.Index || position.Term < entry.Term:
+			queue.failBatch(ErrNotLeader)
+		default:
+			return false
+		}
+	}
+	return false
+}
+
+// applyEntry applies entry to state. If onResult is not nil, it runs after each command.
+func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult func()) error {
+	state.AdvanceTime(entry.Time)
+	if entry.Type != raft.EntryCommands {
+		return nil
+	}
+	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
+		if err := state.Apply(reader.ReadBytes(), result); err != nil {
+			return fmt.Errorf("apply log entry %d: %w", entry.Index, err)
+		}
+		if onResult != nil {
+			onResult()
+		}
+	}
+	return nil
+}

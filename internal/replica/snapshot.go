@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"math/rand/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
+)
+
+// snapshotter takes this node's own snapshots.
+type snapshotter struct {
+	// adoptedIndex is the snapshot that the stored log is based on; newestIndex is ahead of it
+	// while an adoption is being written.
+	adoptedIndex, newestIndex raft.Index
+	// thresholdFactor is drawn for each snapshot, so that nodes take theirs at different times.
+	thresholdFactor float64
+	// isRequested is true if a follower needs a newer snapshot than the adopted one.
+	isRequested bool
+	current     *snapshotTask
+}
+
+type snapshotTask struct {
+	job
+	metadata raft.SnapshotMetadata
+	source   *kv.Snapshot
+	chunk    []byte
+	file     snapshotFile
+}
+
+// snapshotFile writes a snapshot chunk by chunk. Its methods block.
+type snapshotFile struct {
+	writer *storage.SnapshotWriter
+}
+
+func (f *snapshotFile) writeChunk(store *storage.Store, metadata raft.SnapshotMetadata, chunk []byte, isLast bool) (err error) {
+	if f.writer == nil {
+		if f.writer, err = store.CreateSnapshot(metadata); err != nil {
+			return err
+		}
+	}
+	if len(chunk) > 0 {
+		err = f.writer.WriteChunk(chunk)
+	}
+	if err != nil || !isLast {
+		return err
+	}
+	return f.writer.Commit()
+}
+
+func (f *snapshotFile) abort() {
+	if f.writer != nil {
+		f.writer.Abort()
+	}
+}
+
+func (s *snapshotter) completeAdoption(index raft.Index, random *rand.Rand) {
+	s.adoptedIndex, s.newestIndex = index, max(s.newestIndex, index)
+	s.thresholdFactor, s.isRequested = 1+random.Float64()/2, false
+}
+
+// isSnapshotDue waits until the log is as large as the last snapshot, so that snapshots at most
+// double the bytes written, whatever the size of the data.
+func (r *Replica) isSnapshotDue() bool {
+	state, store := &r.snapshots, r.options.Store
+	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex || r.receiver.current != nil {
+		return false
+	}
+	threshold := float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * state.thresholdFactor
+	return state.isRequested || float64(store.GetLogSize()) >= threshold
+}
+
+// advanceSnapshot encodes the next few records, and reports whether it could encode more at once.
+func (r *Replica) advanceSnapshot() (hasMore bool) {
+	state := &r.snapshots
+	if state.current == nil && r.isSnapshotDue() {
+		state.current = &snapshotTask{metadata: r.core.DescribeApplied(), source: r.state.BeginSnapshot()}
+		state.current.cleanUp = state.current.file.abort
+	}
+	task := state.current
+	if task == nil || task.isBusy {
+		return false
+	}
+	var isLast bool
+	if task.chunk, isLast = task.source.AppendChunk(task.chunk); !isLast && len(task.chunk) < r.options.SnapshotChunkSize {
+		return true
+	}
+	r.runStep(&task.job, func() error {
+		return task.file.writeChunk(r.options.Store, task.metadata, task.chunk, isLast)
+	}, func(err error) {
+		task.chunk = task.chunk[:0]
+		if !r.checkFailure(err) && isLast {
+			r.endSnapshot()
+			state.newestIndex = task.metadata.Index
+			r.core.AdoptSnapshot(task.metadata)
+		}
+	})
+	return false
+}
+
+// endSnapshot ends the snapshot in progress, complete or not.
+func (r *Replica) endSnapshot() {
+	if task := r.snapshots.current; task != nil {
+		task.source.Close()
+		r.endJob(&task.job)
+		r.snapshots.current = nil
+	}
+}

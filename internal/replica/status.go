@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
+)
+
+// Route says where a request for this shard belongs.
+type Route struct {
+	// Leader is raft.None if it is unknown, and while this node takes over or hands over.
+	Leader raft.NodeID
+	Term   raft.Term
+	// IsCutOff is true if there is no leader and this node cannot reach a majority.
+	IsCutOff bool
+}
+
+// GetRoute returns the current route. It can change before OnRouteChange reports that.
+func (r *Replica) GetRoute() Route { return r.computeRoute() }
+
+func (r *Replica) computeRoute() Route {
+	route := Route{Leader: r.core.GetLeader(), Term: r.core.GetTerm(), IsCutOff: r.core.IsCutOff()}
+	if r.core.IsLeader() && !r.core.IsAcceptingWrites() {
+		route.Leader = raft.None
+	}
+	return route
+}
+
+func (r *Replica) updateRoute() (isChanged bool) {
+	previous := r.route
+	r.route = r.computeRoute()
+	if r.route != previous && r.options.OnRouteChange != nil {
+		r.options.OnRouteChange()
+	}
+	return r.route != previous
+}
+
+// Status describes a replica to operators.
+type Status struct {
+	ID     raft.NodeID `json:"id"`
+	Role   raft.Role   `json:"role"`
+	Term   raft.Term   `json:"term"`
+	Leader raft.NodeID `json:"leader"`
+	// IsEmpty is true if the node was never activated and has never followed a leader.
+	IsEmpty       bool                  `json:"is_empty"`
+	IsRecovering  bool                  `json:"is_recovering"`
+	RecoveryCause string                `json:"recovery_cause,omitempty"`
+	DirectoryID   storage.DirectoryID   `json:"directory_id"`
+	InitRecord    []storage.DirectoryID `json:"init_record,omitempty"`
+
+	LastIndex     raft.Index `json:"last_index"`
+	CommitIndex   raft.Index `json:"commit_index"`
+	AppliedIndex  raft.Index `json:"applied_index"`
+	SnapshotIndex raft.Index `json:"snapshot_index"`
+	// LeaseRemaining is positive only if the node can serve reads now, in either read mode.
+	LeaseRemaining time.Duration `json:"lease_remaining_ns"`
+
+	KeyCount       int   `json:"key_count"`
+	RequestIDCount int   `json:"request_id_count"`
+	MemoryBytes    int64 `json:"memory_bytes"`
+	// StateHash is equal on replicas with the same AppliedIndex.
+	StateHash uint64 `json:"state_hash,string"`
+	// Peers is set on a leader.
+	Peers []raft.PeerStatus `json:"peers,omitempty"`
+}
+
+// GetStatus returns the current status.
+func (r *Replica) GetStatus() Status {
+	core := r.core.GetStatus()
+	status := Status{
+		ID: r.options.ID, Role: core.Role, Term: core.Term, Leader: r.core.GetLeader(), IsRecovering: core.IsRecovering,
+		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex,
+		LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
+		KeyCount:       r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
+		StateHash: r.state.GetHash(), Peers: r.core.GetPeers(),
+	}
+	// While loading, the store belongs to another goroutine.
+	if store := r.options.Store; r.isLoaded {
+		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()
+		if status.IsRecovering {
+			status.RecoveryCause = store.GetRecoveryCause()
+		}
+	}
+	return status
+}
+
+func logEvent(logger *slog.Logger, event raft.Event) {
+	level := slog.LevelInfo
+	switch event.Kind {
+	case raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
+		level = slog.LevelDebug
+	case raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum:
+		level = slog.LevelWarn
+	}
+	if logger.Enabled(context.Background(), level) {
+		logger.Log(context.Background(), level, string(event.Kind), "term", event.Term, "peer", event.Peer)
+	}
+}

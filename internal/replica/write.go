@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+const (
+	// fullBatchSize is the size at which a batch becomes an entry without waiting. It also
+	// bounds the time for which applying one entry delays reads.
+	fullBatchSize = 16 << 10
+	// pipelineDelay is the longest time for which a batch waits for the previous one's commit.
+	pipelineDelay = 10 * time.Millisecond
+
+	// Writes are refused beyond these limits on what awaits a commit, or this node's own sync.
+	maxPendingWriteCount = 16 << 10
+	maxPendingWriteSize  = 8 << 20
+	maxUnsyncedSize      = 32 << 20
+
+	// While keys have an expiry time, the leader advances log time when one is due, within
+	// these intervals. While only request IDs do, it uses idleTickInterval.
+	minTickInterval  = 10 * time.Millisecond
+	maxTickInterval  = time.Second
+	idleTickInterval = time.Minute
+)
+
+// WriteWaiter receives the outcome of a write.
+type WriteWaiter interface {
+	// CompleteWrite runs right after the command is applied and before the next one is. result
+	// is valid only during the call, and nil if err is ErrNotLeader or ErrUncertain.
+	CompleteWrite(result *kv.Result, err error)
+}
+
+// writeQueue holds the writes that await their outcome, in the order of their proposal. The
+// newest form the open batch, which is not in the log yet.
+type writeQueue struct {
+	waiters fifo[WriteWaiter]
+	batches fifo[batch]
+	// size is that of the open batch and of batches.
+	size int
+
+	open      []byte
+	openCount int
+	openTerm  raft.Term
+	openTime  clock.Instant
+
+	// lastTime is when the last entry was proposed.
+	lastTime clock.Instant
+	// isConcurrent is true if the last batch showed several writes in progress at once.
+	isConcurrent bool
+}
+
+// batch is a run of writes that share an entry. A zero position marks one that missed its term.
+type batch struct {
+	position raft.Position
+	count    int
+	size     int
+	deadline clock.Instant
+}
+
+// Propose copies command, an output of kv.AppendCommand. It returns ErrNotLeader or
+// ErrOverloaded, or later calls waiter, in the order of the proposals.
+func (r *Replica) Propose(command []byte, waiter WriteWaiter) error {
+	queue := &r.writes
+	if !r.core.IsAcceptingWrites() || r.hasFailed {
+		return ErrNotLeader
+	}
+	if queue.waiters.getLength() >= maxPendingWriteCount || queue.size >= maxPendingWriteSize || r.core.GetUnsyncedSize() >= maxUnsyncedSize {
+		return ErrOverloaded
+	}
+	if queue.openCount == 0 {
+		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw
+	}
+	previousSize := len(queue.open)
+	queue.open = wire.AppendBytes(queue.open, command)
+	queue.openCount++
+	queue.size += len(queue.open) - previousSize
+	queue.waiters.push(waiter)
+	if len(queue.open) >= fullBatchSize {
+		r.closeBatch(r.options.Clock.Now())
+	}
+	return nil
+}
+
+// proposeBatch closes the open batch if it is due, and otherwise returns when it will be. Each
+// entry costs a sync on a majority, so concurrent writes share one: they wait for the commit of
+// the previous entry and for BatchInterval. A lone writer never waits.
+func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
+	queue := &r.writes
+	if queue.openCount == 0 {
+		return clock.Never
+	}
+	dueTime := now.Raw
+	if queue.batches.getLength() > 0 {
+		queue.isConcurrent = true
+		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(r.options.BatchInterval))
+	} else if queue.isConcurrent {
+		dueTime = queue.lastTime.Add(r.options.BatchInterval)
+	}
+	if now.Raw < dueTime && r.core.IsAcceptingWrites() {
+		return dueTime
+	}
+	r.closeBatch(now)
+	return clock.Never
+}
+
+func (r *Replica) closeBatch(now clock.Reading) {
+	queue := &r.writes
+	closed := batch{count: queue.openCount, size: len(queue.open), deadline: queue.openTime.Add(r.options.RequestTimeout)}
+	if r.core.GetTerm() == queue.openTerm {
+		// The only error is ErrNotLeader, which the zero position records.
+		closed.position, _ = r.core.Propose(now, bytes.Clone(queue.open))
+	}
+	if closed.position == (raft.Position{}) {
+		closed.deadline = min(closed.deadline, now.Raw)
+	}
+	queue.batches.push(closed)
+	queue.isConcurrent = queue.openCount > 1
+	queue.open, queue.openCount, queue.lastTime = queue.open[:0], 0, now.Raw
+	if cap(queue.open) > 4*fullBatchSize {
+		queue.open = nil
+	}
+}
+
+// proposeTick appends an empty entry if log time has to advance, and returns when it next has to.
+func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
+	nextExpiry, hasExpiry := r.state.GetNextExpiry()
+	if !hasExpiry && r.state.CountRequestIDs() == 0 || !r.core.IsAcceptingWrites() {
+		return clock.Never
+	}
+	if status := r.core.GetStatus(); status.AppliedIndex < status.LastIndex {
+		return clock.Never
+	}
+	dueTime := r.writes.lastTime.Add(idleTickInterval)
+	if hasExpiry {
+		remaining := time.Duration(min(nextExpiry-r.core.GetLogTime(now), raft.LogTime(maxTickInterval)))
+		dueTime = min(max(now.Raw.Add(remaining), r.writes.lastTime.Add(minTickInterval)), r.writes.lastTime.Add(maxTickInterval))
+	}
+	if now.Raw < dueTime {
+		return dueTime
+	}
+	// The node accepts writes, so it leads and Propose cannot fail.
+	_, _ = r.core.Propose(now, nil)
+	r.writes.lastTime = now.Raw
+	return clock.Never
+}
+
+// popBatch removes the oldest batch, whose waiters the caller must then complete.
+func (q *writeQueue) popBatch() batch {
+	oldest := q.batches.pop()
+	q.size -= oldest.size
+	return oldest
+}
+
+// failBatch completes the oldest batch with err.
+func (q *writeQueue) failBatch(err error) {
+	for range q.popBatch().count {
+		q.waiters.pop().CompleteWrite(nil, err)
+	}
+}
+
+// expireWrites completes the batches that never entered the log or whose timeout has passed. A
+// deposed leader keeps waiting until then, because its successor's log decides the outcome.
+func (r *Replica) expireWrites() {
+	queue := &r.writes
+	for oldest := queue.batches.peek(); oldest != nil && r.now >= oldest.deadline; oldest = queue.batches.peek() {
+		if oldest.position == (raft.Position{}) {
+			queue.failBatch(ErrNotLeader)
+		} else {
+			queue.failBatch(ErrUncertain)
+		}
+	}
+}
