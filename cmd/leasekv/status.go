@@ -62,7 +62,7 @@ func printShardTable(output io.Writer, status admin.ClusterStatus) error {
 	table := newTable(output, "SHARD\tLEADER\tMACHINE\tADDRESS\tTERM\tLEASE\tCOMMIT\tKEYS\tSTATE")
 	for _, shard := range status.Shards {
 		columns := "-\t-\t-\t-\t-\t-\t-"
-		if leader := shard.GetLeaderStatus(); leader != nil {
+		if leader := shard.FindLeaderMember(); leader != nil {
 			replica := leader.Status.Replica
 			columns = fmt.Sprintf("%d\t%s\t%s\t%d\t%v\t%d\t%d", leader.ID, leader.Machine, leader.Address,
 				replica.Term, replica.LeaseRemaining.Round(time.Millisecond), replica.CommitIndex, replica.KeyCount)
@@ -79,7 +79,7 @@ func printNodeTable(output io.Writer, status admin.ClusterStatus) error {
 			columns := "-\t-\t-\t-\tunreachable (" + member.Error + ")"
 			if member.Status != nil {
 				replica := member.Status.Replica
-				role := replica.Role
+				role := string(replica.Role)
 				if replica.IsRecovering {
 					role += ", recovering (" + replica.RecoveryCause + ")"
 				}

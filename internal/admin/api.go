@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/storage"
 )
 
@@ -31,7 +32,7 @@ type NodeStatus struct {
 	ProcessID        int             `json:"process_id"`
 	DataDirectory    string          `json:"data_dir"`
 	AreFaultsEnabled bool            `json:"faults_enabled"`
-	Replica          ReplicaStatus   `json:"replica"`
+	Replica          replica.Status  `json:"replica"`
 	Loop             eventloop.Stats `json:"loop"`
 	// Counters holds totals since the start of the process, by name.
 	Counters map[string]uint64 `json:"counters,omitempty"`

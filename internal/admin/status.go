@@ -11,12 +11,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-// Values of replica.Status.Role.
-const (
-	roleLoading = "loading"
-	roleLeader  = "leader"
-)
-
 // ClusterStatus is the state of all shards. Nodes are queried at slightly different times.
 type ClusterStatus struct {
 	ClusterID string        `json:"cluster_id"`
@@ -43,7 +37,7 @@ type MemberStatus struct {
 }
 
 // IsLoading reports whether the node is still reading its data directory.
-func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == roleLoading }
+func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == raft.RoleLoading }
 
 // IsServing reports whether the node can answer reads.
 func (s *NodeStatus) IsServing() bool { return s.Replica.LeaseRemaining > 0 }
@@ -82,7 +76,7 @@ func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*N
 	result := ShardStatus{Shard: shard, Members: members}
 	var leaderTerm raft.Term
 	for _, member := range members {
-		if status := member.Status; status != nil && status.Replica.Role == roleLeader && status.Replica.Term >= leaderTerm {
+		if status := member.Status; status != nil && status.Replica.Role == raft.RoleLeader && status.Replica.Term >= leaderTerm {
 			result.Leader, result.IsServing, leaderTerm = member.ID, status.IsServing(), status.Replica.Term
 		}
 	}
@@ -130,8 +124,8 @@ func (s ClusterStatus) CheckServing() error {
 	return errors.Join(fmt.Errorf("%d of %d shards are not serving", len(failures), len(s.Shards)), joinErrors(failures))
 }
 
-// GetLeaderStatus returns the status of Leader, or nil.
-func (s ShardStatus) GetLeaderStatus() *MemberStatus {
+// FindLeaderMember returns the status of Leader, or nil.
+func (s ShardStatus) FindLeaderMember() *MemberStatus {
 	index := slices.IndexFunc(s.Members, func(member MemberStatus) bool { return member.ID == s.Leader })
 	if index < 0 {
 		return nil

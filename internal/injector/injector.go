@@ -35,10 +35,7 @@ func (i *Injector) Apply(ctx context.Context, nodes []topology.Node, changes ...
 }
 
 func (i *Injector) applyToNode(ctx context.Context, node topology.Node, changes ...Change) error {
-	value, _ := i.nodeLocks.LoadOrStore(node.ID, &sync.Mutex{})
-	lock := value.(*sync.Mutex)
-	lock.Lock()
-	defer lock.Unlock()
+	defer i.lockNode(node).Unlock()
 	status, err := i.client.GetFaults(ctx, node)
 	if err != nil {
 		return err
@@ -47,6 +44,13 @@ func (i *Injector) applyToNode(ctx context.Context, node topology.Node, changes 
 		change(&status.Settings)
 	}
 	return i.client.SetFaults(ctx, node, status.Settings)
+}
+
+func (i *Injector) lockNode(node topology.Node) *sync.Mutex {
+	value, _ := i.nodeLocks.LoadOrStore(node.ID, &sync.Mutex{})
+	lock := value.(*sync.Mutex)
+	lock.Lock()
+	return lock
 }
 
 // Heal ends every fault of the nodes: it releases holds, resumes paused processes and clears the
@@ -63,7 +67,8 @@ func (i *Injector) Heal(ctx context.Context, nodes []topology.Node) error {
 		}
 		var refusal error
 		err := admin.RetryUntilSuccess(ctx, func() error {
-			err := i.applyToNode(ctx, node, func(settings *fault.Settings) { *settings = fault.Settings{} })
+			defer i.lockNode(node).Unlock()
+			err := i.client.SetFaults(ctx, node, fault.Settings{})
 			if errors.Is(err, admin.ErrFaultsDisabled) {
 				refusal, err = err, nil
 			}
