@@ -26,8 +26,6 @@ type keyTable struct {
 	// snapshot, if not nil, must see every cell before it changes.
 	snapshot *keySnapshot
 	scratch  []byte
-	// prefetchSum keeps the compiler from removing the loads of prefetch.
-	prefetchSum uint64
 }
 
 // keyLookup is the result of a search. It is valid until the table changes.
@@ -161,37 +159,6 @@ func (t *keyTable) sweep(budget int) {
 		}
 	}
 	t.isSweeping = t.isSweeping && t.expired.count > 0
-}
-
-// prefetchBatchSize is about the number of cache misses that one core can overlap.
-const prefetchBatchSize = 32
-
-// prefetch loads the index entries and then the records of at most prefetchBatchSize keys. Each
-// loop has independent loads and little else, so the processor overlaps their cache misses.
-func (t *keyTable) prefetch(keys [][]byte) {
-	if t.cells.cellCount == 0 {
-		return
-	}
-	var hashes [prefetchBatchSize]keyHash
-	for i, key := range keys {
-		hashes[i] = t.seed.computeHash(key)
-	}
-	for _, hash := range hashes[:len(keys)] {
-		const typicalDisplacement = 4
-		_, segment, home := t.index.locate(hash)
-		t.prefetchSum += uint64(segment[home] + segment[min(home+typicalDisplacement, len(segment)-1)])
-	}
-	var entries [prefetchBatchSize]indexEntry
-	for i, hash := range hashes[:len(keys)] {
-		entries[i] = t.index.seek(hash)[0]
-	}
-	for i, entry := range entries[:len(keys)] {
-		if entry.getHash() == hashes[i] {
-			const cacheLineSize = 64
-			cell := t.cells.getCell(entry.getReference())
-			t.prefetchSum += uint64(cell[0] + cell[min(len(cell), cacheLineSize)-1])
-		}
-	}
 }
 
 func (t *keyTable) getMemoryUsage() int64 {

@@ -10,10 +10,8 @@ const (
 	// maxHeapRegionSize is the size up to which a region stays on the Go heap, so that a small
 	// State needs no system call.
 	maxHeapRegionSize = 64 << 10
-	hugePageSize      = 2 << 20
-	// minHugeRegionSize is the capacity from which a region asks for huge pages. The unused
-	// part of its last huge page is resident, which a smaller region cannot afford.
-	minHugeRegionSize = 4 * hugePageSize
+	// releaseSize is the unit in which a region returns memory. It is a multiple of the page size.
+	releaseSize = 64 << 10
 )
 
 // region is a byte array that grows without copying: the kernel moves page table entries
@@ -43,24 +41,16 @@ func (r *region) grow(size int) {
 		copy(data, r.data)
 		r.data = data
 	}
-	if capacity >= minHugeRegionSize {
-		// The advice fails only on a kernel without huge pages, where small pages work as well.
-		_ = unix.Madvise(r.data, unix.MADV_HUGEPAGE)
-	}
 }
 
 // shrink returns the memory after the first size bytes to the kernel. It keeps some slack, so
 // that a size that oscillates causes no system calls.
 func (r *region) shrink(size int) {
-	granularity := maxHeapRegionSize
-	if len(r.data) >= minHugeRegionSize && size >= hugePageSize {
-		granularity = hugePageSize
-	}
-	keptSize := roundUp(size+granularity/2, granularity)
-	if keptSize >= r.touchedSize {
+	keptSize := roundUp(size+releaseSize/2, releaseSize)
+	if !r.isMapped() || keptSize >= r.touchedSize {
 		return
 	}
-	unused := r.data[keptSize:min(len(r.data), roundUp(r.touchedSize, hugePageSize))]
+	unused := r.data[keptSize:roundUp(r.touchedSize, releaseSize)]
 	checkMemoryCall("madvise", len(unused), unix.Madvise(unused, unix.MADV_DONTNEED))
 	r.touchedSize = keptSize
 }
@@ -81,6 +71,9 @@ func allocateMemory(size int) []byte {
 	}
 	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	checkMemoryCall("mmap", size, err)
+	// The first access to a huge page can take milliseconds (journal/key-table.md). The advice
+	// fails only on a kernel that has no huge pages.
+	_ = unix.Madvise(data, unix.MADV_NOHUGEPAGE)
 	return data
 }
 

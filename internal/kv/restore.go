@@ -51,13 +51,12 @@ func (r *Record) GetSlot() int {
 	return slot.Compute(r.Key)
 }
 
-// DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error. The
-// record is reused between calls. A chunk can be decoded without the chunks before it.
-func DecodeSnapshotChunk(chunk []byte, visit func(*Record) error) error {
+// DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error.
+// A chunk can be decoded without the chunks before it.
+func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
 	reader := wire.NewReader(chunk)
-	var record Record
 	for reader.Len() > 0 {
-		record = Record{Kind: RecordKind(reader.ReadFixed(1)[0])}
+		record := Record{Kind: RecordKind(reader.ReadFixed(1)[0])}
 		count := readElement(&reader, chunk[len(chunk)-reader.Len():], &record)
 		for range count {
 			if record.Kind == RecordRequest {
@@ -66,11 +65,9 @@ func DecodeSnapshotChunk(chunk []byte, visit func(*Record) error) error {
 			if reader.Err() != nil {
 				break
 			}
-			visited := record.Time
-			if err := visit(&record); err != nil {
+			if err := visit(record); err != nil {
 				return err
 			}
-			record.Time = visited // visit may shift the time, which the next request shares.
 		}
 	}
 	return reader.Err()
@@ -110,20 +107,51 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 // RestoreChunk adds the next chunk of a snapshot to a new State. With the last chunk it verifies
 // the state hash. After an error, s must be closed.
 func (s *State) RestoreChunk(chunk []byte) error {
-	return DecodeSnapshotChunk(chunk, func(record *Record) error {
-		previous := s.lastRestored
-		if (record.Kind == RecordHeader) != (previous == 0) || previous == RecordTrailer {
-			return fmt.Errorf("%w: snapshot record of kind %d follows kind %d", wire.ErrMalformed, record.Kind, previous)
+	batch := make([]Record, 0, prefetchBatchSize)
+	err := DecodeSnapshotChunk(chunk, func(record Record) error {
+		if batch = append(batch, record); len(batch) < prefetchBatchSize {
+			return nil
 		}
-		s.lastRestored = record.Kind
-		if record.Kind == RecordHeader {
-			s.AdvanceTime(record.Time)
-		}
-		if record.Kind == RecordTrailer && record.hash != s.GetHash() {
-			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
-		}
-		return s.AddRecord(record)
+		batch = batch[:0]
+		return s.restoreBatch(batch[:prefetchBatchSize])
 	})
+	if err != nil {
+		return err
+	}
+	return s.restoreBatch(batch)
+}
+
+func (s *State) restoreBatch(records []Record) error {
+	var addresses prefetchList
+	for i := range records {
+		if record := &records[i]; record.Kind == RecordRequest {
+			addresses.addHome(&s.requests.index, s.requests.seed.computeHash(record.request.digest[:]))
+		} else {
+			addresses.addHome(&s.keys.index, s.keys.seed.computeHash(record.Key))
+		}
+	}
+	addresses.loadAll()
+	for i := range records {
+		if err := s.restoreRecord(&records[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) restoreRecord(record *Record) error {
+	previous := s.lastRestored
+	if (record.Kind == RecordHeader) != (previous == 0) || previous == RecordTrailer {
+		return fmt.Errorf("%w: snapshot record of kind %d follows kind %d", wire.ErrMalformed, record.Kind, previous)
+	}
+	s.lastRestored = record.Kind
+	if record.Kind == RecordHeader {
+		s.AdvanceTime(record.Time)
+	}
+	if record.Kind == RecordTrailer && record.hash != s.GetHash() {
+		return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
+	}
+	return s.AddRecord(record)
 }
 
 // AddRecord adds a decoded key or request, which may come from the snapshot of another shard,

@@ -267,7 +267,7 @@ func TestExpiredMemoryIsReleased(t *testing.T) {
 	checkEqual(t, "hash", 0, state.GetHash())
 	finishMaintenance(state)
 	checkEqual(t, "memory usage", state.keys.index.getMemoryUsage()+state.requests.index.getMemoryUsage(), state.GetMemoryUsage())
-	checkEqual(t, "touched size", maxHeapRegionSize, state.keys.cells.arrays[0].memory.touchedSize)
+	checkEqual(t, "touched size", releaseSize, state.keys.cells.arrays[0].memory.touchedSize)
 	checkEqual(t, "block count", 1, len(state.requests.blocks))
 }
 
@@ -315,9 +315,9 @@ func TestRecordsCanBeRedistributedBySlot(t *testing.T) {
 	}
 	shards := [shardCount]*State{newTestState(t, 2), newTestState(t, 3), newTestState(t, 4)}
 	for _, chunk := range takeSnapshot(source) {
-		checkNoError(t, DecodeSnapshotChunk(chunk, func(record *Record) error {
+		checkNoError(t, DecodeSnapshotChunk(chunk, func(record Record) error {
 			record.Time -= start
-			return shards[slot.FindShard(record.GetSlot(), shardCount)].AddRecord(record)
+			return shards[slot.FindShard(record.GetSlot(), shardCount)].AddRecord(&record)
 		}))
 	}
 	for number := range keyCount {
