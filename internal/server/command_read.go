@@ -1,0 +1,75 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+)
+
+// Units of expiry arguments and replies.
+const (
+	seconds      = time.Second
+	milliseconds = time.Millisecond
+)
+
+var errReplyTooLarge = fmt.Errorf("%w: the maximum reply size is %d bytes", resp.ErrLimit, MaxReplySize)
+
+// In the functions below, r.arguments excludes the command name.
+
+func readGet(output []byte, state *kv.State, r *request) []byte {
+	value, found := state.Get(r.arguments[0])
+	return appendValue(output, r.version, value, found)
+}
+
+func readMGet(output []byte, state *kv.State, r *request) []byte {
+	start := len(output)
+	output = resp.AppendArrayHeader(output, len(r.arguments))
+	for _, key := range r.arguments {
+		value, found := state.Get(key)
+		if output = appendValue(output, r.version, value, found); len(output)-start > MaxReplySize {
+			return appendError(output[:start], errReplyTooLarge)
+		}
+	}
+	return output
+}
+
+func readExists(output []byte, state *kv.State, r *request) []byte {
+	var foundCount int64
+	for _, key := range r.arguments {
+		if _, found := state.Get(key); found {
+			foundCount++
+		}
+	}
+	return resp.AppendInteger(output, foundCount)
+}
+
+func readLength(output []byte, state *kv.State, r *request) []byte {
+	value, _ := state.Get(r.arguments[0])
+	return resp.AppendInteger(output, int64(len(value)))
+}
+
+func readType(output []byte, state *kv.State, r *request) []byte {
+	if _, found := state.Get(r.arguments[0]); found {
+		return resp.AppendSimpleString(output, "string")
+	}
+	return resp.AppendSimpleString(output, "none")
+}
+
+func newTTLReader(unit time.Duration) func([]byte, *kv.State, *request) []byte {
+	return func(output []byte, state *kv.State, r *request) []byte {
+		ttl, found := state.GetTTL(r.arguments[0])
+		switch {
+		case !found:
+			return resp.AppendInteger(output, -2)
+		case ttl == kv.NoTTL:
+			return resp.AppendInteger(output, -1)
+		}
+		return resp.AppendInteger(output, int64(ttl.Round(unit)/unit))
+	}
+}
+
+func readKeyCount(output []byte, state *kv.State, _ *request) []byte {
+	return resp.AppendInteger(output, int64(state.CountKeys()))
+}

@@ -1,0 +1,257 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+)
+
+// connection is one client connection. A GET that has nothing ahead of it is served from the input
+// buffer. Every other read, and every write, passes through the queue, which orders execution and replies.
+type connection struct {
+	server  *Server
+	socket  *eventloop.Conn
+	parser  resp.RequestParser
+	queue   requestQueue
+	version resp.Version
+	mode    connectionMode
+
+	isPaused, isScheduled, isPolled bool
+	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
+	isEnding bool
+	// isClosed is set when no more replies are produced.
+	isClosed bool
+	// isEvicted is set when the loop is about to free the connection's buffers.
+	isEvicted bool
+
+	keptInputSize, trackedSize int
+	// arrivalTime is when the input being parsed arrived. It is zero until needed, and is kept during a pause.
+	arrivalTime time.Time
+	// lastBlockedTime is when the connection was last found at its limit of unread replies.
+	lastBlockedTime time.Time
+	// lastDrainTime is when, at that limit, the unsent size last changed, to lastUnsentSize.
+	lastDrainTime  time.Time
+	lastUnsentSize int
+
+	// nextWrite is the first write in stateQueued.
+	nextWrite     *request
+	proposedCount int
+	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
+	proposalTerm raft.Term
+	refusal      writeRefusal
+	// readWaits holds, for each outstanding WaitForRead, the last sequence number that it covers.
+	readWaits []uint64
+	guess     *endpoint
+	guessTime time.Time
+
+	id   uint64
+	name string
+}
+
+// HandleInput implements eventloop.Handler.
+func (c *connection) HandleInput(input []byte) (consumed int) {
+	for consumed < len(input) && !c.isEnding && c.makeRoom() {
+		if c.queue.head == nil && c.mode == modeNormal && c.server.mayHoldLease {
+			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
+				break
+			}
+		}
+		size := c.parseRequest(input[consumed:])
+		if size == 0 {
+			break
+		}
+		consumed += size
+	}
+	if c.isEnding {
+		consumed = len(input)
+	}
+	c.keptInputSize = len(input) - consumed
+	if c.keptInputSize > 0 || len(input) >= backlogInputSize {
+		c.refusal.extendForBacklog(c.getArrivalTime())
+	}
+	if !c.isPaused {
+		c.arrivalTime = time.Time{}
+	}
+	c.advance()
+	return consumed
+}
+
+// parseRequest parses and dispatches one request. It returns 0 if input holds no complete request.
+func (c *connection) parseRequest(input []byte) (consumed int) {
+	arguments, consumed, err := c.parser.Parse(input, c.server.arguments)
+	if err != nil {
+		c.addError(err)
+		c.isEnding = errors.Is(err, resp.ErrProtocol)
+	} else if len(arguments) > 0 {
+		c.server.arguments = arguments
+		c.dispatch(arguments)
+	}
+	return consumed
+}
+
+// makeRoom reports whether the connection may accept another request, and pauses its input if not.
+func (c *connection) makeRoom() bool {
+	if c.isFull() {
+		c.runQueue()
+		if c.isFull() {
+			c.isPaused = true
+			c.socket.PauseInput()
+			return false
+		}
+	}
+	return true
+}
+
+func (c *connection) isFull() bool {
+	return c.queue.count >= MaxQueuedRequests || c.queue.size >= MaxQueuedSize || c.isOutputFull()
+}
+
+func (c *connection) getArrivalTime() time.Time {
+	if c.arrivalTime.IsZero() {
+		c.arrivalTime = time.Now()
+	}
+	return c.arrivalTime
+}
+
+// newRequest returns a request to be filled in and pushed.
+func (c *connection) newRequest(command *command, keySlot int) *request {
+	r := requestPool.Get().(*request)
+	r.connection, r.command, r.version, r.slot, r.arrivalTime = c, command, c.version, keySlot, c.getArrivalTime()
+	return r
+}
+
+// addReply answers the request being parsed, after the requests before it.
+func (c *connection) addReply(reply []byte) {
+	if c.queue.head == nil {
+		c.socket.Output = append(c.socket.Output, reply...)
+		return
+	}
+	r := c.newRequest(nil, 0)
+	r.state, r.reply = stateAnswered, append(r.reply, reply...)
+	c.queue.push(r)
+}
+
+func (c *connection) addError(err error) {
+	c.server.counters.InvalidRequests++
+	c.addReply(appendError(nil, err))
+}
+
+// popRequest removes the head request, whose reply is in the output.
+func (c *connection) popRequest() {
+	if c.nextWrite == c.queue.head {
+		c.skipNextWrite()
+	}
+	c.queue.pop()
+}
+
+// advance does all work that is possible now. It may call into the replica, so the replica's callbacks
+// use schedule instead.
+func (c *connection) advance() {
+	if !c.isClosed {
+		c.runQueue()
+		switch {
+		case c.isEnding && c.queue.head == nil:
+			c.closeAfterReplies()
+		case c.isOutputFull():
+			c.checkUnreadReplies()
+		case c.isPaused && !c.isFull():
+			c.isPaused = false
+			c.socket.ResumeInput()
+		}
+	}
+	c.commitOutput()
+}
+
+// runQueue answers requests from the head until one has to wait, and proposes the writes behind it.
+func (c *connection) runQueue() {
+	for c.queue.head != nil && c.runHead() {
+	}
+	c.proposePipelinedWrites()
+}
+
+// runHead reports whether it answered at least the head request.
+func (c *connection) runHead() bool {
+	r := c.queue.head
+	switch {
+	case r.state == stateAnswered:
+		c.popAnswered()
+		return true
+	case r.state != stateQueued || c.isOutputFull():
+		return false
+	case r.isWrite():
+		return c.runHeadWrite()
+	}
+	return c.runHeadReads()
+}
+
+func (c *connection) popAnswered() {
+	for r := c.queue.head; r != nil && r.state == stateAnswered; r = c.queue.head {
+		c.socket.Output = append(c.socket.Output, r.reply...)
+		c.popRequest()
+	}
+}
+
+// finishCallback ends a callback of the replica.
+func (c *connection) finishCallback() {
+	if c.queue.head != nil || c.isPaused || c.isEnding {
+		c.schedule()
+	}
+	c.commitOutput()
+}
+
+// commitOutput is the last step of every event. It may close this connection.
+func (c *connection) commitOutput() {
+	if c.socket.CountUnsent() > 0 {
+		c.socket.MarkDirty()
+	}
+	c.trackMemory()
+	if c.server.counters.BufferBytes > c.server.options.MaxBufferMemory {
+		c.server.evictConnections()
+	}
+}
+
+func (c *connection) schedule() {
+	if !c.isScheduled {
+		c.isScheduled = true
+		c.server.scheduled = append(c.server.scheduled, c)
+	}
+}
+
+// poll makes the connection advance after a route change, or within pollInterval.
+func (c *connection) poll() {
+	if !c.isPolled {
+		c.isPolled = true
+		c.server.polled = append(c.server.polled, c)
+	}
+}
+
+// dropRequests abandons the queue. Proposed writes still take their course.
+func (c *connection) dropRequests() {
+	c.isEnding, c.isClosed = true, true
+	c.queue, c.nextWrite = requestQueue{}, nil
+}
+
+func (c *connection) closeAfterReplies() {
+	c.dropRequests()
+	c.socket.CloseAfterFlush()
+}
+
+// HandleDrain implements eventloop.DrainHandler.
+func (c *connection) HandleDrain() { c.schedule() }
+
+// HandleEndOfInput implements eventloop.EndOfInputHandler.
+func (c *connection) HandleEndOfInput() {
+	c.isEnding = true
+	c.advance()
+}
+
+// HandleClose implements eventloop.Handler.
+func (c *connection) HandleClose(error) {
+	c.dropRequests()
+	c.keptInputSize = 0
+	c.trackMemory()
+	c.server.counters.ConnectedClients--
+}

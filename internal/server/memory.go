@@ -1,0 +1,94 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+)
+
+// requestOverhead approximates the memory of a queued request apart from its bytes.
+const requestOverhead = 256
+
+func (s *Server) getUnreadReplyLimit() int {
+	if s.counters.BufferBytes > s.options.MaxBufferMemory/2 {
+		return reducedUnreadReplySize
+	}
+	return MaxUnreadReplySize
+}
+
+func (c *connection) isOutputFull() bool {
+	return c.socket.CountUnsent() >= c.server.getUnreadReplyLimit()
+}
+
+// checkUnreadReplies closes a connection that is at its limit of unread replies and has stopped reading.
+// No write is in flight then, so the error says correctly that the later requests were not executed.
+func (c *connection) checkUnreadReplies() {
+	now := time.Now()
+	unsentSize := c.socket.CountUnsent()
+	if unsentSize != c.lastUnsentSize || now.Sub(c.lastBlockedTime) > UnreadReplyTimeout/2 {
+		c.lastUnsentSize, c.lastDrainTime = unsentSize, now
+	}
+	c.lastBlockedTime = now
+	if now.Sub(c.lastDrainTime) >= UnreadReplyTimeout && c.proposedCount == 0 {
+		c.closeWithLimitError(fmt.Sprintf("unread replies exceed %d bytes, and none was read for %v", c.server.getUnreadReplyLimit(), UnreadReplyTimeout))
+	}
+}
+
+func (c *connection) closeWithLimitError(cause string) {
+	c.logEviction(cause)
+	c.socket.Output = resp.AppendError(c.socket.Output, "ERR limit exceeded: "+cause+"; closing the connection")
+	c.closeAfterReplies()
+}
+
+func (c *connection) logEviction(cause string) {
+	c.server.counters.EvictedConnections++
+	c.server.options.Logger.Warn("closing a client connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
+}
+
+// trackMemory updates the connection's share of Counters.BufferBytes. A connection with a share is polled,
+// because the loop sends its output without notice.
+func (c *connection) trackMemory() {
+	size := c.keptInputSize + c.queue.size + c.queue.count*requestOverhead + c.socket.CountUnsent()
+	if size -= untrackedBufferSize; size < 0 || c.isEvicted {
+		size = 0
+	}
+	c.server.counters.BufferBytes += size - c.trackedSize
+	if c.trackedSize = size; size > 0 {
+		c.poll()
+	}
+}
+
+// evictConnections closes the connections with the most buffer memory until an eighth of the limit is
+// free, which keeps the sort rare.
+func (s *Server) evictConnections() {
+	candidates := slices.Concat(s.polled, s.scheduled)
+	for _, c := range candidates {
+		c.trackMemory()
+	}
+	slices.SortFunc(candidates, func(left, right *connection) int { return cmp.Compare(right.trackedSize, left.trackedSize) })
+	limit := s.options.MaxBufferMemory
+	for _, c := range candidates {
+		if s.counters.BufferBytes <= limit-limit/8 {
+			return
+		}
+		if c.trackedSize > 0 {
+			c.evict(fmt.Sprintf("client buffer memory exceeds %d bytes on this node", limit))
+		}
+	}
+}
+
+// evict frees the connection's memory. It sends an error only if no other reply is due before it.
+func (c *connection) evict(cause string) {
+	if !c.isClosed && c.queue.head == nil && c.socket.CountUnsent() < untrackedBufferSize/2 {
+		c.closeWithLimitError(cause)
+	} else {
+		c.logEviction(cause)
+		c.dropRequests()
+		c.socket.Close()
+	}
+	c.isEvicted = true
+	c.trackMemory()
+}

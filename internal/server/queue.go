@@ -1,0 +1,110 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+)
+
+type requestState uint8
+
+const (
+	// stateQueued is a read or write that has had no effect.
+	stateQueued requestState = iota
+	// stateProposed is a write whose outcome the replica will report.
+	stateProposed
+	// stateTentative is a read whose reply is valid only if the next write of the connection commits.
+	stateTentative
+	// stateAnswered is a request whose reply waits for the replies before it.
+	stateAnswered
+)
+
+// request is an element of a connection's queue. It owns all of its bytes.
+type request struct {
+	previous, next *request
+	connection     *connection
+	// command is nil for a request that was answered when it was parsed.
+	command     *command
+	state       requestState
+	version     resp.Version
+	slot        int
+	sequence    uint64
+	arrivalTime time.Time
+	// data holds the encoded kv.Command of a write, or the arguments of a read.
+	data      []byte
+	arguments [][]byte
+	reply     []byte
+}
+
+const maxPooledBufferSize = 16 << 10
+
+var requestPool = sync.Pool{New: func() any { return new(request) }}
+
+func (r *request) isWrite() bool { return r.command != nil && r.command.parseWrite != nil }
+
+func (r *request) getSize() int { return len(r.data) + len(r.reply) }
+
+func (r *request) copyArguments(arguments [][]byte) {
+	for _, argument := range arguments {
+		r.data = append(r.data, argument...)
+	}
+	rest := r.data
+	for _, argument := range arguments {
+		r.arguments = append(r.arguments, rest[:len(argument)])
+		rest = rest[len(argument):]
+	}
+}
+
+func (r *request) release() {
+	if cap(r.data)+cap(r.reply)+cap(r.arguments) <= maxPooledBufferSize {
+		*r = request{data: r.data[:0], arguments: r.arguments[:0], reply: r.reply[:0]}
+		requestPool.Put(r)
+	}
+}
+
+// requestQueue holds the unanswered requests of a connection in arrival order.
+type requestQueue struct {
+	head, tail   *request
+	count, size  int
+	lastSequence uint64
+}
+
+func (q *requestQueue) push(r *request) {
+	q.lastSequence++
+	r.sequence, r.previous = q.lastSequence, q.tail
+	if q.tail == nil {
+		q.head = r
+	} else {
+		q.tail.next = r
+	}
+	q.tail = r
+	q.count++
+	q.size += r.getSize()
+}
+
+func (q *requestQueue) pop() {
+	r := q.head
+	if q.head = r.next; q.head == nil {
+		q.tail = nil
+	} else {
+		q.head.previous = nil
+	}
+	q.count--
+	q.size -= r.getSize()
+	r.release()
+}
+
+// setReply replaces the state and the reply of r, which is in the queue.
+func (q *requestQueue) setReply(r *request, state requestState, reply []byte) {
+	q.size += len(reply) - len(r.reply)
+	r.state, r.reply = state, reply
+}
+
+// findWrite returns the first write from start onward, or nil.
+func findWrite(start *request) *request {
+	for start != nil && !start.isWrite() {
+		start = start.next
+	}
+	return start
+}

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"math"
+	"slices"
+)
+
+// checkLease reports whether the lease covers readCount reads, whose values the caller has just taken
+// from the state.
+func (s *Server) checkLease(readCount int) bool {
+	if !s.replica.CheckLease() {
+		return false
+	}
+	if s.options.OnLeaseRead != nil {
+		s.options.OnLeaseRead()
+	}
+	s.counters.LeaseReads += uint64(readCount)
+	return true
+}
+
+// runHeadReads handles a read at the head of the queue, and reports whether it was answered.
+func (c *connection) runHeadReads() bool {
+	s := c.server
+	if c.serveLeaseReads(s.getUnreadReplyLimit()) || c.redirectOrHold() {
+		return true
+	}
+	// A wait covers only the reads that arrived before it. If it is refused, polling repeats it.
+	isCovered := len(c.readWaits) > 0 && c.readWaits[len(c.readWaits)-1] == c.queue.lastSequence
+	if !isCovered && s.replica.WaitForRead(c) == nil {
+		c.readWaits = append(c.readWaits, c.queue.lastSequence)
+		s.hasReplicaInput = true
+	}
+	return false
+}
+
+// serveLeaseReads answers the reads at the head of the queue under one lease check, and reports whether it did.
+func (c *connection) serveLeaseReads(maxUnsentSize int) bool {
+	if !c.server.mayHoldLease {
+		return false
+	}
+	output, end, readCount := c.appendQueuedReads(math.MaxUint64, maxUnsentSize)
+	if readCount == 0 || !c.server.checkLease(readCount) {
+		return false
+	}
+	c.acceptReads(output, end)
+	return true
+}
+
+// appendQueuedReads returns the connection's output extended by the replies from the head of the queue up
+// to end, without storing it. It stops at a write, after lastSequence, or at maxUnsentSize.
+//
+// A read in stateQueued never follows the execution of a later write of its connection, because the
+// completion of a write settles the reads before it.
+func (c *connection) appendQueuedReads(lastSequence uint64, maxUnsentSize int) (output []byte, end *request, readCount int) {
+	state := c.server.replica.GetState()
+	output = c.socket.Output
+	maxOutputSize := len(output) - c.socket.CountUnsent() + maxUnsentSize
+	for end = c.queue.head; end != nil; end = end.next {
+		switch {
+		case end.state == stateAnswered:
+			output = append(output, end.reply...)
+		case end.state != stateQueued || end.isWrite() || end.sequence > lastSequence || len(output) >= maxOutputSize:
+			return output, end, readCount
+		default:
+			output = end.command.read(output, state, end)
+			readCount++
+		}
+	}
+	return output, nil, readCount
+}
+
+func (c *connection) acceptReads(output []byte, end *request) {
+	c.socket.Output = output
+	for c.queue.head != end {
+		c.popRequest()
+	}
+}
+
+// CompleteRead implements replica.ReadWaiter. After an error the reads stay queued: they are redirected
+// or time out like any held request.
+func (c *connection) CompleteRead(err error) {
+	s := c.server
+	lastSequence := c.readWaits[0]
+	c.readWaits = slices.Delete(c.readWaits, 0, 1)
+	if c.isClosed {
+		return
+	}
+	if err == nil {
+		output, end, readCount := c.appendQueuedReads(lastSequence, s.getUnreadReplyLimit())
+		if readCount > 0 && !s.checkLease(readCount) { // only classifies the reads, which are confirmed already
+			s.counters.QuorumReads += uint64(readCount)
+		}
+		c.acceptReads(output, end)
+	}
+	c.finishCallback()
+}
+
+// serveReadsAfterWrite runs the reads at the head of the queue, between the application of the write
+// before them and that of the next one.
+//
+// Without a lease, the commit of the connection's next write can confirm them instead. That write was
+// proposed after they arrived, and in the same term as the write just applied. If it commits, no later
+// leader had been elected when they arrived, so the present state includes all writes acknowledged by then.
+func (c *connection) serveReadsAfterWrite() {
+	if c.proposedCount == 0 {
+		c.serveLeaseReads(c.server.getUnreadReplyLimit())
+		return
+	}
+	if c.serveLeaseReads(maxOrderedReplySize) {
+		return
+	}
+	state := c.server.replica.GetState()
+	for r := c.queue.head; !r.isWrite() && c.socket.CountUnsent()+c.queue.size < maxOrderedReplySize; r = r.next {
+		if r.state == stateQueued {
+			c.queue.setReply(r, stateTentative, r.command.read(r.reply[:0], state, r))
+		}
+	}
+}

@@ -1,0 +1,164 @@
+// Package server serves Redis Cluster clients on a node's event loop: it parses requests, executes them
+// on the replica in the order of each connection, and redirects those that belong to another node.
+// Every method must be called on the loop.
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/hints"
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// Replica is the part of *replica.Replica that the server uses.
+type Replica interface {
+	GetState() *kv.State
+	GetRoute() replica.Route
+	GetStatus() replica.Status
+	CheckLease() bool
+	WaitForRead(waiter replica.ReadWaiter) error
+	Propose(command []byte, waiter replica.WriteWaiter) error
+}
+
+// Options configures a Server.
+type Options struct {
+	Cluster *topology.Cluster
+	// ID must be a node of Cluster.
+	ID      raft.NodeID
+	Replica Replica
+	// Hints supplies the leaders of other shards. The server publishes the leader of its own shard to it.
+	Hints         *hints.Gossip
+	DataDirectory string
+	// OnLeaseRead, if set, is called directly after each successful CheckLease that covers reads.
+	OnLeaseRead func()
+	// Logger, MaxConnections and MaxBufferMemory have defaults.
+	Logger          *slog.Logger
+	MaxConnections  int
+	MaxBufferMemory int
+}
+
+// Counters describes the client traffic since the start. ConnectedClients and BufferBytes are gauges.
+type Counters struct {
+	ConnectedClients    int    `json:"connected_clients"`
+	BufferBytes         int    `json:"buffer_bytes"`
+	AcceptedConnections uint64 `json:"accepted_connections"`
+	RefusedConnections  uint64 `json:"refused_connections"`
+	EvictedConnections  uint64 `json:"evicted_connections"`
+	// LeaseReads were covered by the lease, and QuorumReads by a round or a commit after they arrived.
+	LeaseReads      uint64 `json:"lease_reads"`
+	QuorumReads     uint64 `json:"quorum_reads"`
+	RefusedReads    uint64 `json:"refused_reads"`
+	AppliedWrites   uint64 `json:"applied_writes"`
+	RefusedWrites   uint64 `json:"refused_writes"`
+	UncertainWrites uint64 `json:"uncertain_writes"`
+	Redirects       uint64 `json:"redirects"`
+	InvalidRequests uint64 `json:"invalid_requests"`
+}
+
+// Server owns the client connections of one node.
+type Server struct {
+	options   Options
+	replica   Replica
+	directory *directory
+	self      *endpoint
+	slots     slot.Range
+	startTime time.Time
+	counters  Counters
+
+	// mayHoldLease saves the attempt of a lease read where CheckLease is certain to fail.
+	mayHoldLease bool
+	guessCount   int
+	slotMaps     slotMapCache
+
+	// scheduled connections advance in the next Process, and polled ones at nextPollTime.
+	scheduled, polled []*connection
+	nextPollTime      time.Time
+	hasReplicaInput   bool
+
+	// Scratch space, valid while one request is parsed.
+	arguments [][]byte
+	getBatch  getBatch
+	write     kv.Command
+	reply     []byte
+}
+
+// New returns a Server without connections.
+func New(options Options) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	options.MaxBufferMemory = cmp.Or(options.MaxBufferMemory, DefaultMaxBufferMemory)
+	s := &Server{options: options, replica: options.Replica, directory: newDirectory(options.Cluster), startTime: time.Now()}
+	if s.self = s.directory.findNode(options.ID); s.self == nil {
+		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
+	}
+	s.slots = slot.GetRange(s.self.shard, options.Cluster.ShardCount)
+	s.HandleRouteChange()
+	return s
+}
+
+// Accept is the accept function of the client listener.
+func (s *Server) Accept(socket *eventloop.Conn) eventloop.Handler {
+	if s.counters.ConnectedClients >= s.options.MaxConnections {
+		s.counters.RefusedConnections++
+		message := fmt.Sprintf("ERR max number of clients reached: the connection limit is %d", s.options.MaxConnections)
+		socket.Output = resp.AppendError(socket.Output, message)
+		return nil
+	}
+	s.counters.ConnectedClients++
+	s.counters.AcceptedConnections++
+	return &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2}
+}
+
+// GetCounters returns the traffic counters.
+func (s *Server) GetCounters() Counters { return s.counters }
+
+// HandleRouteChange must be called whenever the replica's route changes. It is safe inside a callback of
+// the replica. Held requests are executed or redirected in the next Process.
+func (s *Server) HandleRouteChange() {
+	route := s.replica.GetRoute()
+	s.mayHoldLease = route.Leader == s.self.id && !s.options.Cluster.IsQuorumRead
+	s.options.Hints.Publish(s.self.shard, route.Leader, route.Term)
+	s.nextPollTime = time.Time{}
+}
+
+// Process continues the connections that were waiting. Call it after the replica's Process; it returns
+// the longest permitted sleep.
+func (s *Server) Process() time.Duration {
+	if len(s.scheduled) == 0 && len(s.polled) == 0 {
+		return eventloop.Forever
+	}
+	now := time.Now()
+	if !now.Before(s.nextPollTime) {
+		s.nextPollTime = now.Add(pollInterval)
+		for _, c := range s.polled {
+			c.isPolled = false
+			c.schedule()
+		}
+		clear(s.polled)
+		s.polled = s.polled[:0]
+	}
+	s.hasReplicaInput = false
+	for index := 0; index < len(s.scheduled); index++ { // advance may append
+		c := s.scheduled[index]
+		c.isScheduled = false
+		c.advance()
+	}
+	clear(s.scheduled)
+	s.scheduled = s.scheduled[:0]
+	switch {
+	case s.hasReplicaInput:
+		return 0
+	case len(s.polled) > 0:
+		return s.nextPollTime.Sub(now)
+	}
+	return eventloop.Forever
+}

@@ -1,0 +1,173 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+)
+
+const (
+	overloadedMessage       = "TRYAGAIN overloaded: the shard is at its limit of uncommitted writes"
+	pipelinedRefusalMessage = "TRYAGAIN an earlier write on this connection was refused, so this write was not executed"
+	uncertainMessage        = "UNCERTAIN the write may or may not take effect: its commit could not be confirmed"
+)
+
+var (
+	errMemoryLimit = fmt.Errorf("the data of this shard is at the memory limit of %d bytes", int64(kv.MaxMemoryUsage))
+
+	overtakenReadMessage = fmt.Sprintf("TRYAGAIN the read could not run before the next write on this connection: "+
+		"a write had an uncertain outcome, or unread replies exceed %d bytes", maxOrderedReplySize)
+)
+
+// runHeadWrite handles a write at the head of the queue, and reports whether it was answered. Writes are
+// refused only here, and a write that is not proposed blocks those behind it, so none overtakes another.
+func (c *connection) runHeadWrite() bool {
+	s, r := c.server, c.queue.head
+	if c.proposedCount > 0 {
+		return false // r was dropped from the log, and the writes behind it are about to be
+	}
+	route := s.replica.GetRoute()
+	if c.refusal.covers(r.arrivalTime) {
+		if s.findOtherLeader(route) != nil || route.IsCutOff {
+			return c.redirectOrHold()
+		}
+		s.counters.RefusedWrites++
+		c.socket.Output = resp.AppendError(c.socket.Output, pipelinedRefusalMessage)
+		c.popRequest()
+		return true
+	}
+	if route.Leader != s.self.id {
+		return c.redirectOrHold()
+	}
+	c.proposalTerm = route.Term
+	switch err := c.proposeNextWrite(); {
+	case err == nil:
+		return false
+	case errors.Is(err, replica.ErrNotLeader):
+		return c.redirectOrHold()
+	case errors.Is(err, errMemoryLimit):
+		c.refuseHead("OOM " + err.Error())
+	default:
+		c.refuseHead(overloadedMessage)
+	}
+	return true
+}
+
+// proposePipelinedWrites proposes the writes behind those in flight. It stays within their term: an
+// entry of a later term could commit although an earlier one is dropped.
+func (c *connection) proposePipelinedWrites() {
+	if c.nextWrite == nil || c.proposedCount == 0 || c.isOutputFull() || c.server.replica.GetRoute().Term != c.proposalTerm {
+		return
+	}
+	for c.nextWrite != nil && c.proposeNextWrite() == nil {
+	}
+}
+
+func (c *connection) proposeNextWrite() error {
+	s, r := c.server, c.nextWrite
+	if !r.command.isAllowedAtMemoryLimit && s.replica.GetState().GetMemoryUsage() >= kv.MaxMemoryUsage {
+		return errMemoryLimit
+	}
+	if err := s.replica.Propose(r.data, r); err != nil {
+		return err
+	}
+	s.hasReplicaInput = true
+	r.state = stateProposed
+	c.proposedCount++
+	c.skipNextWrite()
+	return nil
+}
+
+// skipNextWrite moves nextWrite to the following write in stateQueued.
+func (c *connection) skipNextWrite() {
+	for c.nextWrite = findWrite(c.nextWrite.next); c.nextWrite != nil && c.nextWrite.state != stateQueued; {
+		c.nextWrite = findWrite(c.nextWrite.next)
+	}
+}
+
+// CompleteWrite implements replica.WriteWaiter.
+func (r *request) CompleteWrite(result *kv.Result, err error) {
+	c := r.connection
+	c.proposedCount--
+	if c.isClosed {
+		return
+	}
+	c.settleReadsBefore(r, err)
+	switch {
+	case err == nil:
+		c.server.counters.AppliedWrites++
+		c.queue.setReply(r, stateAnswered, appendResult(r.reply, r, result))
+		next := r.next
+		if c.popAnswered(); next != nil {
+			c.serveReadsAfterWrite()
+		}
+	case errors.Is(err, replica.ErrNotLeader):
+		r.state, c.proposalTerm = stateQueued, 0
+		if c.nextWrite == nil || r.sequence < c.nextWrite.sequence {
+			c.nextWrite = r
+		}
+	default:
+		c.server.counters.UncertainWrites++
+		c.queue.setReply(r, stateAnswered, resp.AppendError(r.reply, uncertainMessage))
+	}
+	c.finishCallback()
+}
+
+// settleReadsBefore handles the unanswered reads between write and the write before it, given the outcome of write.
+func (c *connection) settleReadsBefore(write *request, outcome error) {
+	for r := write.previous; r != nil && !r.isWrite(); r = r.previous {
+		switch {
+		case r.state == stateAnswered:
+		case errors.Is(outcome, replica.ErrNotLeader):
+			c.queue.setReply(r, stateQueued, r.reply[:0])
+		case outcome == nil && r.state == stateTentative:
+			c.server.counters.QuorumReads++
+			r.state = stateAnswered
+		default:
+			c.server.counters.RefusedReads++
+			c.queue.setReply(r, stateAnswered, resp.AppendError(r.reply[:0], overtakenReadMessage))
+		}
+	}
+}
+
+const (
+	// refusalMargin allows for writes that were in transit when a refusal was sent.
+	refusalMargin = 10 * time.Millisecond
+	// maxRefusalDuration lets a client that never stops sending recover.
+	maxRefusalDuration = 500 * time.Millisecond
+	// backlogInputSize is the size of one read from which more input is assumed to be in transit.
+	backlogInputSize = 16 << 10
+)
+
+// writeRefusal is the period in which arriving writes count as pipelined behind a refused write. They are
+// refused too: otherwise the client's retry of the first would execute after them.
+type writeRefusal struct {
+	endTime, latestEndTime time.Time
+}
+
+func (w *writeRefusal) covers(arrivalTime time.Time) bool { return arrivalTime.Before(w.endTime) }
+
+func (w *writeRefusal) begin(now time.Time) {
+	w.latestEndTime = now.Add(maxRefusalDuration)
+	w.extendTo(now.Add(refusalMargin))
+}
+
+func (w *writeRefusal) extendTo(endTime time.Time) {
+	if endTime.After(w.endTime) {
+		w.endTime = endTime
+	}
+}
+
+// extendForBacklog continues the refusal while the rest of a long pipeline arrives.
+func (w *writeRefusal) extendForBacklog(arrivalTime time.Time) {
+	if !w.covers(arrivalTime) {
+		return
+	}
+	if endTime := time.Now().Add(refusalMargin); endTime.Before(w.latestEndTime) {
+		w.extendTo(endTime)
+	}
+}
