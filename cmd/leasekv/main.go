@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newDemoCommand(),
 		newLocalCommand(),
 		newMachineCommand(),
 		newConfigCommand(),

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/demo"
+)
+
+func newDemoCommand() *cobra.Command {
+	var options demo.Options
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Start a cluster, cut off a leader under a checked load, and clean up",
+		Long: `Start a cluster, cut off a leader under a checked load, print the result, and clean up.
+
+The cluster is sized to this machine: 64 shards x 5 nodes at peak load on 32 CPUs.
+It uses free loopback ports and a directory in $TMPDIR.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Size, err = demo.MeasureSize(); err != nil {
+				return err
+			}
+			if options.Executable, err = os.Executable(); err != nil {
+				return err
+			}
+			options.Output, options.Messages = command.OutOrStdout(), command.ErrOrStderr()
+			return demo.Run(command.Context(), options)
+		},
+	}
+	command.Flags().DurationVar(&options.SteadyDuration, "duration", demo.DefaultSteadyDuration, "measured time before the cut")
+	command.Flags().StringVar(&options.Profile, "profile", "", "timing: default (10s election timeout) or fast (1s)")
+	return command
+}

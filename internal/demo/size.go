@@ -1,0 +1,75 @@
+package demo
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/bench"
+)
+
+const (
+	replicaCount = 5
+	// A machine with fullCPUCount CPUs runs the main job: fullShardCount shards at peak load.
+	fullCPUCount   = 32
+	fullShardCount = 64
+	minShardCount  = 2
+	// memoryPerShard covers five nodes, their keys and a margin.
+	memoryPerShard = 384 << 20
+	// loadCPUDivisor gives the generator a quarter of the CPUs.
+	loadCPUDivisor = 4
+)
+
+// Size is the scale of a demonstration. Keys and rates are those of the main job, per shard.
+type Size struct {
+	ShardCount  int
+	ThreadCount int // of the load generator
+}
+
+// ComputeSize returns the Size for a machine.
+func ComputeSize(cpuCount int, memorySize uint64) Size {
+	shardCount := cpuCount
+	if cpuCount >= fullCPUCount {
+		shardCount = fullShardCount
+	}
+	shardCount = max(min(shardCount, int(memorySize/memoryPerShard)), minShardCount)
+	return Size{ShardCount: shardCount, ThreadCount: max(min(cpuCount, fullCPUCount)/loadCPUDivisor, 1)}
+}
+
+// MeasureSize returns the Size for the CPUs that this process may use and the machine's memory.
+func MeasureSize() (Size, error) {
+	var system unix.Sysinfo_t
+	if err := unix.Sysinfo(&system); err != nil {
+		return Size{}, fmt.Errorf("get the memory size: %w", err)
+	}
+	return ComputeSize(runtime.GOMAXPROCS(0), system.Totalram*uint64(system.Unit)), nil
+}
+
+func (s Size) getLoadOptions() bench.Options {
+	options := bench.NewDefaultOptions()
+	fraction := float64(s.ShardCount) / fullShardCount
+	options.ReadRate *= fraction
+	options.WriteRate = float64(int(options.WriteRate * fraction))
+	options.KeyCount = int(float64(options.KeyCount) * fraction)
+	options.ThreadCount, options.Duration = s.ThreadCount, 0
+	return options
+}
+
+// splitCPUs gives the first ThreadCount CPUs of this process to the generator and the others to the
+// cluster. With few CPUs, both get all of them.
+func (s Size) splitCPUs() (loadCPUs, clusterCPUs unix.CPUSet, err error) {
+	if err := unix.SchedGetaffinity(0, &clusterCPUs); err != nil {
+		return loadCPUs, clusterCPUs, fmt.Errorf("get the CPU affinity: %w", err)
+	}
+	if s.ThreadCount == 1 || clusterCPUs.Count() < loadCPUDivisor*s.ThreadCount {
+		return clusterCPUs, clusterCPUs, nil
+	}
+	for cpu := 0; loadCPUs.Count() < s.ThreadCount; cpu++ {
+		if clusterCPUs.IsSet(cpu) {
+			clusterCPUs.Clear(cpu)
+			loadCPUs.Set(cpu)
+		}
+	}
+	return loadCPUs, clusterCPUs, nil
+}
