@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newLocalCommand(),
 		newMachineCommand(),
+		newNodeCommand(),
 		newConfigCommand(),
 		newInitCommand(),
 		newStatusCommand(),

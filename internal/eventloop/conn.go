@@ -139,7 +139,7 @@ func (c *Conn) CloseAfterFlush() {
 	if c.state != stateOpen {
 		return
 	}
-	c.state, c.isPaused = stateFlushing, false
+	c.state, c.isPaused, c.keptInput = stateFlushing, false, nil
 	c.closeTimer = c.loop.NewTimer(c.Close)
 	c.closeTimer.Reset(closeTimeout)
 	c.updateInterest()
@@ -223,6 +223,9 @@ func (c *Conn) readInput() {
 
 func (c *Conn) presentInput(input []byte) {
 	rest := input[c.handler.HandleInput(input):]
+	if c.state != stateOpen {
+		return
+	}
 	if len(rest) != len(c.keptInput) || len(rest) != len(input) {
 		c.keptInput = append(c.keptInput[:0], rest...)
 	}

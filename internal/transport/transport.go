@@ -58,8 +58,8 @@ type Options struct {
 
 // Counters describe the traffic of a Transport since its creation.
 type Counters struct {
-	PeerCount          int    `json:"peer_count"`
-	ConnectedPeerCount int    `json:"connected_peer_count"`
+	PeerCount          int    `json:"links"`
+	ConnectedPeerCount int    `json:"connected_links"`
 	Connections        uint64 `json:"connections"`
 	RefusedHandshakes  uint64 `json:"refused_handshakes"`
 	SentFrames         uint64 `json:"sent_frames"`

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/node"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func newNodeCommand() *cobra.Command {
+	var (
+		options     node.Options
+		clusterFile string
+		id          uint
+	)
+	command := &cobra.Command{
+		Use:     "node --config FILE --id ID --data-dir DIR",
+		Short:   "Run one node",
+		Args:    cobra.NoArgs,
+		PreRunE: rejectExplicitZeros,
+		RunE: func(command *cobra.Command, _ []string) error {
+			node.ConfigureRuntime()
+			cluster, err := topology.Load(clusterFile)
+			if err != nil {
+				return err
+			}
+			self, err := findNode(cluster, id)
+			if err != nil {
+				return err
+			}
+			options.Cluster, options.ID, options.Logger = cluster, self.ID, newLogger(command)
+			return node.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&clusterFile, "config", "", "cluster `FILE`")
+	flags.UintVar(&id, "id", 0, "`ID` of this node in the cluster file")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
+	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
+	flags.BoolVar(&options.ForceRecovery, "recover", false, "catch up before voting; required after the volume was rolled back to a snapshot")
+	markFlagsRequired(command, "config", "id", "data-dir")
+	return command
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
+)
+
+// adminBackend implements admin.Backend. It runs on the admin server's goroutines, and reaches the
+// node through the event loop.
+type adminBackend struct{ node *node }
+
+func (b adminBackend) GetStatus(ctx context.Context) (admin.NodeStatus, error) {
+	n := b.node
+	var status admin.NodeStatus
+	var counterSets map[string]any
+	if err := n.loop.Call(ctx, func() {
+		status.Replica, status.Loop = n.replica.GetStatus(), n.loop.GetStats()
+		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount}
+		counterSets = map[string]any{"": n.server.GetCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
+	}); err != nil {
+		return admin.NodeStatus{}, err
+	}
+	for prefix, counterSet := range counterSets {
+		if err := addCounters(status.Counters, prefix, counterSet); err != nil {
+			return admin.NodeStatus{}, fmt.Errorf("convert %T: %w", counterSet, err)
+		}
+	}
+	return status, nil
+}
+
+// addCounters adds the fields of the struct counterSet to counters, under their JSON names.
+func addCounters(counters map[string]uint64, prefix string, counterSet any) error {
+	data, err := json.Marshal(counterSet)
+	if err != nil {
+		return err
+	}
+	var values map[string]uint64
+	if err := json.Unmarshal(data, &values); err != nil {
+		return err
+	}
+	for name, value := range values {
+		counters[prefix+name] = value
+	}
+	return nil
+}
+
+func (b adminBackend) PrepareInit(ctx context.Context, ids []storage.DirectoryID) error {
+	return b.runOperation(ctx, func(done func(error)) { b.node.replica.PrepareInit(ids, done) })
+}
+
+func (b adminBackend) Activate(ctx context.Context) error {
+	return b.runOperation(ctx, b.node.replica.Activate)
+}
+
+func (b adminBackend) TransferLeadership(ctx context.Context, target raft.NodeID) error {
+	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.TransferLeadership(target)) })
+}
+
+// runOperation calls start on the loop, and waits for the result that it passes to done.
+func (b adminBackend) runOperation(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	if err := b.node.loop.Call(ctx, func() { start(func(err error) { result <- err }) }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (b adminBackend) GetFaults(ctx context.Context) (fault.Status, error) {
+	var status fault.Status
+	if err := b.node.loop.Call(ctx, func() { status = b.node.injector.GetStatus() }); err != nil {
+		return fault.Status{}, err
+	}
+	return status, nil
+}
+
+func (b adminBackend) SetFaults(ctx context.Context, settings fault.Settings) error {
+	return b.node.injector.SetSettings(ctx, settings)
+}

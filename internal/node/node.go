@@ -1,0 +1,261 @@
+// Package node assembles one node process: storage, the replica, the client server, leader hints,
+// the peer transport and the admin server, on one event loop.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/diskio"
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/server"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/vfs"
+)
+
+const (
+	// predecessorExitTimeout is how long the start waits for the directory lock and the ports.
+	// A killed process holds them until the kernel has freed its memory.
+	predecessorExitTimeout = time.Second
+	acquireRetryInterval   = 2 * time.Millisecond
+	// handoverTimeout bounds the leadership transfer of a node that is asked to stop.
+	handoverTimeout = 500 * time.Millisecond
+)
+
+// Options configure a node.
+type Options struct {
+	Cluster       *topology.Cluster
+	ID            raft.NodeID
+	DataDirectory string
+	EnableFaults  bool
+	// ForceRecovery makes the node catch up before it votes, whatever its directory holds.
+	ForceRecovery bool
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// node holds the parts of a running node. After start, they are used only on the event loop.
+type node struct {
+	options  Options
+	self     topology.Node
+	logger   *slog.Logger
+	loop     *eventloop.Loop
+	executor *diskio.Executor
+	store    *storage.Store
+	injector *fault.Injector // nil without EnableFaults
+	network  *network
+	replica  *replica.Replica
+	server   *server.Server
+
+	isStopping bool
+	fatalErr   error
+	// closeFunctions run in reverse order, after the loop has stopped.
+	closeFunctions []func() error
+}
+
+// Run runs a node until ctx is done, when it returns nil, or until the node fails.
+func Run(ctx context.Context, options Options) error {
+	self, found := options.Cluster.FindNode(options.ID)
+	if !found {
+		return fmt.Errorf("node %d is not in cluster %s", options.ID, options.Cluster.ID)
+	}
+	loop, err := eventloop.New()
+	if err != nil {
+		return err
+	}
+	n := &node{options: options, self: self, loop: loop, logger: cmp.Or(options.Logger, slog.Default()).With("node", self.ID, "shard", self.Shard)}
+	if err = n.start(); err == nil {
+		err = n.runLoop(ctx)
+	}
+	return errors.Join(err, n.close())
+}
+
+// start locks the directory and binds the ports before the replica exists, so that a node that
+// cannot run sends nothing. The admin server is last: its first reply means that the node is up.
+func (n *node) start() error {
+	for _, step := range []func() error{n.openStorage, n.openInjector, n.bindPorts, n.startReplica, n.startAdminServer} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	cluster := n.options.Cluster
+	n.logger.Info("node started", "client_address", n.self.GetClientAddress(), "read_mode", cluster.GetReadMode(),
+		"effective_lease", cluster.Timing.ComputeEffectiveLease(), "faults_enabled", n.options.EnableFaults)
+	return nil
+}
+
+func (n *node) openStorage() (err error) {
+	if n.executor, err = diskio.NewExecutor(n.loop); err != nil {
+		return err
+	}
+	err = retryWhileHeld(func() (err error) {
+		n.store, err = storage.Open(storage.Options{
+			FS:            vfs.OS,
+			Executor:      n.executor,
+			Directory:     n.options.DataDirectory,
+			Identity:      storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
+			ForceRecovery: n.options.ForceRecovery,
+			Logger:        n.logger,
+		})
+		return err
+	})
+	if err == nil {
+		n.closeFunctions = append(n.closeFunctions, n.store.Close)
+	}
+	// The executor closes before the store, because it waits for the write in flight.
+	n.closeFunctions = append(n.closeFunctions, n.executor.Close)
+	return err
+}
+
+func (n *node) openInjector() (err error) {
+	if !n.options.EnableFaults {
+		return nil
+	}
+	n.injector, err = fault.NewInjector(fault.Options{Loop: n.loop, DataDirectory: n.options.DataDirectory, Disk: n.executor, Seed: rand.Uint64()})
+	if err == nil {
+		n.closeFunctions = append(n.closeFunctions, n.injector.Close)
+	}
+	return err
+}
+
+func (n *node) bindPorts() error {
+	n.network = newNetwork(n)
+	if err := n.listen("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.Accept); err != nil {
+		return err
+	}
+	return n.listen("client", n.self.ClientPort, eventloop.PriorityClient, func(conn *eventloop.Conn) eventloop.Handler { return n.server.Accept(conn) })
+}
+
+func (n *node) listen(name string, port int, priority eventloop.Priority, accept func(*eventloop.Conn) eventloop.Handler) error {
+	return retryWhileHeld(func() error {
+		if _, err := n.loop.Listen(n.self.GetListenAddress(port), priority, accept); err != nil {
+			return fmt.Errorf("%s port %d: %w", name, port, err)
+		}
+		return nil
+	})
+}
+
+func (n *node) startReplica() error {
+	cluster := n.options.Cluster
+	var nodeClock clock.Clock = clock.System{}
+	var onLeaseRead func(raft.Term)
+	if n.injector != nil {
+		nodeClock, onLeaseRead = n.injector.GetClock(), n.injector.RecordLeaseRead
+	}
+	n.replica = replica.New(replica.Options{
+		ID:              n.self.ID,
+		Members:         cluster.GetMembers(n.self.Shard),
+		PreferredLeader: cluster.GetPreferredLeader(n.self.Shard),
+		Timing:          cluster.Timing,
+		IsQuorumRead:    cluster.IsQuorumRead,
+		RequestTimeout:  cluster.RequestTimeout,
+		Clock:           nodeClock,
+		Network:         n.network,
+		Store:           n.store,
+		Executor:        n.executor,
+		Seed:            rand.Uint64(),
+		Logger:          n.logger,
+		OnFatal:         n.handleFatalError,
+		OnRouteChange:   n.handleRouteChange,
+		OnLeaseRead:     onLeaseRead,
+	})
+	n.server = server.New(server.Options{
+		Cluster:       cluster,
+		ID:            n.self.ID,
+		Replica:       n.replica,
+		Hints:         n.network.gossip,
+		DataDirectory: n.options.DataDirectory,
+		Logger:        n.logger,
+	})
+	n.network.addPeers(cluster, n.self)
+	return nil
+}
+
+func (n *node) startAdminServer() error {
+	return retryWhileHeld(func() error {
+		adminServer, err := admin.StartServer(admin.Options{
+			ClusterID:     n.options.Cluster.ID,
+			Node:          n.self,
+			DataDirectory: n.options.DataDirectory,
+			EnableFaults:  n.options.EnableFaults,
+			Backend:       adminBackend{n},
+			Logger:        n.logger,
+		})
+		if err == nil {
+			n.closeFunctions = append(n.closeFunctions, adminServer.Close)
+		}
+		return err
+	})
+}
+
+// retryWhileHeld repeats acquire while another process holds its lock or port, for at most
+// predecessorExitTimeout.
+func retryWhileHeld(acquire func() error) error {
+	for deadline := time.Now().Add(predecessorExitTimeout); ; time.Sleep(acquireRetryInterval) {
+		err := acquire()
+		if isHeld := errors.Is(err, storage.ErrLocked) || errors.Is(err, syscall.EADDRINUSE); !isHeld || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (n *node) runLoop(ctx context.Context) error {
+	cancelStop := context.AfterFunc(ctx, func() { n.loop.Post(n.beginStop) })
+	defer cancelStop()
+	process := n.process
+	if n.injector != nil {
+		process = n.injector.WrapProcess(process)
+	}
+	err := n.loop.Run(process)
+	return cmp.Or(n.fatalErr, err)
+}
+
+// process runs once in each iteration of the loop, after the reads and before the writes.
+func (n *node) process() time.Duration {
+	return min(n.replica.Process(), n.server.Process(), n.network.gossip.Process())
+}
+
+func (n *node) handleRouteChange() {
+	n.server.HandleRouteChange()
+	if leader := n.replica.GetRoute().Leader; n.isStopping && leader != raft.None && leader != n.self.ID {
+		n.loop.Stop()
+	}
+}
+
+func (n *node) handleFatalError(err error) {
+	n.fatalErr = cmp.Or(n.fatalErr, err)
+	n.loop.Stop()
+}
+
+// beginStop stops the loop. A leader first hands over, or its shard would wait for its promises.
+func (n *node) beginStop() {
+	n.logger.Info("node is stopping")
+	if n.replica.TransferLeadership(raft.None) != nil {
+		n.loop.Stop()
+		return
+	}
+	n.isStopping = true
+	n.loop.NewTimer(n.loop.Stop).Reset(handoverTimeout)
+}
+
+func (n *node) close() error {
+	n.loop.Close()
+	var errs []error
+	for _, closeFunction := range slices.Backward(n.closeFunctions) {
+		errs = append(errs, closeFunction())
+	}
+	return errors.Join(errs...)
+}
