@@ -1,0 +1,63 @@
+package raft
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+var sampleMembership = Membership{{ID: 1, Location: "a"}, {ID: 7, IsLearner: true}}
+
+var sampleMessages = []Message{
+	{
+		Type: MessageAppend, From: 1, To: 2, Term: 3, Position: Position{4, 2}, Nonce: 1 << 63, Round: 5, Match: 3, Duration: time.Second,
+		Commit: 4, RecoveryIndex: 2, Entries: []Entry{
+			{Index: 5, Term: 3, Time: 9, Type: EntryCommands, Data: []byte("data")},
+			{Index: 6, Term: 3, Time: 9, Type: EntryMembership, Data: appendMembership(nil, sampleMembership)},
+		},
+	},
+	{Type: MessageAppendResponse, From: 2, To: 1, Term: 3, IsRejected: true, Round: 5, Match: 3, Received: 4, IsRecovering: true, SenderTime: -8},
+	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}},
+	{Type: MessageSnapshot, From: 1, To: 2, Snapshot: SnapshotMetadata{Position{9, 3}, 7, sampleMembership}, Sequence: 2, Chunk: []byte("chunk"), IsLast: true},
+}
+
+func TestMessageRoundTrip(t *testing.T) {
+	for _, expected := range sampleMessages {
+		encoded := AppendMessage(nil, &expected)
+		var actual Message
+		if err := DecodeMessage(encoded, &actual); err != nil {
+			t.Fatal(err)
+		}
+		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
+			t.Errorf("%v (-expected +actual):\n%s", expected.Type, difference)
+		}
+		for size := range encoded {
+			if err := DecodeMessage(encoded[:size], &actual); !errors.Is(err, wire.ErrMalformed) {
+				t.Errorf("%v cut to %d bytes: expected ErrMalformed, actual %v", expected.Type, size, err)
+			}
+		}
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, message := range sampleMessages {
+		f.Add(AppendMessage(nil, &message))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var expected, actual Message
+		if DecodeMessage(data, &expected) != nil {
+			return
+		}
+		if err := DecodeMessage(AppendMessage(nil, &expected), &actual); err != nil {
+			t.Fatal(err)
+		}
+		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
+			t.Fatalf("(-expected +actual):\n%s", difference)
+		}
+	})
+}
