@@ -87,9 +87,7 @@ func (c *connection) CompleteRead(err error) {
 	}
 	if err == nil {
 		output, end, readCount := c.appendQueuedReads(lastSequence, s.getUnreadReplyLimit())
-		if readCount > 0 && !s.checkLease(readCount) { // only classifies the reads, which are confirmed already
-			s.counters.QuorumReads += uint64(readCount)
-		}
+		s.counters.QuorumReads += uint64(readCount)
 		c.acceptReads(output, end)
 	}
 	c.finishCallback()

@@ -147,8 +147,7 @@ func (s *Server) Process() time.Duration {
 		s.polled = s.polled[:0]
 	}
 	s.hasReplicaInput = false
-	for index := 0; index < len(s.scheduled); index++ { // advance may append
-		c := s.scheduled[index]
+	for _, c := range s.scheduled { // advance schedules nothing
 		c.isScheduled = false
 		c.advance()
 	}
