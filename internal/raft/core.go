@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
-	"github.com/bellhaven-pay/leasekv/internal/defect"
 )
 
 // Config holds the settings of a Core.
@@ -82,9 +81,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 	c.renewNonce()
 	c.promise.until = now.Raw
 	c.contact.leaderlessSince = now.Raw
-	if !defect.PromiseForgotten {
-		c.assumePromise(state.Promise)
-	}
+	c.assumePromise(state.Promise)
 	if record := state.Promise; record.Leader == config.ID && record.Lock == config.Lock && config.Lock != (LockID{}) && !state.IsRecovering {
 		c.beginRelease(Release{Leader: config.ID, Term: record.Term}, EventReleaseAfterCrash)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/defect"
 )
 
 // promise is a node's commitment to a leader (L1). Until it ends, the node grants no vote or
@@ -38,7 +39,7 @@ func (c *Core) isPromiseDurable() bool {
 // assumePromise takes on a promise that an earlier process of this node may have renewed just
 // before it ended (L5).
 func (c *Core) assumePromise(record PromiseRecord) {
-	if record.Term > max(c.promise.term, c.release.newest.Term) {
+	if record.Term > max(c.promise.term, c.release.newest.Term) && !defect.PromiseForgotten {
 		c.promise = promise{leader: record.Leader, term: record.Term, until: c.restart.start.Add(record.Duration)}
 	}
 }

@@ -44,9 +44,6 @@ func (r *Replica) matchBatch(entry *raft.Entry) bool {
 		case position == raft.Position{Index: entry.Index, Term: entry.Term}:
 			queue.popBatch()
 			return true
-		case position.Index != 0 && position.Index < entry.Index:
-			// A snapshot has covered that index.
-			queue.failBatch(ErrUncertain)
 		case position.Index == entry.Index || position.Term < entry.Term:
 			queue.failBatch(ErrNotLeader)
 		default:

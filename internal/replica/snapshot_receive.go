@@ -86,6 +86,10 @@ func (r *Replica) storeChunk(task *receiveTask, message *raft.Message, response 
 
 func (r *Replica) installSnapshot(task *receiveTask, metadata raft.SnapshotMetadata) {
 	if r.core.InstallSnapshot(metadata) {
+		// The snapshot does not say which of this node's earlier proposals it includes.
+		for r.writes.batches.getLength() > 0 {
+			r.writes.failBatch(ErrUncertain)
+		}
 		// The task's clean-up frees the old state, away from the event loop.
 		r.state, task.state = task.state, r.state
 		r.snapshots.newestIndex = metadata.Index
