@@ -91,8 +91,8 @@ func (s *clusterStore) Set(ctx context.Context, key, value []byte) error {
 
 func (s *clusterStore) Debit(ctx context.Context, key, requestID []byte) (int64, error) {
 	if !s.hasRequestIDs {
-		balance, err := s.client.IncrementBy(ctx, string(key), -1)
-		return balance, convertClientError(err)
+		reply, err := s.client.Execute(ctx, "DECRBY", string(key), "1")
+		return reply.Integer, convertClientError(err)
 	}
 	decision, err := s.client.DebitWithID(ctx, string(key), 1, string(requestID))
 	if err == nil && !decision.IsApproved {
