@@ -79,7 +79,7 @@ func printNodeTable(output io.Writer, status admin.ClusterStatus) error {
 			columns := "-\t-\t-\t-\tunreachable (" + member.Error + ")"
 			if member.Status != nil {
 				replica := member.Status.Replica
-				role := string(replica.Role)
+				role := replica.Role
 				if replica.IsRecovering {
 					role += ", recovering (" + replica.RecoveryCause + ")"
 				}

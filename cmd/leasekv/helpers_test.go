@@ -1,0 +1,122 @@
+package main_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireContains(t *testing.T, actual string, expected ...string) {
+	t.Helper()
+	for _, substring := range expected {
+		if !strings.Contains(actual, substring) {
+			t.Fatalf("expected output with %q, actual:\n%s", substring, actual)
+		}
+	}
+}
+
+// requireSuccess runs leasekv and returns its output.
+func requireSuccess(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := testcluster.RunCommand(t, arguments...)
+	if err != nil {
+		t.Fatalf("leasekv %q: %v", arguments, err)
+	}
+	return output
+}
+
+// requireFailure runs leasekv, expects exit status 1 and returns the output.
+func requireFailure(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := testcluster.RunCommand(t, arguments...)
+	if expected, actual := "exit status 1", fmt.Sprint(err); actual != expected {
+		t.Fatalf("leasekv %q: expected %s, actual %s", arguments, expected, actual)
+	}
+	return output
+}
+
+func waitUntil(t *testing.T, check func() error) {
+	t.Helper()
+	requireNoError(t, admin.RetryUntilSuccess(testcluster.NewContext(t), check))
+}
+
+func getStatus(t *testing.T, client *admin.Client, node topology.Node) admin.NodeStatus {
+	t.Helper()
+	statuses, err := client.WaitForNodes(testcluster.NewContext(t), []topology.Node{node})
+	requireNoError(t, err)
+	return statuses[0]
+}
+
+// sendCommand sends a command to the leader of shard 0, on a new connection and without retries.
+func sendCommand(t *testing.T, client *admin.Client, arguments ...any) (string, error) {
+	leader, err := client.FindLeader(t.Context(), 0)
+	if err != nil {
+		return "", err
+	}
+	connection := redis.NewClient(&redis.Options{Addr: leader.GetClientAddress(), MaxRetries: -1})
+	defer connection.Close()
+	return connection.Do(t.Context(), arguments...).Text()
+}
+
+// formatKey returns a key in slot 3300, which belongs to shard 0 of up to 4 shards.
+func formatKey(index int) string { return "{b}" + strconv.Itoa(index) }
+
+func writeKey(t *testing.T, client *admin.Client, index int, value string) {
+	t.Helper()
+	waitUntil(t, func() error {
+		_, err := sendCommand(t, client, "SET", formatKey(index), value)
+		return err
+	})
+}
+
+func requireKey(t *testing.T, client *admin.Client, index int, expected string) {
+	t.Helper()
+	var actual string
+	waitUntil(t, func() (err error) {
+		if actual, err = sendCommand(t, client, "GET", formatKey(index)); errors.Is(err, redis.Nil) {
+			t.Fatalf("key %d: expected %.20q, actual no value", index, expected)
+		}
+		return err
+	})
+	if actual != expected {
+		t.Fatalf("key %d: expected %.20q, actual %.20q", index, expected, actual)
+	}
+}
+
+// findProcesses returns the IDs of the live processes whose command line contains directory.
+func findProcesses(t *testing.T, directory string) []string {
+	t.Helper()
+	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")
+	requireNoError(t, err)
+	var ids []string
+	for _, path := range paths {
+		if commandLine, _ := os.ReadFile(path); strings.Contains(string(commandLine), directory) {
+			ids = append(ids, filepath.Base(filepath.Dir(path)))
+		}
+	}
+	return ids
+}
+
+func requireProcessCount(t *testing.T, directory string, expected int) {
+	t.Helper()
+	if actual := findProcesses(t, directory); len(actual) != expected {
+		t.Fatalf("expected %d processes, actual %v", expected, actual)
+	}
+}

@@ -1,0 +1,126 @@
+package main_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// deployment is 2 shards on the machines a, b and c, operated as on separate hosts.
+type deployment struct {
+	t                      *testing.T
+	directory, clusterFile string
+	client                 *admin.Client
+}
+
+func newDeployment(t *testing.T) *deployment {
+	d := &deployment{t: t, directory: t.TempDir()}
+	d.clusterFile = filepath.Join(d.directory, "cluster.toml")
+	content := requireSuccess(t, "config", "--shards", "2", "--replicas", "3", "--profile", "fast",
+		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 6)), "a=127.0.0.1", "b=localhost", "c=127.0.0.1")
+	requireNoError(t, os.WriteFile(d.clusterFile, []byte(content), 0o600))
+	cluster, err := topology.Load(d.clusterFile)
+	requireNoError(t, err)
+	d.client = admin.NewClient(cluster)
+	return d
+}
+
+func (d *deployment) startMachine(name string) *supervisor.Process {
+	process := testcluster.StartCommand(d.t, "machine", "--config", d.clusterFile, "--name", name, "--data-dir", filepath.Join(d.directory, name))
+	requireNoError(d.t, process.WaitUntilReady(testcluster.NewContext(d.t)))
+	return process
+}
+
+func TestInitNeedsEveryMemberAndCanBeRerun(t *testing.T) {
+	d := newDeployment(t)
+	d.startMachine("a")
+	d.startMachine("b")
+	requireContains(t, requireFailure(t, "init", "--config", d.clusterFile, "--timeout", "1s"), "needs every node", "node 3 (shard 0, machine c)")
+	requireContains(t, requireFailure(t, "status", "--config", d.clusterFile), "node 1 is empty", "node 3 is unreachable")
+
+	d.startMachine("c")
+	requireContains(t, requireSuccess(t, "init", "--config", d.clusterFile), "initialized 2 shards")
+	writeKey(t, d.client, 1, "value")
+	requireContains(t, requireSuccess(t, "init", "--config", d.clusterFile), "2 were already initialized")
+	requireKey(t, d.client, 1, "value")
+}
+
+func TestInitResumesAfterPartialActivation(t *testing.T) {
+	d := newDeployment(t)
+	machine := d.startMachine("a")
+	d.startMachine("b")
+	d.startMachine("c")
+	statuses, err := d.client.WaitForNodes(testcluster.NewContext(t), d.client.GetCluster().Nodes)
+	requireNoError(t, err)
+	requireNoError(t, d.client.PrepareShards(t.Context(), statuses))
+	clear(statuses[1:]) // Only node 1 is activated.
+	_, err = d.client.ActivateShards(t.Context(), statuses)
+	requireNoError(t, err)
+	machine.Kill()
+	d.startMachine("a")
+
+	requireContains(t, requireSuccess(t, "init", "--config", d.clusterFile), "initialized 2 shards")
+	writeKey(t, d.client, 1, "value")
+}
+
+func TestInitRefusesShardWithNonEmptyMember(t *testing.T) {
+	d := newDeployment(t)
+	machines := map[string]*supervisor.Process{"a": d.startMachine("a"), "b": d.startMachine("b"), "c": d.startMachine("c")}
+	requireSuccess(t, "init", "--config", d.clusterFile)
+	writeKey(t, d.client, 1, "value")
+	for _, machine := range machines {
+		requireNoError(t, machine.Stop())
+	}
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(d.directory, "b")), os.RemoveAll(filepath.Join(d.directory, "c"))))
+	for name := range machines {
+		d.startMachine(name)
+	}
+	requireContains(t, requireFailure(t, "init", "--config", d.clusterFile), "shard 0: init needs every member to be empty, but node 1 is not")
+	requireContains(t, requireFailure(t, "status", "--config", d.clusterFile), "too many nodes are empty or recovering")
+}
+
+func TestNodeRecoverFlagForcesRecovery(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	writeKey(t, cluster.Admin, 1, "value")
+	requireNoError(t, cluster.Process.Stop())
+	testcluster.StartCommand(t, "node", "--config", cluster.Directory.GetClusterFile(), "--id", "1",
+		"--data-dir", cluster.Directory.GetNodeDirectory(1), "--recover")
+	if actual := getStatus(t, cluster.Admin, cluster.Topology.Nodes[0]).Replica; !actual.IsRecovering {
+		t.Errorf("expected a recovering node, actual %+v", actual)
+	}
+}
+
+func TestInvalidArgumentsNameTheCause(t *testing.T) {
+	d := newDeployment(t)
+	foreign := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(foreign, "notes.txt"), nil, 0o600))
+	location := fmt.Sprintf("--config=%s", d.clusterFile)
+	for expected, arguments := range map[string][]string{
+		"allow_insecure":          {"config", "--replicas", "1", "db1.example.com"},
+		"machine count 1":         {"config", "localhost"},
+		`--shards "0"`:            {"local", "--data-dir", t.TempDir(), "--shards", "0"},
+		`contains "notes.txt"`:    {"local", "--data-dir", foreign},
+		"is foreign":              {"machine", location, "--name", "a", "--data-dir", foreign},
+		"notes.txt":               {"node", location, "--id", "1", "--data-dir", foreign},
+		"the machines are a, b":   {"machine", location, "--name", "z", "--data-dir", t.TempDir()},
+		"no node with id 7":       {"node", location, "--id", "7", "--data-dir", t.TempDir()},
+		"--config FILE":           {"status"},
+		"shard 2 must be between": {"transfer", location, "--shard", "2"},
+		"no node of shard 1":      {"transfer", location, "--shard", "1", "--to-node", "1"},
+		"select nodes":            {"fault", "kill", location},
+		`unknown command "halt"`:  {"fault", "halt"},
+	} {
+		requireContains(t, requireFailure(t, arguments...), expected)
+	}
+	if actual, _ := os.ReadDir(foreign); len(actual) != 1 {
+		t.Errorf("expected an unmodified foreign directory, actual %v", actual)
+	}
+}
