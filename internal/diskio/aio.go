@@ -68,11 +68,12 @@ func newAIOContext() (*aioContext, error) {
 }
 
 // submitWrite starts a write with the semantics of O_DSYNC. The caller keeps data, which must be
-// on the heap, reachable until the completion with tag.
-func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, tag int) error {
+// on the heap, reachable until the completion with tag. Where the kernel would wait for a lock, an
+// allocation or room in the device queue, the submission or the completion reports EAGAIN instead.
+func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno {
 	c.block = controlBlock{
 		tag:        uint64(tag),
-		writeFlags: unix.RWF_DSYNC,
+		writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT,
 		command:    commandWrite,
 		descriptor: uint32(descriptor),
 		address:    uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))),
@@ -81,10 +82,8 @@ func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, 
 		flags:      flagEventFD,
 		eventFD:    uint32(c.eventFD),
 	}
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blockPointer))); errno != 0 {
-		return errno
-	}
-	return nil
+	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blockPointer)))
+	return errno
 }
 
 // collectCompletions does not wait. It resets the eventfd first, so that a completion that it

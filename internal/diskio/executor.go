@@ -4,7 +4,6 @@ package diskio
 
 import (
 	"errors"
-	"io"
 	"slices"
 	"sync"
 
@@ -32,11 +31,12 @@ type Executor struct {
 	faultCount        uint64
 }
 
-// pendingWrite is a write in the AIO context. done is nil in a free slot.
+// pendingWrite holds the arguments of WriteDurably. done is nil in a free slot of the AIO context.
 type pendingWrite struct {
-	file vfs.OSFile
-	data []byte
-	done func(error)
+	file   vfs.OSFile
+	data   []byte
+	offset int64
+	done   func(error)
 }
 
 // NewExecutor returns an Executor whose completions run on loop.
@@ -64,36 +64,53 @@ func (e *Executor) Run(work func() error, done func(error)) {
 func (e *Executor) postResult(done func(error), err error) { e.loop.Post(func() { done(err) }) }
 
 // WriteDurably writes data with the semantics of O_DSYNC, and then calls done on the loop. file must
-// come from vfs.OS, and its blocks must already be written: the kernel allocates synchronously.
+// come from vfs.OS. A small write into existing blocks needs no goroutine and one wake-up
+// (journal/log-write-submission.md).
 func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
-	osFile := file.(vfs.OSFile)
+	write := pendingWrite{file.(vfs.OSFile), data, offset, done}
 	if e.faults != (Faults{}) {
-		e.writeWithFaults(osFile, data, offset, done)
+		e.writeWithFaults(write)
 		return
 	}
 	slot := slices.IndexFunc(e.writes[:], func(write pendingWrite) bool { return write.done == nil })
 	if slot < 0 || len(data) > maxSubmitSize {
-		e.writeGroup.Go(func() { e.postResult(done, file.WriteDurably(data, offset)) })
+		e.writeOnGoroutine(write)
 		return
 	}
-	if err := e.aio.submitWrite(osFile.GetDescriptor(), data, offset, slot); err != nil {
-		e.postResult(done, osFile.WrapError("io_submit", err))
+	if errno := e.aio.submitWrite(write.file.GetDescriptor(), data, offset, slot); errno != 0 {
+		e.handleFailure(write, errno)
 		return
 	}
-	e.writes[slot] = pendingWrite{osFile, data, done}
+	e.writes[slot] = write
+}
+
+func (e *Executor) writeOnGoroutine(write pendingWrite) {
+	e.writeGroup.Go(func() { e.postResult(write.done, write.file.WriteDurably(write.data, write.offset)) })
+}
+
+// handleFailure repeats a write only if the kernel declined to perform it without blocking. Any
+// other error is final, because a second sync could succeed although the first one lost data.
+func (e *Executor) handleFailure(write pendingWrite, errno unix.Errno) {
+	if errno == unix.EAGAIN || errno == unix.EOPNOTSUPP {
+		e.writeOnGoroutine(write)
+		return
+	}
+	e.postResult(write.done, write.file.WrapError("write", errno))
 }
 
 func (e *Executor) finishWrites() {
 	for _, event := range e.aio.collectCompletions() {
 		write := e.writes[event.tag]
 		e.writes[event.tag] = pendingWrite{}
-		var err error
-		if event.result < 0 {
-			err = unix.Errno(-event.result)
-		} else if event.result != int64(len(write.data)) {
-			err = io.ErrShortWrite
+		switch {
+		case event.result == int64(len(write.data)):
+			write.done(nil)
+		case event.result < 0:
+			e.handleFailure(write, unix.Errno(-event.result))
+		default:
+			// The blocking call completes a short write, or names the cause.
+			e.writeOnGoroutine(write)
 		}
-		write.done(write.file.WrapError("write", err))
 	}
 }
 

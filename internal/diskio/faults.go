@@ -49,17 +49,17 @@ func (e *Executor) stallOperation(restart func()) {
 	e.stalledOperations = append(e.stalledOperations, restart)
 }
 
-func (e *Executor) writeWithFaults(file vfs.OSFile, data []byte, offset int64, done func(error)) {
+func (e *Executor) writeWithFaults(write pendingWrite) {
 	if e.faults.IsStalled {
-		e.stallOperation(func() { e.WriteDurably(file, data, offset, done) })
+		e.stallOperation(func() { e.WriteDurably(write.file, write.data, write.offset, write.done) })
 		return
 	}
 	e.faultCount++
 	if e.faults.IsFailing {
-		e.postResult(done, file.WrapError("write", fmt.Errorf("injected fault: %w", unix.EIO)))
+		e.postResult(write.done, write.file.WrapError("write", fmt.Errorf("injected fault: %w", unix.EIO)))
 		return
 	}
-	e.writeGroup.Go(func() { e.postResult(done, writeAfterDelay(file, data, offset)) })
+	e.writeGroup.Go(func() { e.postResult(write.done, writeAfterDelay(write.file, write.data, write.offset)) })
 }
 
 func writeAfterDelay(file vfs.File, data []byte, offset int64) error {

@@ -209,7 +209,7 @@ func (r *recordReader) readRecord(buffer []byte) (data []byte, isEnd bool, err e
 }
 
 func (r *recordReader) verifyPadding() error {
-	if r.size%vfs.BlockSize != 0 || r.countRemaining() != int64(len(r.unread)) || !isZero(r.unread) {
+	if r.size != vfs.RoundUpToBlock(r.size-r.countRemaining()) || !isZero(r.unread) {
 		return formatDamage("%s has invalid padding after its last record", r.name)
 	}
 	return nil

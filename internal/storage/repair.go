@@ -29,6 +29,8 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 		return err
 	}
 	if err := s.createFirstSegment(sequence, batchNumber, payload); err != nil {
+		// On a full disk, the partial files of repeated starts would take any space that is freed.
+		_ = s.directory.Remove(formatSegmentName(sequence))
 		return err
 	}
 	first := s.log.segments[0]

@@ -1,0 +1,16 @@
+package storage
+
+import "testing"
+
+// BenchmarkRestartInMemory measures what one restart costs the simulator.
+func BenchmarkRestartInMemory(b *testing.B) {
+	node := newMemoryNode(b, 1)
+	node.options.SegmentSize = 16 << 10
+	node.populate()
+	b.ReportAllocs()
+	for b.Loop() {
+		node.memory.Crash()
+		_, err := node.openAndLoad()
+		requireNoError(b, err)
+	}
+}

@@ -1,0 +1,138 @@
+package vfs
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireError(t *testing.T, expected, actual error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("expected error %v, actual %v", expected, actual)
+	}
+}
+
+func makeBlock(value byte) []byte {
+	return append(AllocateBlocks(BlockSize)[:0], bytes.Repeat([]byte{value}, BlockSize)...)
+}
+
+// createSyncedFile returns a locked directory with the durable file "a" of one block of ones.
+func createSyncedFile(t *testing.T, fileSystem FS, path string) (Directory, File) {
+	directory, err := fileSystem.LockDirectory(path)
+	requireNoError(t, err)
+	file, err := directory.Create("a")
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(file.WriteAt(makeBlock(1), 0), file.Sync(), directory.Sync()))
+	return directory, file
+}
+
+func TestImplementationsAgree(t *testing.T) {
+	for name, fileSystem := range map[string]FS{"os": OS, "memory": NewMemory(1)} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "parent", "node")
+			directory, file := createSyncedFile(t, fileSystem, path)
+			_, err := fileSystem.LockDirectory(path)
+			requireError(t, ErrLocked, err)
+
+			requireNoError(t, directory.Rename("a", "b"))
+			requireNoError(t, file.WriteDurably(makeBlock(2), BlockSize))
+			attributes, err := file.Stat()
+			if err != nil || attributes.Size != 2*BlockSize || attributes.ChangeTime != attributes.ModifyTime {
+				t.Fatalf("expected two blocks and equal times, actual %+v, %v", attributes, err)
+			}
+			if names, err := directory.List(); err != nil || !slices.Equal(names, []string{"b"}) {
+				t.Fatalf("expected [b], actual %v, %v", names, err)
+			}
+
+			requireNoError(t, directory.Remove("b"))
+			_, err = directory.Open("b")
+			requireError(t, fs.ErrNotExist, err)
+			buffer := AllocateBlocks(2 * BlockSize)
+			if size, err := file.ReadAt(buffer, BlockSize); err != nil || !bytes.Equal(makeBlock(2), buffer[:size]) {
+				t.Fatalf("expected the last block of the removed file, actual %d bytes, %v", size, err)
+			}
+
+			expectedKey := directory.GetLockKey()
+			requireNoError(t, errors.Join(file.Close(), directory.Close()))
+			directory, err = fileSystem.LockDirectory(path)
+			requireNoError(t, err)
+			if actual := directory.GetLockKey(); expectedKey != actual {
+				t.Fatalf("expected lock key %v, actual %v", expectedKey, actual)
+			}
+			requireNoError(t, directory.Close())
+		})
+	}
+}
+
+func TestCrashKeepsAnySubsetOfSectors(t *testing.T) {
+	subsets := map[string]bool{}
+	for seed := range uint64(5000) {
+		memory := NewMemory(seed)
+		_, file := createSyncedFile(t, memory, "node")
+		requireNoError(t, file.WriteAt(makeBlock(2), 0))
+		memory.Kill()
+		requireError(t, ErrProcessEnded, file.Sync())
+		memory.Crash()
+		subsets[string(memory.GetContents("node", "a"))] = true
+	}
+	if expected := 1 << (BlockSize / SectorSize); expected != len(subsets) {
+		t.Fatalf("expected %d outcomes, actual %d", expected, len(subsets))
+	}
+}
+
+func TestCrashKeepsAnySubsetOfDirectoryOperations(t *testing.T) {
+	var actual []string
+	for seed := range uint64(200) {
+		memory := NewMemory(seed)
+		directory, _ := createSyncedFile(t, memory, "node")
+		requireNoError(t, directory.Rename("a", "b"))
+		_, err := directory.Create("c")
+		requireNoError(t, err)
+		memory.Crash()
+		actual = append(actual, strings.Join(memory.ListFiles("node"), ""))
+	}
+	slices.Sort(actual)
+	if expected, actual := []string{"a", "ac", "b", "bc"}, slices.Compact(actual); !slices.Equal(expected, actual) {
+		t.Fatalf("expected %v, actual %v", expected, actual)
+	}
+}
+
+func TestFailedSyncLosesSectorsPermanently(t *testing.T) {
+	lossCount := 0
+	for seed := range uint64(20) {
+		memory := NewMemory(seed)
+		_, file := createSyncedFile(t, memory, "node")
+		memory.FailNextSync(syscall.EIO)
+		requireError(t, syscall.EIO, file.WriteDurably(makeBlock(2), 0))
+		requireNoError(t, file.Sync())
+		if !bytes.Equal(makeBlock(2), memory.GetContents("node", "a")) {
+			lossCount++
+		}
+	}
+	if lossCount == 0 {
+		t.Fatal("expected a failed sync to lose sectors for some seed")
+	}
+}
+
+func TestFullDiskAllowsOnlyOverwrites(t *testing.T) {
+	memory := NewMemory(1)
+	directory, file := createSyncedFile(t, memory, "node")
+	memory.SetCapacity(0)
+	requireNoError(t, file.WriteAt(makeBlock(2), 0))
+	requireError(t, syscall.ENOSPC, file.WriteAt(makeBlock(2), BlockSize))
+	_, err := directory.Create("b")
+	requireError(t, syscall.ENOSPC, err)
+}
