@@ -36,6 +36,8 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newTransferCommand(),
 		newFaultCommand(),
+		newChaosCommand(),
+		newCheckCommand(),
 		newBenchCommand(),
 	)
 	return root

@@ -1,0 +1,225 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/injector"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// nodeAction does something to one node.
+type nodeAction func(ctx context.Context, cluster *localCluster, node topology.Node) error
+
+// faultKind describes a fault. begin returns nil only once it has observed the fault's effect.
+type faultKind struct {
+	description            string
+	begin, end             nodeAction // end may be nil
+	isOutage, replacesDisk bool
+}
+
+// markOutage states that the fault may leave no connected majority.
+func markOutage(kind faultKind) faultKind {
+	kind.isOutage = true
+	return kind
+}
+
+func changeSettings(change injector.Change) nodeAction {
+	return func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		// The node may be restarting.
+		return admin.RetryUntilSuccess(ctx, func() error { return cluster.injector.Apply(ctx, []topology.Node{node}, change) })
+	}
+}
+
+// newSettingsFault returns a fault that has taken effect once the node's counter has changed.
+func newSettingsFault[T comparable](description string, apply, undo injector.Change, getCounter func(fault.Counters) T) faultKind {
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		before, err := cluster.admin.GetFaults(ctx, node)
+		if err == nil {
+			err = cluster.injector.Apply(ctx, []topology.Node{node}, apply)
+		}
+		if err != nil {
+			return err
+		}
+		return admin.RetryUntilSuccess(ctx, func() error {
+			after, err := cluster.admin.GetFaults(ctx, node)
+			if err == nil && getCounter(after.Counters) == getCounter(before.Counters) {
+				return errors.New("the node's fault counters show no effect")
+			}
+			return err
+		})
+	}
+	return faultKind{description: description, begin: begin, end: changeSettings(undo)}
+}
+
+func disturbLinks(description string, rule fault.LinkRule) faultKind {
+	undo := func(settings *fault.Settings) {
+		settings.Links = slices.DeleteFunc(settings.Links, func(other fault.LinkRule) bool { return reflect.DeepEqual(other, rule) })
+	}
+	return newSettingsFault(description, injector.AddLinkRule(rule), undo, func(counters fault.Counters) [2]fault.LinkCounters {
+		return [2]fault.LinkCounters{counters.Inbound, counters.Outbound}
+	})
+}
+
+// cutLinks drops the frames to or from peers, or every peer if there are none.
+func cutLinks(direction fault.Direction, peers ...topology.Node) faultKind {
+	description, ids := fmt.Sprintf("cut (%s)", direction), injector.GetNodeIDs(peers)
+	if len(ids) > 0 {
+		description += fmt.Sprintf(" from nodes %v", ids)
+	}
+	return disturbLinks(description, fault.LinkRule{Peers: ids, Direction: direction, IsCut: true})
+}
+
+// isolateNodes cuts every link. Nodes on one machine belong to different shards, so this also cuts off a machine.
+func isolateNodes() faultKind { return cutLinks(fault.DirectionBoth) }
+
+func delayLinks(direction fault.Direction, delay time.Duration) faultKind {
+	return disturbLinks(fmt.Sprintf("delay (%s) of %v", direction, delay), fault.LinkRule{Direction: direction, Delay: delay})
+}
+
+func reorderFrames(jitter time.Duration, loss float64) faultKind {
+	rule := fault.LinkRule{Direction: fault.DirectionIn, Jitter: jitter, Duplication: 0.1, Loss: loss}
+	return disturbLinks(fmt.Sprintf("reordering within %v, duplication, %.0f%% loss", jitter, 100*loss), rule)
+}
+
+func lagLoop(lag time.Duration) faultKind {
+	return newSettingsFault(fmt.Sprintf("loop lag of %v", lag), injector.LagLoop(lag), injector.LagLoop(0),
+		func(counters fault.Counters) uint64 { return counters.LaggedIterations })
+}
+
+func getClockOffsets(counters fault.Counters) [2]time.Duration {
+	return [2]time.Duration{counters.RawClockOffset, counters.BootClockOffset}
+}
+
+func skewClock(source injector.ClockSource, skew float64) faultKind {
+	return newSettingsFault(fmt.Sprintf("clock (%s) skewed by %+.2f%%", source, 100*skew),
+		injector.SkewClock(source, skew), injector.SkewClock(source, 0), getClockOffsets)
+}
+
+func stopClock(source injector.ClockSource) faultKind {
+	return newSettingsFault(fmt.Sprintf("clock (%s) stopped", source), injector.FreezeClock(source, true), injector.FreezeClock(source, false), getClockOffsets)
+}
+
+// freezeClocks stops both clocks for exactly duration, timed by the node.
+func freezeClocks(duration time.Duration) faultKind {
+	apply := func(settings *fault.Settings) {
+		settings.RawClock.Pause += duration
+		settings.BootClock.Pause += duration
+	}
+	// A skew also changes the offset, so the effect is a change of more than any skew could cause.
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		startTime := time.Now()
+		before, err := cluster.admin.GetFaults(ctx, node)
+		if err == nil {
+			err = cluster.injector.Apply(ctx, []topology.Node{node}, apply)
+		}
+		if err != nil {
+			return err
+		}
+		return admin.RetryUntilSuccess(ctx, func() error {
+			after, err := cluster.admin.GetFaults(ctx, node)
+			maxDrift := time.Duration(cluster.topology.Timing.MaxClockDrift * float64(time.Since(startTime)))
+			if loss := before.Counters.RawClockOffset - after.Counters.RawClockOffset; err == nil && loss <= maxDrift {
+				return fmt.Errorf("the clock has lost only %v", loss)
+			}
+			return err
+		})
+	}
+	return faultKind{description: fmt.Sprintf("clocks frozen for %v", duration), begin: begin}
+}
+
+func stallDisk() faultKind {
+	setStalled := func(isStalled bool) injector.Change {
+		return func(settings *fault.Settings) { settings.Disk.IsStalled = isStalled }
+	}
+	return newSettingsFault("disk stalled", setStalled(true), setStalled(false), func(counters fault.Counters) uint64 { return counters.FaultedDiskOperations })
+}
+
+// failDisk fails one write or sync. Its effect is that the process is replaced.
+func failDisk() faultKind {
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		failedID, err := cluster.admin.FindProcessID(node)
+		if err != nil {
+			return err
+		}
+		// The process may exit before it replies.
+		applyErr := cluster.injector.Apply(ctx, []topology.Node{node}, func(settings *fault.Settings) { settings.Disk.IsFailing = true })
+		return admin.RetryUntilSuccess(ctx, func() error {
+			if id, _ := cluster.admin.FindProcessID(node); id == failedID {
+				return errors.Join(fmt.Errorf("process %d still runs", id), applyErr)
+			}
+			return nil
+		})
+	}
+	return faultKind{description: "sync fails", begin: begin, end: waitForProcess}
+}
+
+// dropUnsyncedWrites makes later kills act as a power loss.
+func dropUnsyncedWrites() faultKind {
+	setDropping := func(isDropping bool) nodeAction {
+		return changeSettings(func(settings *fault.Settings) { settings.Disk.DropsUnsyncedWrites = isDropping })
+	}
+	return faultKind{description: "a kill drops unsynced writes", begin: setDropping(true), end: setDropping(false)}
+}
+
+func pauseProcess() faultKind {
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		if err := cluster.injector.Pause([]topology.Node{node}); err != nil {
+			return err
+		}
+		return admin.RetryUntilSuccess(ctx, func() error {
+			if !cluster.injector.IsPaused(node) {
+				return errors.New("the process has not stopped")
+			}
+			return nil
+		})
+	}
+	end := func(_ context.Context, cluster *localCluster, node topology.Node) error {
+		return cluster.injector.Resume([]topology.Node{node})
+	}
+	return faultKind{description: "paused", begin: begin, end: end}
+}
+
+func waitForProcess(ctx context.Context, cluster *localCluster, node topology.Node) error {
+	return admin.RetryUntilSuccess(ctx, func() error {
+		_, err := cluster.admin.GetStatus(ctx, node)
+		return err
+	})
+}
+
+// killProcess lets the supervisor restart the node at once.
+func killProcess() faultKind {
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		return cluster.injector.Kill(ctx, []topology.Node{node})
+	}
+	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess}
+}
+
+// keepDown kills the node, and lets it restart only when the fault ends.
+func keepDown() faultKind {
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		return cluster.injector.KillAndHold(ctx, []topology.Node{node})
+	}
+	end := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		if err := cluster.directory.ReleaseNode(node.ID); err != nil {
+			return err
+		}
+		return waitForProcess(ctx, cluster, node)
+	}
+	return faultKind{description: "killed and kept down", begin: begin, end: end}
+}
+
+// receiveLeadership transfers the leadership of the node's shard to it.
+func receiveLeadership() faultKind {
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		_, err := cluster.admin.TransferLeadership(ctx, node.Shard, node.ID)
+		return err
+	}
+	return faultKind{description: "receives the leadership", begin: begin}
+}

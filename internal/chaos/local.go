@@ -1,0 +1,113 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/history"
+	"github.com/bellhaven-pay/leasekv/internal/injector"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+const readyTimeout = 2 * time.Minute
+
+// localCluster is a leasekv local that runs as a child process.
+type localCluster struct {
+	options       *Options
+	rootDirectory string // holds directory, and the copies that scenarios make
+	directory     supervisor.Directory
+	ports         *supervisor.PortRange
+	process       *supervisor.Process
+	topology      *topology.Cluster
+	admin         *admin.Client
+	injector      *injector.Injector
+	// clockOrigin pairs the raw clock of the serving intervals with Go's monotonic clock.
+	clockOrigin clock.Instant
+	timeOrigin  time.Time
+}
+
+func startLocalCluster(ctx context.Context, options *Options) (*localCluster, error) {
+	c := &localCluster{options: options, clockOrigin: clock.System{}.Now().Raw, timeOrigin: time.Now()}
+	var err error
+	if c.ports, err = supervisor.ReservePorts(topology.PortsPerNode * options.ShardCount * options.ReplicaCount); err != nil {
+		return nil, err
+	}
+	if c.rootDirectory, err = os.MkdirTemp(options.DataDirectory, "leasekv-chaos-"); err != nil {
+		c.ports.Release()
+		return nil, err
+	}
+	c.directory = supervisor.Directory(filepath.Join(c.rootDirectory, "cluster"))
+	if err = c.startSupervisor(); err == nil {
+		err = c.waitUntilReady(ctx)
+	}
+	if err == nil {
+		c.topology, err = topology.Load(c.directory.GetClusterFile())
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.close())
+	}
+	c.admin = admin.NewClient(c.topology)
+	c.injector = injector.New(c.admin, c.directory)
+	return c, nil
+}
+
+func (c *localCluster) startSupervisor() (err error) {
+	options := c.options
+	command := exec.Command(options.Executable, "local", "--enable-faults", "--data-dir", string(c.directory),
+		"--shards", strconv.Itoa(options.ShardCount), "--replicas", strconv.Itoa(options.ReplicaCount), "--base-port", strconv.Itoa(c.ports.BasePort),
+		"--profile", cmp.Or(options.Profile, topology.ProfileDefault), "--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease))
+	command.Env = append(os.Environ(), options.Environment...)
+	c.process, err = supervisor.StartCommand(command)
+	return err
+}
+
+func (c *localCluster) waitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	return c.process.WaitUntilReady(ctx)
+}
+
+// close stops the cluster, copies its logs beside the history, and removes its data.
+func (c *localCluster) close() (err error) {
+	defer c.ports.Release()
+	if c.process != nil {
+		err = c.process.Stop()
+	}
+	if c.topology != nil {
+		logs := os.DirFS(filepath.Dir(c.directory.GetLogFile(0)))
+		err = errors.Join(err, os.CopyFS(filepath.Join(c.options.OutputDirectory, "logs"), logs))
+	}
+	return errors.Join(err, os.RemoveAll(c.rootDirectory))
+}
+
+// collectServingIntervals must run before each start of the supervisor, which deletes the records.
+func (s *session) collectServingIntervals() error {
+	convert := func(instant clock.Instant) time.Duration {
+		return instant.Sub(s.local.clockOrigin) - s.startTime.Sub(s.local.timeOrigin)
+	}
+	for _, node := range s.cluster.Nodes {
+		intervals, err := fault.ReadServingIntervals(s.local.directory.GetNodeDirectory(node.ID))
+		if err != nil {
+			return fmt.Errorf("serving intervals of node %d: %w", node.ID, err)
+		}
+		s.updateRun(func(run *history.Run) {
+			shard := &run.Shards[node.Shard]
+			for _, interval := range intervals {
+				span := history.Span{Start: convert(interval.Start), End: convert(interval.End)}
+				shard.ServingIntervals = append(shard.ServingIntervals, history.ServingInterval{Span: span, Node: node.ID, Term: interval.Term})
+			}
+		})
+	}
+	return nil
+}

@@ -1,0 +1,108 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// checkServingIntervals checks P3.
+func (c *shardChecker) checkServingIntervals() {
+	run := c.report.Run
+	if !run.HasServingIntervals {
+		return
+	}
+	intervals := slices.SortedFunc(slices.Values(run.Shards[c.shard].ServingIntervals), func(a, b ServingInterval) int { return cmp.Compare(a.Start, b.Start) })
+	for index, earlier := range intervals {
+		for _, later := range intervals[index+1:] {
+			if later.Start > earlier.End {
+				break
+			}
+			if later.Node != earlier.Node {
+				c.addFinding(P3, Violated, later.Start, "node %d (term %d) and node %d (term %d) both served lease reads for %s",
+					earlier.Node, earlier.Term, later.Node, later.Term, formatDuration(min(earlier.End, later.End)-later.Start))
+			}
+		}
+	}
+	// The nodes write the intervals themselves, so compare them with what the probes saw.
+	// The tolerance covers the slewing of the recorder's clock against the nodes' raw clock.
+	for index := range c.operations {
+		probe := &c.operations[index]
+		tolerance := 10*time.Millisecond + probe.End/1000
+		if probe.Node != 0 && probe.Outcome == Answered && !slices.ContainsFunc(intervals, func(interval ServingInterval) bool {
+			return interval.Node == probe.Node && interval.Start <= probe.End+tolerance && probe.Start-tolerance <= interval.End
+		}) {
+			c.addFinding(P3, Inconclusive, probe.End, "no serving interval covers an answer: %s", probe)
+			return
+		}
+	}
+}
+
+// checkExclusions checks the spans in which P4 or P6 forbids a node to answer.
+func (c *shardChecker) checkExclusions() {
+	for _, exclusion := range c.report.Run.Exclusions {
+		if exclusion.Shard != c.shard {
+			continue
+		}
+		probeCount := 0
+		for index := range c.operations {
+			probe := &c.operations[index]
+			if probe.Node != exclusion.Node || !exclusion.Contains(probe.Start) {
+				continue
+			}
+			probeCount++
+			if probe.Outcome == Answered && exclusion.Contains(probe.End) {
+				c.addFinding(exclusion.Promise, Violated, probe.End, "%s, but that node must not answer from %s to %s", probe, formatTime(exclusion.Start), formatTime(exclusion.End))
+				break
+			}
+		}
+		if probeCount == 0 {
+			c.addFinding(exclusion.Promise, Inconclusive, exclusion.Start, "node %d was not probed from then to %s", exclusion.Node, formatTime(exclusion.End))
+		}
+		c.totals.excludedProbes[exclusion.Promise] += probeCount
+	}
+}
+
+// checkReadGaps checks P5, and returns the longest time between two answered reads.
+func (c *shardChecker) checkReadGaps() (longest Span) {
+	run := c.report.Run
+	answerTimes := []time.Duration{0, run.Duration}
+	for index := range c.operations {
+		if read := &c.operations[index]; read.Command == Get && read.Outcome == Answered && read.End < run.Duration {
+			answerTimes = append(answerTimes, read.End)
+		}
+	}
+	slices.Sort(answerTimes)
+	for index, end := range answerTimes[1:] {
+		gap := Span{answerTimes[index], end}
+		if gap.GetDuration() > longest.GetDuration() {
+			longest = gap
+		}
+		if !run.IsExternal && gap.GetDuration() > 2*run.ElectionTimeout {
+			c.checkLongGap(gap)
+		}
+	}
+	return longest
+}
+
+// checkLongGap divides gap wherever a fault starts or ends. Outside an outage a majority is
+// connected, so no part may exceed two election timeouts.
+func (c *shardChecker) checkLongGap(gap Span) {
+	run := c.report.Run
+	faults := slices.DeleteFunc(slices.Clone(run.Faults), func(fault Fault) bool { return !fault.affectsShard(c.shard) })
+	boundaries := []time.Duration{gap.Start, gap.End}
+	for _, fault := range faults {
+		boundaries = append(boundaries, fault.Start, fault.End)
+	}
+	boundaries = slices.DeleteFunc(boundaries, func(instant time.Duration) bool { return !gap.Contains(instant) })
+	slices.Sort(boundaries)
+	for index, end := range boundaries[1:] {
+		part := Span{boundaries[index], end}
+		isOutage := slices.ContainsFunc(faults, func(fault Fault) bool {
+			return fault.IsOutage && fault.Contains(part.Start) && fault.Contains(part.End)
+		})
+		if !isOutage && part.GetDuration() > 2*run.ElectionTimeout {
+			c.addFinding(P5, Violated, part.Start, "a majority was connected, but no read was answered for %s", formatDuration(part.GetDuration()))
+		}
+	}
+}
