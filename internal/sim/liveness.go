@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+)
+
+// endFaults ends every fault now, except for clock drift and the damage to disks.
+func (c *cluster) endFaults() {
+	c.tracef("FAULTS END")
+	c.healLinks()
+	for _, n := range c.nodes {
+		n.setDiskFull(false)
+		if n.hasDiskFault {
+			// The fault would otherwise end the process later.
+			n.endProcess(exitKill, 0)
+		}
+		n.startTime, n.laggingUntil = c.now, 0
+		n.stallDiskFor(0)
+		n.clock.freezeFor(0)
+		if p := n.process; p != nil {
+			p.wakeTime, p.busyUntil, p.pausedUntil = 0, 0, 0
+		}
+	}
+}
+
+// disturbMinority keeps a minority, which includes the damaged nodes, faulty for good.
+func (c *cluster) disturbMinority() {
+	minority := c.listDamaged()
+	for _, n := range drawPermutation(c.random, c.nodes) {
+		if len(minority) < c.countTolerated() && !n.isDamaged && c.random.drawBool(0.6) {
+			minority = append(minority, n)
+		}
+	}
+	for _, n := range minority[:min(len(minority), c.countTolerated())] {
+		choice := c.random.IntN(6)
+		c.tracef("FAULT %s remains on %v", [...]string{"power-loss", "pause", "disk-stall", "isolation", "partial-cut", "partial-cut"}[choice], n)
+		switch choice {
+		case 0:
+			n.endProcess(exitPowerLoss, never)
+		case 1:
+			n.pauseFor(never)
+		case 2:
+			n.stallDiskFor(never)
+		default:
+			c.cutLinks(never, func(from, to *node) bool { return (from == n || to == n) && (choice == 3 || c.random.drawBool(0.5)) })
+		}
+	}
+	if c.random.drawBool(0.15) {
+		c.tracef("FAULT loop-lag remains on all nodes")
+		for _, n := range c.nodes {
+			n.loopLag, n.laggingUntil = c.scaleTimeout(0.03), never
+		}
+	}
+}
+
+// checkReadsResume reconnects a majority, and verifies P5 without writes. A lease from before
+// proves nothing, so a read must succeed between one and two election timeouts later. It returns
+// when the last gap in reads ended, in election timeouts.
+func (c *cluster) checkReadsResume() float64 {
+	c.endFaults()
+	c.disturbMinority()
+	start := c.now
+	var lastSuccess, resumeTime time.Duration
+	onReply := func(_ modelState, err error) {
+		if err != nil {
+			return
+		}
+		if c.now-start > lastSuccess+c.scaleTimeout(0.2) {
+			resumeTime = c.now - start
+		}
+		lastSuccess = c.now - start
+	}
+	for lastSuccess <= c.scaleTimeout(1) {
+		remaining := start + c.scaleTimeout(2) - c.now
+		if remaining == 0 {
+			c.reportViolation(CheckLiveness, "reads have not resumed two election timeouts after a majority reconnected:%s", c.describeNodes())
+		}
+		for _, n := range c.nodes {
+			if n.isLeader() {
+				c.sendRead(&read{node: n, onReply: onReply})
+			}
+		}
+		c.runFor(min(remaining, c.scaleTimeout(0.025)))
+	}
+	return float64(resumeTime) / float64(c.scaleTimeout(1))
+}
+
+// checkConvergence ends all faults. Without further writes, every member must reach the committed
+// state and leave recovery (P1, P6), and every request must be answered. Then a write must succeed.
+func (c *cluster) checkConvergence() {
+	c.endFaults()
+	if !c.pollUntil(c.scaleTimeout(3)+c.settings.RequestTimeout, c.hasConverged) {
+		c.reportViolation(CheckLiveness, "the members have not converged on index %d:%s", len(c.committed), c.describeNodes())
+	}
+	isAcknowledged := false
+	request := c.registerWrite(newSetCommand("x", []byte("last")))
+	sendAttempt := func() bool {
+		if leader := c.findLeader(); leader != nil && !isAcknowledged && request.attemptCount == request.refusalCount {
+			c.sendWrite(&writeAttempt{write: request, node: leader, isFollowedByRead: true, onReply: func(_ outcome, err error) { isAcknowledged = err == nil }})
+		}
+		return isAcknowledged
+	}
+	if !c.pollUntil(c.scaleTimeout(2), sendAttempt) {
+		c.reportViolation(CheckLiveness, "a write has failed although no fault remains:%s", c.describeNodes())
+	}
+}
+
+func (c *cluster) hasConverged() bool {
+	leader := c.findLeader()
+	if leader == nil {
+		return false
+	}
+	leaderStatus := leader.process.replica.GetStatus()
+	if leaderStatus.LeaseRemaining == 0 || leaderStatus.AppliedIndex < leaderStatus.LastIndex || leaderStatus.Term < c.newestTerm {
+		return false
+	}
+	if int(leaderStatus.LastIndex) < len(c.committed) {
+		c.reportViolation(CheckDurability, "the log of the leader %v ends at index %d, but index %d was committed", leader, leaderStatus.LastIndex, len(c.committed))
+	}
+	members, _ := leader.process.replica.GetMembership()
+	isBehind := func(member raft.Member) bool {
+		n := c.nodes[member.ID-1]
+		if !n.isLoaded() {
+			return true
+		}
+		c.checkState(n)
+		status := n.process.replica.GetStatus()
+		return status.IsRecovering || status.AppliedIndex < leaderStatus.AppliedIndex
+	}
+	hasWaiters := func(n *node) bool {
+		return n.process != nil && len(n.process.pendingWrites)+n.process.pendingReadCount > 0
+	}
+	return !slices.ContainsFunc(members, isBehind) && !slices.ContainsFunc(c.nodes, hasWaiters)
+}

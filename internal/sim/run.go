@@ -1,0 +1,102 @@
+// Package sim is a deterministic simulator of one shard. It runs the real replica, Raft, storage
+// and state machine code on simulated clocks, links and disks, injects faults, and checks the
+// promises P1-P7 in true time. A run is a function of its seed. docs/simulator.md describes the
+// fault model and the checks.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+)
+
+// Check names a property that the simulator verifies.
+type Check string
+
+// The checks.
+const (
+	CheckLeaseOverlap    Check = "lease-overlap"
+	CheckLinearizability Check = "linearizability"
+	CheckDurability      Check = "durability"
+	CheckExactlyOnce     Check = "exactly-once"
+	CheckEqualState      Check = "equal-state"
+	CheckSingleLeader    Check = "single-leader"
+	CheckLiveness        Check = "liveness"
+	// CheckProcessFailure covers panics, busy loops, and errors that no injected fault explains.
+	CheckProcessFailure Check = "process-failure"
+)
+
+// IsSafety reports whether a violation of c means a wrong answer or lost data.
+func (c Check) IsSafety() bool { return c != CheckLiveness && c != CheckProcessFailure }
+
+// Violation is the first failed check of a run.
+type Violation struct {
+	Seed  uint64 `json:"seed"`
+	Check Check  `json:"check"`
+	// Time is the true time since the start of the run.
+	Time   time.Duration `json:"time_ns"`
+	Detail string        `json:"detail"`
+}
+
+func (v *Violation) String() string {
+	return fmt.Sprintf("seed %d violates %s at %v: %s", v.Seed, v.Check, v.Time, v.Detail)
+}
+
+// Options modifies a run.
+type Options struct {
+	// Trace, if not nil, receives one line per fault, message, event and reply.
+	Trace io.Writer
+	// ExceedsClockPause freezes clocks for longer than max_clock_pause. That is outside the
+	// fault model, so some seeds must then violate CheckLeaseOverlap.
+	ExceedsClockPause bool
+}
+
+// Result describes one run.
+type Result struct {
+	// Violation is nil if every check passed.
+	Violation *Violation
+	// Fingerprint is a hash of every message and its send time.
+	Fingerprint   uint64
+	StepCount     int
+	SimulatedTime time.Duration
+	// ResumeTime is the time from the end of the faults until reads resumed, in election timeouts.
+	ResumeTime float64
+	Paths      map[Path]int
+}
+
+// Run simulates seed: initialization, faults, a majority reconnecting, and full convergence.
+func Run(seed uint64, options Options) Result {
+	c := newCluster(seed, drawSettings(seed), options)
+	defer c.closeNodes()
+	var result Result
+	result.Violation = c.catchViolation(func() {
+		c.tracef("%+v", c.settings)
+		c.initializeShard()
+		newInjector(c).injectFaults()
+		result.ResumeTime = c.checkReadsResume()
+		c.checkConvergence()
+	})
+	result.Fingerprint, result.StepCount, result.SimulatedTime, result.Paths = c.fingerprint, c.stepCount, c.now, c.paths
+	return result
+}
+
+// reportViolation ends the run. It panics, because checks run inside callbacks of the replicas.
+func (c *cluster) reportViolation(check Check, format string, arguments ...any) {
+	panic(&Violation{Seed: c.seed, Check: check, Time: c.now, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+// catchViolation calls run and returns the violation or the panic that ended it, or nil.
+func (c *cluster) catchViolation(run func()) (violation *Violation) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case *Violation:
+			violation = cause
+		default:
+			violation = &Violation{Seed: c.seed, Check: CheckProcessFailure, Time: c.now, Detail: fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
+		}
+	}()
+	run()
+	return nil
+}
