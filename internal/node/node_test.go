@@ -1,0 +1,268 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/node"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// testCluster runs its nodes in the test's process, where the race detector sees them.
+type testCluster struct {
+	t            *testing.T
+	ctx          context.Context
+	topology     *topology.Cluster
+	admin        *admin.Client
+	directory    string
+	enableFaults bool
+	// stopFunctions stop a node and return the result of Run.
+	stopFunctions map[raft.NodeID]func() error
+}
+
+func newCluster(t *testing.T, shardCount int, timing raft.Timing, enableFaults bool) *testCluster {
+	const replicaCount = 3
+	cluster, err := topology.Generate(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount, BasePort: testcluster.ReservePorts(t, shardCount*replicaCount)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster.Timing = timing
+	return &testCluster{
+		t: t, ctx: testcluster.NewContext(t), topology: cluster, admin: admin.NewClient(cluster),
+		directory: t.TempDir(), enableFaults: enableFaults, stopFunctions: map[raft.NodeID]func() error{},
+	}
+}
+
+func startCluster(t *testing.T, shardCount int, timing raft.Timing, enableFaults bool) *testCluster {
+	c := newCluster(t, shardCount, timing, enableFaults)
+	for _, member := range c.topology.Nodes {
+		c.startNode(member)
+	}
+	_, err := c.admin.WaitForNodes(c.ctx, c.topology.Nodes)
+	c.checkError(err)
+	_, err = c.admin.InitializeCluster(c.ctx)
+	c.checkError(err)
+	c.checkError(c.admin.WaitUntilServing(c.ctx))
+	return c
+}
+
+func (c *testCluster) checkError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) getOptions(member topology.Node) node.Options {
+	return node.Options{
+		Cluster: c.topology, ID: member.ID, EnableFaults: c.enableFaults,
+		DataDirectory: filepath.Join(c.directory, fmt.Sprint("node-", member.ID)),
+		Logger:        slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+	}
+}
+
+func (c *testCluster) startNode(member topology.Node) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- node.Run(ctx, c.getOptions(member)) }()
+	stop := sync.OnceValue(func() error {
+		cancel()
+		return <-result
+	})
+	c.stopFunctions[member.ID] = stop
+	c.t.Cleanup(func() { _ = stop() }) // Tests that depend on the result call stop themselves.
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for !condition() {
+		if c.ctx.Err() != nil {
+			c.t.Fatalf("timeout waiting until %s", description)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+// execute returns the text of the reply, or of the connection's error.
+func (c *testCluster) execute(member topology.Node, arguments ...string) string {
+	conn := respconn.Conn{Address: member.GetClientAddress()}
+	defer conn.Close()
+	reply, err := conn.Execute(c.ctx, arguments...)
+	if err != nil {
+		return err.Error()
+	}
+	if reply.Kind == resp.KindInteger {
+		return strconv.FormatInt(reply.Integer, 10)
+	}
+	return string(reply.Bytes)
+}
+
+// findServingNode repeats a command on the candidates until one of them replies with expected.
+func (c *testCluster) findServingNode(candidates []topology.Node, expected string, arguments ...string) topology.Node {
+	c.t.Helper()
+	index := -1
+	c.waitUntil(fmt.Sprintf("%q returns %q", arguments, expected), func() bool {
+		index = slices.IndexFunc(candidates, func(member topology.Node) bool { return c.execute(member, arguments...) == expected })
+		return index >= 0
+	})
+	return candidates[index]
+}
+
+func (c *testCluster) listOtherNodes(excluded topology.Node) []topology.Node {
+	return slices.DeleteFunc(slices.Clone(c.topology.Nodes), func(member topology.Node) bool { return member == excluded })
+}
+
+func TestEveryNodeRedirectsToTheLeaderOfAnotherShard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, raft.NewDefaultTiming(), false)
+	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
+	// A leader other than the preferred one can only be known from hints.
+	members := c.topology.GetShardNodes(leader.Shard)
+	target := members[(leader.Replica+1)%len(members)]
+	_, err := c.admin.TransferLeadership(c.ctx, leader.Shard, target.ID)
+	c.checkError(err)
+	c.findServingNode([]topology.Node{target}, "100", "GET", "card")
+	for _, member := range c.listOtherNodes(target) {
+		c.waitUntil("the redirect names the leader", func() bool {
+			return strings.HasSuffix(c.execute(member, "GET", "card"), " "+target.GetClientAddress())
+		})
+	}
+
+	status, err := c.admin.GetStatus(c.ctx, target)
+	c.checkError(err)
+	for _, name := range []string{"accepted_connections", "peer_connected_links", "hint_sent_messages"} {
+		if status.Counters[name] == 0 {
+			t.Errorf("expected counter %s to be positive, actual counters %v", name, status.Counters)
+		}
+	}
+	if status.Loop.IterationCount == 0 {
+		t.Errorf("expected loop statistics, actual %+v", status.Loop)
+	}
+	if _, err := fault.ReadServingIntervals(c.getOptions(target).DataDirectory); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("expected no serving record without faults, actual error %v", err)
+	}
+}
+
+// The election timeout exceeds the test's timeout, so only a handover can produce a new leader.
+func TestStoppedLeaderHandsOverAndRejoins(t *testing.T) {
+	t.Parallel()
+	timing := raft.NewDefaultTiming()
+	timing.ElectionTimeout = 10 * testcluster.Timeout
+	c := startCluster(t, 1, timing, false)
+	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
+	c.checkError(c.stopFunctions[leader.ID]())
+	c.findServingNode(c.listOtherNodes(leader), "OK", "SET", "other", "1")
+	c.startNode(leader)
+	c.waitUntil("the restarted node has both keys", func() bool {
+		status, err := c.admin.GetStatus(c.ctx, leader)
+		return err == nil && status.Replica.KeyCount == 2 && !status.Replica.IsRecovering
+	})
+}
+
+func TestCutOffLeaderServesNoStaleReadAndIntervalsDoNotOverlap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, topology.NewFastTiming(), true)
+	c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "old")
+	var oldLeader topology.Node
+	c.waitUntil("a lease read is recorded", func() bool {
+		oldLeader = c.findServingNode(c.topology.Nodes, "old", "GET", "card")
+		return len(c.readIntervals(oldLeader)) > 0
+	})
+	skew := fault.ClockSettings{Skew: -0.005, Step: time.Hour}
+	c.checkError(c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{RawClock: skew, BootClock: skew, Links: []fault.LinkRule{{IsCut: true}}}))
+	others := c.listOtherNodes(oldLeader)
+	c.findServingNode(others, "OK", "SET", "card", "new")
+	if actual := c.execute(oldLeader, "GET", "card"); actual == "old" {
+		t.Error("the deposed leader returned a stale value")
+	}
+	var newIntervals []fault.ServingInterval
+	c.waitUntil("a lease read of the new leader is recorded", func() bool {
+		newIntervals = c.readIntervals(c.findServingNode(others, "new", "GET", "card"))
+		return len(newIntervals) > 0
+	})
+	oldIntervals := c.readIntervals(oldLeader)
+	if before, after := oldIntervals[len(oldIntervals)-1], newIntervals[len(newIntervals)-1]; before.End >= after.Start || before.Term >= after.Term {
+		t.Errorf("expected %+v to precede %+v", before, after)
+	}
+
+	c.checkError(c.stopFunctions[oldLeader.ID]())
+	c.startNode(oldLeader)
+	c.waitUntil("the restarted node is still cut off", func() bool {
+		status, err := c.admin.GetFaults(c.ctx, oldLeader)
+		return err == nil && status.Counters.Inbound.Cut > 0 && status.Counters.Outbound.Cut > 0
+	})
+	c.checkError(c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{}))
+	c.waitUntil("the healed node follows the new leader", func() bool {
+		status, err := c.admin.GetStatus(c.ctx, oldLeader)
+		return err == nil && status.Replica.Leader != raft.None && status.Replica.Term >= newIntervals[len(newIntervals)-1].Term
+	})
+}
+
+func (c *testCluster) readIntervals(member topology.Node) []fault.ServingInterval {
+	intervals, err := fault.ReadServingIntervals(c.getOptions(member).DataDirectory)
+	c.checkError(err)
+	return intervals
+}
+
+func TestFailedDiskEndsTheNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, raft.NewDefaultTiming(), true)
+	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
+	c.checkError(c.admin.SetFaults(c.ctx, leader, fault.Settings{Disk: fault.DiskSettings{IsFailing: true}}))
+	c.waitUntil("the node has ended", func() bool { return strings.Contains(c.execute(leader, "SET", "card", "100"), "connection refused") })
+	if actual := c.stopFunctions[leader.ID](); actual == nil || !strings.Contains(actual.Error(), "input/output error") {
+		t.Errorf("expected an I/O error, actual %v", actual)
+	}
+}
+
+func TestPortInUseIsNamed(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"client", "peer", "admin"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, raft.NewDefaultTiming(), false)
+			member := c.topology.Nodes[0]
+			address := map[string]string{"client": member.GetClientAddress(), "peer": member.GetPeerAddress(), "admin": member.GetAdminAddress()}[name]
+			listener, err := net.Listen("tcp", address)
+			c.checkError(err)
+			defer listener.Close()
+			actual := fmt.Sprint(node.Run(c.ctx, c.getOptions(member)))
+			if !strings.Contains(actual, name+" port") || !strings.Contains(actual, address) || !strings.Contains(actual, "in use") {
+				t.Errorf("expected an error that names the %s port %s, actual %s", name, address, actual)
+			}
+		})
+	}
+}
+
+func TestLockedAndForeignDirectoriesAreRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, raft.NewDefaultTiming(), false)
+	member := c.topology.Nodes[1]
+	options := c.getOptions(member)
+	if actual := node.Run(c.ctx, options); !errors.Is(actual, storage.ErrLocked) {
+		t.Errorf("expected ErrLocked, actual %v", actual)
+	}
+	c.checkError(c.stopFunctions[member.ID]())
+	options.ID = c.topology.Nodes[2].ID
+	if actual := node.Run(c.ctx, options); !errors.Is(actual, storage.ErrForeignDirectory) {
+		t.Errorf("expected ErrForeignDirectory, actual %v", actual)
+	}
+}
