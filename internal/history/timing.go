@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 )
 
 // checkServingIntervals checks P3.
@@ -24,15 +26,31 @@ func (c *shardChecker) checkServingIntervals() {
 			}
 		}
 	}
-	// The nodes write the intervals themselves, so compare them with what the probes saw.
-	// The tolerance covers the slewing of the recorder's clock against the nodes' raw clock.
+	c.checkIntervalCoverage(intervals)
+}
+
+// checkIntervalCoverage compares the intervals, which the nodes write themselves, with the probes.
+// A leader without a lease may answer single reads after asking a majority, but a node that
+// answers for a whole election timeout outside any interval has an incomplete record.
+func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
+	const minUncoveredCount = 20
+	uncovered := map[raft.NodeID][]*Operation{} // consecutive answers
 	for index := range c.operations {
 		probe := &c.operations[index]
-		tolerance := 10*time.Millisecond + probe.End/1000
-		if probe.Node != 0 && probe.Outcome == Answered && !slices.ContainsFunc(intervals, func(interval ServingInterval) bool {
+		if probe.Node == 0 || probe.Outcome != Answered {
+			continue
+		}
+		tolerance := probe.End / 1000 // for the slewing of the recorder's clock against the raw clock
+		if slices.ContainsFunc(intervals, func(interval ServingInterval) bool {
 			return interval.Node == probe.Node && interval.Start <= probe.End+tolerance && probe.Start-tolerance <= interval.End
 		}) {
-			c.addFinding(P3, Inconclusive, probe.End, "no serving interval covers an answer: %s", probe)
+			delete(uncovered, probe.Node)
+			continue
+		}
+		answers := append(uncovered[probe.Node], probe)
+		uncovered[probe.Node] = answers
+		if len(answers) >= minUncoveredCount && probe.End-answers[0].End > c.report.Run.ElectionTimeout {
+			c.addFinding(P3, Inconclusive, answers[0].End, "no serving interval covers %d consecutive answers of node %d", len(answers), probe.Node)
 			return
 		}
 	}
