@@ -23,7 +23,6 @@ func (v *valkey) configureServer(command *exec.Cmd, shape layout, node int) {
 		"--appendonly", "yes", "--appendfsync", v.syncPolicy,
 		// Each of the following settings spares Valkey some work or a failure. README.md gives the reasons.
 		"--save", "",
-		"--cluster-node-timeout", "60000",
 		"--client-output-buffer-limit", "replica", "0", "0", "0",
 		"--repl-diskless-sync-delay", "0",
 		"--cluster-allow-replica-migration", "no",
@@ -60,6 +59,11 @@ func (v *valkey) formCluster(ctx context.Context, shape layout) error {
 		},
 		func(ctx context.Context, connection *respconn.Conn, node int) error {
 			return waitUntilJoined(ctx, connection, shape, node)
+		},
+		// Nodes learn slots from pings, twice in each node timeout. From now on, pings only cost time.
+		func(ctx context.Context, connection *respconn.Conn, _ int) error {
+			_, err := executeCommand(ctx, connection, "CONFIG", "SET", "cluster-node-timeout", "60000")
+			return err
 		},
 	}
 	for _, step := range steps {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,7 @@ func (l *Load) prepareLoad(ctx context.Context) (err error) {
 		return fmt.Errorf("preload: %w", err)
 	}
 	l.preloadDuration = time.Since(preloadStart)
+	runtime.GC() // otherwise the preload's garbage starts a collection during the load
 	if l.options.Driver == DriverLoop {
 		return l.createLoopDrivers(ctx)
 	}

@@ -36,11 +36,10 @@ type loopDriver struct {
 
 	isRunning    bool
 	pendingCount int
-	// unflushedTimes are the intended times of the requests of the last iteration, whose lag is
-	// known once the loop has written them.
-	unflushedTimes []time.Duration
-	argument       []byte // scratch space for a value or request ID
-	lastFailure    error  // of a connection
+	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
+	issued      []request
+	argument    []byte // scratch space for a value or request ID
+	lastFailure error  // of a connection
 
 	connected chan struct{} // closed once every connection has been open
 	stopped   chan struct{} // closed once loopErr is set
@@ -86,8 +85,8 @@ func startLoopDriver(w *worker, table *routing.Table, connections *apportioner) 
 	}
 	d := &loopDriver{
 		worker: w, loop: loop, routes: make([]*route, len(table.Shards)),
-		unflushedTimes: make([]time.Duration, 0, maxIssueCount),
-		connected:      make(chan struct{}), stopped: make(chan struct{}),
+		issued:    make([]request, 0, maxIssueCount),
+		connected: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	for index, shard := range w.shards {
 		d.routes[shard] = newRoute(d, table.Shards[shard], w.weights[index], connections)
@@ -128,10 +127,10 @@ func (d *loopDriver) readClock() time.Duration {
 		return 0
 	}
 	now := d.load.getTime()
-	for _, intendedTime := range d.unflushedTimes {
-		d.recordLag(intendedTime, now)
+	for index := range d.issued {
+		d.recordLag(d.issued[index].intendedTime, now)
 	}
-	d.unflushedTimes = d.unflushedTimes[:0]
+	d.issued = d.issued[:0]
 	return now
 }
 
@@ -144,11 +143,17 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 	var req request
 	for count := 0; next <= now && count < maxIssueCount; count, next = count+1, d.getNextTime() {
 		if d.generateRequest(&req, now) {
-			d.unflushedTimes = append(d.unflushedTimes, req.intendedTime)
-			d.routes[req.shard].pipelines[req.op].submitRequest(&req, now)
+			d.issued = append(d.issued, req)
 		}
 	}
-	if len(d.unflushedTimes) > 0 {
+	for index := range d.issued { // in a loop of their own, the cache misses on the keys' states overlap
+		d.beginAttempt(&d.issued[index])
+	}
+	for index := range d.issued {
+		req := &d.issued[index]
+		d.routes[req.shard].pipelines[req.op].submitRequest(req, now)
+	}
+	if len(d.issued) > 0 {
 		return 0 // a sleep would begin only after the writes
 	}
 	if next == never && d.pendingCount == 0 && now >= d.load.getEndTime() {

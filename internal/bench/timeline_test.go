@@ -59,7 +59,7 @@ func TestTimelineIsBounded(t *testing.T) {
 	longest := Gap{0, 0, time.Hour}
 	timeline.addGap(longest)
 	for index := range time.Duration(maxIntervalCount + 100) {
-		timeline.addSample(0, sample{start: index * time.Second, latency: new(Histogram).packBuckets()})
+		timeline.addSample(0, sample{start: time.Duration(int(index)) * time.Second, latency: new(Histogram).packBuckets()})
 		timeline.addGap(Gap{0, time.Hour + index, time.Hour + 2*index})
 	}
 	if actual := len(timeline.shards[0].samples); actual != maxIntervalCount {
