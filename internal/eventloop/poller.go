@@ -36,9 +36,10 @@ type poller struct {
 	// canBlock is false if a raw wait would occupy the runtime's only processor.
 	canBlock bool
 
-	isBusy          bool
-	windowStart     time.Duration
-	windowWaitCount int
+	isBusy            bool
+	windowStart       time.Duration
+	windowWaitCount   int
+	hasParkedInWindow bool
 
 	// The fields below are the arguments and results of pollParked, which is bound once to
 	// pollParkedFunc so that a wait does not allocate.
@@ -111,7 +112,11 @@ func (p *poller) wait(events []unix.EpollEvent, now, deadline time.Duration) (in
 // goroutine and after each wake-up.
 func (p *poller) pollParked(uintptr) bool {
 	p.eventCount, p.err = waitEpoll(p.epollFD, p.events, 0)
-	return p.eventCount > 0 || p.err != nil || readMonotonic() >= p.deadline
+	if p.eventCount > 0 || p.err != nil || readMonotonic() >= p.deadline {
+		return true
+	}
+	p.hasParkedInWindow = true
+	return false
 }
 
 // updateMode counts one wait and chooses the mode from the rate of waits.
@@ -121,20 +126,18 @@ func (p *poller) updateMode(now time.Duration) error {
 	if now-p.windowStart < busyWindow {
 		return p.setBusy(p.isBusy || hasHighRate)
 	}
-	p.windowStart, p.windowWaitCount = now, 0
+	if !p.hasParkedInWindow {
+		// While this goroutine never parks, only the monitor thread polls the network for the
+		// other goroutines, and raw system calls leave that thread asleep for up to a minute.
+		wakeRuntimeMonitor()
+	}
+	p.windowStart, p.windowWaitCount, p.hasParkedInWindow = now, 0, false
 	return p.setBusy(hasHighRate)
 }
 
 func (p *poller) setBusy(isBusy bool) error {
-	if isBusy == p.isBusy {
+	if isBusy == p.isBusy || !p.canBlock {
 		return nil
-	}
-	if isBusy {
-		// Other goroutines depend on the monitor thread while this one never parks.
-		wakeRuntimeMonitor()
-		if !p.canBlock {
-			return nil
-		}
 	}
 	p.isBusy = isBusy
 	events := uint32(unix.EPOLLIN)
