@@ -13,13 +13,12 @@ import (
 )
 
 func TestGetBatchNeedsOneLeaseCheck(t *testing.T) {
-	var leaseReadCount int
-	h := startHarness(t, func(options *Options) { options.OnLeaseRead = func() { leaseReadCount++ } })
+	h := startHarness(t)
 	client := h.connect()
 	client.send(slices.Repeat([]string{"GET b", "get c"}, 20)...)
 	client.expectReplies(slices.Repeat([]string{"nil"}, 40)...)
 	h.waitUntil("one lease check for 40 misses", func() bool {
-		return h.replica.leaseCheckCount == 1 && leaseReadCount == 1 && h.server.counters.LeaseReads == 40
+		return h.replica.leaseCheckCount == 1 && h.server.counters.LeaseReads == 40
 	})
 }
 

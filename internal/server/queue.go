@@ -37,13 +37,18 @@ type request struct {
 	reply     []byte
 }
 
-const maxPooledBufferSize = 16 << 10
+const (
+	maxPooledBufferSize = 16 << 10
+	sliceHeaderSize     = 24
+)
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
 
 func (r *request) isWrite() bool { return r.command != nil && r.command.parseWrite != nil }
 
-func (r *request) getSize() int { return len(r.data) + len(r.reply) }
+func (r *request) getSize() int {
+	return len(r.data) + len(r.reply) + len(r.arguments)*sliceHeaderSize
+}
 
 func (r *request) copyArguments(arguments [][]byte) {
 	for _, argument := range arguments {
@@ -57,7 +62,7 @@ func (r *request) copyArguments(arguments [][]byte) {
 }
 
 func (r *request) release() {
-	if cap(r.data)+cap(r.reply)+cap(r.arguments) <= maxPooledBufferSize {
+	if cap(r.data)+cap(r.reply)+cap(r.arguments)*sliceHeaderSize <= maxPooledBufferSize {
 		*r = request{data: r.data[:0], arguments: r.arguments[:0], reply: r.reply[:0]}
 		requestPool.Put(r)
 	}

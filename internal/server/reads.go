@@ -11,9 +11,6 @@ func (s *Server) checkLease(readCount int) bool {
 	if !s.replica.CheckLease() {
 		return false
 	}
-	if s.options.OnLeaseRead != nil {
-		s.options.OnLeaseRead()
-	}
 	s.counters.LeaseReads += uint64(readCount)
 	return true
 }

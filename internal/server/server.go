@@ -38,8 +38,6 @@ type Options struct {
 	// Hints supplies the leaders of other shards. The server publishes the leader of its own shard to it.
 	Hints         *hints.Gossip
 	DataDirectory string
-	// OnLeaseRead, if set, is called directly after each successful CheckLease that covers reads.
-	OnLeaseRead func()
 	// Logger, MaxConnections and MaxBufferMemory have defaults.
 	Logger          *slog.Logger
 	MaxConnections  int

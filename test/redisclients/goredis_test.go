@@ -1,0 +1,138 @@
+package redisclients_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func TestMixedPipelineAcrossShards(t *testing.T) {
+	forEachReadMode(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		ctx := testcluster.NewContext(t)
+		const keyCount, roundCount = 20, 1000
+		for _, protocol := range []int{2, 3} {
+			pipeline := newClusterClient(t, cluster, protocol).Pipeline()
+			var reads []*redis.StringCmd
+			for index := range keyCount * roundCount {
+				key := fmt.Sprint("counter:", protocol, ":", index%keyCount)
+				pipeline.Incr(ctx, key)
+				reads = append(reads, pipeline.Get(ctx, key))
+			}
+			_, err := pipeline.Exec(ctx)
+			checkError(t, err)
+			for index, read := range reads {
+				if expected, actual := fmt.Sprint(index/keyCount+1), read.Val(); actual != expected {
+					t.Fatalf("read %d: expected %s, actual %s", index, expected, actual)
+				}
+			}
+		}
+		status, err := cluster.Admin.GetStatus(ctx, cluster.WaitForLeader(0))
+		checkError(t, err)
+		if limit := raft.Index(roundCount); status.Replica.CommitIndex > limit {
+			t.Errorf("expected the writes to share at most %d log entries, actual %d", limit, status.Replica.CommitIndex)
+		}
+	})
+}
+
+func TestTypedCalls(t *testing.T) {
+	cluster, ctx := startCluster(t, topology.ReadModeLease), testcluster.NewContext(t)
+	for _, protocol := range []int{2, 3} {
+		client, key := newClusterClient(t, cluster, protocol), fmt.Sprint("card:", protocol)
+		checkEqual(t, "SetNX", true, client.SetNX(ctx, key, 100, 0).Val())
+		checkEqual(t, "FCall", "[1 70]", formatResult(client.FCall(ctx, "debit", []string{key}, 30, "id")))
+		checkEqual(t, "CLUSTER SHARDS", shardCount, len(client.ClusterShards(ctx).Val()))
+		checkEqual(t, "first key of DEBIT", 1, client.Command(ctx).Val()["debit"].FirstKeyPos)
+
+		_, err := client.TxPipelined(ctx, func(pipeline redis.Pipeliner) error {
+			pipeline.Incr(ctx, key)
+			return pipeline.Incr(ctx, key).Err()
+		})
+		checkEqual(t, fmt.Sprint("refusal of MULTI in ", err), true, strings.Contains(fmt.Sprint(err), "MULTI is not supported"))
+		checkEqual(t, "GET after the transaction", "70", client.Get(ctx, key).Val())
+	}
+}
+
+func TestInvalidRequestsLoseNothing(t *testing.T) {
+	cluster, ctx := startCluster(t, topology.ReadModeLease), testcluster.NewContext(t)
+	client := newClusterClient(t, cluster, 3)
+	value := strings.Repeat("\r\n\x00\xff", kv.MaxValueSize/4)
+	checkError(t, client.Set(ctx, "key", value, 0).Err())
+	for oversizedValue, expected := range map[string]string{value + "v": "exceeds the limit of 1048576", strings.Repeat(value, 30): "maximum request size"} {
+		if actual := fmt.Sprint(client.Set(ctx, "key", oversizedValue, 0).Err()); !strings.Contains(actual, expected) {
+			t.Errorf("expected an error with %q, actual %q", expected, actual)
+		}
+	}
+	leader := cluster.WaitForLeader(slot.FindShard(slot.Compute([]byte("key")), shardCount))
+	for input, expected := range map[string]string{
+		"*1\r\n$9223372036854775807\r\nx\r\n": "invalid length",
+		"*2\r\n$3\r\nDEL\r\n$2\r\nkey\r\n":    "expected CRLF",
+		"DEL \"key\r\n":                       "unbalanced quotes",
+		"POST / HTTP/1.1\r\n\r\n":             "HTTP request",
+		strings.Repeat("x", 1<<20):            "maximum inline command size",
+	} {
+		socket, err := net.Dial("tcp", leader.GetClientAddress())
+		checkError(t, err)
+		checkError(t, socket.SetDeadline(time.Now().Add(testcluster.Timeout)))
+		_, err = io.WriteString(socket, input+"DEL key\r\n")
+		checkError(t, err)
+		actual, err := io.ReadAll(socket)
+		checkError(t, err)
+		checkError(t, socket.Close())
+		if !strings.HasPrefix(string(actual), "-ERR protocol error") || !strings.Contains(string(actual), expected) {
+			t.Errorf("%.40q: expected a protocol error with %q, actual %q", input, expected, actual)
+		}
+	}
+	checkEqual(t, "value is intact", true, client.Get(ctx, "key").Val() == value)
+}
+
+func TestLeadershipTransfersFailNoRequest(t *testing.T) {
+	forEachReadMode(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		client, ctx := newClusterClient(t, cluster, 3), testcluster.NewContext(t)
+		var isDone atomic.Bool
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer isDone.Store(true)
+		const workerCount = 12
+		var roundCounts [workerCount]atomic.Int64
+		for worker := range workerCount {
+			workers.Go(func() {
+				key := fmt.Sprint("counter:", worker)
+				for !isDone.Load() {
+					expected := fmt.Sprint(roundCounts[worker].Add(1))
+					for _, name := range []string{"INCR", "GET"} {
+						if actual := formatResult(client.Do(ctx, name, key)); actual != expected {
+							t.Errorf("%s %s: expected %s, actual %s", name, key, expected, actual)
+							return
+						}
+					}
+				}
+			})
+		}
+		for transferIndex := range 4 * shardCount {
+			// go-redis follows three redirects, so one request must not span several transfers.
+			for worker := range workerCount {
+				firstRound := roundCounts[worker].Load()
+				waitForValue(t, "true", func() string { return fmt.Sprint(t.Failed() || roundCounts[worker].Load() > firstRound) })
+			}
+			_, err := cluster.Admin.TransferLeadership(ctx, transferIndex%shardCount, raft.None)
+			checkError(t, err)
+		}
+		waitForSlotMaps(t, cluster)
+		if actual := sumCounter(t, cluster, "redirects"); actual == 0 {
+			t.Error("expected redirects, actual 0")
+		}
+	})
+}
