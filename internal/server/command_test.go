@@ -146,7 +146,8 @@ func FuzzCommand(f *testing.F) {
 
 // newGetPipelines stores keyCount keys, and returns a connection and pipelines of depth GET requests for them.
 func newGetPipelines(h *harness, keyCount, depth int) (c *connection, pipelines [][]byte) {
-	client := h.connect()
+	client, c := h.connectWithHandler()
+	h.call(func() { h.replica.commitsAtOnce = true })
 	for first := 0; first < keyCount; first += depth {
 		var pipeline []byte
 		arguments := []string{"MSET"}
@@ -158,19 +159,11 @@ func newGetPipelines(h *harness, keyCount, depth int) (c *connection, pipelines 
 		client.sendBytes(resp.AppendCommand(nil, arguments...))
 		client.expectReplies("+OK")
 	}
-	h.call(func() { h.replica.commitsAtOnce = false })
-	client.send("SET b 1")
-	h.waitForProposals(1)
-	h.call(func() {
-		c = h.replica.proposals[0].waiter.(*request).connection
-		h.replica.completeWrites(1, nil)
-	})
-	client.expectReplies("+OK")
 	return c, pipelines
 }
 
 func TestGetDoesNotAllocate(t *testing.T) {
-	h := startCommittingHarness(t)
+	h := startHarness(t)
 	c, pipelines := newGetPipelines(h, 32, 32)
 	input := slices.Concat(pipelines[0], encodeCommands("GET c"))
 	var actual float64
@@ -193,7 +186,7 @@ func BenchmarkGet(b *testing.B) {
 	for _, depth := range []int{1, 16} {
 		for _, usesQueue := range []bool{false, true} {
 			b.Run(fmt.Sprintf("depth=%d/queued=%t", depth, usesQueue), func(b *testing.B) {
-				h := startCommittingHarness(b)
+				h := startHarness(b)
 				c, pipelines := newGetPipelines(h, 10_000, depth)
 				b.ReportAllocs()
 				b.ResetTimer()

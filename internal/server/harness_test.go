@@ -222,6 +222,19 @@ func (h *harness) connect() *testClient {
 	return client
 }
 
+// connectWithHandler also returns the server's end of the connection, which it finds through one write.
+func (h *harness) connectWithHandler() (client *testClient, handler *connection) {
+	client = h.connect()
+	client.send("DEL b")
+	h.waitForProposals(1)
+	h.call(func() {
+		handler = h.replica.proposals[0].waiter.(*request).connection
+		h.replica.completeWrites(1, nil)
+	})
+	client.expectReplies(":0")
+	return client, handler
+}
+
 func (c *testClient) resetDeadline() {
 	checkError(c.t, c.socket.SetDeadline(time.Now().Add(testTimeout)))
 }

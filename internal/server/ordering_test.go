@@ -86,6 +86,45 @@ func TestConfirmationCoversOnlyEarlierReads(t *testing.T) {
 	client.expectReplies("nil", "+OK")
 }
 
+func TestWriteDoesNotOvertakeAWaitingRead(t *testing.T) {
+	h := startCommittingHarness(t)
+	client := h.connect()
+	client.runScript("SET b 1 => +OK")
+	h.call(func() { h.replica.hasLease, h.replica.commitsAtOnce = false, false })
+	client.send("GET b", "SET b 2")
+	h.waitForReadWaiters(1)
+	h.call(func() { h.replica.commitsAtOnce = true })
+	client.expectReplies("1", "+OK")
+}
+
+func TestRefusalContinuesOnlyWhileAPipelineIsArriving(t *testing.T) {
+	write := encodeCommands("SET b 1")
+	for _, testCase := range []struct {
+		input                []byte
+		remainingRefusalTime time.Duration
+		expectsExtension     bool
+	}{
+		{write, time.Hour, false},
+		{write[:5], time.Hour, true},
+		{slices.Repeat(write, backlogInputSize/len(write)+1), time.Hour, true},
+		{write[:5], 0, false},
+	} {
+		h := startHarness(t)
+		_, c := h.connectWithHandler()
+		var actual bool
+		h.call(func() {
+			c.arrivalTime = time.Now()
+			endTime := c.arrivalTime.Add(time.Nanosecond)
+			c.refusal = writeRefusal{endTime: endTime, latestEndTime: endTime.Add(testCase.remainingRefusalTime)}
+			c.HandleInput(testCase.input)
+			actual = c.refusal.endTime.After(endTime)
+		})
+		if actual != testCase.expectsExtension {
+			t.Errorf("%d bytes with %v left: expected an extension: %t, actual %t", len(testCase.input), testCase.remainingRefusalTime, testCase.expectsExtension, actual)
+		}
+	}
+}
+
 func TestRefusedWriteIsNotOvertaken(t *testing.T) {
 	h := startCommittingHarness(t)
 	h.call(func() { h.replica.proposeErrors = []error{nil, replica.ErrOverloaded, replica.ErrOverloaded} })
