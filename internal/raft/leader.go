@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
 )
@@ -34,6 +35,8 @@ type leaderState struct {
 	startLogTime LogTime
 
 	transfer transfer
+	// snapshotJobDuration is for how long a follower's snapshot has been waiting for the disk.
+	snapshotJobDuration time.Duration
 }
 
 func (l *leaderState) findProgress(id NodeID) *progress {

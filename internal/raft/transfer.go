@@ -12,8 +12,11 @@ import (
 var ErrNoTransferTarget = errors.New("no eligible transfer target")
 
 const (
-	// diskStallLimit is the duration of one write after which a leader hands over (L8).
+	// diskStallLimit is the duration of one disk job after which a leader hands over (L8).
 	diskStallLimit = 4 * time.Second
+	// takeoverStallDivisor gives, from the election timeout, a lower limit for a leader that
+	// cannot serve yet: the whole shard waits for that disk, and P5 leaves no more time.
+	takeoverStallDivisor = 2
 	// drainTimeoutDivisor gives, from the election timeout, the longest time for which a
 	// transfer blocks writes.
 	drainTimeoutDivisor = 10
@@ -76,15 +79,32 @@ func (c *Core) advanceTransfer() {
 		}
 		return
 	}
-	if last := c.log.getLastIndex(); target.match == last && c.log.applied == last {
+	// With a stalled disk, the last entries may be unable to commit under this leader.
+	if last := c.log.getLastIndex(); target.match == last && (c.log.applied == last || c.isDiskStalled()) {
 		c.stepDown(target.id, EventReleaseForTransfer)
 	}
+}
+
+// ReportSnapshotJob reports when the oldest disk job began that a snapshot for a follower is
+// waiting for, or clock.Never if there is none. Such a stall shows in no log write.
+func (c *Core) ReportSnapshotJob(start clock.Instant) {
+	if c.leader != nil {
+		c.leader.snapshotJobDuration = c.now.Raw.Sub(min(start, c.now.Raw))
+	}
+}
+
+func (c *Core) isDiskStalled() bool {
+	limit := diskStallLimit
+	if !c.isStateCurrent() {
+		limit = min(limit, c.scaleTimeout(takeoverStallDivisor))
+	}
+	return max(c.getWriteDuration(), c.leader.snapshotJobDuration) >= limit
 }
 
 // handOverIfStalled starts a transfer if this node's disk is stalled while a majority without
 // it is syncing (L8).
 func (c *Core) handOverIfStalled() {
-	if c.getWriteDuration() < diskStallLimit {
+	if !c.isDiskStalled() {
 		return
 	}
 	syncingCount := 0

@@ -51,6 +51,7 @@ func (r *Replica) advanceSenders() clock.Instant {
 			r.startSender(member.ID)
 		}
 	}
+	r.core.ReportSnapshotJob(r.findOldestJobStart())
 	deadline := clock.Never
 	for _, sender := range r.senders {
 		if sender.isBusy {
@@ -63,6 +64,20 @@ func (r *Replica) advanceSenders() clock.Instant {
 		deadline = min(deadline, sender.resendTime)
 	}
 	return deadline
+}
+
+// findOldestJobStart returns the start of the oldest disk job that delays a transfer, or clock.Never.
+func (r *Replica) findOldestJobStart() clock.Instant {
+	start := clock.Never
+	if task := r.snapshots.current; task != nil && task.isBusy && r.snapshots.isRequested {
+		start = task.stepStart
+	}
+	for _, sender := range r.senders {
+		if sender.isBusy {
+			start = min(start, sender.stepStart)
+		}
+	}
+	return start
 }
 
 func (r *Replica) startSender(peer raft.NodeID) {
