@@ -39,8 +39,13 @@ func (i *injector) pauseProcess(target *node, duration time.Duration) bool {
 
 func (i *injector) pauseInsideRead(_ *node, duration time.Duration) bool {
 	server := i.pickServer()
-	i.scheduleRequest(0, func() { i.sendRead(&read{node: server, pause: duration}) })
-	return server.process != nil
+	// On a busy node the pause would begin later, possibly after the faults have ended.
+	if p := server.process; p == nil || max(p.busyUntil, p.pausedUntil) > i.now {
+		return false
+	}
+	i.sendRead(&read{node: server, pause: duration})
+	server.runIteration()
+	return true
 }
 
 // lagEventLoop uses the 300 ms of F1, or a smaller lag.
