@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/defect"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
 
@@ -114,7 +115,7 @@ func (s *State) executeDelIfEq(command *Command) Result {
 func (s *State) executeIncrBy(command *Command) Result {
 	lookup := s.keys.find(command.Keys[0])
 	text, _ := lookup.getVisible()
-	current, isInteger := ParseInteger(text)
+	current, isInteger := resp.ParseInteger(text) // 0 for a missing key
 	if lookup.isLive && !isInteger {
 		return Result{Kind: ResultNotInteger}
 	}
@@ -124,6 +125,12 @@ func (s *State) executeIncrBy(command *Command) Result {
 	}
 	s.putInteger(&lookup, command.Keys[0], sum)
 	return newIntegerResult(sum)
+}
+
+// addIntegers returns left+right, and whether the sum fits an int64.
+func addIntegers(left, right int64) (sum int64, isValid bool) {
+	sum = left + right
+	return sum, (sum > left) == (right > 0)
 }
 
 // putInteger stores value and keeps the expiry time of key.
@@ -199,7 +206,7 @@ func (s *State) changeBalance(key []byte, change int64) (result outcome, remaini
 	if !lookup.isLive {
 		return outcomeNoKey, 0
 	}
-	balance, isInteger := ParseInteger(lookup.record.value)
+	balance, isInteger := resp.ParseInteger(lookup.record.value)
 	if !isInteger {
 		return outcomeNotInteger, 0
 	}

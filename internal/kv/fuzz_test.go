@@ -43,18 +43,3 @@ func FuzzRestoreChunk(f *testing.F) {
 		}
 	})
 }
-
-func FuzzParseInteger(f *testing.F) {
-	for _, text := range []string{"", "-", "0", "-0", "+1", "01", " 1", "1 ", "12", "9223372036854775807", "9223372036854775808",
-		"-9223372036854775808", "-9223372036854775809", "18446744073709551617"} {
-		f.Add(text)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		expected, expectedIsValid := parseCanonicalInteger(text)
-		actual, actualIsValid := ParseInteger([]byte(text))
-		checkEqual(t, "is valid", expectedIsValid, actualIsValid)
-		if expectedIsValid {
-			checkEqual(t, "value", expected, actual)
-		}
-	})
-}
