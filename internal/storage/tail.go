@@ -40,6 +40,10 @@ func (t *tailSearch) findLastUsedBlock(file vfs.File, record segmentRecord) (int
 	usedBlock, blankBlock := int64(0), record.size/vfs.BlockSize
 	for usedBlock+1 < blankBlock {
 		middleBlock := (usedBlock + blankBlock) / 2
+		if usedBlock == 0 {
+			// A segment whose first batch is missing, such as a prepared one, takes a single read.
+			middleBlock = firstBatchOffset / vfs.BlockSize
+		}
 		first, err := t.reader.readSector(file, record.id, middleBlock*vfs.BlockSize)
 		if err != nil {
 			return 0, err
