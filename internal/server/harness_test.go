@@ -37,6 +37,7 @@ type fakeReplica struct {
 	state           *kv.State
 	route           replica.Route
 	hasLease        bool
+	isHandingOver   bool
 	leaseCheckCount int
 	// commitsAtOnce completes all proposals and reads in every iteration.
 	commitsAtOnce bool
@@ -52,7 +53,7 @@ func (f *fakeReplica) GetStatus() replica.Status { return replica.Status{} }
 
 func (f *fakeReplica) CheckLease() bool {
 	f.leaseCheckCount++
-	return f.hasLease && f.route.Leader == selfID
+	return f.hasLease && (f.route.Leader == selfID || f.isHandingOver)
 }
 
 func (f *fakeReplica) WaitForRead(waiter replica.ReadWaiter) error {

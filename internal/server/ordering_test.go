@@ -169,6 +169,17 @@ func TestHeldRequestsFollowTheNewLeader(t *testing.T) {
 	}
 }
 
+func TestLeaseReadsContinueDuringAHandover(t *testing.T) {
+	h := startHarness(t)
+	h.call(func() {
+		h.replica.isHandingOver = true
+		h.changeRoute(replica.Route{Term: 1})
+	})
+	h.connect().runScript(`
+		GET b => nil
+		EXISTS b => :0`)
+}
+
 func TestHeldRequestsTimeOut(t *testing.T) {
 	const timeout = 50 * time.Millisecond
 	h := startHarness(t, withRequestTimeout(timeout))

@@ -35,7 +35,7 @@ type Options struct {
 	// ID must be a node of Cluster.
 	ID      raft.NodeID
 	Replica Replica
-	// Hints supplies the leaders of other shards. The server publishes the leader of its own shard to it.
+	// Hints supplies the leaders of other shards. The server publishes each term that this node wins.
 	Hints         *hints.Gossip
 	DataDirectory string
 	// Logger, MaxConnections and MaxBufferMemory have defaults.
@@ -123,8 +123,13 @@ func (s *Server) GetCounters() Counters { return s.counters }
 // the replica. Held requests are executed or redirected in the next Process.
 func (s *Server) HandleRouteChange() {
 	route := s.replica.GetRoute()
-	s.mayHoldLease = route.Leader == s.self.id && !s.options.Cluster.IsQuorumRead
-	s.options.Hints.Publish(s.self.shard, route.Leader, route.Term)
+	if route.Leader == s.self.id {
+		s.options.Hints.Publish(s.self.shard, route.Leader, route.Term)
+	}
+	// A leader that is handing over reports no leader, but keeps its lease until it releases it.
+	if route.Leader != raft.None {
+		s.mayHoldLease = route.Leader == s.self.id && !s.options.Cluster.IsQuorumRead
+	}
 	s.nextPollTime = time.Time{}
 }
 
