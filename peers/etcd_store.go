@@ -65,8 +65,6 @@ func (s *etcdStore) closeClients() {
 
 func (s *etcdStore) FindShard(slotIndex int) int { return slot.FindShard(slotIndex, len(s.readers)) }
 
-func (s *etcdStore) HasRequestIDs() bool { return false }
-
 func (s *etcdStore) selectClient(clients []*clientv3.Client, key []byte) *clientv3.Client {
 	return clients[s.FindShard(slot.Compute(key))]
 }
@@ -84,7 +82,7 @@ func (s *etcdStore) Set(ctx context.Context, key, value []byte) error {
 	return err
 }
 
-func (s *etcdStore) Debit(ctx context.Context, key, _ []byte) (int64, error) {
+func (s *etcdStore) Decrement(ctx context.Context, key []byte) (int64, error) {
 	response, err := s.selectClient(s.writers, key).Put(ctx, string(key), "", clientv3.WithIgnoreValue(), clientv3.WithPrevKV())
 	if err != nil {
 		return 0, err

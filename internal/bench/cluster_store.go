@@ -14,7 +14,7 @@ import (
 
 const discoveryTimeout = 5 * time.Second
 
-// clusterStore is the Store of a leasekv cluster or of any other Redis Cluster, through the public client.
+// clusterStore is the BatchStore of a leasekv cluster or of any other Redis Cluster, through the public client.
 type clusterStore struct {
 	client        *client.Client
 	addresses     []string
@@ -28,7 +28,7 @@ func connectCluster(ctx context.Context, options *Options) (*clusterStore, error
 		return nil, err
 	}
 	var err error
-	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: max(options.ReadTimeout, options.WriteTimeout, batchTimeout)})
+	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: batchTimeout})
 	if err != nil {
 		return nil, err
 	}
@@ -77,29 +77,6 @@ func (s *clusterStore) queryNode(ctx context.Context, address string) error {
 func (s *clusterStore) closeClient() { s.client.Close() }
 
 func (s *clusterStore) FindShard(slot int) int { return s.table.FindShardBySlot(slot) }
-
-func (s *clusterStore) HasRequestIDs() bool { return s.hasRequestIDs }
-
-func (s *clusterStore) Get(ctx context.Context, key []byte) ([]byte, error) {
-	reply, err := s.client.Execute(ctx, "GET", string(key))
-	return getValue(reply), convertClientError(err)
-}
-
-func (s *clusterStore) Set(ctx context.Context, key, value []byte) error {
-	return convertClientError(s.client.Set(ctx, string(key), value))
-}
-
-func (s *clusterStore) Debit(ctx context.Context, key, requestID []byte) (int64, error) {
-	if !s.hasRequestIDs {
-		reply, err := s.client.Execute(ctx, "DECRBY", string(key), "1")
-		return reply.Integer, convertClientError(err)
-	}
-	decision, err := s.client.DebitWithID(ctx, string(key), 1, string(requestID))
-	if err == nil && !decision.IsApproved {
-		return 0, fmt.Errorf("%w: declined with balance %d", ErrDebitRejected, decision.Remaining)
-	}
-	return decision.Remaining, convertClientError(err)
-}
 
 func (s *clusterStore) GetBatch(ctx context.Context, keys [][]byte) ([][]byte, error) {
 	reply, err := s.executeBatch(ctx, append([][]byte{[]byte("MGET")}, keys...))
@@ -159,7 +136,9 @@ func convertClientError(err error) error {
 	case errors.Is(err, client.ErrNoKey):
 		return ErrKeyMissing
 	case errors.Is(err, client.ErrIDConflict):
-		return fmt.Errorf("%w: %w", ErrDebitRejected, err)
+		return errIDConflict
+	case errors.Is(err, client.ErrOverloaded):
+		return errBacklogFull
 	case errors.Is(err, client.ErrNotExecuted):
 		return notExecutedError{err}
 	}

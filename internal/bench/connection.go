@@ -76,10 +76,10 @@ func (c *connection) sendRequest(req *request) {
 	case req.op == opRead:
 		output = c.appendKey(append(output, getHeader...), req.key)
 	case d.options.ValueSize > 0:
-		d.argument = d.load.keys.appendValue(d.argument[:0], req.key, req.version, d.options.ValueSize)
+		d.argument = d.appendArgument(d.argument[:0], req)
 		output = resp.AppendBulk(c.appendKey(append(output, setHeader...), req.key), d.argument)
 	case d.load.hasRequestIDs:
-		d.argument = d.appendRequestID(d.argument[:0], req)
+		d.argument = d.appendArgument(d.argument[:0], req)
 		output = resp.AppendBulk(append(c.appendKey(append(output, debitHeader...), req.key), debitAmount...), d.argument)
 	default:
 		output = append(c.appendKey(append(output, decrbyHeader...), req.key), debitAmount...)
@@ -127,26 +127,9 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 }
 
 func (c *connection) handleAnswer(req *request, reply *resp.Reply, now time.Duration) {
-	d := c.driver
-	d.pendingCount--
+	c.driver.pendingCount--
 	c.pipeline.refusalCount = 0
-	if req.op == opRead {
-		d.completeRead(req, getValue(*reply), now)
-		return
-	}
-	if d.options.ValueSize > 0 && string(reply.Bytes) == "OK" {
-		d.completeSet(req, now)
-		return
-	}
-	balance, isValid := reply.Integer, reply.Kind == resp.KindInteger
-	if d.load.hasRequestIDs {
-		elements := *reply
-		isApproved, remaining := elements.PopElement().Integer == 1, elements.PopElement()
-		balance, isValid = remaining.Integer, isApproved && remaining.Kind == resp.KindInteger
-	}
-	if !isValid || d.options.ValueSize > 0 {
-		d.rejectAnswer(req, WrongValue, fmt.Sprintf("%s returned %.64q of type %q", d.load.getWriteCommand(), reply.Bytes, reply.Kind), now)
-	} else if d.completeDebit(req, balance, now) {
+	if c.driver.completeReply(req, reply, now) {
 		c.pipeline.submitRequest(req, now)
 	}
 }
@@ -165,12 +148,10 @@ func (c *connection) handleError(req *request, text []byte, now time.Duration) {
 		d.rejectAnswer(req, LostWrite, ErrKeyMissing.Error(), now)
 	case bytes.HasPrefix(text, []byte("IDCONFLICT")):
 		d.pendingCount--
-		d.rejectAnswer(req, WrongValue, "IDCONFLICT for a request ID that has one set of arguments", now)
+		d.rejectAnswer(req, WrongValue, errIDConflict.Error(), now)
 	default:
 		req.isUncertain = req.op == opWrite // an unknown error promises nothing
-		if d.firstError == "" {
-			d.recordError(fmt.Sprintf("%s replied %.200q", c.address, text))
-		}
+		d.recordError(fmt.Errorf("%s replied %.200q", c.address, text))
 		p.abandonRequest(req, FailureError, now)
 	}
 }
@@ -221,7 +202,7 @@ func (c *connection) closeConnection(cause error) {
 		c.isRetired = true
 		p.activeCount--
 		d.lastFailure = fmt.Errorf("connection to %s: %w", c.address, cause)
-		d.recordError(d.lastFailure.Error())
+		d.recordError(d.lastFailure)
 		p.beginBackOff() // bounds the dial rate if a node answers probes but drops connections
 		p.route.reportFailure(c.address, "")
 	}

@@ -25,7 +25,7 @@ type driver interface {
 // Load is a prepared load. It can be run once.
 type Load struct {
 	options       Options
-	store         Store
+	store         BatchStore
 	cluster       *clusterStore // nil if Options.Store is set
 	hasRequestIDs bool
 	nonce         string
@@ -60,7 +60,7 @@ func Prepare(ctx context.Context, options Options) (*Load, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	l := &Load{options: options, store: options.Store, nonce: rand.Text()[:nonceSize], started: make(chan struct{})}
+	l := &Load{options: options, nonce: rand.Text()[:nonceSize], started: make(chan struct{})}
 	l.endTime.Store(int64(never))
 	if options.Duration > 0 {
 		l.endTime.Store(int64(options.WarmUp + options.Duration))
@@ -73,13 +73,14 @@ func Prepare(ctx context.Context, options Options) (*Load, error) {
 }
 
 func (l *Load) prepareLoad(ctx context.Context) (err error) {
-	if l.store == nil {
+	if l.options.Store != nil {
+		l.store = l.options.Store
+	} else {
 		if l.cluster, err = connectCluster(ctx, &l.options); err != nil {
 			return err
 		}
-		l.store = l.cluster
+		l.store, l.hasRequestIDs = l.cluster, l.cluster.hasRequestIDs
 	}
-	l.hasRequestIDs = l.store.HasRequestIDs()
 	if l.keys, err = newKeyspace(&l.options, l.store.FindShard); err != nil {
 		return err
 	}
@@ -93,11 +94,23 @@ func (l *Load) prepareLoad(ctx context.Context) (err error) {
 	}
 	l.preloadDuration = time.Since(preloadStart)
 	runtime.GC() // otherwise the preload's garbage starts a collection during the load
-	if l.options.Driver == DriverLoop {
+	return l.createDrivers(ctx)
+}
+
+func (l *Load) createDrivers(ctx context.Context) (err error) {
+	var shared caller
+	switch {
+	case l.options.Driver == DriverLoop:
 		return l.createLoopDrivers(ctx)
+	case l.options.Store != nil:
+		shared = &storeCaller{l.options.Store, make(chan struct{}, maxStoreCallCount)}
+	default:
+		if shared, err = dialClientCaller(ctx, &l.options); err != nil {
+			return err
+		}
 	}
 	for _, w := range l.workers {
-		l.drivers = append(l.drivers, newStoreDriver(w))
+		l.drivers = append(l.drivers, &callDriver{worker: w, caller: shared})
 	}
 	return nil
 }

@@ -12,12 +12,10 @@ import (
 )
 
 const (
-	// maxIssueCount bounds the requests of one iteration, so that a late generator still reads replies.
-	maxIssueCount = 2048
 	// maxBacklogCount bounds the unsent reads, and the unsent writes, of all shards together:
-	// 20 s of peak load, in 256 MiB.
+	// 20 s of peak load, in 256 MiB. A shard gets its share, or minBacklogLimit.
 	maxBacklogCount = 1 << 23
-	minBacklogLimit = 4096
+	minBacklogLimit = 1 << 16
 	// readConnectionFraction of Options.ConnectionCount carry reads, if there are reads and writes.
 	readConnectionFraction = 0.5
 	monitorInterval        = 50 * time.Millisecond

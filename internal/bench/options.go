@@ -19,7 +19,7 @@ type Driver string
 const (
 	// DriverLoop speaks RESP from one event loop per thread.
 	DriverLoop Driver = "loop"
-	// DriverClient calls the public Go client, or Options.Store, from one goroutine per pending request.
+	// DriverClient submits requests to the public Go client, or calls Options.Store.
 	DriverClient Driver = "client"
 )
 

@@ -112,9 +112,9 @@ func (r *recorder) recordFailure(req *request, now time.Duration, cause FailureC
 	r.recordLatency(req, now, max(now-req.intendedTime, r.options.getTimeout(req.op)), 1)
 }
 
-func (r *recorder) recordError(text string) {
+func (r *recorder) recordError(err error) {
 	if r.firstError == "" {
-		r.firstError = text
+		r.firstError = err.Error()
 	}
 }
 

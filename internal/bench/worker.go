@@ -2,15 +2,22 @@ package bench
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/resp"
 )
 
 const (
 	never time.Duration = math.MaxInt64
+	// maxIssueCount bounds the requests that a driver generates at once, so that a late one still takes replies.
+	maxIssueCount = 2048
+	// maxSleep bounds the time for which a driver misses the end of the load.
+	maxSleep = 10 * time.Millisecond
 	// maxKeyDraws bounds the search for a key that admits a write. Half of the draws are uniform.
 	maxKeyDraws = 16
 )
@@ -67,7 +74,7 @@ func assignShards(shardWeights []float64, threadCount int) []assignment {
 }
 
 // worker generates one thread's requests, and checks and records their outcomes. A driver moves
-// the requests. It is not safe for concurrent use.
+// the requests. Except where noted, it is not safe for concurrent use.
 type worker struct {
 	assignment
 	*recorder
@@ -159,16 +166,42 @@ func (w *worker) beginWrite(req *request) (isAdmitted bool) {
 	}
 }
 
-// beginAttempt must precede each send of req. Unlike the other methods, it is safe for concurrent use.
+// beginAttempt must precede each send of req. It is safe for concurrent use.
 func (w *worker) beginAttempt(req *request) {
 	if !req.isUncertain {
 		req.floor = w.checker.getFloor(req.key)
 	}
 }
 
-// appendRequestID appends an ID that no other load uses, even with the same seed. It is safe for concurrent use.
-func (w *worker) appendRequestID(buffer []byte, req *request) []byte {
+// appendArgument appends the value of a SET, or the ID of a debit, which no other load uses even with
+// the same seed. It is safe for concurrent use.
+func (w *worker) appendArgument(buffer []byte, req *request) []byte {
+	if w.options.ValueSize > 0 {
+		return w.load.keys.appendValue(buffer, req.key, req.version, w.options.ValueSize)
+	}
 	return strconv.AppendUint(append(buffer, w.load.nonce...), req.sequence, 32)
+}
+
+// completeReply ends req with a RESP reply that is no error. The result is that of completeDebit.
+func (w *worker) completeReply(req *request, reply *resp.Reply, now time.Duration) (mustRepeat bool) {
+	switch elements := *reply; {
+	case req.op == opRead:
+		w.completeRead(req, getValue(*reply), now)
+		return false
+	case w.options.ValueSize > 0:
+		if string(reply.Bytes) == "OK" {
+			w.completeSet(req, now)
+			return false
+		}
+	case w.load.hasRequestIDs:
+		if approval, balance := elements.PopElement(), elements.PopElement(); approval.Integer == 1 && balance.Kind == resp.KindInteger {
+			return w.completeDebit(req, balance.Integer, now)
+		}
+	case reply.Kind == resp.KindInteger:
+		return w.completeDebit(req, reply.Integer, now)
+	}
+	w.rejectAnswer(req, WrongValue, fmt.Sprintf("%s returned %.64q of type %q", w.load.getWriteCommand(), reply.Bytes, reply.Kind), now)
+	return false
 }
 
 // completeRead ends a read that returned value, or nil for a missing key.
