@@ -38,6 +38,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
 	flags.BoolVar(&options.ForceRecovery, "recover", false, "catch up before voting; required after the volume was rolled back to a snapshot")
+	flags.BoolVar(&options.PlacesByRole, "place-by-role", false, "use the lower two thirds of the CPUs while leading and the rest otherwise, for many nodes on one host")
 	markFlagsRequired(command, "config", "id", "data-dir")
 	return command
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/bench/console"
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
@@ -87,7 +88,7 @@ func (d *demo) startCluster(basePort int) (*supervisor.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := console.ConfineProcess(&clusterCPUs); err != nil {
+	if err := affinity.ConfineProcess(&clusterCPUs); err != nil {
 		return nil, err
 	}
 	command := exec.Command(d.Executable, "local", "--enable-faults", "--data-dir", string(d.directory),
@@ -99,7 +100,7 @@ func (d *demo) startCluster(basePort int) (*supervisor.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := console.ConfineProcess(&loadCPUs); err != nil {
+	if err := affinity.ConfineProcess(&loadCPUs); err != nil {
 		process.Kill()
 		return nil, err
 	}

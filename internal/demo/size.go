@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-pay/leasekv/internal/affinity"
+
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 )
 
@@ -59,17 +61,10 @@ func (s Size) getLoadOptions() bench.Options {
 // splitCPUs gives the first ThreadCount CPUs of this process to the generator and the others to the
 // cluster. With few CPUs, both get all of them.
 func (s Size) splitCPUs() (loadCPUs, clusterCPUs unix.CPUSet, err error) {
-	if err := unix.SchedGetaffinity(0, &clusterCPUs); err != nil {
-		return loadCPUs, clusterCPUs, fmt.Errorf("get the CPU affinity: %w", err)
+	clusterCPUs, err = affinity.GetAllowed()
+	if err != nil || s.ThreadCount == 1 || clusterCPUs.Count() < loadCPUDivisor*s.ThreadCount {
+		return clusterCPUs, clusterCPUs, err
 	}
-	if s.ThreadCount == 1 || clusterCPUs.Count() < loadCPUDivisor*s.ThreadCount {
-		return clusterCPUs, clusterCPUs, nil
-	}
-	for cpu := 0; loadCPUs.Count() < s.ThreadCount; cpu++ {
-		if clusterCPUs.IsSet(cpu) {
-			clusterCPUs.Clear(cpu)
-			loadCPUs.Set(cpu)
-		}
-	}
+	loadCPUs, clusterCPUs = affinity.Split(clusterCPUs, s.ThreadCount)
 	return loadCPUs, clusterCPUs, nil
 }

@@ -43,6 +43,9 @@ type Options struct {
 	EnableFaults  bool
 	// ForceRecovery makes the node catch up before it votes, whatever its directory holds.
 	ForceRecovery bool
+	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
+	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).
+	PlacesByRole bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -59,6 +62,7 @@ type node struct {
 	network  *network
 	replica  *replica.Replica
 	server   *server.Server
+	placer   *placer // nil without PlacesByRole
 
 	isStopping bool
 	fatalErr   error
@@ -86,7 +90,7 @@ func Run(ctx context.Context, options Options) error {
 // start locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) start() error {
-	for _, step := range []func() error{n.openStorage, n.openInjector, n.bindPorts, n.startReplica, n.startAdminServer} {
+	for _, step := range []func() error{n.openStorage, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -230,6 +234,9 @@ func (n *node) process() time.Duration {
 
 func (n *node) handleRouteChange() {
 	n.server.HandleRouteChange()
+	if n.placer != nil {
+		n.placer.setLeader(n.replica.GetRoute().Leader == n.self.ID)
+	}
 	if leader := n.replica.GetRoute().Leader; n.isStopping && leader != raft.None && leader != n.self.ID {
 		n.loop.Stop()
 	}

@@ -42,7 +42,8 @@ func (r *Replica) matchBatch(entry *raft.Entry) bool {
 	for oldest := queue.batches.peek(); oldest != nil; oldest = queue.batches.peek() {
 		switch position := oldest.position; {
 		case position == raft.Position{Index: entry.Index, Term: entry.Term}:
-			queue.popBatch()
+			latency := min(r.now.Sub(queue.popBatch().proposalTime), r.options.MaxBatchInterval)
+			queue.commitLatency += (latency - queue.commitLatency) / latencyWeightDivisor
 			return true
 		case position.Index == entry.Index || position.Term < entry.Term:
 			queue.failBatch(ErrNotLeader)

@@ -31,8 +31,8 @@ const (
 	defaultSnapshotLogSize   = 32 << 20
 	defaultRetainedLogSize   = 2 << 20
 	defaultSnapshotChunkSize = 256 << 10
-	defaultBatchInterval     = 4 * time.Millisecond
-	defaultDeferInterval     = 25 * time.Millisecond
+	defaultMaxBatchInterval  = 12 * time.Millisecond
+	defaultDeferInterval     = 100 * time.Millisecond
 )
 
 // backgroundStepInterval separates the steps of snapshots and of freeing memory, so that they
@@ -71,8 +71,8 @@ type Options struct {
 	// RetainedLogSize is the size of the applied entries kept in memory for followers.
 	RetainedLogSize   int
 	SnapshotChunkSize int
-	// BatchInterval is the least time between entries while writes are concurrent.
-	BatchInterval time.Duration
+	// MaxBatchInterval bounds the time between entries while writes are concurrent.
+	MaxBatchInterval time.Duration
 	// DeferInterval is raft.Config.DeferInterval.
 	DeferInterval time.Duration
 
@@ -127,7 +127,7 @@ func New(options Options) *Replica {
 	options.SnapshotLogSize = cmp.Or(options.SnapshotLogSize, defaultSnapshotLogSize)
 	options.RetainedLogSize = cmp.Or(options.RetainedLogSize, defaultRetainedLogSize)
 	options.SnapshotChunkSize = cmp.Or(options.SnapshotChunkSize, defaultSnapshotChunkSize)
-	options.BatchInterval = cmp.Or(options.BatchInterval, defaultBatchInterval)
+	options.MaxBatchInterval = cmp.Or(options.MaxBatchInterval, defaultMaxBatchInterval)
 	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}

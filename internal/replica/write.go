@@ -15,7 +15,11 @@ const (
 	// bounds the time for which applying one entry delays reads.
 	fullBatchSize = 16 << 10
 	// pipelineDelay is the longest time for which a batch waits for the previous one's commit.
-	pipelineDelay = 10 * time.Millisecond
+	pipelineDelay = 20 * time.Millisecond
+	// batchIntervalFactor is the ratio of the time between entries to the commit latency.
+	batchIntervalFactor = 3
+	// latencyWeightDivisor gives the weight of the newest sample in the average commit latency.
+	latencyWeightDivisor = 8
 
 	// Writes are refused beyond these limits on what awaits a commit, or this node's own sync.
 	maxPendingWriteCount = 16 << 10
@@ -51,16 +55,18 @@ type writeQueue struct {
 
 	// lastTime is when the last entry was proposed.
 	lastTime clock.Instant
+	// commitLatency is a moving average of the time from proposing an entry to applying it.
+	commitLatency time.Duration
 	// isConcurrent is true if the last batch showed several writes in progress at once.
 	isConcurrent bool
 }
 
 // batch is a run of writes that share an entry. A zero position marks one that missed its term.
 type batch struct {
-	position raft.Position
-	count    int
-	size     int
-	deadline clock.Instant
+	position               raft.Position
+	count                  int
+	size                   int
+	proposalTime, deadline clock.Instant
 }
 
 // Propose copies command, an output of kv.AppendCommand. It returns ErrNotLeader or
@@ -89,18 +95,19 @@ func (r *Replica) Propose(command []byte, waiter WriteWaiter) error {
 
 // proposeBatch closes the open batch if it is due, and otherwise returns when it will be. Each
 // entry costs a sync on a majority, so concurrent writes share one: they wait for the commit of
-// the previous entry and for BatchInterval. A lone writer never waits.
+// the previous entry and for an interval that grows with the commit latency, which keeps a shared
+// disk below saturation (journal/write-batching.md). A lone writer never waits.
 func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 	queue := &r.writes
 	if queue.openCount == 0 {
 		return clock.Never
 	}
-	dueTime := now.Raw
+	dueTime, interval := now.Raw, min(batchIntervalFactor*queue.commitLatency, r.options.MaxBatchInterval)
 	if queue.batches.getLength() > 0 {
 		queue.isConcurrent = true
-		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(r.options.BatchInterval))
+		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(interval))
 	} else if queue.isConcurrent {
-		dueTime = queue.lastTime.Add(r.options.BatchInterval)
+		dueTime = queue.lastTime.Add(interval)
 	}
 	if now.Raw < dueTime && r.core.IsAcceptingWrites() {
 		return dueTime
@@ -111,7 +118,7 @@ func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 
 func (r *Replica) closeBatch(now clock.Reading) {
 	queue := &r.writes
-	closed := batch{count: queue.openCount, size: len(queue.open), deadline: queue.openTime.Add(r.options.RequestTimeout)}
+	closed := batch{count: queue.openCount, size: len(queue.open), proposalTime: now.Raw, deadline: queue.openTime.Add(r.options.RequestTimeout)}
 	if r.core.GetTerm() == queue.openTerm {
 		// The only error is ErrNotLeader, which the zero position records.
 		closed.position, _ = r.core.Propose(now, bytes.Clone(queue.open))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -90,6 +91,9 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 		"--id", strconv.FormatUint(uint64(node.ID), 10), "--data-dir", s.Directory.GetNodeDirectory(node.ID))
 	if s.EnableFaults {
 		command.Args = append(command.Args, "--enable-faults")
+	}
+	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.nodes)) {
+		command.Args = append(command.Args, "--place-by-role")
 	}
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)

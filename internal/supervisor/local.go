@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -37,6 +38,9 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 		}
 	}
 	if err != nil {
+		return err
+	}
+	if err := affinity.ReserveClientCPUs(len(cluster.Nodes)); err != nil {
 		return err
 	}
 	s.client, s.nodes = admin.NewClient(cluster), cluster.Nodes

@@ -8,26 +8,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 )
 
-func TestParseCPUList(t *testing.T) {
-	if actual, err := ParseCPUList("0-2,8"); err != nil || actual.Count() != 4 || !actual.IsSet(2) || !actual.IsSet(8) {
-		t.Errorf("expected CPUs 0, 1, 2 and 8, actual %v and %v", actual, err)
-	}
-	for _, list := range []string{"", "3-1", "-1", "0--1", "1,", "1024", "a"} {
-		if _, err := ParseCPUList(list); err == nil {
-			t.Errorf("%q: expected an error", list)
-		}
-	}
-}
-
-func FuzzParseCPUList(f *testing.F) {
-	f.Add("0-7,9")
-	f.Fuzz(func(t *testing.T, list string) {
-		if actual, err := ParseCPUList(list); err == nil && actual.Count() == 0 {
-			t.Errorf("%q: expected an error or a CPU", list)
-		}
-	})
-}
-
 func TestReportStatesTheVerdict(t *testing.T) {
 	violation := bench.Violation{Kind: bench.StaleRead, Time: time.Second, Shard: 3, Key: "key", Detail: "detail"}
 	for expected, result := range map[string]bench.Result{

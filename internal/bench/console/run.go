@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/bellhaven-pay/leasekv/internal/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 )
 
@@ -39,12 +40,12 @@ func (s *Settings) applyCPUList() error {
 	if s.CPUList == "" {
 		return nil
 	}
-	cpus, err := ParseCPUList(s.CPUList)
+	cpus, err := affinity.ParseList(s.CPUList)
 	if err != nil {
 		return err
 	}
 	if !s.flags.Changed("threads") {
 		s.Options.ThreadCount = cpus.Count()
 	}
-	return ConfineProcess(cpus)
+	return affinity.ConfineProcess(cpus)
 }

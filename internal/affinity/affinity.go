@@ -1,4 +1,5 @@
-package console
+// Package affinity chooses and sets the CPUs on which a process runs.
+package affinity
 
 import (
 	"errors"
@@ -13,8 +14,8 @@ import (
 // maxCPUCount is the capacity of a unix.CPUSet.
 const maxCPUCount = 1024
 
-// ParseCPUList parses a list such as "0-3,8".
-func ParseCPUList(list string) (*unix.CPUSet, error) {
+// ParseList parses a list such as "0-3,8".
+func ParseList(list string) (*unix.CPUSet, error) {
 	var set unix.CPUSet
 	for part := range strings.SplitSeq(list, ",") {
 		firstText, lastText, isRange := strings.Cut(part, "-")
@@ -54,12 +55,31 @@ func ConfineProcess(cpus *unix.CPUSet) error {
 			}
 		}
 	}
-	var actual unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &actual); err != nil {
-		return fmt.Errorf("get the CPU affinity: %w", err)
+	actual, err := GetAllowed()
+	if err != nil {
+		return err
 	}
 	if actual != *cpus {
 		return fmt.Errorf("only %d of the %d listed CPUs are available", actual.Count(), cpus.Count())
 	}
 	return nil
+}
+
+// GetAllowed returns the CPUs that this process may use.
+func GetAllowed() (cpus unix.CPUSet, err error) {
+	if err := unix.SchedGetaffinity(0, &cpus); err != nil {
+		return cpus, fmt.Errorf("get the CPU affinity: %w", err)
+	}
+	return cpus, nil
+}
+
+// Split returns the lowest count CPUs of cpus, and the others.
+func Split(cpus unix.CPUSet, count int) (lowest, others unix.CPUSet) {
+	for cpu := 0; lowest.Count() < count && cpu < maxCPUCount; cpu++ {
+		if cpus.IsSet(cpu) {
+			cpus.Clear(cpu)
+			lowest.Set(cpu)
+		}
+	}
+	return lowest, cpus
 }
