@@ -45,12 +45,13 @@ timed from the last change.
 | 256 x 5, one machine down | 18 ms, 8,177 | 314 ms, 63,945 |
 
 On 320 real processes on one busy 32-vCPU machine, from the transfer request until every node redirects to the new leader,
-polled every 5 ms, 15 transfers each. Followers also published their leader in this run.
+polled every 5 ms, 15 transfers each. An earlier run, in which followers also published their leader, had the same message
+counts and a worst time of 64 ms.
 
 | State | Median | Worst | Messages per change |
 |---|---|---|---|
-| All nodes running | 24 ms | 64 ms | 2,540 |
-| One machine down | 14 ms | 17 ms | 1,678 |
+| All nodes running | 13 ms | 15 ms | 2,540 |
+| One machine down | 14 ms | 20 ms | 1,678 |
 
 The idle cluster sent no hint in 2 s.
 
