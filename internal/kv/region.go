@@ -10,32 +10,24 @@ const (
 	// maxHeapRegionSize is the size up to which a region stays on the Go heap, so that a small
 	// State needs no system call.
 	maxHeapRegionSize = 64 << 10
-	// residencyStep is the unit in which a region takes and returns memory. It is a multiple of the page size.
-	residencyStep = 64 << 10
+	// releaseSize is the unit in which a region returns memory. It is a multiple of the page size.
+	releaseSize = 64 << 10
 )
 
 // region is a byte array that grows without copying: the kernel moves page table entries
 // instead. The zero value is empty. Growth invalidates every slice of data.
 type region struct {
 	data []byte
-	// residentSize is the length of the prefix of a mapping that is in use or ready for use.
-	residentSize int
+	// touchedSize is the length of the prefix of data that may be resident.
+	touchedSize int
 }
 
 // grow makes the first size bytes usable. Bytes that were never written are zero.
 func (r *region) grow(size int) {
-	if size > len(r.data) {
-		r.growCapacity(size)
+	r.touchedSize = max(r.touchedSize, size)
+	if size <= len(r.data) {
+		return
 	}
-	if r.isMapped() && size > r.residentSize {
-		// One call costs less than a fault for each page. If it fails, the faults do its work.
-		end := roundUp(size, residencyStep)
-		_ = unix.Madvise(r.data[r.residentSize:end], unix.MADV_POPULATE_WRITE)
-		r.residentSize = end
-	}
-}
-
-func (r *region) growCapacity(size int) {
 	capacity := max(len(r.data), 128)
 	for capacity < size {
 		capacity *= 2
@@ -54,13 +46,13 @@ func (r *region) growCapacity(size int) {
 // shrink returns the memory after the first size bytes to the kernel. It keeps some slack, so
 // that a size that oscillates causes no system calls.
 func (r *region) shrink(size int) {
-	keptSize := roundUp(size+residencyStep/2, residencyStep)
-	if keptSize >= r.residentSize {
+	keptSize := roundUp(size+releaseSize/2, releaseSize)
+	if !r.isMapped() || keptSize >= r.touchedSize {
 		return
 	}
-	unused := r.data[keptSize:r.residentSize]
+	unused := r.data[keptSize:roundUp(r.touchedSize, releaseSize)]
 	checkMemoryCall("madvise", len(unused), unix.Madvise(unused, unix.MADV_DONTNEED))
-	r.residentSize = keptSize
+	r.touchedSize = keptSize
 }
 
 // free empties the region.

@@ -149,10 +149,11 @@ func (t *requestTable) add(r *request, expiry raft.LogTime) {
 		t.blocks = append(t.blocks, region{})
 	}
 	block := t.getBlock(t.end)
-	if start == 0 && t.end > 0 {
-		block.growCapacity(requestBlockSize)
+	if t.end < requestBlockSize {
+		block.grow(start + len(encoded))
+	} else {
+		block.grow(requestBlockSize)
 	}
-	block.grow(start + len(encoded))
 	copy(block.data[start:], encoded)
 	t.index.insert(t.newIndexEntry(r.digest, t.end))
 	t.end = t.end.advance(len(encoded))
