@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -98,6 +99,11 @@ func (c *connection) waitForBatch(batch []byte) []byte {
 			return batch
 		}
 		c.canWrite.Wait()
+		// The scheduler runs a woken goroutine next, which would send each request by itself even
+		// while other callers are runnable. Yielding lets them join the batch.
+		c.shard.mutex.Unlock()
+		runtime.Gosched()
+		c.shard.mutex.Lock()
 	}
 	return nil
 }

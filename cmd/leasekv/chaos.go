@@ -97,6 +97,7 @@ clients see, and check the promises P1 to P7. The name "all" selects every stand
 	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, "timing: default (10s election timeout) or fast (1s)")
 	flags.StringVar(&options.ReadMode, "read-mode", topology.ReadModeLease, "lease or quorum")
 	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")
+	flags.StringArrayVar(&options.Environment, "node-env", nil, "`NAME=VALUE` for the nodes' environment, applied after initialization")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the scenario random")
 	flags.IntVar(&options.TrialCount, "trials", 20, "trials of each event of the scenario failover")
 	flags.StringSliceVar(&options.Events, "events", nil, "events of the scenario failover (default all): "+strings.Join(chaos.ListFailoverEvents(), ", "))

@@ -218,8 +218,11 @@ func keepDown() faultKind {
 // receiveLeadership transfers the leadership of the node's shard to it.
 func receiveLeadership() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		_, err := cluster.admin.TransferLeadership(ctx, node.Shard, node.ID)
-		return err
+		// The leader refuses until it has heard that the node has caught up.
+		return admin.RetryUntilSuccess(ctx, func() error {
+			_, err := cluster.admin.TransferLeadership(ctx, node.Shard, node.ID)
+			return err
+		})
 	}
 	return faultKind{description: "receives the leadership", begin: begin}
 }

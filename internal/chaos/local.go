@@ -48,10 +48,7 @@ func startLocalCluster(ctx context.Context, options *Options) (*localCluster, er
 		return nil, err
 	}
 	c.directory = supervisor.Directory(filepath.Join(c.rootDirectory, "cluster"))
-	if err = c.startSupervisor(); err == nil {
-		err = c.waitUntilReady(ctx)
-	}
-	if err == nil {
+	if err = c.initializeCluster(ctx); err == nil {
 		c.topology, err = topology.Load(c.directory.GetClusterFile())
 	}
 	if err != nil {
@@ -62,12 +59,26 @@ func startLocalCluster(ctx context.Context, options *Options) (*localCluster, er
 	return c, nil
 }
 
-func (c *localCluster) startSupervisor() (err error) {
+// initializeCluster applies Options.Environment only afterwards, because a planted defect can prevent initialization.
+func (c *localCluster) initializeCluster(ctx context.Context) error {
+	if err := c.startSupervisor(nil); err != nil {
+		return err
+	}
+	if err := c.waitUntilReady(ctx); err != nil || len(c.options.Environment) == 0 {
+		return err
+	}
+	if err := errors.Join(c.process.Stop(), c.startSupervisor(c.options.Environment)); err != nil {
+		return err
+	}
+	return c.waitUntilReady(ctx)
+}
+
+func (c *localCluster) startSupervisor(environment []string) (err error) {
 	options := c.options
 	command := exec.Command(options.Executable, "local", "--enable-faults", "--data-dir", string(c.directory),
 		"--shards", strconv.Itoa(options.ShardCount), "--replicas", strconv.Itoa(options.ReplicaCount), "--base-port", strconv.Itoa(c.ports.BasePort),
 		"--profile", cmp.Or(options.Profile, topology.ProfileDefault), "--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease))
-	command.Env = append(os.Environ(), options.Environment...)
+	command.Env = append(os.Environ(), environment...)
 	c.process, err = supervisor.StartCommand(command)
 	return err
 }

@@ -37,7 +37,7 @@ type Options struct {
 	// The remaining fields describe the cluster that RunScenario starts.
 
 	Executable               string
-	Environment              []string // added to that of this process
+	Environment              []string // NAME=VALUE pairs for the nodes, once they are initialized
 	DataDirectory            string   // a new subdirectory holds the nodes' data, and is removed afterwards
 	ShardCount, ReplicaCount int
 	Profile, ReadMode        string

@@ -74,7 +74,7 @@ func restartCluster(s *script) {
 		s.err = errors.Join(s.err, s.collectServingIntervals())
 	}
 	if isStopped {
-		s.err = errors.Join(s.err, s.local.startSupervisor())
+		s.err = errors.Join(s.err, s.local.startSupervisor(s.options.Environment))
 	}
 	s.endFault(restart)
 	s.runStep("wait for the supervisor", s.local.waitUntilReady)

@@ -202,9 +202,13 @@ func (r *Report) FormatFailovers() [][]string {
 		if row.IsMet() {
 			result = "met"
 		}
+		unaffectedP99 := "-"
+		if row.UnaffectedP99 > 0 {
+			unaffectedP99 = formatDuration(row.UnaffectedP99)
+		}
 		rows = append(rows, []string{
 			replaceControlCharacters(row.Event), fmt.Sprint(len(row.Gaps)), formatDuration(row.GetMedian()), formatDuration(row.GetWorst()),
-			formatDuration(row.Target), result, fmt.Sprint(row.FailedCount), formatDuration(row.UnaffectedP99),
+			formatDuration(row.Target), result, fmt.Sprint(row.FailedCount), unaffectedP99,
 		})
 	}
 	return rows

@@ -1,0 +1,159 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/history"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func newTestOptions(t *testing.T) Options {
+	load := bench.NewDefaultOptions()
+	load.ReadRate, load.WriteRate, load.KeyCount, load.ThreadCount = 1000, 200, 500, 1
+	return Options{
+		OutputDirectory: t.TempDir(), DataDirectory: t.TempDir(), Executable: testcluster.GetBinary(t), Seed: 1, Load: load,
+		ShardCount: 1, ReplicaCount: 5, Profile: topology.ProfileFast, TrialCount: 2, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func checkHistory(t *testing.T, options Options) *history.Report {
+	report, err := history.Check(t.Context(), options.OutputDirectory, history.DefaultTimeout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text bytes.Buffer
+	if err := report.WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	t.Log(text.String())
+	return report
+}
+
+func runAndCheck(t *testing.T, name string, options Options) *history.Report {
+	scenario, err := FindScenario(name)
+	if err == nil {
+		err = RunScenario(t.Context(), scenario, options)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return checkHistory(t, options)
+}
+
+func checkStatus(t *testing.T, report *history.Report, expected history.Status, promises ...history.Promise) {
+	t.Helper()
+	for _, promise := range promises {
+		if actual := report.GetVerdict(promise).Status; actual != expected {
+			t.Errorf("%s: expected %v, actual %v", promise, expected, actual)
+		}
+	}
+}
+
+func TestScenariosKeepThePromises(t *testing.T) {
+	for _, name := range []string{"f2-both", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over"} {
+		t.Run(name, func(t *testing.T) {
+			report := runAndCheck(t, name, newTestOptions(t))
+			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7)
+			if err := report.GetError(); err != nil || len(report.Run.Faults) == 0 {
+				t.Errorf("expected faults and no failure, actual %d faults and error %v", len(report.Run.Faults), err)
+			}
+		})
+	}
+}
+
+func TestUnboundedFreezeBreaksLeaseReadsButNotQuorumReads(t *testing.T) {
+	checkStatus(t, runAndCheck(t, "unbounded-freeze", newTestOptions(t)), history.Violated, history.P2, history.P3, history.P4)
+
+	options := newTestOptions(t)
+	options.ReadMode = topology.ReadModeQuorum
+	report := runAndCheck(t, "unbounded-freeze", options)
+	checkStatus(t, report, history.Passed, history.P2, history.P4)
+	checkStatus(t, report, history.NotChecked, history.P3)
+}
+
+func TestScenariosDetectPlantedDefects(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "leasekv")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-tags", "defects", "-o", executable, "../../cmd/leasekv").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for defect, test := range map[string]struct {
+		scenario string
+		expected history.Promise
+	}{
+		"lease-from-ack":   {"late-acks", history.P3},
+		"wiped-node-votes": {"p6-wipe", history.P6},
+		"no-deduplication": {"transfer", history.P7},
+	} {
+		t.Run(defect, func(t *testing.T) {
+			options := newTestOptions(t)
+			options.Executable, options.Environment = executable, []string{"LEASEKV_DEFECT=" + defect}
+			checkStatus(t, runAndCheck(t, test.scenario, options), history.Violated, test.expected)
+		})
+	}
+}
+
+func TestFailoverMeasuresTheGapOfAPausedLeader(t *testing.T) {
+	options := newTestOptions(t)
+	options.ShardCount, options.ReplicaCount, options.Events = 2, 3, []string{"leader-paused"}
+	rows := runAndCheck(t, "failover", options).Run.Failovers
+	// No successor can serve before the promises end, so the gap has a lower bound on any machine.
+	if len(rows) != 1 || len(rows[0].Gaps) != options.TrialCount || rows[0].Gaps[0] < 500*time.Millisecond || rows[0].UnaffectedP99 == 0 {
+		t.Errorf("expected one row with %d gaps of about one election timeout and a p99, actual %+v", options.TrialCount, rows)
+	}
+}
+
+func TestInterruptedScenarioIsInconclusive(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options := newTestOptions(t)
+	options.Duration, options.OnStart = time.Hour, func() { time.AfterFunc(500*time.Millisecond, cancel) }
+	scenario, err := FindScenario("random")
+	if err == nil {
+		err = RunScenario(ctx, scenario, options)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := checkHistory(t, options)
+	checkStatus(t, report, history.Inconclusive, history.Validity)
+	checkStatus(t, report, history.Passed, history.P1, history.P2)
+}
+
+func TestObserveAndCheckCommands(t *testing.T) {
+	cluster, directory := testcluster.Start(t, testcluster.Options{DisableFaults: true}), t.TempDir()
+	observer := testcluster.StartCommand(t, "chaos", "observe", "--config", cluster.Directory.GetClusterFile(), "--output", directory,
+		"--duration", "1s", "--keys", "500", "--read-rate", "1000", "--threads", "1")
+	if err := observer.WaitForExit(testcluster.NewContext(t)); err != nil {
+		t.Fatal(err)
+	}
+	output, err := testcluster.RunCommand(t, "check", filepath.Join(directory, "observe"))
+	for _, expected := range []string{"P2 reads are linearizable passed", "P3 leases never overlap not checked"} {
+		if actual := strings.Join(strings.Fields(output), " "); err != nil || !strings.Contains(actual, expected) {
+			t.Errorf("expected %q, actual %q and error %v", expected, actual, err)
+		}
+	}
+}
+
+func TestChaosCommandRejectsBadInput(t *testing.T) {
+	directory := t.TempDir()
+	for expected, arguments := range map[string][]string{
+		`no scenario is named "f9"`: {"chaos", "f9"},
+		"replica count 4":           {"chaos", "cut-leader", "--replicas", "4"},
+		`event "flood"`:             {"chaos", "failover", "--events", "flood"},
+		`profile "slow"`:            {"chaos", "cut-leader", "--profile", "slow"},
+		"run.json":                  {"check", directory},
+	} {
+		if actual, err := testcluster.RunCommand(t, arguments...); err == nil || !strings.Contains(actual, expected) {
+			t.Errorf("%q: expected an error with %q, actual %q and error %v", arguments, expected, actual, err)
+		}
+	}
+}
