@@ -188,7 +188,7 @@ type Decision struct {
 // NewRequestID returns 16 random bytes, which are unique across processes and machines.
 func NewRequestID() string {
 	var id [16]byte
-	rand.Read(id[:]) //nolint:errcheck // It never returns an error.
+	rand.Read(id[:]) // never returns an error
 	return string(id[:])
 }
 
