@@ -125,7 +125,7 @@ func (l *Load) createWorkers() {
 		l.gaps[shard].shard, l.gaps[shard].threshold = shard, max(time.Duration(threshold), l.options.MinGap)
 	}
 	bursts := apportioner{total: l.options.BurstSize}
-	for index, assigned := range assignShards(shardWeights, l.options.ThreadCount) {
+	for index, assigned := range assignShards(shardWeights, l.options.countWorkers()) {
 		l.workers = append(l.workers, newWorker(l, index, assigned, bursts.takeShare(assigned.weight), distribution))
 	}
 }

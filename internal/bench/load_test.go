@@ -19,6 +19,9 @@ func newTestOptions(mock *mockCluster, driver Driver) Options {
 	options.Addresses, options.Driver, options.Seed = mock.addresses[:1], driver, 1
 	options.ReadRate, options.WriteRate, options.KeyCount, options.ThreadCount = 5000, 1500, 200, 2
 	options.WarmUp, options.Duration, options.SeriesInterval = 0, 400*time.Millisecond, 100*time.Millisecond
+	if driver == DriverClient {
+		options.ThreadCount *= threadsPerCallDriver
+	}
 	return options
 }
 

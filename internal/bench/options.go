@@ -36,6 +36,8 @@ const (
 	maxBurstSize       = 10_000_000
 )
 
+const threadsPerCallDriver = 4
+
 // AllShards is the value of Options.Shard that spreads the load over the whole cluster.
 const AllShards = -1
 
@@ -156,6 +158,15 @@ func (o *Options) Validate() error {
 	require(o.SeriesInterval >= time.Millisecond, "series-interval", o.SeriesInterval, "at least 1ms")
 	require(o.MinGap > 0, "min-gap", o.MinGap, "positive")
 	return errors.Join(errs...)
+}
+
+// countWorkers leaves most threads to the client library with DriverClient: its goroutines starve
+// if every processor paces requests (journal/bench-driver.md).
+func (o *Options) countWorkers() int {
+	if o.Driver == DriverClient {
+		return max(o.ThreadCount/threadsPerCallDriver, 1)
+	}
+	return o.ThreadCount
 }
 
 func (o *Options) hasWrites() bool { return o.WriteRate != 0 || o.BurstSize != 0 }
