@@ -100,7 +100,7 @@ func (c *Core) getCampaignTime() clock.Instant {
 	start := c.getVoteTime(c.log.getLastPosition())
 	// A node with a stalled disk would collect votes and be unable to use them.
 	isStalled := c.getWriteDuration() > c.scaleTimeout(backoffDivisor)
-	if start == clock.Never || isStalled || c.state.IsRecovering || !c.log.getMembership().IsVoter(c.config.ID) {
+	if start == clock.Never || isStalled || c.IsLogObsolete() || c.state.IsRecovering || !c.log.getMembership().IsVoter(c.config.ID) {
 		return clock.Never
 	}
 	if !c.election.isSuccessor {

@@ -27,6 +27,8 @@ const (
 	EventRecoveryRequested       EventKind = "recovery-requested"
 	EventRecoveryFinished        EventKind = "recovery-finished"
 	EventMembershipChanged       EventKind = "membership-changed"
+	EventEpochFenced             EventKind = "epoch-fenced"
+	EventEpochStarted            EventKind = "epoch-started"
 	EventDriftExceeded           EventKind = "drift-exceeded"
 )
 

@@ -93,6 +93,9 @@ type Message struct {
 	IsRecovering bool
 	// SenderTime is the follower's raw clock, from which the leader measures drift.
 	SenderTime clock.Instant
+	// StateHash is the hash of the follower's state at index Applied. The core leaves both to its caller.
+	Applied   Index
+	StateHash uint64
 
 	// RequestTerm is the term of the vote request or release that a response answers.
 	RequestTerm Term
@@ -128,7 +131,8 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		buffer = wire.AppendUint(buffer, message.Match)
 		buffer = wire.AppendUint(buffer, message.Received)
 		buffer = wire.AppendBool(buffer, message.IsRecovering)
-		return wire.AppendUint(buffer, message.SenderTime)
+		buffer = wire.AppendUint(buffer, message.SenderTime)
+		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageSnapshot, MessageSnapshotResponse:
 		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
 		buffer = wire.AppendUint(buffer, message.Sequence)
@@ -169,6 +173,7 @@ func DecodeMessage(data []byte, message *Message) error {
 	case MessageAppendResponse:
 		message.Round, message.Match, message.Received = Round(reader.ReadUint()), readIndex(&reader), readIndex(&reader)
 		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
+		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageSnapshot, MessageSnapshotResponse:
 		message.Snapshot = ReadSnapshotMetadata(&reader)
 		message.Sequence, message.IsLast = reader.ReadBounded(math.MaxInt64), reader.ReadBool()

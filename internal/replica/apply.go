@@ -28,6 +28,7 @@ func (r *Replica) applyCommitted() {
 			return
 		}
 		r.core.MarkApplied()
+		r.recordHash(entry.Index)
 		if r.options.OnApply != nil {
 			r.options.OnApply(new(entry))
 		}

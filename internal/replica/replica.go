@@ -119,6 +119,8 @@ type Replica struct {
 	// transferCount numbers the snapshot transfers that this process sends.
 	transferCount uint64
 	receiver      snapshotReceiver
+
+	hashes hashComparer
 }
 
 // New starts a replica. If its predecessor crashed as the leader, the first Process releases
@@ -159,6 +161,8 @@ func (r *Replica) Receive(message *raft.Message) {
 	}
 	r.core.Step(r.options.Clock.Now(), message)
 	switch message.Type {
+	case raft.MessageAppendResponse:
+		r.compareHash(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
 	case raft.MessageSnapshotResponse:
@@ -200,6 +204,7 @@ func (r *Replica) Process() time.Duration {
 	deadline := min(r.proposeBatch(now), r.proposeTick(now))
 	deadline = min(deadline, r.core.Advance(now))
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages); i++ {
+		r.attachHash(&messages[i])
 		r.options.Network.Send(&messages[i])
 	}
 	r.submitWrite(now)

@@ -15,7 +15,7 @@ type snapshotter struct {
 	adoptedIndex, newestIndex raft.Index
 	// thresholdFactor is drawn for each snapshot, so that nodes take theirs at different times.
 	thresholdFactor float64
-	// isRequested is true if a follower needs a newer snapshot than the adopted one.
+	// isRequested is true if a follower or a backup needs a newer snapshot than the adopted one.
 	isRequested bool
 	current     *snapshotTask
 }
@@ -26,6 +26,8 @@ type snapshotTask struct {
 	source   *kv.Snapshot
 	chunk    []byte
 	file     snapshotFile
+	// onDurable runs once the file is complete.
+	onDurable func()
 }
 
 // snapshotFile writes a snapshot chunk by chunk. Its methods block.
@@ -70,12 +72,22 @@ func (r *Replica) isSnapshotDue() bool {
 	return state.isRequested || float64(store.GetLogSize()) >= threshold
 }
 
+// beginSnapshot starts a snapshot of the current state. None may be in progress.
+func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
+	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), onDurable: onDurable}
+	task.cleanUp = task.file.abort
+	r.snapshots.current = task
+}
+
 // advanceSnapshot encodes the next few records, and reports whether it could encode more at once.
 func (r *Replica) advanceSnapshot() (hasMore bool) {
 	state := &r.snapshots
 	if state.current == nil && r.isSnapshotDue() {
-		state.current = &snapshotTask{metadata: r.core.DescribeApplied(), source: r.state.BeginSnapshot()}
-		state.current.cleanUp = state.current.file.abort
+		metadata := r.core.DescribeApplied()
+		r.beginSnapshot(metadata, func() {
+			state.newestIndex = metadata.Index
+			r.core.AdoptSnapshot(metadata)
+		})
 	}
 	task := state.current
 	if task == nil || task.isBusy {
@@ -91,8 +103,7 @@ func (r *Replica) advanceSnapshot() (hasMore bool) {
 		task.chunk = task.chunk[:0]
 		if !r.checkFailure(err) && isLast {
 			r.endSnapshot()
-			state.newestIndex = task.metadata.Index
-			r.core.AdoptSnapshot(task.metadata)
+			task.onDurable()
 		}
 	})
 	return false

@@ -86,15 +86,19 @@ func (r *Replica) storeChunk(task *receiveTask, message *raft.Message, response 
 
 func (r *Replica) installSnapshot(task *receiveTask, metadata raft.SnapshotMetadata) {
 	if r.core.InstallSnapshot(metadata) {
-		// The snapshot does not say which of this node's earlier proposals it includes.
-		for r.writes.batches.getLength() > 0 {
-			r.writes.failBatch(ErrUncertain)
-		}
+		r.abandonWrites()
 		// The task's clean-up frees the old state, away from the event loop.
 		r.state, task.state = task.state, r.state
 		r.snapshots.newestIndex = metadata.Index
 	}
 	r.endReceive()
+}
+
+// abandonWrites completes the writes in the log, because a snapshot does not say which it includes.
+func (r *Replica) abandonWrites() {
+	for r.writes.batches.getLength() > 0 {
+		r.writes.failBatch(ErrUncertain)
+	}
 }
 
 func (r *Replica) endReceive() {

@@ -44,6 +44,9 @@ type Status struct {
 	Role   raft.Role   `json:"role"`
 	Term   raft.Term   `json:"term"`
 	Leader raft.NodeID `json:"leader"`
+	// Epoch is that of Term. IsLogObsolete is true until the node has received that epoch's data.
+	Epoch         raft.Epoch `json:"epoch"`
+	IsLogObsolete bool       `json:"is_log_obsolete"`
 	// IsEmpty is true if the node was never activated and has never followed a leader.
 	IsEmpty       bool                  `json:"is_empty"`
 	IsRecovering  bool                  `json:"is_recovering"`
@@ -63,8 +66,9 @@ type Status struct {
 	MemoryBytes    int64 `json:"memory_bytes"`
 	// StateHash is equal on replicas with the same AppliedIndex.
 	StateHash uint64 `json:"state_hash,string"`
-	// Peers is set on a leader.
-	Peers []raft.PeerStatus `json:"peers,omitempty"`
+	// Divergences and Peers are set on a leader.
+	Divergences []Divergence      `json:"divergences,omitempty"`
+	Peers       []raft.PeerStatus `json:"peers,omitempty"`
 }
 
 // GetStatus returns the current status.
@@ -75,7 +79,8 @@ func (r *Replica) GetStatus() Status {
 		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex,
 		LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
 		KeyCount:       r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
-		StateHash: r.state.GetHash(), Peers: r.core.GetPeers(),
+		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
+		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 	}
 	// While loading, the store belongs to another goroutine.
 	if store := r.options.Store; r.isLoaded {
@@ -92,7 +97,7 @@ func logEvent(logger *slog.Logger, event raft.Event) {
 	switch event.Kind {
 	case raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
 		level = slog.LevelDebug
-	case raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum:
+	case raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
 		level = slog.LevelWarn
 	}
 	if logger.Enabled(context.Background(), level) {

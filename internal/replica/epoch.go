@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
+)
+
+// ErrHasData is the refusal to restore a backup over keys or request IDs.
+var ErrHasData = errors.New("the node holds data")
+
+// Inventory describes what a replica holds, for the choice of the state that starts an epoch.
+type Inventory struct {
+	Status Status `json:"status"`
+	// LastTerm is the term of the entry at Status.LastIndex.
+	LastTerm raft.Term `json:"last_term"`
+	// LogTime is that of the last applied entry.
+	LogTime raft.LogTime    `json:"log_time_ns"`
+	Members raft.Membership `json:"members"`
+	// HasData is true if there is a key, a request ID, or a command that is not yet applied.
+	HasData bool `json:"has_data"`
+}
+
+// GetLastPosition returns the position of the last log entry.
+func (i *Inventory) GetLastPosition() raft.Position {
+	return raft.Position{Index: i.Status.LastIndex, Term: i.LastTerm}
+}
+
+// GetInventory returns the current inventory, or ErrLoading.
+func (r *Replica) GetInventory() (Inventory, error) {
+	if !r.isLoaded {
+		return Inventory{}, ErrLoading
+	}
+	members, _ := r.core.GetMembership()
+	return Inventory{
+		Status: r.GetStatus(), LastTerm: r.core.GetLastPosition().Term, LogTime: r.core.DescribeApplied().Time,
+		Members: members, HasData: r.hasData(),
+	}, nil
+}
+
+func (r *Replica) hasData() bool {
+	return r.state.CountKeys()+r.state.CountRequestIDs() > 0 || r.core.HasUnappliedCommands() || r.receiver.current != nil
+}
+
+// FenceRequest holds the parameters of Fence.
+type FenceRequest struct {
+	Epoch raft.Epoch `json:"epoch"`
+	// DirectoryID is from an Inventory. It keeps a delayed request from making a voter of a node
+	// that has since voted in Epoch and lost its disk.
+	DirectoryID storage.DirectoryID `json:"directory_id"`
+	// RequiresNoData makes a node that holds data refuse.
+	RequiresNoData bool `json:"requires_no_data"`
+}
+
+// Fence ends the earlier epochs on this node, and calls done once that is durable.
+func (r *Replica) Fence(request FenceRequest, done func(error)) {
+	if err := r.applyFence(request); err != nil {
+		done(err)
+		return
+	}
+	r.syncWaiters = append(r.syncWaiters, done)
+}
+
+func (r *Replica) applyFence(request FenceRequest) error {
+	if !r.isLoaded {
+		return ErrLoading
+	}
+	if actual := r.options.Store.GetDirectoryID(); actual != request.DirectoryID {
+		return fmt.Errorf("the directory ID has changed from %v to %v", request.DirectoryID, actual)
+	}
+	if request.RequiresNoData && r.hasData() {
+		return ErrHasData
+	}
+	if err := r.core.Fence(request.Epoch); err != nil {
+		return err
+	}
+	r.endReceive()
+	return nil
+}
+
+// StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
+// the work has begun; Status.IsLogObsolete is false when it has ended.
+func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership) error {
+	metadata, err := r.core.DescribeEpochStart(epoch, members)
+	if err != nil {
+		return err
+	}
+	// These writes must not be acknowledged on the strength of a commit by one node.
+	r.abandonWrites()
+	r.core.CommitObsoleteLog()
+	for r.core.GetCommitted() != nil && !r.hasFailed {
+		r.applyCommitted()
+	}
+	metadata.Time = r.core.DescribeApplied().Time
+	r.endSnapshot()
+	r.beginSnapshot(metadata, func() {
+		if err := r.installEpoch(metadata); err != nil {
+			r.options.Logger.Warn("the epoch was not started", "epoch", epoch, "error", err)
+		}
+	})
+	return nil
+}
+
+func (r *Replica) installEpoch(metadata raft.SnapshotMetadata) error {
+	err := r.core.StartEpoch(r.options.Clock.Now(), metadata)
+	if err == nil {
+		r.snapshots.newestIndex = metadata.Index
+	}
+	return err
+}
+
+// Import builds the state that seeds an epoch from the chunks of a snapshot. Its methods block,
+// and run away from the event loop, one at a time.
+type Import struct {
+	store      *storage.Store
+	metadata   raft.SnapshotMetadata
+	state      *kv.State
+	file       snapshotFile
+	isComplete bool
+}
+
+// BeginImport starts the import of a snapshot with the given log time. A majority must be fenced
+// for epoch. The caller must close the result.
+func (r *Replica) BeginImport(epoch raft.Epoch, members raft.Membership, logTime raft.LogTime) (*Import, error) {
+	metadata, err := r.core.DescribeEpochStart(epoch, members)
+	if err != nil {
+		return nil, err
+	}
+	if r.hasData() {
+		return nil, ErrHasData
+	}
+	metadata.Time = logTime
+	return &Import{store: r.options.Store, metadata: metadata, state: r.newState()}, nil
+}
+
+// AddChunk verifies and stores the next chunk.
+func (i *Import) AddChunk(chunk []byte) error {
+	if err := i.state.RestoreChunk(chunk); err != nil {
+		return err
+	}
+	if usage := i.state.GetMemoryUsage(); usage > kv.MaxMemoryUsage {
+		return fmt.Errorf("the data needs more than %d bytes of memory, the limit of one shard", kv.MaxMemoryUsage)
+	}
+	return i.file.writeChunk(i.store, i.metadata, chunk, false)
+}
+
+// Commit makes the snapshot durable. It fails unless all chunks were added.
+func (i *Import) Commit() error {
+	if !i.state.IsRestored() {
+		return errors.New("the snapshot ends before its trailer")
+	}
+	err := i.file.writeChunk(i.store, i.metadata, nil, true)
+	i.isComplete = err == nil
+	return err
+}
+
+// Close frees what the replica has not taken over.
+func (i *Import) Close() {
+	i.file.abort()
+	i.state.Close()
+}
+
+// FinishImport starts the epoch with a committed import, and leaves it the old state to free.
+func (r *Replica) FinishImport(source *Import) error {
+	if !source.isComplete {
+		panic("replica: FinishImport was called before Import.Commit succeeded")
+	}
+	if err := r.installEpoch(source.metadata); err != nil {
+		return err
+	}
+	r.endSnapshot()
+	r.abandonWrites()
+	r.state, source.state = source.state, r.state
+	return nil
+}
