@@ -28,20 +28,29 @@ func (c *Core) GetLeader() NodeID {
 // IsCutOff reports whether this node has no leader and cannot reach a majority.
 func (c *Core) IsCutOff() bool { return c.contact.isCutOff }
 
-// advanceContact probes the peers while there is no leader. The answers serve the restart
-// check and show whether this node is cut off.
+// advanceContact probes the peers while there is no leader or the restart check is in progress.
+// The answers serve that check and show whether this node is cut off.
 func (c *Core) advanceContact() clock.Instant {
 	state, membership := &c.contact, c.log.getMembership()
 	if c.GetLeader() != None {
 		state.leaderlessSince, state.isCutOff = clock.Never, false
-		return c.promise.until
+		if c.restart == nil || c.now.Raw >= c.getRestartCheckEnd() {
+			return c.promise.until
+		}
+		return min(c.promise.until, c.probePeers())
 	}
 	state.leaderlessSince = min(state.leaderlessSince, c.now.Raw)
 	since := c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
 	state.isCutOff = state.leaderlessSince < since && 1+state.heard.countVoters(membership, since) < membership.CountQuorum()
+	return c.probePeers()
+}
+
+// probePeers sends the probes if they are due, and returns when they next are.
+func (c *Core) probePeers() clock.Instant {
+	state := &c.contact
 	if c.now.Raw >= state.probeTime {
 		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
-		for _, member := range membership {
+		for _, member := range c.log.getMembership() {
 			if member.ID != c.config.ID && !member.IsLearner {
 				c.send(Message{Type: MessageProbe, To: member.ID, Nonce: c.nonce})
 			}

@@ -61,7 +61,7 @@ type Message struct {
 	From, To NodeID
 	// Term is the sender's current term.
 	Term Term
-	// IsRejected marks a negative response.
+	// IsRejected marks a negative response, and the ProbeResponse of a recovering node.
 	IsRejected bool
 	// Position is, by type:
 	//   - Append: the entry before Entries;

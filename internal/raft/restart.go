@@ -7,8 +7,17 @@ import "github.com/bellhaven-pay/leasekv/internal/clock"
 type restartCheck struct {
 	start    clock.Instant
 	answered nodeTimes
-	// best is the most up-to-date log among the answers.
-	best Position
+	// intact holds those of answered that are not recovering, and best is their most up-to-date
+	// log. A recovering node cannot be elected, so waiting for its log would only delay the voter
+	// that holds the committed entries until the check has timed out.
+	intact nodeTimes
+	best   Position
+}
+
+// getRestartCheckEnd returns the instant from which the restart check restricts no vote.
+func (c *Core) getRestartCheckEnd() clock.Instant {
+	timeout := c.config.Timing.ElectionTimeout
+	return c.restart.start.Add(timeout + timeout/2)
 }
 
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
@@ -21,7 +30,7 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	}
 	timeout := c.config.Timing.ElectionTimeout
 	if position.IsBefore(check.best) {
-		return check.start.Add(timeout + timeout/2)
+		return c.getRestartCheckEnd()
 	}
 	voteTime := check.start
 	for _, member := range c.log.getMembership() {
@@ -37,10 +46,23 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	return min(voteTime, check.start.Add(timeout))
 }
 
+// endRestartCheckIfCurrent is called when a leader has caught this node up. That alone proves
+// nothing: the leader may be deposed by a term that the rollback erased, or its append may be old.
+// So a majority of the voters, without this node, must have answered, none with a newer log.
+func (c *Core) endRestartCheckIfCurrent() {
+	check, membership := c.restart, c.log.getMembership()
+	if check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !c.log.getLastPosition().IsBefore(check.best) {
+		c.restart = nil
+	}
+}
+
 func (c *Core) handleProbe(message *Message) {
 	record := c.state.Promise
 	record.Lock = LockID{}
-	c.send(Message{Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(), Promise: record})
+	c.send(Message{
+		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(),
+		Promise: record, IsRejected: c.state.IsRecovering,
+	})
 }
 
 func (c *Core) handleProbeResponse(message *Message) {
@@ -49,8 +71,11 @@ func (c *Core) handleProbeResponse(message *Message) {
 		return
 	}
 	check.answered.add(message.From, c.now.Raw)
-	if check.best.IsBefore(message.Position) {
-		check.best = message.Position
+	if !message.IsRejected {
+		check.intact.add(message.From, c.now.Raw)
+		if check.best.IsBefore(message.Position) {
+			check.best = message.Position
+		}
 	}
 	// A rollback also loses promises and votes. Assume the peer's promise, and that the vote of
 	// the peer's term is spent.
