@@ -95,12 +95,14 @@ func (c *Core) getVoteTime(position Position) clock.Instant {
 	return max(c.promise.until, c.getRestartVoteTime(position))
 }
 
+// canSyncVote is false while the disk is stalled. Such a node would collect votes and be unable to
+// use them, and its pre-vote would let a candidate that cannot win disrupt every election.
+func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeout(backoffDivisor) }
+
 // getCampaignTime returns the instant from which this node may ask for pre-votes.
 func (c *Core) getCampaignTime() clock.Instant {
 	start := c.getVoteTime(c.log.getLastPosition())
-	// A node with a stalled disk would collect votes and be unable to use them.
-	isStalled := c.getWriteDuration() > c.scaleTimeout(backoffDivisor)
-	if start == clock.Never || isStalled || c.IsLogObsolete() || c.state.IsRecovering || !c.log.getMembership().IsVoter(c.config.ID) {
+	if start == clock.Never || !c.canSyncVote() || c.IsLogObsolete() || c.state.IsRecovering || !c.log.getMembership().IsVoter(c.config.ID) {
 		return clock.Never
 	}
 	if !c.election.isSuccessor {
@@ -173,7 +175,7 @@ func newVoteResponse(request *Message, isGranted bool) Message {
 
 func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
-	isGranted := message.Term >= c.state.Term && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
+	isGranted := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
 	c.send(newVoteResponse(message, isGranted))
 	isBetter := c.log.getLastPosition().IsBefore(message.Position) || c.computePriority(message.From) < c.computePriority(c.config.ID)
 	if isGranted && isBetter && !state.isCandidate && !state.hasYielded {
