@@ -47,6 +47,15 @@ func (c *Core) NeedsSnapshot(peer NodeID) bool {
 	return progress != nil && progress.sent < c.log.base.Index && c.isResponsive(progress)
 }
 
+// HasPeerSynced reports whether this node leads and peer has synced the log up to index.
+func (c *Core) HasPeerSynced(peer NodeID, index Index) bool {
+	if c.leader == nil {
+		return false
+	}
+	progress := c.leader.findProgress(peer)
+	return progress != nil && progress.match >= index
+}
+
 // DescribeApplied returns the metadata for a snapshot of the applied state.
 func (c *Core) DescribeApplied() SnapshotMetadata {
 	log := &c.log

@@ -35,8 +35,9 @@ func (r *Replica) findSender(peer raft.NodeID) *snapshotSender {
 // advanceSenders starts, repeats and ends transfers, and returns when it next has to run.
 func (r *Replica) advanceSenders() clock.Instant {
 	r.senders = slices.DeleteFunc(r.senders, func(sender *snapshotSender) bool {
+		// A follower that has installed this snapshot may already need a newer one.
 		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.NeedsSnapshot(sender.message.To) ||
-			sender.isRejected && r.now >= sender.resendTime
+			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Index) || sender.isRejected && r.now >= sender.resendTime
 		if isObsolete {
 			r.endJob(&sender.job)
 		}
