@@ -46,8 +46,6 @@ func (i *injector) fillDisk(target *node, duration time.Duration) bool {
 	target.setDiskFull(true)
 	i.scheduleTask(duration, func() { target.setDiskFull(false) })
 	i.expectDiskFault(target, duration)
-	// Every start fails too, and each is expensive to simulate.
-	target.restartDelay = i.scaleTimeout(0.2)
 	return true
 }
 
@@ -193,10 +191,11 @@ func (i *injector) rollBackWithRecovery(target *node, duration time.Duration) bo
 
 // rollBackUnnoticed rolls a volume back at block level, which looks like a crash. It is within
 // the fault model only while a node that holds the newer writes can be reached. So until target
-// has caught up, all faults end, except that the tolerated number of nodes may be down.
+// has caught up, all faults end, except that the tolerated number of nodes may be down. After a
+// promotion, the old volume may not even name the nodes that hold those writes.
 func (i *injector) rollBackUnnoticed(target *node, _ time.Duration) bool {
 	target, image := i.findImage(target)
-	if !i.stopForDamage(target, 0) {
+	if i.paths[pathLearnerPromoted] > 0 || !i.stopForDamage(target, 0) {
 		return false
 	}
 	target.disk.RollBack(dataDirectory, image)

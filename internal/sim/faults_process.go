@@ -102,9 +102,7 @@ func (i *injector) disturbOneClock(target *node, duration time.Duration) bool {
 		return false
 	}
 	if (i.seed+uint64(target.id))%2 == 0 {
-		// A suspend stops the process and the raw clock.
-		target.clock.raw.stopUntil(i.now, i.now+duration)
-		target.pauseFor(duration)
+		target.suspendFor(duration)
 		return true
 	}
 	const maxSlew = 1.0 / 12

@@ -49,10 +49,22 @@ func (c *cluster) disturbMinority() {
 		}
 	}
 	if c.random.drawBool(0.15) {
-		c.tracef("FAULT loop-lag remains on all nodes")
-		for _, n := range c.nodes {
-			n.loopLag, n.laggingUntil = c.scaleTimeout(0.03), never
+		c.lagAllNodes()
+	}
+}
+
+// lagAllNodes keeps the lag of F1 on every node, for the elections and the replication of the log.
+// It ends with a snapshot transfer, whose round trips grow with the data and so have no bound.
+func (c *cluster) lagAllNodes() {
+	c.tracef("FAULT loop-lag remains on all nodes")
+	for _, n := range c.nodes {
+		n.loopLag, n.laggingUntil = c.scaleTimeout(0.03), never
+	}
+	c.interceptMessage = func(message *raft.Message, _ []byte) bool {
+		if message.Type == raft.MessageSnapshot {
+			c.nodes[message.From-1].laggingUntil, c.nodes[message.To-1].laggingUntil = 0, 0
 		}
+		return false
 	}
 }
 

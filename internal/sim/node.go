@@ -126,6 +126,12 @@ func (n *node) pauseFor(duration time.Duration) {
 	}
 }
 
+// suspendFor stops the process and the raw clock, while the boot clock runs.
+func (n *node) suspendFor(duration time.Duration) {
+	n.clock.raw.stopUntil(n.cluster.now, n.cluster.now+duration)
+	n.pauseFor(duration)
+}
+
 // setClockRate also wakes the event loop, whose sleep was computed from the previous rate.
 func (n *node) setClockRate(rate float64) {
 	n.clock.setRate(rate)
@@ -195,7 +201,12 @@ func (n *node) exitOnDiskFault(err error) {
 	} else {
 		c.countPath(pathExitOnDiskError)
 	}
-	n.endProcess(drawElement(c.random, exitKill, exitPowerLoss), n.restartDelay)
+	downtime := n.restartDelay
+	if n.isDiskFull {
+		// Every start fails too, so immediate restarts would be a busy loop.
+		downtime = max(downtime, c.scaleTimeout(0.2))
+	}
+	n.endProcess(drawElement(c.random, exitKill, exitPowerLoss), downtime)
 }
 
 // runIteration starts the process, or runs one iteration of its event loop and then the checks.

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+)
+
+func runSweep(t *testing.T, firstSeed, seedCount uint64) *Report {
+	return Sweep{FirstSeed: firstSeed, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0)}.Run(t.Context())
+}
+
+// findViolation returns the violation of the lowest seed up to maxSeed that isExpected accepts.
+func findViolation(t *testing.T, options Options, maxSeed uint64, isExpected func(Check) bool) *Violation {
+	t.Helper()
+	for seed := uint64(1); seed <= maxSeed; seed++ {
+		if violation := Run(seed, options).Violation; violation != nil && isExpected(violation.Check) {
+			return violation
+		}
+	}
+	t.Fatalf("no seed up to %d violates the expected check", maxSeed)
+	return nil
+}
+
+func TestSeedRangeKeepsPromisesAndReachesEveryPath(t *testing.T) {
+	const seedCount = 3000
+	report := runSweep(t, 1, seedCount)
+	for _, violation := range report.Violations {
+		t.Errorf("%v\nreplay: go run ./cmd/leasekv-sim trace %d", violation, violation.Seed)
+	}
+	if unreached := report.ListUnreachedPaths(); len(unreached) > 0 {
+		t.Errorf("seeds 1 to %d never reach %v", seedCount, unreached)
+	}
+	if report.SeedCount != seedCount {
+		t.Errorf("ran %d seeds, expected %d", report.SeedCount, seedCount)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	fingerprints := map[uint64]bool{}
+	for seed := range uint64(40) {
+		var expectedTrace, actualTrace bytes.Buffer
+		expected := Run(seed, Options{Trace: &expectedTrace})
+		Run(seed, Options{Trace: &actualTrace})
+		if !bytes.Equal(expectedTrace.Bytes(), actualTrace.Bytes()) {
+			t.Fatalf("seed %d has two different traces", seed)
+		}
+		if difference := cmp.Diff(expected, Run(seed, Options{})); difference != "" {
+			t.Fatalf("seed %d has another result without a trace (-expected +actual):\n%s", seed, difference)
+		}
+		if fingerprints[expected.Fingerprint] {
+			t.Fatalf("seed %d has the fingerprint of an earlier seed", seed)
+		}
+		fingerprints[expected.Fingerprint] = true
+	}
+}
+
+func TestFreezeBeyondMaxClockPauseIsDetected(t *testing.T) {
+	t.Log(findViolation(t, Options{ExceedsClockPause: true}, 500, func(check Check) bool { return check == CheckLeaseOverlap }))
+}
+
+func TestMergedReportsEqualOneSweep(t *testing.T) {
+	expected, actual := runSweep(t, 1, 30), NewReport()
+	for _, part := range []*Report{runSweep(t, 11, 20), runSweep(t, 1, 10)} {
+		encoded, err := json.Marshal(part)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var decoded Report
+		if err := json.Unmarshal(encoded, &decoded); err != nil {
+			t.Fatal(err)
+		}
+		actual.Merge(&decoded)
+	}
+	if difference := cmp.Diff(expected, actual); difference != "" {
+		t.Errorf("merged report (-expected +actual):\n%s", difference)
+	}
+}
+
+func TestReportNamesViolationsAndUnreachedPaths(t *testing.T) {
+	report := NewReport()
+	violation := &Violation{Seed: 7, Check: CheckDurability, Detail: "entry lost"}
+	report.Merge(summarizeRun(7, Result{Violation: violation, Paths: map[Path]int{pathReadByLease: 3}}))
+	var actual strings.Builder
+	if err := report.WriteText(&actual); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"seed 7 violates durability at 0s: entry lost\n", " 1 violations\n"} {
+		if !strings.Contains(actual.String(), expected) {
+			t.Errorf("the report lacks %q:\n%s", expected, &actual)
+		}
+	}
+	if expected, actual := len(listRequiredPaths())-1, len(report.ListUnreachedPaths()); actual != expected {
+		t.Errorf("%d paths are unreached, expected %d", actual, expected)
+	}
+}
