@@ -57,5 +57,5 @@ The idle cluster sent no hint in 2 s.
 
 ## Open point
 
-Hints are ordered by term alone. A shard that restarts with lower terms, as after a restore, needs its epoch in the hint.
+Hints are ordered by term alone. That holds after a restore too, because the epoch is the high digits of the term (see shard-epochs.md).
 Until then a stale hint costs one more redirect.

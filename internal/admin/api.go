@@ -15,6 +15,7 @@ import (
 // Backend is the node behind the server. Its methods are called concurrently, off the event
 // loop, and must return once ctx is done.
 type Backend interface {
+	DataBackend
 	// GetStatus sets Replica, Loop and Counters. The server sets the other fields.
 	GetStatus(ctx context.Context) (NodeStatus, error)
 	PrepareInit(ctx context.Context, ids []storage.DirectoryID) error

@@ -71,28 +71,44 @@ func (c *Client) sendCommand(ctx context.Context, node topology.Node, path strin
 }
 
 func (c *Client) sendRequest(ctx context.Context, node topology.Node, method, path string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+node.GetAdminAddress()+path, bytes.NewReader(body))
+	request, err := c.newRequest(ctx, node, method, path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
+	return executeRequest(c.http, node, request, func(body io.Reader) error { return decodeResponse(node, body, result) })
+}
+
+func (c *Client) newRequest(ctx context.Context, node topology.Node, method, path string, body io.Reader) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+node.GetAdminAddress()+path, body)
+	if err != nil {
+		return nil, err
+	}
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set(targetHeader, formatTarget(c.cluster.ID, node.ID))
-	response, err := c.http.Do(request)
+	return request, nil
+}
+
+func decodeResponse(node topology.Node, body io.Reader, result any) error {
+	if err := json.NewDecoder(io.LimitReader(body, maxBodySize)).Decode(result); err != nil {
+		return fmt.Errorf("invalid response from %s: %w", node.GetAdminAddress(), err)
+	}
+	return nil
+}
+
+// executeRequest passes the body of a successful response to consume, or returns the node's refusal.
+func executeRequest(client *http.Client, node topology.Node, request *http.Request, consume func(io.Reader) error) error {
+	response, err := client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok && failure.Timeout() {
 		return fmt.Errorf("no response from %s: %w", node.GetAdminAddress(), failure.Err)
 	} else if err != nil {
 		return errors.Unwrap(err) // Without the URL, which repeats the address.
 	}
 	defer response.Body.Close()
-	decoder := json.NewDecoder(io.LimitReader(response.Body, maxBodySize))
 	if response.StatusCode == http.StatusOK {
-		if err := decoder.Decode(result); err != nil {
-			return fmt.Errorf("invalid response from %s: %w", node.GetAdminAddress(), err)
-		}
-		return nil
+		return consume(response.Body)
 	}
 	var refusal errorResponse
-	switch err := decoder.Decode(&refusal); {
+	switch err := decodeResponse(node, response.Body, &refusal); {
 	case err != nil || refusal.Error == "":
 		return fmt.Errorf("%s is not a leasekv admin port: HTTP status %d", node.GetAdminAddress(), response.StatusCode)
 	case refusal.Error == ErrFaultsDisabled.Error():

@@ -38,6 +38,7 @@ func NewHandler(options Options) http.Handler {
 	h.routes.Handle("POST "+transferPath, handleCommand(func(ctx context.Context, request transferRequest) error {
 		return h.Backend.TransferLeadership(ctx, request.Target)
 	}))
+	h.addDataRoutes()
 	if options.EnableFaults {
 		h.routes.Handle("GET "+faultsPath, handleQuery(h.Backend.GetFaults))
 		h.routes.Handle("POST "+faultsPath, handleCommand(h.Backend.SetFaults))

@@ -137,7 +137,7 @@ func (s ShardStatus) FindLeaderMember() *MemberStatus {
 // It returns an empty string for a healthy shard.
 func (s ShardStatus) DescribeProblems() string {
 	var problems []string
-	emptyCount, recoveringCount := 0, 0
+	emptyCount, recoveringCount, obsoleteCount := 0, 0, 0
 	for _, member := range s.Members {
 		switch status := member.Status; {
 		case status == nil:
@@ -151,6 +151,14 @@ func (s ShardStatus) DescribeProblems() string {
 		case status.Replica.IsRecovering:
 			recoveringCount++
 			problems = append(problems, fmt.Sprintf("node %d is recovering (%s)", member.ID, status.Replica.RecoveryCause))
+		case status.Replica.IsLogObsolete:
+			obsoleteCount++
+			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))
+		}
+	}
+	if leader := s.FindLeaderMember(); leader != nil {
+		for _, divergence := range leader.Status.Replica.Divergences {
+			problems = append(problems, fmt.Sprintf("the state of node %d differs from the leader's since index %d", divergence.Peer, divergence.Index))
 		}
 	}
 	switch {
@@ -158,7 +166,9 @@ func (s ShardStatus) DescribeProblems() string {
 	case emptyCount == len(s.Members):
 		return "every node is empty: the shard is not initialized, or has lost its data"
 	case 2*recoveringCount >= len(s.Members):
-		problems = slices.Insert(problems, 0, "too many nodes are empty or recovering to form a majority")
+		problems = slices.Insert(problems, 0, "too many nodes are empty or recovering to form a majority: see leasekv recover")
+	case 2*obsoleteCount > len(s.Members):
+		problems = slices.Insert(problems, 0, "leasekv restore or recover is in progress, or was interrupted and must be run again")
 	default:
 		problems = slices.Insert(problems, 0, "no node holds a lease")
 	}

@@ -41,7 +41,7 @@ func newNetwork(node *node) *network {
 	}
 	n.transport = transport.New(transport.Options{
 		Loop:            node.loop,
-		Identity:        transport.Identity{ClusterID: cluster.ID, Shard: node.self.Shard, Epoch: node.store.GetEpoch(), ID: node.self.ID},
+		Identity:        transport.Identity{ClusterID: cluster.ID, Shard: node.self.Shard, ID: node.self.ID},
 		ElectionTimeout: cluster.Timing.ElectionTimeout,
 		OnFrame:         receiveFrame,
 		OnConnected:     n.handleConnected,

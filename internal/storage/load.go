@@ -82,7 +82,7 @@ func (s *Store) checkUnlistedSegments(names []string, m *manifest) error {
 }
 
 func (s *Store) hasFirstBatch(sequence uint64) (bool, error) {
-	record, _, err := s.readSegmentHeader(sequence)
+	record, err := s.readSegmentHeader(sequence)
 	if err != nil {
 		return false, err
 	}

@@ -15,7 +15,6 @@ import (
 type manifest struct {
 	// ownStamp is that of the manifest file itself.
 	ownStamp    inodeStamp
-	epoch       uint64
 	directoryID DirectoryID
 	initRecord  []DirectoryID
 	// repairCause is not empty from the detection of a problem until Load has rebuilt the log.
@@ -56,7 +55,7 @@ func (m *manifest) listsSegment(name string) bool {
 }
 
 func (m *manifest) appendFields(buffer []byte) []byte {
-	buffer = wire.AppendUint(appendInodeStamp(buffer, m.ownStamp), m.epoch)
+	buffer = appendInodeStamp(buffer, m.ownStamp)
 	buffer = wire.AppendUint(append(buffer, m.directoryID[:]...), len(m.initRecord))
 	for _, id := range m.initRecord {
 		buffer = append(buffer, id[:]...)
@@ -73,7 +72,7 @@ func (m *manifest) appendFields(buffer []byte) []byte {
 }
 
 func (m *manifest) readFields(fields *wire.Reader) {
-	m.ownStamp, m.epoch, m.directoryID = readInodeStamp(fields), fields.ReadUint(), readDirectoryID(fields)
+	m.ownStamp, m.directoryID = readInodeStamp(fields), readDirectoryID(fields)
 	for range fields.ReadBounded(raft.MaxMemberCount) {
 		m.initRecord = append(m.initRecord, readDirectoryID(fields))
 	}

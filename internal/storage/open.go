@@ -16,7 +16,6 @@ import (
 
 const (
 	maxClusterIDSize = 1024
-	initialEpoch     = 1
 	emptyCause       = "the data directory was empty"
 	forcedCause      = "recovery was requested with --recover"
 )
@@ -118,7 +117,7 @@ func (s *Store) reconstructManifest(manifestErr error) (cause string, err error)
 	if err != nil {
 		return "", err
 	}
-	m := &manifest{epoch: initialEpoch}
+	m := &manifest{}
 	s.manifest.Store(m)
 	cause = emptyCause
 	isIdentified := false
@@ -144,9 +143,9 @@ func (s *Store) reconstructManifest(manifestErr error) (cause string, err error)
 // inspectHeader verifies the header of a file, and lists the file in m if it is a segment.
 func (s *Store) inspectHeader(name string, m *manifest) error {
 	if sequence, isSegment := parseNumberedName(name, segmentPrefix); isSegment {
-		record, epoch, err := s.readSegmentHeader(sequence)
+		record, err := s.readSegmentHeader(sequence)
 		if err == nil {
-			m.segments, m.epoch = append(m.segments, record), max(m.epoch, epoch)
+			m.segments = append(m.segments, record)
 		}
 		return err
 	}

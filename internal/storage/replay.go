@@ -38,7 +38,7 @@ type logReplay struct {
 func (s *Store) replayLog(m *manifest) (*logReplay, error) {
 	replay := &logReplay{nextBatch: m.firstBatch}
 	for _, record := range m.segments {
-		header, _, err := s.readSegmentHeader(record.sequence)
+		header, err := s.readSegmentHeader(record.sequence)
 		if err == nil && header.id != record.id {
 			err = formatDamage("%s is not the segment that the manifest lists", record.getName())
 		}

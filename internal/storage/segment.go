@@ -56,7 +56,7 @@ func (s *Store) generateSegmentID() (uint64, error) {
 // the file and its name durable. It returns the record to list in the manifest.
 func (s *Store) finishSegment(file vfs.File, sequence, id uint64) (segmentRecord, error) {
 	header := appendFileHeader(nil, segmentMagic, s.options.Identity)
-	header = wire.AppendUint(wire.AppendUint(wire.AppendUint(header, s.GetEpoch()), sequence), id)
+	header = wire.AppendUint(wire.AppendUint(header, sequence), id)
 	if err := writeHeaderStream(file, header); err != nil {
 		return segmentRecord{}, err
 	}
@@ -68,16 +68,16 @@ func (s *Store) finishSegment(file vfs.File, sequence, id uint64) (segmentRecord
 }
 
 // readSegmentHeader describes a segment from its own file, without the manifest.
-func (s *Store) readSegmentHeader(sequence uint64) (record segmentRecord, epoch uint64, err error) {
+func (s *Store) readSegmentHeader(sequence uint64) (record segmentRecord, err error) {
 	name := formatSegmentName(sequence)
 	attributes, err := s.readHeaderStream(name, segmentMagic, firstBatchOffset, func(fields *wire.Reader) {
-		epoch, record.sequence, record.id = fields.ReadUint(), fields.ReadUint(), fields.ReadUint()
+		record.sequence, record.id = fields.ReadUint(), fields.ReadUint()
 	})
 	if err == nil && record.sequence != sequence {
 		err = formatDamage("%s has the header of segment %d", name, record.sequence)
 	}
 	record.size, record.stamp = attributes.Size, getInodeStamp(attributes)
-	return record, epoch, err
+	return record, err
 }
 
 // sectorReader reads the sectors of segments through one buffer.

@@ -132,9 +132,6 @@ func (s *Store) GetLockID() raft.LockID {
 // GetDirectoryID returns the current ID. Load replaces it if it finds damage.
 func (s *Store) GetDirectoryID() DirectoryID { return s.manifest.Load().directoryID }
 
-// GetEpoch returns the shard epoch.
-func (s *Store) GetEpoch() uint64 { return s.manifest.Load().epoch }
-
 // GetRecoveryCause returns why the node is recovering, or "" if it is not.
 func (s *Store) GetRecoveryCause() string { return *s.recoveryCause.Load() }
 

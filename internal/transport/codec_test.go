@@ -37,7 +37,7 @@ func FuzzParseFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(appendHello(nil, hello{versions: versionRange{1, 2}, sender: Identity{"blue", 3, 4, 5}, receiver: 6, rank: rank{1 << 63, 8}}))
+	f.Add(appendHello(nil, hello{versions: versionRange{1, 2}, sender: Identity{"blue", 3, 5}, receiver: 6, rank: rank{1 << 63, 8}}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		expected, err := decodeHello(input)
 		if err != nil {

@@ -44,7 +44,6 @@ func appendHello(buffer []byte, h hello) []byte {
 	buffer = wire.AppendUint(buffer, h.versions.highest)
 	buffer = wire.AppendBytes(buffer, h.sender.ClusterID)
 	buffer = wire.AppendUint(buffer, h.sender.Shard)
-	buffer = wire.AppendUint(buffer, h.sender.Epoch)
 	buffer = wire.AppendUint(buffer, h.sender.ID)
 	buffer = wire.AppendUint(buffer, h.receiver)
 	buffer = wire.AppendUint(buffer, h.rank.incarnation)
@@ -61,7 +60,6 @@ func decodeHello(data []byte) (hello, error) {
 	h.versions = versionRange{lowest: reader.ReadUint(), highest: reader.ReadUint()}
 	h.sender.ClusterID = string(reader.ReadBytes())
 	h.sender.Shard = int(reader.ReadBounded(math.MaxInt32))
-	h.sender.Epoch = reader.ReadUint()
 	h.sender.ID = raft.NodeID(reader.ReadBounded(math.MaxUint32))
 	h.receiver = raft.NodeID(reader.ReadBounded(math.MaxUint32))
 	h.rank = rank{incarnation: reader.ReadUint(), sequence: reader.ReadUint()}
@@ -91,8 +89,6 @@ func (h hello) checkIdentity(local Identity, expected *Peer) error {
 		return fmt.Errorf("node ID %d differs from the expected %d", sender.ID, expected.ID)
 	case sender.Shard != expected.Shard:
 		return fmt.Errorf("shard %d of node %d differs from the expected %d", sender.Shard, sender.ID, expected.Shard)
-	case sender.Shard == local.Shard && sender.Epoch != local.Epoch:
-		return fmt.Errorf("epoch %d of node %d differs from epoch %d of node %d", sender.Epoch, sender.ID, local.Epoch, local.ID)
 	}
 	return nil
 }

@@ -27,9 +27,7 @@ const (
 type Identity struct {
 	ClusterID string
 	Shard     int
-	// Epoch is compared only between nodes of one shard.
-	Epoch uint64
-	ID    raft.NodeID
+	ID        raft.NodeID
 }
 
 // Peer is a node to stay connected to. Each of two nodes must list the other.

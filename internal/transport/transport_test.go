@@ -30,7 +30,7 @@ type testNode struct {
 	connections, disconnections int
 }
 
-func newIdentity(id raft.NodeID) Identity { return Identity{ClusterID: "blue", Epoch: 1, ID: id} }
+func newIdentity(id raft.NodeID) Identity { return Identity{ClusterID: "blue", ID: id} }
 
 func startNode(t *testing.T, identity Identity) *testNode {
 	n := &testNode{loop: looptest.Start(t)}
@@ -185,9 +185,8 @@ func TestMismatchIsRefusedAndLoggedOnBothNodes(t *testing.T) {
 		addressedID raft.NodeID
 		expected    string
 	}{
-		{Identity{ClusterID: "green", Epoch: 1, ID: 2}, 1, `cluster ID \"green\" differs`},
-		{Identity{ClusterID: "blue", Shard: 3, Epoch: 1, ID: 2}, 1, "shard 3 of node 2 differs"},
-		{Identity{ClusterID: "blue", Epoch: 2, ID: 2}, 1, "epoch 2 of node 2 differs"},
+		{Identity{ClusterID: "green", ID: 2}, 1, `cluster ID \"green\" differs`},
+		{Identity{ClusterID: "blue", Shard: 3, ID: 2}, 1, "shard 3 of node 2 differs"},
 		{newIdentity(9), 1, "node ID 9 is not a peer"},
 		{newIdentity(2), 5, "node ID 5 was addressed"},
 	} {
@@ -204,8 +203,8 @@ func TestMismatchIsRefusedAndLoggedOnBothNodes(t *testing.T) {
 	}
 }
 
-func TestOtherShardHasOwnEpochAndNoRaftChannel(t *testing.T) {
-	first, second := startNode(t, newIdentity(1)), startNode(t, Identity{ClusterID: "blue", Shard: 1, Epoch: 7, ID: 2})
+func TestOtherShardHasNoRaftChannel(t *testing.T) {
+	first, second := startNode(t, newIdentity(1)), startNode(t, Identity{ClusterID: "blue", Shard: 1, ID: 2})
 	first.addPassivePeer(t, second.peer)
 	second.addPeer(first.peer)
 	expectDelivery(second, first, "hint")

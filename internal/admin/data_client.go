@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// exportIdleTimeout is short, because another member can take over from a silent one.
+const exportIdleTimeout = 5 * time.Second
+
+// ConfirmIndex returns an index that includes every write acknowledged before the call. node must lead.
+func (c *Client) ConfirmIndex(ctx context.Context, node topology.Node) (raft.Index, error) {
+	return c.fetchIndex(ctx, node, confirmIndexPath, indexBody{})
+}
+
+// RequestSnapshot returns the index of the stored snapshot of node, which starts a newer one if
+// that is below minIndex.
+func (c *Client) RequestSnapshot(ctx context.Context, node topology.Node, minIndex raft.Index) (raft.Index, error) {
+	return c.fetchIndex(ctx, node, snapshotPath, indexBody{minIndex})
+}
+
+func (c *Client) fetchIndex(ctx context.Context, node topology.Node, path string, parameters indexBody) (raft.Index, error) {
+	var result indexBody
+	err := c.sendStream(ctx, node, path, parameters, nil, queryTimeout, func(body io.Reader) error { return decodeResponse(node, body, &result) })
+	return result.Index, err
+}
+
+// ExportSnapshot passes the stored snapshot of node at index to consume, as a shard file.
+func (c *Client) ExportSnapshot(ctx context.Context, node topology.Node, index raft.Index, consume func(io.Reader) error) error {
+	return c.sendStream(ctx, node, exportPath, indexBody{index}, nil, exportIdleTimeout, consume)
+}
+
+// GetInventory returns what node holds.
+func (c *Client) GetInventory(ctx context.Context, node topology.Node) (replica.Inventory, error) {
+	var inventory replica.Inventory
+	err := c.sendQuery(ctx, node, inventoryPath, &inventory)
+	return inventory, err
+}
+
+// Fence durably ends the earlier epochs on node.
+func (c *Client) Fence(ctx context.Context, node topology.Node, request replica.FenceRequest) error {
+	return c.sendCommand(ctx, node, fencePath, request)
+}
+
+// StartEpoch makes node seed an epoch with its own data. A majority must be fenced.
+func (c *Client) StartEpoch(ctx context.Context, node topology.Node, start EpochStart) error {
+	return c.sendCommand(ctx, node, startEpochPath, start)
+}
+
+// ImportSnapshot makes node seed an epoch with the shard file in input. A majority must be fenced.
+func (c *Client) ImportSnapshot(ctx context.Context, node topology.Node, start EpochStart, input io.Reader) error {
+	return c.sendStream(ctx, node, importPath, start, input, 2*streamIdleTimeout, func(io.Reader) error { return nil })
+}
+
+// sendStream posts input, which may be nil, and passes the response to consume. The request may
+// take any time, but fails after idleTimeout without progress.
+func (c *Client) sendStream(ctx context.Context, node topology.Node, path string, parameters any, input io.Reader,
+	idleTimeout time.Duration, consume func(io.Reader) error,
+) error {
+	encoded, err := json.Marshal(parameters)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no progress on %s for %v", node.GetAdminAddress(), idleTimeout)) })
+	defer timer.Stop()
+	resetTimer := func() { timer.Reset(idleTimeout) }
+	if input != nil {
+		input = &observedReader{input, resetTimer}
+	}
+	request, err := c.newRequest(ctx, node, http.MethodPost, path, input)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", dataContentType)
+	request.Header.Set(parametersHeader, string(encoded))
+	unlimited := *c.http
+	unlimited.Timeout = 0
+	return executeRequest(&unlimited, node, request, func(body io.Reader) error { return consume(&observedReader{body, resetTimer}) })
+}

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"io"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/backup/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+)
+
+// fetchResult calls start on the loop, and waits for the result that it passes to done.
+func fetchResult[Result any](ctx context.Context, b adminBackend, start func(done func(Result, error))) (result Result, err error) {
+	results := make(chan Result, 1)
+	err = b.runOperation(ctx, func(done func(error)) {
+		start(func(result Result, err error) {
+			results <- result
+			done(err)
+		})
+	})
+	if err == nil {
+		result = <-results
+	}
+	return result, err
+}
+
+func (b adminBackend) ConfirmIndex(ctx context.Context) (raft.Index, error) {
+	return fetchResult(ctx, b, b.node.replica.ConfirmIndex)
+}
+
+func (b adminBackend) RequestSnapshot(ctx context.Context, minIndex raft.Index) (raft.Index, error) {
+	return fetchResult(ctx, b, func(done func(raft.Index, error)) { done(b.node.replica.RequestSnapshot(minIndex), nil) })
+}
+
+func (b adminBackend) GetInventory(ctx context.Context) (replica.Inventory, error) {
+	return fetchResult(ctx, b, func(done func(replica.Inventory, error)) { done(b.node.replica.GetInventory()) })
+}
+
+func (b adminBackend) Fence(ctx context.Context, request replica.FenceRequest) error {
+	return b.runOperation(ctx, func(done func(error)) { b.node.replica.Fence(request, done) })
+}
+
+func (b adminBackend) StartEpoch(ctx context.Context, start admin.EpochStart) error {
+	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.StartEpoch(start.Epoch, start.Members)) })
+}
+
+// ExportSnapshot reads only a file, so the pace of the client affects nothing on the event loop.
+func (b adminBackend) ExportSnapshot(index raft.Index, output io.Writer) error {
+	reader, err := b.node.store.OpenSnapshot(index)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var chunk []byte
+	return shardfile.Write(output, shardfile.Header{Index: index, LogTime: reader.GetMetadata().Time}, func() (_ []byte, err error) {
+		chunk, err = reader.ReadChunk(chunk)
+		return chunk, err
+	})
+}
+
+func (b adminBackend) ImportSnapshot(ctx context.Context, start admin.EpochStart, input io.Reader) error {
+	reader, err := shardfile.NewReader(input)
+	if err != nil {
+		return err
+	}
+	source, err := fetchResult(ctx, b, func(done func(*replica.Import, error)) {
+		done(b.node.replica.BeginImport(start.Epoch, start.Members, reader.Header.LogTime))
+	})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err := reader.VisitChunks(source.AddChunk); err != nil {
+		return err
+	}
+	if err := source.Commit(); err != nil {
+		return err
+	}
+	// The loop must have finished with source before it is closed.
+	return b.runOperation(context.WithoutCancel(ctx), func(done func(error)) { done(b.node.replica.FinishImport(source)) })
+}
