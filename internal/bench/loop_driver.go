@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
@@ -54,8 +57,8 @@ func (l *Load) createLoopDrivers(ctx context.Context) error {
 	}
 	connections := apportioner{total: l.options.ConnectionCount}
 	var drivers []*loopDriver
-	for _, w := range l.workers {
-		d, err := startLoopDriver(w, l.cluster.table, &connections)
+	for index, w := range l.workers {
+		d, err := startLoopDriver(w, index, l.cluster.table, &connections)
 		if err != nil {
 			return err
 		}
@@ -76,7 +79,7 @@ func (l *Load) createLoopDrivers(ctx context.Context) error {
 	return nil
 }
 
-func startLoopDriver(w *worker, table *routing.Table, connections *apportioner) (*loopDriver, error) {
+func startLoopDriver(w *worker, index int, table *routing.Table, connections *apportioner) (*loopDriver, error) {
 	loop, err := eventloop.New()
 	if err != nil {
 		return nil, err
@@ -93,12 +96,35 @@ func startLoopDriver(w *worker, table *routing.Table, connections *apportioner) 
 	d.monitor.Reset(0)
 	go func() {
 		defer close(d.stopped)
-		d.loopErr = loop.Run(d.issueRequests)
+		defer loop.Close()
+		if d.loopErr = pinThread(index, w.options.ThreadCount); d.loopErr == nil {
+			d.loopErr = loop.Run(d.issueRequests)
+		}
 		for _, shard := range d.shards {
 			d.routes[shard].closeProbes()
 		}
 	}()
 	return d, nil
+}
+
+// pinThread binds this goroutine to the CPU at index among those of the process, if there is
+// exactly one for each thread. Otherwise the kernel puts two loops on one CPU for milliseconds at a
+// time (journal/bench-driver.md). The thread ends with the goroutine.
+func pinThread(index, threadCount int) error {
+	var cpus unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cpus); err != nil || cpus.Count() != threadCount {
+		return os.NewSyscallError("sched_getaffinity", err)
+	}
+	for cpu := 0; cpus.Count() > 1; cpu++ {
+		if cpus.IsSet(cpu) {
+			if index != 0 {
+				cpus.Clear(cpu)
+			}
+			index--
+		}
+	}
+	runtime.LockOSThread()
+	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &cpus))
 }
 
 // runLoad does not run on the loop.
