@@ -171,7 +171,12 @@ func (r *Replica) Receive(message *raft.Message) {
 }
 
 // ReportConnected resends what peer may have missed while it had no connection.
-func (r *Replica) ReportConnected(peer raft.NodeID) { r.core.ReportConnected(peer) }
+func (r *Replica) ReportConnected(peer raft.NodeID) {
+	r.core.ReportConnected(peer)
+	if sender := r.findSender(peer); sender != nil {
+		sender.resendTime = beginning
+	}
+}
 
 // TransferLeadership starts a handover to target, or to the most up-to-date voter if target is raft.None.
 func (r *Replica) TransferLeadership(target raft.NodeID) error {
