@@ -8,10 +8,11 @@ const contactWindowDivisor = 10
 
 // contact tracks which peers a node without a leader can reach.
 type contact struct {
-	heard           nodeTimes
-	leaderlessSince clock.Instant
-	probeTime       clock.Instant
-	isCutOff        bool
+	// heard holds the senders of all messages; responders those of responses, which prove both directions.
+	heard, responders nodeTimes
+	leaderlessSince   clock.Instant
+	probeTime         clock.Instant
+	isCutOff          bool
 }
 
 // GetLeader returns the leader of the current term, or None, as of the last call with a clock reading.

@@ -120,6 +120,9 @@ func (c *Core) Step(now clock.Reading, message *Message) {
 		return
 	}
 	c.contact.heard.add(message.From, now.Raw)
+	if message.Type.isResponse() {
+		c.contact.responders.add(message.From, now.Raw)
+	}
 	c.learnRelease(message.Release)
 	if _, isMember := c.log.getMembership().Find(message.From); isMember && message.Type.isResponse() && message.Term > c.state.Term {
 		c.handleHigherTerm(message.Term)

@@ -15,7 +15,8 @@ const (
 	resendDivisor = 200
 	// backoffDivisor gives the shortest wait after standing or voting; the longest is twice that.
 	backoffDivisor = 10
-	// preVoteLifetimeDivisor gives the time for which a granted pre-vote counts.
+	// preVoteLifetimeDivisor gives the time for which a granted pre-vote counts, and for which any
+	// response shows that a peer is reachable.
 	preVoteLifetimeDivisor = 2
 )
 
@@ -119,7 +120,11 @@ func (c *Core) advanceElection() clock.Instant {
 		c.send(state.pendingGrant)
 		state.pendingGrant.To = None
 	}
-	if state.isCandidate && isVoteDurable && 1+state.votes.countVoters(membership, beginning) >= membership.CountQuorum() {
+	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
+	// Votes never expire, but a winner that no longer reaches a majority would only hold the
+	// promises of the remaining voters for a whole lease, which P5 has no time for.
+	isConnected := 1+c.contact.responders.countVoters(membership, since) >= membership.CountQuorum()
+	if state.isCandidate && isVoteDurable && isConnected && 1+state.votes.countVoters(membership, beginning) >= membership.CountQuorum() {
 		c.becomeLeader()
 		return clock.Never
 	}
@@ -130,7 +135,6 @@ func (c *Core) advanceElection() clock.Instant {
 		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
 		c.emit(EventPreVoteStarted, None)
 	}
-	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
 	if state.isPreVoting && 1+state.preVotes.countVoters(membership, since) >= membership.CountQuorum() {
 		c.becomeCandidate()
 		deadline = state.waitUntil
@@ -160,7 +164,7 @@ func (c *Core) sendVoteRequests() {
 		if member.ID == c.config.ID || member.IsLearner {
 			continue
 		}
-		if state.isCandidate && !state.votes.contains(member.ID) {
+		if state.isCandidate && !state.votes.contains(member.ID) && c.canSyncVote() {
 			c.send(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
 		}
 		if state.isPreVoting {
