@@ -193,7 +193,7 @@ func (i *injector) rollBackWithRecovery(target *node, duration time.Duration) bo
 // the fault model only while a node that holds the newer writes can be reached. So until target
 // has caught up, all faults end, except that the tolerated number of nodes may be down. After a
 // promotion, the old volume may not even name the nodes that hold those writes.
-func (i *injector) rollBackUnnoticed(target *node, _ time.Duration) bool {
+func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool {
 	target, image := i.findImage(target)
 	if i.paths[pathLearnerPromoted] > 0 || !i.stopForDamage(target, 0) {
 		return false
@@ -211,8 +211,10 @@ func (i *injector) rollBackUnnoticed(target *node, _ time.Duration) bool {
 			i.killProcess(n, i.scaleTimeout(0.1))
 		}
 	}
+	// A large directory takes long to load.
+	target.stallDiskFor(drawElement(i.random, 0, duration))
 	minIndex := raft.Index(len(i.committed))
-	if !i.pollUntil(i.scaleTimeout(4), func() bool { return i.hasCaughtUp(target, minIndex) }) {
+	if !i.pollUntil(duration+i.scaleTimeout(4), func() bool { return i.hasCaughtUp(target, minIndex) }) {
 		i.reportViolation(CheckLiveness, "%v has not caught up after a rollback:%s", target, i.describeNodes())
 	}
 	i.endFaults()
