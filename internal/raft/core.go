@@ -76,7 +76,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 		state:       state,
 		stableState: state,
 		log:         newLog(SnapshotMetadata{}, config.Members),
-		restart:     &restartCheck{start: now.Raw},
+		restart:     &restartCheck{processStart: now.Raw},
 	}
 	c.renewNonce()
 	c.promise.until = now.Raw
@@ -97,7 +97,7 @@ func (c *Core) Restore(now clock.Reading, state HardState, snapshot SnapshotMeta
 	c.log.markAllStable()
 	c.log.advanceCommit(commit)
 	c.log.applied = c.log.commit
-	c.isLoaded = true
+	c.isLoaded, c.restart.start = true, now.Raw
 	c.contact.leaderlessSince = now.Raw
 	if state.IsRecovering {
 		// Recovery is stricter than the restart check.

@@ -40,6 +40,6 @@ func (c *Core) isPromiseDurable() bool {
 // before it ended (L5).
 func (c *Core) assumePromise(record PromiseRecord) {
 	if record.Term > max(c.promise.term, c.release.newest.Term) && !defect.PromiseForgotten {
-		c.promise = promise{leader: record.Leader, term: record.Term, until: c.restart.start.Add(record.Duration)}
+		c.promise = promise{leader: record.Leader, term: record.Term, until: c.restart.processStart.Add(record.Duration)}
 	}
 }

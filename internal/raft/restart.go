@@ -5,8 +5,9 @@ import "github.com/bellhaven-pay/leasekv/internal/clock"
 // restartCheck guards against a volume that was rolled back at block level, which looks like a
 // crash. Until a leader has caught it up, a restarted node compares itself with its peers.
 type restartCheck struct {
-	start    clock.Instant
-	answered nodeTimes
+	// The timeouts run from start, when the data is loaded: only then can the node ask its peers.
+	processStart, start clock.Instant
+	answered            nodeTimes
 	// intact holds those of answered that are not recovering, and best is their most up-to-date
 	// log. A recovering node cannot be elected, so waiting for its log would only delay the voter
 	// that holds the committed entries until the check has timed out.
