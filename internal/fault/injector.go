@@ -115,16 +115,18 @@ func (i *Injector) FilterOutbound(send transport.FrameFunc) transport.FrameFunc 
 // converts its sleep from the node's clock to the host's.
 func (i *Injector) WrapProcess(process func() time.Duration) func() time.Duration {
 	return func() time.Duration {
-		if i.settings.LoopLag > 0 {
-			i.laggedIterations++
-			time.Sleep(i.settings.LoopLag)
-		}
 		sleep := process()
 		if rate := max(i.settings.RawClock.GetRate(), i.settings.BootClock.GetRate()); rate > 1 {
 			sleep = time.Duration(float64(sleep) / rate)
 		}
 		if sleep > 0 && i.clock.IsRawStopped() {
 			sleep = max(sleep, minStoppedClockSleep)
+		}
+		// The lag follows process, so it separates a round's send time from its acknowledgements.
+		if lag := i.settings.LoopLag; lag > 0 {
+			i.laggedIterations++
+			time.Sleep(lag)
+			sleep -= lag
 		}
 		return sleep
 	}

@@ -140,8 +140,8 @@ func TestProcessIsLaggedAndItsSleepConverted(t *testing.T) {
 	injector := startWithSettings(t, newDataDirectory(t), Settings{LoopLag: lag, RawClock: ClockSettings{Skew: 1}})
 	start := time.Now()
 	sleep := injector.WrapProcess(func() time.Duration { return time.Second })()
-	if elapsed := time.Since(start); sleep != time.Second/2 || elapsed < lag || injector.GetStatus().Counters.LaggedIterations != 1 {
-		t.Errorf("expected a sleep of 500ms after one lag of %v, actual %v after %v", lag, sleep, elapsed)
+	if elapsed := time.Since(start); sleep != time.Second/2-lag || elapsed < lag || injector.GetStatus().Counters.LaggedIterations != 1 {
+		t.Errorf("expected a sleep of 490ms after one lag of %v, actual %v after %v", lag, sleep, elapsed)
 	}
 }
 

@@ -31,7 +31,7 @@ type Settings struct {
 	// RawClock applies to CLOCK_MONOTONIC_RAW and BootClock to CLOCK_BOOTTIME.
 	RawClock  ClockSettings `json:"raw_clock,omitzero"`
 	BootClock ClockSettings `json:"boot_clock,omitzero"`
-	// LoopLag is a sleep in every iteration of the event loop, between its reads and its writes.
+	// LoopLag is a sleep in every iteration of the event loop, directly before its writes.
 	LoopLag time.Duration `json:"loop_lag_ns,omitzero"`
 	Disk    DiskSettings  `json:"disk,omitzero"`
 	// Links apply to peer frames, hints included, and never to clients or the admin port.

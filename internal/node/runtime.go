@@ -6,7 +6,7 @@ import (
 )
 
 // processorCount is one processor for the event loop, and one for disk jobs, the admin server and
-// the garbage collector.
+// the garbage collector (journal/event-loop-wait.md).
 const processorCount = 2
 
 // ConfigureRuntime sets the Go runtime up for a process that runs one node. The environment
