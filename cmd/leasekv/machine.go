@@ -20,7 +20,8 @@ func newMachineCommand() *cobra.Command {
 		Long: `Run all nodes of one machine, in the foreground, and restart those that exit.
 
 A line that starts with "ready" is printed once each of them has loaded its data.
-A new cluster serves only after leasekv init.`,
+A new cluster serves only after leasekv init. Nodes that leasekv member adds to this machine or
+removes from it are started and stopped, without a change of the cluster file.`,
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -36,6 +37,7 @@ A new cluster serves only after leasekv init.`,
 	registerSupervisorFlags(command, &options)
 	command.Flags().StringVar(&clusterFile, "config", "", "cluster `FILE`")
 	command.Flags().StringVar(&name, "name", "", "`NAME` of this machine in the cluster file")
+	command.Flags().BoolVar(&options.IsJoining, "join", false, "this machine is not in the cluster file: wait for leasekv member to assign it nodes")
 	markFlagsRequired(command, "config", "name")
 	return command
 }

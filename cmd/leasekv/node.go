@@ -9,9 +9,9 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var (
-		options     node.Options
-		clusterFile string
-		id          uint
+		options                  node.Options
+		clusterFile, membersFile string
+		id                       uint
 	)
 	command := &cobra.Command{
 		Use:     "node --config FILE --id ID --data-dir DIR",
@@ -21,6 +21,9 @@ func newNodeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			node.ConfigureRuntime()
 			cluster, err := topology.Load(clusterFile)
+			if err == nil && membersFile != "" {
+				cluster, err = cluster.MergeMembersFile(membersFile)
+			}
 			if err != nil {
 				return err
 			}
@@ -34,6 +37,7 @@ func newNodeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&clusterFile, "config", "", "cluster `FILE`")
+	flags.StringVar(&membersFile, "members", "", "`FILE` with newer members than the cluster file, as leasekv machine keeps it")
 	flags.UintVar(&id, "id", 0, "`ID` of this node in the cluster file")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)

@@ -39,6 +39,9 @@ func NewHandler(options Options) http.Handler {
 		return h.Backend.TransferLeadership(ctx, request.Target)
 	}))
 	h.addDataRoutes()
+	if options.Members != nil {
+		h.addMemberRoutes()
+	}
 	if options.EnableFaults {
 		h.routes.Handle("GET "+faultsPath, handleQuery(h.Backend.GetFaults))
 		h.routes.Handle("POST "+faultsPath, handleCommand(h.Backend.SetFaults))

@@ -93,7 +93,7 @@ func (c *Client) ActivateShards(ctx context.Context, statuses NodeStatuses) (sha
 }
 
 func (c *Client) selectShard(statuses NodeStatuses, shard int) NodeStatuses {
-	return statuses[shard*c.cluster.ReplicaCount:][:c.cluster.ReplicaCount]
+	return statuses[c.cluster.FindShardOffset(shard):c.cluster.FindShardOffset(shard+1)]
 }
 
 func (s NodeStatuses) setInitRecords() {

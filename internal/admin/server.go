@@ -29,7 +29,9 @@ type Options struct {
 	DataDirectory string
 	EnableFaults  bool
 	Backend       Backend
-	Logger        *slog.Logger
+	// Members may be nil.
+	Members MemberBackend
+	Logger  *slog.Logger
 }
 
 // Server is a running admin server.

@@ -22,23 +22,27 @@ import (
 
 const readyTimeout = 2 * time.Minute
 
+// disabledRebalanceDelay outlasts every run, so that no handover disturbs a scenario that counts elections.
+const disabledRebalanceDelay = 24 * time.Hour
+
 // localCluster is a leasekv local that runs as a child process.
 type localCluster struct {
-	options       *Options
-	rootDirectory string // holds directory, and the copies that scenarios make
-	directory     supervisor.Directory
-	ports         *supervisor.PortRange
-	process       *supervisor.Process
-	topology      *topology.Cluster
-	admin         *admin.Client
-	injector      *injector.Injector
+	options        *Options
+	rootDirectory  string // holds directory, and the copies that scenarios make
+	directory      supervisor.Directory
+	ports          *supervisor.PortRange
+	process        *supervisor.Process
+	topology       *topology.Cluster
+	admin          *admin.Client
+	injector       *injector.Injector
+	rebalanceDelay time.Duration
 	// clockOrigin pairs the raw clock of the serving intervals with Go's monotonic clock.
 	clockOrigin clock.Instant
 	timeOrigin  time.Time
 }
 
 func startLocalCluster(ctx context.Context, options *Options) (*localCluster, error) {
-	c := &localCluster{options: options, clockOrigin: clock.System{}.Now().Raw, timeOrigin: time.Now()}
+	c := &localCluster{options: options, rebalanceDelay: disabledRebalanceDelay, clockOrigin: clock.System{}.Now().Raw, timeOrigin: time.Now()}
 	var err error
 	if c.ports, err = supervisor.ReservePorts(topology.PortsPerNode * options.ShardCount * options.ReplicaCount); err != nil {
 		return nil, err
@@ -77,7 +81,8 @@ func (c *localCluster) startSupervisor(environment []string) (err error) {
 	options := c.options
 	command := exec.Command(options.Executable, "local", "--enable-faults", "--data-dir", string(c.directory),
 		"--shards", strconv.Itoa(options.ShardCount), "--replicas", strconv.Itoa(options.ReplicaCount), "--base-port", strconv.Itoa(c.ports.BasePort),
-		"--profile", cmp.Or(options.Profile, topology.ProfileDefault), "--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease))
+		"--profile", cmp.Or(options.Profile, topology.ProfileDefault), "--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease),
+		"--rebalance-delay", c.rebalanceDelay.String())
 	command.Env = append(os.Environ(), environment...)
 	c.process, err = supervisor.StartCommand(command)
 	return err

@@ -14,7 +14,9 @@ const (
 	sendInterval = 50 * time.Millisecond
 	// retryInterval is the time after which a hint that a peer has not echoed is sent again.
 	retryInterval = 400 * time.Millisecond
-	noDeadline    = time.Duration(math.MaxInt64)
+	// fullDataSize is the size of Hint.Data at which a message takes no further hints.
+	fullDataSize = 1 << 20
+	noDeadline   = time.Duration(math.MaxInt64)
 )
 
 // Options configures a Gossip.
@@ -74,7 +76,12 @@ func (g *Gossip) GetCounters() Counters { return g.counters }
 
 // Publish records that leader won term in shard. It ignores raft.None and terms that are already known.
 func (g *Gossip) Publish(shard int, leader raft.NodeID, term raft.Term) {
-	if g.table.update(shard, Hint{Leader: leader, Term: term}) {
+	g.PublishHint(shard, Hint{Leader: leader, Term: term})
+}
+
+// PublishHint is Publish for a hint with Data.
+func (g *Gossip) PublishHint(shard int, hint Hint) {
+	if g.table.update(shard, hint) {
 		g.hasChanges = true
 	}
 }
@@ -113,7 +120,7 @@ func (g *Gossip) Receive(peer raft.NodeID, payload []byte) error {
 	g.counters.ReceivedBytes += uint64(len(payload))
 	source := g.findOrAddLink(peer)
 	for _, item := range g.message.entries {
-		g.Publish(item.shard, item.hint.Leader, item.hint.Term)
+		g.PublishHint(item.shard, item.hint)
 		source.receivedTerms[item.shard] = max(source.receivedTerms[item.shard], item.hint.Term)
 		if g.message.isRetry {
 			source.sentTerms[item.shard] = 0
@@ -159,7 +166,7 @@ func (g *Gossip) sendRound(now time.Time) {
 // updateLink sends the hints that target has not been sent, or has not echoed by its retryTime.
 func (g *Gossip) updateLink(target *link, now time.Time) {
 	isRetryDue := !target.retryTime.IsZero() && !now.Before(target.retryTime)
-	isEchoMissing := false
+	isEchoMissing, dataSize := false, 0
 	g.message = message{entries: g.message.entries[:0]}
 	for shard, hint := range g.table.hints {
 		isEchoed := target.receivedTerms[shard] >= hint.Term
@@ -169,6 +176,11 @@ func (g *Gossip) updateLink(target *link, now time.Time) {
 			g.message.entries = append(g.message.entries, entry{shard, hint})
 			g.message.isRetry = g.message.isRetry || isRetry
 			target.sentTerms[shard] = hint.Term
+			dataSize += len(hint.Data)
+		}
+		if dataSize >= fullDataSize {
+			g.sendMessage(target.peer)
+			g.message, dataSize = message{entries: g.message.entries[:0]}, 0
 		}
 		isEchoMissing = isEchoMissing || !isEchoed
 	}

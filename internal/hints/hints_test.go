@@ -193,17 +193,17 @@ func TestLostMessagesAreRepairedAndTrafficEnds(t *testing.T) {
 
 func TestHighestTermWins(t *testing.T) {
 	gossip := NewGossip(Options{ShardCount: 1})
-	for _, hint := range []Hint{{1, 4}, {2, 5}, {3, 4}, {raft.None, 9}} {
+	for _, hint := range []Hint{{1, 4, ""}, {2, 5, ""}, {3, 4, ""}, {raft.None, 9, ""}} {
 		gossip.Publish(0, hint.Leader, hint.Term)
 	}
-	if expected, actual := (Hint{2, 5}), gossip.GetTable().Get(0); actual != expected || gossip.GetTable().GetVersion() != 2 {
+	if expected, actual := (Hint{Leader: 2, Term: 5}), gossip.GetTable().Get(0); actual != expected || gossip.GetTable().GetVersion() != 2 {
 		t.Fatalf("expected %v at version 2, actual %v at version %d", expected, actual, gossip.GetTable().GetVersion())
 	}
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{2, 3}}}}))
-	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{2, 3}}, {4, Hint{2, 3}}}}))
+	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{Leader: 2, Term: 3}}}}))
+	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{Leader: 2, Term: 3}}, {4, Hint{Leader: 2, Term: 3}}}}))
 	f.Add([]byte{formatVersion + 1, 0, 0})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		gossip := NewGossip(Options{ShardCount: 4, Send: func(raft.NodeID, []byte) {}})

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	formatVersion = 1
-	minEntrySize  = 3
+	formatVersion = 2
+	minEntrySize  = 4
 )
 
 type entry struct {
@@ -18,8 +18,8 @@ type entry struct {
 	hint  Hint
 }
 
-// message is encoded as the format version, isRetry, the entry count, and the shard, leader and term
-// of each entry, all as varints.
+// message is encoded as the format version, isRetry, the entry count, and the shard, leader, term
+// and data of each entry. Numbers are varints.
 type message struct {
 	// isRetry asks the receiver to send its own hints for the same shards, even if it did so before.
 	isRetry bool
@@ -34,6 +34,7 @@ func appendMessage(buffer []byte, source *message) []byte {
 		buffer = wire.AppendUint(buffer, item.shard)
 		buffer = wire.AppendUint(buffer, item.hint.Leader)
 		buffer = wire.AppendUint(buffer, item.hint.Term)
+		buffer = wire.AppendBytes(buffer, item.hint.Data)
 	}
 	return buffer
 }
@@ -48,7 +49,7 @@ func decodeMessage(payload []byte, shardCount int, target *message) error {
 	for range reader.ReadCount(minEntrySize) {
 		shard := int(reader.ReadBounded(uint64(shardCount - 1)))
 		leader := raft.NodeID(reader.ReadBounded(math.MaxUint32))
-		target.entries = append(target.entries, entry{shard, Hint{leader, raft.Term(reader.ReadUint())}})
+		target.entries = append(target.entries, entry{shard, Hint{leader, raft.Term(reader.ReadUint()), string(reader.ReadBytes())}})
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode leader hints: %w", err)

@@ -9,6 +9,8 @@ import "github.com/bellhaven-pay/leasekv/internal/raft"
 type Hint struct {
 	Leader raft.NodeID
 	Term   raft.Term
+	// Data is empty in a leader hint. PublishHint spreads it with any Term that orders its versions.
+	Data string
 }
 
 // Table holds the hint with the highest term for each shard.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/hints"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
 	"github.com/bellhaven-pay/leasekv/internal/transport"
 )
 
@@ -20,6 +19,9 @@ type network struct {
 	gossip    *hints.Gossip
 	sendFrame transport.FrameFunc
 
+	// connectionTimes holds the start of each present connection.
+	connectionTimes map[raft.NodeID]time.Time
+
 	// message and payload are reused for every Raft message.
 	message raft.Message
 	payload []byte
@@ -30,7 +32,7 @@ type network struct {
 
 func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
-	n := &network{node: node}
+	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}}
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount: cluster.ShardCount,
 		Send:       func(peer raft.NodeID, payload []byte) { n.sendFrame(peer, transport.ChannelHints, payload) },
@@ -45,7 +47,7 @@ func newNetwork(node *node) *network {
 		ElectionTimeout: cluster.Timing.ElectionTimeout,
 		OnFrame:         receiveFrame,
 		OnConnected:     n.handleConnected,
-		OnDisconnected:  n.gossip.HandleDisconnected,
+		OnDisconnected:  n.handleDisconnected,
 		Logger:          node.logger,
 	})
 	n.sendFrame = n.transport.Send
@@ -55,38 +57,57 @@ func newNetwork(node *node) *network {
 	return n
 }
 
-// addPeers links self to the other nodes of its shard, and to its peers in the hint overlay.
-func (n *network) addPeers(cluster *topology.Cluster, self topology.Node) {
-	peers := cluster.GetShardNodes(self.Shard)
-	for _, id := range hints.ListOverlayPeers(cluster, self.ID) {
-		peer, _ := cluster.FindNode(id)
-		peers = append(peers, peer)
-	}
-	for _, peer := range peers {
-		if peer.ID != self.ID {
-			n.transport.AddPeer(transport.Peer{ID: peer.ID, Shard: peer.Shard, Address: peer.GetPeerAddress()})
-		}
-	}
-}
-
-// Send implements replica.Network.
+// Send implements replica.Network. A removed node neither sends nor receives Raft messages.
 func (n *network) Send(message *raft.Message) {
+	if n.node.members.isRemoved {
+		return
+	}
 	n.payload = raft.AppendMessage(n.payload[:0], message)
 	n.sendFrame(message.To, transport.ChannelRaft, n.payload)
 }
 
 func (n *network) handleConnected(id raft.NodeID) {
 	n.gossip.HandleConnected(id)
-	if peer, _ := n.node.options.Cluster.FindNode(id); peer.Shard == n.node.self.Shard {
+	n.node.members.gossip.HandleConnected(id)
+	n.connectionTimes[id] = time.Now()
+	if peer, found := n.node.members.view.Load().FindNode(id); !found || peer.Shard == n.node.self.Shard {
 		n.node.replica.ReportConnected(id)
 	}
 }
 
+func (n *network) handleDisconnected(id raft.NodeID) {
+	n.gossip.HandleDisconnected(id)
+	n.node.members.gossip.HandleDisconnected(id)
+	delete(n.connectionTimes, id)
+}
+
+// getConnectionAge returns 0 if there is no connection to the peer.
+func (n *network) getConnectionAge(id raft.NodeID) time.Duration {
+	if start, isConnected := n.connectionTimes[id]; isConnected {
+		return max(time.Since(start), 1)
+	}
+	return 0
+}
+
+// isShardConnected reports whether this node and the voters connected to it form a majority of several.
+func (n *network) isShardConnected() bool {
+	layout, connectedCount := n.node.members.getLayout(), 0
+	for _, member := range layout.Nodes {
+		if !member.IsLearner && n.getConnectionAge(member.ID) > 0 {
+			connectedCount++
+		}
+	}
+	return connectedCount >= max(layout.CountVoters()/2, 1)
+}
+
 func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payload []byte) {
 	var err error
-	if channel == transport.ChannelRaft {
+	switch channel {
+	case transport.ChannelRaft:
 		err = n.receiveMessage(peer, payload)
-	} else {
+	case transport.ChannelLayouts:
+		err = n.node.members.gossip.Receive(peer, payload)
+	default:
 		err = n.gossip.Receive(peer, payload)
 	}
 	if err == nil {
@@ -106,6 +127,8 @@ func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
 	if self := n.node.self.ID; n.message.From != peer || n.message.To != self {
 		return fmt.Errorf("message from node %d to node %d arrived on the connection from %d to %d", n.message.From, n.message.To, peer, self)
 	}
-	n.node.replica.Receive(&n.message)
+	if !n.node.members.isRemoved {
+		n.node.replica.Receive(&n.message)
+	}
 	return nil
 }

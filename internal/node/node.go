@@ -31,8 +31,6 @@ const (
 	// A killed process holds them until the kernel has freed its memory.
 	predecessorExitTimeout = time.Second
 	acquireRetryInterval   = 2 * time.Millisecond
-	// handoverTimeout bounds the leadership transfer of a node that is asked to stop.
-	handoverTimeout = 500 * time.Millisecond
 )
 
 // Options configure a node.
@@ -64,8 +62,11 @@ type node struct {
 	server   *server.Server
 	placer   *placer // nil without PlacesByRole
 
-	isStopping bool
-	fatalErr   error
+	members  *members
+	balancer *balancer
+	stopper  *stopper // nil until the node is asked to stop
+
+	fatalErr error
 	// closeFunctions run in reverse order, after the loop has stopped.
 	closeFunctions []func() error
 }
@@ -136,6 +137,7 @@ func (n *node) openInjector() (err error) {
 }
 
 func (n *node) bindPorts() error {
+	n.members, n.balancer = newMembers(n), newBalancer(n)
 	n.network = newNetwork(n)
 	if err := n.listen("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.Accept); err != nil {
 		return err
@@ -161,7 +163,7 @@ func (n *node) startReplica() error {
 	}
 	n.replica = replica.New(replica.Options{
 		ID:              n.self.ID,
-		Members:         cluster.GetMembers(n.self.Shard),
+		Members:         n.members.configured,
 		PreferredLeader: cluster.GetPreferredLeader(n.self.Shard),
 		Timing:          cluster.Timing,
 		IsQuorumRead:    cluster.IsQuorumRead,
@@ -184,7 +186,7 @@ func (n *node) startReplica() error {
 		DataDirectory: n.options.DataDirectory,
 		Logger:        n.logger,
 	})
-	n.network.addPeers(cluster, n.self)
+	n.members.applyView()
 	return nil
 }
 
@@ -196,6 +198,7 @@ func (n *node) startAdminServer() error {
 			DataDirectory: n.options.DataDirectory,
 			EnableFaults:  n.options.EnableFaults,
 			Backend:       adminBackend{n},
+			Members:       adminBackend{n},
 			Logger:        n.logger,
 		})
 		if err == nil {
@@ -229,7 +232,7 @@ func (n *node) runLoop(ctx context.Context) error {
 
 // process runs once in each iteration of the loop, after the reads and before the writes.
 func (n *node) process() time.Duration {
-	return min(n.replica.Process(), n.server.Process(), n.network.gossip.Process())
+	return min(n.replica.Process(), n.members.process(), n.server.Process(), n.network.gossip.Process())
 }
 
 func (n *node) handleRouteChange() {
@@ -237,25 +240,12 @@ func (n *node) handleRouteChange() {
 	if n.placer != nil {
 		n.placer.setLeader(n.replica.GetRoute().Leader == n.self.ID)
 	}
-	if leader := n.replica.GetRoute().Leader; n.isStopping && leader != raft.None && leader != n.self.ID {
-		n.loop.Stop()
-	}
+	n.balancer.scheduleCheck()
 }
 
 func (n *node) handleFatalError(err error) {
 	n.fatalErr = cmp.Or(n.fatalErr, err)
 	n.loop.Stop()
-}
-
-// beginStop stops the loop. A leader first hands over, or its shard would wait for its promises.
-func (n *node) beginStop() {
-	n.logger.Info("node is stopping")
-	if n.replica.TransferLeadership(raft.None) != nil {
-		n.loop.Stop()
-		return
-	}
-	n.isStopping = true
-	n.loop.NewTimer(n.loop.Stop).Reset(handoverTimeout)
 }
 
 func (n *node) close() error {

@@ -42,7 +42,7 @@ func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
 			Data:  bytes.Clone(reader.ReadBytes()),
 		}
 		if entry.Type == EntryMembership {
-			if _, err := decodeMembership(entry.Data); err != nil {
+			if _, err := DecodeMembership(entry.Data); err != nil {
 				reader.Fail("membership at index %d: %v", entry.Index, err)
 			}
 		}
@@ -105,7 +105,8 @@ func readMembership(reader *wire.Reader) Membership {
 	return membership
 }
 
-func decodeMembership(data []byte) (Membership, error) {
+// DecodeMembership is the inverse of EncodeMembership.
+func DecodeMembership(data []byte) (Membership, error) {
 	reader := wire.NewReader(data)
 	membership := readMembership(&reader)
 	return membership, reader.Finish()
@@ -142,3 +143,6 @@ func appendPromise(buffer []byte, record PromiseRecord) []byte {
 func readPromise(reader *wire.Reader) PromiseRecord {
 	return PromiseRecord{Leader: readNodeID(reader), Term: readTerm(reader), Duration: readPromiseDuration(reader)}
 }
+
+// EncodeMembership returns the encoding of membership that the log uses.
+func EncodeMembership(membership Membership) []byte { return appendMembership(nil, membership) }

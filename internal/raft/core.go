@@ -37,7 +37,9 @@ type Config struct {
 // Core is the consensus state of one node. It is not safe for concurrent use.
 type Core struct {
 	config Config
-	random *rand.Rand
+	// avoided lists the nodes that rank last.
+	avoided []NodeID
+	random  *rand.Rand
 	// now is the clock reading of the call in progress.
 	now clock.Reading
 	// nonce distinguishes this start, or this recovery, from all earlier ones.

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
@@ -71,11 +72,15 @@ func (c *Core) castVote(candidate NodeID) {
 // computePriority orders candidates with equal logs; lower is better. The hash spreads the
 // leaders of a failed machine over the others.
 func (c *Core) computePriority(id NodeID) uint64 {
-	if id == c.config.PreferredLeader {
+	hash := uint64(id) * 0x9e3779b97f4a7c15
+	priority := (hash^hash>>29)*0xbf58476d1ce4e5b9>>1 | 1
+	switch {
+	case slices.Contains(c.avoided, id):
+		return priority | 1<<63
+	case id == c.config.PreferredLeader:
 		return 0
 	}
-	hash := uint64(id) * 0x9e3779b97f4a7c15
-	return (hash^hash>>29)*0xbf58476d1ce4e5b9 | 1
+	return priority
 }
 
 func (c *Core) computeRank() int {

@@ -104,7 +104,7 @@ func (l *raftLog) append(entries ...Entry) {
 		l.entries = append(l.entries, entry)
 		l.offsets = append(l.offsets, l.offsets[len(l.offsets)-1]+entryOverhead+len(entry.Data))
 		if entry.Type == EntryMembership {
-			membership, err := decodeMembership(entry.Data)
+			membership, err := DecodeMembership(entry.Data)
 			if err != nil {
 				panic(fmt.Sprintf("membership at index %d passed validation but does not decode: %v", entry.Index, err))
 			}

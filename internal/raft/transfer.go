@@ -23,11 +23,13 @@ const (
 )
 
 // transfer is a handover of leadership that has not released yet, and so can still be abandoned.
-// The target first catches up to catchUpIndex. Then the leader drains: it takes no new writes
-// until the target has its whole log. It serves reads throughout.
+// The target first catches up to catchUpIndex and acknowledges firstRound, which proves that it
+// still runs. Then the leader drains: it takes no new writes until the target has its whole log.
+// It serves reads throughout.
 type transfer struct {
 	target       NodeID
 	catchUpIndex Index
+	firstRound   Round
 	isDraining   bool
 	deadline     clock.Instant
 }
@@ -43,14 +45,15 @@ func (c *Core) TransferLeadership(now clock.Reading, target NodeID) error {
 	}
 	var best *progress
 	for _, follower := range c.leader.followers {
-		if (target == None || target == follower.id) && c.isSyncing(follower) && (best == nil || follower.match > best.match) {
+		if (target == None || target == follower.id) && c.isSyncing(follower) && (best == nil || c.isBetterTarget(follower, best)) {
 			best = follower
 		}
 	}
 	if best == nil {
 		return fmt.Errorf("%w: target %d must be a voter that responds, syncs its log and is not recovering", ErrNoTransferTarget, target)
 	}
-	c.leader.transfer = transfer{target: best.id, catchUpIndex: c.log.commit, deadline: now.Raw.Add(c.config.Timing.ElectionTimeout)}
+	best.needsHeartbeat = true
+	c.leader.transfer = transfer{target: best.id, catchUpIndex: c.log.commit, firstRound: c.leader.round + 1, deadline: now.Raw.Add(c.config.Timing.ElectionTimeout)}
 	return nil
 }
 
@@ -72,7 +75,7 @@ func (c *Core) advanceTransfer() {
 		return
 	}
 	if !state.isDraining {
-		if target.match >= state.catchUpIndex {
+		if target.match >= state.catchUpIndex && target.round >= state.firstRound {
 			state.isDraining, state.deadline = true, c.now.Raw.Add(c.scaleTimeout(drainTimeoutDivisor))
 			// The response calls Advance again, after the caller has proposed its last batch.
 			target.needsHeartbeat = true

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -21,7 +23,7 @@ type endpoint struct {
 
 // directory is the server's only source of node addresses. It is immutable.
 type directory struct {
-	// shards lists the nodes of each shard, the preferred leader first.
+	// shards lists the voters of each shard, the preferred leader first.
 	shards [][]*endpoint
 	nodes  map[raft.NodeID]*endpoint
 }
@@ -37,7 +39,7 @@ func newDirectory(cluster *topology.Cluster) *directory {
 		d.nodes[node.ID] = added
 		if node.ID == cluster.GetPreferredLeader(node.Shard) {
 			d.shards[node.Shard] = append([]*endpoint{added}, d.shards[node.Shard]...)
-		} else {
+		} else if !node.IsLearner {
 			d.shards[node.Shard] = append(d.shards[node.Shard], added)
 		}
 	}
@@ -53,4 +55,13 @@ func (d *directory) findMember(shard int, id raft.NodeID) *endpoint {
 		return node
 	}
 	return nil
+}
+
+// SetCluster replaces the node addresses after a change of members. If this node has been removed,
+// it redirects every request from then on.
+func (s *Server) SetCluster(cluster *topology.Cluster) {
+	s.directory, s.slotMaps = newDirectory(cluster), slotMapCache{}
+	self := s.directory.findNode(s.self.id)
+	s.self, s.isRemoved = cmp.Or(self, s.self), self == nil
+	s.nextPollTime = time.Time{}
 }

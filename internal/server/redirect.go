@@ -16,6 +16,9 @@ const guessDelay = 100 * time.Millisecond
 
 // findOtherLeader returns the leader of this node's shard if it is known and is another node.
 func (s *Server) findOtherLeader(route replica.Route) *endpoint {
+	if s.isRemoved {
+		return s.chooseFromHint(s.self.shard)
+	}
 	leaderID := route.Leader
 	if hint := s.options.Hints.GetTable().Get(s.self.shard); hint.Term > route.Term && leaderID != s.self.id {
 		leaderID = hint.Leader
@@ -32,6 +35,10 @@ func (s *Server) chooseMaster(shard int) *endpoint {
 	if shard == s.self.shard {
 		return cmp.Or(s.findOtherLeader(s.replica.GetRoute()), s.self)
 	}
+	return s.chooseFromHint(shard)
+}
+
+func (s *Server) chooseFromHint(shard int) *endpoint {
 	hint := s.options.Hints.GetTable().Get(shard)
 	return cmp.Or(s.directory.findMember(shard, hint.Leader), s.directory.shards[shard][0])
 }

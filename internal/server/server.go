@@ -74,6 +74,7 @@ type Server struct {
 
 	// mayHoldLease saves the attempt of a lease read where CheckLease is certain to fail.
 	mayHoldLease bool
+	isRemoved    bool
 	guessCount   int
 	slotMaps     slotMapCache
 

@@ -57,7 +57,17 @@ func (i *injector) lagEventLoop(target *node, duration time.Duration) bool {
 func (i *injector) transferLeadership(target *node, _ time.Duration) bool {
 	server, successor := i.pickServer(), drawElement(i.random, raft.None, target.id)
 	// A refused transfer changes nothing.
-	server.postTask(func() { _ = server.process.replica.TransferLeadership(successor) })
+	usesRanking := i.random.drawBool(0.3)
+	if usesRanking {
+		i.changeRanking()
+	}
+	server.postTask(func() {
+		if successors := server.process.replica.ListSuccessors(); usesRanking && len(successors) > 0 {
+			successor = successors[0]
+			i.countPath(pathRankedSuccessor)
+		}
+		_ = server.process.replica.TransferLeadership(successor)
+	})
 	return server.isLeader()
 }
 

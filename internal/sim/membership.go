@@ -49,3 +49,11 @@ func (i *injector) proposeMembership(server *node) {
 		i.addNode(next)
 	}
 }
+
+// changeRanking gives each running node a ranking of its own. While a layout spreads, nodes disagree too.
+func (i *injector) changeRanking() {
+	for _, server := range i.nodes {
+		preferred, avoided := drawElement(i.random, i.nodes...).id, drawElement(i.random, i.nodes...).id
+		server.postTask(func() { server.process.replica.SetRanking(preferred, []raft.NodeID{avoided}) })
+	}
+}

@@ -19,6 +19,7 @@ const (
 	pathLearnerAdded            Path = "membership/learner-added"
 	pathLearnerPromoted         Path = "membership/learner-promoted"
 	pathMemberRemoved           Path = "membership/member-removed"
+	pathRankedSuccessor         Path = "membership/transfer-to-ranked-successor"
 	pathSnapshotOfSeveralChunks Path = "replica/snapshot-of-several-chunks"
 	pathCrashInsideDiskJob      Path = "storage/crash-inside-disk-job"
 	pathExitOnDiskError         Path = "storage/exit-on-disk-error"
@@ -40,7 +41,7 @@ func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated,
-		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathSnapshotOfSeveralChunks,
+		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRankedSuccessor, pathSnapshotOfSeveralChunks,
 		pathCrashInsideDiskJob, pathExitOnDiskError, pathExitDuringOpen, pathTornBatchTruncated, pathDamageFound, pathFileSetAside,
 	}
 	for _, kind := range []raft.EventKind{

@@ -87,12 +87,12 @@ func (s *supervisor) runNode(ctx context.Context, node topology.Node) nodeExit {
 }
 
 func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
-	command := exec.Command(s.Executable, "node", "--config", s.clusterFile,
+	command := exec.Command(s.Executable, "node", "--config", s.clusterFile, "--members", s.Directory.GetMembersFile(),
 		"--id", strconv.FormatUint(uint64(node.ID), 10), "--data-dir", s.Directory.GetNodeDirectory(node.ID))
 	if s.EnableFaults {
 		command.Args = append(command.Args, "--enable-faults")
 	}
-	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.nodes)) {
+	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.selectNodes(s.cluster.Load()))) {
 		command.Args = append(command.Args, "--place-by-role")
 	}
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.

@@ -19,6 +19,7 @@ import (
 // Directory is the path of a supervisor's data directory:
 //
 //	cluster.toml    the cluster file (RunLocal only)
+//	members.json    the layouts that have changed since the cluster was generated
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
 //	logs/           node-<id>.log and its predecessor node-<id>.log.1
@@ -102,7 +103,7 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
 	uninitializedEntryPattern = regexp.MustCompile(`^(lost\+found|init-pending|cluster\.toml\.tmp)$`)
-	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|node-\d+|.*\.toml)$`)
+	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|members\.json|node-\d+|.*\.toml)$`)
 )
 
 // checkEntries returns an error if the name of an entry does not match allowed.

@@ -37,6 +37,9 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 			err = fmt.Errorf("the options contradict %s: %w", s.clusterFile, err)
 		}
 	}
+	if err == nil {
+		cluster, err = cluster.MergeMembersFile(s.Directory.GetMembersFile())
+	}
 	if err != nil {
 		return err
 	}
@@ -102,11 +105,12 @@ func (s *supervisor) finishInitialization(ctx context.Context, statuses admin.No
 func (s *supervisor) waitUntilServing(ctx context.Context) error {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, progressInterval)
-		err := s.client.WaitUntilServing(attemptContext)
+		client := s.client.WithCluster(s.cluster.Load())
+		err := client.WaitUntilServing(attemptContext)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		s.Logger.Warn("waiting for every shard to hold a lease", "cause", s.client.GetClusterStatus(ctx).CheckServing())
+		s.Logger.Warn("waiting for every shard to hold a lease", "cause", client.GetClusterStatus(ctx).CheckServing())
 	}
 }

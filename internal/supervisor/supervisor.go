@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -23,7 +25,9 @@ type Options struct {
 	Executable   string
 	Directory    Directory
 	EnableFaults bool
-	Logger       *slog.Logger
+	// IsJoining lets RunMachine start on a machine that has no nodes yet.
+	IsJoining bool
+	Logger    *slog.Logger
 	// OnReady is called at most once, on another goroutine.
 	OnReady func(cluster *topology.Cluster)
 }
@@ -32,8 +36,12 @@ type supervisor struct {
 	Options
 	clusterFile string
 	client      *admin.Client
-	nodes       []topology.Node
-	lock        *os.File
+	// machineName is empty if the supervisor runs all machines.
+	machineName string
+	// nodes are those that it starts with, and cluster has the newest layouts.
+	nodes   []topology.Node
+	cluster atomic.Pointer[topology.Cluster]
+	lock    *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
 	processIDs sync.Map
 	isReady    atomic.Bool
@@ -46,9 +54,12 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err != nil {
 		return err
 	}
-	nodes, err := cluster.FindMachineNodes(machineName)
-	if err != nil {
+	if cluster, err = cluster.MergeMembersFile(options.Directory.GetMembersFile()); err != nil {
 		return err
+	}
+	nodes, err := cluster.FindMachineNodes(machineName)
+	if err != nil && !options.IsJoining && !slices.Contains(cluster.GetMachineNames(), machineName) {
+		return fmt.Errorf("%w; a new machine needs --join", err)
 	}
 	s, err := newSupervisor(ctx, options)
 	if err != nil {
@@ -61,7 +72,7 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 			return err
 		}
 	}
-	s.clusterFile, s.client, s.nodes = clusterFile, admin.NewClient(cluster), nodes
+	s.machineName, s.clusterFile, s.client, s.nodes = machineName, clusterFile, admin.NewClient(cluster), nodes
 	return s.runNodes(ctx, func(context.Context, admin.NodeStatuses) error { return nil })
 }
 
@@ -82,12 +93,18 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	s.cluster.Store(s.client.GetCluster())
+	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}}
 	for _, node := range s.nodes {
-		group.Go(func() error { return s.superviseNode(groupContext, node) })
+		running.startNode(groupContext, node)
 	}
 	group.Go(func() error {
 		statuses, err := s.waitForOwnNodes(groupContext)
 		if err == nil {
+			group.Go(func() error {
+				running.followMembers(groupContext)
+				return nil
+			})
 			err = finishStartup(groupContext, statuses)
 		}
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -24,12 +25,15 @@ type Cluster struct {
 	IsQuorumRead       bool
 	RequestTimeout     time.Duration
 	RequestIDRetention time.Duration
-	AllowInsecure      bool
-	Machines           []Machine
+	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
+	RebalanceDelay time.Duration
+	AllowInsecure  bool
+	Machines       []Machine
 	// Nodes is ordered by shard, then by replica.
 	Nodes []Node
-	// PreferredLeaders is indexed by shard.
+	// PreferredLeaders and Revisions are indexed by shard.
 	PreferredLeaders []raft.NodeID
+	Revisions        []Revision
 }
 
 // Machine is a failure domain. It holds at most one replica of each shard.
@@ -49,6 +53,10 @@ type Node struct {
 	// Machine, Host and ListenHost are those of the node's machine.
 	Machine, Host, ListenHost       string
 	ClientPort, PeerPort, AdminPort int
+	// A learner receives the log and does not vote. A drained node leads only if no other node can.
+	IsLearner, IsDrained bool
+	// Replaces is the member that is removed once this node votes, or raft.None.
+	Replaces raft.NodeID
 }
 
 // GetClientAddress returns the host:port that clients connect to.
@@ -88,7 +96,12 @@ func (c *Cluster) FindNode(id raft.NodeID) (Node, bool) {
 
 // GetShardNodes returns the nodes of shard. The caller must not modify them.
 func (c *Cluster) GetShardNodes(shard int) []Node {
-	return slices.Clip(c.Nodes[shard*c.ReplicaCount : (shard+1)*c.ReplicaCount])
+	return slices.Clip(c.Nodes[c.FindShardOffset(shard):c.FindShardOffset(shard+1)])
+}
+
+// FindShardOffset returns the index in Nodes of the first node of shard.
+func (c *Cluster) FindShardOffset(shard int) int {
+	return sort.Search(len(c.Nodes), func(index int) bool { return c.Nodes[index].Shard >= shard })
 }
 
 // GetMachineNodes returns the nodes on the named machine.
@@ -120,14 +133,8 @@ func (c *Cluster) GetMachineNames() []string {
 	return names
 }
 
-// GetMembers returns the initial membership of shard. Each Location is a peer address.
-func (c *Cluster) GetMembers(shard int) raft.Membership {
-	var members raft.Membership
-	for _, node := range c.GetShardNodes(shard) {
-		members = append(members, raft.Member{ID: node.ID, Location: node.GetPeerAddress()})
-	}
-	return members
-}
+// GetMembers returns the layout of shard in the form that the log stores.
+func (c *Cluster) GetMembers(shard int) raft.Membership { return c.GetLayout(shard).GetMembership() }
 
 // GetPreferredLeader returns the node that ranks first in the elections of shard.
 func (c *Cluster) GetPreferredLeader(shard int) raft.NodeID { return c.PreferredLeaders[shard] }

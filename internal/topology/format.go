@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-const settingsTemplate = `# leasekv cluster file. Every machine needs the same content.
+const settingsTemplate = `# leasekv cluster file. Every machine needs the same settings.
 format_version = %d
 
 # Data directories and peers of another cluster are refused. Never change these three values.
@@ -22,6 +22,9 @@ request_timeout = "%v"
 
 # How long the request ID of a DEBIT or CREDIT is remembered, at least.
 request_id_retention = "%v"
+
+# How long a shard's preferred leader must be caught up and stable before leadership returns to it.
+rebalance_delay = "%v"
 
 # Connections are neither encrypted nor authenticated. An address other than loopback
 # needs true here, and a network that only trusted hosts can reach.
@@ -49,7 +52,7 @@ heartbeat_interval = "%v"
 // Validated names and hosts are ASCII without escapes, so Go's quoting is valid TOML.
 func (c *Cluster) Format() []byte {
 	data := fmt.Appendf(nil, settingsTemplate, formatVersion, c.ID, c.ShardCount, c.ReplicaCount,
-		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.AllowInsecure)
+		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.RebalanceDelay, c.AllowInsecure)
 	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, c.Timing.LeaseDuration,
 		strconv.FormatFloat(c.Timing.MaxClockDrift, 'f', -1, 64), c.Timing.MaxClockPause, c.Timing.HeartbeatInterval)
 	for _, machine := range c.Machines {
@@ -59,14 +62,32 @@ func (c *Cluster) Format() []byte {
 		}
 		data = append(data, '\n')
 	}
-	data = append(data, "# The nodes of a shard are on different machines. After init, do not add, remove or renumber nodes."...)
+	data = append(data, "# The nodes of a shard are on different machines. After init, change them only with leasekv member."...)
 	for shard := range c.ShardCount {
-		data = fmt.Appendf(data, "\n[[shard]]\nindex = %d\npreferred_leader = %d\nnodes = [\n", shard, c.GetPreferredLeader(shard))
-		for _, node := range c.GetShardNodes(shard) {
-			data = fmt.Appendf(data, "  { id = %d, machine = %q, client_port = %d, peer_port = %d, admin_port = %d },\n",
-				node.ID, node.Machine, node.ClientPort, node.PeerPort, node.AdminPort)
-		}
-		data = append(data, "]\n"...)
+		data = appendShardTable(data, c.GetLayout(shard))
 	}
 	return data
+}
+
+func appendShardTable(data []byte, layout Layout) []byte {
+	data = fmt.Appendf(data, "\n[[shard]]\nindex = %d\n", layout.Shard)
+	if layout.Revision != (Revision{}) {
+		data = fmt.Appendf(data, "revision = %d\nlast_node_id = %d\n", layout.Revision.Number, layout.Revision.LastNodeID)
+	}
+	data = fmt.Appendf(data, "preferred_leader = %d\nnodes = [\n", layout.PreferredLeader)
+	for _, node := range layout.Nodes {
+		data = fmt.Appendf(data, "  { id = %d, machine = %q, client_port = %d, peer_port = %d, admin_port = %d",
+			node.ID, node.Machine, node.ClientPort, node.PeerPort, node.AdminPort)
+		if node.IsLearner {
+			data = append(data, ", learner = true"...)
+		}
+		if node.IsDrained {
+			data = append(data, ", drained = true"...)
+		}
+		if node.Replaces != 0 {
+			data = fmt.Appendf(data, ", replaces = %d", node.Replaces)
+		}
+		data = append(data, " },\n"...)
+	}
+	return append(data, "]\n"...)
 }

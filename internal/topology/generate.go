@@ -28,6 +28,7 @@ const (
 	DefaultBasePort           = 7000
 	DefaultRequestTimeout     = 1500 * time.Millisecond
 	DefaultRequestIDRetention = time.Hour
+	DefaultRebalanceDelay     = 30 * time.Second
 )
 
 // Limits of a cluster.
@@ -72,6 +73,7 @@ type Plan struct {
 	Profile            string
 	ReadMode           string
 	RequestIDRetention time.Duration
+	RebalanceDelay     time.Duration
 	AllowInsecure      bool
 	// LeaderMachine, if set, is the preferred leader of every shard that it holds.
 	LeaderMachine string
@@ -107,6 +109,7 @@ func Generate(plan Plan) (*Cluster, error) {
 	file.ClusterID = strings.ToLower(rand.Text())
 	file.ReadMode = cmp.Or(plan.ReadMode, ReadModeLease)
 	file.RequestIDRetention = cmp.Or(plan.RequestIDRetention, DefaultRequestIDRetention).String()
+	file.RebalanceDelay = cmp.Or(plan.RebalanceDelay, DefaultRebalanceDelay).String()
 	file.AllowInsecure = plan.AllowInsecure
 	file.ShardCount, file.ReplicaCount = plan.ShardCount, plan.ReplicaCount
 	for _, machine := range plan.Machines {
@@ -157,8 +160,12 @@ func (p Plan) placeNodes() []shardTable {
 	return shards
 }
 
-// CheckMatch returns an error for each non-zero field of the plan that differs from cluster.
+// CheckMatch returns an error for each non-zero field of the plan that differs from cluster. Once
+// the members have changed, it ignores the fields that only describe the first placement.
 func (p Plan) CheckMatch(cluster *Cluster) error {
+	if cluster.SumRevisions() > 0 {
+		p.Machines, p.BasePort, p.LeaderMachine = nil, 0, ""
+	}
 	failures := []error{
 		compareSetting("shard count", p.ShardCount, cluster.ShardCount),
 		compareSetting("replica count", p.ReplicaCount, cluster.ReplicaCount),
@@ -166,6 +173,7 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 		compareSetting("base port", p.BasePort, cluster.Nodes[0].ClientPort),
 		compareSetting("read mode", p.ReadMode, cluster.GetReadMode()),
 		compareSetting("request ID retention", p.RequestIDRetention, cluster.RequestIDRetention),
+		compareSetting("rebalance delay", p.RebalanceDelay, cluster.RebalanceDelay),
 	}
 	if p.Profile != "" {
 		timing, err := FindProfile(p.Profile)

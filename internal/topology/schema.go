@@ -25,6 +25,7 @@ type clusterFile struct {
 	ReadMode           string         `toml:"read_mode"`
 	RequestTimeout     string         `toml:"request_timeout"`
 	RequestIDRetention string         `toml:"request_id_retention"`
+	RebalanceDelay     string         `toml:"rebalance_delay"`
 	AllowInsecure      bool           `toml:"allow_insecure"`
 	Timing             timingTable    `toml:"timing"`
 	Machines           []machineTable `toml:"machine"`
@@ -47,6 +48,8 @@ type machineTable struct {
 
 type shardTable struct {
 	Index           int         `toml:"index"`
+	Revision        uint64      `toml:"revision"`
+	LastNodeID      int64       `toml:"last_node_id"`
 	PreferredLeader int64       `toml:"preferred_leader"`
 	Nodes           []nodeTable `toml:"nodes"`
 }
@@ -57,6 +60,9 @@ type nodeTable struct {
 	ClientPort int    `toml:"client_port"`
 	PeerPort   int    `toml:"peer_port"`
 	AdminPort  int    `toml:"admin_port"`
+	IsLearner  bool   `toml:"learner"`
+	IsDrained  bool   `toml:"drained"`
+	Replaces   int64  `toml:"replaces"`
 }
 
 // newClusterFile returns a file with the given timing and the default of every other optional key.
@@ -65,6 +71,7 @@ func newClusterFile(timing raft.Timing) clusterFile {
 		ReadMode:           ReadModeLease,
 		RequestTimeout:     DefaultRequestTimeout.String(),
 		RequestIDRetention: DefaultRequestIDRetention.String(),
+		RebalanceDelay:     DefaultRebalanceDelay.String(),
 		Timing: timingTable{
 			ElectionTimeout:   timing.ElectionTimeout.String(),
 			LeaseDuration:     timing.LeaseDuration.String(),
@@ -172,6 +179,7 @@ func (b *builder) addSettings(f *clusterFile) {
 		IsQuorumRead:       f.ReadMode == ReadModeQuorum,
 		RequestTimeout:     b.parseDuration("request_timeout", f.RequestTimeout, time.Millisecond),
 		RequestIDRetention: b.parseDuration("request_id_retention", f.RequestIDRetention, time.Second),
+		RebalanceDelay:     b.parseDuration("rebalance_delay", f.RebalanceDelay, time.Second),
 		AllowInsecure:      f.AllowInsecure,
 	}
 }
@@ -230,7 +238,13 @@ func (b *builder) addShard(shard int, table shardTable) {
 	if table.Index != shard {
 		b.reject(prefix+"index", table.Index, "must be %d, because shards are listed in order from 0", shard)
 	}
-	if len(table.Nodes) != b.cluster.ReplicaCount {
+	b.checkRange(prefix+"last_node_id", table.LastNodeID, 0, math.MaxUint32)
+	b.cluster.Revisions = append(b.cluster.Revisions, Revision{Number: table.Revision, LastNodeID: raft.NodeID(table.LastNodeID)})
+	if len(table.Nodes) > raft.MaxMemberCount {
+		b.reject(prefix+"index", table.Index, "the shard has %d nodes, and the limit is %d", len(table.Nodes), raft.MaxMemberCount)
+		return
+	}
+	if table.Revision == 0 && len(table.Nodes) != b.cluster.ReplicaCount {
 		b.reject(prefix+"index", table.Index, "the shard has %d nodes, but replica_count is %d", len(table.Nodes), b.cluster.ReplicaCount)
 		return
 	}
@@ -241,7 +255,7 @@ func (b *builder) addShard(shard int, table shardTable) {
 			b.reject(nodePrefix+"machine", node.Machine, "another replica of shard %d is on this machine", shard)
 		}
 	}
-	if !slices.ContainsFunc(table.Nodes, func(node nodeTable) bool { return node.ID == table.PreferredLeader }) {
+	if !slices.ContainsFunc(table.Nodes, func(node nodeTable) bool { return node.ID == table.PreferredLeader && !node.IsLearner }) {
 		b.reject(prefix+"preferred_leader", table.PreferredLeader, "must be the id of a node of shard %d", shard)
 	}
 	b.cluster.PreferredLeaders = append(b.cluster.PreferredLeaders, raft.NodeID(table.PreferredLeader))
@@ -257,6 +271,10 @@ func (b *builder) addNode(prefix string, shard, replica int, node nodeTable) {
 	if !found {
 		b.reject(prefix+"machine", node.Machine, "no [[machine]] table has this name")
 	}
+	b.checkRange(prefix+"replaces", node.Replaces, 0, math.MaxUint32)
+	if b.cluster.Revisions[shard].Number == 0 && (node.IsLearner || node.IsDrained || node.Replaces != 0) {
+		b.reject(prefix+"id", node.ID, "only leasekv member and leasekv drain may set learner, drained and replaces")
+	}
 	b.addPort(prefix+"client_port", endpoint{machine.Host, node.ClientPort}, node.ID)
 	b.addPort(prefix+"peer_port", endpoint{machine.Host, node.PeerPort}, node.ID)
 	b.addPort(prefix+"admin_port", endpoint{machine.Host, node.AdminPort}, node.ID)
@@ -264,11 +282,16 @@ func (b *builder) addNode(prefix string, shard, replica int, node nodeTable) {
 		ID: raft.NodeID(node.ID), Shard: shard, Replica: replica,
 		Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost,
 		ClientPort: node.ClientPort, PeerPort: node.PeerPort, AdminPort: node.AdminPort,
+		IsLearner: node.IsLearner, IsDrained: node.IsDrained, Replaces: raft.NodeID(node.Replaces),
 	})
 }
 
 func (b *builder) addPort(key string, address endpoint, id int64) {
 	b.checkRange(key, int64(address.port), 1, maxPort)
+	// A changed shard may reuse the port of a removed node that an outdated shard still lists.
+	if b.cluster.Revisions[len(b.cluster.Revisions)-1].Number > 0 {
+		return
+	}
 	if owner, found := b.portOwners[address]; found {
 		b.reject(key, address.port, "node %d already uses this port on host %s", owner, address.host)
 	}

@@ -18,6 +18,7 @@ const (
 	// ChannelRaft is accepted only from nodes of the same shard.
 	ChannelRaft
 	ChannelHints
+	ChannelLayouts
 )
 
 const (
@@ -41,7 +42,7 @@ func parseFrame(input []byte, maxPayloadSize int) (channel Channel, payload []by
 	}
 	channel, payloadSize := Channel(input[0]), binary.LittleEndian.Uint32(input[1:])
 	switch {
-	case channel < channelHello || channel > ChannelHints:
+	case channel < channelHello || channel > ChannelLayouts:
 		return 0, nil, 0, fmt.Errorf("%w: unknown channel %d, so this is not the leasekv peer protocol", wire.ErrMalformed, channel)
 	case payloadSize > uint32(maxPayloadSize):
 		return 0, nil, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", wire.ErrMalformed, payloadSize, maxPayloadSize)

@@ -42,7 +42,7 @@ func (l *link) close() {
 
 // ensureConnection dials, now or after the back-off, unless a connection exists or is in progress.
 func (l *link) ensureConnection() {
-	if l.isClosed || l.isDialing || l.current != nil || l.outgoing != nil {
+	if l.isClosed || l.isGuest() || l.isDialing || l.current != nil || l.outgoing != nil {
 		return
 	}
 	elapsed, interval := time.Since(l.lastDialTime), l.transport.getRedialInterval()
@@ -85,7 +85,7 @@ func (l *link) establish(session *session) {
 		session.close()
 		return
 	}
-	l.current = session
+	l.current, l.transport.links[l.peer.ID] = session, l
 	l.redialTimer.Stop()
 	if previous != nil {
 		previous.close()
@@ -98,6 +98,9 @@ func (l *link) detach(session *session) {
 	switch session {
 	case l.current:
 		l.current = nil
+		if l.isGuest() {
+			delete(l.transport.links, l.peer.ID)
+		}
 		l.transport.options.OnDisconnected(l.peer.ID)
 	case l.outgoing:
 		l.outgoing = nil

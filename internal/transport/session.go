@@ -89,7 +89,7 @@ func (s *session) HandleInput(input []byte) (consumed int) {
 func (s *session) handleFrame(channel Channel, payload []byte) {
 	t, peer := s.transport, &s.link.peer
 	switch {
-	case channel == ChannelHints, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
+	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
 		t.counters.ReceivedFrames++
 		t.options.OnFrame(peer.ID, channel, payload)
 	case channel == channelRefusal:
@@ -124,7 +124,7 @@ func (s *session) acceptHello(remote hello) error {
 	}
 	link := s.link
 	if link == nil {
-		link = t.links[remote.sender.ID]
+		link = t.findLink(remote.sender)
 	}
 	var expected *Peer
 	if link != nil {

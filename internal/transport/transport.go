@@ -30,7 +30,7 @@ type Identity struct {
 	ID        raft.NodeID
 }
 
-// Peer is a node to stay connected to. Each of two nodes must list the other.
+// Peer is a node to stay connected to. It need not list this node: see guest.go.
 type Peer struct {
 	ID      raft.NodeID
 	Shard   int
@@ -94,14 +94,15 @@ func (t *Transport) AddPeer(peer Peer) {
 	if peer.ID == t.options.Identity.ID {
 		panic(fmt.Sprintf("node %d cannot be its own peer", peer.ID))
 	}
-	if existing := t.links[peer.ID]; existing != nil && existing.peer == peer {
+	if existing := t.links[peer.ID]; existing != nil && (existing.peer == peer || existing.isGuest() && existing.peer.Shard == peer.Shard) {
+		existing.peer = peer
 		return
 	}
 	t.RemovePeer(peer.ID)
 	t.links[peer.ID] = newLink(t, peer)
 }
 
-// RemovePeer closes the connection to the peer and refuses new ones.
+// RemovePeer closes the connection to the peer and dials it no more.
 func (t *Transport) RemovePeer(id raft.NodeID) {
 	if link := t.links[id]; link != nil {
 		delete(t.links, id)

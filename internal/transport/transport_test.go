@@ -187,7 +187,7 @@ func TestMismatchIsRefusedAndLoggedOnBothNodes(t *testing.T) {
 	}{
 		{Identity{ClusterID: "green", ID: 2}, 1, `cluster ID \"green\" differs`},
 		{Identity{ClusterID: "blue", Shard: 3, ID: 2}, 1, "shard 3 of node 2 differs"},
-		{newIdentity(9), 1, "node ID 9 is not a peer"},
+		{newIdentity(raft.None), 1, "node ID 0 is not a peer"},
 		{newIdentity(2), 5, "node ID 5 was addressed"},
 	} {
 		acceptor, dialer := startNode(t, newIdentity(1)), startNode(t, test.dialer)
@@ -254,12 +254,13 @@ func TestFullQueueDropsFrames(t *testing.T) {
 	expectDelivery(first, second, "after the overflow")
 }
 
-func TestRemovedPeerIsRefusedUntilItIsAddedAgain(t *testing.T) {
-	first, second := startConnectedPair(t, 0, 0)
-	first.loop.Execute(func() { first.transport.RemovePeer(2) })
-	second.waitForLog("node ID 2 is not a peer")
-	first.addPeer(second.peer)
-	expectDelivery(second, first, "back")
+func TestUnlistedNodeIsAGuestUntilItDisconnects(t *testing.T) {
+	host, guest := startNode(t, newIdentity(1)), startNode(t, newIdentity(2))
+	guest.addPeer(host.peer)
+	expectDelivery(guest, host, "from the guest")
+	expectDelivery(host, guest, "to the guest")
+	guest.loop.Execute(func() { guest.transport.RemovePeer(1) })
+	host.loop.WaitUntil("the guest is forgotten", func() bool { return host.transport.GetCounters().PeerCount == 0 })
 }
 
 // A socket filter discards every packet of the remote end, as a silent partition does.

@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+const (
+	// membersPath answers GET with the layouts that have changed. With ?shard=N it answers with that
+	// shard's layout, and with ?known=N with none if N is the sum of the node's revisions.
+	membersPath   = "/v1/members"
+	rebalancePath = "/v1/rebalance"
+	stopPath      = "/v1/stop"
+
+	// discoverySampleSize is the number of nodes that DiscoverCluster asks first.
+	discoverySampleSize = 16
+	// discoveryWindow is how long DiscoverCluster waits for further responses after the first.
+	discoveryWindow = 100 * time.Millisecond
+)
+
+// MemberBackend is the part of a node that knows and changes members. Backend's rules apply.
+type MemberBackend interface {
+	// GetCluster returns the cluster with the newest committed layouts that the node knows.
+	GetCluster() *topology.Cluster
+	// ChangeLayout appends next, whose revision must follow the current one, to the leader's log.
+	ChangeLayout(ctx context.Context, next topology.Layout) error
+	// ReturnLeadership starts a transfer to the preferred leader, if that is caught up and stable.
+	ReturnLeadership(ctx context.Context) error
+	// Stop has the effect of SIGTERM.
+	Stop()
+}
+
+func (h *handler) addMemberRoutes() {
+	h.routes.HandleFunc("GET "+membersPath, h.serveLayouts)
+	h.routes.Handle("POST "+membersPath, handleCommand(h.Members.ChangeLayout))
+	h.routes.Handle("POST "+rebalancePath, handleCommand(func(ctx context.Context, _ emptyBody) error { return h.Members.ReturnLeadership(ctx) }))
+	h.routes.Handle("POST "+stopPath, handleCommand(func(context.Context, emptyBody) error {
+		h.Members.Stop()
+		return nil
+	}))
+}
+
+func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request) {
+	cluster, query := h.Members.GetCluster(), request.URL.Query()
+	var layouts []topology.Layout
+	if query.Has("shard") {
+		shard, err := strconv.Atoi(query.Get("shard"))
+		if err != nil || shard < 0 || shard >= cluster.ShardCount {
+			writeError(writer, http.StatusBadRequest, fmt.Errorf("shard %q must be between 0 and %d", query.Get("shard"), cluster.ShardCount-1))
+			return
+		}
+		layouts = append(layouts, cluster.GetLayout(shard))
+	} else if query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
+		layouts = cluster.ListChangedLayouts()
+	}
+	writeJSON(writer, http.StatusOK, cluster.NewLayoutSet(layouts))
+}
+
+// WithCluster returns a client like c for a newer version of its cluster.
+func (c *Client) WithCluster(cluster *topology.Cluster) *Client {
+	client := *c
+	client.cluster = cluster
+	return &client
+}
+
+// FetchCluster returns the client's cluster, merged with the newer layouts that node knows.
+func (c *Client) FetchCluster(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
+	return c.fetchLayouts(ctx, node, fmt.Sprintf("?known=%d", c.cluster.SumRevisions()))
+}
+
+// FetchShard is FetchCluster for the layout of node's own shard.
+func (c *Client) FetchShard(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
+	return c.fetchLayouts(ctx, node, fmt.Sprintf("?shard=%d", node.Shard))
+}
+
+func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query string) (*topology.Cluster, error) {
+	var set topology.LayoutSet
+	if err := c.sendQuery(ctx, node, membersPath+query, &set); err != nil {
+		return nil, err
+	}
+	return c.cluster.MergeSet(set)
+}
+
+// DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
+// no node responds, it returns the client's cluster and an error.
+func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error) {
+	nodes := slices.Clone(c.cluster.Nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	cluster, err := c.mergeViews(ctx, nodes[:min(len(nodes), discoverySampleSize)])
+	if err != nil && len(nodes) > discoverySampleSize {
+		cluster, err = c.mergeViews(ctx, nodes[discoverySampleSize:])
+	}
+	return cluster, err
+}
+
+func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (*topology.Cluster, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	merged, hasResponse := c.cluster, false
+	err := ForEachNode(nodes, func(node topology.Node) error {
+		view, err := c.FetchCluster(ctx, node)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			merged, hasResponse = merged.Merge(view.ListChangedLayouts()...), true
+			time.AfterFunc(discoveryWindow, cancel)
+		}
+		return err
+	})
+	if !hasResponse {
+		return merged, fmt.Errorf("no node in the cluster file responds: %w", err)
+	}
+	return merged, nil
+}
+
+// ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.
+func (c *Client) ChangeLayout(ctx context.Context, leader topology.Node, next topology.Layout) error {
+	return c.sendCommand(ctx, leader, membersPath, next)
+}
+
+// ReturnLeadership asks leader to hand over to its shard's preferred leader.
+func (c *Client) ReturnLeadership(ctx context.Context, leader topology.Node) error {
+	return c.sendCommand(ctx, leader, rebalancePath, emptyBody{})
+}
+
+// StopNode has the effect of SIGTERM. The node may exit before it responds.
+func (c *Client) StopNode(ctx context.Context, node topology.Node) error {
+	return c.sendCommand(ctx, node, stopPath, emptyBody{})
+}

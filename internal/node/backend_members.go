@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// These methods implement admin.MemberBackend.
+
+func (b adminBackend) GetCluster() *topology.Cluster { return b.node.members.view.Load() }
+
+func (b adminBackend) ChangeLayout(ctx context.Context, next topology.Layout) error {
+	view, shard := b.GetCluster(), b.node.self.Shard
+	if current := view.Revisions[shard].Number; next.Shard != shard || next.Revision.Number != current+1 {
+		return fmt.Errorf("revision %d of shard %d does not follow revision %d of shard %d", next.Revision.Number, next.Shard, current, shard)
+	}
+	if err := view.ValidateChange(next); err != nil {
+		return err
+	}
+	return b.runOperation(ctx, func(done func(error)) { done(b.node.changeLayout(next)) })
+}
+
+func (n *node) changeLayout(next topology.Layout) error {
+	if !n.replica.IsLeader() {
+		return raft.ErrNotLeader
+	}
+	membership, _ := n.replica.GetMembership()
+	logged, err := topology.DecodeLayout(n.self.Shard, membership)
+	if err != nil {
+		return err
+	}
+	if next.Revision.Number <= logged.Revision.Number {
+		return fmt.Errorf("revision %d is already in the log", logged.Revision.Number)
+	}
+	if next.FindNode(n.self.ID) == nil {
+		if err := n.balancer.handOver(func(successor topology.Node) bool { return next.FindNode(successor.ID) != nil }); err != nil {
+			return fmt.Errorf("the leader must hand over before it is removed, but %w", err)
+		}
+		return fmt.Errorf("%w: the leader is handing over before it is removed", raft.ErrMembershipNotReady)
+	}
+	next.Revision.LastNodeID = max(next.GetLastNodeID(), logged.GetLastNodeID())
+	return n.replica.ChangeMembership(next.GetMembership())
+}
+
+func (b adminBackend) ReturnLeadership(ctx context.Context) error {
+	return b.runOperation(ctx, func(done func(error)) { done(b.node.balancer.returnLeadership()) })
+}
+
+func (b adminBackend) Stop() { b.node.loop.Post(b.node.beginStop) }

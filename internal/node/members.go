@@ -1,0 +1,145 @@
+package node
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/hints"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/transport"
+)
+
+// members keeps the node's view of the cluster current. The view starts as the cluster file. A node
+// publishes each layout that its own log commits, and adopts the newer layouts that others publish.
+type members struct {
+	node *node
+	// view is also read by the admin server's goroutines.
+	view atomic.Pointer[topology.Cluster]
+	// gossip spreads layouts as hints: Term is the revision and Data the encoded membership.
+	gossip        *hints.Gossip
+	gossipVersion uint64
+
+	// configured is the replica's membership while its log has none.
+	configured raft.Membership
+	// newest identifies the newest membership in the log, of which logged is the layout.
+	newest      *raft.Member
+	logged      topology.Layout
+	isCommitted bool
+
+	peers     map[raft.NodeID]bool
+	isRemoved bool
+}
+
+func newMembers(n *node) *members {
+	cluster := n.options.Cluster
+	m := &members{node: n, configured: cluster.GetMembers(n.self.Shard), logged: cluster.GetLayout(n.self.Shard), isCommitted: true}
+	m.newest = &m.configured[0]
+	m.view.Store(cluster)
+	m.gossip = hints.NewGossip(hints.Options{
+		ShardCount: cluster.ShardCount,
+		Send:       func(peer raft.NodeID, payload []byte) { n.network.sendFrame(peer, transport.ChannelLayouts, payload) },
+	})
+	return m
+}
+
+// getLayout returns the newest committed layout of this node's shard that it knows.
+func (m *members) getLayout() topology.Layout { return m.view.Load().GetLayout(m.node.self.Shard) }
+
+// process runs in every iteration of the loop. Memberships are immutable, so an address identifies one.
+func (m *members) process() time.Duration {
+	if membership, isCommitted := m.node.replica.GetMembership(); &membership[0] != m.newest || isCommitted != m.isCommitted {
+		m.newest, m.isCommitted = &membership[0], isCommitted
+		m.handleLoggedMembership(membership)
+	}
+	if version := m.gossip.GetTable().GetVersion(); version != m.gossipVersion {
+		m.gossipVersion = version
+		m.adoptLayouts()
+	}
+	return m.gossip.Process()
+}
+
+func (m *members) handleLoggedMembership(membership raft.Membership) {
+	layout, err := topology.DecodeLayout(m.node.self.Shard, membership)
+	if err != nil {
+		m.node.logger.Error("the membership in the log has no valid layout", "error", err)
+		return
+	}
+	m.logged = layout
+	if m.isCommitted && m.newest != &m.configured[0] {
+		m.gossip.PublishHint(layout.Shard, hints.Hint{
+			Leader: layout.PreferredLeader, Term: raft.Term(layout.Revision.Number), Data: string(raft.EncodeMembership(membership)),
+		})
+	}
+	m.updatePeers()
+}
+
+func (m *members) adoptLayouts() {
+	view := m.view.Load()
+	var layouts []topology.Layout
+	for shard, revision := range view.Revisions {
+		hint := m.gossip.GetTable().Get(shard)
+		if uint64(hint.Term) <= revision.Number {
+			continue
+		}
+		membership, encodingErr := raft.DecodeMembership([]byte(hint.Data))
+		layout, err := topology.DecodeLayout(shard, membership)
+		if err = cmp.Or(encodingErr, err); err != nil {
+			m.node.logger.Warn("ignoring an invalid layout", "layout_shard", shard, "revision", hint.Term, "error", err)
+			continue
+		}
+		layouts = append(layouts, layout)
+	}
+	if merged := view.Merge(layouts...); merged != view {
+		m.view.Store(merged)
+		m.node.server.SetCluster(merged)
+		m.applyView()
+	}
+}
+
+// applyView adjusts the links and the ranking to the view. The first view contains this node and IDs
+// are never reused, so a later view without it proves that its removal is committed.
+func (m *members) applyView() {
+	n, layout := m.node, m.getLayout()
+	if layout.FindNode(n.self.ID) == nil && !m.isRemoved {
+		m.isRemoved = true
+		n.logger.Warn("this node has been removed from its shard, and only redirects clients", "revision", layout.Revision.Number)
+	}
+	var drained []raft.NodeID
+	for _, member := range layout.Nodes {
+		if member.IsDrained {
+			drained = append(drained, member.ID)
+		}
+	}
+	n.replica.SetRanking(layout.PreferredLeader, drained)
+	m.updatePeers()
+	n.balancer.scheduleCheck()
+}
+
+// updatePeers links this node to the members of its shard, including those of a membership that is
+// not committed yet, and to its peers in the hint overlay.
+func (m *members) updatePeers() {
+	view, self, links := m.view.Load(), m.node.self, m.node.network.transport
+	nodes := view.GetShardNodes(self.Shard)
+	if m.logged.Revision.Number > view.Revisions[self.Shard].Number {
+		nodes = append(nodes, m.logged.Nodes...)
+	}
+	for _, id := range hints.ListOverlayPeers(view, self.ID) {
+		peer, _ := view.FindNode(id)
+		nodes = append(nodes, peer)
+	}
+	peers := map[raft.NodeID]bool{}
+	for _, peer := range nodes {
+		if peer.ID != self.ID && !peers[peer.ID] {
+			peers[peer.ID] = true
+			links.AddPeer(transport.Peer{ID: peer.ID, Shard: peer.Shard, Address: peer.GetPeerAddress()})
+		}
+	}
+	for id := range m.peers {
+		if !peers[id] {
+			links.RemovePeer(id)
+		}
+	}
+	m.peers = peers
+}

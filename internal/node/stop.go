@@ -1,0 +1,68 @@
+package node
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+const (
+	// stopTimeout bounds the handover and the redirects of a node that is asked to stop.
+	stopTimeout       = 2 * time.Second
+	stopCheckInterval = 5 * time.Millisecond
+	// clientQuietTime is the time without a redirect after which the clients are taken to have left.
+	// Closing a connection earlier would leave the outcome of the writes in its socket unknown.
+	clientQuietTime = 100 * time.Millisecond
+)
+
+// stopper ends a node without an outage. A leader hands over, or its shard would wait for its
+// promises. It then votes for its successor, and redirects its clients until they have left.
+type stopper struct {
+	node     *node
+	timer    *eventloop.Timer
+	deadline time.Time
+	hasLed   bool
+	// activityTime is when the node last had no successor or redirected a request.
+	activityTime  time.Time
+	redirectCount uint64
+}
+
+func (n *node) beginStop() {
+	if n.stopper != nil {
+		return
+	}
+	n.logger.Info("node is stopping")
+	n.stopper = &stopper{node: n, deadline: time.Now().Add(stopTimeout), activityTime: time.Now(), redirectCount: n.server.GetCounters().Redirects}
+	n.stopper.timer = n.loop.NewTimer(n.stopper.advance)
+	n.stopper.advance()
+}
+
+func (s *stopper) advance() {
+	if now := time.Now(); now.After(s.deadline) || !s.isNeeded(now) {
+		s.node.loop.Stop()
+	} else {
+		s.timer.Reset(stopCheckInterval)
+	}
+}
+
+func (s *stopper) isNeeded(now time.Time) bool {
+	n := s.node
+	hasPeers := n.network.isShardConnected()
+	if n.replica.IsLeader() {
+		// Without a successor the check is repeated, because a follower may be about to catch up.
+		_ = n.balancer.handOver(func(topology.Node) bool { return true })
+		s.hasLed, s.activityTime = true, now
+		return hasPeers
+	}
+	if s.hasLed && hasPeers && n.replica.GetRoute().Leader == raft.None {
+		s.activityTime = now
+		return true
+	}
+	counters := n.server.GetCounters()
+	if counters.Redirects != s.redirectCount {
+		s.redirectCount, s.activityTime = counters.Redirects, now
+	}
+	return counters.ConnectedClients > 0 && now.Sub(s.activityTime) < clientQuietTime
+}

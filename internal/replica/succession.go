@@ -1,0 +1,14 @@
+package replica
+
+import "github.com/bellhaven-pay/leasekv/internal/raft"
+
+// SetRanking sets the node that ranks first in elections and transfers, and those that rank last.
+func (r *Replica) SetRanking(preferred raft.NodeID, avoided []raft.NodeID) {
+	r.core.SetRanking(preferred, avoided)
+}
+
+// ListSuccessors returns the voters that could take over from this leader at once, best rank first.
+func (r *Replica) ListSuccessors() []raft.NodeID { return r.core.ListSuccessors(r.options.Clock.Now()) }
+
+// IsLeader reports whether this node leads, also while it takes over or hands over.
+func (r *Replica) IsLeader() bool { return r.core.IsLeader() }

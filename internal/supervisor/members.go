@@ -1,0 +1,104 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+const (
+	membersFileName    = "members.json"
+	memberPollInterval = 500 * time.Millisecond
+	// removalDelay is the time for which a removed node still redirects its clients.
+	removalDelay = 2 * time.Second
+)
+
+// GetMembersFile returns the path of the layouts that the supervisor has learned from the nodes.
+func (d Directory) GetMembersFile() string { return d.joinPath(membersFileName) }
+
+// nodeSet starts and stops node processes as the members change.
+type nodeSet struct {
+	*supervisor
+	group         *errgroup.Group
+	stopFunctions map[raft.NodeID]context.CancelFunc
+}
+
+// selectNodes returns the nodes of cluster that this supervisor runs.
+func (s *supervisor) selectNodes(cluster *topology.Cluster) []topology.Node {
+	if s.machineName == "" {
+		return cluster.Nodes
+	}
+	return cluster.GetMachineNodes(s.machineName)
+}
+
+func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
+	nodeContext, stop := context.WithCancel(ctx)
+	s.stopFunctions[node.ID] = stop
+	s.group.Go(func() error {
+		if err := s.superviseNode(nodeContext, node); nodeContext.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+// followMembers polls the nodes for new layouts until ctx is done. It alternates between its own
+// nodes and all nodes, so it also works while it has none, or only nodes that are cut off.
+func (s *nodeSet) followMembers(ctx context.Context) {
+	var lastWarningTime time.Time
+	for asksOwnNode := true; ctx.Err() == nil; asksOwnNode = !asksOwnNode {
+		current := s.cluster.Load()
+		client, nodes := s.client.WithCluster(current), s.selectNodes(current)
+		if !asksOwnNode || len(nodes) == 0 {
+			nodes = current.Nodes
+		}
+		next, err := client.FetchCluster(ctx, nodes[rand.IntN(len(nodes))])
+		if err != nil && len(s.stopFunctions) == 0 {
+			next, err = client.DiscoverCluster(ctx)
+		} else if err != nil {
+			next, err = current, nil // The next poll asks another node.
+		}
+		if err == nil && next != current {
+			err = s.applyCluster(ctx, next)
+		}
+		if err != nil && ctx.Err() == nil && time.Since(lastWarningTime) >= progressInterval {
+			lastWarningTime = time.Now()
+			s.Logger.Warn("cannot update the members", "cause", err)
+		}
+		sleepUntilDone(ctx, memberPollInterval)
+	}
+}
+
+// applyCluster saves the layouts first, because a new node reads its own ports from them.
+func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) error {
+	err := cluster.SaveMembersFile(s.Directory.GetMembersFile())
+	if err == nil && s.machineName == "" {
+		err = cluster.UpdateClusterFile(s.clusterFile)
+	}
+	if err = errors.Join(err, s.lock.Sync()); err != nil {
+		return err
+	}
+	s.cluster.Store(cluster)
+	nodes := s.selectNodes(cluster)
+	for id, stop := range s.stopFunctions {
+		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.ID == id }) {
+			s.Logger.Info("stopping a removed node; its directory may be deleted", "node", id, "data_dir", s.Directory.GetNodeDirectory(id))
+			time.AfterFunc(removalDelay, stop)
+			delete(s.stopFunctions, id)
+		}
+	}
+	for _, node := range nodes {
+		if s.stopFunctions[node.ID] == nil {
+			s.Logger.Info("starting a new node", "node", node.ID, "shard", node.Shard)
+			s.startNode(ctx, node)
+		}
+	}
+	return nil
+}
