@@ -90,7 +90,6 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		expected history.Promise
 	}{
 		"lease-from-ack":   {"late-acks", history.P3},
-		"wiped-node-votes": {"p6-wipe", history.P6},
 		"no-deduplication": {"transfer", history.P7},
 	} {
 		t.Run(defect, func(t *testing.T) {

@@ -146,10 +146,20 @@ func loseWrites(description string, change diskChange) func(*script) {
 		s.endFault(down)
 		// A restarted node may wait for up to two election timeouts before it votes.
 		s.forbidAnswers(history.P6, 3, append([]topology.Node{victim}, laggards...)...)
+		// The laggards can enter a new term only with the victim's support.
+		holderTerm, laggardTerm := s.findHighestTerm(holders), s.findHighestTerm(laggards)
+		s.recordExpectation(history.P6, laggardTerm <= holderTerm, "node %d supports no election; the nodes that lack writes went from term %d to %d", victim.ID, holderTerm, laggardTerm)
 		s.endFault(cut)
 		s.waitUntilHealthy(s.shard)
 		s.holdFault(0.2, receiveLeadership(), victim)
 	}
+}
+
+func (s *script) findHighestTerm(nodes []topology.Node) (term raft.Term) {
+	for _, node := range nodes {
+		term = max(term, s.getStatus(node).Replica.Term)
+	}
+	return term
 }
 
 // inlineExecutor runs disk jobs at once, and their callbacks when drained.

@@ -239,9 +239,9 @@ func (s *script) waitForDeposal(leaders ...topology.Node) {
 	s.forbidAnswers(history.P4, 1.2, leaders...)
 }
 
-func (s *script) recordExpectation(isMet bool, format string, values ...any) {
+func (s *script) recordExpectation(promise history.Promise, isMet bool, format string, values ...any) {
 	if s.err == nil && s.ctx.Err() == nil {
-		expectation := history.Expectation{Time: s.readClock(), Shard: s.shard, Description: fmt.Sprintf(format, values...), IsMet: isMet}
+		expectation := history.Expectation{Promise: promise, Time: s.readClock(), Shard: s.shard, Description: fmt.Sprintf(format, values...), IsMet: isMet}
 		s.updateRun(func(run *history.Run) { run.Expectations = append(run.Expectations, expectation) })
 	}
 }
@@ -252,5 +252,5 @@ func (s *script) expectNoElection() {
 	s.endAllFaults()
 	s.waitUntilHealthy(s.shard)
 	s.findRoles()
-	s.recordExpectation(s.term == term, "node %d keeps leading in term %d; node %d leads in term %d", leader, term, s.leader.ID, s.term)
+	s.recordExpectation(history.Expectations, s.term == term, "node %d keeps leading in term %d; node %d leads in term %d", leader, term, s.leader.ID, s.term)
 }

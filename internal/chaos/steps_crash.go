@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -95,7 +96,7 @@ func returnWithHighTerm(s *script) {
 	s.waitUntilHealthy(s.shard)
 	s.sleepTimeouts(0.2)
 	s.findRoles()
-	s.recordExpectation(s.term == raisedTerm+1, "one election follows term %d; the term is %d", raisedTerm, s.term)
+	s.recordExpectation(history.Expectations, s.term == raisedTerm+1, "one election follows term %d; the term is %d", raisedTerm, s.term)
 }
 
 func stallDisks(s *script) {
@@ -109,7 +110,7 @@ func stallDisks(s *script) {
 	for deadline := s.readClock() + max(s.scaleTimeout(2), 10*time.Second); s.err == nil && s.leader == stalled && s.readClock() < deadline; s.findRoles() {
 		s.sleepTimeouts(0.1)
 	}
-	s.recordExpectation(s.leader != stalled, "node %d, whose disk is stalled, hands over its leadership", stalled.ID)
+	s.recordExpectation(history.Expectations, s.leader != stalled, "node %d, whose disk is stalled, hands over its leadership", stalled.ID)
 }
 
 func failDisks(s *script) {

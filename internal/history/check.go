@@ -153,7 +153,7 @@ func (r *Report) checkScenario() {
 	}
 	for _, expectation := range r.Run.Expectations {
 		if !expectation.IsMet {
-			r.addFinding(Expectations, Violated, expectation.Shard, expectation.Time, "expected that %s", expectation.Description)
+			r.addFinding(expectation.Promise, Violated, expectation.Shard, expectation.Time, "expected that %s", expectation.Description)
 		}
 	}
 }
@@ -170,6 +170,7 @@ func (r *Report) summarizeEvidence() {
 		}
 	}
 	gap := r.LongestGap
+	expectations := slices.DeleteFunc(slices.Clone(run.Expectations), func(e Expectation) bool { return e.Promise != Expectations })
 	r.setEvidence(P1, totals.writes > 0, "%d writes on %d sampled keys; %d other keys read back", totals.writes, totals.keys, run.Load.ReadBackKeyCount)
 	r.setEvidence(P2, totals.reads > 0, "%d sampled reads, %d of them probes; %d other answers", totals.reads, totals.probeAnswers, run.Load.CheckedAnswerCount)
 	r.setEvidence(P3, run.HasServingIntervals, "%d serving intervals", intervalCount)
@@ -178,7 +179,7 @@ func (r *Report) summarizeEvidence() {
 	r.setEvidence(P6, diskFaultCount > 0, "%d replaced directories; %d probes of nodes that lacked writes", diskFaultCount, totals.excludedProbes[P6])
 	r.setEvidence(P7, totals.repeatedDebits > 0, "%d repeated request IDs on sampled keys, %d on others", totals.repeatedDebits, run.Load.DuplicateCount)
 	r.setEvidence(Validity, true, "%d injected faults", len(run.Faults))
-	r.setEvidence(Expectations, len(run.Expectations) > 0, "%d expectations", len(run.Expectations))
+	r.setEvidence(Expectations, len(expectations) > 0, "%d expectations", len(expectations))
 	if !run.HasServingIntervals {
 		r.GetVerdict(P3).Evidence = "needs lease reads and all nodes on this host"
 	}

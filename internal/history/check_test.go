@@ -212,7 +212,8 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 		"interrupted scenario": {func(s *sample) { s.Errors = []string{"interrupted"} }, failures{Validity: Inconclusive}},
 		"slow load":            {func(s *sample) { s.Load.Reads.Rate = 10 }, failures{Validity: Inconclusive}},
 		"no operations":        {func(s *sample) { s.operations = nil }, failures{P5: Violated, Validity: Inconclusive}},
-		"unmet expectation":    {func(s *sample) { s.Expectations = []Expectation{{}} }, failures{Expectations: Violated}},
+		"unmet expectation":    {func(s *sample) { s.Expectations = []Expectation{{Promise: Expectations}} }, failures{Expectations: Violated}},
+		"wiped node votes":     {func(s *sample) { s.Expectations = []Expectation{{Promise: P6}} }, failures{P6: Violated}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newValidSample()

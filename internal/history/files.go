@@ -123,6 +123,8 @@ func parseRun(data []byte) (*Run, error) {
 		return nil, fmt.Errorf("a fault names a shard outside 0 to %d", len(run.Shards)-1)
 	case slices.ContainsFunc(run.Exclusions, func(e Exclusion) bool { return isUnknownShard(e.Shard) || e.Promise != P4 && e.Promise != P6 }):
 		return nil, fmt.Errorf("an exclusion names a shard outside 0 to %d, or a promise other than P4 and P6", len(run.Shards)-1)
+	case slices.ContainsFunc(run.Expectations, func(e Expectation) bool { return e.Promise != P6 && e.Promise != Expectations }):
+		return nil, fmt.Errorf("an expectation names a promise other than %s and %s", P6, Expectations)
 	case slices.ContainsFunc(run.Failovers, func(row FailoverRow) bool { return len(row.Gaps) == 0 }):
 		return nil, errors.New("a failover row has no trials")
 	}

@@ -95,6 +95,8 @@ type Exclusion struct {
 
 // Expectation is a scenario's own assertion, such as that a short pause causes no election.
 type Expectation struct {
+	// Promise is P6 or Expectations.
+	Promise     Promise       `json:"promise"`
 	Time        time.Duration `json:"time_ns"`
 	Shard       int           `json:"shard"`
 	Description string        `json:"description"`
