@@ -73,6 +73,16 @@ func TestRatesWarmUpAndBursts(t *testing.T) {
 	})
 }
 
+func TestBurstOfLargeValuesExceedsOneWrite(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(startMockCluster(t, 1, true, nil), DriverLoop)
+	options.ValueSize, options.KeyCount, options.WriteRate = MaxValueSize, 2000, 0
+	options.BurstSize, options.BurstInterval = 500, options.Duration*3/4
+	if actual := runCleanLoad(t, options).Writes.Count; actual != int64(options.BurstSize) {
+		t.Errorf("expected %d writes, actual %d", options.BurstSize, actual)
+	}
+}
+
 func TestSecondRunReusesKeys(t *testing.T) {
 	t.Parallel()
 	mock := startMockCluster(t, 2, true, nil)

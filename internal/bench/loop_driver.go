@@ -22,6 +22,7 @@ const (
 	// readConnectionFraction of Options.ConnectionCount carry reads, if there are reads and writes.
 	readConnectionFraction = 0.5
 	monitorInterval        = 50 * time.Millisecond
+	deferralDelay          = 20 * time.Microsecond
 	connectTimeout         = 30 * time.Second
 	// spareProcessorCount lets probes and progress reports run while every loop holds a processor.
 	spareProcessorCount = 2
@@ -37,6 +38,7 @@ type loopDriver struct {
 
 	isRunning    bool
 	pendingCount int
+	deferred     queue[*pipeline]
 	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
 	issued      []request
 	argument    []byte // scratch space for a value or request ID
@@ -177,8 +179,16 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 		req := &d.issued[index]
 		d.routes[req.shard].pipelines[req.op].submitRequest(req, now)
 	}
+	for range d.deferred.count {
+		p := *d.deferred.pop()
+		p.isDeferred = false
+		p.dispatchRequests()
+	}
 	if len(d.issued) > 0 {
 		return 0 // a sleep would begin only after the writes
+	}
+	if d.deferred.count > 0 {
+		return min(next-now, deferralDelay)
 	}
 	if next == never && d.pendingCount == 0 && now >= d.load.getEndTime() {
 		d.loop.Stop()

@@ -11,6 +11,8 @@ import (
 const (
 	// pipelinedWindow bounds the unanswered requests of a pipelined connection.
 	pipelinedWindow = 4096
+	// maxUnsentSize bounds the bytes of one write, so that a burst of large values does not delay the reads.
+	maxUnsentSize = 32 << 10
 	// maxDialCount bounds a pipeline's concurrent dials, which must fit in the server's listen queue.
 	maxDialCount = 16
 )
@@ -32,6 +34,7 @@ type pipeline struct {
 	// activeCount includes dialingCount and excludes retired connections.
 	targetCount, activeCount, dialingCount int
 
+	isDeferred   bool // is in driver.deferred
 	backOffTimer *eventloop.Timer
 	refusalCount int // back-off periods since the last answer
 }
@@ -72,6 +75,9 @@ func (p *pipeline) dispatchRequests() {
 		case c.isRetired:
 		case c.isSilent():
 			// Its next reply makes it available again.
+		case c.socket.CountUnsent() >= maxUnsentSize:
+			p.deferDispatch()
+			return
 		case p.retries.count > 0:
 			c.sendRequest(p.retries.pop())
 		default:
@@ -81,6 +87,14 @@ func (p *pipeline) dispatchRequests() {
 			p.available.pop()
 			c.isAvailable = false
 		}
+	}
+}
+
+// deferDispatch continues the dispatch after the loop's next write.
+func (p *pipeline) deferDispatch() {
+	if !p.isDeferred {
+		p.isDeferred = true
+		p.driver.deferred.push(p)
 	}
 }
 
