@@ -1,0 +1,39 @@
+# A generator that is not the bottleneck
+
+## Problem
+
+An open-loop generator's own lag is part of every latency that it reports. It must send 4,250,000 checked requests a second on 8 CPUs.
+
+All figures are from runs of 3 to 4 s against 64 x 5 nodes on a 32-CPU virtual machine that other work kept busy (load average 70 to 130),
+with the generator on CPUs 0-7 at a raised priority. Variants alternated. The figures rank the variants; they are not results of leasekv.
+
+## Design
+
+Each thread runs one event loop and owns whole shards, so a shard needs two connections and not two for each thread, and requests that
+are due together share one send. There is no batching timer: a busier loop makes larger batches by itself. Shards are dealt out by
+weight, because the busiest key alone has 6% of the load. Each thread draws only its own keys, from an alias table.
+
+## Changes, each by itself
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| Load the checker's state for a whole batch in one loop, so that the cache misses overlap | ten times peak | lag p50 0.32, 0.29 ms | 0.18, 0.19 ms |
+| Pin each loop to one CPU | ten times peak | lag p99 3.8, 3.7, 4.3 ms | 1.0, 1.0, 0.8 ms |
+| The same | peak | lag p99 1.3, 1.0, 1.0 ms | 0.3, 0.5, 1.4 ms |
+| At most 32 KiB in one send | bursts of 5,000 values of 4 KiB | read p99.9 35, 27, 29 ms | 6.1, 3.9, 4.6 ms |
+
+Wrong guess: the 4 ms tail was first blamed on the other work alone. Pinning removed most of it with that work still running, which points
+to two loops sharing a CPU. The first change was found with `perf`: after the kernel's wake-ups, the largest item was the function that
+loads the floor. Without the raised priority, the other work left the generator 2 to 3 of its 8 CPUs and its lag reached seconds; the
+report warns about such a run.
+
+## Through the Go client
+
+| Variant, at peak | Reads answered | Read p50 | Read p99 |
+|---|---|---|---|
+| A goroutine and a context for each pending request (at normal priority; two runs) | 26,000 and 83,000/s | failed | failed |
+| `Submit`, paced by 8 goroutines | 400,000/s | 5.3 ms | 12.0 ms |
+| `Submit`, paced by 2 goroutines (chosen) | 400,000/s | 0.31 ms | 2.2 ms |
+
+The first variant never recovered once a backlog had formed. It remains for etcd, whose client only blocks. A pacer sleeps in a system
+call and keeps its processor meanwhile, so one pacer for each CPU starves the client's readers.
