@@ -1,0 +1,64 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func newRestoreCommand() *cobra.Command {
+	var (
+		flags          copyFlags
+		inputDirectory string
+		shards         []int
+	)
+	command := &cobra.Command{
+		Use:   "restore --input DIR",
+		Short: "Load a backup into a running cluster that holds no data",
+		Long: `Verify a backup, and load it into a running cluster that holds no data.
+
+Start the cluster with leasekv machine or leasekv local. It needs no init, and may have any
+number of shards and replicas. Each shard starts a new epoch, and serves one election timeout
+after it has its data. Restore never overwrites a key or a request ID.`,
+		Example: "  leasekv restore --config cluster.toml --input /backups/monday",
+		Args:    cobra.NoArgs,
+		PreRunE: rejectExplicitZeros,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options, err := flags.newOptions(command)
+			if err != nil {
+				return err
+			}
+			if err := checkShards(options.Client.GetCluster(), shards); err != nil {
+				return err
+			}
+			source, err := openBackup(command, inputDirectory)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
+			defer cancel()
+			startTime := time.Now()
+			if err = source.Restore(ctx, options, shards); err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
+			}
+			return err
+		},
+	}
+	flags.registerCopyFlags(command)
+	command.Flags().StringVar(&inputDirectory, "input", "", "`DIR` of the backup")
+	command.Flags().IntSliceVar(&shards, "shard", nil, "restore only these shards of the running cluster (default all)")
+	markFlagsRequired(command, "input")
+	return command
+}
+
+func checkShards(cluster *topology.Cluster, shards []int) error {
+	for _, shard := range shards {
+		if err := checkShard(cluster, shard); err != nil {
+			return err
+		}
+	}
+	return nil
+}

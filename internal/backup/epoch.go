@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// maxQueriedShardCount is the number of shards that are queried or fenced at a time.
+const maxQueriedShardCount = 64
+
+// epochOrigin is the time from which epochs count minutes.
+var epochOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Member is one node of a shard, with either its inventory or the reason why that is unknown.
+type Member struct {
+	Node      topology.Node
+	Inventory replica.Inventory
+	Err       error
+}
+
+func queryMembers(ctx context.Context, client *admin.Client, nodes []topology.Node) []Member {
+	members := make([]Member, len(nodes))
+	byID := map[raft.NodeID]*Member{}
+	for index, node := range nodes {
+		byID[node.ID] = &members[index]
+	}
+	_ = admin.ForEachNode(nodes, func(node topology.Node) error { // Failures are in Member.Err.
+		inventory, err := client.GetInventory(ctx, node)
+		*byID[node.ID] = Member{node, inventory, err}
+		return nil
+	})
+	return members
+}
+
+func listNodes(members []Member) (nodes []topology.Node) {
+	for _, member := range members {
+		nodes = append(nodes, member.Node)
+	}
+	return nodes
+}
+
+// chooseEpoch returns an epoch above those of members. It follows the wall clock where it can,
+// so that it also exceeds an epoch that only unreachable nodes or old disks remember.
+func chooseEpoch(members []Member, now time.Time) raft.Epoch {
+	epoch := raft.Epoch(max(1, now.Sub(epochOrigin)/time.Minute))
+	for _, member := range members {
+		epoch = max(epoch, member.Inventory.Status.Epoch+1)
+	}
+	return epoch
+}
+
+// fenceMembers ends the current epoch on all of members, and returns the new one.
+func fenceMembers(ctx context.Context, client *admin.Client, members []Member, requiresNoData bool) (raft.Epoch, error) {
+	epoch := chooseEpoch(members, time.Now())
+	requests := map[raft.NodeID]replica.FenceRequest{}
+	for _, member := range members {
+		requests[member.Node.ID] = replica.FenceRequest{Epoch: epoch, DirectoryID: member.Inventory.Status.DirectoryID, RequiresNoData: requiresNoData}
+	}
+	return epoch, admin.ForEachNode(listNodes(members), func(node topology.Node) error { return client.Fence(ctx, node, requests[node.ID]) })
+}
+
+// waitForEpoch waits until shard serves in epoch, and its members that respond hold the data.
+func waitForEpoch(ctx context.Context, client *admin.Client, shard int, epoch raft.Epoch) error {
+	return admin.RetryUntilSuccess(ctx, func() error {
+		status := client.GetShardStatus(ctx, shard)
+		isComplete := status.IsServing
+		for _, member := range status.Members {
+			if member.Status != nil && (member.Status.Replica.Epoch < epoch || member.Status.Replica.IsLogObsolete) {
+				isComplete = false
+			}
+		}
+		if !isComplete {
+			return errors.New("the new epoch is not complete: " + status.DescribeProblems())
+		}
+		return nil
+	})
+}
