@@ -13,25 +13,32 @@ type restartCheck struct {
 	// that holds the committed entries until the check has timed out.
 	intact nodeTimes
 	best   Position
+	// reachable is the most up-to-date log among the recent answers, last heard at reachableTime.
+	reachable     Position
+	reachableTime clock.Instant
 }
 
 // getRestartCheckEnd returns the instant from which the restart check restricts no vote.
 func (c *Core) getRestartCheckEnd() clock.Instant {
-	timeout := c.config.Timing.ElectionTimeout
-	return c.restart.start.Add(timeout + timeout/2)
+	return c.restart.start.Add(c.scaleTimeout(10) * 16)
 }
 
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
 // that ends at position: once all voters have answered or the election timeout has passed, and
-// for a log older than the best answer only after 1.5 election timeouts.
+// for a log older than the best answer only after 1.5 election timeouts, or 1.6 while a peer with
+// a newer log still answers.
 func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	check := c.restart
 	if check == nil {
 		return beginning
 	}
 	timeout := c.config.Timing.ElectionTimeout
-	if position.IsBefore(check.best) {
+	if position.IsBefore(check.best) && position.IsBefore(check.reachable) {
+		// That peer may itself be waiting for a log that is gone. It gets to campaign first.
 		return c.getRestartCheckEnd()
+	}
+	if position.IsBefore(check.best) {
+		return check.start.Add(timeout + timeout/2)
 	}
 	voteTime := check.start
 	for _, member := range c.log.getMembership() {
@@ -68,7 +75,14 @@ func (c *Core) handleProbe(message *Message) {
 
 func (c *Core) handleProbeResponse(message *Message) {
 	check := c.restart
-	if check == nil || message.Nonce != c.nonce || check.answered.contains(message.From) {
+	if check == nil || message.Nonce != c.nonce {
+		return
+	}
+	isOutdated := check.reachableTime < c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
+	if !message.IsRejected && (isOutdated || !message.Position.IsBefore(check.reachable)) {
+		check.reachable, check.reachableTime = message.Position, c.now.Raw
+	}
+	if check.answered.contains(message.From) {
 		return
 	}
 	check.answered.add(message.From, c.now.Raw)
