@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newChaosCommand(),
 		newCheckCommand(),
 		newBenchCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

@@ -16,7 +16,7 @@ import (
 // loop, and must return once ctx is done.
 type Backend interface {
 	DataBackend
-	// GetStatus sets Replica, Loop and Counters. The server sets the other fields.
+	// GetStatus sets Replica, Loop, Metrics and Counters. The server sets the other fields.
 	GetStatus(ctx context.Context) (NodeStatus, error)
 	PrepareInit(ctx context.Context, ids []storage.DirectoryID) error
 	Activate(ctx context.Context) error
@@ -35,6 +35,7 @@ type NodeStatus struct {
 	AreFaultsEnabled bool            `json:"faults_enabled"`
 	Replica          replica.Status  `json:"replica"`
 	Loop             eventloop.Stats `json:"loop"`
+	Metrics          NodeMetrics     `json:"metrics"`
 	// Counters holds totals since the start of the process, by name.
 	Counters map[string]uint64 `json:"counters,omitempty"`
 }

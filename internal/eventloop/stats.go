@@ -1,6 +1,10 @@
 package eventloop
 
-import "time"
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/latency"
+)
 
 const lagWindow = 5 * time.Second
 
@@ -12,18 +16,21 @@ type Stats struct {
 	RecentLag time.Duration `json:"recent_lag_ns"`
 	// MaxLag is the largest lag since the start.
 	MaxLag time.Duration `json:"max_lag_ns"`
+	// Lags has one sample for each iteration.
+	Lags latency.Histogram `json:"lags"`
 }
 
 // GetStats returns the loop's statistics.
 func (l *Loop) GetStats() Stats {
 	m := &l.meter
-	return Stats{IterationCount: m.iterationCount, RecentLag: max(m.currentLag, m.previousLag), MaxLag: m.maxLag}
+	return Stats{IterationCount: m.iterationCount, RecentLag: max(m.currentLag, m.previousLag), MaxLag: m.maxLag, Lags: m.lags}
 }
 
 type lagMeter struct {
 	iterationCount                  uint64
 	windowStart                     time.Duration
 	currentLag, previousLag, maxLag time.Duration
+	lags                            latency.Histogram
 }
 
 func (m *lagMeter) record(now, lag time.Duration) {
@@ -31,5 +38,6 @@ func (m *lagMeter) record(now, lag time.Duration) {
 		m.windowStart, m.previousLag, m.currentLag = now, m.currentLag, 0
 	}
 	m.iterationCount++
+	m.lags.AddSample(lag)
 	m.currentLag, m.maxLag = max(m.currentLag, lag), max(m.maxLag, lag)
 }

@@ -55,6 +55,7 @@ type node struct {
 	logger   *slog.Logger
 	loop     *eventloop.Loop
 	executor *diskio.Executor
+	meter    *meter
 	store    *storage.Store
 	injector *fault.Injector // nil without EnableFaults
 	network  *network
@@ -106,10 +107,11 @@ func (n *node) openStorage() (err error) {
 	if n.executor, err = diskio.NewExecutor(n.loop); err != nil {
 		return err
 	}
+	n.meter = newMeter(n.executor)
 	err = retryWhileHeld(func() (err error) {
 		n.store, err = storage.Open(storage.Options{
 			FS:            vfs.OS,
-			Executor:      n.executor,
+			Executor:      n.meter,
 			Directory:     n.options.DataDirectory,
 			Identity:      storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
 			ForceRecovery: n.options.ForceRecovery,
@@ -177,6 +179,7 @@ func (n *node) startReplica() error {
 		OnFatal:         n.handleFatalError,
 		OnRouteChange:   n.handleRouteChange,
 		OnLeaseRead:     onLeaseRead,
+		OnEvent:         n.countEvent,
 	})
 	n.server = server.New(server.Options{
 		Cluster:       cluster,

@@ -28,7 +28,9 @@ type Cluster struct {
 	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
 	RebalanceDelay time.Duration
 	AllowInsecure  bool
-	Machines       []Machine
+	// MonitorPort is the first port for metrics on each host, or 0 for none.
+	MonitorPort int
+	Machines    []Machine
 	// Nodes is ordered by shard, then by replica.
 	Nodes []Node
 	// PreferredLeaders and Revisions are indexed by shard.

@@ -32,6 +32,12 @@ allow_insecure = %t
 
 `
 
+const monitorTemplate = `# Each machine serves metrics, health checks and the status page on this port. Machines that
+# share a host take consecutive ports, in the order of this file. 0 turns them off.
+monitor_port = %d
+
+`
+
 const timingTemplate = `# A leader uses this lease:
 #   min(lease_duration, (election_timeout / (1 + max_clock_drift) - max_clock_pause) * (1 - max_clock_drift))
 [timing]
@@ -53,6 +59,7 @@ heartbeat_interval = "%v"
 func (c *Cluster) Format() []byte {
 	data := fmt.Appendf(nil, settingsTemplate, formatVersion, c.ID, c.ShardCount, c.ReplicaCount,
 		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.RebalanceDelay, c.AllowInsecure)
+	data = fmt.Appendf(data, monitorTemplate, c.MonitorPort)
 	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, c.Timing.LeaseDuration,
 		strconv.FormatFloat(c.Timing.MaxClockDrift, 'f', -1, 64), c.Timing.MaxClockPause, c.Timing.HeartbeatInterval)
 	for _, machine := range c.Machines {

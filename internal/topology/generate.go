@@ -35,8 +35,8 @@ const (
 const (
 	MaxReplicaCount = 9
 	MaxMachineCount = 4096
-	// PortsPerNode counts the client, peer and admin ports.
-	PortsPerNode = 3
+	// PortsPerNode counts the client, peer and admin ports, and room for a machine's monitor port.
+	PortsPerNode = 4
 	maxPort      = 65535
 )
 
@@ -90,6 +90,7 @@ func NewLocalMachines(count int) []Machine {
 
 // Generate returns a cluster with a random ID. The node at index i has ID i+1 and the ports
 // BasePort+i (client), BasePort+nodeCount+i (peer) and BasePort+2*nodeCount+i (admin).
+// The monitor ports follow.
 func Generate(plan Plan) (*Cluster, error) {
 	plan.ShardCount = cmp.Or(plan.ShardCount, DefaultShardCount)
 	plan.ReplicaCount = cmp.Or(plan.ReplicaCount, DefaultReplicaCount)
@@ -115,6 +116,7 @@ func Generate(plan Plan) (*Cluster, error) {
 	for _, machine := range plan.Machines {
 		file.Machines = append(file.Machines, machineTable(machine))
 	}
+	file.MonitorPort = plan.BasePort + (PortsPerNode-1)*plan.ShardCount*plan.ReplicaCount
 	file.Shards = plan.placeNodes()
 	return file.buildCluster()
 }

@@ -27,6 +27,7 @@ type clusterFile struct {
 	RequestIDRetention string         `toml:"request_id_retention"`
 	RebalanceDelay     string         `toml:"rebalance_delay"`
 	AllowInsecure      bool           `toml:"allow_insecure"`
+	MonitorPort        int            `toml:"monitor_port"`
 	Timing             timingTable    `toml:"timing"`
 	Machines           []machineTable `toml:"machine"`
 	Shards             []shardTable   `toml:"shard"`
@@ -127,6 +128,7 @@ func (f *clusterFile) buildCluster() (*Cluster, error) {
 	for index := 0; index < len(f.Shards) && b.err == nil; index++ {
 		b.addShard(index, f.Shards[index])
 	}
+	b.checkMonitorPorts()
 	if b.err != nil {
 		return nil, b.err
 	}
@@ -181,6 +183,7 @@ func (b *builder) addSettings(f *clusterFile) {
 		RequestIDRetention: b.parseDuration("request_id_retention", f.RequestIDRetention, time.Second),
 		RebalanceDelay:     b.parseDuration("rebalance_delay", f.RebalanceDelay, time.Second),
 		AllowInsecure:      f.AllowInsecure,
+		MonitorPort:        f.MonitorPort,
 	}
 }
 
