@@ -1,0 +1,73 @@
+# Bugs found by the simulator
+
+The Raft core had passed its scripts for L1-L9 before the simulator first ran. Seeds replay only at the
+commit before their fix, so `internal/sim/testdata` keeps a script for most bugs. Rates are from the first
+sweeps, of 30,000 to 150,000 seeds.
+
+## Lost writes and wrong answers
+
+All need a block-level rollback without `--recover`, while a node with the newer writes was reachable. No
+safety violation was found under any other fault. Together they failed about 1 seed in 20,000, so the
+3,000 seeds of `go test` would have missed them.
+
+| # | Seed | Cause | Fix |
+|---|---|---|---|
+| 1 | 107191, 139182 | The rollback erased the term that had deposed a leader. That leader caught the node up, which ended the restart check, and the node then voted for a log without the committed entries. | The check ends early only once a majority without the node has answered, and the node's log is as new as the best answer. Probes continue until then. |
+| 2 | 85786, 153996 | The best log was on a recovering node, which cannot be elected. The voter with the committed entries had restarted too and waited 1.5 E for that log. By then the rolled-back node's check had timed out as well, and the laggards won. | The answer of a recovering node does not count as the best log. |
+| 3 | 13274 | Like 2, but the best log had vanished after its answer. Two checks timed out within 10 ms, and the order decided whether the entries survived. | A node waits 1.6 E instead of 1.5 E while a peer with a newer log still answers. |
+| 4 | Script | The timeouts of the check ran from the start of the process, but a node asks only after it has loaded. After a load longer than 1.5 E it voted without having asked. Noticed while reading the code for 1. | The timeouts run from the end of loading. The rollback fault now includes slow loads. |
+| 5 | Script | The rolled-back node acknowledged a deposed leader before its probes were answered, which renewed that leader's lease beside its successor's. Random seeds do not find it, because they heal all links at a rollback. | Open. The proposed rule: acknowledge no leader until a majority without the node has answered, for at most E/10. |
+
+A wrong guess: seed 13274 first failed after slow loads were added, and passed after fix 4. That fix had
+only shifted the race by the 100 ms of the load. The trace showed cause 3, and a script reproduces it.
+
+## Reads not resumed within 2 E (P5)
+
+| # | Seed | Cause | Fix |
+|---|---|---|---|
+| 6 | 188 | A winner's disk stalled before its promise record was synced. It could not serve, but its heartbeats held the promises until the fixed 4 s limit, at E = 1 s. About 1 seed in 1,500. | The limit is at most E/2 until a leader can serve. |
+| 7 | 2074, 12127 | The majority needed a snapshot from a leader with a stalled disk. A stalled snapshot read was not noticed, and a handover waited for a commit that needed the snapshot. The shard stopped for as long as the stall. | Snapshot jobs count as a stall, and a stalled leader does not wait for the commit. |
+| 8 | 93683 | A node with a stalled disk granted pre-votes but could never send a vote. With them a partly connected candidate raised the term every E/10, and no election finished. | Such a node refuses pre-votes. |
+| 9 | 90543 | A candidate with a stalled disk kept asking for votes, and each vote delayed the voter's own campaign by up to E/5. | It stops asking. |
+| 10 | 11353 | A candidate won with one vote from before a partition and one that the restart check had delayed by E. It reached no majority, and held that voter's promise for a whole lease. | Votes still never expire, but a candidate takes over only if a majority has responded within E/2. |
+
+The script for crashes during snapshots found two delays of up to four heartbeat intervals each. A finished
+transfer lingered when the follower needed a newer snapshot next, and a new connection did not resend the
+chunk in flight.
+
+## Failures that narrowed the fault model
+
+- **Rollback across a promotion** (50193, 94318, 125709). The old volume names an old membership. The node
+  asks those members, all answer, and none holds the newer writes. No local rule can ask nodes that the node
+  does not know. docs/leases.md states this limit, and the simulator leaves the combination out.
+- **Lag on every node during a snapshot transfer** (6287, 70801, 113458). After the 1.5 E of a restart check,
+  an election and one round trip per chunk do not fit into 2 E when each event loop iteration takes 0.03 E.
+  Transfer time grows with the data, so no bound can include it. The lag stays for elections and log
+  replication, and ends on the two nodes of a transfer.
+
+Two failures were bugs in the simulator: a queued pause began after the faults had ended (230), and a node
+with a full disk restarted every 20 us (188524).
+
+## Design of the checks
+
+- **The log is the linearization.** A general checker searches for an order, which is exponential with many
+  uncertain writes. The simulator sees the committed log, so it verifies that one order against a model and
+  against true time, in linear time. It is stricter: it also rejects a history that only another order explains.
+- **Leases are checked in every iteration,** not when a client happens to read. With the planted defects,
+  nearly all detections came from that check: 239 of 240 for a lease kept during a transfer, and all 83 for a
+  missing drift margin.
+- **One fault is directed.** With the default timing, a missing drift margin shows for 85 ms, and only with a
+  slow leader, fast followers, a full freeze and a cut right after a renewal. One fault arranges all four.
+
+Seeds, of the first 2,000, in which a safety check detected each planted defect:
+
+| Defect | Seeds | Defect | Seeds |
+|---|---|---|---|
+| `no-deduplication` | 505 | `lease-from-ack` | 43 |
+| `lease-kept-on-transfer` | 240 | `wiped-node-votes` | 39 |
+| `read-before-apply` | 218 | `reply-before-sync` | 24 |
+| `no-pause-margin` | 100 | `promise-forgotten` | 4 |
+| `no-drift-margin` | 83 | | |
+
+A forgotten promise is rare because the restart check also waits E unless every peer answers. The leader
+must answer the probe while its appends are lost.
