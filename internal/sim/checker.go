@@ -15,7 +15,8 @@ type version int
 // linearization: the clients' results must agree with the model in that order, and that order
 // must agree with true time. No search is needed.
 type checker struct {
-	// committed[i] is the entry at index i+1, from the first node that applied it.
+	// committed holds the entries of the current epoch, each from the first node that applied it.
+	// After the first epoch, it begins with a placeholder for the seed's snapshot.
 	committed []committedEntry
 	// states[v] is the model at version v.
 	states []modelState
@@ -41,6 +42,21 @@ func newChecker() checker {
 }
 
 func (c *checker) getLastVersion() version { return version(len(c.states) - 1) }
+
+func (c *checker) getCommitIndex() raft.Index {
+	if len(c.committed) == 0 {
+		return 0
+	}
+	return c.committed[len(c.committed)-1].Index
+}
+
+// findCommitted returns nil if index is not committed, or belongs to an earlier epoch.
+func (c *checker) findCommitted(index raft.Index) *committedEntry {
+	if len(c.committed) == 0 || index < c.committed[0].Index || index > c.getCommitIndex() {
+		return nil
+	}
+	return &c.committed[index-c.committed[0].Index]
+}
 
 // checkEvent verifies that each term has one leader, and that no older lease stands when it wins.
 func (c *cluster) checkEvent(n *node, event raft.Event) {
@@ -87,10 +103,13 @@ func (c *cluster) checkLease(n *node) {
 
 // checkApplied verifies that n applies the committed entry, and reaches the committed state.
 func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
-	if int(entry.Index) > len(c.committed) {
+	if entry.Index > c.getCommitIndex() {
 		c.recordCommit(n, entry)
 	}
-	expected := &c.committed[entry.Index-1]
+	expected := c.findCommitted(entry.Index)
+	if expected == nil {
+		return
+	}
 	if entry.Term != expected.Term || entry.Time != expected.Time || entry.Type != expected.Type || !bytes.Equal(entry.Data, expected.Data) {
 		c.reportViolation(CheckDurability, "%v applies an entry of term %d at index %d, where another of term %d was committed", n, entry.Term, entry.Index, expected.Term)
 	}
@@ -99,11 +118,14 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 
 func (c *cluster) checkState(n *node) {
 	status := n.process.replica.GetStatus()
+	if len(status.Divergences) > 0 {
+		c.reportViolation(CheckEqualState, "%v reports the divergences %+v", n, status.Divergences)
+	}
 	// A node that has loaded reports its entries only after it has applied all of them.
-	if status.AppliedIndex == 0 || int(status.AppliedIndex) > len(c.committed) {
+	expected := c.findCommitted(status.AppliedIndex)
+	if expected == nil {
 		return
 	}
-	expected := &c.committed[status.AppliedIndex-1]
 	if expected.hashSource == nil {
 		expected.stateHash, expected.hashSource = status.StateHash, n
 		if actual := readModelKeys(n.process.replica.GetState()); actual != c.states[expected.version] {
@@ -124,6 +146,10 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 	if entry.Index != previous.Index+1 || entry.Term < previous.Term || entry.Time < previous.Time {
 		c.reportViolation(CheckDurability, "%v applies index %d, term %d, log time %d after index %d, term %d, log time %d",
 			n, entry.Index, entry.Term, entry.Time, previous.Index, previous.Term, previous.Time)
+	}
+	if previous.Index > 0 && previous.Term == 0 {
+		// The epoch serves from now on, so no state of an earlier one may be read any more.
+		c.observedVersion = c.getLastVersion()
 	}
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {

@@ -213,7 +213,7 @@ func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool 
 	}
 	// A large directory takes long to load.
 	target.stallDiskFor(drawElement(i.random, 0, duration))
-	minIndex := raft.Index(len(i.committed))
+	minIndex := i.getCommitIndex()
 	if !i.pollUntil(duration+i.scaleTimeout(4), func() bool { return i.hasCaughtUp(target, minIndex) }) {
 		i.reportViolation(CheckLiveness, "%v has not caught up after a rollback:%s", target, i.describeNodes())
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -105,10 +106,10 @@ func (c *cluster) checkReadsResume() float64 {
 func (c *cluster) checkConvergence() {
 	c.endFaults()
 	if !c.pollUntil(c.scaleTimeout(3)+c.settings.RequestTimeout, c.hasConverged) {
-		c.reportViolation(CheckLiveness, "the members have not converged on index %d:%s", len(c.committed), c.describeNodes())
+		c.reportViolation(CheckLiveness, "the members have not converged on index %d:%s", c.getCommitIndex(), c.describeNodes())
 	}
 	isAcknowledged := false
-	request := c.registerWrite(newSetCommand("x", []byte("last")))
+	request := c.registerWrite(newSetCommand("x", fmt.Appendf(nil, "last-%d", len(c.writes))))
 	sendAttempt := func() bool {
 		if leader := c.findLeader(); leader != nil && !isAcknowledged && request.attemptCount == request.refusalCount {
 			c.sendWrite(&writeAttempt{write: request, node: leader, isFollowedByRead: true, onReply: func(_ outcome, err error) { isAcknowledged = err == nil }})
@@ -129,8 +130,8 @@ func (c *cluster) hasConverged() bool {
 	if leaderStatus.LeaseRemaining == 0 || leaderStatus.AppliedIndex < leaderStatus.LastIndex || leaderStatus.Term < c.newestTerm {
 		return false
 	}
-	if int(leaderStatus.LastIndex) < len(c.committed) {
-		c.reportViolation(CheckDurability, "the log of the leader %v ends at index %d, but index %d was committed", leader, leaderStatus.LastIndex, len(c.committed))
+	if leaderStatus.LastIndex < c.getCommitIndex() {
+		c.reportViolation(CheckDurability, "the log of the leader %v ends at index %d, but index %d was committed", leader, leaderStatus.LastIndex, c.getCommitIndex())
 	}
 	members, _ := leader.process.replica.GetMembership()
 	isBehind := func(member raft.Member) bool {

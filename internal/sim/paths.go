@@ -56,5 +56,5 @@ func listRequiredPaths() []Path {
 	for _, injected := range faults {
 		paths = append(paths, getFaultPath(injected))
 	}
-	return paths
+	return append(paths, disasterPaths...)
 }

@@ -66,6 +66,7 @@ type Result struct {
 }
 
 // Run simulates seed: initialization, faults, a majority reconnecting, and full convergence.
+// Some seeds then lose their majority, start a new epoch, and repeat the last three phases.
 func Run(seed uint64, options Options) Result {
 	c := newCluster(seed, drawSettings(seed), options)
 	defer c.closeNodes()
@@ -73,9 +74,15 @@ func Run(seed uint64, options Options) Result {
 	result.Violation = c.catchViolation(func() {
 		c.tracef("%+v", c.settings)
 		c.initializeShard()
-		newInjector(c).injectFaults()
+		faults := newInjector(c)
+		faults.injectFaults()
 		result.ResumeTime = c.checkReadsResume()
 		c.checkConvergence()
+		if c.random.drawBool(disasterProbability) {
+			faults.simulateDisaster().injectFaults()
+			result.ResumeTime = max(result.ResumeTime, c.checkReadsResume())
+			c.checkConvergence()
+		}
 	})
 	result.Fingerprint, result.StepCount, result.SimulatedTime, result.Paths = c.fingerprint, c.stepCount, c.now, c.paths
 	return result
