@@ -15,8 +15,9 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var (
-		location           clusterFlags
-		isJSON, showsNodes bool
+		location                       clusterFlags
+		isJSON, showsNodes, isWatching bool
+		interval                       time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "status",
@@ -27,6 +28,9 @@ func newStatusCommand() *cobra.Command {
 			cluster, err := location.loadCluster()
 			if err != nil {
 				return err
+			}
+			if isWatching {
+				return watchStatus(command.Context(), command.OutOrStdout(), admin.NewClient(cluster), interval)
 			}
 			status := admin.NewClient(cluster).GetClusterStatus(command.Context())
 			switch output := command.OutOrStdout(); {
@@ -43,6 +47,10 @@ func newStatusCommand() *cobra.Command {
 	location.registerFlags(command.Flags())
 	command.Flags().BoolVar(&isJSON, "json", false, "print the full status of every node as JSON")
 	command.Flags().BoolVar(&showsNodes, "nodes", false, "print one row per node instead of one per shard")
+	command.Flags().BoolVar(&isWatching, "watch", false, "refresh until interrupted, with replication lag and load")
+	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between the refreshes of --watch")
+	command.MarkFlagsMutuallyExclusive("watch", "json")
+	command.MarkFlagsMutuallyExclusive("watch", "nodes")
 	return command
 }
 

@@ -8,13 +8,9 @@ import (
 	"mime"
 	"net/http"
 	"net/http/pprof"
-	"net/netip"
-	"net/url"
 	"os"
-	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 // ErrFaultsDisabled is the refusal of a node that runs without --enable-faults.
@@ -74,12 +70,10 @@ func formatTarget(clusterID string, id raft.NodeID) string {
 	return fmt.Sprintf("%s/%d", clusterID, id)
 }
 
-// checkOrigin refuses requests that a web page caused. The Host check prevents DNS rebinding,
-// with which the browser would regard such a request as same-origin.
+// checkOrigin refuses requests that a web page caused.
 func (h *handler) checkOrigin(request *http.Request) error {
-	host := (&url.URL{Host: request.Host}).Hostname()
-	if _, err := netip.ParseAddr(host); err != nil && !topology.IsLoopback(host) && !strings.EqualFold(host, h.Node.Host) {
-		return fmt.Errorf("header Host %q must be an IP address, localhost or %q", request.Host, h.Node.Host)
+	if err := CheckHost(request, h.Node.Host); err != nil {
+		return err
 	}
 	site := request.Header.Get("Sec-Fetch-Site")
 	if request.Header.Get("Origin") != "" || site != "" && site != "none" {

@@ -1,12 +1,10 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -38,46 +36,24 @@ type Options struct {
 type Server struct {
 	http            *http.Server
 	processListener net.Listener
-	connectionCount atomic.Int32
 }
 
 // StartServer binds the node's admin port and serves it on other goroutines until Close.
 func StartServer(options Options) (*Server, error) {
-	listener, err := net.Listen("tcp", options.Node.GetListenAddress(options.Node.AdminPort))
-	if err != nil {
-		return nil, fmt.Errorf("admin port: %w", err)
-	}
 	server := &Server{}
+	var err error
 	if options.EnableFaults {
 		if server.processListener, err = advertiseProcess(options.ClusterID, options.Node); err != nil {
-			return nil, errors.Join(err, listener.Close())
+			return nil, err
 		}
 	}
-	server.http = &http.Server{
-		Handler:        NewHandler(options),
-		ReadTimeout:    readTimeout,
-		WriteTimeout:   writeTimeout,
-		MaxHeaderBytes: maxHeaderSize,
-		ConnState:      server.limitConnections,
-		ErrorLog:       slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
-	}
-	go func() {
-		if err := server.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			options.Logger.Error("admin server stopped", "error", err)
+	if server.http, err = StartHTTPServer(options.Node.GetListenAddress(options.Node.AdminPort), NewHandler(options), options.Logger); err != nil {
+		if server.processListener != nil {
+			server.processListener.Close()
 		}
-	}()
+		return nil, fmt.Errorf("admin port: %w", err)
+	}
 	return server, nil
-}
-
-func (s *Server) limitConnections(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if s.connectionCount.Add(1) > maxConnectionCount {
-			connection.Close()
-		}
-	case http.StateClosed:
-		s.connectionCount.Add(-1)
-	}
 }
 
 // Close closes the listeners and every connection.

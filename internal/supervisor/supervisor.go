@@ -39,9 +39,10 @@ type supervisor struct {
 	// machineName is empty if the supervisor runs all machines.
 	machineName string
 	// nodes are those that it starts with, and cluster has the newest layouts.
-	nodes   []topology.Node
-	cluster atomic.Pointer[topology.Cluster]
-	lock    *os.File
+	nodes    []topology.Node
+	cluster  atomic.Pointer[topology.Cluster]
+	lock     *os.File
+	monitors monitorSet
 	// processIDs maps each raft.NodeID to the ID of its latest process.
 	processIDs sync.Map
 	isReady    atomic.Bool
@@ -84,7 +85,7 @@ func newSupervisor(ctx context.Context, options Options) (*supervisor, error) {
 	}
 	options.Directory = Directory(path)
 	lock, err := options.Directory.acquireLock(ctx)
-	return &supervisor{Options: options, lock: lock}, err
+	return &supervisor{Options: options, lock: lock, monitors: monitorSet{}}, err
 }
 
 // runNodes returns after every process has exited. finishStartup runs once all nodes respond.
@@ -92,8 +93,12 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	if err := s.Directory.createSubdirectories(s.EnableFaults); err != nil {
 		return err
 	}
-	group, groupContext := errgroup.WithContext(ctx)
 	s.cluster.Store(s.client.GetCluster())
+	defer s.monitors.closeServers()
+	if err := s.startMonitors(); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
 	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}}
 	for _, node := range s.nodes {
 		running.startNode(groupContext, node)

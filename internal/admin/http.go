@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"sync/atomic"
+
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// StartHTTPServer serves handler at address, within the admin port's limits, until Close.
+func StartHTTPServer(address string, handler http.Handler, logger *slog.Logger) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{
+		Handler:        handler,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		MaxHeaderBytes: maxHeaderSize,
+		ConnState:      new(connectionLimiter).limitConnections,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			logger.Error("HTTP server stopped", "address", address, "error", err)
+		}
+	}()
+	return server, nil
+}
+
+type connectionLimiter struct{ connectionCount atomic.Int32 }
+
+func (l *connectionLimiter) limitConnections(connection net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		if l.connectionCount.Add(1) > maxConnectionCount {
+			connection.Close()
+		}
+	case http.StateClosed:
+		l.connectionCount.Add(-1)
+	}
+}
+
+// CheckHost prevents DNS rebinding, with which a browser would regard the request of a foreign page
+// as same-origin. ownHost is the machine's host in the cluster file.
+func CheckHost(request *http.Request, ownHost string) error {
+	host := (&url.URL{Host: request.Host}).Hostname()
+	if _, err := netip.ParseAddr(host); err != nil && !topology.IsLoopback(host) && !strings.EqualFold(host, ownHost) {
+		return fmt.Errorf("header Host %q must be an IP address, localhost or %q", request.Host, ownHost)
+	}
+	return nil
+}

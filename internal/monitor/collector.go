@@ -1,0 +1,97 @@
+package monitor
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
+
+	"github.com/bellhaven-pay/leasekv/internal/latency"
+	"github.com/bellhaven-pay/leasekv/internal/version"
+)
+
+// collector converts the statuses of one machine's nodes to metrics. The nodes change at run time,
+// so it is an unchecked collector, which describes nothing in advance.
+type collector struct {
+	clusterID, machineName string
+	samples                *cache[[]nodeSample]
+}
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, c.machineName, c.clusterID, version.GetVersion())
+	for _, sample := range c.samples.getValue() {
+		node, status := sample.node, sample.status
+		writer := metricWriter{output, []string{node.Machine, strconv.Itoa(node.Shard), strconv.FormatUint(uint64(node.ID), 10)}}
+		writer.writeFlag(nodeUp, status != nil)
+		writer.writeFlag(nodeReady, describeProblem(status) == "")
+		if status != nil {
+			writer.writeReplica(status)
+			writer.writeFollowers(&status.Replica)
+			writer.writeElections(&status.Metrics)
+			writer.writeCounters(status.Counters)
+			writer.writeProcess(status.ProcessID)
+		}
+	}
+}
+
+// metric is a gauge or a counter with the labels of a node.
+type metric struct {
+	description *prometheus.Desc
+	valueType   prometheus.ValueType
+}
+
+func newDescription(name, help string, extraLabels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("leasekv_"+name, help, append([]string{"machine", "shard", "node"}, extraLabels...), nil)
+}
+
+func newGauge(name, help string, extraLabels ...string) metric {
+	return metric{newDescription(name, help, extraLabels...), prometheus.GaugeValue}
+}
+
+func newCounter(name, help string, extraLabels ...string) metric {
+	return metric{newDescription(name, help, extraLabels...), prometheus.CounterValue}
+}
+
+// metricWriter emits the metrics of one node.
+type metricWriter struct {
+	output chan<- prometheus.Metric
+	labels []string
+}
+
+func (w metricWriter) writeValue(m metric, value float64, extraLabels ...string) {
+	w.output <- prometheus.MustNewConstMetric(m.description, m.valueType, value, slices.Concat(w.labels, extraLabels)...)
+}
+
+func (w metricWriter) writeFlag(m metric, isSet bool, extraLabels ...string) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeValue(m, value, extraLabels...)
+}
+
+func (w metricWriter) writeHistogram(description *prometheus.Desc, histogram *latency.Histogram) {
+	buckets, sampleCount := map[float64]uint64{}, uint64(0)
+	for index, count := range histogram.Counts {
+		sampleCount += count
+		if index < len(latency.UpperBounds) {
+			buckets[latency.UpperBounds[index].Seconds()] = sampleCount
+		}
+	}
+	w.output <- prometheus.MustNewConstHistogram(description, sampleCount, histogram.Sum.Seconds(), buckets, w.labels...)
+}
+
+// writeProcess reads /proc, which costs the node nothing. It writes nothing if the process has exited.
+func (w metricWriter) writeProcess(processID int) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return
+	}
+	if stat, err := process.Stat(); err == nil {
+		w.writeValue(residentMemory, float64(stat.ResidentMemory()))
+		w.writeValue(cpuTime, stat.CPUTime())
+	}
+}

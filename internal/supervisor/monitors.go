@@ -1,0 +1,43 @@
+package supervisor
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/monitor"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// monitorSet holds the monitor server of each machine that has had a node of this supervisor.
+type monitorSet map[string]io.Closer
+
+// startMonitors starts the servers that the current members need and that do not run yet.
+func (s *supervisor) startMonitors() error {
+	cluster := s.cluster.Load()
+	for _, node := range s.selectNodes(cluster) {
+		if s.monitors[node.Machine] != nil {
+			continue
+		}
+		port, found := cluster.FindMonitorPort(node.Machine)
+		if !found {
+			continue
+		}
+		server, err := admin.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
+			Machine:   topology.Machine{Name: node.Machine, Host: node.Host},
+			GetClient: func() *admin.Client { return s.client.WithCluster(s.cluster.Load()) },
+			Logger:    s.Logger,
+		}), s.Logger)
+		if err != nil {
+			return fmt.Errorf("monitor port of machine %s: %w", node.Machine, err)
+		}
+		s.monitors[node.Machine] = server
+	}
+	return nil
+}
+
+func (m monitorSet) closeServers() {
+	for _, server := range m {
+		server.Close()
+	}
+}
