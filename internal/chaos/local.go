@@ -11,7 +11,10 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/history"
@@ -39,11 +42,16 @@ type localCluster struct {
 	// clockOrigin pairs the raw clock of the serving intervals with Go's monotonic clock.
 	clockOrigin clock.Instant
 	timeOrigin  time.Time
+	// allowedCPUs are those that this process had before it left the nodes' CPUs.
+	allowedCPUs unix.CPUSet
 }
 
 func startLocalCluster(ctx context.Context, options *Options) (*localCluster, error) {
 	c := &localCluster{options: options, rebalanceDelay: disabledRebalanceDelay, clockOrigin: clock.System{}.Now().Raw, timeOrigin: time.Now()}
 	var err error
+	if c.allowedCPUs, err = affinity.GetAllowed(); err != nil {
+		return nil, err
+	}
 	if c.ports, err = supervisor.ReservePorts(topology.PortsPerNode * options.ShardCount * options.ReplicaCount); err != nil {
 		return nil, err
 	}
@@ -84,6 +92,9 @@ func (c *localCluster) startSupervisor(environment []string) (err error) {
 		"--profile", cmp.Or(options.Profile, topology.ProfileDefault), "--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease),
 		"--rebalance-delay", c.rebalanceDelay.String())
 	command.Env = append(os.Environ(), environment...)
+	if err := affinity.ConfineProcess(&c.allowedCPUs); err != nil { // the supervisor inherits them
+		return err
+	}
 	c.process, err = supervisor.StartCommand(command)
 	return err
 }
@@ -91,7 +102,26 @@ func (c *localCluster) startSupervisor(environment []string) (err error) {
 func (c *localCluster) waitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	return c.process.WaitUntilReady(ctx)
+	if err := c.process.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return c.leaveNodeCPUs()
+}
+
+// leaveNodeCPUs moves this process to the CPUs that the supervisor has left for clients, if any.
+func (c *localCluster) leaveNodeCPUs() error {
+	var nodeCPUs unix.CPUSet
+	if err := unix.SchedGetaffinity(c.process.GetProcessID(), &nodeCPUs); err != nil {
+		return os.NewSyscallError("sched_getaffinity", err)
+	}
+	clientCPUs := c.allowedCPUs
+	for index := range clientCPUs {
+		clientCPUs[index] &^= nodeCPUs[index]
+	}
+	if clientCPUs.Count() == 0 {
+		return nil
+	}
+	return affinity.ConfineProcess(&clientCPUs)
 }
 
 // close stops the cluster, copies its logs beside the history, and removes its data.
@@ -104,7 +134,7 @@ func (c *localCluster) close() (err error) {
 		logs := os.DirFS(filepath.Dir(c.directory.GetLogFile(0)))
 		err = errors.Join(err, os.CopyFS(filepath.Join(c.options.OutputDirectory, "logs"), logs))
 	}
-	return errors.Join(err, os.RemoveAll(c.rootDirectory))
+	return errors.Join(err, os.RemoveAll(c.rootDirectory), affinity.ConfineProcess(&c.allowedCPUs))
 }
 
 // collectServingIntervals must run before each start of the supervisor, which deletes the records.
