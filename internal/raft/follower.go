@@ -80,7 +80,7 @@ func (c *Core) advanceFollower() {
 	if c.state.IsRecovering && state.recoveryIndex != 0 && match >= state.recoveryIndex {
 		c.finishRecovery()
 	}
-	if !c.isPromiseDurable() || !state.isResponseDue && match <= state.reported {
+	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && match <= state.reported {
 		return
 	}
 	response := Message{

@@ -54,6 +54,17 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	return min(voteTime, check.start.Add(timeout))
 }
 
+// canAcknowledge reports whether the restart check allows a response to a leader. A rollback may
+// have erased the term that deposed that leader, so the peers that can be reached answer first.
+func (c *Core) canAcknowledge() bool {
+	check, membership := c.restart, c.log.getMembership()
+	if check == nil || check.intact.countVoters(membership, beginning) >= membership.CountQuorum() {
+		return true
+	}
+	timeout := check.start.Add(c.scaleTimeout(contactWindowDivisor))
+	return c.now.Raw >= min(timeout, c.getRestartVoteTime(check.best))
+}
+
 // endRestartCheckIfCurrent is called when a leader has caught this node up. That alone proves
 // nothing: the leader may be deposed by a term that the rollback erased, or its append may be old.
 // So a majority of the voters, without this node, must have answered, none with a newer log.
