@@ -23,6 +23,7 @@ func (v *valkey) configureServer(command *exec.Cmd, shape layout, node int) {
 		"--appendonly", "yes", "--appendfsync", v.syncPolicy,
 		// Each of the following settings spares Valkey some work or a failure. README.md gives the reasons.
 		"--save", "",
+		"--cluster-node-timeout", "60000",
 		"--client-output-buffer-limit", "replica", "0", "0", "0",
 		"--repl-diskless-sync-delay", "0",
 		"--cluster-allow-replica-migration", "no",
@@ -45,11 +46,8 @@ func (v *valkey) formCluster(ctx context.Context, shape layout) error {
 			return err
 		},
 		// Gossip alone would take minutes to introduce 320 nodes to each other.
-		func(ctx context.Context, connection *respconn.Conn, node int) (err error) {
-			for other := 0; other < node && err == nil; other++ {
-				_, err = executeCommand(ctx, connection, "CLUSTER", "MEET", host, strconv.Itoa(shape.getClientPort(other)), strconv.Itoa(shape.getPeerPort(other)))
-			}
-			return err
+		func(ctx context.Context, connection *respconn.Conn, node int) error {
+			return meetNodes(ctx, connection, shape, node)
 		},
 		func(ctx context.Context, connection *respconn.Conn, node int) (err error) {
 			if primary := shape.getFirstNode(node); node != primary {
@@ -57,13 +55,15 @@ func (v *valkey) formCluster(ctx context.Context, shape layout) error {
 			}
 			return err
 		},
+		// A node takes slots only from a direct message of a primary that it knows, and direct pings are rare.
+		func(ctx context.Context, connection *respconn.Conn, node int) error {
+			if node != shape.getFirstNode(node) {
+				return nil
+			}
+			return meetNodes(ctx, connection, shape, shape.countNodes())
+		},
 		func(ctx context.Context, connection *respconn.Conn, node int) error {
 			return waitUntilJoined(ctx, connection, shape, node)
-		},
-		// Nodes learn slots from pings, twice in each node timeout. From now on, pings only cost time.
-		func(ctx context.Context, connection *respconn.Conn, _ int) error {
-			_, err := executeCommand(ctx, connection, "CONFIG", "SET", "cluster-node-timeout", "60000")
-			return err
 		},
 	}
 	for _, step := range steps {
@@ -79,11 +79,20 @@ func (v *valkey) formCluster(ctx context.Context, shape layout) error {
 	return nil
 }
 
-func waitUntilJoined(ctx context.Context, connection *respconn.Conn, shape layout, node int) error {
-	for _, field := range []string{"cluster_state:ok", fmt.Sprintf("cluster_known_nodes:%d\r", shape.countNodes())} {
-		if _, err := waitForReply(ctx, connection, field, "CLUSTER", "INFO"); err != nil {
+// meetNodes sends a handshake to the nodes below nodeCount, and waits until the node knows exactly all nodes.
+func meetNodes(ctx context.Context, connection *respconn.Conn, shape layout, nodeCount int) error {
+	for other := range nodeCount {
+		if _, err := executeCommand(ctx, connection, "CLUSTER", "MEET", host, strconv.Itoa(shape.getClientPort(other)), strconv.Itoa(shape.getPeerPort(other))); err != nil {
 			return err
 		}
+	}
+	_, err := waitForReply(ctx, connection, fmt.Sprintf("cluster_known_nodes:%d\r", shape.countNodes()), "CLUSTER", "INFO")
+	return err
+}
+
+func waitUntilJoined(ctx context.Context, connection *respconn.Conn, shape layout, node int) error {
+	if _, err := waitForReply(ctx, connection, "cluster_state:ok", "CLUSTER", "INFO"); err != nil {
+		return err
 	}
 	if node == shape.getFirstNode(node) {
 		return nil
