@@ -37,10 +37,13 @@ type batch struct {
 // visitBatches calls visit concurrently for batches of the keys that isSelected accepts, and adds
 // the number of keys passed, selected or not, to l.visitedKeyCount.
 func (l *Load) visitBatches(ctx context.Context, isSelected func(keyID) bool, visit func(context.Context, *batch) error) error {
-	keyLimit := min(maxBatchKeyCount, maxBatchSize/(keySize+l.options.ValueSize))
+	fullKeyCount := min(maxBatchKeyCount, maxBatchSize/(keySize+l.options.ValueSize))
+	keyLimit := min(fullKeyCount, int(l.keys.rowCount))
+	// With few keys a slot fills only part of a batch, and more batches run at once.
+	batchCount := batchesPerShard * l.keys.shardCount * (fullKeyCount / keyLimit)
 	var nextColumn atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(batchesPerShard*l.keys.shardCount, maxBatchCount) {
+	for range min(batchCount, maxBatchCount) {
 		group.Go(func() error {
 			var current batch
 			names := make([]keyName, keyLimit)
@@ -112,10 +115,13 @@ func (l *Load) preloadBatch(ctx context.Context, b *batch) error {
 	b.values, b.buffer = b.values[:0], b.buffer[:0]
 	for index, key := range b.keys {
 		found, isValid := l.keys.decodeValue(key, values[index])
+		// Only the padding of an opaque value proves its origin, so a plain number is never replaced.
+		canReplace := l.options.ValueSize > 0 && len(values[index]) >= MinValueSize
+		isValid = isValid && found <= maxReusedVersion && (len(values[index]) == valueSize || canReplace)
 		if !isValid && values[index] != nil {
-			return fmt.Errorf("%w: %q holds a value that the bench did not write; choose another key-prefix", ErrForeignKey, b.names[index])
+			return fmt.Errorf("%w: %q holds a value that the bench cannot reuse; choose another key-prefix", ErrForeignKey, b.names[index])
 		}
-		if len(values[index]) != valueSize || found > maxReusedVersion {
+		if len(values[index]) != valueSize {
 			found = 0
 			b.buffer = l.keys.appendValue(b.buffer, key, found, valueSize)
 			missingNames, b.values = append(missingNames, b.names[index]), append(b.values, b.buffer[len(b.buffer)-valueSize:])
