@@ -29,9 +29,12 @@ const (
 	defaultMaxPendingCount = 1 << 17
 	defaultMaxPendingSize  = 64 << 20
 	monitorInterval        = 50 * time.Millisecond
-	// slotMapRefreshInterval applies only while a shard has been without a leader for that long.
+	// slotMapRefreshInterval is the least time between refreshes. One follows each loss or change of a leader,
+	// and they repeat while a shard has been without a leader for that long.
 	slotMapRefreshInterval = time.Second
-	slotMapTimeout         = 5 * time.Second
+	// idleRefreshInterval keeps an idle client's addresses current while machines are replaced.
+	idleRefreshInterval = 10 * time.Second
+	slotMapTimeout      = 5 * time.Second
 )
 
 // Options configures a Client. Only Addresses is required.
@@ -90,7 +93,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, startTime: time.Now(), refreshRequests: make(chan struct{})}
+	c := &Client{options: options, startTime: time.Now(), refreshRequests: make(chan struct{}, 1)}
 	table, err := c.fetchFirstTable(ctx, options.Addresses)
 	if err != nil {
 		return nil, fmt.Errorf("leasekv: no address returned a slot map: %w", err)
@@ -143,22 +146,32 @@ func (c *Client) monitorShards() {
 // refreshSlotMap is the only goroutine that replaces the layout, so it also closes the last one.
 func (c *Client) refreshSlotMap() {
 	defer func() { c.layout.Load().close(ErrClosed) }()
-	var nextRefreshTime time.Duration
 	for {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-c.refreshRequests:
+		case <-time.After(idleRefreshInterval):
 		}
-		if c.readClock() < nextRefreshTime {
-			continue
-		}
-		nextRefreshTime = c.readClock() + slotMapRefreshInterval
-		shards := c.layout.Load().table.Shards
-		candidates := []string{pickRandom(c.options.Addresses), pickRandom(pickRandom(shards).Addresses)}
-		if table, err := c.fetchFirstTable(c.ctx, candidates); err == nil {
+		current := c.layout.Load()
+		candidates := []string{pickRandom(current.shards).getLeader(), pickRandom(pickRandom(current.table.Shards).Addresses)}
+		table, err := c.fetchFirstTable(c.ctx, append(candidates, pickRandom(c.options.Addresses)))
+		if err == nil {
 			c.adoptTable(table)
+		} else {
+			c.requestRefresh()
 		}
+		select {
+		case <-c.ctx.Done():
+		case <-time.After(slotMapRefreshInterval):
+		}
+	}
+}
+
+func (c *Client) requestRefresh() {
+	select {
+	case c.refreshRequests <- struct{}{}:
+	default:
 	}
 }
 

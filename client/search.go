@@ -27,6 +27,7 @@ func (s *shard) startSearch() {
 // reportFailure requires the mutex.
 func (s *shard) reportFailure(address, redirect string) {
 	s.locator.ReportFailure(address, redirect)
+	s.client.requestRefresh() // also on an idle shard, whose members may be leaving one by one
 	s.signalSearch()
 	s.startSearch()
 }
@@ -64,10 +65,7 @@ func (s *shard) searchLeader() {
 			probes.Go(func() { s.probeMember(ctx, connection) })
 		}
 		if s.client.readClock()-startTime > slotMapRefreshInterval {
-			select { // the shard may have new members
-			case s.client.refreshRequests <- struct{}{}:
-			default:
-			}
+			s.client.requestRefresh() // the shard may have new members
 		}
 		select {
 		case <-s.searchSignal:
@@ -95,6 +93,7 @@ func (s *shard) probeMember(ctx context.Context, connection *respconn.Conn) {
 	defer s.unlockAndDeliver()
 	if s.locator.EndProbe(connection.Address, reply.Kind == resp.KindInteger, redirect) {
 		s.adoptLeader(connection.Address)
+		s.client.requestRefresh()
 	}
 	s.signalSearch()
 }

@@ -102,6 +102,13 @@ func (s *shard) cancel(request *request, cause error) error {
 	return request.describeFailure(cause)
 }
 
+func (s *shard) getLeader() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	leader, _ := s.locator.GetLeader()
+	return leader
+}
+
 func (s *shard) setMembers(addresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -27,14 +29,25 @@ func (f *clusterFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`DIR` of leasekv local, which contains the cluster file")
 }
 
-func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
-	switch {
-	case f.clusterFile != "":
-		return topology.Load(f.clusterFile)
-	case f.dataDirectory != "":
-		return topology.Load(supervisor.Directory(f.dataDirectory).GetClusterFile())
+func (f *clusterFlags) getClusterFile() string {
+	return cmp.Or(f.clusterFile, supervisor.Directory(f.dataDirectory).GetClusterFile())
+}
+
+func (f *clusterFlags) loadClusterFile() (*topology.Cluster, error) {
+	if f.clusterFile == "" && f.dataDirectory == "" {
+		return nil, errors.New("--config FILE or --data-dir DIR is required")
 	}
-	return nil, errors.New("--config FILE or --data-dir DIR is required")
+	return topology.Load(f.getClusterFile())
+}
+
+// loadCluster asks the nodes for newer members, unless the file is the one that leasekv local keeps current.
+func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
+	cluster, err := f.loadClusterFile()
+	if err == nil && f.clusterFile != "" {
+		// If no node responds, the command itself reports that.
+		cluster, _ = admin.NewClient(cluster).DiscoverCluster(context.Background())
+	}
+	return cluster, err
 }
 
 // registerPlanFlags adds the flags that describe a new cluster. An omitted flag leaves its field

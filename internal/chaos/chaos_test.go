@@ -156,3 +156,17 @@ func TestChaosCommandRejectsBadInput(t *testing.T) {
 		}
 	}
 }
+
+func TestMaintenanceKeepsThePromises(t *testing.T) {
+	for _, name := range []string{"drain", "rebalance", "replace", "grow", "removed-returns", "two-changes"} {
+		t.Run(name, func(t *testing.T) {
+			options := newTestOptions(t)
+			options.ShardCount, options.ReplicaCount = 2, 3
+			report := runAndCheck(t, name, options)
+			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P7, history.Expectations)
+			if err := report.GetError(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

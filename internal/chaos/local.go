@@ -34,6 +34,7 @@ type localCluster struct {
 	rootDirectory  string // holds directory, and the copies that scenarios make
 	directory      supervisor.Directory
 	ports          *supervisor.PortRange
+	newNodePorts   *supervisor.PortRange // nil until a scenario adds nodes
 	process        *supervisor.Process
 	topology       *topology.Cluster
 	admin          *admin.Client
@@ -46,8 +47,8 @@ type localCluster struct {
 	allowedCPUs unix.CPUSet
 }
 
-func startLocalCluster(ctx context.Context, options *Options) (*localCluster, error) {
-	c := &localCluster{options: options, rebalanceDelay: disabledRebalanceDelay, clockOrigin: clock.System{}.Now().Raw, timeOrigin: time.Now()}
+func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay time.Duration) (*localCluster, error) {
+	c := &localCluster{options: options, rebalanceDelay: cmp.Or(rebalanceDelay, disabledRebalanceDelay), clockOrigin: clock.System{}.Now().Raw, timeOrigin: time.Now()}
 	var err error
 	if c.allowedCPUs, err = affinity.GetAllowed(); err != nil {
 		return nil, err
@@ -83,6 +84,12 @@ func (c *localCluster) initializeCluster(ctx context.Context) error {
 		return err
 	}
 	return c.waitUntilReady(ctx)
+}
+
+// setCluster follows a change of members.
+func (c *localCluster) setCluster(cluster *topology.Cluster) {
+	c.admin = c.admin.WithCluster(cluster)
+	c.injector = injector.New(c.admin, c.directory)
 }
 
 func (c *localCluster) startSupervisor(environment []string) (err error) {
@@ -127,6 +134,9 @@ func (c *localCluster) leaveNodeCPUs() error {
 // close stops the cluster, copies its logs beside the history, and removes its data.
 func (c *localCluster) close() (err error) {
 	defer c.ports.Release()
+	if c.newNodePorts != nil {
+		defer c.newNodePorts.Release()
+	}
 	if c.process != nil {
 		err = c.process.Stop()
 	}
@@ -142,18 +152,21 @@ func (s *session) collectServingIntervals() error {
 	convert := func(instant clock.Instant) time.Duration {
 		return instant.Sub(s.local.clockOrigin) - s.startTime.Sub(s.local.timeOrigin)
 	}
-	for _, node := range s.cluster.Nodes {
-		intervals, err := fault.ReadServingIntervals(s.local.directory.GetNodeDirectory(node.ID))
-		if err != nil {
-			return fmt.Errorf("serving intervals of node %d: %w", node.ID, err)
-		}
-		s.updateRun(func(run *history.Run) {
-			shard := &run.Shards[node.Shard]
-			for _, interval := range intervals {
-				span := history.Span{Start: convert(interval.Start), End: convert(interval.End)}
-				shard.ServingIntervals = append(shard.ServingIntervals, history.ServingInterval{Span: span, Node: node.ID, Term: interval.Term})
+	var failures []error
+	s.updateRun(func(run *history.Run) {
+		for index := range run.Shards {
+			shard := &run.Shards[index]
+			for _, node := range shard.Nodes {
+				intervals, err := fault.ReadServingIntervals(s.local.directory.GetNodeDirectory(node.ID))
+				if err != nil {
+					failures = append(failures, fmt.Errorf("serving intervals of node %d: %w", node.ID, err))
+				}
+				for _, interval := range intervals {
+					span := history.Span{Start: convert(interval.Start), End: convert(interval.End)}
+					shard.ServingIntervals = append(shard.ServingIntervals, history.ServingInterval{Span: span, Node: node.ID, Term: interval.Term})
+				}
 			}
-		})
-	}
-	return nil
+		}
+	})
+	return errors.Join(failures...)
 }

@@ -67,6 +67,7 @@ type session struct {
 	local     *localCluster // nil for Observe
 	load      *bench.Load
 	workload  *workload
+	isPlanned bool // see Scenario
 	startTime time.Time
 	random    *rand.Rand // used only by the scenario's own goroutine
 
@@ -77,7 +78,7 @@ type session struct {
 // RunScenario starts a cluster, runs scenario on it under load, and writes the history. Ending ctx
 // cuts the scenario short, which the history records as an error, and the final reads still follow.
 func RunScenario(ctx context.Context, scenario Scenario, options Options) (err error) {
-	local, err := startLocalCluster(ctx, &options)
+	local, err := startLocalCluster(ctx, &options, scenario.rebalanceDelay)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
@@ -90,6 +91,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	}
 	s := newSession(scenario.Name, local.topology, options)
 	s.local, s.run.HasServingIntervals = local, !local.topology.IsQuorumRead
+	s.isPlanned = scenario.isPlanned
 	return s.recordHistory(ctx, func() error {
 		s.workload.areWritesPaused.Store(scenario.isIdle)
 		defer s.workload.areWritesPaused.Store(false)
@@ -199,6 +201,9 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	stopWorkload()
 	s.workload.readFinalValues(checkContext)
 	loadDone.Wait()
+	if s.isPlanned {
+		s.expectNoOutage()
+	}
 	if s.run.HasServingIntervals {
 		s.recordError(s.collectServingIntervals())
 	}

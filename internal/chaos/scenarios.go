@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Scenario is a named fault schedule.
@@ -18,6 +19,9 @@ type Scenario struct {
 	// isIdle stops all writes, because Raft's log comparison otherwise hides most election defects.
 	isIdle            bool
 	needsClientDriver bool
+	// isPlanned means that no request may fail. rebalanceDelay 0 keeps leaders where they are.
+	isPlanned      bool
+	rebalanceDelay time.Duration
 }
 
 func (c Scenario) run(ctx context.Context, s *session) error {
@@ -32,12 +36,12 @@ func (c Scenario) run(ctx context.Context, s *session) error {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	scenarios := listStandardScenarios()
+	scenarios := append(listStandardScenarios(), listMaintenanceScenarios()...)
 	for index := range scenarios {
 		scenarios[index].IsStandard = true
 	}
 	return append(scenarios,
-		Scenario{Name: "random", Description: "a seeded random schedule of the scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule},
+		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule},
 		Scenario{Name: "failover", Description: "measures the read gap of each kind of failover, --trials times", schedule: measureFailovers, needsClientDriver: true},
 		Scenario{Name: "unbounded-freeze", Description: "stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with lease reads", shardSteps: exceedClockBound},
 	)

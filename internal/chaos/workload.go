@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 const (
@@ -38,6 +39,8 @@ type workload struct {
 	client          *client.Client
 	shards          []*shardWorkload
 	areWritesPaused atomic.Bool
+	// startProbe is set by start.
+	startProbe func(node topology.Node)
 }
 
 // shardWorkload owns the sampled keys of one shard: a register and an account in each generation.
@@ -84,13 +87,14 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 func (w *workload) start(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
+	w.startProbe = func(node topology.Node) { goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node) }) }
 	for _, shard := range w.shards {
 		for worker := range workersPerShard {
 			random := rand.New(rand.NewPCG(w.session.options.Seed, uint64(1+shard.shard*workersPerShard+worker)))
 			goroutines.Go(func() { shard.runWorker(ctx, random) })
 		}
 		for _, node := range w.session.cluster.GetShardNodes(shard.shard) {
-			goroutines.Go(func() { shard.probeNode(ctx, node) })
+			w.startProbe(node)
 		}
 	}
 	return func() {

@@ -150,8 +150,9 @@ func (l *Locator) selectNextMember() string {
 	return ""
 }
 
+// addMember forgets the oldest address if necessary, which is the most likely to have been removed.
 func (l *Locator) addMember(address string) {
-	if len(l.members) < maxMemberCount && !slices.Contains(l.members, address) {
-		l.members = append(l.members, address)
+	if !slices.Contains(l.members, address) {
+		l.members = append(l.members[max(0, len(l.members)+1-maxMemberCount):], address)
 	}
 }

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/member"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// operatorFlags are common to member, drain and restart.
+type operatorFlags struct {
+	clusterFlags
+	parallelism int
+	timeout     time.Duration
+}
+
+func (f *operatorFlags) registerOperatorFlags(command *cobra.Command) {
+	flags := command.PersistentFlags()
+	f.registerFlags(flags)
+	flags.IntVar(&f.parallelism, "parallel", member.DefaultParallelism, "number of shards that change at one time")
+	flags.DurationVar(&f.timeout, "timeout", time.Hour, "when to give up; running the command again resumes it")
+}
+
+// runOperator keeps the file of --config current while operate runs, and then prints the machines.
+func (f *operatorFlags) runOperator(command *cobra.Command, operate func(context.Context, *member.Operator) error) error {
+	cluster, err := f.loadClusterFile()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := applyTimeout(command.Context(), f.timeout)
+	defer cancel()
+	var saveErr error
+	client := admin.NewClient(cluster)
+	operator, err := member.NewOperator(ctx, client, member.Options{
+		Parallelism: f.parallelism,
+		OnProgress:  func(line string) { fmt.Fprintln(command.OutOrStdout(), line) },
+		OnChange:    func(cluster *topology.Cluster) { saveErr = cluster.UpdateClusterFile(f.getClusterFile()) },
+	})
+	if err == nil {
+		err = operate(ctx, operator)
+	}
+	if saveErr != nil {
+		newLogger(command).Warn("the cluster file is outdated, and works only while one of its nodes runs", "error", saveErr)
+	}
+	if err != nil {
+		return err
+	}
+	table := newTable(command.OutOrStdout(), "MACHINE\tHOST\tNODES\tLEARNERS\tLEADERS\tPREFERRED\tSTATE")
+	cluster = operator.GetCluster()
+	status := client.WithCluster(cluster).GetClusterStatus(ctx)
+	for _, machine := range cluster.Machines {
+		printMachineRow(table, cluster, status, machine)
+	}
+	return table.Flush()
+}
+
+func printMachineRow(table *tabwriter.Writer, cluster *topology.Cluster, status admin.ClusterStatus, machine topology.Machine) {
+	nodes := cluster.GetMachineNodes(machine.Name)
+	countNodes := func(isMatch func(node topology.Node) bool) (count int) {
+		for _, node := range nodes {
+			if isMatch(node) {
+				count++
+			}
+		}
+		return count
+	}
+	state := "active"
+	if len(nodes) == 0 {
+		state = "unused"
+	} else if slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.IsDrained }) {
+		state = "drained"
+	}
+	if count := countNodes(func(node topology.Node) bool { return status.Shards[node.Shard].Members[node.Replica].Status == nil }); count > 0 {
+		state += fmt.Sprintf(", %d unreachable", count)
+	}
+	fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%s\n", machine.Name, machine.Host, len(nodes),
+		countNodes(func(node topology.Node) bool { return node.IsLearner }),
+		countNodes(func(node topology.Node) bool { return status.Shards[node.Shard].Leader == node.ID }),
+		countNodes(func(node topology.Node) bool { return cluster.GetPreferredLeader(node.Shard) == node.ID }), state)
+}
+
+func newDrainCommand() *cobra.Command {
+	var (
+		f      operatorFlags
+		isUndo bool
+	)
+	command := &cobra.Command{
+		Use:   "drain MACHINE",
+		Short: "Move all leaders off a machine, and keep them off",
+		Long: `Spread a machine's leaders evenly over the other machines. Its nodes still vote, and it stays
+drained across restarts. With --undo, wait until its nodes have caught up, and give it leaders again.`,
+		Example: "  leasekv drain --config cluster.toml m2\n  leasekv drain --config cluster.toml m2 --undo",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
+				if isUndo {
+					return operator.UndoDrain(ctx, arguments[0])
+				}
+				return operator.DrainMachine(ctx, arguments[0])
+			})
+		},
+	}
+	f.registerOperatorFlags(command)
+	command.Flags().BoolVar(&isUndo, "undo", false, "end the drain")
+	return command
+}
+
+func newRestartCommand() *cobra.Command {
+	var (
+		f     operatorFlags
+		isAll bool
+	)
+	command := &cobra.Command{
+		Use:   "restart (MACHINE... | --all)",
+		Short: "Restart nodes without an outage, one machine at a time",
+		Long: `Stop each node as SIGTERM does, once its shard has a quorum without it, and wait until its
+supervisor has started it again and it has caught up. The new process reads the installed binary
+and the cluster file anew.`,
+		RunE: func(command *cobra.Command, names []string) error {
+			if isAll == (len(names) > 0) {
+				return errors.New("either machine names or --all is required")
+			}
+			return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
+				if cluster := operator.GetCluster(); isAll {
+					names = slices.DeleteFunc(cluster.GetMachineNames(), func(name string) bool { return len(cluster.GetMachineNodes(name)) == 0 })
+				}
+				return operator.RestartMachines(ctx, names)
+			})
+		},
+	}
+	f.registerOperatorFlags(command)
+	command.Flags().BoolVar(&isAll, "all", false, "every machine")
+	return command
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/member"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+type memberFlags struct {
+	operatorFlags
+	basePort     uint16
+	listenHost   string
+	keepsLeaders bool
+	shard        int
+	node         uint32
+	source       string
+}
+
+// planFunc fills in plan. machines holds the command's arguments.
+type planFunc func(plan *member.Plan, cluster *topology.Cluster, machines []topology.Machine) error
+
+func newMemberCommand() *cobra.Command {
+	var f memberFlags
+	command := &cobra.Command{
+		Use:   "member",
+		Short: "Add, remove and move nodes while the cluster serves",
+		Long: `Add, remove and move nodes while the cluster serves.
+
+A MACHINE is the name of a known machine, or NAME=HOST for a new one, on which
+"leasekv machine --join" must run. Each new node catches up as a learner before it votes.
+Running an interrupted command again resumes it. The cluster file given here is updated;
+the copies on the machines need no update.`,
+		Example: `  leasekv member grow --config cluster.toml m6=10.0.0.6 m7=10.0.0.7
+  leasekv member move --config cluster.toml --from m2 m8=10.0.0.8
+  leasekv member replace --config cluster.toml --node 17 m6`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	f.registerOperatorFlags(command)
+	command.PersistentFlags().Uint16Var(&f.basePort, "base-port", 0, "lowest port of new nodes (default: the lowest port in the cluster)")
+	command.PersistentFlags().StringVar(&f.listenHost, "listen-host", "", "address that the nodes of a new machine bind (default: its HOST)")
+	command.PersistentFlags().BoolVar(&f.keepsLeaders, "keep-leaders", false, "do not spread the preferred leaders evenly afterwards")
+	command.AddCommand(f.newNodeCommands()...)
+	command.AddCommand(f.newClusterCommands()...)
+	return command
+}
+
+func (f *memberFlags) newNodeCommands() []*cobra.Command {
+	add := f.newPlanCommand("add --shard N MACHINE", "Give a shard one more node", cobra.ExactArgs(1),
+		func(plan *member.Plan, cluster *topology.Cluster, machines []topology.Machine) error {
+			if err := checkShard(cluster, f.shard); err != nil {
+				return err
+			}
+			return plan.AddNode(f.shard, machines[0])
+		})
+	add.Flags().IntVar(&f.shard, "shard", 0, "number of the shard")
+	markFlagsRequired(add, "shard")
+	remove := f.newPlanCommand("remove --node ID", "Remove a node from its shard", cobra.NoArgs,
+		func(plan *member.Plan, _ *topology.Cluster, _ []topology.Machine) error {
+			return plan.RemoveNode(raft.NodeID(f.node))
+		})
+	replace := f.newPlanCommand("replace --node ID MACHINE", "Replace a node by a new one on another machine", cobra.ExactArgs(1),
+		func(plan *member.Plan, _ *topology.Cluster, machines []topology.Machine) error {
+			return plan.ReplaceNode(raft.NodeID(f.node), machines[0])
+		})
+	for _, command := range []*cobra.Command{remove, replace} {
+		command.Flags().Uint32Var(&f.node, "node", 0, "`ID` of the node")
+		markFlagsRequired(command, "node")
+	}
+	return []*cobra.Command{add, remove, replace}
+}
+
+func (f *memberFlags) newClusterCommands() []*cobra.Command {
+	move := f.newPlanCommand("move --from NAME [MACHINE...]", "Move all nodes of a machine to the given machines, or to all others", cobra.ArbitraryArgs,
+		func(plan *member.Plan, _ *topology.Cluster, machines []topology.Machine) error {
+			return plan.MoveMachine(f.source, machines)
+		})
+	move.Flags().StringVar(&f.source, "from", "", "`NAME` of the machine to empty; it need not be running")
+	markFlagsRequired(move, "from")
+	grow := f.newPlanCommand("grow MACHINE...", "Move nodes to the given machines until the spread is even", cobra.RangeArgs(1, topology.MaxMachineCount),
+		func(plan *member.Plan, _ *topology.Cluster, machines []topology.Machine) error {
+			return plan.GrowCluster(machines)
+		})
+	resume := f.newPlanCommand("resume", "Complete the additions and replacements that have begun", cobra.NoArgs,
+		func(plan *member.Plan, _ *topology.Cluster, _ []topology.Machine) error {
+			plan.ResumeChanges()
+			return nil
+		})
+	cancel := f.newPlanCommand("cancel", "Remove all learners", cobra.NoArgs,
+		func(plan *member.Plan, _ *topology.Cluster, _ []topology.Machine) error {
+			plan.CancelChanges()
+			return nil
+		})
+	list := &cobra.Command{
+		Use: "list", Short: "Show the machines, and bring the cluster file up to date", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return f.runOperator(command, func(context.Context, *member.Operator) error { return nil })
+		},
+	}
+	return []*cobra.Command{move, grow, resume, cancel, list}
+}
+
+func (f *memberFlags) newPlanCommand(usage, description string, checkArguments cobra.PositionalArgs, fillPlan planFunc) *cobra.Command {
+	return &cobra.Command{Use: usage, Short: description, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
+		return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
+			plan := member.NewPlan(operator.GetCluster())
+			plan.BasePort, plan.KeepsLeaders = cmp.Or(int(f.basePort), plan.BasePort), f.keepsLeaders
+			machines, err := f.resolveMachines(plan, arguments)
+			if err == nil {
+				err = fillPlan(plan, operator.GetCluster(), machines)
+			}
+			if err != nil {
+				return err
+			}
+			return operator.ApplyPlan(ctx, plan)
+		})
+	}}
+}
+
+func (f *memberFlags) resolveMachines(plan *member.Plan, arguments []string) ([]topology.Machine, error) {
+	var machines []topology.Machine
+	isNamed := map[string]bool{}
+	for _, argument := range arguments {
+		name, host, _ := strings.Cut(argument, "=")
+		machine, err := plan.ResolveMachine(topology.Machine{Name: name, Host: host, ListenHost: f.listenHost})
+		if err != nil {
+			return nil, err
+		}
+		if isNamed[name] {
+			return nil, fmt.Errorf("machine %q is given twice", name)
+		}
+		machines, isNamed[name] = append(machines, machine), true
+	}
+	return machines, nil
+}

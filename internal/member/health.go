@@ -1,0 +1,82 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// shardHealth is one observation of a shard that serves.
+type shardHealth struct {
+	admin.ShardStatus
+	leader *admin.NodeStatus
+}
+
+func observeShard(ctx context.Context, client *admin.Client, shard int) (shardHealth, error) {
+	status := client.GetShardStatus(ctx, shard)
+	if !status.IsServing {
+		return shardHealth{}, errors.New(status.DescribeProblems())
+	}
+	return shardHealth{ShardStatus: status, leader: status.FindLeaderMember().Status}, nil
+}
+
+// checkMember returns nil if the node runs, follows the leader, and has applied the entry at index.
+func (h shardHealth) checkMember(id raft.NodeID, index raft.Index) error {
+	position := slices.IndexFunc(h.Members, func(member admin.MemberStatus) bool { return member.ID == id })
+	if position < 0 {
+		return fmt.Errorf("node %d is not a member", id)
+	}
+	isResponsive := slices.ContainsFunc(h.leader.Replica.Peers, func(peer raft.PeerStatus) bool {
+		return peer.ID == id && peer.IsResponsive && !peer.IsRecovering
+	})
+	switch member := h.Members[position]; {
+	case member.Status == nil:
+		return fmt.Errorf("node %d is unreachable; leasekv machine must run on %s (%s)", id, member.Machine, member.Error)
+	case member.Status.IsLoading():
+		return fmt.Errorf("node %d is loading its data", id)
+	case member.Status.Replica.IsRecovering || member.Status.Replica.AppliedIndex < index:
+		return fmt.Errorf("node %d is catching up: it has applied index %d of %d", id, member.Status.Replica.AppliedIndex, h.leader.Replica.CommitIndex)
+	case id != h.Leader && !isResponsive:
+		return fmt.Errorf("node %d does not respond to leader %d", id, h.Leader)
+	}
+	return nil
+}
+
+// checkQuorum returns an error unless a majority of the voters of layout pass checkVoter.
+func checkQuorum(layout topology.Layout, checkVoter func(id raft.NodeID) error) error {
+	var problems []string
+	for _, node := range layout.Nodes {
+		if node.IsLearner {
+			continue
+		}
+		if err := checkVoter(node.ID); err != nil {
+			problems = append(problems, err.Error())
+		}
+	}
+	voterCount := layout.CountVoters()
+	if availableCount, quorum := voterCount-len(problems), voterCount/2+1; availableCount < quorum {
+		return fmt.Errorf("%d of %d voters would be available, and a quorum needs %d: %s", availableCount, voterCount, quorum, strings.Join(problems, "; "))
+	}
+	return nil
+}
+
+// waitUntilCaughtUp waits until node has applied what its leader had committed at the call.
+func (o *Operator) waitUntilCaughtUp(ctx context.Context, node topology.Node) error {
+	var commitIndex raft.Index
+	return o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to catch up", node.ID), func() error {
+		health, err := observeShard(ctx, o.getClient(), node.Shard)
+		if err != nil {
+			return err
+		}
+		if commitIndex == 0 {
+			commitIndex = health.leader.Replica.CommitIndex
+		}
+		return health.checkMember(node.ID, commitIndex)
+	})
+}

@@ -1,0 +1,129 @@
+// Package maintenance tests drain, restart and member as an operator runs them: on real processes,
+// through the command line, and under a checked load.
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func checkError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func runCommand(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := testcluster.RunCommand(t, arguments...)
+	if err != nil {
+		t.Fatalf("leasekv %q: %v\n%s", arguments, err, output)
+	}
+	return output
+}
+
+func expectRefusal(t *testing.T, expected string, arguments ...string) {
+	t.Helper()
+	if actual, err := testcluster.RunCommand(t, arguments...); err == nil || !strings.Contains(actual, expected) {
+		t.Fatalf("leasekv %q: expected a failure with %q, actual error %v and output:\n%s", arguments, expected, err, actual)
+	}
+}
+
+func waitUntil(t *testing.T, attempt func(ctx context.Context) error) {
+	t.Helper()
+	ctx := testcluster.NewContext(t)
+	checkError(t, admin.RetryUntilSuccess(ctx, func() error { return attempt(ctx) }))
+}
+
+// startLoad sends SET through the Go client, which cannot retry one whose outcome is unknown.
+// The returned function ends the load, and expects right answers and no failed request.
+func startLoad(t *testing.T, cluster *topology.Cluster) (finish func()) {
+	t.Helper()
+	options := bench.NewDefaultOptions()
+	options.Addresses, options.Driver, options.Seed = []string{cluster.Nodes[0].GetClientAddress()}, bench.DriverClient, 1
+	options.ReadRate, options.WriteRate, options.KeyCount, options.ValueSize = 1000, 500, 2000, 32
+	options.ThreadCount, options.Duration, options.WarmUp = 1, 0, 0
+	load, err := bench.Prepare(t.Context(), options)
+	checkError(t, err)
+	var result *bench.Result
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer load.Close()
+		result, err = load.Run(t.Context())
+	}()
+	load.WaitForStart()
+	return func() {
+		t.Helper()
+		load.Stop()
+		<-done
+		checkError(t, err)
+		if err := result.Check(false); err != nil {
+			t.Fatalf("%v; the first error: %s", err, result.FirstError)
+		}
+	}
+}
+
+// countLeaders formats the number of serving leaders of each machine.
+func countLeaders(ctx context.Context, client *admin.Client) string {
+	counts := map[string]int{}
+	for _, shard := range client.GetClusterStatus(ctx).Shards {
+		if shard.IsServing {
+			counts[shard.FindLeaderMember().Machine]++
+		}
+	}
+	return fmt.Sprint(counts)
+}
+
+func expectLeaders(t *testing.T, client *admin.Client, expected string) {
+	t.Helper()
+	if actual := countLeaders(t.Context(), client); actual != expected {
+		t.Fatalf("expected the leader counts %s, actual %s", expected, actual)
+	}
+}
+
+func waitForLeaders(t *testing.T, client *admin.Client, expected string) {
+	t.Helper()
+	waitUntil(t, func(ctx context.Context) error {
+		if actual := countLeaders(ctx, client); actual != expected {
+			return fmt.Errorf("expected the leader counts %s, actual %s", expected, actual)
+		}
+		return nil
+	})
+}
+
+func sendCommand(ctx context.Context, node topology.Node, arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	connection := respconn.Conn{Address: node.GetClientAddress()}
+	defer connection.Close()
+	reply, err := connection.Execute(ctx, arguments...)
+	return string(reply.Bytes), err
+}
+
+func startMachine(t *testing.T, clusterFile, name string, extraArguments ...string) *supervisor.Process {
+	t.Helper()
+	directory := filepath.Join(filepath.Dir(clusterFile), name)
+	process := testcluster.StartCommand(t, append([]string{"machine", "--config", clusterFile, "--name", name, "--data-dir", directory}, extraArguments...)...)
+	checkError(t, process.WaitUntilReady(testcluster.NewContext(t)))
+	return process
+}
+
+func loadCluster(t *testing.T, clusterFile string) *topology.Cluster {
+	t.Helper()
+	cluster, err := topology.Load(clusterFile)
+	checkError(t, err)
+	return cluster
+}

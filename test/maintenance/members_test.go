@@ -1,0 +1,137 @@
+package maintenance
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// Every machine keeps the first cluster file, which in the end lists none of the members.
+func TestEveryMachineIsReplaced(t *testing.T) {
+	const shardCount, key = 3, "card-42"
+	directory := t.TempDir()
+	firstFile, operatorFile := filepath.Join(directory, "first.toml"), filepath.Join(directory, "operator.toml")
+	content := runCommand(t, "config", "--shards", strconv.Itoa(shardCount), "--replicas", "3",
+		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 3*shardCount+2)), "127.0.0.1", "127.0.0.1", "127.0.0.1")
+	checkError(t, os.WriteFile(firstFile, []byte(content), 0o600))
+	checkError(t, os.WriteFile(operatorFile, []byte(content), 0o600))
+	first, machines := loadCluster(t, firstFile), map[string]*supervisor.Process{}
+	for _, name := range first.GetMachineNames() {
+		machines[name] = startMachine(t, firstFile, name)
+	}
+	runCommand(t, "init", "--config", operatorFile)
+	stockClient := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{first.Nodes[0].GetClientAddress()}})
+	defer stockClient.Close()
+	checkError(t, stockClient.Set(t.Context(), key, "100", 0).Err())
+	expectValue := func() {
+		waitUntil(t, func(ctx context.Context) error {
+			if actual, err := stockClient.Get(ctx, key).Result(); actual != "100" {
+				return fmt.Errorf("expected 100, actual %q and error %w", actual, err)
+			}
+			return nil
+		})
+	}
+	finishLoad := startLoad(t, first)
+
+	expectRefusal(t, "needs --join", "machine", "--config", firstFile, "--name", "n1", "--data-dir", filepath.Join(directory, "n1"))
+	basePort := "--base-port=" + strconv.Itoa(testcluster.ReservePorts(t, 3*shardCount))
+	for index, source := range first.GetMachineNames() {
+		name := fmt.Sprintf("n%d", index+1)
+		move := []string{"member", "move", "--config", operatorFile, basePort, "--from", source, name + "=127.0.0.1"}
+		// The new machine does not run yet, so the command is killed while it has only added learners.
+		interrupted := testcluster.StartCommand(t, move...)
+		waitUntil(t, func(context.Context) error {
+			if !strings.Contains(interrupted.GetOutput(), "add learner") {
+				return fmt.Errorf("expected a learner, actual output %q", interrupted.GetOutput())
+			}
+			return nil
+		})
+		interrupted.Kill()
+		machines[name] = startMachine(t, firstFile, name, "--join")
+		runCommand(t, move...)
+		expectValue()
+		checkError(t, machines[source].Stop())
+	}
+	finishLoad()
+	expectValue()
+	client := admin.NewClient(loadCluster(t, operatorFile))
+	expectLeaders(t, client, "map[n1:1 n2:1 n3:1]")
+
+	for _, name := range []string{"n1", "n2", "n3"} {
+		machines[name].Kill()
+	}
+	for _, name := range []string{"n1", "n2", "n3"} {
+		startMachine(t, firstFile, name)
+	}
+	expectValue()
+	expectRemovedNodeRedirects(t, first, firstFile, client, key)
+}
+
+// expectRemovedNodeRedirects starts a node of the first cluster again. It knows only a membership of
+// its own log, and must learn the rest from those members.
+func expectRemovedNodeRedirects(t *testing.T, first *topology.Cluster, firstFile string, client *admin.Client, key string) {
+	keySlot := slot.Compute([]byte(key))
+	removed := first.GetMachineNodes("m3")[slot.FindShard(keySlot, first.ShardCount)]
+	leader, err := client.WaitForLeader(testcluster.NewContext(t), removed.Shard)
+	checkError(t, err)
+	directory := supervisor.Directory(filepath.Join(filepath.Dir(firstFile), "m3")).GetNodeDirectory(removed.ID)
+	testcluster.StartCommand(t, "node", "--config", firstFile, "--id", fmt.Sprint(removed.ID), "--data-dir", directory)
+	waitUntil(t, func(ctx context.Context) error {
+		actual, err := sendCommand(ctx, removed, "GET", key)
+		if actual == "100" {
+			t.Fatalf("expected no answer from the removed node %d, actual %q", removed.ID, actual)
+		}
+		if expected := fmt.Sprintf("MOVED %d %s", keySlot, leader.GetClientAddress()); actual != expected {
+			return fmt.Errorf("expected %q, actual %q and error %w", expected, actual, err)
+		}
+		return nil
+	})
+}
+
+func TestUnsafeChangesAreRefused(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	directory, basePort := "--data-dir="+string(cluster.Directory), "--base-port="+strconv.Itoa(testcluster.ReservePorts(t, 2))
+	expectRefusal(t, "already has a node of shard 0", "member", "add", directory, "--shard=0", "m2")
+	expectRefusal(t, "must be given as NAME=HOST", "member", "add", directory, "--shard=0", "m4")
+	expectRefusal(t, "must be a host name or an IP address", "member", "add", directory, "--shard=0", "m4=a b")
+	expectRefusal(t, "node 9 is not a member", "member", "remove", directory, "--node=9")
+	expectRefusal(t, "every destination has a node of shard 0", "member", "move", directory, "--from=m1")
+	checkError(t, cluster.Faults.KillAndHold(t.Context(), cluster.Topology.GetMachineNodes("m3")))
+	expectRefusal(t, "1 of 2 voters would be available", "member", "remove", directory, "--node=2")
+	expectRefusal(t, "a quorum without node 2", "restart", directory, "--timeout=2s", "m2")
+	if actual := loadCluster(t, cluster.Directory.GetClusterFile()).SumRevisions(); actual != 0 {
+		t.Fatalf("expected no change, actual %d revisions", actual)
+	}
+
+	runCommand(t, "member", "remove", directory, "--node=3")
+	expectRefusal(t, "majority on one machine", "member", "remove", directory, "--node=2")
+	runCommand(t, "member", "add", directory, basePort, "--shard=0", "m4=127.0.0.1")
+	runCommand(t, "member", "replace", directory, basePort, "--node=1", "m5=127.0.0.1")
+	var actual []string
+	for _, node := range loadCluster(t, cluster.Directory.GetClusterFile()).Nodes {
+		actual = append(actual, fmt.Sprintf("%d:%s", node.ID, node.Machine))
+	}
+	if expected := "[2:m2 4:m4 5:m5]"; fmt.Sprint(actual) != expected {
+		t.Fatalf("expected the nodes %s, actual %s", expected, actual)
+	}
+	waitUntil(t, func(context.Context) error {
+		if id, err := cluster.Admin.FindProcessID(cluster.Topology.Nodes[0]); err == nil {
+			return fmt.Errorf("expected the removed node to stop, actual process %d", id)
+		}
+		return nil
+	})
+	checkError(t, cluster.Process.Stop())
+	cluster.Reopen()
+}
