@@ -24,6 +24,7 @@ must not grow with a 30-minute run at peak load.
 | Symptom | Cause | Change |
 |---|---|---|
 | P3 inconclusive in `kill-minority`: an answer 30 ms before the node's serving interval | The check assumed that every answer is a lease read. A new leader confirms its first reads with a majority. | The record counts as incomplete only after a whole election timeout of uncovered answers. |
+| The same in `full-restart` | Uncovered answers before and after the outage counted as one sequence. | A silence of E/2 ends a sequence. |
 | With `wiped-node-votes`, no probe was answered | The leader that the wiped node elected could not count it in a quorum, so the shard stopped and served nothing. | P6 also checks that the nodes without the writes enter no new term. |
 | With `wiped-node-votes`, the cluster did not start | Empty nodes held an election before `init`. | Defects are planted after initialization. |
 | A transfer was refused in a random schedule | Probably the leader had not yet heard that the target had caught up. | The fault is repeated until it takes effect. |

@@ -177,15 +177,20 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 		modify   func(*sample)
 		expected failures
 	}{
-		"valid":                  {func(*sample) {}, failures{}},
-		"no final read":          {func(s *sample) { s.addSwap(1, 2, 7, Missing, Answered) }, failures{P1: Inconclusive}},
-		"incomplete read-back":   {func(s *sample) { s.Load.IsComplete = false }, failures{P1: Inconclusive}},
-		"load loses a write":     {addViolation(bench.LostWrite), failures{P1: Violated}},
-		"load reads stale":       {addViolation(bench.StaleRead), failures{P2: Violated}},
-		"load applies twice":     {addViolation(bench.AppliedTwice), failures{P7: Violated}},
-		"consecutive leases":     {addInterval(ServingInterval{newSpan(10.001, 11), 2, 2}), failures{}},
-		"overlapping leases":     {addInterval(ServingInterval{newSpan(9.999, 11), 2, 2}), failures{P3: Violated}},
-		"unrecorded lease":       {func(s *sample) { s.Shards[0].ServingIntervals = nil }, failures{P3: Inconclusive}},
+		"valid":                {func(*sample) {}, failures{}},
+		"no final read":        {func(s *sample) { s.addSwap(1, 2, 7, Missing, Answered) }, failures{P1: Inconclusive}},
+		"incomplete read-back": {func(s *sample) { s.Load.IsComplete = false }, failures{P1: Inconclusive}},
+		"load loses a write":   {addViolation(bench.LostWrite), failures{P1: Violated}},
+		"load reads stale":     {addViolation(bench.StaleRead), failures{P2: Violated}},
+		"load applies twice":   {addViolation(bench.AppliedTwice), failures{P7: Violated}},
+		"consecutive leases":   {addInterval(ServingInterval{newSpan(10.001, 11), 2, 2}), failures{}},
+		"overlapping leases":   {addInterval(ServingInterval{newSpan(9.999, 11), 2, 2}), failures{P3: Violated}},
+		"unrecorded lease":     {func(s *sample) { s.Shards[0].ServingIntervals = nil }, failures{P3: Inconclusive}},
+		"quorum reads in two short terms": {func(s *sample) {
+			for index := range 30 {
+				s.addOperation(0, float64(1+5*(index/15)), Operation{Key: "other", Command: Get, Node: 2, Value: Missing})
+			}
+		}, failures{}},
 		"final error":            {func(s *sample) { s.addOperation(1, 2, Operation{Command: Get, Outcome: Invalid}) }, failures{P4: Violated}},
 		"isolated node answers":  {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(2, 3), P4, 0, 1}} }, failures{P4: Violated}},
 		"isolated node refuses":  {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(0, 3), P4, 0, 2}} }, failures{}},

@@ -47,7 +47,11 @@ func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 			delete(uncovered, probe.Node)
 			continue
 		}
-		answers := append(uncovered[probe.Node], probe)
+		answers := uncovered[probe.Node]
+		if len(answers) > 0 && probe.End-answers[len(answers)-1].End > c.report.Run.ElectionTimeout/2 {
+			answers = nil // the node did not answer in between
+		}
+		answers = append(answers, probe)
 		uncovered[probe.Node] = answers
 		if len(answers) >= minUncoveredCount && probe.End-answers[0].End > c.report.Run.ElectionTimeout {
 			c.addFinding(P3, Inconclusive, answers[0].End, "no serving interval covers %d consecutive answers of node %d", len(answers), probe.Node)
