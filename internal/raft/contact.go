@@ -32,7 +32,7 @@ func (c *Core) IsCutOff() bool { return c.contact.isCutOff }
 // advanceContact probes the peers while there is no leader or the restart check is in progress.
 // The answers serve that check and show whether this node is cut off.
 func (c *Core) advanceContact() clock.Instant {
-	state, membership := &c.contact, c.log.getMembership()
+	state := &c.contact
 	if c.GetLeader() != None {
 		state.leaderlessSince, state.isCutOff = clock.Never, false
 		if c.restart == nil || c.now.Raw >= c.getRestartCheckEnd() {
@@ -42,7 +42,7 @@ func (c *Core) advanceContact() clock.Instant {
 	}
 	state.leaderlessSince = min(state.leaderlessSince, c.now.Raw)
 	since := c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
-	state.isCutOff = state.leaderlessSince < since && 1+state.heard.countVoters(membership, since) < membership.CountQuorum()
+	state.isCutOff = state.leaderlessSince < since && !c.hasQuorum(state.heard, since)
 	return c.probePeers()
 }
 

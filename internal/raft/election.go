@@ -37,6 +37,10 @@ type election struct {
 	votedUntil clock.Instant
 	// isSuccessor is true if a release has named this node, which then skips its rank delay.
 	isSuccessor bool
+	// isBlockingCandidate is true if this node, a learner in its own log, has refused a candidate
+	// with an older log that counts it as a voter. That promotion was never committed, but no voter
+	// may be able to win without this node. So it campaigns, without counting its own vote.
+	isBlockingCandidate bool
 	// hasYielded is true once this node has deferred to a better candidate in this term.
 	hasYielded bool
 	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
@@ -51,7 +55,7 @@ func (e *election) resetForTerm() {
 // cancel ends the campaign and clears the waits, because a leader exists.
 func (e *election) cancel() {
 	e.isPreVoting, e.isCandidate, e.isSuccessor = false, false, false
-	e.waitUntil, e.votedUntil = 0, 0
+	e.waitUntil, e.votedUntil, e.isBlockingCandidate = 0, 0, false
 }
 
 func (c *Core) getResendInterval() time.Duration { return c.scaleTimeout(resendDivisor) }
@@ -101,6 +105,20 @@ func (c *Core) getVoteTime(position Position) clock.Instant {
 	return max(c.promise.until, c.getRestartVoteTime(position))
 }
 
+// countOwnVote returns what this node adds to a quorum: 1, or 0 if it is not a voter (L9).
+func (c *Core) countOwnVote() int {
+	if c.log.getMembership().IsVoter(c.config.ID) {
+		return 1
+	}
+	return 0
+}
+
+// hasQuorum reports whether this node and those added to peers at or after since are a majority.
+func (c *Core) hasQuorum(peers nodeTimes, since clock.Instant) bool {
+	membership := c.log.getMembership()
+	return c.countOwnVote()+peers.countVoters(membership, since) >= membership.CountQuorum()
+}
+
 // canSyncVote is false while the disk is stalled. Such a node would collect votes and be unable to
 // use them, and its pre-vote would let a candidate that cannot win disrupt every election.
 func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeout(backoffDivisor) }
@@ -108,7 +126,7 @@ func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeou
 // getCampaignTime returns the instant from which this node may ask for pre-votes.
 func (c *Core) getCampaignTime() clock.Instant {
 	start := c.getVoteTime(c.log.getLastPosition())
-	if start == clock.Never || !c.canSyncVote() || c.IsLogObsolete() || c.state.IsRecovering || !c.log.getMembership().IsVoter(c.config.ID) {
+	if start == clock.Never || !c.canSyncVote() || c.IsLogObsolete() || c.state.IsRecovering || c.countOwnVote() == 0 && !c.election.isBlockingCandidate {
 		return clock.Never
 	}
 	if !c.election.isSuccessor {
@@ -119,7 +137,7 @@ func (c *Core) getCampaignTime() clock.Instant {
 
 // advanceElection moves a node that does not lead through pre-vote and vote to leadership.
 func (c *Core) advanceElection() clock.Instant {
-	state, membership := &c.election, c.log.getMembership()
+	state := &c.election
 	isVoteDurable := c.stableState.Term == c.state.Term && c.stableState.Vote == c.state.Vote
 	if state.pendingGrant.To != None && isVoteDurable {
 		c.send(state.pendingGrant)
@@ -128,8 +146,8 @@ func (c *Core) advanceElection() clock.Instant {
 	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
 	// Votes never expire, but a winner that no longer reaches a majority would only hold the
 	// promises of the remaining voters for a whole lease, which P5 has no time for.
-	isConnected := 1+c.contact.responders.countVoters(membership, since) >= membership.CountQuorum()
-	if state.isCandidate && isVoteDurable && isConnected && 1+state.votes.countVoters(membership, beginning) >= membership.CountQuorum() {
+	isConnected := c.hasQuorum(c.contact.responders, since)
+	if state.isCandidate && isVoteDurable && isConnected && c.hasQuorum(state.votes, beginning) {
 		c.becomeLeader()
 		return clock.Never
 	}
@@ -140,7 +158,7 @@ func (c *Core) advanceElection() clock.Instant {
 		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
 		c.emit(EventPreVoteStarted, None)
 	}
-	if state.isPreVoting && 1+state.preVotes.countVoters(membership, since) >= membership.CountQuorum() {
+	if state.isPreVoting && c.hasQuorum(state.preVotes, since) {
 		c.becomeCandidate()
 		deadline = state.waitUntil
 	}
@@ -186,6 +204,9 @@ func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
 	isGranted := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
 	c.send(newVoteResponse(message, isGranted))
+	if c.countOwnVote() == 0 && message.Position.IsBefore(c.log.getLastPosition()) {
+		state.isBlockingCandidate = true
+	}
 	isBetter := c.log.getLastPosition().IsBefore(message.Position) || c.computePriority(message.From) < c.computePriority(c.config.ID)
 	if isGranted && isBetter && !state.isCandidate && !state.hasYielded {
 		state.hasYielded = true

@@ -106,7 +106,7 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
-	if c.now.Raw >= state.quorumDeadline && c.log.getMembership().CountQuorum() > 1 {
+	if c.now.Raw >= state.quorumDeadline && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)
 		c.postponeCampaign()
 		return c.now.Raw
@@ -133,7 +133,7 @@ func (c *Core) updateCommit() {
 // reached. Learners and recovering nodes never count (L9).
 func computeQuorumValue[T Index | Round](c *Core, own T, getValue func(*progress) T) T {
 	var buffer [MaxMemberCount]T
-	values := append(buffer[:0], own)
+	values := append(buffer[:0], own)[:c.countOwnVote()]
 	for _, follower := range c.leader.followers {
 		if follower.isCounted() {
 			values = append(values, getValue(follower))

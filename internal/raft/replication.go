@@ -93,7 +93,7 @@ func (c *Core) selectPromptFollowers() {
 			followers[j], followers[j-1] = followers[j-1], followers[j]
 		}
 	}
-	neededCount := c.log.getMembership().CountQuorum() - 1
+	neededCount := c.log.getMembership().CountQuorum() - c.countOwnVote()
 	if c.getWriteDuration() > c.config.DeferInterval {
 		neededCount++
 	}

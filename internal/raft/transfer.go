@@ -45,7 +45,7 @@ func (c *Core) TransferLeadership(now clock.Reading, target NodeID) error {
 	}
 	var best *progress
 	for _, follower := range c.leader.followers {
-		if (target == None || target == follower.id) && c.isSyncing(follower) && (best == nil || c.isBetterTarget(follower, best)) {
+		if (target == None || target == follower.id) && c.isSyncing(follower) && !c.isBlockedByStall(follower) && (best == nil || c.isBetterTarget(follower, best)) {
 			best = follower
 		}
 	}
@@ -61,15 +61,22 @@ func (c *Core) isSyncing(follower *progress) bool {
 	return follower.isCounted() && c.isResponsive(follower) && follower.lastSync > c.now.Raw.Add(-diskStallLimit/2)
 }
 
+// isBlockedByStall reports whether a handover from a stalled disk cannot wait for follower, because
+// it is not syncing or needs a snapshot from that disk.
+func (c *Core) isBlockedByStall(follower *progress) bool {
+	return c.isDiskStalled() && (!c.isSyncing(follower) || follower.sent < c.log.base.Index)
+}
+
 // advanceTransfer runs at least once per heartbeat interval, which is precise enough for its timeouts.
 func (c *Core) advanceTransfer() {
 	state := &c.leader.transfer
 	if state.target == None {
 		c.handOverIfStalled()
+		c.handOverIfNotVoter()
 		return
 	}
 	target := c.leader.findProgress(state.target)
-	if target == nil || !target.isCounted() || c.now.Raw >= state.deadline {
+	if target == nil || !target.isCounted() || c.isBlockedByStall(target) || c.now.Raw >= state.deadline {
 		c.emit(EventTransferAbandoned, state.target)
 		*state = transfer{}
 		return
@@ -102,6 +109,14 @@ func (c *Core) isDiskStalled() bool {
 		limit = min(limit, c.scaleTimeout(takeoverStallDivisor))
 	}
 	return max(c.getWriteDuration(), c.leader.snapshotJobDuration) >= limit
+}
+
+// handOverIfNotVoter ends the leadership of a learner once it has repaired the voters' logs.
+func (c *Core) handOverIfNotVoter() {
+	if c.countOwnVote() == 0 && c.isStateCurrent() && c.leader.transfer.target == None {
+		// Without an eligible target, the next call tries again.
+		_ = c.TransferLeadership(c.now, None)
+	}
 }
 
 // handOverIfStalled starts a transfer if this node's disk is stalled while a majority without
