@@ -1,0 +1,89 @@
+# Example rules for the default timing. The names of the scrape jobs must start with "leasekv".
+groups:
+  - name: leasekv
+    rules:
+      - alert: LeasekvShardNotServing
+        expr: count by (job, shard) (leasekv_node_up) unless on (job, shard) leasekv_lease_remaining_seconds > 0
+        # An ordinary failover takes up to two election timeouts.
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of shard {{ $labels.shard }} holds a lease; leasekv status says why."
+
+      - alert: LeasekvStateDiverged
+        expr: leasekv_state_diverged == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.follower }} holds other data than the leader of shard {{ $labels.shard }}."
+
+      - alert: LeasekvClockDrift
+        expr: increase(leasekv_events_total{event="drift-exceeded"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Clock rates in shard {{ $labels.shard }} differ by more than max_clock_drift allows, so lease reads may be stale."
+
+      - alert: LeasekvNoFailureTolerated
+        expr: min by (job, shard) (leasekv_tolerated_failures) <= 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} stops if one more node fails."
+
+      - alert: LeasekvRequestsFailing
+        expr: >
+          sum by (job, shard) (rate(leasekv_reads_total{outcome="refused"}[1m]))
+          + sum by (job, shard) (rate(leasekv_writes_total{outcome=~"refused|uncertain"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} refuses requests or cannot confirm writes."
+
+      - alert: LeasekvMachineDown
+        expr: up{job=~"leasekv.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The supervisor at {{ $labels.instance }} does not respond."
+
+      - alert: LeasekvNodesDown
+        expr: count by (job, machine) (leasekv_node_up == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that do not respond on machine {{ $labels.machine }}: {{ $value }}."
+
+      - alert: LeasekvNodesNotReady
+        expr: count by (job, machine) (leasekv_node_ready == 0 and leasekv_node_up == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that load, recover or have no leader on machine {{ $labels.machine }}: {{ $value }}."
+
+      - alert: LeasekvFrequentElections
+        expr: sum by (job, shard) (increase(leasekv_elections_won_total{cause!="transfer"}[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} had more than 3 unplanned elections in 15 minutes."
+
+      - alert: LeasekvReplicationLag
+        expr: max by (job, shard, follower) (leasekv_replication_lag_entries) > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.follower }} is more than 10,000 entries behind the leader of shard {{ $labels.shard }}."
+
+      - alert: LeasekvSlowDisk
+        expr: >
+          histogram_quantile(0.99, sum by (job, machine, le) (rate(leasekv_sync_duration_seconds_bucket[1m]))) > 0.25
+          or max by (job, machine) (leasekv_sync_pending_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log writes on machine {{ $labels.machine }} are slow or stalled."
+
+      - alert: LeasekvLoopLag
+        expr: max by (job, machine) (leasekv_loop_lag_recent_max_seconds and leasekv_leader == 1) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A leader's event loop on machine {{ $labels.machine }} keeps lagging by more than 100 ms, which delays reads."

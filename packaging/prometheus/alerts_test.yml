@@ -1,0 +1,130 @@
+# Each test has one series that must fire its alert and one that must not.
+rule_files: [alerts.yml]
+tests:
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="0",node="1"}', values: 0x40}
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="1",node="2"}', values: 1x40}
+      - {series: 'leasekv_lease_remaining_seconds{job="leasekv",machine="m1",shard="1",node="2"}', values: 6x40}
+    alert_rule_test:
+      - alertname: LeasekvShardNotServing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, shard: "0"}
+            exp_annotations: {summary: "No node of shard 0 holds a lease; leasekv status says why."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_state_diverged{job="leasekv",machine="m1",shard="0",node="1",follower="7"}', values: 1x40}
+      - {series: 'leasekv_state_diverged{job="leasekv",machine="m1",shard="1",node="2",follower="7"}', values: 0x40}
+    alert_rule_test:
+      - alertname: LeasekvStateDiverged
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, machine: "m1", shard: "0", node: "1", follower: "7"}
+            exp_annotations: {summary: "Node 7 holds other data than the leader of shard 0."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_events_total{job="leasekv",machine="m1",shard="0",node="1",event="drift-exceeded"}', values: 0+1x40}
+      - {series: 'leasekv_events_total{job="leasekv",machine="m1",shard="1",node="2",event="drift-exceeded"}', values: 3x40}
+    alert_rule_test:
+      - alertname: LeasekvClockDrift
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, machine: "m1", shard: "0", node: "1", event: "drift-exceeded"}
+            exp_annotations: {summary: "Clock rates in shard 0 differ by more than max_clock_drift allows, so lease reads may be stale."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_tolerated_failures{job="leasekv",machine="m1",shard="0",node="1"}', values: 0x40}
+      - {series: 'leasekv_tolerated_failures{job="leasekv",machine="m1",shard="1",node="2"}', values: 1x40}
+    alert_rule_test:
+      - alertname: LeasekvNoFailureTolerated
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, shard: "0"}
+            exp_annotations: {summary: "Shard 0 stops if one more node fails."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_reads_total{job="leasekv",machine="m1",shard="0",node="1",outcome="refused"}', values: 0+5x40}
+      - {series: 'leasekv_reads_total{job="leasekv",machine="m1",shard="1",node="2",outcome="refused"}', values: 9x40}
+      - {series: 'leasekv_writes_total{job="leasekv",machine="m1",shard="0",node="1",outcome="refused"}', values: 0x40}
+      - {series: 'leasekv_writes_total{job="leasekv",machine="m1",shard="1",node="2",outcome="refused"}', values: 0x40}
+    alert_rule_test:
+      - alertname: LeasekvRequestsFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, shard: "0"}
+            exp_annotations: {summary: "Shard 0 refuses requests or cannot confirm writes."}
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="leasekv",instance="a"}', values: 0x40}
+      - {series: 'up{job="leasekv",instance="b"}', values: 1x40}
+    alert_rule_test:
+      - alertname: LeasekvMachineDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, instance: "a"}
+            exp_annotations: {summary: "The supervisor at a does not respond."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="0",node="1"}', values: 0x40}
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="1",node="2"}', values: 1x40}
+    alert_rule_test:
+      - alertname: LeasekvNodesDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "Nodes that do not respond on machine m1: 1."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="0",node="1"}', values: 1x40}
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="1",node="2"}', values: 0x40}
+      - {series: 'leasekv_node_ready{job="leasekv",machine="m1",shard="0",node="1"}', values: 0x40}
+      - {series: 'leasekv_node_ready{job="leasekv",machine="m1",shard="1",node="2"}', values: 0x40}
+    alert_rule_test:
+      - alertname: LeasekvNodesNotReady
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "Nodes that load, recover or have no leader on machine m1: 1."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_elections_won_total{job="leasekv",machine="m1",shard="0",node="1",cause="release"}', values: 0+1x40}
+      - {series: 'leasekv_elections_won_total{job="leasekv",machine="m1",shard="1",node="2",cause="transfer"}', values: 0+1x40}
+    alert_rule_test:
+      - alertname: LeasekvFrequentElections
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, shard: "0"}
+            exp_annotations: {summary: "Shard 0 had more than 3 unplanned elections in 15 minutes."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_replication_lag_entries{job="leasekv",machine="m1",shard="0",node="1",follower="7"}', values: 20000x40}
+      - {series: 'leasekv_replication_lag_entries{job="leasekv",machine="m1",shard="1",node="2",follower="7"}', values: 5x40}
+    alert_rule_test:
+      - alertname: LeasekvReplicationLag
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, shard: "0", follower: "7"}
+            exp_annotations: {summary: "Node 7 is more than 10,000 entries behind the leader of shard 0."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_sync_pending_seconds{job="leasekv",machine="m1",shard="0",node="1"}', values: 9x40}
+      - {series: 'leasekv_sync_pending_seconds{job="leasekv",machine="m2",shard="1",node="2"}', values: 0.01x40}
+    alert_rule_test:
+      - alertname: LeasekvSlowDisk
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "Log writes on machine m1 are slow or stalled."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_leader{job="leasekv",machine="m1",shard="0",node="1"}', values: 1x40}
+      - {series: 'leasekv_loop_lag_recent_max_seconds{job="leasekv",machine="m1",shard="0",node="1"}', values: 0.3x40}
+      - {series: 'leasekv_leader{job="leasekv",machine="m2",shard="1",node="2"}', values: 0x40}
+      - {series: 'leasekv_loop_lag_recent_max_seconds{job="leasekv",machine="m2",shard="1",node="2"}', values: 0.3x40}
+    alert_rule_test:
+      - alertname: LeasekvLoopLag
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "A leader's event loop on machine m1 keeps lagging by more than 100 ms, which delays reads."}
