@@ -1,0 +1,31 @@
+package main_test
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+func TestStatusWatchShowsLoadAndFailuresUntilStopped(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	arguments := []string{"status", "--data-dir", string(cluster.Directory), "--watch", "--interval"}
+	requireContains(t, requireFailure(t, append(arguments, "1ms")...), "--interval 1ms must be at least 100ms")
+	watch := testcluster.StartCommand(t, append(arguments, "100ms")...)
+	matchOutput := func(expected string) error {
+		if actual := watch.GetOutput(); !regexp.MustCompile(expected).MatchString(actual) {
+			return fmt.Errorf("expected output that matches %q, actual:\n%s", expected, actual)
+		}
+		return nil
+	}
+	waitUntil(t, func() error {
+		writeKey(t, cluster.Admin, 0, "1")
+		return matchOutput(` [1-9]\d* +ok\n`)
+	})
+	requireNoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{cluster.Topology.Nodes[1]}))
+	waitUntil(t, func() error { return matchOutput(`(?s)1 of 1 shards serving, 2 of 3 nodes ready.*node 2 is unreachable`) })
+	requireNoError(t, watch.Stop())
+}

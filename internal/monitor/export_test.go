@@ -1,0 +1,4 @@
+package monitor
+
+// RenderPage lets the browser tests show statuses that no real cluster reports.
+var RenderPage = renderPage
