@@ -17,10 +17,10 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var (
-		location clusterFlags
-		shards   []int
-		isForced bool
-		timeout  time.Duration
+		location                     clusterFlags
+		shards                       []int
+		isForced, removesUnreachable bool
+		timeout                      time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "recover",
@@ -42,7 +42,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
 			client := admin.NewClient(cluster)
-			plans, err := backup.PlanRecovery(ctx, client, shards)
+			plans, err := backup.PlanRecovery(ctx, client, shards, removesUnreachable)
 			if err != nil {
 				return err
 			}
@@ -52,6 +52,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 	location.registerFlags(command.Flags())
 	command.Flags().IntSliceVar(&shards, "shard", nil, "examine only these shards (default all)")
 	command.Flags().BoolVar(&isForced, "force", false, "accept the possible loss and proceed")
+	command.Flags().BoolVar(&removesUnreachable, "remove-unreachable", false, "remove the members that do not respond; they must be down for good")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "limit of the whole run")
 	return command
 }
@@ -67,7 +68,7 @@ func runRecovery(ctx context.Context, output io.Writer, client *admin.Client, pl
 		}
 	}
 	if !isForced {
-		return fmt.Errorf("%d shards need recovery; nothing was modified: add --force to proceed", len(plans))
+		return fmt.Errorf("recovery is needed for %d of the shards; nothing was modified: add --force to proceed", len(plans))
 	}
 	failures := make([]error, len(plans))
 	var group sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 // RecoveryPlan says how a shard without a majority can be restarted, and at what risk.
@@ -22,27 +23,45 @@ type RecoveryPlan struct {
 	Obstacle error
 	// Seed is the member whose log the new epoch continues.
 	Seed Member
-	// membership is that of the new epoch.
-	membership raft.Membership
+	// membership is the newest that is known, and nextMembership that of the new epoch.
+	membership, nextMembership raft.Membership
 }
 
-// PlanRecovery queries the members of shards. It modifies nothing.
-func PlanRecovery(ctx context.Context, client *admin.Client, shards []int) ([]RecoveryPlan, error) {
+// PlanRecovery queries the members of shards. It modifies nothing. With removesUnreachable, the
+// new epoch has only the members that respond, and the operator vouches that the others are down.
+func PlanRecovery(ctx context.Context, client *admin.Client, shards []int, removesUnreachable bool) ([]RecoveryPlan, error) {
 	cluster := client.GetCluster()
 	if shards = slices.Compact(slices.Sorted(slices.Values(shards))); len(shards) == 0 {
 		shards = listShards(cluster.ShardCount)
 	}
 	plans := make([]RecoveryPlan, len(shards))
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
-		members := queryMembers(ctx, client, cluster.GetShardNodes(shard))
-		plans[slices.Index(shards, shard)] = newRecoveryPlan(shard, members, cluster.GetMembers(shard))
+		layout, members := findNewestLayout(ctx, client, shard)
+		plans[slices.Index(shards, shard)] = newRecoveryPlan(layout, members, removesUnreachable)
 		return context.Cause(ctx)
 	})
 	return plans, err
 }
 
-func newRecoveryPlan(shard int, members []Member, membership raft.Membership) RecoveryPlan {
-	plan := RecoveryPlan{Shard: shard, Members: members, membership: membership}
+// findNewestLayout follows the memberships in the members' logs, which take effect before their commit.
+func findNewestLayout(ctx context.Context, client *admin.Client, shard int) (topology.Layout, []Member) {
+	for layout := client.GetCluster().GetLayout(shard); ; {
+		members, newest := queryMembers(ctx, client, layout.Nodes), layout
+		for _, member := range members {
+			if logged, err := topology.DecodeLayout(shard, member.Inventory.Members); err == nil && logged.Revision.Number > newest.Revision.Number {
+				newest = logged
+			}
+		}
+		if newest.Revision == layout.Revision {
+			return layout, members
+		}
+		layout = newest
+	}
+}
+
+func newRecoveryPlan(layout topology.Layout, members []Member, removesUnreachable bool) RecoveryPlan {
+	shard, membership := layout.Shard, layout.GetMembership()
+	plan := RecoveryPlan{Shard: shard, Members: members, membership: membership, nextMembership: membership}
 	quorum, voters := membership.CountQuorum(), plan.listReachableVoters()
 	intact := slices.DeleteFunc(slices.Clone(voters), func(member Member) bool { return member.Inventory.Status.IsRecovering })
 	plan.IsNeeded = len(intact) < quorum || !canElectLeader(voters)
@@ -51,12 +70,20 @@ func newRecoveryPlan(shard int, members []Member, membership raft.Membership) Re
 	case !plan.IsNeeded:
 	case loading >= 0:
 		plan.Obstacle = fmt.Errorf("node %d is still loading its data: wait for it", members[loading].Node.ID)
-	case len(voters) < quorum:
-		plan.Obstacle = fmt.Errorf("%d voters respond, and %d must, or the others could still be serving: start the missing nodes, with empty directories if their disks are lost",
+	case len(voters) == 0:
+		plan.Obstacle = errors.New("no voter responds")
+	case len(voters) < quorum && !removesUnreachable:
+		plan.Obstacle = fmt.Errorf("%d voters respond, and %d must, or the others could still be serving: "+
+			"start the missing nodes, with empty directories if their disks are lost, or add --remove-unreachable if they are gone for good",
 			len(voters), quorum)
 	default:
 		if plan.Seed = selectSeed(voters); plan.Seed.Inventory.Status.LastIndex == 0 {
 			plan.Obstacle = fmt.Errorf("no responding member holds a log: use leasekv restore --shard %d, or leasekv init for an empty shard", shard)
+		}
+		if reachable := plan.listReachable(); removesUnreachable && len(reachable) < len(members) {
+			next := layout.GetNextRevision()
+			next.Nodes, next.PreferredLeader = listNodes(reachable), plan.Seed.Node.ID
+			plan.nextMembership = next.GetMembership()
 		}
 	}
 	return plan
@@ -100,6 +127,9 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 		seed.ID, seed.LastIndex, seed.KeyCount, seed.RequestIDCount, seed.AppliedIndex)}
 	if count := seed.LastIndex - seed.CommitIndex; count > 0 {
 		lines = append(lines, fmt.Sprintf("Its last %d entries are not known to be committed. They will take effect.", count))
+	}
+	if len(p.nextMembership) < len(p.membership) {
+		lines = append(lines, fmt.Sprintf("The shard will have only the %d members that respond. If the others are running, they could serve stale data.", len(p.nextMembership)))
 	}
 	var unreachable, doubtful []string
 	for _, member := range p.Members {
@@ -149,5 +179,5 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *admin.Client) (ra
 		return 0, fmt.Errorf("node %d has lost entries since it was queried", p.Seed.Node.ID)
 	}
 	p.Seed = seed
-	return epoch, admin.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, admin.EpochStart{Epoch: epoch, Members: p.membership}))
+	return epoch, admin.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, admin.EpochStart{Epoch: epoch, Members: p.nextMembership}))
 }

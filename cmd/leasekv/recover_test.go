@@ -1,0 +1,153 @@
+package main_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+)
+
+func TestRecoverFromTheOnlyIntactMember(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	location := "--data-dir=" + string(cluster.Directory)
+	store := dialCluster(t, cluster.Topology)
+	writeSample(t, store)
+	waitUntilHealthy(t, cluster.Admin)
+	requireContains(t, requireSuccess(t, "recover", location, "--force"), "no shard needs recovery")
+
+	wipeNodes(t, cluster, cluster.Topology.GetShardNodes(0)[:2]...)
+	waitUntil(t, func() error {
+		if cluster.Admin.GetShardStatus(t.Context(), 0).IsServing {
+			return fmt.Errorf("shard 0 still serves")
+		}
+		return nil
+	})
+	requireContains(t, requireFailure(t, "status", location), "too many nodes are empty or recovering", "leasekv recover")
+	requireContains(t, requireFailure(t, "recover", location), "Shard 0", "intact", "log of node 3", "MAY BE LOST", "add --force")
+	if actual := getStatus(t, cluster.Admin, cluster.Topology.Nodes[2]).Replica.Epoch; actual != 0 {
+		t.Fatalf("expected epoch 0 without --force, actual %d", actual)
+	}
+
+	startTime := time.Now()
+	requireContains(t, requireSuccess(t, "recover", location, "--force"), "shard 0 serves in epoch")
+	if expected, actual := cluster.Topology.Timing.ElectionTimeout, time.Since(startTime); actual < expected {
+		t.Errorf("expected a wait of at least %v, actual %v", expected, actual)
+	}
+	requireSample(t, store)
+	startCheckedLoad(t, cluster)()
+	waitUntilHealthy(t, cluster.Admin)
+}
+
+func TestNodeOfAnEarlierEpochRejoinsByItself(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	location, nodes, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes, testcluster.NewContext(t)
+	writeKey(t, cluster.Admin, 0, "kept")
+	waitUntilHealthy(t, cluster.Admin)
+	_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[2].ID)
+	requireNoError(t, err)
+	// Only nodes 2 and 3 get these writes. Node 2 then loses its disk, and node 3 is down.
+	requireNoError(t, cluster.Faults.KillAndHold(ctx, nodes[:1]))
+	for range 20 {
+		writeKey(t, cluster.Admin, 0, "lost")
+	}
+	requireNoError(t, cluster.Faults.KillAndHold(ctx, nodes[1:]))
+	releaseNodes(t, cluster, nodes[0])
+	requireContains(t, requireFailure(t, "recover", location, "--force"), "1 voters respond, and 2 must")
+
+	requireNoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(nodes[1].ID)))
+	releaseNodes(t, cluster, nodes[1])
+	requireContains(t, requireSuccess(t, "recover", location, "--force"), "MAY BE LOST", "do not respond (3)", "from the log of node 1")
+	requireKey(t, cluster.Admin, 0, "kept")
+	finishLoad := startCheckedLoad(t, cluster)
+	releaseNodes(t, cluster, nodes[2])
+	waitUntil(t, func() error {
+		_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[2].ID)
+		return err
+	})
+	requireKey(t, cluster.Admin, 0, "kept")
+	// An empty node does not know the epoch either.
+	wipeNodes(t, cluster, nodes[0])
+	finishLoad()
+	waitUntilHealthy(t, cluster.Admin)
+}
+
+func TestRecoverWithoutTheLostMachines(t *testing.T) {
+	d := newDeployment(t)
+	d.startMachine("a")
+	lostMachines := []*supervisor.Process{d.startMachine("b"), d.startMachine("c")}
+	location := "--config=" + d.clusterFile
+	requireSuccess(t, "init", location)
+	store := dialCluster(t, d.client.GetCluster())
+	writeSample(t, store)
+	waitUntilHealthy(t, d.client)
+	for _, machine := range lostMachines {
+		machine.Kill()
+	}
+	waitUntil(t, func() error {
+		if output, _ := testcluster.RunCommand(t, "recover", location); strings.Count(output, "unreachable (") != 4 {
+			return fmt.Errorf("expected 4 unreachable nodes, actual:\n%s", output)
+		}
+		return nil
+	})
+	requireContains(t, requireFailure(t, "recover", location, "--force"), "--remove-unreachable")
+	requireContains(t, requireSuccess(t, "recover", location, "--force", "--remove-unreachable"), "only the 1 members", "shard 0 serves", "shard 1 serves")
+	requireSample(t, store)
+
+	// The removed nodes are a majority of the old epoch, but they learn of their removal.
+	oldClusterFile := filepath.Join(t.TempDir(), "cluster.toml")
+	requireNoError(t, os.WriteFile(oldClusterFile, d.client.GetCluster().Format(), 0o600))
+	for _, node := range d.client.GetCluster().GetShardNodes(0)[1:] {
+		dataDirectory := supervisor.Directory(filepath.Join(d.directory, node.Machine)).GetNodeDirectory(node.ID)
+		process := testcluster.StartCommand(t, "node", "--config", oldClusterFile, "--id", fmt.Sprint(node.ID), "--data-dir", dataDirectory)
+		waitUntil(t, func() error {
+			if actual := process.GetOutput(); !strings.Contains(actual, "has been removed") {
+				return fmt.Errorf("expected a removed node, actual:\n%s", actual)
+			}
+			return nil
+		})
+	}
+	requireSample(t, dialCluster(t, d.client.GetCluster()))
+}
+
+func TestDivergenceIsReported(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	location, nodes, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes, testcluster.NewContext(t)
+	// No correct sequence of calls makes replicas differ. This one seeds an epoch with two states.
+	start := admin.EpochStart{Epoch: 5, Members: cluster.Topology.GetMembers(0)}
+	for _, node := range nodes {
+		requireNoError(t, cluster.Admin.Fence(ctx, node, replica.FenceRequest{Epoch: start.Epoch, DirectoryID: getStatus(t, cluster.Admin, node).Replica.DirectoryID}))
+	}
+	// While two nodes are paused, the third cannot be elected and pass its state on.
+	requireNoError(t, cluster.Faults.Pause(nodes))
+	for index, name := range []string{"shard-00000.lkv", "shard-00000.lkv", "shard-00001.lkv"} {
+		file, err := os.Open(filepath.Join(fixtureBackup, name))
+		requireNoError(t, err)
+		defer file.Close()
+		requireNoError(t, cluster.Faults.Resume(nodes[index:index+1]))
+		requireNoError(t, cluster.Admin.ImportSnapshot(ctx, nodes[index], start, file))
+		requireNoError(t, cluster.Faults.Pause(nodes[index:index+1]))
+	}
+	requireNoError(t, cluster.Faults.Resume(nodes))
+	waitUntil(t, func() error {
+		_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[0].ID)
+		if err == nil && len(getStatus(t, cluster.Admin, nodes[0]).Replica.Divergences) == 0 {
+			return fmt.Errorf("node 1 reports no divergence")
+		}
+		return err
+	})
+	output, _ := testcluster.RunCommand(t, "status", location)
+	requireContains(t, output, "the state of node 3 differs from the leader's")
+	waitUntil(t, func() error {
+		return findInFile(cluster.Directory.GetLogFile(nodes[0].ID), "the state of a follower differs")
+	})
+
+	wipeNodes(t, cluster, nodes[2])
+	waitUntilHealthy(t, cluster.Admin)
+}
