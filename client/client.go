@@ -47,7 +47,10 @@ type Options struct {
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
 	MaxPendingCount, MaxPendingSize int
-	// DialConnection opens every connection. The default is plain TCP.
+	// GetCredentials, if set, is called for each new connection, which then uses TLS and AUTH.
+	// See NewFileCredentials.
+	GetCredentials func() (Credentials, error)
+	// DialConnection opens every connection, below TLS. The default is TCP.
 	DialConnection func(ctx context.Context, address string) (net.Conn, error)
 }
 
@@ -66,6 +69,7 @@ func (o *Options) applyDefaults() error {
 	if o.DialConnection == nil {
 		o.DialConnection = respconn.DialTCP
 	}
+	o.DialConnection = respconn.NewSecureDialer(o.DialConnection, o.GetCredentials)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/bench/console"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -19,9 +20,13 @@ The exit status is 1 if an answer was wrong or a request failed. Ctrl-C ends the
 		Args:    cobra.NoArgs,
 	}
 	addresses := command.Flags().StringSlice("address", bench.NewDefaultOptions().Addresses, "client `HOST:PORT` of one or more nodes")
+	securityDirectory := command.Flags().String("security-dir", "", "use TLS and AUTH, with ca.pem and the user's secret in `DIR` (see docs/security.md)")
 	settings := console.BindFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		settings.Options.Addresses = *addresses
+		if *securityDirectory != "" {
+			settings.Options.GetCredentials = security.Directory(*securityDirectory).GetOperatorSource()
+		}
 		return settings.RunLoad(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 	}
 	return command

@@ -22,7 +22,7 @@ func newConfigCommand() *cobra.Command {
 
 Each argument is one machine: a host name or an IP address, optionally with a name.
 The default names are m1, m2, ... Generate the file once and copy it to every machine.`,
-		Example: "  leasekv config --shards 64 --replicas 3 --allow-insecure a=10.0.0.1 b=10.0.0.2 c=db3.internal > cluster.toml",
+		Example: "  leasekv config --shards 64 --replicas 3 --tls a=10.0.0.1 b=10.0.0.2 c=db3.internal > cluster.toml",
 		Args:    cobra.MinimumNArgs(1),
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -46,6 +46,6 @@ The default names are m1, m2, ... Generate the file once and copy it to every ma
 	}
 	registerPlanFlags(command.Flags(), &plan)
 	command.Flags().StringVar(&listenHost, "listen-host", "", "address that nodes bind, such as 0.0.0.0 (default: each machine's HOST)")
-	command.Flags().BoolVar(&plan.AllowInsecure, "allow-insecure", false, "set allow_insecure = true, which any address other than loopback needs")
+	command.Flags().BoolVar(&plan.AllowInsecure, "allow-insecure", false, "set allow_insecure = true, which an address other than loopback needs without --tls")
 	return command
 }

@@ -32,6 +32,8 @@ func newRootCommand() *cobra.Command {
 		newMachineCommand(),
 		newNodeCommand(),
 		newConfigCommand(),
+		newCertsCommand(),
+		newUserCommand(),
 		newInitCommand(),
 		newStatusCommand(),
 		newTransferCommand(),

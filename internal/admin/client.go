@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -23,12 +24,14 @@ const queryTimeout = 2 * time.Second
 type Client struct {
 	cluster *topology.Cluster
 	http    *http.Client
+	// getCredentials is nil unless the cluster is secured.
+	getCredentials credentials.Source
 }
 
-// NewClient returns a client for cluster.
+// NewClient returns a client for cluster. On a secured cluster it acts as the operator: see GetCredentialSource.
 func NewClient(cluster *topology.Cluster) *Client {
-	return &Client{cluster: cluster, http: &http.Client{
-		Transport:     &http.Transport{DisableKeepAlives: true},
+	return &Client{cluster: cluster, getCredentials: GetCredentialSource(cluster), http: &http.Client{
+		Transport:     &http.Transport{DisableKeepAlives: true, DialTLSContext: dialTLS},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Timeout:       writeTimeout,
 	}}
@@ -85,7 +88,7 @@ func (c *Client) newRequest(ctx context.Context, node topology.Node, method, pat
 	}
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set(targetHeader, formatTarget(c.cluster.ID, node.ID))
-	return request, nil
+	return c.secureRequest(request, node)
 }
 
 func decodeResponse(node topology.Node, body io.Reader, result any) error {

@@ -10,7 +10,9 @@ import (
 	"net/http/pprof"
 	"os"
 
+	"github.com/bellhaven-pay/leasekv/internal/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
 // ErrFaultsDisabled is the refusal of a node that runs without --enable-faults.
@@ -19,12 +21,18 @@ var ErrFaultsDisabled = errors.New("faults are disabled: the node must be starte
 type handler struct {
 	Options
 	routes *http.ServeMux
+	// routeRoles holds the patterns that need less than security.RoleAdmin.
+	routeRoles map[string]security.Role
+	guard      *httpguard.Guard // nil unless the cluster is secured
 }
 
-// NewHandler returns the handler that StartServer serves.
-func NewHandler(options Options) http.Handler {
-	h := &handler{Options: options, routes: http.NewServeMux()}
-	h.routes.Handle("GET "+statusPath, handleQuery(h.getStatus))
+func newHandler(options Options) *handler {
+	h := &handler{Options: options, routes: http.NewServeMux(), routeRoles: map[string]security.Role{}}
+	if options.Security != nil {
+		h.guard = httpguard.New(options.Security, options.Logger)
+	}
+	h.addRoute(security.RoleReadOnly, "GET "+statusPath, handleQuery(h.getStatus))
+	h.addRoute(security.RoleReadOnly, "GET "+securityPath, handleQuery(h.getSecurityStatus))
 	h.routes.Handle("POST "+preparePath, handleCommand(func(ctx context.Context, request prepareRequest) error {
 		return h.Backend.PrepareInit(ctx, request.DirectoryIDs)
 	}))
@@ -53,6 +61,9 @@ func NewHandler(options Options) http.Handler {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !h.authorizeRequest(writer, request) {
+		return
+	}
 	if err := h.checkOrigin(request); err != nil {
 		writeError(writer, http.StatusForbidden, err)
 		return

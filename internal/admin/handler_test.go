@@ -32,7 +32,7 @@ func serveRequest(backend Backend, method, path, body, header, value string) int
 		request.Host = value
 	}
 	response := httptest.NewRecorder()
-	NewHandler(Options{ClusterID: "cluster", Node: topology.Node{ID: 1, Host: "db1.test"}, Backend: backend}).ServeHTTP(response, request)
+	newHandler(Options{ClusterID: "cluster", Node: topology.Node{ID: 1, Host: "db1.test"}, Backend: backend}).ServeHTTP(response, request)
 	return response.Code
 }
 

@@ -11,11 +11,13 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/bellhaven-pay/leasekv/internal/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 // StartHTTPServer serves handler at address, within the admin port's limits, until Close.
-func StartHTTPServer(address string, handler http.Handler, logger *slog.Logger) (*http.Server, error) {
+// A guard that is not nil adds TLS, and handler must then call its AuthorizeRequest.
+func StartHTTPServer(address string, handler http.Handler, guard *httpguard.Guard, logger *slog.Logger) (*http.Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
@@ -27,6 +29,9 @@ func StartHTTPServer(address string, handler http.Handler, logger *slog.Logger) 
 		MaxHeaderBytes: maxHeaderSize,
 		ConnState:      new(connectionLimiter).limitConnections,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	if guard != nil {
+		listener = guard.SecureServer(server, listener)
 	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -39,7 +40,7 @@ type MemberBackend interface {
 }
 
 func (h *handler) addMemberRoutes() {
-	h.routes.HandleFunc("GET "+membersPath, h.serveLayouts)
+	h.addRoute(security.RoleReadOnly, "GET "+membersPath, http.HandlerFunc(h.serveLayouts))
 	h.routes.Handle("POST "+membersPath, handleCommand(h.Members.ChangeLayout))
 	h.routes.Handle("POST "+rebalancePath, handleCommand(func(ctx context.Context, _ emptyBody) error { return h.Members.ReturnLeadership(ctx) }))
 	h.routes.Handle("POST "+stopPath, handleCommand(func(context.Context, emptyBody) error {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -27,6 +28,8 @@ type Options struct {
 	DataDirectory string
 	EnableFaults  bool
 	Backend       Backend
+	// Security is nil unless the cluster is secured.
+	Security *security.Store
 	// Members may be nil.
 	Members MemberBackend
 	Logger  *slog.Logger
@@ -47,7 +50,8 @@ func StartServer(options Options) (*Server, error) {
 			return nil, err
 		}
 	}
-	if server.http, err = StartHTTPServer(options.Node.GetListenAddress(options.Node.AdminPort), NewHandler(options), options.Logger); err != nil {
+	handler := newHandler(options)
+	if server.http, err = StartHTTPServer(options.Node.GetListenAddress(options.Node.AdminPort), handler, handler.guard, options.Logger); err != nil {
 		if server.processListener != nil {
 			server.processListener.Close()
 		}

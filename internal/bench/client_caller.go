@@ -31,6 +31,7 @@ func dialClientCaller(ctx context.Context, options *Options) (c *clientCaller, e
 	dialClient := func(timeout time.Duration) (*client.Client, error) {
 		return client.Dial(ctx, client.Options{
 			Addresses: options.Addresses, RetryTimeout: timeout, MaxPendingCount: maxClientPendingCount, MaxPendingSize: maxClientPendingSize,
+			GetCredentials: options.GetCredentials,
 		})
 	}
 	reader, err := dialClient(options.ReadTimeout)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
@@ -17,18 +16,18 @@ const discoveryTimeout = 5 * time.Second
 // clusterStore is the BatchStore of a leasekv cluster or of any other Redis Cluster, through the public client.
 type clusterStore struct {
 	client        *client.Client
-	addresses     []string
+	options       *Options
 	table         *routing.Table
 	hasRequestIDs bool
 }
 
 func connectCluster(ctx context.Context, options *Options) (*clusterStore, error) {
-	s := &clusterStore{addresses: options.Addresses}
+	s := &clusterStore{options: options}
 	if err := s.discoverCluster(ctx); err != nil {
 		return nil, err
 	}
 	var err error
-	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: batchTimeout})
+	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: batchTimeout, GetCredentials: options.GetCredentials})
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +37,7 @@ func connectCluster(ctx context.Context, options *Options) (*clusterStore, error
 // discoverCluster asks the first address that answers for the slot map and whether it knows DEBIT.
 func (s *clusterStore) discoverCluster(ctx context.Context) error {
 	var errs []error
-	for _, address := range s.addresses {
+	for _, address := range s.options.Addresses {
 		err := s.queryNode(ctx, address)
 		if err == nil {
 			return nil
@@ -51,7 +50,7 @@ func (s *clusterStore) discoverCluster(ctx context.Context) error {
 func (s *clusterStore) queryNode(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	connection := respconn.Conn{Address: address}
+	connection := s.options.newConn(address)
 	defer connection.Close()
 	reply, err := connection.Execute(ctx, "CLUSTER", "SLOTS")
 	if err != nil {

@@ -37,6 +37,8 @@ type connection struct {
 	isAvailable bool // is in pipeline.available
 	isRetired   bool // takes no further request
 	isClosed    bool
+	// isAuthenticating lasts until the reply to AUTH.
+	isAuthenticating bool
 }
 
 func openConnection(p *pipeline, address string) {
@@ -56,7 +58,11 @@ func (c *connection) finishDial(socket *eventloop.Conn, err error) eventloop.Han
 		return nil
 	}
 	c.socket = socket
-	c.offerWindow()
+	if c.driver.options.GetCredentials != nil {
+		c.beginAuthentication()
+	} else {
+		c.offerWindow()
+	}
 	return c
 }
 
@@ -97,6 +103,9 @@ func (c *connection) appendKey(output []byte, key keyID) []byte {
 
 // HandleInput implements eventloop.Handler.
 func (c *connection) HandleInput(input []byte) (consumed int) {
+	if c.isAuthenticating {
+		return c.handleAuthReply(input)
+	}
 	now := c.driver.readClock()
 	c.silence = 0
 	for consumed < len(input) {
@@ -163,7 +172,7 @@ func (c *connection) isSilent() bool { return c.silence >= routing.SuspicionTime
 
 // checkSilence runs every monitorInterval.
 func (c *connection) checkSilence() {
-	if c.inFlight.count == 0 {
+	if c.inFlight.count == 0 && !c.isAuthenticating {
 		return
 	}
 	c.silence += monitorInterval
@@ -190,6 +199,7 @@ func (c *connection) closeConnection(cause error) {
 		return
 	}
 	c.isClosed = true
+	c.endAuthentication()
 	d, p := c.driver, c.pipeline
 	if c.socket != nil {
 		c.socket.Close()

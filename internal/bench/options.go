@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"strings"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/credentials"
 )
 
 // Driver selects the code that sends the load.
@@ -48,6 +50,8 @@ var ErrInvalidOptions = errors.New("invalid option")
 type Options struct {
 	// Addresses are the client addresses of one or more nodes.
 	Addresses []string `json:"addresses"`
+	// GetCredentials is nil unless the cluster is secured.
+	GetCredentials credentials.Source `json:"-"`
 	// Store, if set, replaces Addresses and requires DriverClient. The caller closes it.
 	Store  Store  `json:"-"`
 	Driver Driver `json:"driver"`

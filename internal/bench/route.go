@@ -83,7 +83,7 @@ func (r *route) searchLeader() {
 	probe := r.idleProbes[address]
 	delete(r.idleProbes, address)
 	if probe == nil {
-		probe = &respconn.Conn{Address: address}
+		probe = r.driver.options.newConn(address)
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), routing.ReadTimeout)

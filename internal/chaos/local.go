@@ -94,7 +94,7 @@ func (c *localCluster) setCluster(cluster *topology.Cluster) {
 
 func (c *localCluster) startSupervisor(environment []string) (err error) {
 	options := c.options
-	command := exec.Command(options.Executable, "local", "--enable-faults", "--data-dir", string(c.directory),
+	command := exec.Command(options.Executable, "local", "--enable-faults", "--tls="+strconv.FormatBool(options.UsesTLS), "--data-dir", string(c.directory),
 		"--shards", strconv.Itoa(options.ShardCount), "--replicas", strconv.Itoa(options.ReplicaCount), "--base-port", strconv.Itoa(c.ports.BasePort),
 		"--profile", cmp.Or(options.Profile, topology.ProfileDefault), "--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease),
 		"--rebalance-delay", c.rebalanceDelay.String())

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/respconn"
@@ -33,9 +34,10 @@ type prober struct {
 
 func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node) {
 	p := &prober{shardWorkload: w, node: node}
+	dial := respconn.NewSecureDialer(respconn.DialTCP, admin.GetCredentialSource(w.session.cluster))
 	for ctx.Err() == nil {
 		dialContext, cancel := context.WithTimeout(ctx, routing.ReadTimeout)
-		socket, err := respconn.DialTCP(dialContext, node.GetClientAddress())
+		socket, err := dial(dialContext, node.GetClientAddress())
 		cancel()
 		if err == nil {
 			p.probeConnection(ctx, socket)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -41,6 +42,7 @@ type Options struct {
 	DataDirectory            string   // a new subdirectory holds the nodes' data, and is removed afterwards
 	ShardCount, ReplicaCount int
 	Profile, ReadMode        string
+	UsesTLS                  bool
 }
 
 // ValidateScenarioOptions checks the fields that RunScenario needs and Observe does not.
@@ -166,6 +168,7 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	}
 	defer recorder.Close()
 	loadOptions := s.getLoadOptions()
+	loadOptions.GetCredentials = admin.GetCredentialSource(s.cluster)
 	s.options.Logger.Info("creating the keys of the background load", "keys", loadOptions.KeyCount)
 	if s.load, err = bench.Prepare(ctx, loadOptions); err != nil {
 		return err

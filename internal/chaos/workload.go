@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
@@ -63,7 +64,7 @@ type shardWorkload struct {
 }
 
 func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, addresses []string) (*workload, error) {
-	connection, err := client.Dial(ctx, client.Options{Addresses: addresses, RetryTimeout: s.scaleTimeout(2)})
+	connection, err := client.Dial(ctx, client.Options{Addresses: addresses, RetryTimeout: s.scaleTimeout(2), GetCredentials: admin.GetCredentialSource(s.cluster)})
 	if err != nil {
 		return nil, err
 	}

@@ -59,8 +59,7 @@ const (
 	stateClosed
 )
 
-// Conn is a TCP connection of a Loop. Handlers see only plaintext buffers, and readInput and
-// writeOutput are the only code that transfers bytes, so an encryption layer fits in those two.
+// Conn is a TCP connection of a Loop. Handlers see only plaintext buffers, also with TLS.
 type Conn struct {
 	// Output holds the bytes to send. Append to it and call MarkDirty. The loop removes sent bytes
 	// at the end of an iteration, so an offset into it is valid only within one iteration.
@@ -71,8 +70,9 @@ type Conn struct {
 	priority      Priority
 	remoteAddress netip.AddrPort
 	handler       Handler
+	tls           *tlsLayer // nil for a plain connection
 	keptInput     []byte
-	sentSize      int    // the prefix of Output that is already in the socket
+	sentSize      int    // the prefix of Output that is already in the socket, or encrypted
 	interest      uint32 // the events enabled in the epoll set
 	readIteration uint64 // one more than the number of the last iteration that read
 	state         connState
@@ -104,6 +104,9 @@ func (c *Conn) setHandler(handler Handler) {
 	}
 }
 
+// GetLoop returns the loop that runs the connection.
+func (c *Conn) GetLoop() *Loop { return c.loop }
+
 // GetRemoteAddress returns the address of the remote side.
 func (c *Conn) GetRemoteAddress() netip.AddrPort { return c.remoteAddress }
 
@@ -134,8 +137,11 @@ func (c *Conn) ResumeInput() {
 }
 
 // CloseAfterFlush stops the calls of HandleInput and closes the connection once Output is sent,
-// or after a timeout of 5 s.
+// or after a timeout of 5 s. During a TLS handshake it has the effect of Close.
 func (c *Conn) CloseAfterFlush() {
+	if c.isInHandshake() {
+		c.Close()
+	}
 	if c.state != stateOpen {
 		return
 	}
@@ -167,7 +173,7 @@ func (c *Conn) handleEvent(events uint32) {
 	}
 	switch {
 	case events == unix.EPOLLOUT:
-	case !c.isPaused && !c.hasEndedInput:
+	case c.canRead():
 		c.readInput()
 	case events&(unix.EPOLLERR|unix.EPOLLHUP) != 0:
 		c.closeWithCause(getSocketError(c.fd, io.EOF))
@@ -176,9 +182,11 @@ func (c *Conn) handleEvent(events uint32) {
 	}
 }
 
+func (c *Conn) canRead() bool { return !c.isPaused && !c.hasEndedInput && !c.isHandshakeRunning() }
+
 func (c *Conn) updateInterest() {
 	var interest uint32
-	if !c.isPaused && !c.hasEndedInput {
+	if c.canRead() {
 		interest |= unix.EPOLLIN
 	}
 	if c.isWriteBlocked {
@@ -197,12 +205,12 @@ func (c *Conn) updateInterest() {
 // kept bytes first, so that they cannot accumulate.
 func (c *Conn) readInput() {
 	iteration := c.loop.meter.iterationCount + 1
-	if c.state == stateClosed || c.isPaused || c.hasEndedInput || c.readIteration == iteration || (c.isResumed && len(c.keptInput) > 0) {
+	if c.state == stateClosed || !c.canRead() || c.readIteration == iteration || (c.isResumed && len(c.keptInput) > 0) {
 		return
 	}
 	c.readIteration = iteration
 	buffer := c.loop.readBuffer
-	if c.priority == PriorityClient {
+	if c.priority == PriorityClient || c.isInHandshake() {
 		buffer = buffer[:clientReadSize]
 	}
 	size, errno := receiveBytes(c.fd, buffer)
@@ -213,12 +221,19 @@ func (c *Conn) readInput() {
 	case size == 0:
 		c.handleEndOfInput()
 	case c.state != stateOpen:
-	case len(c.keptInput) == 0:
-		c.presentInput(buffer[:size])
+	case c.tls != nil:
+		c.decryptInput(buffer[:size])
 	default:
-		c.keptInput = append(c.keptInput, buffer[:size]...)
-		c.presentInput(c.keptInput)
+		c.acceptInput(buffer[:size])
 	}
+}
+
+func (c *Conn) acceptInput(input []byte) {
+	if len(c.keptInput) > 0 {
+		c.keptInput = append(c.keptInput, input...)
+		input = c.keptInput
+	}
+	c.presentInput(input)
 }
 
 func (c *Conn) presentInput(input []byte) {
@@ -256,22 +271,18 @@ func (c *Conn) writeOutput() {
 	if c.state > stateFlushing {
 		return
 	}
-	hadOutput := c.CountUnsent() > 0
-	if hadOutput {
-		size, errno := sendBytes(c.fd, c.Output[c.sentSize:])
-		if errno == 0 {
-			c.sentSize += size
-		} else if !isRetryable(errno) {
-			c.closeWithCause(fmt.Errorf("write: %w", errno))
-			return
-		}
+	hadOutput := c.CountUnsent() > 0 || c.hasTLSSession() && len(c.tls.output) > 0
+	isBlocked, err := c.sendOutput()
+	if err != nil {
+		c.closeWithCause(fmt.Errorf("write: %w", err))
+		return
 	}
 	// Compacting only when half is sent keeps the cost of the copies linear.
 	if c.sentSize >= c.CountUnsent() {
 		c.Output, c.sentSize = c.Output[:copy(c.Output, c.Output[c.sentSize:])], 0
 	}
 	c.trackBuffers()
-	c.isWriteBlocked = len(c.Output) > 0
+	c.isWriteBlocked = isBlocked
 	if c.isWriteBlocked || c.interest&unix.EPOLLOUT != 0 {
 		c.updateInterest()
 	}
@@ -290,6 +301,22 @@ func (c *Conn) writeOutput() {
 	}
 }
 
+// sendOutput reports whether the socket is full.
+func (c *Conn) sendOutput() (isBlocked bool, err error) {
+	if c.tls != nil {
+		return c.sendEncrypted()
+	}
+	if c.CountUnsent() > 0 {
+		size, errno := sendBytes(c.fd, c.Output[c.sentSize:])
+		if errno == 0 {
+			c.sentSize += size
+		} else if !isRetryable(errno) {
+			return false, errno
+		}
+	}
+	return c.CountUnsent() > 0, nil
+}
+
 // release frees the socket of a closed connection and notifies its handler.
 func (c *Conn) release() {
 	c.loop.unregister(c.fd)
@@ -299,6 +326,9 @@ func (c *Conn) release() {
 	}
 	if c.priority == PriorityPeer {
 		c.loop.peerConns = slices.DeleteFunc(c.loop.peerConns, func(other *Conn) bool { return other == c })
+	}
+	if c.isInHandshake() {
+		close(c.tls.handshake.aborted)
 	}
 	c.Output, c.sentSize, c.keptInput = nil, 0, nil
 	if c.handler != nil {

@@ -46,7 +46,9 @@ func (c *Conn) trackBuffers() {
 	}
 }
 
-func (c *Conn) hasLargeBuffer() bool { return max(cap(c.Output), cap(c.keptInput)) > maxIdleBufferSize }
+func (c *Conn) hasLargeBuffer() bool {
+	return max(cap(c.Output), cap(c.keptInput)) > maxIdleBufferSize || c.hasTLSSession() && cap(c.tls.output) > maxIdleBufferSize
+}
 
 // trimBuffers frees the empty buffers of the connections that were unused for trimInterval.
 func (l *Loop) trimBuffers() {
@@ -56,6 +58,9 @@ func (l *Loop) trimBuffers() {
 		}
 		if !c.wasUsedSinceTrimmed && len(c.keptInput) == 0 {
 			c.keptInput = nil
+		}
+		if !c.wasUsedSinceTrimmed && c.hasTLSSession() && len(c.tls.output) == 0 {
+			c.tls.output = nil
 		}
 		c.wasUsedSinceTrimmed, c.isInLargeConns = false, c.hasLargeBuffer()
 		return !c.isInLargeConns

@@ -60,8 +60,12 @@ type Loop struct {
 	sources    []source // indexed by descriptor
 	events     [maxEventCount]unix.EpollEvent
 	readBuffer []byte // shared by all connections
-	timers     timerHeap
-	meter      lagMeter
+	// plaintextBuffer is shared by the TLS connections, and allocated for the first.
+	plaintextBuffer []byte
+	// handshakeSlots are semaphores of capacity 1.
+	handshakeSlots [priorityCount]chan struct{}
+	timers         timerHeap
+	meter          lagMeter
 
 	peerConns    []*Conn
 	dirtyConns   [priorityCount][]*Conn
@@ -95,6 +99,9 @@ func New() (*Loop, error) {
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}
 	l := &Loop{poller: poller, wakeFD: wakeFD, readBuffer: make([]byte, peerReadSize), stopped: make(chan struct{})}
+	for priority := range l.handshakeSlots {
+		l.handshakeSlots[priority] = make(chan struct{}, 1)
+	}
 	l.trimTimer = l.NewTimer(l.trimBuffers)
 	// An edge-triggered eventfd reports every write, so it never has to be read.
 	if err := l.register(wakeFD, unix.EPOLLIN|unix.EPOLLET, source{priority: priorityWatch, handleEvent: func(uint32) {}}); err != nil {

@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/httpguard"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -25,7 +27,9 @@ type Options struct {
 	Machine topology.Machine
 	// GetClient returns a client for the newest version of the cluster. It is called concurrently.
 	GetClient func() *admin.Client
-	Logger    *slog.Logger
+	// Guard is nil unless the cluster is secured.
+	Guard  *httpguard.Guard
+	Logger *slog.Logger
 }
 
 type handler struct {
@@ -60,7 +64,21 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusForbidden)
 		return
 	}
+	if h.Guard != nil {
+		if statusCode, err := h.Guard.AuthorizeRequest(header, request, findRequiredRole(request.URL.Path)); err != nil {
+			http.Error(writer, err.Error(), statusCode)
+			return
+		}
+	}
 	h.routes.ServeHTTP(writer, request)
+}
+
+// findRequiredRole makes only the health checks public.
+func findRequiredRole(path string) security.Role {
+	if path == "/livez" || path == "/readyz" {
+		return security.RoleNone
+	}
+	return security.RoleReadOnly
 }
 
 func (h *handler) queryMachine() []nodeSample {

@@ -142,4 +142,5 @@ func (m *members) updatePeers() {
 		}
 	}
 	m.peers = peers
+	links.CheckCertificates()
 }

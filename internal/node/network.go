@@ -45,6 +45,7 @@ func newNetwork(node *node) *network {
 		Loop:            node.loop,
 		Identity:        transport.Identity{ClusterID: cluster.ID, Shard: node.self.Shard, ID: node.self.ID},
 		ElectionTimeout: cluster.Timing.ElectionTimeout,
+		FindMachine:     node.members.findMachine,
 		OnFrame:         receiveFrame,
 		OnConnected:     n.handleConnected,
 		OnDisconnected:  n.handleDisconnected,

@@ -20,6 +20,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/server"
 	"github.com/bellhaven-pay/leasekv/internal/storage"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -58,6 +59,7 @@ type node struct {
 	meter    *meter
 	store    *storage.Store
 	injector *fault.Injector // nil without EnableFaults
+	security *security.Store // nil unless the cluster is secured
 	network  *network
 	replica  *replica.Replica
 	server   *server.Server
@@ -92,14 +94,14 @@ func Run(ctx context.Context, options Options) error {
 // start locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) start() error {
-	for _, step := range []func() error{n.openStorage, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.openStorage, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	cluster := n.options.Cluster
 	n.logger.Info("node started", "client_address", n.self.GetClientAddress(), "read_mode", cluster.GetReadMode(),
-		"effective_lease", cluster.Timing.ComputeEffectiveLease(), "faults_enabled", n.options.EnableFaults)
+		"effective_lease", cluster.Timing.ComputeEffectiveLease(), "faults_enabled", n.options.EnableFaults, "tls", cluster.IsSecured())
 	return nil
 }
 
@@ -189,6 +191,7 @@ func (n *node) startReplica() error {
 		DataDirectory: n.options.DataDirectory,
 		Logger:        n.logger,
 	})
+	n.applySecurity()
 	n.members.applyView()
 	return nil
 }
@@ -201,6 +204,7 @@ func (n *node) startAdminServer() error {
 			DataDirectory: n.options.DataDirectory,
 			EnableFaults:  n.options.EnableFaults,
 			Backend:       adminBackend{n},
+			Security:      n.security,
 			Members:       adminBackend{n},
 			Logger:        n.logger,
 		})

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -15,13 +14,7 @@ const (
 	maxClientNameSize = 256
 )
 
-var errNoAuthentication = errors.New("AUTH is not enabled on this cluster")
-
 type answerFunc = func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
-
-func newRefusal(err error) answerFunc {
-	return func(*connection, []byte, [][]byte) ([]byte, error) { return nil, err }
-}
 
 func answerOK(_ *connection, output []byte, _ [][]byte) ([]byte, error) {
 	return resp.AppendSimpleString(output, "OK"), nil
@@ -45,6 +38,9 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.version, c.mode, c.name = resp.Version2, modeNormal, ""
+	if c.server.gate != nil {
+		c.beginAuthentication()
+	}
 	return resp.AppendSimpleString(output, "RESET"), nil
 }
 
@@ -61,6 +57,9 @@ func answerHello(c *connection, output []byte, arguments [][]byte) ([]byte, erro
 			return nil, err
 		}
 	}
+	if c.pending != nil {
+		return nil, errNotAuthenticated
+	}
 	nodeRole := "replica"
 	if c.server.isMaster() {
 		nodeRole = "master"
@@ -75,20 +74,34 @@ func answerHello(c *connection, output []byte, arguments [][]byte) ([]byte, erro
 	return resp.AppendArrayHeader(resp.AppendBulk(output, "modules"), 0), nil
 }
 
-// applyHello changes nothing if it returns an error.
+// applyHello changes neither the name nor the version if it returns an error.
 func (c *connection) applyHello(version []byte, options [][]byte) error {
 	if string(version) != "2" && string(version) != "3" {
 		return codedError(fmt.Sprintf("NOPROTO unsupported protocol version %s: expected 2 or 3", quoteArgument(version)))
 	}
-	switch {
-	case len(options) == 2 && isKeyword(options[0], "setname"):
-		if err := c.setName(options[1]); err != nil {
+	var authArguments, nameArguments [][]byte
+	for len(options) > 0 {
+		switch {
+		case len(options) >= 3 && isKeyword(options[0], "auth"):
+			authArguments, options = options[1:3], options[3:]
+		case len(options) >= 2 && isKeyword(options[0], "setname"):
+			nameArguments, options = options[1:2], options[2:]
+		default:
+			return errSyntax
+		}
+	}
+	if authArguments != nil {
+		if err := c.authenticate(string(authArguments[0]), authArguments[1]); err != nil {
 			return err
 		}
-	case slices.ContainsFunc(options, func(option []byte) bool { return isKeyword(option, "auth") }):
-		return errNoAuthentication
-	case len(options) > 0:
-		return errSyntax
+	}
+	if c.pending != nil {
+		return errNotAuthenticated
+	}
+	if nameArguments != nil {
+		if err := c.setName(nameArguments[0]); err != nil {
+			return err
+		}
 	}
 	c.version = resp.Version(version[0] - '0')
 	return nil

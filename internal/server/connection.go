@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
 // connection is one client connection. A GET that has nothing ahead of it is served from the input
@@ -18,6 +19,12 @@ type connection struct {
 	queue   requestQueue
 	version resp.Version
 	mode    connectionMode
+
+	// role is valid while users equals the server's. Both are nil unless the cluster is secured.
+	users   *security.Users
+	role    role
+	login   login
+	pending *pendingState
 
 	isPaused, isScheduled, isPolled bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
@@ -54,6 +61,13 @@ type connection struct {
 // HandleInput implements eventloop.Handler.
 func (c *connection) HandleInput(input []byte) (consumed int) {
 	for consumed < len(input) && !c.isEnding && c.makeRoom() {
+		if c.users != c.server.users && !c.refreshRole() {
+			size := c.parsePendingRequest(input[consumed:])
+			if consumed += size; size == 0 {
+				break
+			}
+			continue
+		}
 		if c.queue.head == nil && c.mode == modeNormal && c.server.mayHoldLease {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
@@ -84,7 +98,7 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 	arguments, consumed, err := c.parser.Parse(input, c.server.arguments)
 	if err != nil {
 		c.addError(err)
-		c.isEnding = errors.Is(err, resp.ErrProtocol)
+		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
 	} else if len(arguments) > 0 {
 		c.server.arguments = arguments
 		c.dispatch(arguments)
@@ -249,7 +263,9 @@ func (c *connection) HandleEndOfInput() {
 }
 
 // HandleClose implements eventloop.Handler.
-func (c *connection) HandleClose(error) {
+func (c *connection) HandleClose(err error) {
+	c.logHandshakeFailure(err)
+	c.endAuthentication()
 	c.dropRequests()
 	c.keptInputSize = 0
 	c.trackMemory()

@@ -16,11 +16,17 @@ func (c *connection) dispatch(arguments [][]byte) {
 }
 
 func (c *connection) runCommand(arguments [][]byte) error {
+	if err := c.checkAuthenticated(arguments[0]); err != nil {
+		return err
+	}
 	if err := c.checkMode(arguments[0]); err != nil {
 		return err
 	}
 	command, err := resolveCommand(arguments)
 	if err != nil {
+		return err
+	}
+	if err := c.checkRole(command, arguments[0]); err != nil {
 		return err
 	}
 	if command.answer == nil {

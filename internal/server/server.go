@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	// Hints supplies the leaders of other shards. The server publishes each term that this node wins.
 	Hints         *hints.Gossip
 	DataDirectory string
+	// Security is nil unless the cluster is secured. SetSecurity replaces it.
+	Security *security.State
 	// Logger, MaxConnections and MaxBufferMemory have defaults.
 	Logger          *slog.Logger
 	MaxConnections  int
@@ -60,6 +63,9 @@ type Counters struct {
 	UncertainWrites uint64 `json:"uncertain_writes"`
 	Redirects       uint64 `json:"redirects"`
 	InvalidRequests uint64 `json:"invalid_requests"`
+
+	FailedAuthentications uint64 `json:"failed_authentications"`
+	ForbiddenRequests     uint64 `json:"forbidden_requests"`
 }
 
 // Server owns the client connections of one node.
@@ -71,6 +77,10 @@ type Server struct {
 	slots     slot.Range
 	startTime time.Time
 	counters  Counters
+
+	// users and gate are nil unless the cluster is secured.
+	users *security.Users
+	gate  *gate
 
 	// mayHoldLease saves the attempt of a lease read where CheckLease is certain to fail.
 	mayHoldLease bool
@@ -100,21 +110,29 @@ func New(options Options) *Server {
 		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
 	}
 	s.slots = slot.GetRange(s.self.shard, options.Cluster.ShardCount)
+	if options.Security != nil {
+		s.SetSecurity(options.Security)
+	}
 	s.HandleRouteChange()
 	return s
 }
 
 // Accept is the accept function of the client listener.
 func (s *Server) Accept(socket *eventloop.Conn) eventloop.Handler {
-	if s.counters.ConnectedClients >= s.options.MaxConnections {
-		s.counters.RefusedConnections++
-		message := fmt.Sprintf("ERR max number of clients reached: the connection limit is %d", s.options.MaxConnections)
-		socket.Output = resp.AppendError(socket.Output, message)
-		return nil
+	if s.gate == nil { // A secured server applies the limit at AUTH.
+		if err := s.checkConnectionLimit(s.counters.ConnectedClients); err != nil {
+			socket.Output = appendError(socket.Output, err)
+			return nil
+		}
 	}
 	s.counters.ConnectedClients++
 	s.counters.AcceptedConnections++
-	return &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2}
+	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
+	if s.gate != nil {
+		socket.AcceptTLS(s.options.Security.Certificates.ClientPort, plaintextRefusal)
+		c.beginAuthentication()
+	}
+	return c
 }
 
 // GetCounters returns the traffic counters.

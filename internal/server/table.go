@@ -5,16 +5,17 @@ import (
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
 // role is the permission that a command needs. Each role includes those before it.
-type role uint8
+type role = security.Role
 
 const (
-	roleConnect role = iota
-	roleRead
-	roleWrite
-	roleAdmin
+	roleConnect = security.RoleNone
+	roleRead    = security.RoleReadOnly
+	roleWrite   = security.RoleReadWrite
+	roleAdmin   = security.RoleAdmin
 )
 
 // keyPositions locates the keys among the arguments, as COMMAND reports it. A negative last counts from
@@ -87,7 +88,7 @@ func init() {
 		{name: "fcall", arity: 6, role: roleWrite, keys: keyPositions{3, 3, 1}, parseWrite: parseFunctionCall},
 
 		{name: "hello", arity: -1, answer: answerHello},
-		{name: "auth", arity: -2, answer: newRefusal(errNoAuthentication)},
+		{name: "auth", arity: -2, answer: answerAuth},
 		{name: "ping", arity: -1, answer: answerPing},
 		{name: "echo", arity: 2, answer: answerPing},
 		{name: "quit", arity: -1, answer: answerQuit},

@@ -20,6 +20,7 @@ import (
 //
 //	cluster.toml    the cluster file (RunLocal only)
 //	members.json    the layouts that have changed since the cluster was generated
+//	security/       certificates, users and secrets (RunLocal with TLS)
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
 //	logs/           node-<id>.log and its predecessor node-<id>.log.1
@@ -103,7 +104,7 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
 	uninitializedEntryPattern = regexp.MustCompile(`^(lost\+found|init-pending|cluster\.toml\.tmp)$`)
-	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|members\.json|node-\d+|.*\.toml)$`)
+	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|security|members\.json|node-\d+|.*\.toml)$`)
 )
 
 // checkEntries returns an error if the name of an entry does not match allowed.

@@ -43,6 +43,9 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 	if err != nil {
 		return err
 	}
+	if err := issueCertificates(cluster); err != nil {
+		return err
+	}
 	if err := affinity.ReserveClientCPUs(len(cluster.Nodes)); err != nil {
 		return err
 	}
@@ -66,6 +69,9 @@ func (s *supervisor) createCluster(plan topology.Plan) (*topology.Cluster, error
 	cluster, err := topology.Generate(plan)
 	if err != nil {
 		return nil, err
+	}
+	if cluster.IsSecured() {
+		cluster.BaseDirectory = string(s.Directory)
 	}
 	if err := writeFileDurably(s.Directory.joinPath(initPendingName), nil); err != nil {
 		return nil, err

@@ -68,7 +68,7 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		if err == nil && next != current {
 			err = s.applyCluster(ctx, next)
 		}
-		err = errors.Join(err, s.startMonitors())
+		err = errors.Join(err, s.startMonitors(ctx))
 		if err != nil && ctx.Err() == nil && time.Since(lastWarningTime) >= progressInterval {
 			lastWarningTime = time.Now()
 			s.Logger.Warn("cannot update the members", "cause", err)
@@ -81,7 +81,7 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) error {
 	err := cluster.SaveMembersFile(s.Directory.GetMembersFile())
 	if err == nil && s.machineName == "" {
-		err = cluster.UpdateClusterFile(s.clusterFile)
+		err = errors.Join(cluster.UpdateClusterFile(s.clusterFile), issueCertificates(cluster))
 	}
 	if err = errors.Join(err, s.lock.Sync()); err != nil {
 		return err

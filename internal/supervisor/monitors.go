@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -13,7 +14,7 @@ import (
 type monitorSet map[string]io.Closer
 
 // startMonitors starts the servers that the current members need and that do not run yet.
-func (s *supervisor) startMonitors() error {
+func (s *supervisor) startMonitors(ctx context.Context) error {
 	cluster := s.cluster.Load()
 	for _, node := range s.selectNodes(cluster) {
 		if s.monitors[node.Machine] != nil {
@@ -23,11 +24,16 @@ func (s *supervisor) startMonitors() error {
 		if !found {
 			continue
 		}
+		guard, err := s.openGuard(ctx, cluster, node)
+		if err != nil {
+			return err
+		}
 		server, err := admin.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
 			Machine:   topology.Machine{Name: node.Machine, Host: node.Host},
 			GetClient: func() *admin.Client { return s.client.WithCluster(s.cluster.Load()) },
+			Guard:     guard,
 			Logger:    s.Logger,
-		}), s.Logger)
+		}), guard, s.Logger)
 		if err != nil {
 			return fmt.Errorf("monitor port of machine %s: %w", node.Machine, err)
 		}

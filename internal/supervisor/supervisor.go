@@ -73,7 +73,10 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 			return err
 		}
 	}
-	s.machineName, s.clusterFile, s.client, s.nodes = machineName, clusterFile, admin.NewClient(cluster), nodes
+	s.machineName, s.clusterFile, s.client, s.nodes = machineName, clusterFile, admin.NewMachineClient(cluster, machineName), nodes
+	if err := s.client.CheckCredentials(); err != nil {
+		return err
+	}
 	return s.runNodes(ctx, func(context.Context, admin.NodeStatuses) error { return nil })
 }
 
@@ -95,7 +98,7 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	}
 	s.cluster.Store(s.client.GetCluster())
 	defer s.monitors.closeServers()
-	if err := s.startMonitors(); err != nil {
+	if err := s.startMonitors(ctx); err != nil {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)

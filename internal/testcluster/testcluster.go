@@ -26,6 +26,7 @@ type Options struct {
 	ShardCount, ReplicaCount int
 	Profile                  string
 	DisableFaults            bool
+	UsesTLS                  bool
 	// Arguments are appended to those of leasekv local.
 	Arguments []string
 	// Directory defaults to a temporary directory.
@@ -55,6 +56,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		"local", "--data-dir", string(c.Directory), "--profile", cmp.Or(options.Profile, topology.ProfileFast),
 		"--shards", strconv.Itoa(shardCount), "--replicas", strconv.Itoa(replicaCount),
 		"--base-port", strconv.Itoa(ReservePorts(t, shardCount*replicaCount)),
+		"--tls=" + strconv.FormatBool(options.UsesTLS),
 		"--enable-faults=" + strconv.FormatBool(!options.DisableFaults),
 	}, options.Arguments...)
 	t.Cleanup(c.logNodeOutput)

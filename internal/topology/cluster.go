@@ -28,6 +28,10 @@ type Cluster struct {
 	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
 	RebalanceDelay time.Duration
 	AllowInsecure  bool
+	// SecurityDirectory is the value of security_directory, or empty if TLS is off.
+	SecurityDirectory string
+	// BaseDirectory contains the cluster file. It is set only if SecurityDirectory is.
+	BaseDirectory string
 	// MonitorPort is the first port for metrics on each host, or 0 for none.
 	MonitorPort int
 	Machines    []Machine

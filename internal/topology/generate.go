@@ -75,6 +75,8 @@ type Plan struct {
 	RequestIDRetention time.Duration
 	RebalanceDelay     time.Duration
 	AllowInsecure      bool
+	// UsesTLS sets security_directory to DefaultSecurityDirectory.
+	UsesTLS bool
 	// LeaderMachine, if set, is the preferred leader of every shard that it holds.
 	LeaderMachine string
 }
@@ -112,6 +114,9 @@ func Generate(plan Plan) (*Cluster, error) {
 	file.RequestIDRetention = cmp.Or(plan.RequestIDRetention, DefaultRequestIDRetention).String()
 	file.RebalanceDelay = cmp.Or(plan.RebalanceDelay, DefaultRebalanceDelay).String()
 	file.AllowInsecure = plan.AllowInsecure
+	if plan.UsesTLS {
+		file.SecurityDirectory = DefaultSecurityDirectory
+	}
 	file.ShardCount, file.ReplicaCount = plan.ShardCount, plan.ReplicaCount
 	for _, machine := range plan.Machines {
 		file.Machines = append(file.Machines, machineTable(machine))
@@ -173,6 +178,7 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 		compareSetting("replica count", p.ReplicaCount, cluster.ReplicaCount),
 		compareSetting("machine count", len(p.Machines), len(cluster.Machines)),
 		compareSetting("base port", p.BasePort, cluster.Nodes[0].ClientPort),
+		compareSetting("TLS", p.UsesTLS, cluster.IsSecured()),
 		compareSetting("read mode", p.ReadMode, cluster.GetReadMode()),
 		compareSetting("request ID retention", p.RequestIDRetention, cluster.RequestIDRetention),
 		compareSetting("rebalance delay", p.RebalanceDelay, cluster.RebalanceDelay),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -31,7 +32,10 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
 	}
-	return cluster, nil
+	if cluster.IsSecured() {
+		cluster.BaseDirectory, err = filepath.Abs(filepath.Dir(path))
+	}
+	return cluster, err
 }
 
 // Parse validates the content of a cluster file. An error names the line, the key and the value.

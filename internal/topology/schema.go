@@ -28,6 +28,7 @@ type clusterFile struct {
 	RebalanceDelay     string         `toml:"rebalance_delay"`
 	AllowInsecure      bool           `toml:"allow_insecure"`
 	MonitorPort        int            `toml:"monitor_port"`
+	SecurityDirectory  string         `toml:"security_directory"`
 	Timing             timingTable    `toml:"timing"`
 	Machines           []machineTable `toml:"machine"`
 	Shards             []shardTable   `toml:"shard"`
@@ -176,12 +177,16 @@ func (b *builder) addSettings(f *clusterFile) {
 	if f.ReadMode != ReadModeLease && f.ReadMode != ReadModeQuorum {
 		b.reject("read_mode", f.ReadMode, "must be %q or %q", ReadModeLease, ReadModeQuorum)
 	}
+	if !pathPattern.MatchString(f.SecurityDirectory) {
+		b.reject("security_directory", f.SecurityDirectory, "must be a path of at most 1000 printable ASCII characters")
+	}
 	b.cluster = Cluster{
 		ID: f.ClusterID, ShardCount: f.ShardCount, ReplicaCount: f.ReplicaCount,
 		IsQuorumRead:       f.ReadMode == ReadModeQuorum,
 		RequestTimeout:     b.parseDuration("request_timeout", f.RequestTimeout, time.Millisecond),
 		RequestIDRetention: b.parseDuration("request_id_retention", f.RequestIDRetention, time.Second),
 		RebalanceDelay:     b.parseDuration("rebalance_delay", f.RebalanceDelay, time.Second),
+		SecurityDirectory:  f.SecurityDirectory,
 		AllowInsecure:      f.AllowInsecure,
 		MonitorPort:        f.MonitorPort,
 	}
@@ -225,14 +230,11 @@ func (b *builder) addMachine(prefix string, machine Machine) {
 }
 
 func (b *builder) checkHost(key, host string) {
-	const maxHostLength = 253
-	address, err := netip.ParseAddr(host)
-	isAddress := err == nil && address.Zone() == ""
-	if !isAddress && (len(host) > maxHostLength || !hostNamePattern.MatchString(host)) {
+	if !IsValidHost(host) {
 		b.reject(key, host, "must be a host name or an IP address, without a port")
 	}
-	if !IsLoopback(host) && !b.cluster.AllowInsecure {
-		b.reject(key, host, "an address other than loopback needs allow_insecure = true, because connections are neither encrypted nor authenticated")
+	if !IsLoopback(host) && !b.cluster.IsSecured() && !b.cluster.AllowInsecure {
+		b.reject(key, host, "an address other than loopback needs security_directory (the flag --tls) for TLS and authentication, or else it needs allow_insecure = true")
 	}
 }
 

@@ -69,6 +69,7 @@ func (l *link) handleDialResult(conn *eventloop.Conn, err error) eventloop.Handl
 		conn.Close()
 		return nil
 	}
+	l.transport.startTLS(conn, l.peer.Address)
 	session := newSession(l.transport, conn, l)
 	l.outgoing = session
 	session.sendHello()

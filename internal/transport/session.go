@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -133,9 +134,12 @@ func (s *session) acceptHello(remote hello) error {
 	if err := remote.checkIdentity(t.options.Identity, expected); err != nil {
 		return err
 	}
+	if err := t.checkCertificate(s.conn, remote.sender.ID); err != nil {
+		return err
+	}
 	if s.link == nil {
 		s.link = link
-		t.unidentifiedCount--
+		t.unidentified.Remove(s)
 		s.sendHello()
 	}
 	if remote.sender.ID < t.options.Identity.ID {
@@ -188,9 +192,10 @@ func (s *session) HandleEndOfInput() { s.close() }
 
 // HandleClose implements eventloop.Handler.
 func (s *session) HandleClose(err error) {
-	if s.link == nil {
-		s.transport.unidentifiedCount--
-	} else if err != nil && s.link.current == s {
+	s.transport.unidentified.Remove(s)
+	if s.version == 0 && errors.Is(err, eventloop.ErrTLS) {
+		s.transport.reportRefusal(s.getPeerID(), s.conn, err)
+	} else if err != nil && s.link != nil && s.link.current == s {
 		s.transport.options.Logger.Info("lost peer connection", "peer", s.link.peer.ID, "error", err)
 	}
 	s.detach()

@@ -10,8 +10,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/admission"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
 const (
@@ -46,7 +48,11 @@ type Options struct {
 	Identity Identity
 	// ElectionTimeout scales the timeouts that detect a silent connection and replace it.
 	ElectionTimeout time.Duration
-	OnFrame         FrameFunc
+	// Certificates turns mutual TLS on. It may also be set with SetCertificates before the loop runs.
+	Certificates *security.Certificates
+	// FindMachine returns the machine of a node, or "" if it is unknown. It is needed only with Certificates.
+	FindMachine func(id raft.NodeID) string
+	OnFrame     FrameFunc
 	// OnConnected is called for each new connection. Frames sent before it may have been lost.
 	OnConnected func(peer raft.NodeID)
 	// OnDisconnected is called when a connection ends without a replacement.
@@ -70,9 +76,9 @@ type Transport struct {
 	options Options
 	links   map[raft.NodeID]*link
 	// lastRank is the rank that this process gave to its latest handshake message.
-	lastRank          rank
-	unidentifiedCount int
-	counters          Counters
+	lastRank     rank
+	unidentified *admission.PendingSet[*session]
+	counters     Counters
 	// refusalLogTimes holds the time of the last log record for each known peer, and under
 	// raft.None for all other senders.
 	refusalLogTimes map[raft.NodeID]time.Time
@@ -84,6 +90,7 @@ func New(options Options) *Transport {
 		options:         options,
 		links:           map[raft.NodeID]*link{},
 		lastRank:        rank{incarnation: rand.Uint64()},
+		unidentified:    admission.NewPendingSet[*session](maxUnidentifiedCount),
 		refusalLogTimes: map[raft.NodeID]time.Time{},
 	}
 }
@@ -126,13 +133,13 @@ func (t *Transport) Send(peer raft.NodeID, channel Channel, payload []byte) {
 
 // Accept takes over a connection of the peer listener.
 func (t *Transport) Accept(conn *eventloop.Conn) eventloop.Handler {
-	if t.unidentifiedCount >= maxUnidentifiedCount {
-		t.reportRefusal(raft.None, conn, fmt.Errorf("%d connections are waiting for a handshake", maxUnidentifiedCount))
-		conn.Close()
-		return nil
+	t.startTLS(conn, "")
+	accepted := newSession(t, conn, nil)
+	if evicted, hasEvicted := t.unidentified.Add(accepted, conn.GetRemoteAddress().Addr()); hasEvicted {
+		t.reportRefusal(raft.None, evicted.conn, fmt.Errorf("%d connections are waiting for a handshake", maxUnidentifiedCount))
+		evicted.close()
 	}
-	t.unidentifiedCount++
-	return newSession(t, conn, nil)
+	return accepted
 }
 
 // GetCounters returns the current counters.

@@ -234,7 +234,7 @@ func TestMalformedInputIsRefused(t *testing.T) {
 		}
 		conn.Close()
 		node.waitForLog(expected)
-		node.loop.WaitUntil("no connection is unidentified", func() bool { return node.transport.unidentifiedCount == 0 })
+		node.loop.WaitUntil("no connection is unidentified", func() bool { return node.transport.unidentified.CountConnections() == 0 })
 	}
 }
 

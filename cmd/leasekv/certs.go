@@ -1,0 +1,156 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/security"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// runWithSecurityDirectory gives command the flags that locate a secured cluster, and makes it call run.
+func runWithSecurityDirectory(command *cobra.Command, run func(*topology.Cluster, security.Directory, []string) error) *cobra.Command {
+	var location clusterFlags
+	location.registerFlags(command.Flags())
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		cluster, err := location.loadCluster()
+		if err != nil {
+			return err
+		}
+		if !cluster.IsSecured() {
+			return admin.ErrNotSecured
+		}
+		return run(cluster, admin.GetSecurityDirectory(cluster), arguments)
+	}
+	return command
+}
+
+func printWrittenFiles(command *cobra.Command, paths ...string) {
+	for _, path := range paths {
+		fmt.Fprintln(command.OutOrStdout(), "wrote", path)
+	}
+}
+
+func newCertsCommand() *cobra.Command {
+	var options security.IssueOptions
+	command := &cobra.Command{
+		Use:   "certs [NAME=HOST]...",
+		Short: "Create the certificates of a cluster",
+		Long: `Create each missing machine certificate in the cluster's security_directory. The first run also
+creates the authority and the user "admin". Each argument is a machine that is going to be added.
+
+Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load them within a second.`,
+		Example: "  leasekv certs --config cluster.toml\n  leasekv certs --config cluster.toml m6=10.0.0.6",
+		Args:    cobra.ArbitraryArgs,
+		PreRunE: rejectExplicitZeros,
+	}
+	command.Flags().BoolVar(&options.IsRenewal, "renew", false, "also replace the existing certificates")
+	command.Flags().DurationVar(&options.Validity, "validity", security.DefaultValidity, "lifetime of a new certificate")
+	command.AddCommand(newCertsStatusCommand(), newAddAuthorityCommand(), newRemoveAuthoritiesCommand())
+	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, arguments []string) error {
+		if options.Validity < 0 {
+			return fmt.Errorf("--validity %v must be positive", options.Validity)
+		}
+		options.ClusterID, options.Machines = cluster.ID, admin.ListCertificateSubjects(cluster)
+		for _, argument := range arguments {
+			name, host, _ := strings.Cut(argument, "=")
+			if !topology.IsValidHost(host) {
+				return fmt.Errorf("argument %q must be NAME=HOST, with a host name or an IP address", argument)
+			}
+			options.Machines = slices.DeleteFunc(options.Machines, func(machine security.Machine) bool { return machine.Name == name })
+			options.Machines = append(options.Machines, security.Machine{Name: name, Host: host})
+		}
+		paths, err := directory.Issue(options)
+		if printWrittenFiles(command, paths...); err == nil && len(paths) == 0 {
+			fmt.Fprintln(command.OutOrStdout(), "every certificate exists; --renew replaces them")
+		}
+		return err
+	})
+}
+
+func newAddAuthorityCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add-authority",
+		Short: "Create an authority that is trusted beside the present ones and signs from now on",
+		Args:  cobra.NoArgs,
+	}
+	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
+		err := directory.AddAuthority(cluster.ID)
+		if err == nil {
+			printWrittenFiles(command, directory.GetAuthorityFile(), directory.GetSignerFile())
+			fmt.Fprintln(command.OutOrStdout(), "give ca.pem to every machine and client before you issue or renew a certificate")
+		}
+		return err
+	})
+}
+
+func newRemoveAuthoritiesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "remove-old-authorities", Short: "Trust only the newest authority", Args: cobra.NoArgs}
+	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
+		err := directory.RemoveOldAuthorities(cluster.ID, admin.ListCertificateSubjects(cluster))
+		if err == nil {
+			printWrittenFiles(command, directory.GetAuthorityFile())
+		}
+		return err
+	})
+}
+
+// securityRow describes the nodes of one machine that report the same.
+type securityRow struct {
+	machine string
+	status  security.Status
+	problem string
+}
+
+func newCertsStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show which certificates and users the running nodes use",
+		Long: `Show which certificates and users the running nodes use. The exit status is 1 if a node does not
+respond, has an invalid file, or uses other content than the files on this host.`,
+		Args: cobra.NoArgs,
+	}
+	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
+		client := admin.NewClient(cluster)
+		cluster, err := client.DiscoverCluster(command.Context())
+		if err != nil {
+			return err
+		}
+		var mutex sync.Mutex
+		nodeCounts := map[securityRow]int{}
+		err = admin.ForEachNode(cluster.Nodes, func(node topology.Node) error {
+			status, err := client.GetSecurityStatus(command.Context(), node)
+			if err == nil {
+				row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, status)}
+				mutex.Lock()
+				defer mutex.Unlock()
+				nodeCounts[row]++
+			}
+			return err
+		})
+		return errors.Join(err, printSecurityTable(command.OutOrStdout(), nodeCounts))
+	})
+}
+
+func printSecurityTable(output io.Writer, nodeCounts map[securityRow]int) error {
+	table := newTable(output, "MACHINE\tNODES\tCERTIFICATE\tEXPIRY\tAUTHORITIES\tUSERS\tSTATE")
+	var err error
+	for _, row := range slices.SortedFunc(maps.Keys(nodeCounts), func(a, b securityRow) int { return cmp.Compare(a.machine, b.machine) }) {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", row.machine, nodeCounts[row], row.status.Certificate,
+			row.status.CertificateExpiry.Format(time.DateOnly), row.status.Authorities, row.status.Users, cmp.Or(row.problem, "ok"))
+		if row.problem != "" {
+			err = errors.New("not every node uses the current security files")
+		}
+	}
+	return cmp.Or(table.Flush(), err)
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+)
+
+// openSecurity loads the machine's security files and keeps them current, if the cluster is secured.
+func (n *node) openSecurity() (err error) {
+	cluster := n.options.Cluster
+	if !cluster.IsSecured() {
+		return nil
+	}
+	if n.security, err = admin.OpenSecurityStore(cluster, n.self); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	n.closeFunctions = append(n.closeFunctions, func() error {
+		cancel()
+		return nil
+	})
+	go n.security.WatchFiles(ctx, n.logger, func() { n.loop.Post(n.applySecurity) })
+	return nil
+}
+
+// applySecurity first runs before the loop, and so before any connection is accepted or completed.
+func (n *node) applySecurity() {
+	if n.security != nil {
+		state := n.security.GetState()
+		n.server.SetSecurity(state)
+		n.network.transport.SetCertificates(state.Certificates)
+	}
+}
+
+// findMachine returns the machine of a node according to the view or the log, or "" if the node is unknown.
+func (m *members) findMachine(id raft.NodeID) string {
+	if member, found := m.view.Load().FindNode(id); found {
+		return member.Machine
+	}
+	if member := m.logged.FindNode(id); member != nil {
+		return member.Machine
+	}
+	return ""
+}

@@ -1,0 +1,131 @@
+package security
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// ReloadInterval is the period at which the files are checked. inotify is not used, because its
+	// default limit of 128 instances for each user is below the node count of a host.
+	ReloadInterval        = time.Second
+	expiryWarningPeriod   = 30 * 24 * time.Hour
+	expiryWarningInterval = 24 * time.Hour
+)
+
+// State is what a node has loaded. It is immutable.
+type State struct {
+	Certificates *Certificates
+	Users        *Users
+	Status       Status
+}
+
+// Store holds the current State of a node. GetState is safe on any goroutine.
+type Store struct {
+	directory Directory
+	clusterID string
+	machine   Machine
+	state     atomic.Pointer[State]
+	versions  [3]fileVersion
+}
+
+// fileVersion changes with a file's content or permissions. It is zero for a missing file.
+type fileVersion struct {
+	inode      uint64
+	size       int64
+	changeTime unix.Timespec
+}
+
+// OpenStore fails unless all files of machine are valid.
+func OpenStore(directory Directory, clusterID string, machine Machine) (*Store, error) {
+	s := &Store{directory: directory, clusterID: clusterID, machine: machine}
+	s.versions = s.readVersions()
+	return s, s.loadState(&State{})
+}
+
+// GetState returns the newest valid certificates and users.
+func (s *Store) GetState() *State { return s.state.Load() }
+
+func (s *Store) readVersions() (versions [3]fileVersion) {
+	for index, path := range []string{s.directory.GetAuthorityFile(), s.directory.GetMachineFile(s.machine.Name), s.directory.GetUsersFile()} {
+		var stat unix.Stat_t
+		if unix.Stat(path, &stat) == nil {
+			versions[index] = fileVersion{stat.Ino, stat.Size, stat.Ctim}
+		}
+	}
+	return versions
+}
+
+// loadState keeps the certificates or the users of previous if the new ones are invalid.
+func (s *Store) loadState(previous *State) error {
+	certificates, certificatesErr := s.directory.ReadCertificates(s.clusterID, s.machine)
+	users, usersErr := s.directory.ReadUsers()
+	if usersErr != nil {
+		users = nil
+	}
+	err := errors.Join(certificatesErr, usersErr)
+	state := &State{Certificates: cmp.Or(certificates, previous.Certificates), Users: cmp.Or(users, previous.Users)}
+	if state.Certificates == nil || state.Users == nil {
+		return err
+	}
+	state.Status = newStatus(state.Certificates, state.Users)
+	if err != nil {
+		state.Status.ReloadError = err.Error()
+	}
+	s.state.Store(state)
+	return err
+}
+
+// Reload loads the files if they have changed or were invalid, and reports whether the Status changed.
+// Only one goroutine may call it.
+func (s *Store) Reload(logger *slog.Logger) (hasChanged bool) {
+	previous, versions := s.GetState(), s.readVersions()
+	if versions == s.versions && previous.Status.ReloadError == "" {
+		return false
+	}
+	s.versions = versions
+	err := s.loadState(previous)
+	status := s.GetState().Status
+	// The text of an error can contain the current time, so it does not count as a change.
+	if err != nil && previous.Status.ReloadError != "" {
+		status.ReloadError = previous.Status.ReloadError
+	}
+	if status == previous.Status {
+		return false
+	}
+	logger = logger.With("certificate", status.Certificate, "authorities", status.Authorities, "users", status.Users)
+	if err != nil {
+		logger.Error("a security file is invalid, so its previous content stays in use", "error", err)
+	} else {
+		logger.Info("reloaded the security files")
+	}
+	return true
+}
+
+// WatchFiles reloads until ctx is done, and calls onChange after each change.
+func (s *Store) WatchFiles(ctx context.Context, logger *slog.Logger, onChange func()) {
+	ticker := time.NewTicker(ReloadInterval)
+	defer ticker.Stop()
+	var warningTime time.Time
+	for {
+		expiry := s.GetState().Status.CertificateExpiry
+		if time.Until(expiry) < expiryWarningPeriod && time.Since(warningTime) >= expiryWarningInterval {
+			warningTime = time.Now()
+			logger.Warn("the machine's certificate must be renewed", "expiry", expiry)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			if s.Reload(logger) {
+				onChange()
+			}
+		}
+	}
+}
