@@ -69,7 +69,12 @@ func checkQuorum(layout topology.Layout, checkVoter func(id raft.NodeID) error) 
 // waitUntilCaughtUp waits until node has applied what its leader had committed at the call.
 func (o *Operator) waitUntilCaughtUp(ctx context.Context, node topology.Node) error {
 	var commitIndex raft.Index
-	return o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to catch up", node.ID), func() error {
+	isMember := true
+	err := o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to catch up", node.ID), func() error {
+		_, err := o.findLeader(ctx, node.Shard)
+		if _, isMember = o.GetCluster().FindNode(node.ID); err != nil || !isMember {
+			return err
+		}
 		health, err := observeShard(ctx, o.getClient(), node.Shard)
 		if err != nil {
 			return err
@@ -79,4 +84,8 @@ func (o *Operator) waitUntilCaughtUp(ctx context.Context, node topology.Node) er
 		}
 		return health.checkMember(node.ID, commitIndex)
 	})
+	if !isMember {
+		return fmt.Errorf("shard %d: node %d has been removed: %w", node.Shard, node.ID, ErrConcurrentChange)
+	}
+	return err
 }

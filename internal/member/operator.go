@@ -206,6 +206,12 @@ func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step) erro
 // a request is harmless.
 func (o *Operator) applyStep(ctx context.Context, next step) error {
 	shard, revision := next.layout.Shard, next.layout.Revision.Number
+	// The new voter may lead at once. The second wait covers the writes made during the first.
+	for pass := 0; next.promoted != nil && pass < 2; pass++ {
+		if err := o.waitUntilCaughtUp(ctx, *next.promoted); err != nil {
+			return err
+		}
+	}
 	var committed topology.Layout
 	err := o.waitUntil(ctx, shard, "the step \""+next.description+"\"", func() error {
 		leader, err := o.findLeader(ctx, shard)
@@ -213,7 +219,7 @@ func (o *Operator) applyStep(ctx context.Context, next step) error {
 			return err
 		}
 		if next.changesVoters {
-			if err := o.checkVoters(ctx, committed, next.layout); err != nil {
+			if err := o.checkVoters(ctx, next.layout); err != nil {
 				return err
 			}
 		}
@@ -230,17 +236,10 @@ func (o *Operator) applyStep(ctx context.Context, next step) error {
 
 // checkVoters is stricter than the leader's own check, for which a node is available until it has
 // been silent for half an election timeout.
-func (o *Operator) checkVoters(ctx context.Context, current, next topology.Layout) error {
+func (o *Operator) checkVoters(ctx context.Context, next topology.Layout) error {
 	health, err := observeShard(ctx, o.getClient(), next.Shard)
 	if err != nil {
 		return err
-	}
-	for _, node := range next.Nodes {
-		if !node.IsLearner && current.FindNode(node.ID).IsLearner {
-			if err := health.checkMember(node.ID, 0); err != nil {
-				return err
-			}
-		}
 	}
 	return checkQuorum(next, func(id raft.NodeID) error { return health.checkMember(id, 0) })
 }

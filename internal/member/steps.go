@@ -13,6 +13,8 @@ type step struct {
 	layout        topology.Layout
 	description   string
 	changesVoters bool
+	// promoted is the learner that becomes a voter, or nil.
+	promoted *topology.Node
 }
 
 // computeSteps returns the steps from current to target. It completes one replacement before it
@@ -41,7 +43,7 @@ func (s *step) changeOneNode(target topology.Layout) {
 	} else if node := findFirst(layout.Nodes, func(node topology.Node) bool {
 		return node.IsLearner && !target.FindNode(node.ID).IsLearner
 	}); node != nil {
-		node.IsLearner = false
+		node.IsLearner, s.promoted = false, node
 		s.description, s.changesVoters = fmt.Sprintf("promote node %d on %s", node.ID, node.Machine), true
 	} else if node := findFirst(target.Nodes, func(node topology.Node) bool { return layout.FindNode(node.ID) == nil }); node != nil {
 		learner := *node

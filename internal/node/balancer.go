@@ -27,10 +27,10 @@ type returnPolicy struct {
 	delay time.Duration
 	// readySince is zero unless the preferred leader has been ready at every check since then.
 	readySince time.Time
-	// backoff multiplies delay. It doubles with each return that follows the previous one closely,
+	// currentDelay starts at delay. It doubles with each return that follows the previous one closely,
 	// so a preferred leader that keeps losing its leadership receives it ever more rarely.
-	backoff    time.Duration
-	returnTime time.Time
+	currentDelay time.Duration
+	returnTime   time.Time
 }
 
 // recordCheck takes one observation of the preferred leader, and reports whether a return is due.
@@ -41,14 +41,14 @@ func (p *returnPolicy) recordCheck(now time.Time, isReady bool) (isDue bool) {
 	}
 	if p.readySince.IsZero() {
 		p.readySince = now
-		if p.readySince.Sub(p.returnTime) > 2*p.backoff*p.delay {
-			p.backoff = 1
+		if p.readySince.Sub(p.returnTime) > 2*p.currentDelay {
+			p.currentDelay = p.delay
 		}
 	}
-	if now.Sub(p.readySince) < p.backoff*p.delay {
+	if now.Sub(p.readySince) < p.currentDelay {
 		return false
 	}
-	p.readySince, p.returnTime, p.backoff = time.Time{}, now, min(2*p.backoff, maxReturnBackoff)
+	p.readySince, p.returnTime, p.currentDelay = time.Time{}, now, min(2*p.currentDelay, maxReturnBackoff*p.delay)
 	return true
 }
 

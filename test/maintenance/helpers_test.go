@@ -5,6 +5,7 @@ package maintenance
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -119,6 +120,20 @@ func startMachine(t *testing.T, clusterFile, name string, extraArguments ...stri
 	process := testcluster.StartCommand(t, append([]string{"machine", "--config", clusterFile, "--name", name, "--data-dir", directory}, extraArguments...)...)
 	checkError(t, process.WaitUntilReady(testcluster.NewContext(t)))
 	return process
+}
+
+// startMachines runs and initializes a cluster on three machines, with the default timing.
+func startMachines(t *testing.T, shardCount int) (clusterFile string, machines map[string]*supervisor.Process) {
+	t.Helper()
+	clusterFile, machines = filepath.Join(t.TempDir(), "first.toml"), map[string]*supervisor.Process{}
+	content := runCommand(t, "config", "--replicas=3", fmt.Sprint("--shards=", shardCount),
+		fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 3*shardCount+2)), "127.0.0.1", "127.0.0.1", "127.0.0.1")
+	checkError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
+	for _, name := range loadCluster(t, clusterFile).GetMachineNames() {
+		machines[name] = startMachine(t, clusterFile, name)
+	}
+	runCommand(t, "init", "--config", clusterFile)
+	return clusterFile, machines
 }
 
 func loadCluster(t *testing.T, clusterFile string) *topology.Cluster {

@@ -3,6 +3,7 @@ package maintenance
 import (
 	"testing"
 
+	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -50,4 +51,19 @@ func TestLeadersReturnAfterAFailover(t *testing.T) {
 	}
 	checkError(t, cluster.Faults.Heal(t.Context(), nodes))
 	waitForLeaders(t, cluster.Admin, "map[m1:1 m2:1 m3:1]")
+}
+
+func TestMachinesRestartBySignalWithoutAFailedRequest(t *testing.T) {
+	clusterFile, machines := startMachines(t, 3)
+	cluster := loadCluster(t, clusterFile)
+	finishLoad := startLoad(t, cluster)
+	for _, name := range cluster.GetMachineNames() {
+		checkError(t, machines[name].Stop())
+		if err := admin.NewClient(cluster).GetClusterStatus(t.Context()).CheckServing(); err != nil {
+			t.Errorf("expected every shard to serve once %s has stopped, actual %v", name, err)
+		}
+		startMachine(t, clusterFile, name)
+		runCommand(t, "drain", "--undo", "--config", clusterFile, name)
+	}
+	finishLoad()
 }

@@ -21,17 +21,10 @@ import (
 // Every machine keeps the first cluster file, which in the end lists none of the members.
 func TestEveryMachineIsReplaced(t *testing.T) {
 	const shardCount, key = 3, "card-42"
-	directory := t.TempDir()
-	firstFile, operatorFile := filepath.Join(directory, "first.toml"), filepath.Join(directory, "operator.toml")
-	content := runCommand(t, "config", "--shards", strconv.Itoa(shardCount), "--replicas", "3",
-		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 3*shardCount+2)), "127.0.0.1", "127.0.0.1", "127.0.0.1")
-	checkError(t, os.WriteFile(firstFile, []byte(content), 0o600))
-	checkError(t, os.WriteFile(operatorFile, []byte(content), 0o600))
-	first, machines := loadCluster(t, firstFile), map[string]*supervisor.Process{}
-	for _, name := range first.GetMachineNames() {
-		machines[name] = startMachine(t, firstFile, name)
-	}
-	runCommand(t, "init", "--config", operatorFile)
+	firstFile, machines := startMachines(t, shardCount)
+	first, directory := loadCluster(t, firstFile), filepath.Dir(firstFile)
+	operatorFile := filepath.Join(directory, "operator.toml")
+	checkError(t, os.WriteFile(operatorFile, first.Format(), 0o600))
 	stockClient := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{first.Nodes[0].GetClientAddress()}})
 	defer stockClient.Close()
 	checkError(t, stockClient.Set(t.Context(), key, "100", 0).Err())
@@ -52,12 +45,7 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 		move := []string{"member", "move", "--config", operatorFile, basePort, "--from", source, name + "=127.0.0.1"}
 		// The new machine does not run yet, so the command is killed while it has only added learners.
 		interrupted := testcluster.StartCommand(t, move...)
-		waitUntil(t, func(context.Context) error {
-			if !strings.Contains(interrupted.GetOutput(), "add learner") {
-				return fmt.Errorf("expected a learner, actual output %q", interrupted.GetOutput())
-			}
-			return nil
-		})
+		waitForOutput(t, interrupted, "add learner")
 		interrupted.Kill()
 		machines[name] = startMachine(t, firstFile, name, "--join")
 		runCommand(t, move...)
@@ -134,4 +122,29 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	})
 	checkError(t, cluster.Process.Stop())
 	cluster.Reopen()
+}
+
+func TestCancelEndsAChangeWhoseMachineNeverStarts(t *testing.T) {
+	clusterFile, _ := startMachines(t, 1)
+	replace := []string{"member", "replace", "--config", clusterFile, "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "--node=2"}
+	waiting := testcluster.StartCommand(t, append(replace, "absent=127.0.0.1")...)
+	waitForOutput(t, waiting, "add learner 4")
+	expectRefusal(t, "is already replacing node 2", append(replace, "other=127.0.0.1")...)
+	runCommand(t, "member", "cancel", "--config", clusterFile)
+	if err := waiting.WaitForExit(testcluster.NewContext(t)); err == nil || !strings.Contains(waiting.GetOutput(), "another command has changed the shard") {
+		t.Errorf("expected the waiting command to fail, actual error %v and output %q", err, waiting.GetOutput())
+	}
+	if actual := loadCluster(t, clusterFile).Nodes; len(actual) != 3 || actual[1].ID != 2 {
+		t.Errorf("expected the first three nodes, actual %v", actual)
+	}
+}
+
+func waitForOutput(t *testing.T, process *supervisor.Process, expected string) {
+	t.Helper()
+	waitUntil(t, func(context.Context) error {
+		if actual := process.GetOutput(); !strings.Contains(actual, expected) {
+			return fmt.Errorf("expected %q in the output, actual %q", expected, actual)
+		}
+		return nil
+	})
 }
