@@ -26,6 +26,8 @@ func TestStatusWatchShowsLoadAndFailuresUntilStopped(t *testing.T) {
 		return matchOutput(` [1-9]\d* +ok\n`)
 	})
 	requireNoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{cluster.Topology.Nodes[1]}))
-	waitUntil(t, func() error { return matchOutput(`(?s)1 of 1 shards serving, 2 of 3 nodes ready.*node 2 is unreachable`) })
+	waitUntil(t, func() error {
+		return matchOutput(`(?s)1 of 1 shards serving, 2 of 3 nodes ready.*node 2 is unreachable`)
+	})
 	requireNoError(t, watch.Stop())
 }

@@ -60,7 +60,7 @@ func (s *Server) listInfoSections() []infoSection {
 			{"connected_clients", counters.ConnectedClients}, {"maxclients", s.options.MaxConnections},
 			{"client_buffer_bytes", counters.BufferBytes},
 		}},
-		{"Memory", []infoField{{"used_memory", status.MemoryBytes}}},
+		{"Memory", []infoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
 		// A node that is loading holds or redirects requests, so clients need not wait for it.
 		{"Persistence", []infoField{{"loading", 0}}},
 		{"Stats", []infoField{
@@ -91,7 +91,7 @@ func (s *Server) listSettings() []infoField {
 		// The first three describe the log in the terms that Redis tools ask for.
 		{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"},
 		{"cluster-enabled", "yes"}, {"databases", 1}, {"maxclients", s.options.MaxConnections},
-		{"maxmemory-policy", "noeviction"}, {"read_mode", cluster.GetReadMode()},
+		{"maxmemory", cluster.MemoryLimit}, {"maxmemory-policy", "noeviction"}, {"read_mode", cluster.GetReadMode()},
 		{"request_timeout", cluster.RequestTimeout}, {"request_id_retention", cluster.RequestIDRetention},
 	}
 }

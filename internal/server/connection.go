@@ -39,6 +39,8 @@ type connection struct {
 	arrivalTime time.Time
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.
 	lastBlockedTime time.Time
+	// lastHoldTime is when the queue last had to wait for a leader or a lease.
+	lastHoldTime time.Time
 	// lastDrainTime is when, at that limit, the unsent size last changed, to lastUnsentSize.
 	lastDrainTime  time.Time
 	lastUnsentSize int
@@ -193,6 +195,8 @@ func (c *connection) runHead() bool {
 	case r.state == stateAnswered:
 		c.popAnswered()
 		return true
+	case r.state == stateProposed:
+		return c.expireHeldWrite()
 	case r.state != stateQueued || c.isOutputFull():
 		return false
 	case r.isWrite():

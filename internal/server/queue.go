@@ -25,8 +25,10 @@ type request struct {
 	previous, next *request
 	connection     *connection
 	// command is nil for a request that was answered when it was parsed.
-	command     *command
-	state       requestState
+	command *command
+	state   requestState
+	// isAbandoned marks a write that was answered while the replica still refers to it.
+	isAbandoned bool
 	version     resp.Version
 	slot        int
 	sequence    uint64
@@ -62,7 +64,9 @@ func (r *request) copyArguments(arguments [][]byte) {
 }
 
 func (r *request) release() {
-	if cap(r.data)+cap(r.reply)+cap(r.arguments)*sliceHeaderSize <= maxPooledBufferSize {
+	if r.isAbandoned {
+		*r = request{isAbandoned: true}
+	} else if cap(r.data)+cap(r.reply)+cap(r.arguments)*sliceHeaderSize <= maxPooledBufferSize {
 		*r = request{data: r.data[:0], arguments: r.arguments[:0], reply: r.reply[:0]}
 		requestPool.Put(r)
 	}

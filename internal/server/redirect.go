@@ -64,7 +64,7 @@ func (s *Server) appendRedirect(output []byte, keySlot int, target *endpoint) []
 func (c *connection) redirectOrHold() bool {
 	s, r := c.server, c.queue.head
 	route, now := s.replica.GetRoute(), time.Now()
-	heldTime := min(now.Sub(r.arrivalTime), now.Sub(c.lastBlockedTime))
+	heldTime := c.getHeldTime(r, now)
 	timeout := s.options.Cluster.RequestTimeout
 	target := s.findOtherLeader(route)
 	if target == nil && route.IsCutOff && heldTime >= min(guessDelay, timeout) {
@@ -78,6 +78,9 @@ func (c *connection) redirectOrHold() bool {
 		c.socket.Output = s.appendRedirect(c.socket.Output, r.slot, target)
 		c.popRequest()
 	case heldTime < timeout:
+		if isQuorumRound := !r.isWrite() && route.Leader == s.self.id && s.options.Cluster.IsQuorumRead; !isQuorumRound {
+			c.lastHoldTime = now
+		}
 		c.poll()
 		return false
 	case route.Leader == s.self.id:

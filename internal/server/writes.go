@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	errMemoryLimit = fmt.Errorf("the data of this shard is at the memory limit of %d bytes", int64(kv.MaxMemoryUsage))
+	errMemoryLimit = errors.New("the data of this shard is at the memory limit")
 
 	overtakenReadMessage = fmt.Sprintf("TRYAGAIN the read could not run before the next write on this connection: "+
 		"a write had an uncertain outcome, or unread replies exceed %d bytes", maxOrderedReplySize)
@@ -35,9 +35,7 @@ func (c *connection) runHeadWrite() bool {
 		if s.findOtherLeader(route) != nil || route.IsCutOff {
 			return c.redirectOrHold()
 		}
-		s.counters.RefusedWrites++
-		c.socket.Output = resp.AppendError(c.socket.Output, pipelinedRefusalMessage)
-		c.popRequest()
+		c.failHeadWrite(pipelinedRefusalMessage)
 		return true
 	}
 	if route.Leader != s.self.id {
@@ -46,15 +44,25 @@ func (c *connection) runHeadWrite() bool {
 	c.proposalTerm = route.Term
 	switch err := c.proposeNextWrite(); {
 	case err == nil:
-		return false
+		return c.expireHeldWrite()
 	case errors.Is(err, replica.ErrNotLeader):
 		return c.redirectOrHold()
 	case errors.Is(err, errMemoryLimit):
-		c.refuseHead("OOM " + err.Error())
+		// Clients do not resend after OOM, so the writes behind this one, such as deletes, can proceed.
+		c.failHeadWrite(fmt.Sprintf("OOM %v of %d bytes (memory_limit_mib)", err, s.options.Cluster.MemoryLimit))
+	case errors.Is(err, errHeldTooLong):
+		c.refuseHead(fmt.Sprintf("TRYAGAIN %v %v", err, s.options.Cluster.RequestTimeout))
 	default:
 		c.refuseHead(overloadedMessage)
 	}
 	return true
+}
+
+// failHeadWrite answers the head write, which was not executed, without affecting the writes behind it.
+func (c *connection) failHeadWrite(message string) {
+	c.server.counters.RefusedWrites++
+	c.socket.Output = resp.AppendError(c.socket.Output, message)
+	c.popRequest()
 }
 
 // proposePipelinedWrites proposes the writes behind those in flight. It stays within their term: an
@@ -69,8 +77,12 @@ func (c *connection) proposePipelinedWrites() {
 
 func (c *connection) proposeNextWrite() error {
 	s, r := c.server, c.nextWrite
-	if !r.command.isAllowedAtMemoryLimit && s.replica.GetState().GetMemoryUsage() >= kv.MaxMemoryUsage {
+	state := s.replica.GetState()
+	if !r.command.isAllowedAtMemoryLimit && state.GetMemoryUsage() >= s.options.Cluster.MemoryLimit && !state.IsDuplicateRequest(r.data) {
 		return errMemoryLimit
+	}
+	if c.isHeldTooLong(r) {
+		return errHeldTooLong
 	}
 	if err := s.replica.Propose(r.data, r); err != nil {
 		return err
@@ -91,6 +103,9 @@ func (c *connection) skipNextWrite() {
 
 // CompleteWrite implements replica.WriteWaiter.
 func (r *request) CompleteWrite(result *kv.Result, err error) {
+	if r.isAbandoned {
+		return
+	}
 	c := r.connection
 	c.proposedCount--
 	if c.isClosed {
@@ -106,7 +121,7 @@ func (r *request) CompleteWrite(result *kv.Result, err error) {
 			c.serveReadsAfterWrite()
 		}
 	case errors.Is(err, replica.ErrNotLeader):
-		r.state, c.proposalTerm = stateQueued, 0
+		r.state, c.proposalTerm, c.lastHoldTime = stateQueued, 0, time.Now()
 		if c.nextWrite == nil || r.sequence < c.nextWrite.sequence {
 			c.nextWrite = r
 		}

@@ -27,7 +27,9 @@ type Cluster struct {
 	RequestIDRetention time.Duration
 	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
 	RebalanceDelay time.Duration
-	AllowInsecure  bool
+	// MemoryLimit is the size of a shard's data, in bytes, from which writes that add data are refused.
+	MemoryLimit   int64
+	AllowInsecure bool
 	// SecurityDirectory is the value of security_directory, or empty if TLS is off.
 	SecurityDirectory string
 	// BaseDirectory contains the cluster file. It is set only if SecurityDirectory is.

@@ -26,6 +26,10 @@ request_id_retention = "%v"
 # How long a shard's preferred leader must be caught up and stable before leadership returns to it.
 rebalance_delay = "%v"
 
+# From this size of its keys, values and request IDs, a shard refuses writes that add data. It
+# never evicts. The maximum is %d.
+memory_limit_mib = %d
+
 # The certificates and users that leasekv certs creates. A relative path starts at this file's
 # directory. With "", connections are neither encrypted nor authenticated.
 security_directory = %q
@@ -62,7 +66,8 @@ heartbeat_interval = "%v"
 // Validated names and hosts are ASCII without escapes, so Go's quoting is valid TOML.
 func (c *Cluster) Format() []byte {
 	data := fmt.Appendf(nil, settingsTemplate, formatVersion, c.ID, c.ShardCount, c.ReplicaCount,
-		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.RebalanceDelay, c.SecurityDirectory, c.AllowInsecure)
+		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.RebalanceDelay,
+		MaxMemoryLimitMiB, c.MemoryLimit/mebibyte, c.SecurityDirectory, c.AllowInsecure)
 	data = fmt.Appendf(data, monitorTemplate, c.MonitorPort)
 	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, c.Timing.LeaseDuration,
 		strconv.FormatFloat(c.Timing.MaxClockDrift, 'f', -1, 64), c.Timing.MaxClockPause, c.Timing.HeartbeatInterval)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
@@ -35,6 +36,9 @@ const (
 const (
 	MaxReplicaCount = 9
 	MaxMachineCount = 4096
+	// MaxMemoryLimitMiB is the maximum and the default of memory_limit_mib.
+	MaxMemoryLimitMiB = kv.MaxMemoryUsage / mebibyte
+	mebibyte          = 1 << 20
 	// PortsPerNode counts the client, peer and admin ports, and room for a machine's monitor port.
 	PortsPerNode = 4
 	maxPort      = 65535
@@ -74,6 +78,7 @@ type Plan struct {
 	ReadMode           string
 	RequestIDRetention time.Duration
 	RebalanceDelay     time.Duration
+	MemoryLimitMiB     int64
 	AllowInsecure      bool
 	// UsesTLS sets security_directory to DefaultSecurityDirectory.
 	UsesTLS bool
@@ -113,6 +118,7 @@ func Generate(plan Plan) (*Cluster, error) {
 	file.ReadMode = cmp.Or(plan.ReadMode, ReadModeLease)
 	file.RequestIDRetention = cmp.Or(plan.RequestIDRetention, DefaultRequestIDRetention).String()
 	file.RebalanceDelay = cmp.Or(plan.RebalanceDelay, DefaultRebalanceDelay).String()
+	file.MemoryLimitMiB = cmp.Or(plan.MemoryLimitMiB, MaxMemoryLimitMiB)
 	file.AllowInsecure = plan.AllowInsecure
 	if plan.UsesTLS {
 		file.SecurityDirectory = DefaultSecurityDirectory
@@ -182,6 +188,7 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 		compareSetting("read mode", p.ReadMode, cluster.GetReadMode()),
 		compareSetting("request ID retention", p.RequestIDRetention, cluster.RequestIDRetention),
 		compareSetting("rebalance delay", p.RebalanceDelay, cluster.RebalanceDelay),
+		compareSetting("memory_limit_mib", p.MemoryLimitMiB, cluster.MemoryLimit/mebibyte),
 	}
 	if p.Profile != "" {
 		timing, err := FindProfile(p.Profile)

@@ -26,6 +26,7 @@ type clusterFile struct {
 	RequestTimeout     string         `toml:"request_timeout"`
 	RequestIDRetention string         `toml:"request_id_retention"`
 	RebalanceDelay     string         `toml:"rebalance_delay"`
+	MemoryLimitMiB     int64          `toml:"memory_limit_mib"`
 	AllowInsecure      bool           `toml:"allow_insecure"`
 	MonitorPort        int            `toml:"monitor_port"`
 	SecurityDirectory  string         `toml:"security_directory"`
@@ -74,6 +75,7 @@ func newClusterFile(timing raft.Timing) clusterFile {
 		RequestTimeout:     DefaultRequestTimeout.String(),
 		RequestIDRetention: DefaultRequestIDRetention.String(),
 		RebalanceDelay:     DefaultRebalanceDelay.String(),
+		MemoryLimitMiB:     MaxMemoryLimitMiB,
 		Timing: timingTable{
 			ElectionTimeout:   timing.ElectionTimeout.String(),
 			LeaseDuration:     timing.LeaseDuration.String(),
@@ -174,6 +176,7 @@ func (b *builder) addSettings(f *clusterFile) {
 	b.checkName("cluster_id", f.ClusterID)
 	b.checkRange("shard_count", int64(f.ShardCount), 1, slot.Count)
 	b.checkRange("replica_count", int64(f.ReplicaCount), 1, MaxReplicaCount)
+	b.checkRange("memory_limit_mib", f.MemoryLimitMiB, 1, MaxMemoryLimitMiB)
 	if f.ReadMode != ReadModeLease && f.ReadMode != ReadModeQuorum {
 		b.reject("read_mode", f.ReadMode, "must be %q or %q", ReadModeLease, ReadModeQuorum)
 	}
@@ -186,6 +189,7 @@ func (b *builder) addSettings(f *clusterFile) {
 		RequestTimeout:     b.parseDuration("request_timeout", f.RequestTimeout, time.Millisecond),
 		RequestIDRetention: b.parseDuration("request_id_retention", f.RequestIDRetention, time.Second),
 		RebalanceDelay:     b.parseDuration("rebalance_delay", f.RebalanceDelay, time.Second),
+		MemoryLimit:        f.MemoryLimitMiB * mebibyte,
 		SecurityDirectory:  f.SecurityDirectory,
 		AllowInsecure:      f.AllowInsecure,
 		MonitorPort:        f.MonitorPort,
