@@ -17,7 +17,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-// dumpDocument returns the DOM of url in headless Chromium, after 4 s of the page's timers.
+// dumpDocument returns the DOM of url in headless Chromium, after 5 s of the page's timers.
 func dumpDocument(t *testing.T, url string) string {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
@@ -31,7 +31,7 @@ func dumpDocument(t *testing.T, url string) string {
 	command := exec.CommandContext(testcluster.NewContext(t), path, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-proxy-server",
 		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+profileDirectory,
-		"--virtual-time-budget=4000", "--dump-dom", url)
+		"--virtual-time-budget=5000", "--dump-dom", url)
 	if os.Geteuid() == 0 {
 		command.Args = append(command.Args, "--no-sandbox")
 	}

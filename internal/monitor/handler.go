@@ -88,8 +88,9 @@ func (h *handler) queryMachine() []nodeSample {
 
 // queryCluster does not use a request's context, because other requests share the result.
 func (h *handler) queryCluster() *Overview {
-	h.watcher.discardOldSample()
-	return h.watcher.QueryOverview(context.Background(), h.GetClient())
+	ctx, client := context.Background(), h.GetClient()
+	h.watcher.refreshOldSample(ctx, client)
+	return h.watcher.QueryOverview(ctx, client)
 }
 
 func (h *handler) servePage(writer http.ResponseWriter, _ *http.Request) {

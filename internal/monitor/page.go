@@ -12,8 +12,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 )
 
-// maxLoadInterval is the age beyond which a sample is too old to compute the current load from.
-const maxLoadInterval = 30 * time.Second
+// The page shows the load of the last maxLoadInterval at most. It starts with firstLoadInterval.
+const maxLoadInterval, firstLoadInterval = 10 * time.Second, nodeTimeout
 
 //go:embed page.html page.css page.js
 var pageFiles embed.FS
@@ -60,9 +60,14 @@ func (w *Watcher) QueryOverview(ctx context.Context, client *admin.Client) *Over
 	return overview
 }
 
-// discardOldSample keeps a page that is opened after a long time from showing the average since then.
-func (w *Watcher) discardOldSample() {
-	if time.Since(w.previous.Time) > maxLoadInterval {
-		w.previous = Sample{}
+// refreshOldSample lets a page that has just been opened show the current load, and not none or the
+// average since the previous visit.
+func (w *Watcher) refreshOldSample(ctx context.Context, client *admin.Client) {
+	if time.Since(w.previous.Time) <= maxLoadInterval {
+		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, firstLoadInterval)
+	defer cancel()
+	w.QueryOverview(ctx, client)
+	<-ctx.Done()
 }

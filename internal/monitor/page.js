@@ -31,4 +31,4 @@ async function refreshPage() {
   setTimeout(refreshPage, refreshIntervalMilliseconds);
 }
 
-setTimeout(refreshPage, refreshIntervalMilliseconds / 2);
+setTimeout(refreshPage, refreshIntervalMilliseconds);
