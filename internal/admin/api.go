@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/storage"
 )
 
@@ -36,6 +37,8 @@ type NodeStatus struct {
 	Replica          replica.Status  `json:"replica"`
 	Loop             eventloop.Stats `json:"loop"`
 	Metrics          NodeMetrics     `json:"metrics"`
+	// Security is nil unless the cluster is secured.
+	Security *security.Status `json:"security,omitempty"`
 	// Counters holds totals since the start of the process, by name.
 	Counters map[string]uint64 `json:"counters,omitempty"`
 }

@@ -43,6 +43,7 @@ func newHandler(options Options) *handler {
 		return h.Backend.TransferLeadership(ctx, request.Target)
 	}))
 	h.addDataRoutes()
+	h.addHealthRoutes()
 	if options.Members != nil {
 		h.addMemberRoutes()
 	}
@@ -97,6 +98,9 @@ func (h *handler) getStatus(ctx context.Context) (NodeStatus, error) {
 	status, err := h.Backend.GetStatus(ctx)
 	status.ClusterID, status.ProcessID = h.ClusterID, os.Getpid()
 	status.DataDirectory, status.AreFaultsEnabled = h.DataDirectory, h.EnableFaults
+	if h.Security != nil {
+		status.Security = new(h.Security.GetState().Status)
+	}
 	return status, err
 }
 

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/latency"
@@ -19,23 +18,4 @@ type NodeMetrics struct {
 	// write in flight, or 0.
 	SyncTimes       latency.Histogram `json:"sync_times"`
 	PendingSyncTime time.Duration     `json:"pending_sync_ns"`
-}
-
-// CheckReady returns nil if the node serves reads or follows a leader, and otherwise the reason.
-func (s *NodeStatus) CheckReady() error {
-	switch replica := &s.Replica; {
-	case s.IsLoading():
-		return errors.New("loading")
-	case replica.IsEmpty:
-		return errors.New("empty")
-	case replica.IsRecovering:
-		return errors.New("recovering")
-	case replica.IsLogObsolete:
-		return errors.New("old epoch")
-	case replica.Leader == raft.None:
-		return errors.New("no leader")
-	case replica.Role == raft.RoleLeader && !s.IsServing():
-		return errors.New("no lease")
-	}
-	return nil
 }

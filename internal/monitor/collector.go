@@ -32,6 +32,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 			writer.writeFollowers(&status.Replica)
 			writer.writeElections(&status.Metrics)
 			writer.writeCounters(status.Counters)
+			writer.writeSecurity(status.Security)
 			writer.writeProcess(status.ProcessID)
 		}
 	}

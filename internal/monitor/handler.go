@@ -43,15 +43,15 @@ type handler struct {
 // NewHandler returns the handler of a monitor port.
 func NewHandler(options Options) http.Handler {
 	h := &handler{Options: options, routes: http.NewServeMux()}
-	h.samples.query, h.overview.query = h.queryMachine, h.queryCluster
+	h.samples.query, h.overview.query = h.queryMachine, h.queryOverview
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{clusterID: options.GetClient().GetCluster().ID, machineName: options.Machine.Name, samples: &h.samples})
 	h.routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	h.routes.HandleFunc("GET /{$}", h.servePage)
 	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
 	h.routes.Handle("GET /page.js", http.FileServerFS(pageFiles))
-	h.routes.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
-	h.routes.HandleFunc("GET /readyz", h.serveReadiness)
+	h.routes.HandleFunc("GET "+admin.LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
+	h.routes.HandleFunc("GET "+admin.ReadinessPath, h.serveReadiness)
 	return h
 }
 
@@ -75,7 +75,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // findRequiredRole makes only the health checks public.
 func findRequiredRole(path string) security.Role {
-	if path == "/livez" || path == "/readyz" {
+	if path == admin.LivenessPath || path == admin.ReadinessPath {
 		return security.RoleNone
 	}
 	return security.RoleReadOnly
@@ -86,8 +86,8 @@ func (h *handler) queryMachine() []nodeSample {
 	return queryNodes(client, client.GetCluster().GetMachineNodes(h.Machine.Name))
 }
 
-// queryCluster does not use a request's context, because other requests share the result.
-func (h *handler) queryCluster() *Overview {
+// queryOverview does not use a request's context, because other requests share the result.
+func (h *handler) queryOverview() *Overview {
 	ctx, client := context.Background(), h.GetClient()
 	h.watcher.refreshOldSample(ctx, client)
 	return h.watcher.QueryOverview(ctx, client)

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
 // Every label value is an identifier from the cluster file, a version or a constant, never client data.
@@ -47,6 +48,9 @@ var (
 	releases     = newCounter("releases_total", "Terms whose leadership the node gave up.", "cause")
 	events       = newCounter("events_total", "Protocol events.", "event")
 
+	certificateExpiry = newGauge("certificate_expiry_timestamp_seconds", "End of the validity of the certificate in use, as a Unix time.")
+	reloadFailed      = newGauge("security_reload_failed", "1 if the security files on disk are invalid, and older ones are in use.")
+
 	reads       = newCounter("reads_total", "Reads by outcome.", "outcome")
 	writes      = newCounter("writes_total", "Writes by outcome.", "outcome")
 	connections = newCounter("client_connection_events_total", "Client connections by outcome.", "outcome")
@@ -69,6 +73,8 @@ var counterMetrics = []struct {
 	{"evicted_connections", connections, []string{"evicted"}},
 	{"redirects", newCounter("redirects_total", "Requests answered with MOVED."), nil},
 	{"invalid_requests", newCounter("invalid_requests_total", "Malformed or unsupported client requests."), nil},
+	{"failed_authentications", newCounter("failed_authentications_total", "Client logins with wrong credentials."), nil},
+	{"forbidden_requests", newCounter("forbidden_requests_total", "Client requests that the user's role does not permit."), nil},
 	{"connected_clients", newGauge("client_connections", "Open client connections."), nil},
 	{"buffer_bytes", newGauge("client_buffer_bytes", "Memory of the client connections' buffers."), nil},
 	{"peer_refused_handshakes", newCounter("peer_refused_handshakes_total", "Peer connections refused in the handshake."), nil},
@@ -136,6 +142,13 @@ func (w metricWriter) writeElections(metrics *admin.NodeMetrics) {
 	}
 	for _, kind := range exportedEvents {
 		w.writeValue(events, float64(metrics.Events[kind]), string(kind))
+	}
+}
+
+func (w metricWriter) writeSecurity(status *security.Status) {
+	if status != nil {
+		w.writeValue(certificateExpiry, float64(status.CertificateExpiry.Unix()))
+		w.writeFlag(reloadFailed, status.ReloadError != "")
 	}
 }
 

@@ -53,8 +53,7 @@ type Watcher struct{ previous Sample }
 
 // QueryOverview queries every node. The load is that since the previous call.
 func (w *Watcher) QueryOverview(ctx context.Context, client *admin.Client) *Overview {
-	current := Sample{Time: time.Now()}
-	current.Status = client.GetClusterStatus(ctx)
+	current := queryCluster(ctx, client)
 	overview := NewOverview(w.previous, current)
 	w.previous = current
 	return overview

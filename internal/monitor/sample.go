@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// nodeTimeout bounds a scrape: a node that has not responded by then is down.
+	// nodeTimeout bounds a scrape: a node that has not responded within it is down.
 	nodeTimeout = time.Second
 	// cacheDuration limits the status requests that any number of HTTP clients can cause.
 	cacheDuration = 500 * time.Millisecond
@@ -42,20 +42,37 @@ type nodeSample struct {
 }
 
 func queryNodes(client *admin.Client, nodes []topology.Node) []nodeSample {
-	ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
-	defer cancel()
 	samples := make([]nodeSample, len(nodes))
+	runStaggered(len(nodes), func(index int) {
+		ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
+		defer cancel()
+		samples[index].node = nodes[index]
+		if status, err := client.GetStatus(ctx, nodes[index]); err == nil {
+			samples[index].status = &status
+		}
+	})
+	return samples
+}
+
+func queryCluster(ctx context.Context, client *admin.Client) Sample {
+	cluster := client.GetCluster()
+	sample := Sample{Time: time.Now(), Status: admin.ClusterStatus{ClusterID: cluster.ID, Shards: make([]admin.ShardStatus, cluster.ShardCount)}}
+	runStaggered(cluster.ShardCount, func(shard int) { sample.Status.Shards[shard] = client.GetShardStatus(ctx, shard) })
+	return sample
+}
+
+// runStaggered runs call for each index concurrently, and spreads the starts over time. Started at
+// once, the connections and TLS handshakes would occupy every CPU that the leaders need.
+func runStaggered(count int, call func(index int)) {
+	const maxInterval, maxTotalDelay = 4 * time.Millisecond, 500 * time.Millisecond
 	var group sync.WaitGroup
-	for index, node := range nodes {
-		samples[index].node = node
+	for index := range count {
 		group.Go(func() {
-			if status, err := client.GetStatus(ctx, node); err == nil {
-				samples[index].status = &status
-			}
+			time.Sleep(time.Duration(index) * min(maxInterval, maxTotalDelay/time.Duration(count)))
+			call(index)
 		})
 	}
 	group.Wait()
-	return samples
 }
 
 // describeProblem returns why a node with this status is not ready, or an empty string.

@@ -87,3 +87,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A leader's event loop on machine {{ $labels.machine }} keeps lagging by more than 100 ms, which delays reads."
+
+      - alert: LeasekvCertificateExpiring
+        expr: min by (job, machine) (leasekv_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of machine {{ $labels.machine }} expires within 21 days."
+
+      - alert: LeasekvSecurityReloadFailed
+        expr: max by (job, machine) (leasekv_security_reload_failed) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The security files of machine {{ $labels.machine }} are invalid, so its nodes cannot restart."

@@ -128,3 +128,23 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
             exp_annotations: {summary: "A leader's event loop on machine m1 keeps lagging by more than 100 ms, which delays reads."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_certificate_expiry_timestamp_seconds{job="leasekv",machine="m1"}', values: 86400x40}
+      - {series: 'leasekv_certificate_expiry_timestamp_seconds{job="leasekv",machine="m2"}', values: 8640000x40}
+    alert_rule_test:
+      - alertname: LeasekvCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "The certificate of machine m1 expires within 21 days."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_security_reload_failed{job="leasekv",machine="m1"}', values: 1x40}
+      - {series: 'leasekv_security_reload_failed{job="leasekv",machine="m2"}', values: 0x40}
+    alert_rule_test:
+      - alertname: LeasekvSecurityReloadFailed
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "The security files of machine m1 are invalid, so its nodes cannot restart."}
