@@ -40,3 +40,6 @@ through the Go client, on a busy host:
 | Redirect until quiet | 0, 0, 0 | 12 ms, under 10 ms twice | 2.6 s each |
 
 A client that ignores redirects, as the chaos probes do, keeps the node for the whole limit of 2 s.
+At first followers waited too. When `local` stopped all nodes under those probes, they stayed available as
+successors, and one shard went through 15 terms in 0.8 s. Now only a recent leader waits, and it never hands over
+twice to the same node.

@@ -258,7 +258,7 @@ func returnRemovedNodes(s *script) {
 
 // startWithFirstClusterFile runs a node without the supervisor, which would know of its removal.
 func (s *script) startWithFirstClusterFile() faultKind {
-	clusterFile := filepath.Join(s.local.rootDirectory, "first.toml")
+	clusterFile := filepath.Join(string(s.local.directory), "first.toml") // security_directory is relative to it
 	s.err = errors.Join(s.err, os.WriteFile(clusterFile, s.cluster.Format(), 0o600))
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		command := exec.Command(s.options.Executable, "node", "--enable-faults", "--config", clusterFile,

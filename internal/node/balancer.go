@@ -62,6 +62,10 @@ type balancer struct {
 	term      raft.Term
 	preferred raft.NodeID
 
+	// wasLeader is the role at the last route change, and ledTime the last change that found it true.
+	wasLeader bool
+	ledTime   time.Time
+
 	// These fields describe the last transfer that this node started.
 	target       raft.NodeID
 	transferTerm raft.Term
@@ -72,6 +76,14 @@ func newBalancer(n *node) *balancer {
 	b := &balancer{node: n, policy: returnPolicy{delay: n.options.Cluster.RebalanceDelay}}
 	b.timer = n.loop.NewTimer(b.checkLeadership)
 	return b
+}
+
+func (b *balancer) handleRouteChange() {
+	if b.wasLeader {
+		b.ledTime = time.Now()
+	}
+	b.wasLeader = b.node.replica.IsLeader()
+	b.scheduleCheck()
 }
 
 func (b *balancer) scheduleCheck() {

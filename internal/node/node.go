@@ -247,7 +247,7 @@ func (n *node) handleRouteChange() {
 	if n.placer != nil {
 		n.placer.setLeader(n.replica.GetRoute().Leader == n.self.ID)
 	}
-	n.balancer.scheduleCheck()
+	n.balancer.handleRouteChange()
 }
 
 func (n *node) handleFatalError(err error) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
@@ -24,6 +25,8 @@ type stopper struct {
 	timer    *eventloop.Timer
 	deadline time.Time
 	hasLed   bool
+	// successor is the node that took over. If it hands back, it is stopping too.
+	successor raft.NodeID
 	// activityTime is when the node last had no successor or redirected a request.
 	activityTime  time.Time
 	redirectCount uint64
@@ -52,14 +55,20 @@ func (s *stopper) isNeeded(now time.Time) bool {
 	hasPeers := n.network.isShardConnected()
 	if n.replica.IsLeader() {
 		// Without a successor the check is repeated, because a follower may be about to catch up.
-		_ = n.balancer.handOver(func(topology.Node) bool { return true })
+		_ = n.balancer.handOver(func(candidate topology.Node) bool { return candidate.ID != s.successor })
 		s.hasLed, s.activityTime = true, now
 		return hasPeers
 	}
-	if s.hasLed && hasPeers && n.replica.GetRoute().Leader == raft.None {
+	// A follower has no clients that matter, and must not stay available as a successor.
+	if !s.hasLed && now.Sub(n.balancer.ledTime) > stopTimeout {
+		return false
+	}
+	leader := n.replica.GetRoute().Leader
+	if s.hasLed && hasPeers && leader == raft.None {
 		s.activityTime = now
 		return true
 	}
+	s.successor = cmp.Or(leader, s.successor)
 	counters := n.server.GetCounters()
 	if counters.Redirects != s.redirectCount {
 		s.redirectCount, s.activityTime = counters.Redirects, now

@@ -123,12 +123,15 @@ func startMachine(t *testing.T, clusterFile, name string, extraArguments ...stri
 }
 
 // startMachines runs and initializes a cluster on three machines, with the default timing.
-func startMachines(t *testing.T, shardCount int) (clusterFile string, machines map[string]*supervisor.Process) {
+func startMachines(t *testing.T, shardCount int, usesTLS bool) (clusterFile string, machines map[string]*supervisor.Process) {
 	t.Helper()
 	clusterFile, machines = filepath.Join(t.TempDir(), "first.toml"), map[string]*supervisor.Process{}
-	content := runCommand(t, "config", "--replicas=3", fmt.Sprint("--shards=", shardCount),
+	content := runCommand(t, "config", "--replicas=3", fmt.Sprint("--shards=", shardCount), fmt.Sprint("--tls=", usesTLS),
 		fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 3*shardCount+2)), "127.0.0.1", "127.0.0.1", "127.0.0.1")
 	checkError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
+	if usesTLS {
+		runCommand(t, "certs", "--config", clusterFile)
+	}
 	for _, name := range loadCluster(t, clusterFile).GetMachineNames() {
 		machines[name] = startMachine(t, clusterFile, name)
 	}

@@ -54,7 +54,7 @@ func TestLeadersReturnAfterAFailover(t *testing.T) {
 }
 
 func TestMachinesRestartBySignalWithoutAFailedRequest(t *testing.T) {
-	clusterFile, machines := startMachines(t, 3)
+	clusterFile, machines := startMachines(t, 3, false)
 	cluster := loadCluster(t, clusterFile)
 	finishLoad := startLoad(t, cluster)
 	for _, name := range cluster.GetMachineNames() {

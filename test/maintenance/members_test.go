@@ -21,7 +21,7 @@ import (
 // Every machine keeps the first cluster file, which in the end lists none of the members.
 func TestEveryMachineIsReplaced(t *testing.T) {
 	const shardCount, key = 3, "card-42"
-	firstFile, machines := startMachines(t, shardCount)
+	firstFile, machines := startMachines(t, shardCount, false)
 	first, directory := loadCluster(t, firstFile), filepath.Dir(firstFile)
 	operatorFile := filepath.Join(directory, "operator.toml")
 	checkError(t, os.WriteFile(operatorFile, first.Format(), 0o600))
@@ -125,7 +125,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 }
 
 func TestCancelEndsAChangeWhoseMachineNeverStarts(t *testing.T) {
-	clusterFile, _ := startMachines(t, 1)
+	clusterFile, _ := startMachines(t, 1, false)
 	replace := []string{"member", "replace", "--config", clusterFile, "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "--node=2"}
 	waiting := testcluster.StartCommand(t, append(replace, "absent=127.0.0.1")...)
 	waitForOutput(t, waiting, "add learner 4")
@@ -147,4 +147,17 @@ func waitForOutput(t *testing.T, process *supervisor.Process, expected string) {
 		}
 		return nil
 	})
+}
+
+func TestMachineJoinsASecuredCluster(t *testing.T) {
+	clusterFile, machines := startMachines(t, 2, true)
+	runCommand(t, "certs", "--config", clusterFile, "m4=127.0.0.1")
+	startMachine(t, clusterFile, "m4", "--join")
+	runCommand(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 2)), "--from=m1", "m4=127.0.0.1")
+	checkError(t, machines["m1"].Stop())
+	// With three replicas, the shards now serve only if the nodes on m4 vote.
+	runCommand(t, "drain", "--config", clusterFile, "m2")
+	checkError(t, machines["m2"].Stop())
+	runCommand(t, "drain", "--config", clusterFile, "m3")
+	expectLeaders(t, admin.NewClient(loadCluster(t, clusterFile)), "map[m4:2]")
 }
