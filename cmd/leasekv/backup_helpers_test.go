@@ -25,7 +25,7 @@ func dialCluster(t *testing.T, cluster *topology.Cluster) *client.Client {
 	for _, node := range cluster.Nodes {
 		addresses = append(addresses, node.GetClientAddress())
 	}
-	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: addresses})
+	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: addresses, GetCredentials: admin.GetCredentialSource(cluster)})
 	requireNoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store

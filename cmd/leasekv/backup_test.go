@@ -161,6 +161,15 @@ func TestBackupOutlastsTheDeathOfItsSource(t *testing.T) {
 	requireContains(t, requireSuccess(t, "backup", "verify", directory), "41 keys, 20 request IDs")
 }
 
+func TestBackupAndRestoreOverTLS(t *testing.T) {
+	source := testcluster.Start(t, testcluster.Options{UsesTLS: true})
+	writeSample(t, dialCluster(t, source.Topology))
+	directory := createBackup(t, source)
+	target := testcluster.Start(t, testcluster.Options{ShardCount: 2, UsesTLS: true})
+	requireSuccess(t, "restore", "--data-dir", string(target.Directory), "--input", directory)
+	requireSample(t, dialCluster(t, target.Topology))
+}
+
 func TestFailedBackupLeavesNoFiles(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	requireNoError(t, cluster.Faults.KillAndHold(t.Context(), cluster.Topology.GetShardNodes(1)))

@@ -66,8 +66,7 @@ func (d *shardDownload) copyShard(ctx context.Context) (summary ShardSummary, er
 
 // findSource waits for a leader, sets minIndex once, and selects the member to copy from.
 func (d *shardDownload) findSource(ctx context.Context) (source topology.Node, err error) {
-	cluster := d.Client.GetCluster()
-	timeout := leaderTimeoutCount * cluster.Timing.ElectionTimeout
+	timeout := leaderTimeoutCount * d.Client.GetCluster().Timing.ElectionTimeout
 	// A paused member delays each query of the status.
 	timeout += applyTimeout
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no leader within %v", timeout))
@@ -75,8 +74,12 @@ func (d *shardDownload) findSource(ctx context.Context) (source topology.Node, e
 	err = admin.RetryUntilSuccess(ctx, func() (err error) {
 		status := d.Client.GetShardStatus(ctx, d.shard)
 		if !status.IsServing {
+			// The leader may be a new member. If no node responds, the cluster stays the same.
+			cluster, _ := d.Client.DiscoverCluster(ctx)
+			d.Client = d.Client.WithCluster(cluster)
 			return errors.New(status.DescribeProblems())
 		}
+		cluster := d.Client.GetCluster()
 		source, _ = cluster.FindNode(d.selectSource(status))
 		if leader, _ := cluster.FindNode(status.Leader); d.minIndex == 0 {
 			d.minIndex, err = d.Client.ConfirmIndex(ctx, leader)

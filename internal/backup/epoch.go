@@ -67,7 +67,13 @@ func fenceMembers(ctx context.Context, client *admin.Client, members []Member, r
 
 // waitForEpoch waits until shard serves in epoch, and its members that respond hold the data.
 func waitForEpoch(ctx context.Context, client *admin.Client, shard int, epoch raft.Epoch) error {
+	// The wait lasts at least an election timeout, and each query opens a connection to every member.
+	const pollsPerElectionTimeout = 20
 	return admin.RetryUntilSuccess(ctx, func() error {
+		select {
+		case <-ctx.Done():
+		case <-time.After(client.GetCluster().Timing.ElectionTimeout / pollsPerElectionTimeout):
+		}
 		status := client.GetShardStatus(ctx, shard)
 		isComplete := status.IsServing
 		for _, member := range status.Members {
