@@ -27,6 +27,17 @@ type checker struct {
 	leaders map[raft.Term]*process
 	// newestTerm is the highest term that a node has won.
 	newestTerm raft.Term
+	// nextEpoch is not nil from the seeding of an epoch until its first commit. Meanwhile the old
+	// epoch may still commit entries, on acknowledgements from before the fence.
+	nextEpoch *epochStart
+}
+
+// epochStart describes the snapshot with which an epoch begins.
+type epochStart struct {
+	index raft.Index
+	state modelState
+	// seeds have applied their whole logs, which may differ from what the old epoch commits.
+	seeds []*node
 }
 
 type committedEntry struct {
@@ -78,6 +89,9 @@ func (c *cluster) checkEvent(n *node, event raft.Event) {
 			c.reportViolation(CheckLeaseOverlap, "%v has won term %d while %v holds its lease of term %d", n, event.Term, other, other.process.wonTerm)
 		}
 	}
+	if members, _ := n.process.replica.GetMembership(); !members.IsVoter(n.id) {
+		c.countPath(pathLearnerElected)
+	}
 	c.leaders[event.Term], n.process.wonTerm, c.newestTerm = n.process, event.Term, max(c.newestTerm, event.Term)
 }
 
@@ -103,6 +117,14 @@ func (c *cluster) checkLease(n *node) {
 
 // checkApplied verifies that n applies the committed entry, and reaches the committed state.
 func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
+	if next := c.nextEpoch; next != nil && entry.Index > next.index {
+		// The epoch serves from now on, so no state of an earlier one may be read any more.
+		c.states = append(c.states, next.state)
+		c.committed = []committedEntry{{Entry: raft.Entry{Index: next.index}, version: c.getLastVersion()}}
+		c.observedVersion, c.nextEpoch = c.getLastVersion(), nil
+	} else if next != nil && slices.Contains(next.seeds, n) {
+		return
+	}
 	if entry.Index > c.getCommitIndex() {
 		c.recordCommit(n, entry)
 	}
@@ -146,10 +168,6 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 	if entry.Index != previous.Index+1 || entry.Term < previous.Term || entry.Time < previous.Time {
 		c.reportViolation(CheckDurability, "%v applies index %d, term %d, log time %d after index %d, term %d, log time %d",
 			n, entry.Index, entry.Term, entry.Time, previous.Index, previous.Term, previous.Time)
-	}
-	if previous.Index > 0 && previous.Term == 0 {
-		// The epoch serves from now on, so no state of an earlier one may be read any more.
-		c.observedVersion = c.getLastVersion()
 	}
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {

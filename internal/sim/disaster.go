@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -58,7 +59,7 @@ func (i *injector) simulateDisaster() *injector {
 	for isInterrupted := i.random.drawBool(0.4); !d.startEpoch(isInterrupted); isInterrupted = false {
 		i.countPath(pathEpochRepeated)
 	}
-	if !i.pollUntil(i.scaleTimeout(4), func() bool { return len(i.committed) > 1 }) {
+	if !i.pollUntil(i.scaleTimeout(4), func() bool { return i.nextEpoch == nil }) {
 		i.reportViolation(CheckLiveness, "the new epoch has committed no entry:%s", i.describeNodes())
 	}
 	next := newInjector(i.cluster)
@@ -195,8 +196,6 @@ func (d *disaster) startEpoch(isInterrupted bool) bool {
 			n.endProcess(exitPowerLoss, 0)
 		}
 	}
-	// The checker follows one history, so the last acknowledgements of the old epoch arrive first.
-	d.runFor(d.scaleTimeout(0.03))
 	inventories = d.fetchInventories()
 	best := 0
 	for position := range inventories {
@@ -223,7 +222,7 @@ func (d *disaster) startEpoch(isInterrupted bool) bool {
 	return hasStarted
 }
 
-// seedEpoch runs on the event loop of seed, and restarts the checker's log from the seed's state.
+// seedEpoch runs on the event loop of seed, and tells the checker the state with which the epoch begins.
 func (d *disaster) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) error {
 	if slices.ContainsFunc(d.nodes, (*node).isServing) {
 		d.countPath(pathOldLeaseAtStart)
@@ -232,8 +231,9 @@ func (d *disaster) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) e
 	if last.Index < d.getCommitIndex() {
 		d.countPath(pathCommittedWritesLost)
 	}
-	// From here on, the checker ignores what nodes apply in earlier epochs.
-	d.committed = []committedEntry{{Entry: raft.Entry{Index: max(epoch.GetMinIndex(), last.Index+raft.Epoch(1).GetMinIndex())}}}
+	next := cmp.Or(d.nextEpoch, &epochStart{})
+	next.index, next.seeds = max(epoch.GetMinIndex(), last.Index+raft.Epoch(1).GetMinIndex()), append(next.seeds, seed)
+	d.nextEpoch = next
 	if err := d.loadSeed(seed, epoch); err != nil {
 		return err
 	}
@@ -241,8 +241,7 @@ func (d *disaster) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) e
 	if d.backup == nil && expected != nil && expected.Term == last.Term && state != d.states[expected.version] {
 		d.reportViolation(CheckDurability, "%v seeds the epoch with %q, expected %q", seed, state, d.states[expected.version])
 	}
-	d.states = append(d.states, state)
-	d.committed[0].version = d.getLastVersion()
+	next.state = state
 	return nil
 }
 

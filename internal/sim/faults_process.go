@@ -56,7 +56,6 @@ func (i *injector) lagEventLoop(target *node, duration time.Duration) bool {
 
 func (i *injector) transferLeadership(target *node, _ time.Duration) bool {
 	server, successor := i.pickServer(), drawElement(i.random, raft.None, target.id)
-	// A refused transfer changes nothing.
 	usesRanking := i.random.drawBool(0.3)
 	if usesRanking {
 		i.changeRanking()
@@ -66,6 +65,7 @@ func (i *injector) transferLeadership(target *node, _ time.Duration) bool {
 			successor = successors[0]
 			i.countPath(pathRankedSuccessor)
 		}
+		// A refused transfer changes nothing.
 		_ = server.process.replica.TransferLeadership(successor)
 	})
 	return server.isLeader()
