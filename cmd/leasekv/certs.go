@@ -23,7 +23,7 @@ func runWithSecurityDirectory(command *cobra.Command, run func(*topology.Cluster
 	var location clusterFlags
 	location.registerFlags(command.Flags())
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		cluster, err := location.loadCluster()
+		cluster, err := location.loadClusterFile()
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,8 @@ func newCertsCommand() *cobra.Command {
 		Use:   "certs [NAME=HOST]...",
 		Short: "Create the certificates of a cluster",
 		Long: `Create each missing machine certificate in the cluster's security_directory. The first run also
-creates the authority and the user "admin". Each argument is a machine that is going to be added.
+creates the authority and the user "admin". With arguments, it handles only those machines,
+which need not be in the cluster yet.
 
 Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load them within a second.`,
 		Example: "  leasekv certs --config cluster.toml\n  leasekv certs --config cluster.toml m6=10.0.0.6",
@@ -61,13 +62,14 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 		if options.Validity < 0 {
 			return fmt.Errorf("--validity %v must be positive", options.Validity)
 		}
-		options.ClusterID, options.Machines = cluster.ID, admin.ListCertificateSubjects(cluster)
+		if options.ClusterID = cluster.ID; len(arguments) == 0 {
+			options.Machines = admin.ListCertificateSubjects(cluster)
+		}
 		for _, argument := range arguments {
 			name, host, _ := strings.Cut(argument, "=")
 			if !topology.IsValidHost(host) {
 				return fmt.Errorf("argument %q must be NAME=HOST, with a host name or an IP address", argument)
 			}
-			options.Machines = slices.DeleteFunc(options.Machines, func(machine security.Machine) bool { return machine.Name == name })
 			options.Machines = append(options.Machines, security.Machine{Name: name, Host: host})
 		}
 		paths, err := directory.Issue(options)

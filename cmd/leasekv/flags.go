@@ -43,6 +43,9 @@ func (f *clusterFlags) loadClusterFile() (*topology.Cluster, error) {
 // loadCluster asks the nodes for newer members, unless the file is the one that leasekv local keeps current.
 func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
 	cluster, err := f.loadClusterFile()
+	if err == nil {
+		err = admin.NewClient(cluster).CheckCredentials()
+	}
 	if err == nil && f.clusterFile != "" {
 		// If no node responds, the command itself reports that.
 		cluster, _ = admin.NewClient(cluster).DiscoverCluster(context.Background())

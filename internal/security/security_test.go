@@ -1,0 +1,185 @@
+package security_test
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/security"
+	"github.com/bellhaven-pay/leasekv/internal/security/securitytest"
+)
+
+const clusterID = "blue"
+
+func checkError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectError(t *testing.T, expected string, err error) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("expected an error with %q, actual %v", expected, err)
+	}
+}
+
+func readFile(t testing.TB, path string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	checkError(t, err)
+	return data
+}
+
+// writeFile changes the inode, because the change time of a file has the resolution of a kernel tick.
+func writeFile(t *testing.T, path string, data []byte) {
+	t.Helper()
+	checkError(t, os.WriteFile(path+".new", data, 0o600))
+	checkError(t, os.Rename(path+".new", path))
+}
+
+func TestUserLifecycle(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, clusterID)
+	readSecret := func() string {
+		secret, err := credentials.ReadSecret(directory.GetSecretFile("app"))
+		checkError(t, err)
+		return secret
+	}
+	expectRole := func(expected security.Role, user, secret string) {
+		t.Helper()
+		users, err := directory.ReadUsers()
+		checkError(t, err)
+		if actual := users.FindRole(user, security.HashSecret([]byte(secret))); actual != expected {
+			t.Errorf("expected %v, actual %v", expected, actual)
+		}
+	}
+	checkError(t, directory.AddUser("app", security.RoleReadOnly))
+	first := readSecret()
+	expectError(t, "exists already", directory.AddUser("app", security.RoleAdmin))
+	expectError(t, "must be 1 to 64 letters", directory.AddUser("../app", security.RoleAdmin))
+	expectRole(security.RoleReadOnly, "app", readSecret())
+	expectRole(security.RoleNone, "admin", first)
+	expectRole(security.RoleNone, "app", "")
+	if bytes.Contains(readFile(t, directory.GetUsersFile()), []byte(first)) {
+		t.Error("expected only a hash in the users file, actual the secret")
+	}
+
+	checkError(t, directory.SetRole("app", security.RoleReadWrite))
+	checkError(t, directory.RotateSecret("app"))
+	expectError(t, "revoke the previous one first", directory.RotateSecret("app"))
+	expectRole(security.RoleReadWrite, "app", first)
+	checkError(t, directory.RevokePreviousSecret("app"))
+	expectRole(security.RoleNone, "app", first)
+	expectRole(security.RoleReadWrite, "app", readSecret())
+
+	expectError(t, "at least one user must have the role admin", directory.RemoveUser("admin"))
+	checkError(t, directory.RemoveUser("app"))
+	expectRole(security.RoleNone, "app", readSecret())
+	expectError(t, "does not exist", directory.RemoveUser("app"))
+}
+
+func TestPrivateFilesAreReadableOnlyByOwner(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, clusterID, "m1")
+	for _, path := range []string{directory.GetSignerFile(), directory.GetMachineFile("m1"), directory.GetUsersFile(), directory.GetSecretFile("admin")} {
+		info, err := os.Stat(path)
+		checkError(t, err)
+		if expected, actual := os.FileMode(0o600), info.Mode(); actual != expected {
+			t.Errorf("%s: expected mode %v, actual %v", path, expected, actual)
+		}
+	}
+}
+
+func TestIssueNeverReplacesAuthority(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, clusterID, "m1")
+	machines := []security.Machine{{Name: "m1", Host: securitytest.Host}, {Name: "m2", Host: "db2.test"}}
+	options := security.IssueOptions{ClusterID: clusterID, Machines: machines, Validity: time.Hour}
+	if actual, err := directory.Issue(options); err != nil || len(actual) != 1 || actual[0] != directory.GetMachineFile("m2") {
+		t.Errorf("expected only the file of m2, actual %v and %v", actual, err)
+	}
+	checkError(t, directory.AddAuthority(clusterID))
+	expectError(t, "renew the certificates first", directory.RemoveOldAuthorities(clusterID, machines))
+	_, err := directory.Issue(security.IssueOptions{ClusterID: "green"})
+	expectError(t, `is the authority of cluster "blue"`, err)
+	checkError(t, os.Remove(directory.GetSignerFile()))
+	_, err = directory.Issue(options)
+	expectError(t, "only the host with the authority's key", err)
+}
+
+func TestReloadKeepsPreviousContentOfInvalidFile(t *testing.T) {
+	directory := securitytest.CreateDirectory(t, clusterID, "m1", "m2")
+	machineFile, authorityFile, usersFile := directory.GetMachineFile("m1"), directory.GetAuthorityFile(), directory.GetUsersFile()
+	checkError(t, directory.AddUser("app", security.RoleReadOnly))
+	valid, authority, users := readFile(t, machineFile), readFile(t, authorityFile), readFile(t, usersFile)
+	securitytest.RenewCertificates(t, directory, clusterID, -time.Hour, "m1")
+	expired := readFile(t, machineFile)
+	_, err := directory.Issue(security.IssueOptions{ClusterID: clusterID, Machines: []security.Machine{{Name: "m1", Host: "db1.test"}}, Validity: time.Hour, IsRenewal: true})
+	checkError(t, err)
+	otherHost := readFile(t, machineFile)
+	writeFile(t, machineFile, valid)
+	store := securitytest.OpenStore(t, directory, clusterID, "m1")
+	expectedStatus := store.GetState().Status
+	for _, test := range []struct {
+		expected, path string
+		content        []byte
+	}{
+		{"has expired", machineFile, expired},
+		{"cannot validate certificate for 127.0.0.1", machineFile, otherHost},
+		{`belongs to machine \"m2\"`, machineFile, readFile(t, directory.GetMachineFile("m2"))},
+		{`belongs to cluster \"green\"`, machineFile, readFile(t, securitytest.CreateDirectory(t, "green", "m1").GetMachineFile("m1"))},
+		{"unknown authority", machineFile, readFile(t, securitytest.CreateDirectory(t, clusterID, "m1").GetMachineFile("m1"))},
+		{"private key", machineFile, valid[:len(valid)-50]},
+		{"no PEM certificate", authorityFile, nil},
+		{"only 1 of 2 PEM blocks", authorityFile, append(bytes.Clone(authority), authority[:200]...)},
+		{"exceeds the limit", authorityFile, make([]byte, credentials.MaxFileSize+1)},
+		{"user_count is 2", usersFile, users[:bytes.LastIndex(users, []byte("[[user]]"))]},
+		{"line 1 has invalid syntax", usersFile, []byte("PASTED SECRET\n")},
+		{`role \"root\" must be`, usersFile, bytes.Replace(users, []byte("read-only"), []byte("root"), 1)},
+	} {
+		var log bytes.Buffer
+		logger, original := slog.New(slog.NewTextHandler(&log, nil)), readFile(t, test.path)
+		writeFile(t, test.path, test.content)
+		store.Reload(logger)
+		store.Reload(logger)
+		if actual := log.String(); strings.Count(actual, "\n") != 1 || !strings.Contains(actual, test.expected) || strings.Contains(actual, "PASTED") {
+			t.Errorf("expected one log line with %q, actual %s", test.expected, actual)
+		}
+		actual := store.GetState().Status
+		hasError := actual.ReloadError != ""
+		if actual.ReloadError = ""; !hasError || actual != expectedStatus {
+			t.Errorf("%s: expected an error and %+v, actual %+v", test.expected, expectedStatus, store.GetState().Status)
+		}
+		// The same content, as an editor on Windows saves it.
+		writeFile(t, test.path, append([]byte("\ufeff"), bytes.ReplaceAll(bytes.ReplaceAll(bytes.TrimPrefix(original, []byte("\ufeff")), []byte("\r"), nil), []byte("\n"), []byte("\r\n"))...))
+		if store.Reload(logger); store.GetState().Status != expectedStatus {
+			t.Errorf("%s: expected %+v after the repair, actual %+v", test.expected, expectedStatus, store.GetState().Status)
+		}
+	}
+}
+
+func FuzzParseUsers(f *testing.F) {
+	f.Add(readFile(f, securitytest.CreateDirectory(f, clusterID).GetUsersFile()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		users, err := security.ParseUsers(data)
+		if err != nil {
+			return
+		}
+		expected := users.Format()
+		if actual, err := security.ParseUsers(expected); err != nil || !bytes.Equal(actual.Format(), expected) {
+			t.Errorf("expected a round trip of %s, actual error %v", expected, err)
+		}
+	})
+}
+
+func BenchmarkFindRole(b *testing.B) {
+	users, err := securitytest.CreateDirectory(b, clusterID).ReadUsers()
+	checkError(b, err)
+	secret := bytes.Repeat([]byte("A"), 26)
+	for b.Loop() {
+		users.FindRole(security.DefaultUser, security.HashSecret(secret))
+	}
+}

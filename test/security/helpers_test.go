@@ -1,0 +1,166 @@
+// Package security_test checks TLS, authentication and roles on real clusters.
+package security_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/security"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// securedCluster has the users admin, writer and reader.
+type securedCluster struct {
+	*testcluster.Cluster
+	t     *testing.T
+	files security.Directory
+}
+
+func startCluster(t *testing.T, shardCount int) *securedCluster {
+	t.Helper()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, Profile: topology.ProfileDefault, UsesTLS: true})
+	c := &securedCluster{Cluster: cluster, t: t, files: admin.GetSecurityDirectory(cluster.Topology)}
+	c.runCommand("user", "add", "writer", "read-write")
+	c.changeFiles("user", "add", "reader", "read-only")
+	return c
+}
+
+func (c *securedCluster) tryCommand(arguments ...string) (string, error) {
+	return testcluster.RunCommand(c.t, append(arguments, "--data-dir", string(c.Directory))...)
+}
+
+func (c *securedCluster) runCommand(arguments ...string) string {
+	c.t.Helper()
+	output, err := c.tryCommand(arguments...)
+	if err != nil {
+		c.t.Fatalf("leasekv %q: %v\n%s", arguments, err, output)
+	}
+	return output
+}
+
+// changeFiles runs a command, and waits until every node has loaded its result.
+func (c *securedCluster) changeFiles(arguments ...string) {
+	c.t.Helper()
+	c.runCommand(arguments...)
+	waitForSuccess(c.t, func() error {
+		_, err := c.tryCommand("certs", "status")
+		return err
+	})
+}
+
+func (c *securedCluster) readCredentials(user string) credentials.Credentials {
+	c.t.Helper()
+	current, err := credentials.NewFileSource(c.files.GetAuthorityFile(), user, c.files.GetSecretFile(user))()
+	checkError(c.t, err)
+	current.TLS.ServerName = c.Topology.Nodes[0].Host
+	return current
+}
+
+func (c *securedCluster) readLogs() string {
+	logs := c.Process.GetOutput()
+	for _, node := range c.Topology.Nodes {
+		data, err := os.ReadFile(c.Directory.GetLogFile(node.ID))
+		checkError(c.t, err)
+		logs += string(data)
+	}
+	return logs
+}
+
+func dialTCP(t *testing.T, address string) net.Conn {
+	t.Helper()
+	socket, err := net.Dial("tcp", address)
+	checkError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	checkError(t, socket.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	return socket
+}
+
+// session is a TLS connection to a client port.
+type session struct {
+	t      *testing.T
+	socket net.Conn
+	reader respconn.Reader
+}
+
+// openSession authenticates as user, unless that is empty.
+func (c *securedCluster) openSession(node topology.Node, user string) *session {
+	c.t.Helper()
+	s := &session{t: c.t, socket: tls.Client(dialTCP(c.t, node.GetClientAddress()), c.readCredentials("admin").TLS)}
+	if user != "" {
+		s.expectReplies("AUTH "+user+" "+c.readCredentials(user).Secret, "OK")
+	}
+	return s
+}
+
+// closedReply stands for the end of the connection.
+const closedReply = "(closed)"
+
+// expectReplies sends requests, which are lines, in one write. Each reply must start with its expected text.
+func (s *session) expectReplies(requests string, expected ...string) {
+	s.t.Helper()
+	_, err := io.WriteString(s.socket, requests+"\r\n")
+	checkError(s.t, err)
+	var actual []string
+	for len(actual) < len(expected) && err == nil {
+		var replies []resp.Reply
+		replies, err = s.reader.ReadReplies(s.socket)
+		for _, reply := range replies {
+			actual = append(actual, string(reply.Bytes))
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		actual = append(actual, closedReply)
+	}
+	for index := range expected {
+		if index >= len(actual) || !strings.HasPrefix(actual[index], expected[index]) {
+			s.t.Fatalf("%.60q: expected %q, actual %q and %v", requests, expected, actual, err)
+		}
+	}
+}
+
+// sendHTTP returns the status code and the body of the response.
+func sendHTTP(t *testing.T, current credentials.Credentials, method, url string) (int, string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(testcluster.NewContext(t), method, url, nil)
+	checkError(t, err)
+	if current.Secret != "" {
+		request.SetBasicAuth(current.User, current.Secret)
+	}
+	response, err := (&http.Transport{TLSClientConfig: current.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	checkError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	checkError(t, err)
+	return response.StatusCode, string(body)
+}
+
+func waitForSuccess(t *testing.T, attempt func() error) {
+	t.Helper()
+	checkError(t, admin.RetryUntilSuccess(testcluster.NewContext(t), attempt))
+}
+
+func checkError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectError(t *testing.T, expected string, err error) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("expected an error with %q, actual %v", expected, err)
+	}
+}
