@@ -20,7 +20,7 @@ const (
 
 var (
 	// ErrProtocol reports malformed input. The rest of the stream cannot be parsed.
-	ErrProtocol = errors.New("protocol error")
+	ErrProtocol = errors.New("Protocol error") //nolint:staticcheck // Clients match the text of Redis.
 	// ErrLimit reports a well-formed request that exceeds a limit. The stream remains usable.
 	ErrLimit = errors.New("limit exceeded")
 )
@@ -136,7 +136,15 @@ func parseLength(input []byte, offset int, prefix byte) (length, nextOffset int,
 		return 0, 0, nil
 	}
 	if index == start || input[index] != '\r' || input[index+1] != '\n' || length > maxLength {
-		return 0, 0, fmt.Errorf("%w: invalid length after %q, expected an integer from 0 to %d and CRLF", ErrProtocol, prefix, maxLength)
+		return 0, 0, newLengthError(prefix)
 	}
 	return length, index + 2, nil
+}
+
+func newLengthError(prefix byte) error {
+	kind := "bulk"
+	if prefix == '*' {
+		kind = "multibulk"
+	}
+	return fmt.Errorf("%w: invalid %s length, expected an integer from 0 to %d and CRLF", ErrProtocol, kind, maxLength)
 }

@@ -66,7 +66,8 @@ func newTTLReader(unit time.Duration) func([]byte, *kv.State, *request) []byte {
 		case ttl == kv.NoTTL:
 			return resp.AppendInteger(output, -1)
 		}
-		return resp.AppendInteger(output, int64(ttl.Round(unit)/unit))
+		// Expiry times are rounded up to a millisecond, and the reply must not exceed the TTL that was set.
+		return resp.AppendInteger(output, int64(ttl.Truncate(milliseconds).Round(unit)/unit))
 	}
 }
 

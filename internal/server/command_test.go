@@ -82,7 +82,7 @@ func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 	for _, method := range []string{"POST", "GET", "SET"} {
 		client := h.connect()
 		client.sendBytes([]byte(method + " {b} HTTP/1.1\r\nContent-Length: 9\r\n\r\nSET b 1\r\n"))
-		client.expectReplies("-ERR protocol error: received an HTTP request...", "EOF")
+		client.expectReplies("-ERR Protocol error: received an HTTP request...", "EOF")
 	}
 	h.connect().runScript("DBSIZE => :0")
 }

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
@@ -18,24 +20,32 @@ const (
 
 type writeParser = func(write *kv.Command, arguments [][]byte) error
 
-// parseTTL parses an expiry argument. It returns 0 for every value that is not positive.
-func parseTTL(argument []byte, unit time.Duration) (time.Duration, error) {
+// parseTTL parses an expiry argument of the named command. It returns 0 for a value that is not positive.
+func parseTTL(commandName, argument []byte, unit time.Duration) (time.Duration, error) {
 	count, isValid := resp.ParseInteger(argument)
-	if !isValid {
+	// Around this bound, Redis finds that the expiry time overflows.
+	maxCount := math.MaxInt64 / 2 / unit.Milliseconds()
+	switch {
+	case !isValid:
 		return 0, errNotInteger
-	}
-	if count > int64(maxTTL/unit) {
-		return 0, fmt.Errorf("invalid expire time %d: the maximum is %d years", count, maxTTLYears)
+	case count > maxCount || count < -maxCount:
+		return 0, newExpireTimeError(commandName)
+	case count > int64(maxTTL/unit):
+		return 0, fmt.Errorf("%w: %d exceeds the maximum of %d years", newExpireTimeError(commandName), count, maxTTLYears)
 	}
 	return time.Duration(max(count, 0)) * unit, nil
 }
 
-func parsePositiveTTL(argument []byte, unit time.Duration) (time.Duration, error) {
-	ttl, err := parseTTL(argument, unit)
+func parsePositiveTTL(commandName, argument []byte, unit time.Duration) (time.Duration, error) {
+	ttl, err := parseTTL(commandName, argument, unit)
 	if err == nil && ttl == 0 {
-		return 0, fmt.Errorf("invalid expire time %s: expected a positive integer", argument)
+		return 0, newExpireTimeError(commandName)
 	}
 	return ttl, err
+}
+
+func newExpireTimeError(commandName []byte) error {
+	return fmt.Errorf("invalid expire time in '%s' command", bytes.ToLower(commandName))
 }
 
 func parseSet(write *kv.Command, arguments [][]byte) error {
@@ -68,10 +78,10 @@ func parseSetOption(write *kv.Command, options [][]byte) (size int, err error) {
 	case isKeyword(name, "keepttl") && allowsExpiry:
 		write.KeepsTTL = true
 	case isKeyword(name, "ex") && allowsExpiry && hasValue:
-		write.TTL, err = parsePositiveTTL(options[1], seconds)
+		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], seconds)
 		return 2, err
 	case isKeyword(name, "px") && allowsExpiry && hasValue:
-		write.TTL, err = parsePositiveTTL(options[1], milliseconds)
+		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], milliseconds)
 		return 2, err
 	case isKeyword(name, "exat") || isKeyword(name, "pxat"):
 		return 0, errors.New("EXAT and PXAT are not supported, because expiry does not use the wall clock: use EX or PX")
@@ -89,7 +99,7 @@ func parseSetNX(write *kv.Command, arguments [][]byte) error {
 func newSetExParser(unit time.Duration) writeParser {
 	return func(write *kv.Command, arguments [][]byte) (err error) {
 		write.Op, write.Values = kv.OpSet, append(write.Values, arguments[3])
-		write.TTL, err = parsePositiveTTL(arguments[2], unit)
+		write.TTL, err = parsePositiveTTL(arguments[0], arguments[2], unit)
 		return err
 	}
 }
@@ -139,7 +149,7 @@ func newExpireParser(unit time.Duration) writeParser {
 		if write.ExpireFlags, err = parseExpireFlags(arguments[3:]); err != nil {
 			return err
 		}
-		write.TTL, err = parseTTL(arguments[2], unit)
+		write.TTL, err = parseTTL(arguments[0], arguments[2], unit)
 		return err
 	}
 }
@@ -156,14 +166,14 @@ func parseExpireFlags(options [][]byte) (flags kv.ExpireFlags, err error) {
 		case isKeyword(option, "lt"):
 			flags |= kv.ExpireIfLess
 		default:
-			return 0, fmt.Errorf("unsupported option %s: expected NX, XX, GT or LT", quoteArgument(option))
+			return 0, codedError("ERR Unsupported option " + strings.Trim(quoteArgument(option), `"`))
 		}
 	}
 	if flags&kv.ExpireIfPersistent != 0 && flags != kv.ExpireIfPersistent {
-		return 0, errors.New("option NX cannot be combined with XX, GT or LT")
+		return 0, errors.New("NX and XX, GT or LT options at the same time are not compatible")
 	}
 	if flags&kv.ExpireIfGreater != 0 && flags&kv.ExpireIfLess != 0 {
-		return 0, errors.New("option GT cannot be combined with LT")
+		return 0, errors.New("GT and LT options at the same time are not compatible")
 	}
 	return flags, nil
 }

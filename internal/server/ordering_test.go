@@ -225,7 +225,7 @@ func TestRepliesPrecedeTheEndOfTheConnection(t *testing.T) {
 	}{
 		{"", []string{"+OK", "EOF"}},
 		{"QUIT\r\nSET b 2\r\n", []string{"+OK", "+OK", "EOF"}},
-		{"*x\r\nSET b 2\r\n", []string{"+OK", "-ERR protocol error: ...", "EOF"}},
+		{"*x\r\nSET b 2\r\n", []string{"+OK", "-ERR Protocol error: ...", "EOF"}},
 	} {
 		h := startHarness(t)
 		client := h.connect()

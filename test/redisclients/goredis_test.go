@@ -77,7 +77,7 @@ func TestInvalidRequestsLoseNothing(t *testing.T) {
 	}
 	leader := cluster.WaitForLeader(slot.FindShard(slot.Compute([]byte("key")), shardCount))
 	for input, expected := range map[string]string{
-		"*1\r\n$9223372036854775807\r\nx\r\n": "invalid length",
+		"*1\r\n$9223372036854775807\r\nx\r\n": "invalid bulk length",
 		"*2\r\n$3\r\nDEL\r\n$2\r\nkey\r\n":    "expected CRLF",
 		"DEL \"key\r\n":                       "unbalanced quotes",
 		"POST / HTTP/1.1\r\n\r\n":             "HTTP request",
@@ -91,7 +91,7 @@ func TestInvalidRequestsLoseNothing(t *testing.T) {
 		actual, err := io.ReadAll(socket)
 		checkError(t, err)
 		checkError(t, socket.Close())
-		if !strings.HasPrefix(string(actual), "-ERR protocol error") || !strings.Contains(string(actual), expected) {
+		if !strings.HasPrefix(string(actual), "-ERR Protocol error") || !strings.Contains(string(actual), expected) {
 			t.Errorf("%.40q: expected a protocol error with %q, actual %q", input, expected, actual)
 		}
 	}
