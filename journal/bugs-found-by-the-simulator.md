@@ -2,7 +2,7 @@
 
 The Raft core had passed its scripts for L1-L9 before the simulator first ran. Seeds replay only at the
 commit before their fix, so `internal/sim/testdata` keeps a script for most bugs. Rates are from the first
-sweeps, of 30,000 to 150,000 seeds.
+sweeps, of 30,000 to 300,000 seeds.
 
 ## Lost writes and wrong answers
 
@@ -30,6 +30,9 @@ only shifted the race by the 100 ms of the load. The trace showed cause 3, and a
 | 8 | 93683 | A node with a stalled disk granted pre-votes but could never send a vote. With them a partly connected candidate raised the term every E/10, and no election finished. | Such a node refuses pre-votes. |
 | 9 | 90543 | A candidate with a stalled disk kept asking for votes, and each vote delayed the voter's own campaign by up to E/5. | It stops asking. |
 | 10 | 11353 | A candidate won with one vote from before a partition and one that the restart check had delayed by E. It reached no majority, and held that voter's promise for a whole lease. | Votes still never expire, but a candidate takes over only if a majority has responded within E/2. |
+| 11 | 62472, 236010 | A leader with a stalled disk chose a target that needed a snapshot from that disk, because the up-to-date follower ranked last, and waited E for it. | A stalled leader skips or abandons a target that needs a snapshot or is not syncing. |
+| 12 | 64826, 177266 | A promotion reached only some voters, and a later leader gave the learner the newest entry before it failed. Those voters needed the learner's vote, which it refused for their older logs; as a learner it never campaigned. No leader until the failed node returned. About 1 seed in 100,000. | Such a learner campaigns without counting itself, repairs the logs and hands over. Letting it vote for an older log was rejected: from four voters to five, a commit can depend on its copy. |
+| 13 | 596267 | A new leader reached a bare majority, one of which had a stalled disk. Rounds were acknowledged, so it stayed, but its first entry never committed, although the other nodes formed a working majority. | Until that commit, a leader steps down after E in which no voter synced an entry or a snapshot chunk. |
 
 The script for crashes during snapshots found two delays of up to four heartbeat intervals each. A finished
 transfer lingered when the follower needed a newer snapshot next, and a new connection did not resend the
@@ -45,8 +48,9 @@ chunk in flight.
   Transfer time grows with the data, so no bound can include it. The lag stays for elections and log
   replication, and ends on the two nodes of a transfer.
 
-Two failures were bugs in the simulator: a queued pause began after the faults had ended (230), and a node
-with a full disk restarted every 20 us (188524).
+Three failures were bugs in the simulator: a queued pause began after the faults had ended (230), a node
+with a full disk restarted every 20 us (188524), and the checker ignored what an old epoch committed after
+the next one was seeded (331692).
 
 ## Design of the checks
 

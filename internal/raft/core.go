@@ -148,6 +148,10 @@ func (c *Core) Step(now clock.Reading, message *Message) {
 		c.handleProbe(message)
 	case MessageProbeResponse:
 		c.handleProbeResponse(message)
+	case MessageSnapshotResponse:
+		if c.leader != nil && message.Term == c.state.Term && !message.IsRejected {
+			c.recordProgress(message.From)
+		}
 	}
 }
 

@@ -26,7 +26,10 @@ type leaderState struct {
 	lease          lease
 	// quorumDeadline is when the leader steps down unless a majority acknowledges a newer round.
 	quorumDeadline clock.Instant
-	heartbeatTime  clock.Instant
+	// takeoverDeadline is when a leader that has not committed firstIndex steps down, unless a
+	// voter makes progress. Its majority may acknowledge rounds without being able to sync.
+	takeoverDeadline clock.Instant
+	heartbeatTime    clock.Instant
 	// requestedRound is the round that waiting reads need; heartbeatRound is the last one sent to all.
 	requestedRound, heartbeatRound Round
 
@@ -55,11 +58,12 @@ func (c *Core) becomeLeader() {
 	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
 	c.leader = &leaderState{
-		firstIndex:     c.log.getLastIndex() + 1,
-		quorumDeadline: c.now.Raw.Add(timing.ComputeEffectiveLease()),
-		heartbeatTime:  c.now.Raw.Add(timing.HeartbeatInterval),
-		start:          c.now.Raw,
-		startLogTime:   c.log.getEntry(c.log.getLastIndex()).Time,
+		firstIndex:       c.log.getLastIndex() + 1,
+		quorumDeadline:   c.now.Raw.Add(timing.ComputeEffectiveLease()),
+		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
+		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
+		start:            c.now.Raw,
+		startLogTime:     c.log.getEntry(c.log.getLastIndex()).Time,
 	}
 	c.updateFollowers()
 	if c.log.getMembershipIndex() == 0 {
@@ -106,7 +110,8 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
-	if c.now.Raw >= state.quorumDeadline && c.log.getMembership().CountQuorum() > c.countOwnVote() {
+	isTakeoverStuck := c.log.commit < state.firstIndex && c.now.Raw >= state.takeoverDeadline
+	if (c.now.Raw >= state.quorumDeadline || isTakeoverStuck) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)
 		c.postponeCampaign()
 		return c.now.Raw
@@ -119,6 +124,13 @@ func (c *Core) advanceLeader() clock.Instant {
 	deadline := c.replicate()
 	c.updateLease()
 	return min(deadline, state.quorumDeadline)
+}
+
+// recordProgress is called when peer has synced more entries or a chunk of a snapshot.
+func (c *Core) recordProgress(peer NodeID) {
+	if follower := c.leader.findProgress(peer); follower != nil && follower.isCounted() {
+		c.leader.takeoverDeadline = c.now.Raw.Add(c.config.Timing.ElectionTimeout)
+	}
 }
 
 // updateCommit commits what a majority has synced, if it ends in an entry of this term.

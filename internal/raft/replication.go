@@ -153,7 +153,10 @@ func (c *Core) handleAppendResponse(message *Message) {
 	if message.Match > follower.match || message.Match == message.Received {
 		follower.lastSync = c.now.Raw
 	}
-	follower.match = max(follower.match, message.Match)
+	if message.Match > follower.match {
+		follower.match = message.Match
+		c.recordProgress(follower.id)
+	}
 	follower.sent = max(follower.sent, message.Received)
 	follower.windowStart = max(follower.windowStart, follower.match)
 	if message.IsRejected && message.Round >= follower.rewindRound {
