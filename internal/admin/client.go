@@ -20,7 +20,7 @@ import (
 const queryTimeout = 2 * time.Second
 
 // Client calls the admin servers of one cluster. It is safe for concurrent use, and holds no
-// connection between calls.
+// connection between calls, unless it comes from WithKeepAlive.
 type Client struct {
 	cluster *topology.Cluster
 	http    *http.Client
@@ -35,6 +35,15 @@ func NewClient(cluster *topology.Cluster) *Client {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Timeout:       writeTimeout,
 	}}
+}
+
+// WithKeepAlive returns a client like c for periodic queries. It keeps one connection to each node,
+// because a TLS handshake costs the node far more than a status (journal/monitoring.md).
+func (c *Client) WithKeepAlive() *Client {
+	client, httpClient := *c, *c.http
+	httpClient.Transport = &http.Transport{DialTLSContext: dialTLS, MaxIdleConnsPerHost: 1, IdleConnTimeout: idleTimeout - readTimeout}
+	client.http = &httpClient
+	return &client
 }
 
 // GetCluster returns the cluster that the client calls.
@@ -92,7 +101,11 @@ func (c *Client) newRequest(ctx context.Context, node topology.Node, method, pat
 }
 
 func decodeResponse(node topology.Node, body io.Reader, result any) error {
-	if err := json.NewDecoder(io.LimitReader(body, maxBodySize)).Decode(result); err != nil {
+	data, err := io.ReadAll(io.LimitReader(body, maxBodySize)) // Reading to the end makes the connection reusable.
+	if err == nil {
+		err = json.Unmarshal(data, result)
+	}
+	if err != nil {
 		return fmt.Errorf("invalid response from %s: %w", node.GetAdminAddress(), err)
 	}
 	return nil

@@ -10,10 +10,14 @@ import (
 	"net/url"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
+
+// idleTimeout exceeds the usual intervals of scrapes, so that they can reuse a connection.
+const idleTimeout = 80 * time.Second
 
 // StartHTTPServer serves handler at address, within the admin port's limits, until Close.
 // A guard that is not nil adds TLS, and handler must then call its AuthorizeRequest.
@@ -26,6 +30,7 @@ func StartHTTPServer(address string, handler http.Handler, guard *httpguard.Guar
 		Handler:        handler,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderSize,
 		ConnState:      new(connectionLimiter).limitConnections,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
