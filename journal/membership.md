@@ -44,6 +44,10 @@ travel in a second instance of the hint gossip, with the revision in place of th
 - Promotion first waited only for the learner's log. A node that has synced a backlog and not applied it can receive
   the leadership in the next step, and would then delay reads. Found by reading, not in a run; the command now waits
   twice for the applied index.
+- Every node adopts every change on its event loop, and growing 64 shards makes 480 of them. Rebuilding the whole address
+  directory made that 250-300 us and 130 KB each time; rebuilding only the changed shard makes it 39-45 us and 45 KB. The
+  leader's validation parsed the whole cluster file, in 1.7-2.0 ms; a file of one shard takes 76-81 us. (Three
+  microbenchmark runs each, 320 nodes, on a busy host.)
 
 ## Two changes within one lease
 

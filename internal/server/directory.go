@@ -21,29 +21,54 @@ type endpoint struct {
 	name string
 }
 
-// directory is the server's only source of node addresses. It is immutable.
+// directory is the server's only source of node addresses.
 type directory struct {
 	// shards lists the voters of each shard, the preferred leader first.
 	shards [][]*endpoint
 	nodes  map[raft.NodeID]*endpoint
+	// cluster is the one that the other fields describe.
+	cluster *topology.Cluster
 }
 
 func newDirectory(cluster *topology.Cluster) *directory {
-	d := &directory{shards: make([][]*endpoint, cluster.ShardCount), nodes: make(map[raft.NodeID]*endpoint, len(cluster.Nodes))}
-	for _, node := range cluster.Nodes {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", cluster.ID, node.ID))
+	d := &directory{shards: make([][]*endpoint, cluster.ShardCount), nodes: make(map[raft.NodeID]*endpoint, len(cluster.Nodes)), cluster: cluster}
+	for shard := range d.shards {
+		d.addShard(shard)
+	}
+	return d
+}
+
+// setCluster rebuilds only the shards that have changed, because every node runs it for every change.
+func (d *directory) setCluster(cluster *topology.Cluster) {
+	previous := d.cluster
+	d.cluster = cluster
+	for shard, revision := range cluster.Revisions {
+		if revision == previous.Revisions[shard] {
+			continue
+		}
+		for _, node := range previous.GetShardNodes(shard) {
+			delete(d.nodes, node.ID)
+		}
+		d.addShard(shard)
+	}
+}
+
+func (d *directory) addShard(shard int) {
+	var voters []*endpoint
+	for _, node := range d.cluster.GetShardNodes(shard) {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", d.cluster.ID, node.ID))
 		added := &endpoint{
-			id: node.ID, shard: node.Shard, host: node.Host, clientPort: node.ClientPort, peerPort: node.PeerPort,
+			id: node.ID, shard: shard, host: node.Host, clientPort: node.ClientPort, peerPort: node.PeerPort,
 			name: hex.EncodeToString(digest[:20]),
 		}
 		d.nodes[node.ID] = added
-		if node.ID == cluster.GetPreferredLeader(node.Shard) {
-			d.shards[node.Shard] = append([]*endpoint{added}, d.shards[node.Shard]...)
+		if node.ID == d.cluster.GetPreferredLeader(shard) {
+			voters = append([]*endpoint{added}, voters...)
 		} else if !node.IsLearner {
-			d.shards[node.Shard] = append(d.shards[node.Shard], added)
+			voters = append(voters, added)
 		}
 	}
-	return d
+	d.shards[shard] = voters
 }
 
 // findNode returns nil for an unknown id.
@@ -60,7 +85,8 @@ func (d *directory) findMember(shard int, id raft.NodeID) *endpoint {
 // SetCluster replaces the node addresses after a change of members. If this node has been removed,
 // it redirects every request from then on.
 func (s *Server) SetCluster(cluster *topology.Cluster) {
-	s.directory, s.slotMaps = newDirectory(cluster), slotMapCache{}
+	s.directory.setCluster(cluster)
+	s.slotMaps = slotMapCache{}
 	self := s.directory.findNode(s.self.id)
 	s.self, s.isRemoved = cmp.Or(self, s.self), self == nil
 	s.nextPollTime = time.Time{}

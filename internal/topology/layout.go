@@ -1,9 +1,11 @@
 package topology
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/wire"
@@ -130,7 +132,19 @@ func (c *Cluster) ValidateChange(next Layout) error {
 			}
 		}
 	}
-	_, err := Parse(c.Merge(next).Format())
+	return c.checkAlone(next)
+}
+
+// checkAlone applies the rules of the cluster file to a cluster that has layout as its only shard.
+func (c *Cluster) checkAlone(layout Layout) error {
+	alone, shard := *c, layout.Shard
+	alone.ShardCount, alone.Machines, alone.Nodes = 1, nil, nil
+	alone.Revisions, alone.PreferredLeaders, layout.Shard = make([]Revision, 1), make([]raft.NodeID, 1), 0
+	_, err := Parse(alone.Merge(layout).Format())
+	if invalid, ok := errors.AsType[*valueError](err); ok {
+		// The line and the path are those of a file that nobody sees.
+		return fmt.Errorf("shard %d: %s = %#v: %s", shard, invalid.key[strings.LastIndex(invalid.key, ".")+1:], invalid.value, invalid.problem)
+	}
 	return err
 }
 

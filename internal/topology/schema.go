@@ -261,7 +261,7 @@ func (b *builder) addShard(shard int, table shardTable) {
 		nodePrefix := prefix + "nodes[" + strconv.Itoa(replica) + "]."
 		b.addNode(nodePrefix, shard, replica, node)
 		if slices.ContainsFunc(table.Nodes[:replica], func(other nodeTable) bool { return other.Machine == node.Machine }) {
-			b.reject(nodePrefix+"machine", node.Machine, "another replica of shard %d is on this machine", shard)
+			b.reject(nodePrefix+"machine", node.Machine, "another replica of the shard is on this machine")
 		}
 	}
 	if !slices.ContainsFunc(table.Nodes, func(node nodeTable) bool { return node.ID == table.PreferredLeader && !node.IsLearner }) {

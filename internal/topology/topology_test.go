@@ -71,7 +71,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{`host = "127.0.0.1"`, `host = "0.0.0.0"`, `listen_host`},
 		{`id = 5,`, `id = 1,`, `shard[1].nodes[1].id = 1`},
 		{`id = 6, machine = "m3"`, `id = 6, machine = "m9"`, `shard[1].nodes[2].machine = "m9"`},
-		{`id = 6, machine = "m3"`, `id = 6, machine = "m1"`, `another replica of shard 1`},
+		{`id = 6, machine = "m3"`, `id = 6, machine = "m1"`, `another replica of the shard`},
 		{`peer_port = 7010`, `peer_port = 7000`, `node 1 already uses this port`},
 		{`peer_port = 7010`, `peer_port = 70100`, `peer_port = 70100`},
 		{`peer_port = 7010, `, ``, `required key shard[1].nodes[1].peer_port is missing`},
