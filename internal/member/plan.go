@@ -41,7 +41,7 @@ func NewPlan(cluster *topology.Cluster) *Plan {
 	}
 	for _, node := range cluster.Nodes {
 		for _, port := range node.ListPorts() {
-			p.BasePort, p.usedPorts[endpoint{node.Host, port}] = min(p.BasePort, port), true
+			p.BasePort, p.usedPorts[endpoint{topology.NormalizeHost(node.Host), port}] = min(p.BasePort, port), true
 		}
 	}
 	return p
@@ -245,7 +245,7 @@ func (p *Plan) placeNode(shard int, machine topology.Machine, replaced raft.Node
 }
 
 func (p *Plan) allocatePort(host string) int {
-	port := p.BasePort
+	host, port := topology.NormalizeHost(host), p.BasePort
 	for p.usedPorts[endpoint{host, port}] || p.isMonitorPort(port) {
 		port++
 	}

@@ -99,7 +99,7 @@ func TestCancelRemovesLearnersAndNeverReusesTheirIDs(t *testing.T) {
 	first := generateCluster(t, 1)
 	planReplacement := func(cluster *topology.Cluster) *Plan {
 		plan := NewPlan(cluster)
-		checkError(t, plan.ReplaceNode(2, topology.Machine{Name: "m6", Host: "127.0.0.1"}))
+		checkError(t, plan.ReplaceNode(2, topology.Machine{Name: "m6", Host: "localhost"}))
 		return plan
 	}
 	cluster, _ := applySteps(t, planReplacement(first), func(int) int { return 1 })

@@ -127,7 +127,7 @@ func (c *Cluster) ValidateChange(next Layout) error {
 			return fmt.Errorf("new node ID %d must exceed %d, because IDs are never reused", node.ID, current.GetLastNodeID())
 		}
 		for _, other := range c.Nodes {
-			if other.Host == node.Host && slices.ContainsFunc(other.ListPorts(), func(port int) bool { return slices.Contains(node.ListPorts(), port) }) {
+			if NormalizeHost(other.Host) == NormalizeHost(node.Host) && slices.ContainsFunc(other.ListPorts(), func(port int) bool { return slices.Contains(node.ListPorts(), port) }) {
 				return fmt.Errorf("new node %d would share a port with node %d on host %s", node.ID, other.ID, node.Host)
 			}
 		}
@@ -146,6 +146,14 @@ func (c *Cluster) checkAlone(layout Layout) error {
 		return fmt.Errorf("shard %d: %s = %#v: %s", shard, invalid.key[strings.LastIndex(invalid.key, ".")+1:], invalid.value, invalid.problem)
 	}
 	return err
+}
+
+// NormalizeHost returns the name under which host's ports are counted. All loopback hosts share one.
+func NormalizeHost(host string) string {
+	if IsLoopback(host) {
+		return "localhost"
+	}
+	return strings.ToLower(host)
 }
 
 // ListPorts returns the client, peer and admin ports.

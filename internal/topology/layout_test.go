@@ -51,7 +51,7 @@ func TestLayoutSurvivesTheLogAndBothFiles(t *testing.T) {
 func TestInvalidChangesAreRefused(t *testing.T) {
 	for expected, change := range map[string]func(layout *Layout){
 		"IDs are never reused":    func(layout *Layout) { layout.Nodes[3].ID = 2 },
-		"share a port":            func(layout *Layout) { layout.Nodes[3].Host, layout.Nodes[3].PeerPort = "127.0.0.1", 7000 },
+		"share a port":            func(layout *Layout) { layout.Nodes[3].PeerPort = 7000 },
 		"is on this machine":      func(layout *Layout) { layout.Nodes[3].Machine = "m1" },
 		"is not a voter":          func(layout *Layout) { layout.PreferredLeader = 11 },
 		"majority on one machine": func(layout *Layout) { layout.Nodes, layout.PreferredLeader = layout.Nodes[:1], 4 },
