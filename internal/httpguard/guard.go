@@ -25,6 +25,9 @@ const (
 	MaxAuthenticatedCount = 64
 )
 
+// handshakeInterval separates the starts of two handshakes, so that they cannot take a node's processors from its reads.
+const handshakeInterval = 2 * time.Millisecond
+
 var errNotAuthenticated = errors.New("authentication failed: the user or the secret is missing or wrong")
 
 // Guard protects one server. It is safe for concurrent use.
@@ -32,34 +35,51 @@ type Guard struct {
 	store                        *security.Store
 	logger                       *slog.Logger
 	authenticationLog, serverLog admission.RefusalLog
+	// handshakeSlot is a semaphore of capacity 1.
+	handshakeSlot chan struct{}
 
 	mutex         sync.Mutex // guards the fields below
 	pending       *admission.PendingSet[net.Conn]
 	authenticated map[net.Conn]bool
-	throttle      admission.Throttle
+	// cancelFunctions end the waits of each connection.
+	cancelFunctions map[net.Conn]context.CancelFunc
+	throttle        admission.Throttle
 }
 
 type connectionKey struct{}
 
 // New returns a Guard that uses the current state of store for each handshake and request.
 func New(store *security.Store, logger *slog.Logger) *Guard {
-	return &Guard{store: store, logger: logger, pending: admission.NewPendingSet[net.Conn](MaxPendingCount), authenticated: map[net.Conn]bool{}}
+	return &Guard{
+		store: store, logger: logger, handshakeSlot: make(chan struct{}, 1),
+		pending: admission.NewPendingSet[net.Conn](MaxPendingCount), authenticated: map[net.Conn]bool{}, cancelFunctions: map[net.Conn]context.CancelFunc{},
+	}
 }
 
 // SecureServer replaces ConnState, ConnContext and ErrorLog of server, and returns the TLS listener that it
 // must serve. The server's ReadTimeout is the deadline of the handshake and of the first request.
 func (g *Guard) SecureServer(server *http.Server, listener net.Listener) net.Listener {
 	server.ConnState = g.trackConnection
-	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, connection)
-	}
+	server.ConnContext = g.newConnectionContext
 	server.ErrorLog = log.New(serverLogWriter{g}, "", 0)
-	return tls.NewListener(listener, &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			return g.store.GetState().Certificates.AdminPort, nil
-		},
-	})
+	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: g.beginHandshake})
+}
+
+func (g *Guard) newConnectionContext(ctx context.Context, connection net.Conn) context.Context {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	ctx, g.cancelFunctions[connection] = context.WithCancel(ctx)
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func (g *Guard) beginHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	select {
+	case g.handshakeSlot <- struct{}{}:
+		time.AfterFunc(handshakeInterval, func() { <-g.handshakeSlot })
+		return g.store.GetState().Certificates.AdminPort, nil
+	case <-hello.Context().Done():
+		return nil, hello.Context().Err()
+	}
 }
 
 // AuthorizeRequest returns the status code and the cause of a refusal, unless the sender has the required
@@ -117,11 +137,14 @@ func (g *Guard) trackConnection(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		if evicted, hasEvicted := g.pending.Add(connection, parseRemoteAddress(connection.RemoteAddr().String())); hasEvicted {
+			g.cancelFunctions[evicted]()
 			evicted.(*tls.Conn).NetConn().Close() // Closing the TLS layer could block on a write.
 		}
 	case http.StateClosed:
 		g.pending.Remove(connection)
 		delete(g.authenticated, connection)
+		g.cancelFunctions[connection]()
+		delete(g.cancelFunctions, connection)
 	}
 }
 

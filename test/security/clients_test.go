@@ -45,7 +45,7 @@ func TestClientPortEnforcesRoles(t *testing.T) {
 	reader.expectReplies(get, closedReply)
 	writer.expectReplies("DEL private-key\r\n"+get, "NOPERM", "private-value")
 
-	c.openSession(leader, "writer").expectReplies("POST /private-key HTTP/1.1\r\n\r\n"+get, "ERR protocol error", closedReply)
+	c.openSession(leader, "writer").expectReplies("POST /private-key HTTP/1.1\r\n\r\n"+get, "ERR Protocol error: received an HTTP request", closedReply)
 	plain := &session{t: t, socket: dialTCP(t, leader.GetClientAddress())}
 	plain.expectReplies("AUTH reader "+secret, "ERR this port requires TLS", closedReply)
 
