@@ -52,7 +52,9 @@ func TestTTLContinuesAfterFailoverAndRestart(t *testing.T) {
 	startTime, previous := time.Now(), time.Hour
 	runOnLeader(t, cluster, "SET", "long", "value", "PX", previous.Milliseconds())
 	checkTTL := func(event string) {
-		actual := time.Duration(runOnLeader(t, cluster, "PTTL", "long").Val().(int64)) * time.Millisecond
+		milliseconds, err := runOnLeader(t, cluster, "PTTL", "long").Int64()
+		checkError(t, err)
+		actual := time.Duration(milliseconds) * time.Millisecond
 		if minimum := time.Hour - time.Since(startTime) - time.Millisecond; actual < minimum || actual > previous {
 			t.Fatalf("TTL after %s: expected %v to %v, actual %v", event, minimum, previous, actual)
 		}

@@ -1,0 +1,33 @@
+"""Runs the calls on standard input concurrently; process_test.go defines the format.
+
+Arguments: the store's module, then the addresses.
+"""
+
+import json
+import runpy
+import sys
+import threading
+from typing import Any
+
+module_path, *addresses = sys.argv[1:]
+store = runpy.run_path(module_path)["LimitStore"]([(host, int(port)) for host, port in (address.split(":") for address in addresses)])
+output_lock = threading.Lock()
+
+
+def run_call(call: dict[str, Any]) -> None:
+    reply: dict[str, Any]
+    try:
+        if call["requestID"]:
+            decision = store.debit(call["timeoutSeconds"], call["key"], call["amount"], call["requestID"])
+            reply = {"isApproved": decision.is_approved, "remaining": decision.remaining}
+        else:
+            reply = {"value": store.get(call["timeoutSeconds"], call["key"])}
+    except Exception as error:
+        reply = {"error": f"{type(error).__name__}: {error}"}
+    with output_lock:
+        print(json.dumps({"id": call["id"], **reply}), flush=True)
+
+
+for line in sys.stdin:
+    threading.Thread(target=run_call, args=(json.loads(line),), daemon=True).start()
+store.close()
