@@ -17,6 +17,7 @@ safety violation was found under any other fault. Together they failed about 1 s
 | 3 | 13274 | Like 2, but the best log had vanished after its answer. Two checks timed out within 10 ms, and the order decided whether the entries survived. | A node waits 1.6 E instead of 1.5 E while a peer with a newer log still answers. |
 | 4 | Script | The timeouts of the check ran from the start of the process, but a node asks only after it has loaded. After a load longer than 1.5 E it voted without having asked. Noticed while reading the code for 1. | The timeouts run from the end of loading. The rollback fault now includes slow loads. |
 | 5 | Script | The rolled-back node acknowledged a deposed leader before its probes were answered, which renewed that leader's lease beside its successor's. Random seeds do not find it, because they heal all links at a rollback. | The node acknowledges no leader until a majority without it, or every peer, has answered, for at most E/10. |
+| 5b | 1590928, 1683929 | The limit of E/10 in fix 5 was too short. The only holder of the newer writes was itself restarting, and the deposed leader had been frozen in quorum mode, so no clock had ended its term. Found in 2 of 1,000,000 seeds. | The node waits as long as for a vote: up to E. This costs time only if the majority needs that node. |
 
 A wrong guess: seed 13274 first failed after slow loads were added, and passed after fix 4. That fix had
 only shifted the race by the 100 ms of the load. The trace showed cause 3, and a script reproduces it.

@@ -55,14 +55,13 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 }
 
 // canAcknowledge reports whether the restart check allows a response to a leader. A rollback may
-// have erased the term that deposed that leader, so the peers that can be reached answer first.
+// have erased the term that deposed that leader, so the node waits for its peers as it does for a vote.
 func (c *Core) canAcknowledge() bool {
 	check, membership := c.restart, c.log.getMembership()
 	if check == nil || check.intact.countVoters(membership, beginning) >= membership.CountQuorum() {
 		return true
 	}
-	timeout := check.start.Add(c.scaleTimeout(contactWindowDivisor))
-	return c.now.Raw >= min(timeout, c.getRestartVoteTime(check.best))
+	return c.now.Raw >= c.getRestartVoteTime(check.best)
 }
 
 // endRestartCheckIfCurrent is called when a leader has caught this node up. That alone proves
