@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -138,4 +139,21 @@ func TestNodeWithoutLeaderIsLiveButNotReady(t *testing.T) {
 	requireNoError(t, cluster.Faults.Apply(testcluster.NewContext(t), nodes, injector.Isolate(cluster.Topology, nodes, fault.DirectionBoth)))
 	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "not ready: no leader")
 	waitForResponse(t, url+"/livez", http.StatusOK, "live")
+}
+
+func TestMonitorFollowsMembershipChanges(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	output, err := testcluster.RunCommand(t, "member", "move", "--data-dir", string(cluster.Directory), "--from", "m2", "m4=127.0.0.1",
+		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)))
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	// ReservePorts locks blocks of 64 ports, which include the monitor port of the new machine.
+	cluster.Topology, err = cluster.Admin.DiscoverCluster(testcluster.NewContext(t))
+	requireNoError(t, err)
+	waitForResponse(t, formatURL(cluster, "m4", "/readyz"), http.StatusOK, "ready: 1 nodes")
+	waitForSum(t, cluster, 0, 0, "node_up", `machine="m2"`)
+	waitForSum(t, cluster, 3, 3, "node_up")
+	waitForResponse(t, formatURL(cluster, "m1", "/"), http.StatusOK, `class="machine">m4`)
 }

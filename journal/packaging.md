@@ -1,0 +1,24 @@
+# The Debian package
+
+**Problem.** Ordinary packaging habits can stop this cluster. A node takes changed file attributes for a restored copy and
+recovers (copy-detection.md), and configuration management upgrades many machines in the same minute.
+
+| Habit | Why not | Instead |
+|---|---|---|
+| `chown -R` in `postinst` | Every node on every upgraded machine recovers; with a majority, the shard stops | Only the directory itself, if it is new or root's |
+| `StateDirectory=` | systemd changes owners recursively when the directory's owner differs | `ReadWritePaths=` |
+| Restart after an upgrade | Can take down a majority at once | The operator restarts one machine at a time |
+| Default `KillMode=control-group` | Nodes would get SIGTERM past their supervisor, which restarts nodes that exit | `mixed` |
+| Default `OOMPolicy=stop` | One node out of memory would stop all 64 | `continue` |
+| Delete data on purge | Irreversible | Kept |
+
+`dpkg-deb` and a shell script build the package. debhelper generates the restart by default, and a release tool would be
+a large dependency for four files.
+
+**Checked.** Version 0.1.0 was installed, ran the unit's command as the user `leasekv`, and took a write. After an upgrade to
+0.1.1, every inode number and change time in the data directory was the same, and the nodes served the key without
+recovery. `leasekv demo` passed from the package on 4 CPUs, from `go install` of the module's git URL (redirected to a local
+clone) on 3, and from a clone on 2. lintian 2.116 reports no error or warning, with one override for static linking.
+
+**Not checked.** The test machine does not boot with systemd, so the unit has passed `systemd-analyze verify` but has never
+been started by it. The arm64 files were built and not run.
