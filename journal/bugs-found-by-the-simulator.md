@@ -33,7 +33,7 @@ only shifted the race by the 100 ms of the load. The trace showed cause 3, and a
 | 10 | 11353 | A candidate won with one vote from before a partition and one that the restart check had delayed by E. It reached no majority, and held that voter's promise for a whole lease. | Votes still never expire, but a candidate takes over only if a majority has responded within E/2. |
 | 11 | 62472, 236010 | A leader with a stalled disk chose a target that needed a snapshot from that disk, because the up-to-date follower ranked last, and waited E for it. | A stalled leader skips or abandons a target that needs a snapshot or is not syncing. |
 | 12 | 64826, 177266 | A promotion reached only some voters, and a later leader gave the learner the newest entry before it failed. Those voters needed the learner's vote, which it refused for their older logs; as a learner it never campaigned. No leader until the failed node returned. About 1 seed in 100,000. | Such a learner campaigns without counting itself, repairs the logs and hands over. Letting it vote for an older log was rejected: from four voters to five, a commit can depend on its copy. |
-| 13 | 596267 | A new leader reached a bare majority, one of which had a stalled disk. Rounds were acknowledged, so it stayed, but its first entry never committed, although the other nodes formed a working majority. | Until that commit, a leader steps down after E in which no voter synced an entry or a snapshot chunk. |
+| 13 | 596267, 1411560, 1484337, 1583575 | A new leader reached a bare majority, one of which had a stalled disk. Rounds were acknowledged, so it stayed, but its first entry never committed, although the other nodes formed a working majority. | Until that commit, a leader steps down after E in which no voter synced an entry or a snapshot chunk. |
 
 The script for crashes during snapshots found two delays of up to four heartbeat intervals each. A finished
 transfer lingered when the follower needed a newer snapshot next, and a new connection did not resend the
