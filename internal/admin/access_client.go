@@ -15,6 +15,9 @@ import (
 // ErrNotSecured is the result of a security operation on a cluster without TLS.
 var ErrNotSecured = errors.New("the cluster file sets no security_directory")
 
+// ErrAccessDenied reports a wrong secret or an insufficient role, which a retry does not change.
+var ErrAccessDenied = errors.New("access denied")
+
 // GetSecurityDirectory returns the security directory of cluster.
 func GetSecurityDirectory(cluster *topology.Cluster) security.Directory {
 	return security.Directory(cluster.ResolveSecurityDirectory())

@@ -129,6 +129,8 @@ func executeRequest(client *http.Client, node topology.Node, request *http.Reque
 		return fmt.Errorf("%s is not a leasekv admin port: HTTP status %d", node.GetAdminAddress(), response.StatusCode)
 	case refusal.Error == ErrFaultsDisabled.Error():
 		return ErrFaultsDisabled
+	case response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden:
+		return fmt.Errorf("%w: %s", ErrAccessDenied, refusal.Error)
 	}
 	return errors.New(refusal.Error)
 }

@@ -53,15 +53,15 @@ func joinErrors(failures []error) error {
 	return errors.Join(failures...)
 }
 
-// RetryUntilSuccess calls attempt, with an increasing delay, until it returns nil. If ctx is
-// done first, the error includes the last failure that ctx did not cause.
+// RetryUntilSuccess calls attempt, with an increasing delay, until it returns nil or ErrAccessDenied.
+// If ctx is done first, the error includes the last failure that ctx did not cause.
 func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
 	const minDelay, maxDelay = 5 * time.Millisecond, 100 * time.Millisecond
 	var lastFailure error
 	for delay := minDelay; ; delay = min(2*delay, maxDelay) {
 		err := attempt()
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, ErrAccessDenied) {
+			return err
 		}
 		if lastFailure == nil || ctx.Err() == nil {
 			lastFailure = err

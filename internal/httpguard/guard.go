@@ -28,7 +28,7 @@ const (
 // handshakeInterval separates the starts of two handshakes, so that they cannot take a node's processors from its reads.
 const handshakeInterval = 2 * time.Millisecond
 
-var errNotAuthenticated = errors.New("authentication failed: the user or the secret is missing or wrong")
+var errNotAuthenticated = errors.New("the user or the secret is missing or wrong")
 
 // Guard protects one server. It is safe for concurrent use.
 type Guard struct {

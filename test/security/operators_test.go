@@ -141,7 +141,12 @@ func TestOperatorCommandsWork(t *testing.T) {
 	c := startCluster(t, 1)
 	c.openSession(c.WaitForLeader(0), "writer").expectReplies("SET key value", "OK")
 	c.runCommand("status")
-	c.runCommand("backup", "--output", filepath.Join(t.TempDir(), "backup"))
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	c.runCommand("backup", "--output", backupDirectory)
+	restored := &securedCluster{Cluster: testcluster.Start(t, testcluster.Options{UsesTLS: true}), t: t}
+	restored.files = admin.GetSecurityDirectory(restored.Topology)
+	restored.runCommand("restore", "--input", backupDirectory)
+	restored.openSession(restored.WaitForLeader(0), "admin").expectReplies("GET key", "value")
 	for _, driver := range []string{"loop", "client"} {
 		output, err := testcluster.RunCommand(t, "bench", "--address", c.GetAddresses()[0], "--security-dir", string(c.files), "--driver", driver,
 			"--keys", "100", "--read-rate", "500", "--write-rate", "50", "--threads", "1", "--warm-up", "0", "--duration", "200ms")
@@ -152,6 +157,18 @@ func TestOperatorCommandsWork(t *testing.T) {
 	checkError(t, c.Process.Stop())
 	c.Reopen()
 	c.openSession(c.WaitForLeader(0), "reader").expectReplies("GET key", "value")
+}
+
+func TestCommandsWithInsufficientRoleFailWithoutRetrying(t *testing.T) {
+	c := startCluster(t, 1)
+	t.Setenv(security.UserVariable, "writer")
+	c.runCommand("status")
+	for _, arguments := range [][]string{{"drain", "m1"}, {"transfer", "--shard", "0"}, {"backup", "--output", filepath.Join(t.TempDir(), "backup")}} {
+		const expected = "access denied: this request needs the role admin"
+		if actual, err := c.tryCommand(arguments...); err == nil || !strings.Contains(actual, expected) || strings.Contains(actual, "signal") {
+			t.Errorf("leasekv %q: expected %q, actual %v and:\n%s", arguments, expected, err, actual)
+		}
+	}
 }
 
 // Each machine has a directory of its own, without the authority's key or any secret.
