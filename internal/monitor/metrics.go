@@ -75,6 +75,7 @@ var counterMetrics = []struct {
 	{"invalid_requests", newCounter("invalid_requests_total", "Malformed or unsupported client requests."), nil},
 	{"failed_authentications", newCounter("failed_authentications_total", "Client logins with wrong credentials."), nil},
 	{"forbidden_requests", newCounter("forbidden_requests_total", "Client requests that the user's role does not permit."), nil},
+	{"memory_limit_bytes", newGauge("state_memory_limit_bytes", "State memory from which writes that add data are refused."), nil},
 	{"connected_clients", newGauge("client_connections", "Open client connections."), nil},
 	{"buffer_bytes", newGauge("client_buffer_bytes", "Memory of the client connections' buffers."), nil},
 	{"peer_refused_handshakes", newCounter("peer_refused_handshakes_total", "Peer connections refused in the handshake."), nil},

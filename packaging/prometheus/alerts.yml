@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} refuses requests or cannot confirm writes."
 
+      - alert: LeasekvMemoryNearLimit
+        expr: max by (job, shard) (leasekv_state_memory_bytes / leasekv_state_memory_limit_bytes) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} uses more than 80% of memory_limit_mib, at which it refuses debits."
+
       - alert: LeasekvMachineDown
         expr: up{job=~"leasekv.*"} == 0
         for: 1m

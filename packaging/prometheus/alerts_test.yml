@@ -148,3 +148,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
             exp_annotations: {summary: "The security files of machine m1 are invalid, so its nodes cannot restart."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_state_memory_bytes{job="leasekv",shard="0"}', values: 90x40}
+      - {series: 'leasekv_state_memory_bytes{job="leasekv",shard="1"}', values: 70x40}
+      - {series: 'leasekv_state_memory_limit_bytes{job="leasekv",shard="0"}', values: 100x40}
+      - {series: 'leasekv_state_memory_limit_bytes{job="leasekv",shard="1"}', values: 100x40}
+    alert_rule_test:
+      - alertname: LeasekvMemoryNearLimit
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, shard: "0"}
+            exp_annotations: {summary: "Shard 0 uses more than 80% of memory_limit_mib, at which it refuses debits."}
