@@ -31,6 +31,17 @@ all six pairs, by a factor of 1.4 to 2.9 (on a saturated machine, and including 
 | Start the queries 4 ms apart | A scrape of 64 nodes takes 0.3 s instead of 0.08 s. No gain in p99 could be separated from the noise. Kept, because the first scrape after a restart still has 64 handshakes |
 | Keep one connection to each node | About 0.3 ms of node CPU for each scrape instead of 2.9 ms |
 
+With both changes, TLS, peak load on 64 x 5 and 500,000 keys, in alternating runs of 4 s at a load average near 50:
+
+| Read p99, ms | | | | | |
+|---|---|---|---|---|---|
+| No scrapes | 0.75 | 0.67 | 0.86 | 4.42 | 0.64 |
+| Every machine scraped once a second | 1.01 | 0.91 | 0.75 | 7.04 | 0.66 |
+
+In the fourth pair the generator itself was 3.9 and 6.0 ms late at p99. Two earlier series, in which `curl` could run on
+the generator's CPUs, were dominated by such lag: 0.59-4.99 ms without scrapes against 0.90-9.22 ms with them, and, on a
+saturated machine, 15-115 ms against 37-86 ms.
+
 A kept connection has one cost: if the authority of its certificate is removed, the node refuses one query and appears down
 for one scrape. Every alert on a missing node waits longer than that.
 
