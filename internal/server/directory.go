@@ -89,5 +89,6 @@ func (s *Server) SetCluster(cluster *topology.Cluster) {
 	s.slotMaps = slotMapCache{}
 	self := s.directory.findNode(s.self.id)
 	s.self, s.isRemoved = cmp.Or(self, s.self), self == nil
+	s.mayHoldLease = s.mayHoldLease && !s.isRemoved
 	s.nextPollTime = time.Time{}
 }

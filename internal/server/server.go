@@ -147,7 +147,7 @@ func (s *Server) HandleRouteChange() {
 	}
 	// A leader that is handing over reports no leader, but keeps its lease until it releases it.
 	if route.Leader != raft.None {
-		s.mayHoldLease = route.Leader == s.self.id && !s.options.Cluster.IsQuorumRead
+		s.mayHoldLease = route.Leader == s.self.id && !s.options.Cluster.IsQuorumRead && !s.isRemoved
 	}
 	s.nextPollTime = time.Time{}
 }

@@ -38,7 +38,7 @@ func (c *connection) runHeadWrite() bool {
 		c.failHeadWrite(pipelinedRefusalMessage)
 		return true
 	}
-	if route.Leader != s.self.id {
+	if route.Leader != s.self.id || s.isRemoved {
 		return c.redirectOrHold()
 	}
 	c.proposalTerm = route.Term
