@@ -9,8 +9,8 @@ were wiped looks the same as a new one. Initializing it again would answer "no s
 
 All three were compared on paper; only the last was built.
 
-- **Initialize every shard whose members are all empty.** This is the failure above. It is acceptable only as the
-  operator's explicit `leasekv init`.
+- **Initialize every shard whose members are all empty.** This is the failure above. It was first accepted for the
+  operator's explicit `leasekv init`, which was [a mistake](bugs-found-by-review.md).
 - **Remove a marker file after initialization has finished.** One shard can accept writes while another is still being
   initialized. If the supervisor is killed then and the first shard is wiped, the marker is still there.
 - **Remove the marker between the two steps.** First every shard is prepared: each member stores the directory IDs of

@@ -70,7 +70,11 @@ func sendCommand(t *testing.T, client *admin.Client, arguments ...any) (string, 
 	if err != nil {
 		return "", err
 	}
-	connection := redis.NewClient(&redis.Options{Addr: leader.GetClientAddress(), MaxRetries: -1})
+	return sendCommandTo(t, leader, arguments...)
+}
+
+func sendCommandTo(t *testing.T, node topology.Node, arguments ...any) (string, error) {
+	connection := redis.NewClient(&redis.Options{Addr: node.GetClientAddress(), MaxRetries: -1})
 	defer connection.Close()
 	return connection.Do(t.Context(), arguments...).Text()
 }

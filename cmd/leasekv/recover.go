@@ -17,10 +17,11 @@ import (
 
 func newRecoverCommand() *cobra.Command {
 	var (
-		location                     clusterFlags
-		shards                       []int
-		isForced, removesUnreachable bool
-		timeout                      time.Duration
+		location clusterFlags
+		shards   []int
+		isForced bool
+		options  backup.RecoveryOptions
+		timeout  time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "recover",
@@ -42,7 +43,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
 			client := admin.NewClient(cluster)
-			plans, err := backup.PlanRecovery(ctx, client, shards, removesUnreachable)
+			plans, err := backup.PlanRecovery(ctx, client, shards, options)
 			if err != nil {
 				return err
 			}
@@ -52,7 +53,8 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 	location.registerFlags(command.Flags())
 	command.Flags().IntSliceVar(&shards, "shard", nil, "examine only these shards (default all)")
 	command.Flags().BoolVar(&isForced, "force", false, "accept the possible loss and proceed")
-	command.Flags().BoolVar(&removesUnreachable, "remove-unreachable", false, "remove the members that do not respond; they must be down for good")
+	command.Flags().BoolVar(&options.RemovesUnreachable, "remove-unreachable", false, "remove the members that do not respond; they must be permanently down")
+	command.Flags().BoolVar(&options.StartsEmpty, "start-empty", false, "start a shard without data if no responding member holds a log")
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "limit of the whole run")
 	return command
 }

@@ -24,7 +24,7 @@ type NodeStatuses []NodeStatus
 
 // InitializeCluster waits for every node, then initializes the shards that are not yet
 // initialized and returns their count. It resumes an interrupted run. If a node is missing or
-// a shard fails with ErrNotEmpty, it modifies nothing.
+// PrepareShards refuses a shard, it modifies nothing.
 func (c *Client) InitializeCluster(ctx context.Context) (shardCount int, err error) {
 	statuses, err := c.WaitForNodes(ctx, c.cluster.Nodes)
 	if err != nil {
@@ -50,15 +50,20 @@ func (c *Client) WaitForNodes(ctx context.Context, nodes []topology.Node) (NodeS
 	return statuses, err
 }
 
-// PrepareShards prepares each shard whose members are all empty, and updates statuses.
+// PrepareShards prepares each shard whose members are all empty, and updates statuses. All shards are
+// prepared before any node is activated, so once a node has been, an unprepared shard has been wiped.
 func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error {
 	var failures []error
 	var nodes []topology.Node
+	activated := slices.IndexFunc(statuses, func(status NodeStatus) bool { return !status.Replica.IsEmpty })
 	for shard := range c.cluster.ShardCount {
 		members := c.selectShard(statuses, shard)
 		nonEmpty := slices.IndexFunc(members, func(member NodeStatus) bool { return !member.Replica.IsEmpty })
 		unprepared := slices.IndexFunc(members, func(member NodeStatus) bool { return member.Replica.IsEmpty && !isPrepared(member) })
 		switch {
+		case nonEmpty < 0 && unprepared >= 0 && activated >= 0:
+			failures = append(failures, fmt.Errorf("shard %[1]d is empty although node %[2]d is initialized, so it has lost its data or was never restored: "+
+				"use leasekv restore --shard %[1]d, or leasekv recover --shard %[1]d --start-empty", shard, statuses[activated].Replica.ID))
 		case nonEmpty < 0:
 			members.setInitRecords()
 			nodes = append(nodes, c.cluster.GetShardNodes(shard)...)

@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
@@ -38,6 +40,45 @@ func queryMembers(ctx context.Context, client *admin.Client, nodes []topology.No
 	return members
 }
 
+// findNewestLayout follows the memberships in the members' logs, which take effect before their commit.
+func findNewestLayout(ctx context.Context, client *admin.Client, shard int) (topology.Layout, []Member) {
+	for layout := client.GetCluster().GetLayout(shard); ; {
+		members := queryMembers(ctx, client, layout.Nodes)
+		newest := selectNewestLayout(layout, members)
+		if newest.Revision == layout.Revision {
+			return layout, members
+		}
+		layout = newest
+	}
+}
+
+func selectNewestLayout(newest topology.Layout, members []Member) topology.Layout {
+	for _, member := range members {
+		if logged, err := topology.DecodeLayout(newest.Shard, member.Inventory.Members); err == nil && logged.Revision.Number > newest.Revision.Number {
+			newest = logged
+		}
+	}
+	return newest
+}
+
+// queryFencedMembers queries members again, because a log can grow until its node is fenced.
+// It fails if one has received a successor of layout.
+func queryFencedMembers(ctx context.Context, client *admin.Client, layout topology.Layout, members []Member) ([]Member, error) {
+	members = queryMembers(ctx, client, listNodes(members))
+	if actual := selectNewestLayout(layout, members).Revision; actual != layout.Revision {
+		return nil, fmt.Errorf("the members have changed from revision %d to %d", layout.Revision.Number, actual.Number)
+	}
+	return members, findFailure(members)
+}
+
+// selectShards returns shards in order and without duplicates, or all shards of cluster if it is empty.
+func selectShards(cluster *topology.Cluster, shards []int) []int {
+	if len(shards) == 0 {
+		return listShards(cluster.ShardCount)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(shards)))
+}
+
 func listNodes(members []Member) (nodes []topology.Node) {
 	for _, member := range members {
 		nodes = append(nodes, member.Node)
@@ -65,16 +106,21 @@ func fenceMembers(ctx context.Context, client *admin.Client, members []Member, r
 	return epoch, admin.ForEachNode(listNodes(members), func(node topology.Node) error { return client.Fence(ctx, node, requests[node.ID]) })
 }
 
-// waitForEpoch waits until shard serves in epoch, and its members that respond hold the data.
-func waitForEpoch(ctx context.Context, client *admin.Client, shard int, epoch raft.Epoch) error {
-	// The wait lasts at least an election timeout, and each query opens a connection to every member.
+// waitForPollInterval paces a wait of about an election timeout, in which each query opens a connection to every member.
+func waitForPollInterval(ctx context.Context, client *admin.Client) {
 	const pollsPerElectionTimeout = 20
+	select {
+	case <-ctx.Done():
+	case <-time.After(client.GetCluster().Timing.ElectionTimeout / pollsPerElectionTimeout):
+	}
+}
+
+// waitForEpoch waits until the shard of layout serves in epoch, and its members that respond hold the data.
+func waitForEpoch(ctx context.Context, client *admin.Client, layout topology.Layout, epoch raft.Epoch) error {
+	client = client.WithCluster(client.GetCluster().Merge(layout))
 	return admin.RetryUntilSuccess(ctx, func() error {
-		select {
-		case <-ctx.Done():
-		case <-time.After(client.GetCluster().Timing.ElectionTimeout / pollsPerElectionTimeout):
-		}
-		status := client.GetShardStatus(ctx, shard)
+		waitForPollInterval(ctx, client)
+		status := client.GetShardStatus(ctx, layout.Shard)
 		isComplete := status.IsServing
 		for _, member := range status.Members {
 			if member.Status != nil && (member.Status.Replica.Epoch < epoch || member.Status.Replica.IsLogObsolete) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -22,47 +23,56 @@ type RecoveryPlan struct {
 	// Obstacle, if not nil, is why the plan cannot be executed.
 	Obstacle error
 	// Seed is the member whose log the new epoch continues.
-	Seed Member
-	// membership is the newest that is known, and nextMembership that of the new epoch.
-	membership, nextMembership raft.Membership
+	Seed    Member
+	options RecoveryOptions
+	// layout is the newest that is known.
+	layout topology.Layout
 }
 
-// PlanRecovery queries the members of shards. It modifies nothing. With removesUnreachable, the
-// new epoch has only the members that respond, and the operator vouches that the others are down.
-func PlanRecovery(ctx context.Context, client *admin.Client, shards []int, removesUnreachable bool) ([]RecoveryPlan, error) {
-	cluster := client.GetCluster()
-	if shards = slices.Compact(slices.Sorted(slices.Values(shards))); len(shards) == 0 {
-		shards = listShards(cluster.ShardCount)
-	}
+// RecoveryOptions permit the plans that need the operator's explicit consent.
+type RecoveryOptions struct {
+	// RemovesUnreachable gives the new epoch only the members that respond. The others must be down.
+	RemovesUnreachable bool
+	// StartsEmpty starts a shard without data if no responding member holds a log.
+	StartsEmpty bool
+}
+
+// PlanRecovery queries the members of shards, or of all shards if that is empty. It modifies nothing.
+func PlanRecovery(ctx context.Context, client *admin.Client, shards []int, options RecoveryOptions) ([]RecoveryPlan, error) {
+	shards = selectShards(client.GetCluster(), shards)
 	plans := make([]RecoveryPlan, len(shards))
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
-		layout, members := findNewestLayout(ctx, client, shard)
-		plans[slices.Index(shards, shard)] = newRecoveryPlan(layout, members, removesUnreachable)
+		plans[slices.Index(shards, shard)] = planShardRecovery(ctx, client, shard, options)
 		return context.Cause(ctx)
 	})
 	return plans, err
 }
 
-// findNewestLayout follows the memberships in the members' logs, which take effect before their commit.
-func findNewestLayout(ctx context.Context, client *admin.Client, shard int) (topology.Layout, []Member) {
-	for layout := client.GetCluster().GetLayout(shard); ; {
-		members, newest := queryMembers(ctx, client, layout.Nodes), layout
-		for _, member := range members {
-			if logged, err := topology.DecodeLayout(shard, member.Inventory.Members); err == nil && logged.Revision.Number > newest.Revision.Number {
-				newest = logged
-			}
+// planShardRecovery waits until no member follows a leader, if one that does not respond could
+// complete that leader's majority. Without a majority, a leader steps down within one election
+// timeout, and the promises to it end within another.
+func planShardRecovery(ctx context.Context, client *admin.Client, shard int, options RecoveryOptions) RecoveryPlan {
+	timeout := 3 * client.GetCluster().Timing.ElectionTimeout
+	for deadline := time.Now().Add(timeout); ; waitForPollInterval(ctx, client) {
+		isLastAttempt := time.Now().After(deadline) || ctx.Err() != nil
+		layout, members := findNewestLayout(ctx, client, shard)
+		plan := newRecoveryPlan(layout, members, options)
+		index := slices.IndexFunc(members, func(member Member) bool { return member.Inventory.Status.Leader != raft.None })
+		if !plan.IsNeeded || plan.Obstacle != nil || index < 0 || findFailure(members) == nil {
+			return plan
 		}
-		if newest.Revision == layout.Revision {
-			return layout, members
+		if status := members[index].Inventory.Status; isLastAttempt {
+			plan.Obstacle = fmt.Errorf("node %d reports after %v that node %d is still the leader, so members that do not respond "+
+				"are running: check the route to their admin ports", status.ID, timeout, status.Leader)
+			return plan
 		}
-		layout = newest
 	}
 }
 
-func newRecoveryPlan(layout topology.Layout, members []Member, removesUnreachable bool) RecoveryPlan {
-	shard, membership := layout.Shard, layout.GetMembership()
-	plan := RecoveryPlan{Shard: shard, Members: members, membership: membership, nextMembership: membership}
-	quorum, voters := membership.CountQuorum(), plan.listReachableVoters()
+func newRecoveryPlan(layout topology.Layout, members []Member, options RecoveryOptions) RecoveryPlan {
+	plan := RecoveryPlan{Shard: layout.Shard, Members: members, options: options, layout: layout}
+	quorum, reachable := layout.GetMembership().CountQuorum(), plan.listReachable()
+	voters := slices.DeleteFunc(slices.Clone(reachable), func(member Member) bool { return member.Node.IsLearner })
 	intact := slices.DeleteFunc(slices.Clone(voters), func(member Member) bool { return member.Inventory.Status.IsRecovering })
 	plan.IsNeeded = len(intact) < quorum || !canElectLeader(voters)
 	loading := slices.IndexFunc(members, func(member Member) bool { return member.Err != nil && member.Err.Error() == replica.ErrLoading.Error() })
@@ -70,23 +80,31 @@ func newRecoveryPlan(layout topology.Layout, members []Member, removesUnreachabl
 	case !plan.IsNeeded:
 	case loading >= 0:
 		plan.Obstacle = fmt.Errorf("node %d is still loading its data: wait for it", members[loading].Node.ID)
-	case len(voters) == 0:
-		plan.Obstacle = errors.New("no voter responds")
-	case len(voters) < quorum && !removesUnreachable:
+	case len(reachable) == 0:
+		plan.Obstacle = errors.New("no member responds")
+	case len(voters) < quorum && !options.RemovesUnreachable:
 		plan.Obstacle = fmt.Errorf("%d voters respond, and %d must, or the others could still be serving: "+
-			"start the missing nodes, with empty directories if their disks are lost, or add --remove-unreachable if they are gone for good",
+			"start the missing nodes, with empty directories if their disks are lost, or add --remove-unreachable if they are permanently down",
 			len(voters), quorum)
 	default:
-		if plan.Seed = selectSeed(voters); plan.Seed.Inventory.Status.LastIndex == 0 {
-			plan.Obstacle = fmt.Errorf("no responding member holds a log: use leasekv restore --shard %d, or leasekv init for an empty shard", shard)
-		}
-		if reachable := plan.listReachable(); removesUnreachable && len(reachable) < len(members) {
-			next := layout.GetNextRevision()
-			next.Nodes, next.PreferredLeader = listNodes(reachable), plan.Seed.Node.ID
-			plan.nextMembership = next.GetMembership()
+		if plan.Seed = selectSeed(reachable); plan.Seed.Inventory.Status.LastIndex == 0 && !options.StartsEmpty {
+			plan.Obstacle = fmt.Errorf("no responding member holds a log: use leasekv restore --shard %d, or add --start-empty for a shard without data", plan.Shard)
 		}
 	}
 	return plan
+}
+
+// computeNextLayout returns the layout of the new epoch, in which the seed must be a voter. A fenced
+// majority of the old voters and a promoted seed are a majority of the new ones.
+func (p *RecoveryPlan) computeNextLayout() topology.Layout {
+	next := p.layout.GetNextRevision()
+	if reachable := p.listReachable(); p.options.RemovesUnreachable && len(reachable) < len(p.Members) {
+		next.Nodes, next.PreferredLeader = listNodes(reachable), p.Seed.Node.ID
+	} else if !p.Seed.Node.IsLearner {
+		return p.layout
+	}
+	next.FindNode(p.Seed.Node.ID).IsLearner = false
+	return next
 }
 
 // canElectLeader reports whether a voter that is not recovering has a log of the newest epoch.
@@ -104,16 +122,13 @@ func (p *RecoveryPlan) listReachable() []Member {
 	return slices.DeleteFunc(slices.Clone(p.Members), func(member Member) bool { return member.Err != nil })
 }
 
-func (p *RecoveryPlan) listReachableVoters() []Member {
-	return slices.DeleteFunc(p.listReachable(), func(member Member) bool { return !p.membership.IsVoter(member.Node.ID) })
-}
-
 // selectSeed returns the member with the most up-to-date log. As in an election, that log
-// includes every committed entry that any of the others holds.
+// includes every committed entry that any of the others holds. Among equal logs it prefers a voter.
 func selectSeed(members []Member) Member {
 	seed := members[0]
 	for _, member := range members {
-		if seed.Inventory.GetLastPosition().IsBefore(member.Inventory.GetLastPosition()) {
+		best, position := seed.Inventory.GetLastPosition(), member.Inventory.GetLastPosition()
+		if best.IsBefore(position) || best == position && seed.Node.IsLearner {
 			seed = member
 		}
 	}
@@ -125,29 +140,35 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 	seed := p.Seed.Inventory.Status
 	lines := []string{fmt.Sprintf("The new epoch continues the log of node %d up to index %d (%d keys and %d request IDs at index %d).",
 		seed.ID, seed.LastIndex, seed.KeyCount, seed.RequestIDCount, seed.AppliedIndex)}
+	if seed.LastIndex == 0 {
+		lines = []string{"The new epoch starts without data."}
+	}
+	if p.Seed.Node.IsLearner {
+		lines = append(lines, fmt.Sprintf("Node %d is a learner, and becomes a voter.", seed.ID))
+	}
 	if count := seed.LastIndex - seed.CommitIndex; count > 0 {
 		lines = append(lines, fmt.Sprintf("Its last %d entries are not known to be committed. They will take effect.", count))
 	}
-	if len(p.nextMembership) < len(p.membership) {
-		lines = append(lines, fmt.Sprintf("The shard will have only the %d members that respond. If the others are running, they could serve stale data.", len(p.nextMembership)))
+	if memberCount := len(p.computeNextLayout().Nodes); memberCount < len(p.Members) {
+		lines = append(lines, fmt.Sprintf("The shard will have only the %d members that respond. If the others are running, they could serve stale data.", memberCount))
 	}
-	var unreachable, doubtful []string
+	var unreachable, possibleHolders []string
 	for _, member := range p.Members {
-		if id := fmt.Sprint(member.Node.ID); p.membership.IsVoter(member.Node.ID) {
+		if id := fmt.Sprint(member.Node.ID); !member.Node.IsLearner {
 			if member.Err != nil {
 				unreachable = append(unreachable, id)
 			}
 			// A fenced node no longer knows whether it was recovering.
 			if status := member.Inventory.Status; member.Err != nil || status.IsRecovering || status.IsLogObsolete {
-				doubtful = append(doubtful, id)
+				possibleHolders = append(possibleHolders, id)
 			}
 		}
 	}
-	if len(doubtful) < p.membership.CountQuorum() {
+	if len(possibleHolders) < p.layout.GetMembership().CountQuorum() {
 		return append(lines, "No acknowledged write is lost: every majority includes an intact member that responds.")
 	}
 	lines = append(lines, fmt.Sprintf("MAY BE LOST: every write after index %d, with its request ID. Nodes %s are a majority and may have acknowledged such writes.",
-		seed.LastIndex, strings.Join(doubtful, ", ")))
+		seed.LastIndex, strings.Join(possibleHolders, ", ")))
 	if len(unreachable) > 0 {
 		lines = append(lines, fmt.Sprintf("Nodes that do not respond (%s) may still hold them. Start them first if you can: afterwards their data is replaced.",
 			strings.Join(unreachable, ", ")))
@@ -161,7 +182,7 @@ func (p *RecoveryPlan) Execute(ctx context.Context, client *admin.Client) (raft.
 	if err != nil {
 		return 0, errors.Join(err, errors.New("the members keep their logs: run recover again"))
 	}
-	return epoch, waitForEpoch(ctx, client, p.Shard, epoch)
+	return epoch, waitForEpoch(ctx, client, p.computeNextLayout(), epoch)
 }
 
 func (p *RecoveryPlan) startEpoch(ctx context.Context, client *admin.Client) (raft.Epoch, error) {
@@ -169,15 +190,14 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *admin.Client) (ra
 	if err != nil {
 		return 0, err
 	}
-	// A log can grow until its node is fenced.
-	voters := queryMembers(ctx, client, listNodes(p.listReachableVoters()))
-	if err := findFailure(voters); err != nil {
+	fenced, err := queryFencedMembers(ctx, client, p.layout, p.listReachable())
+	if err != nil {
 		return 0, err
 	}
-	seed := selectSeed(voters)
+	seed := selectSeed(fenced)
 	if seed.Inventory.GetLastPosition().IsBefore(p.Seed.Inventory.GetLastPosition()) {
 		return 0, fmt.Errorf("node %d has lost entries since it was queried", p.Seed.Node.ID)
 	}
 	p.Seed = seed
-	return epoch, admin.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, admin.EpochStart{Epoch: epoch, Members: p.nextMembership}))
+	return epoch, admin.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, admin.EpochStart{Epoch: epoch, Members: p.computeNextLayout().GetMembership()}))
 }

@@ -20,6 +20,8 @@ func TestRecoveryPlans(t *testing.T) {
 	intact, empty, unreachable := newMember(2, 10, false), newMember(0, 0, true), Member{Err: errors.New("connection refused")}
 	fenced := intact
 	fenced.Inventory.Status.Epoch, fenced.Inventory.Status.IsLogObsolete = 9, true
+	learner := intact
+	learner.Node.IsLearner = true
 	for _, test := range []struct {
 		members  []Member
 		expected string
@@ -32,6 +34,8 @@ func TestRecoveryPlans(t *testing.T) {
 		{[]Member{fenced, fenced, intact}, "MAY BE LOST"},
 		{[]Member{intact, unreachable, unreachable}, "1 voters respond, and 2 must"},
 		{[]Member{intact, empty, {Err: replica.ErrLoading}}, "node 3 is still loading"},
+		{[]Member{newMember(2, 9, false), empty, empty, learner}, "Node 4 is a learner, and becomes a voter"},
+		{[]Member{learner, intact, empty, empty}, "log of node 2 up to index 10"},
 		{[]Member{empty, empty, empty}, "use leasekv restore --shard 0"},
 	} {
 		var layout topology.Layout
@@ -40,7 +44,7 @@ func TestRecoveryPlans(t *testing.T) {
 			member.Node.ID, member.Inventory.Status.ID = raft.NodeID(index+1), raft.NodeID(index+1)
 			layout.Nodes = append(layout.Nodes, member.Node)
 		}
-		actual, plan := "not needed", newRecoveryPlan(layout, test.members, false)
+		actual, plan := "not needed", newRecoveryPlan(layout, test.members, RecoveryOptions{})
 		if plan.Obstacle != nil {
 			actual = plan.Obstacle.Error()
 		} else if plan.IsNeeded {

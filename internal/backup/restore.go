@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 // nodeStartTimeout is the wait for the nodes of a cluster that was just started.
@@ -24,48 +25,53 @@ const nodeStartTimeout = 30 * time.Second
 // It fences every shard before it loads any, so that none answers from an empty state meanwhile.
 func (b *Backup) Restore(ctx context.Context, options Options, shards []int) error {
 	client := options.Client
-	cluster := client.GetCluster()
-	if shards = slices.Compact(slices.Sorted(slices.Values(shards))); len(shards) == 0 {
-		shards = listShards(cluster.ShardCount)
-	}
-	members, err := inspectTargets(ctx, client, shards)
+	shards = selectShards(client.GetCluster(), shards)
+	targets, err := inspectTargets(ctx, client, shards)
 	if err != nil {
 		return err
 	}
-	epochs := make([]raft.Epoch, cluster.ShardCount)
 	err = runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) (err error) {
-		epochs[shard], err = fenceMembers(ctx, client, members[shard], true)
+		target := &targets[shard]
+		if target.epoch, err = fenceMembers(ctx, client, target.members, true); err == nil {
+			_, err = queryFencedMembers(ctx, client, target.layout, target.members)
+		}
 		return err
 	})
 	if err == nil {
 		err = runForShards(ctx, shards, options.Concurrency, func(ctx context.Context, shard int) error {
-			return b.seedShard(ctx, options, shard, epochs[shard])
+			return b.seedShard(ctx, options, targets[shard])
 		})
 	}
 	if err != nil {
 		return errors.Join(err, errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again"))
 	}
 	return runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
-		return waitForEpoch(ctx, client, shard, epochs[shard])
+		return waitForEpoch(ctx, client, targets[shard].layout, targets[shard].epoch)
 	})
 }
 
-// inspectTargets returns the members of shards, indexed by shard, if all respond and hold no data.
-func inspectTargets(ctx context.Context, client *admin.Client, shards []int) ([][]Member, error) {
+// restoreTarget is a shard that receives data. Its epoch is set once its members are fenced.
+type restoreTarget struct {
+	layout  topology.Layout
+	members []Member
+	epoch   raft.Epoch
+}
+
+// inspectTargets returns targets indexed by shard, if all members of shards respond and hold no data.
+func inspectTargets(ctx context.Context, client *admin.Client, shards []int) ([]restoreTarget, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, nodeStartTimeout, fmt.Errorf("no response within %v", nodeStartTimeout))
 	defer cancel()
-	cluster := client.GetCluster()
-	members := make([][]Member, cluster.ShardCount)
+	targets := make([]restoreTarget, client.GetCluster().ShardCount)
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		return admin.RetryUntilSuccess(ctx, func() error {
-			members[shard] = queryMembers(ctx, client, cluster.GetShardNodes(shard))
-			return findFailure(members[shard])
+			targets[shard].layout, targets[shard].members = findNewestLayout(ctx, client, shard)
+			return findFailure(targets[shard].members)
 		})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("restore needs every node to be running: %w", err)
 	}
-	return members, checkNoData(members, shards)
+	return targets, checkNoData(targets, shards)
 }
 
 func findFailure(members []Member) error {
@@ -77,13 +83,13 @@ func findFailure(members []Member) error {
 	return nil
 }
 
-func checkNoData(members [][]Member, shards []int) (err error) {
+func checkNoData(targets []restoreTarget, shards []int) (err error) {
 	var emptyShards []string
 	for _, shard := range shards {
-		index := slices.IndexFunc(members[shard], func(member Member) bool { return member.Inventory.HasData })
+		index := slices.IndexFunc(targets[shard].members, func(member Member) bool { return member.Inventory.HasData })
 		if index < 0 {
 			emptyShards = append(emptyShards, strconv.Itoa(shard))
-		} else if member := members[shard][index]; err == nil {
+		} else if member := targets[shard].members[index]; err == nil {
 			err = admin.AnnotateError(member.Node, fmt.Errorf("restore never overwrites data, and the node holds %d keys and %d request IDs",
 				member.Inventory.Status.KeyCount, member.Inventory.Status.RequestIDCount))
 		}
@@ -95,11 +101,10 @@ func checkNoData(members [][]Member, shards []int) (err error) {
 }
 
 // seedShard sends the data to the preferred leader, which passes it on to the other members.
-func (b *Backup) seedShard(ctx context.Context, options Options, shard int, epoch raft.Epoch) error {
-	cluster := options.Client.GetCluster()
-	seed, _ := cluster.FindNode(cluster.GetPreferredLeader(shard))
-	err := b.readSlots(ctx, slot.GetRange(shard, cluster.ShardCount), func(input io.Reader) error {
-		start := admin.EpochStart{Epoch: epoch, Members: cluster.GetMembers(shard)}
+func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
+	seed := *target.layout.FindNode(target.layout.PreferredLeader)
+	err := b.readSlots(ctx, slot.GetRange(target.layout.Shard, options.Client.GetCluster().ShardCount), func(input io.Reader) error {
+		start := admin.EpochStart{Epoch: target.epoch, Members: target.layout.GetMembership()}
 		return admin.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
 	})
 	if err == nil {
