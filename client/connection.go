@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
@@ -34,7 +35,7 @@ type connection struct {
 	closeSocket context.CancelFunc
 	canWrite    sync.Cond
 
-	inFlight requestQueue
+	inFlight fifo.Queue[*request]
 	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
 	silence     time.Duration
 	isConnected bool
@@ -88,11 +89,11 @@ func (c *connection) waitForBatch(batch []byte) []byte {
 				c.pipeline.release(request)
 				continue
 			}
-			if c.inFlight.count == 0 {
+			if c.inFlight.GetLength() == 0 {
 				c.silence = 0
 			}
 			request.isInFlight = true
-			c.inFlight.push(request)
+			c.inFlight.Push(request)
 			batch = append(batch, request.data...)
 		}
 		if len(batch) > 0 {
@@ -130,23 +131,23 @@ func (c *connection) readReplies(socket net.Conn) error {
 
 func (c *connection) isRetired() bool { return c.pipeline.connection != c }
 
-func (c *connection) isWaiting() bool { return !c.isConnected || c.inFlight.count > 0 }
+func (c *connection) isWaiting() bool { return !c.isConnected || c.inFlight.GetLength() > 0 }
 
 func (c *connection) isSilent() bool { return c.isWaiting() && c.silence >= routing.SuspicionTimeout }
 
 func (c *connection) acceptsRequests() bool {
 	_, isUsable := c.shard.locator.GetLeader()
-	return isUsable && !c.isRetired() && !c.isSilent() && !c.pipeline.isBackingOff && c.inFlight.count < maxInFlightCount
+	return isUsable && !c.isRetired() && !c.isSilent() && !c.pipeline.isBackingOff && c.inFlight.GetLength() < maxInFlightCount
 }
 
 func (c *connection) matchReplies(replies []Reply, completions []completion) []completion {
 	c.silence = 0
 	for _, reply := range replies {
-		if c.inFlight.count == 0 {
+		if c.inFlight.GetLength() == 0 {
 			c.close(fmt.Errorf("%w: a reply arrived without a request", resp.ErrProtocol))
 			break
 		}
-		request := c.inFlight.pop()
+		request := c.inFlight.Pop()
 		if reply.Kind == resp.KindError {
 			c.handleErrorReply(request, reply.Bytes)
 			continue
@@ -200,7 +201,7 @@ func (c *connection) retire() {
 	if !c.isRetired() {
 		c.pipeline.connection = nil
 	}
-	if c.inFlight.count == 0 || c.isSilent() {
+	if c.inFlight.GetLength() == 0 || c.isSilent() {
 		c.close(errLeaderChanged)
 	}
 }
@@ -215,8 +216,8 @@ func (c *connection) close(cause error) {
 	shard, pipeline := c.shard, c.pipeline
 	shard.connections = slices.DeleteFunc(shard.connections, func(other *connection) bool { return other == c })
 	cause = fmt.Errorf("connection to %s: %w", c.address, cause)
-	for c.inFlight.count > 0 {
-		shard.retry(pipeline, c.inFlight.pop(), true, cause)
+	for c.inFlight.GetLength() > 0 {
+		shard.retry(pipeline, c.inFlight.Pop(), true, cause)
 	}
 	if !c.isRetired() {
 		pipeline.connection = nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
@@ -32,7 +33,7 @@ type shard struct {
 // pipeline holds either the reads or the writes of a shard.
 type pipeline struct {
 	// unsent is ordered by deadline. retries is unordered, short, and sent first.
-	unsent, retries requestQueue
+	unsent, retries fifo.Queue[*request]
 	// pendingCount and pendingSize include the requests in flight.
 	pendingCount, pendingSize int
 	connection                *connection // the one that takes new requests, or nil
@@ -41,13 +42,13 @@ type pipeline struct {
 	isBackingOff              bool
 }
 
-func (p *pipeline) hasUnsent() bool { return p.unsent.count+p.retries.count > 0 }
+func (p *pipeline) hasUnsent() bool { return p.unsent.GetLength()+p.retries.GetLength() > 0 }
 
 func (p *pipeline) popUnsent() *request {
-	if p.retries.count > 0 {
-		return p.retries.pop()
+	if p.retries.GetLength() > 0 {
+		return p.retries.Pop()
 	}
-	return p.unsent.pop()
+	return p.unsent.Pop()
 }
 
 // release removes request from the pending totals. It reports whether a caller awaits the result.
@@ -86,7 +87,7 @@ func (s *shard) submit(request *request) error {
 	}
 	pipeline.pendingCount++
 	pipeline.pendingSize += len(request.data)
-	pipeline.unsent.push(request)
+	pipeline.unsent.Push(request)
 	s.dispatch(pipeline)
 	return nil
 }
@@ -191,7 +192,7 @@ func (s *shard) retry(pipeline *pipeline, request *request, isUncertain bool, ca
 	case s.client.readClock() >= request.deadline:
 		s.fail(pipeline, request, s.describeRetryTimeout())
 	default:
-		pipeline.retries.push(request)
+		pipeline.retries.Push(request)
 		s.backOff(pipeline)
 	}
 }
@@ -226,14 +227,14 @@ func (s *shard) expireRequests(pipeline *pipeline) {
 	}
 	now, getCause := s.client.readClock(), sync.OnceValue(s.describeRetryTimeout)
 	isExpired := func(request *request) bool { return request.isFinished || now >= request.deadline }
-	for range pipeline.retries.count {
-		if request := pipeline.retries.pop(); isExpired(request) {
+	for range pipeline.retries.GetLength() {
+		if request := pipeline.retries.Pop(); isExpired(request) {
 			s.fail(pipeline, request, getCause())
 		} else {
-			pipeline.retries.push(request)
+			pipeline.retries.Push(request)
 		}
 	}
-	for pipeline.unsent.count > 0 && isExpired(pipeline.unsent.peek()) {
-		s.fail(pipeline, pipeline.unsent.pop(), getCause())
+	for pipeline.unsent.GetLength() > 0 && isExpired(*pipeline.unsent.Peek()) {
+		s.fail(pipeline, pipeline.unsent.Pop(), getCause())
 	}
 }

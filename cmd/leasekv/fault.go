@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -79,10 +80,7 @@ func (f *faultFlags) newInjectionCommand(name, summary string, inject faultActio
 		if f.duration == 0 {
 			return nil
 		}
-		select {
-		case <-command.Context().Done():
-		case <-time.After(f.duration):
-		}
+		clock.SleepUntilDone(command.Context(), f.duration)
 		return f.runAction(context.WithoutCancel(command.Context()), target, healTarget)
 	}
 	return command

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/durable"
 )
 
 // The modes keep the keys and values from other users.
@@ -98,21 +99,13 @@ func publishManifest(marker *os.File, manifest *Manifest) error {
 		return err
 	}
 	directory := filepath.Dir(marker.Name())
-	if err := errors.Join(marker.Sync(), syncDirectory(directory), syncDirectory(filepath.Join(directory, ".."))); err != nil {
+	if err := errors.Join(marker.Sync(), durable.SyncDirectory(directory), durable.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
 		return err
 	}
 	if err := os.Rename(marker.Name(), filepath.Join(directory, manifestName)); err != nil {
 		return err
 	}
-	return syncDirectory(directory)
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(directory)
 }
 
 // removeBackup removes the manifest first and the marker last.

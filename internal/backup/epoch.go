@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -109,10 +110,7 @@ func fenceMembers(ctx context.Context, client *admin.Client, members []Member, r
 // waitForPollInterval paces a wait of about an election timeout, in which each query opens a connection to every member.
 func waitForPollInterval(ctx context.Context, client *admin.Client) {
 	const pollsPerElectionTimeout = 20
-	select {
-	case <-ctx.Done():
-	case <-time.After(client.GetCluster().Timing.ElectionTimeout / pollsPerElectionTimeout):
-	}
+	clock.SleepUntilDone(ctx, client.GetCluster().Timing.ElectionTimeout/pollsPerElectionTimeout)
 }
 
 // waitForEpoch waits until the shard of layout serves in epoch, and its members that respond hold the data.

@@ -45,16 +45,6 @@ type Load struct {
 	endTime   atomic.Int64 // from startTime; no later request is generated
 }
 
-// Run prepares a load, runs it and closes it.
-func Run(ctx context.Context, options Options) (*Result, error) {
-	load, err := Prepare(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	defer load.Close()
-	return load.Run(ctx)
-}
-
 // Prepare connects to the cluster and creates the keys that are missing. The caller must close the Load.
 func Prepare(ctx context.Context, options Options) (*Load, error) {
 	if err := options.Validate(); err != nil {

@@ -36,7 +36,7 @@ func runWithEachDriver(t *testing.T, name string, test func(*testing.T, Driver))
 
 func runTestLoad(t *testing.T, options Options) *Result {
 	t.Helper()
-	result, err := Run(t.Context(), options)
+	result, err := prepareAndRun(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +111,7 @@ func TestForeignKeyIsNotOverwritten(t *testing.T) {
 			}
 			expected = maps.Clone(mock.values)
 		})
-		if _, err := Run(t.Context(), options); !errors.Is(err, ErrForeignKey) {
+		if _, err := prepareAndRun(t.Context(), options); !errors.Is(err, ErrForeignKey) {
 			t.Errorf("value %q: expected ErrForeignKey, actual %v", value, err)
 		}
 		mock.inspectState(func() {
@@ -155,7 +155,7 @@ func TestOneShardWithoutPipelining(t *testing.T) {
 		}
 	})
 	options.Shard = 4
-	if _, err := Run(t.Context(), options); !errors.Is(err, ErrInvalidOptions) {
+	if _, err := prepareAndRun(t.Context(), options); !errors.Is(err, ErrInvalidOptions) {
 		t.Errorf("shard 4 of 4: expected ErrInvalidOptions, actual %v", err)
 	}
 }
@@ -255,4 +255,13 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
 	}
+}
+
+func prepareAndRun(ctx context.Context, options Options) (*Result, error) {
+	load, err := Prepare(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer load.Close()
+	return load.Run(ctx)
 }

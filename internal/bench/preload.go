@@ -72,7 +72,7 @@ func (l *Load) visitBatches(ctx context.Context, isSelected func(keyID) bool, vi
 	return group.Wait()
 }
 
-// retryBatch repeats call, with a back-off, until it succeeds, is refused for good or batchTimeout has passed.
+// retryBatch repeats call, with a back-off, until it succeeds, is refused permanently or batchTimeout has passed.
 func retryBatch(ctx context.Context, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()

@@ -117,21 +117,21 @@ func replaceDisk(description string, change diskChange) faultKind {
 // that member only to the nodes that lack the writes. They form a majority, but must elect nobody.
 func loseWrites(description string, change diskChange) func(*script) {
 	return func(s *script) {
-		supporters, laggards := s.splitFollowers()
-		victim, holders := supporters[0], append([]topology.Node{s.leader}, supporters[1:]...)
-		down := s.beginFault(keepDown(), victim)
+		supporters, laggingNodes := s.splitFollowers()
+		target, holders := supporters[0], append([]topology.Node{s.leader}, supporters[1:]...)
+		down := s.beginFault(keepDown(), target)
 		s.runStep("copy the data directory", func(ctx context.Context) error {
-			return runProgram(ctx, "cp", "-a", s.local.directory.GetNodeDirectory(victim.ID), s.local.getBackupPath(victim))
+			return runProgram(ctx, "cp", "-a", s.local.directory.GetNodeDirectory(target.ID), s.local.getBackupPath(target))
 		})
 		s.endFault(down)
 		s.waitUntilHealthy(s.shard)
 
-		partition := s.beginFault(cutLinks(fault.DirectionBoth, append([]topology.Node{victim}, holders...)...), laggards...)
+		partition := s.beginFault(cutLinks(fault.DirectionBoth, append([]topology.Node{target}, holders...)...), laggingNodes...)
 		s.sleep(max(s.scaleTimeout(0.2), 500*time.Millisecond))
 		s.retryStep("commit writes that the minority lacks", func(context.Context) error {
 			const minEntryCount = 10
 			committed := s.getStatus(s.leader).Replica.CommitIndex
-			for _, node := range laggards {
+			for _, node := range laggingNodes {
 				if last := s.getStatus(node).Replica.LastIndex; s.err == nil && committed < last+minEntryCount {
 					return fmt.Errorf("the commit index is %d, and node %d holds index %d", committed, node.ID, last)
 				}
@@ -139,19 +139,19 @@ func loseWrites(description string, change diskChange) func(*script) {
 			return nil
 		})
 
-		down = s.beginFault(markOutage(keepDown()), victim)
+		down = s.beginFault(markOutage(keepDown()), target)
 		cut := s.beginFault(markOutage(isolateNodes()), holders...)
-		s.holdFault(0, replaceDisk(description, change), victim)
+		s.holdFault(0, replaceDisk(description, change), target)
 		s.endFault(partition)
 		s.endFault(down)
 		// A restarted node may wait for up to two election timeouts before it votes.
-		s.forbidAnswers(history.P6, 3, append([]topology.Node{victim}, laggards...)...)
-		// The laggards can enter a new term only with the victim's support.
-		holderTerm, laggardTerm := s.findHighestTerm(holders), s.findHighestTerm(laggards)
-		s.recordExpectation(history.P6, laggardTerm <= holderTerm, "node %d supports no election; the nodes that lack writes went from term %d to %d", victim.ID, holderTerm, laggardTerm)
+		s.forbidAnswers(history.P6, 3, append([]topology.Node{target}, laggingNodes...)...)
+		// The lagging nodes can enter a new term only with the target's pre-vote.
+		holderTerm, laggingTerm := s.findHighestTerm(holders), s.findHighestTerm(laggingNodes)
+		s.recordExpectation(history.P6, laggingTerm <= holderTerm, "node %d supports no election; the nodes that lack writes went from term %d to %d", target.ID, holderTerm, laggingTerm)
 		s.endFault(cut)
 		s.waitUntilHealthy(s.shard)
-		s.holdFault(0.2, receiveLeadership(), victim)
+		s.holdFault(0.2, receiveLeadership(), target)
 	}
 }
 

@@ -37,22 +37,34 @@ func changeSettings(change injector.Change) nodeAction {
 	}
 }
 
-// newSettingsFault returns a fault that has taken effect once the node's counter has changed.
-func newSettingsFault[T comparable](description string, apply, undo injector.Change, getCounter func(fault.Counters) T) faultKind {
-	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		before, err := cluster.admin.GetFaults(ctx, node)
-		if err == nil {
-			err = cluster.injector.Apply(ctx, []topology.Node{node}, apply)
-		}
+// applyAndConfirm applies change to node, and waits until checkEffect accepts the node's fault counters.
+func applyAndConfirm(ctx context.Context, cluster *localCluster, node topology.Node, change injector.Change,
+	checkEffect func(before, after fault.Counters) error,
+) error {
+	before, err := cluster.admin.GetFaults(ctx, node)
+	if err == nil {
+		err = cluster.injector.Apply(ctx, []topology.Node{node}, change)
+	}
+	if err != nil {
+		return err
+	}
+	return admin.RetryUntilSuccess(ctx, func() error {
+		after, err := cluster.admin.GetFaults(ctx, node)
 		if err != nil {
 			return err
 		}
-		return admin.RetryUntilSuccess(ctx, func() error {
-			after, err := cluster.admin.GetFaults(ctx, node)
-			if err == nil && getCounter(after.Counters) == getCounter(before.Counters) {
+		return checkEffect(before.Counters, after.Counters)
+	})
+}
+
+// newSettingsFault returns a fault that has taken effect once the node's counter has changed.
+func newSettingsFault[T comparable](description string, apply, undo injector.Change, getCounter func(fault.Counters) T) faultKind {
+	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
+		return applyAndConfirm(ctx, cluster, node, apply, func(before, after fault.Counters) error {
+			if getCounter(after) == getCounter(before) {
 				return errors.New("the node's fault counters show no effect")
 			}
-			return err
+			return nil
 		})
 	}
 	return faultKind{description: description, begin: begin, end: changeSettings(undo)}
@@ -115,20 +127,12 @@ func freezeClocks(duration time.Duration) faultKind {
 	// A skew also changes the offset, so the effect is a change of more than any skew could cause.
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		startTime := time.Now()
-		before, err := cluster.admin.GetFaults(ctx, node)
-		if err == nil {
-			err = cluster.injector.Apply(ctx, []topology.Node{node}, apply)
-		}
-		if err != nil {
-			return err
-		}
-		return admin.RetryUntilSuccess(ctx, func() error {
-			after, err := cluster.admin.GetFaults(ctx, node)
+		return applyAndConfirm(ctx, cluster, node, apply, func(before, after fault.Counters) error {
 			maxDrift := time.Duration(cluster.topology.Timing.MaxClockDrift * float64(time.Since(startTime)))
-			if loss := before.Counters.RawClockOffset - after.Counters.RawClockOffset; err == nil && loss <= maxDrift {
+			if loss := before.RawClockOffset - after.RawClockOffset; loss <= maxDrift {
 				return fmt.Errorf("the clock has lost only %v", loss)
 			}
-			return err
+			return nil
 		})
 	}
 	return faultKind{description: fmt.Sprintf("clocks frozen for %v", duration), begin: begin}

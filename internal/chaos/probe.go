@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/respconn"
@@ -42,7 +43,7 @@ func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node) {
 		if err == nil {
 			p.probeConnection(ctx, socket)
 		}
-		sleepUntilDone(ctx, p.getInterval())
+		clock.SleepUntilDone(ctx, p.getInterval())
 	}
 }
 
@@ -75,7 +76,7 @@ func (p *prober) sendProbes(ctx context.Context, socket net.Conn, pending chan<-
 		if _, err := socket.Write(resp.AppendCommand(nil, "GET", operation.Key)); err != nil {
 			return
 		}
-		sleepUntilDone(ctx, p.getInterval())
+		clock.SleepUntilDone(ctx, p.getInterval())
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -108,7 +109,7 @@ func Observe(ctx context.Context, cluster *topology.Cluster, options Options) er
 	s.run.IsExternal = true
 	return s.recordHistory(ctx, func() error {
 		if options.Duration > 0 {
-			sleepUntilDone(ctx, options.Duration)
+			clock.SleepUntilDone(ctx, options.Duration)
 		} else {
 			<-ctx.Done()
 		}
@@ -212,11 +213,4 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	}
 	s.run.StartTime, s.run.Duration = s.startTime, duration
 	return recorder.Finish(&s.run)
-}
-
-func sleepUntilDone(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -109,7 +110,7 @@ func (s *script) retryStep(description string, attempt func(ctx context.Context)
 
 func (s *script) sleep(duration time.Duration) {
 	if s.err == nil {
-		sleepUntilDone(s.ctx, duration)
+		clock.SleepUntilDone(s.ctx, duration)
 	}
 }
 

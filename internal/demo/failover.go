@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/bench/console"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -67,12 +68,8 @@ func (d *demo) cutOffLeader(ctx context.Context, startTime time.Time, cutTime ti
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	clock.SleepUntilDone(ctx, duration)
+	return context.Cause(ctx)
 }
 
 func writeReport(output io.Writer, result *bench.Result, times *failover) {

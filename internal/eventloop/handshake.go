@@ -76,7 +76,7 @@ func (c *Conn) continueHandshake() {
 }
 
 // acquireSlot lets one handshake of each priority compute at a time, so that a burst of
-// clients takes one processor, and delays no peer. It returns false if the connection is gone.
+// clients takes one processor, and delays no peer. It returns false if the connection is closed.
 func (h *handshake) acquireSlot() bool {
 	select {
 	case h.conn.loop.handshakeSlots[h.conn.priority] <- struct{}{}:
@@ -94,7 +94,7 @@ func (h *handshake) releaseSlot() {
 	}
 }
 
-// waitForInput passes the tlsLayer back to the loop. It returns false if the connection is gone.
+// waitForInput passes the tlsLayer back to the loop. It returns false if the connection is closed.
 func (h *handshake) waitForInput() bool {
 	h.releaseSlot()
 	h.conn.loop.Post(h.conn.suspendHandshake)

@@ -34,7 +34,7 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	}
 	timeout := c.config.Timing.ElectionTimeout
 	if position.IsBefore(check.best) && position.IsBefore(check.reachable) {
-		// That peer may itself be waiting for a log that is gone. It gets to campaign first.
+		// That peer may itself be waiting for a log that is lost. It campaigns first.
 		return c.getRestartCheckEnd()
 	}
 	if position.IsBefore(check.best) {

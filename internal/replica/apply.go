@@ -22,7 +22,7 @@ func (r *Replica) applyCommitted() {
 		size += len(entry.Data) + 1
 		var onResult func()
 		if r.matchBatch(&entry) {
-			onResult = func() { r.writes.waiters.pop().CompleteWrite(&r.result, nil) }
+			onResult = func() { r.writes.waiters.Pop().CompleteWrite(&r.result, nil) }
 		}
 		if r.checkFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
 			return
@@ -40,7 +40,7 @@ func (r *Replica) applyCommitted() {
 // a term before the entry's cannot be committed after it.
 func (r *Replica) matchBatch(entry *raft.Entry) bool {
 	queue := &r.writes
-	for oldest := queue.batches.peek(); oldest != nil; oldest = queue.batches.peek() {
+	for oldest := queue.batches.Peek(); oldest != nil; oldest = queue.batches.Peek() {
 		switch position := oldest.position; {
 		case position == raft.Position{Index: entry.Index, Term: entry.Term}:
 			latency := min(r.now.Sub(queue.popBatch().proposalTime), r.options.MaxBatchInterval)

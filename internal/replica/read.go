@@ -41,13 +41,13 @@ func (r *Replica) WaitForRead(waiter ReadWaiter) error {
 		return err
 	}
 	deadline := r.options.Clock.Now().Raw.Add(r.options.RequestTimeout)
-	r.reads.push(pendingRead{waiter: waiter, term: r.core.GetTerm(), round: round, deadline: deadline})
+	r.reads.Push(pendingRead{waiter: waiter, term: r.core.GetTerm(), round: round, deadline: deadline})
 	return nil
 }
 
 // decideRead returns the outcome of the oldest waiting read, if it has one.
 func (r *Replica) decideRead() (isDecided bool, err error) {
-	switch read := r.reads.peek(); {
+	switch read := r.reads.Peek(); {
 	case read == nil:
 		return false, nil
 	case !r.core.IsLeader() || r.core.GetTerm() != read.term:
@@ -66,17 +66,17 @@ func (r *Replica) isReadDecided() bool {
 
 func (r *Replica) completeReads() {
 	for isDecided, err := r.decideRead(); isDecided; isDecided, err = r.decideRead() {
-		r.reads.pop().waiter.CompleteRead(err)
+		r.reads.Pop().waiter.CompleteRead(err)
 	}
 }
 
 // getRequestDeadline returns when the oldest waiting read or write times out.
 func (r *Replica) getRequestDeadline() clock.Instant {
 	deadline := clock.Never
-	if read := r.reads.peek(); read != nil {
+	if read := r.reads.Peek(); read != nil {
 		deadline = read.deadline
 	}
-	if batch := r.writes.batches.peek(); batch != nil {
+	if batch := r.writes.batches.Peek(); batch != nil {
 		deadline = min(deadline, batch.deadline)
 	}
 	return deadline

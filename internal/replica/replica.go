@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/storage"
@@ -102,7 +103,7 @@ type Replica struct {
 	// now is the raw time at the start of the current or last Process.
 	now clock.Instant
 
-	reads  fifo[pendingRead]
+	reads  fifo.Queue[pendingRead]
 	writes writeQueue
 	result kv.Result
 
@@ -224,7 +225,7 @@ func (r *Replica) Process() time.Duration {
 // completeRequests applies committed entries, answers waiting requests and publishes the route.
 // It reports whether any callback may have run.
 func (r *Replica) completeRequests() bool {
-	waiterCount := r.reads.getLength() + r.writes.waiters.getLength()
+	waiterCount := r.reads.GetLength() + r.writes.waiters.GetLength()
 	r.applyCommitted()
 	r.expireWrites()
 	r.completeReads()

@@ -96,7 +96,7 @@ func (r *Replica) installSnapshot(task *receiveTask, metadata raft.SnapshotMetad
 
 // abandonWrites completes the writes in the log, because a snapshot does not say which it includes.
 func (r *Replica) abandonWrites() {
-	for r.writes.batches.getLength() > 0 {
+	for r.writes.batches.GetLength() > 0 {
 		r.writes.failBatch(ErrUncertain)
 	}
 }
@@ -108,7 +108,7 @@ func (r *Replica) endReceive() {
 	}
 }
 
-// advanceReceiver drops a transfer whose leader is gone, and returns when it next has to run.
+// advanceReceiver drops a transfer whose sender no longer leads, and returns when it next has to run.
 func (r *Replica) advanceReceiver() clock.Instant {
 	task := r.receiver.current
 	if task == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/wire"
@@ -43,8 +44,8 @@ type WriteWaiter interface {
 // writeQueue holds the writes that await their outcome, in the order of their proposal. The
 // newest form the open batch, which is not in the log yet.
 type writeQueue struct {
-	waiters fifo[WriteWaiter]
-	batches fifo[batch]
+	waiters fifo.Queue[WriteWaiter]
+	batches fifo.Queue[batch]
 	// size is that of the open batch and of batches.
 	size int
 
@@ -76,7 +77,7 @@ func (r *Replica) Propose(command []byte, waiter WriteWaiter) error {
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
 	}
-	if queue.waiters.getLength() >= maxPendingWriteCount || queue.size >= maxPendingWriteSize || r.core.GetUnsyncedSize() >= maxUnsyncedSize {
+	if queue.waiters.GetLength() >= maxPendingWriteCount || queue.size >= maxPendingWriteSize || r.core.GetUnsyncedSize() >= maxUnsyncedSize {
 		return ErrOverloaded
 	}
 	if queue.openCount == 0 {
@@ -86,7 +87,7 @@ func (r *Replica) Propose(command []byte, waiter WriteWaiter) error {
 	queue.open = wire.AppendBytes(queue.open, command)
 	queue.openCount++
 	queue.size += len(queue.open) - previousSize
-	queue.waiters.push(waiter)
+	queue.waiters.Push(waiter)
 	if len(queue.open) >= fullBatchSize {
 		r.closeBatch(r.options.Clock.Now())
 	}
@@ -103,7 +104,7 @@ func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 		return clock.Never
 	}
 	dueTime, interval := now.Raw, min(batchIntervalFactor*queue.commitLatency, r.options.MaxBatchInterval)
-	if queue.batches.getLength() > 0 {
+	if queue.batches.GetLength() > 0 {
 		queue.isConcurrent = true
 		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(interval))
 	} else if queue.isConcurrent {
@@ -126,7 +127,7 @@ func (r *Replica) closeBatch(now clock.Reading) {
 	if closed.position == (raft.Position{}) {
 		closed.deadline = min(closed.deadline, now.Raw)
 	}
-	queue.batches.push(closed)
+	queue.batches.Push(closed)
 	queue.isConcurrent = queue.openCount > 1
 	queue.open, queue.openCount, queue.lastTime = queue.open[:0], 0, now.Raw
 	if cap(queue.open) > 4*fullBatchSize {
@@ -159,7 +160,7 @@ func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
 
 // popBatch removes the oldest batch, whose waiters the caller must then complete.
 func (q *writeQueue) popBatch() batch {
-	oldest := q.batches.pop()
+	oldest := q.batches.Pop()
 	q.size -= oldest.size
 	return oldest
 }
@@ -167,7 +168,7 @@ func (q *writeQueue) popBatch() batch {
 // failBatch completes the oldest batch with err.
 func (q *writeQueue) failBatch(err error) {
 	for range q.popBatch().count {
-		q.waiters.pop().CompleteWrite(nil, err)
+		q.waiters.Pop().CompleteWrite(nil, err)
 	}
 }
 
@@ -175,7 +176,7 @@ func (q *writeQueue) failBatch(err error) {
 // deposed leader keeps waiting until then, because its successor's log decides the outcome.
 func (r *Replica) expireWrites() {
 	queue := &r.writes
-	for oldest := queue.batches.peek(); oldest != nil && r.now >= oldest.deadline; oldest = queue.batches.peek() {
+	for oldest := queue.batches.Peek(); oldest != nil && r.now >= oldest.deadline; oldest = queue.batches.Peek() {
 		if oldest.position == (raft.Position{}) {
 			queue.failBatch(ErrNotLeader)
 		} else {

@@ -53,12 +53,6 @@ func AppendBulk[T Text](buffer []byte, value T) []byte {
 	return append(buffer, '\r', '\n')
 }
 
-// AppendBulkInteger appends the decimal form of value as a bulk string, as requests require.
-func AppendBulkInteger(buffer []byte, value int64) []byte {
-	var digits [20]byte
-	return AppendBulk(buffer, strconv.AppendInt(digits[:0], value, 10))
-}
-
 // AppendNull appends the reply for a missing value.
 func AppendNull(buffer []byte, version Version) []byte {
 	if version == Version3 {

@@ -153,7 +153,6 @@ var replyCases = []struct {
 	{AppendError(nil, "ERR a\r\n+OK"), "-ERR a  +OK"},
 	{AppendInteger(nil, math.MinInt64), ":-9223372036854775808"},
 	{AppendBulk(nil, "a\r\nb"), "$a\r\nb"},
-	{AppendBulkInteger(nil, -12), "$-12"},
 	{AppendNull(nil, Version2), "_"},
 	{AppendNull(nil, Version3), "_"},
 	{AppendCommand(AppendCommand(AppendArrayHeader(nil, 2), "a", ""), "b"), "*[*[$a $] *[$b]]"},
@@ -206,7 +205,7 @@ func TestCodecDoesNotAllocate(t *testing.T) {
 	var parser RequestParser
 	buffer, scratch := make([]byte, 0, 256), make([][]byte, 0, 8)
 	actual := testing.AllocsPerRun(100, func() {
-		encoding := AppendBulkInteger(AppendBulk(AppendArrayHeader(buffer, 2), "a longer argument"), 123456)
+		encoding := AppendBulk(AppendBulk(AppendArrayHeader(buffer, 2), "a longer argument"), "123456")
 		_, requestSize, _ := parser.Parse(encoding, scratch)
 		_, replySize, _ := ParseReply(encoding)
 		if requestSize != len(encoding) || replySize != len(encoding) {

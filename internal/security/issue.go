@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/durable"
 )
 
 const (
@@ -127,7 +128,7 @@ func (d Directory) AddAuthority(clusterID string) error {
 		if err := d.writeAuthorities(append(authorities, certificate)...); err != nil {
 			return err
 		}
-		return replaceFile(d.GetSignerFile(), data, privateFileMode)
+		return durable.ReplaceFile(d.GetSignerFile(), data, privateFileMode)
 	})
 }
 
@@ -156,7 +157,7 @@ func (d Directory) writeAuthorities(authorities ...*x509.Certificate) error {
 	for _, authority := range authorities {
 		data = append(data, encodePEM("CERTIFICATE", authority.Raw)...)
 	}
-	return replaceFile(d.GetAuthorityFile(), data, publicFileMode)
+	return durable.ReplaceFile(d.GetAuthorityFile(), data, publicFileMode)
 }
 
 func newTemplate(clusterID, commonName string, validity time.Duration) *x509.Certificate {
@@ -196,7 +197,7 @@ func writeKeyPair(path string, template *x509.Certificate, signer *tls.Certifica
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
-	return replaceFile(path, data, privateFileMode)
+	return durable.ReplaceFile(path, data, privateFileMode)
 }
 
 // createKeyPair returns a certificate and its new key as PEM. With a nil signer, it is self-signed.

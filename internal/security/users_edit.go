@@ -3,6 +3,8 @@ package security
 import (
 	"crypto/rand"
 	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/durable"
 )
 
 // AddUser creates a user, and writes its generated secret to GetSecretFile(name).
@@ -95,10 +97,10 @@ func (d Directory) writeUsers(users *Users) error {
 	if err := users.validate(); err != nil {
 		return err
 	}
-	return replaceFile(d.GetUsersFile(), users.Format(), privateFileMode)
+	return durable.ReplaceFile(d.GetUsersFile(), users.Format(), privateFileMode)
 }
 
 func (d Directory) generateSecret(name string) (SecretHash, error) {
 	secret := rand.Text()
-	return HashSecret([]byte(secret)), replaceFile(d.GetSecretFile(name), []byte(secret+"\n"), privateFileMode)
+	return HashSecret([]byte(secret)), durable.ReplaceFile(d.GetSecretFile(name), []byte(secret+"\n"), privateFileMode)
 }

@@ -144,7 +144,7 @@ func (c *connection) parsePendingRequest(input []byte) (consumed int) {
 	return consumed
 }
 
-// checkAuthenticated precedes the lookup of a command, so that a stranger learns nothing from the errors.
+// checkAuthenticated precedes the lookup of a command, so that an unauthenticated client learns nothing from the errors.
 func (c *connection) checkAuthenticated(name []byte) error {
 	if c.pending == nil || isKeyword(name, "auth") || isKeyword(name, "hello") || isKeyword(name, "quit") {
 		return nil

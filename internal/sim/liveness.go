@@ -27,7 +27,7 @@ func (c *cluster) endFaults() {
 	}
 }
 
-// disturbMinority keeps a minority, which includes the damaged nodes, faulty for good.
+// disturbMinority keeps a minority, which includes the damaged nodes, permanently faulty.
 func (c *cluster) disturbMinority() {
 	minority := c.listDamaged()
 	for _, n := range drawPermutation(c.random, c.nodes) {

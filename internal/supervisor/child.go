@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/affinity"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -39,7 +40,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 	var backoff restartBackoff
 	for ctx.Err() == nil {
 		if s.EnableFaults && s.Directory.IsHeld(node.ID) {
-			sleepUntilDone(ctx, holdPollInterval)
+			clock.SleepUntilDone(ctx, holdPollInterval)
 			continue
 		}
 		exit := s.runNode(ctx, node)
@@ -51,7 +52,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 		}
 		delay := backoff.computeDelay(exit)
 		s.Logger.Warn("node exited", "node", node.ID, "cause", exit.cause, "restart_delay", delay)
-		sleepUntilDone(ctx, delay)
+		clock.SleepUntilDone(ctx, delay)
 	}
 	return ctx.Err()
 }
@@ -107,13 +108,6 @@ func stopProcess(process *os.Process, timeout time.Duration) {
 	_ = process.Signal(syscall.SIGTERM)
 	_ = process.Signal(syscall.SIGCONT)
 	time.AfterFunc(timeout, func() { _ = process.Kill() })
-}
-
-func sleepUntilDone(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 // restartBackoff delays restarts only in a crash loop.

@@ -103,7 +103,7 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
-	uninitializedEntryPattern = regexp.MustCompile(`^(lost\+found|init-pending|cluster\.toml\.tmp)$`)
+	uninitializedEntryPattern = regexp.MustCompile(`^(lost\+found|init-pending|(init-pending|cluster\.toml)\.\d+\.tmp)$`)
 	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|security|members\.json|node-\d+|.*\.toml)$`)
 )
 
@@ -132,20 +132,4 @@ func (d Directory) createSubdirectories(enableFaults bool) error {
 		}
 	}
 	return os.MkdirAll(d.joinPath(logDirectoryName), directoryMode)
-}
-
-// writeFileDurably writes and syncs a file, and then its directory.
-func writeFileDurably(path string, data []byte) error {
-	if err := os.WriteFile(path, data, fileMode); err != nil {
-		return err
-	}
-	return errors.Join(syncPath(path), syncPath(filepath.Dir(path)))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/affinity"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/durable"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -53,7 +55,7 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 	return s.runNodes(ctx, func(ctx context.Context, statuses admin.NodeStatuses) error {
 		if err := s.finishInitialization(ctx, statuses); err != nil {
 			// If the request failed because a node exited, that node's own error takes precedence.
-			sleepUntilDone(ctx, exitReportTimeout)
+			clock.SleepUntilDone(ctx, exitReportTimeout)
 			return fmt.Errorf("initialize: %w", err)
 		}
 		return s.waitUntilServing(ctx)
@@ -73,17 +75,13 @@ func (s *supervisor) createCluster(plan topology.Plan) (*topology.Cluster, error
 	if cluster.IsSecured() {
 		cluster.BaseDirectory = string(s.Directory)
 	}
-	if err := writeFileDurably(s.Directory.joinPath(initPendingName), nil); err != nil {
+	if err := durable.ReplaceFile(s.Directory.joinPath(initPendingName), nil, fileMode); err != nil {
 		return nil, err
 	}
-	temporaryFile := s.clusterFile + ".tmp"
-	if err := writeFileDurably(temporaryFile, cluster.Format()); err != nil {
+	if err := durable.ReplaceFile(s.clusterFile, cluster.Format(), fileMode); err != nil {
 		return nil, err
 	}
-	if err := os.Rename(temporaryFile, s.clusterFile); err != nil {
-		return nil, err
-	}
-	return cluster, errors.Join(s.lock.Sync(), syncPath(filepath.Dir(string(s.Directory))))
+	return cluster, durable.SyncDirectory(filepath.Dir(string(s.Directory)))
 }
 
 // finishInitialization removes the marker before it activates any node. So no shard has accepted

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -73,7 +74,7 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 			lastWarningTime = time.Now()
 			s.Logger.Warn("cannot update the members", "cause", err)
 		}
-		sleepUntilDone(ctx, memberPollInterval)
+		clock.SleepUntilDone(ctx, memberPollInterval)
 	}
 }
 
@@ -83,7 +84,7 @@ func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) e
 	if err == nil && s.machineName == "" {
 		err = errors.Join(cluster.UpdateClusterFile(s.clusterFile), issueCertificates(cluster))
 	}
-	if err = errors.Join(err, s.lock.Sync()); err != nil {
+	if err != nil {
 		return err
 	}
 	s.cluster.Store(cluster)

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/bellhaven-pay/leasekv/internal/durable"
 )
 
 // LayoutSet holds the changed layouts of one cluster. It is the body of a members file, and the
@@ -81,7 +83,7 @@ func (c *Cluster) UpdateClusterFile(path string) error {
 	return replaceFile(path, data)
 }
 
-// replaceFile is atomic. It keeps the mode of an existing file, and follows a symbolic link.
+// replaceFile keeps the mode of an existing file, and follows a symbolic link.
 func replaceFile(path string, data []byte) error {
 	mode := fs.FileMode(0o600)
 	if info, err := os.Stat(path); err == nil {
@@ -90,16 +92,5 @@ func replaceFile(path string, data []byte) error {
 			return err
 		}
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return nil
+	return durable.ReplaceFile(path, data, mode)
 }

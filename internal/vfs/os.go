@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/durable"
 )
 
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
@@ -59,11 +61,7 @@ func createDirectory(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	parent, err := os.Open(parentPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return durable.SyncDirectory(parentPath)
 }
 
 func (d *osDirectory) acquireLock() error {
