@@ -79,12 +79,18 @@ func (c *Core) computePriority(id NodeID) uint64 {
 	hash := uint64(id) * 0x9e3779b97f4a7c15
 	priority := (hash^hash>>29)*0xbf58476d1ce4e5b9>>1 | 1
 	switch {
-	case slices.Contains(c.avoided, id):
+	case slices.Contains(c.avoided, id) || c.hasAbandonedTerm(id):
 		return priority | 1<<63
 	case id == c.config.PreferredLeader:
 		return 0
 	}
 	return priority
+}
+
+// hasAbandonedTerm reports whether id has released the current term without naming a successor.
+// It is then loading its data or cut off, so the others must not wait for its campaign.
+func (c *Core) hasAbandonedTerm(id NodeID) bool {
+	return c.release.newest == Release{Leader: id, Term: c.state.Term}
 }
 
 func (c *Core) computeRank() int {
