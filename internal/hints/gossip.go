@@ -24,6 +24,10 @@ type Options struct {
 	ShardCount int
 	// Send transmits payload to a peer. It copies payload before it returns, and may drop it.
 	Send func(peer raft.NodeID, payload []byte)
+	// DelaysPublish holds a hint from Publish for one sendInterval. A flood wakes every node, so on
+	// a host with many nodes it would delay the elections that other shards hold at the same time.
+	// It is off elsewhere, where it would only delay the hint (journal/failover-time.md).
+	DelaysPublish bool
 	// Now defaults to time.Now. It is not called while there is nothing to send.
 	Now func() time.Time
 }
@@ -76,7 +80,11 @@ func (g *Gossip) GetCounters() Counters { return g.counters }
 
 // Publish records that leader won term in shard. It ignores raft.None and terms that are already known.
 func (g *Gossip) Publish(shard int, leader raft.NodeID, term raft.Term) {
+	hadChanges := g.hasChanges
 	g.PublishHint(shard, Hint{Leader: leader, Term: term})
+	if g.options.DelaysPublish && g.hasChanges && !hadChanges {
+		g.nextSendTime = g.options.Now().Add(sendInterval)
+	}
 }
 
 // PublishHint is Publish for a hint with Data.

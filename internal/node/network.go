@@ -22,6 +22,9 @@ type network struct {
 	// connectionTimes holds the start of each present connection.
 	connectionTimes map[raft.NodeID]time.Time
 
+	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
+	hasHeardLeader bool
+
 	// message and payload are reused for every Raft message.
 	message raft.Message
 	payload []byte
@@ -34,8 +37,9 @@ func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
 	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}}
 	n.gossip = hints.NewGossip(hints.Options{
-		ShardCount: cluster.ShardCount,
-		Send:       func(peer raft.NodeID, payload []byte) { n.sendFrame(peer, transport.ChannelHints, payload) },
+		ShardCount:    cluster.ShardCount,
+		DelaysPublish: node.options.PlacesByRole,
+		Send:          func(peer raft.NodeID, payload []byte) { n.sendFrame(peer, transport.ChannelHints, payload) },
 	})
 	receiveFrame := n.receiveFrame
 	if node.injector != nil {
@@ -128,6 +132,7 @@ func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
 	if self := n.node.self.ID; n.message.From != peer || n.message.To != self {
 		return fmt.Errorf("message from node %d to node %d arrived on the connection from %d to %d", n.message.From, n.message.To, peer, self)
 	}
+	n.hasHeardLeader = n.hasHeardLeader || n.message.Type == raft.MessageAppend
 	if !n.node.members.isRemoved {
 		n.node.replica.Receive(&n.message)
 	}

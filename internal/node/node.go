@@ -175,7 +175,7 @@ func (n *node) startReplica() error {
 		Clock:           nodeClock,
 		Network:         n.network,
 		Store:           n.store,
-		Executor:        n.executor,
+		Executor:        n.delayLoadAfterCrash(n.executor),
 		Seed:            rand.Uint64(),
 		Logger:          n.logger,
 		OnFatal:         n.handleFatalError,
@@ -245,7 +245,7 @@ func (n *node) process() time.Duration {
 func (n *node) handleRouteChange() {
 	n.server.HandleRouteChange()
 	if n.placer != nil {
-		n.placer.setLeader(n.replica.GetRoute().Leader == n.self.ID)
+		n.placer.updatePlacement()
 	}
 	n.balancer.handleRouteChange()
 }

@@ -1,43 +1,108 @@
 package node
 
 import (
-	"log/slog"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/affinity"
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
 )
 
-// placer moves the process between the leaders' CPUs and the followers'.
+const (
+	// outageDelayDivisor gives, from the election timeout, the time after its start at which a node
+	// that has heard no leader assumes that the whole cluster is starting.
+	outageDelayDivisor = 20
+	// loadDelayDivisor gives, from the election timeout, the time that a crashed leader leaves for
+	// the election of its successor before it loads its data.
+	loadDelayDivisor = 50
+	// moveDelay lets a new leader answer the waiting requests before its threads migrate.
+	moveDelay = 20 * time.Millisecond
+)
+
+// placer moves the process between the leaders' CPUs and the followers'. While the whole cluster
+// is starting there are no reads to protect, so the node loads its data on all of them
+// (journal/cpu-placement.md).
 type placer struct {
-	leaderCPUs, followerCPUs unix.CPUSet
-	isLeader                 bool
-	logger                   *slog.Logger
+	node                              *node
+	allCPUs, leaderCPUs, followerCPUs unix.CPUSet
+	// currentCPUs and nextCPUs each point to one of the three sets.
+	currentCPUs, nextCPUs *unix.CPUSet
+	moveTimer             *eventloop.Timer
 }
 
-func (n *node) startPlacer() error {
+func (n *node) startPlacer() (err error) {
 	if !n.options.PlacesByRole {
 		return nil
 	}
-	cpus, err := affinity.GetAllowed()
-	if err != nil {
+	p := &placer{node: n}
+	if p.allCPUs, err = affinity.GetAllowed(); err != nil {
 		return err
 	}
-	n.placer = &placer{logger: n.logger}
-	n.placer.leaderCPUs, n.placer.followerCPUs = affinity.SplitByRole(cpus)
-	return affinity.ConfineProcess(&n.placer.followerCPUs)
+	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(p.allCPUs)
+	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
+	n.placer = p
+	n.loop.NewTimer(func() {
+		if !n.network.hasHeardLeader && !n.replica.IsLoaded() {
+			p.scheduleMove(&p.allCPUs)
+		}
+	}).Reset(n.options.Cluster.Timing.ElectionTimeout / outageDelayDivisor)
+	return affinity.ConfineProcess(p.currentCPUs)
 }
 
-func (p *placer) setLeader(isLeader bool) {
-	if isLeader == p.isLeader {
+// updatePlacement follows a change of the route. A node stays where it is during a handover or an
+// election, which a migration would delay.
+func (p *placer) updatePlacement() {
+	switch route := p.node.replica.GetRoute(); {
+	case route.Leader == p.node.self.ID:
+		p.scheduleMove(&p.leaderCPUs)
+	case route.Leader != raft.None || route.IsCutOff:
+		p.scheduleMove(&p.followerCPUs)
+	}
+}
+
+func (p *placer) scheduleMove(cpus *unix.CPUSet) {
+	if cpus != p.nextCPUs {
+		p.nextCPUs = cpus
+		p.moveTimer.Reset(moveDelay)
+	}
+}
+
+func (p *placer) moveProcess() {
+	if p.nextCPUs == p.currentCPUs {
 		return
 	}
-	p.isLeader = isLeader
-	cpus := &p.followerCPUs
-	if isLeader {
-		cpus = &p.leaderCPUs
+	p.currentCPUs = p.nextCPUs
+	if err := affinity.ConfineProcess(p.currentCPUs); err != nil {
+		p.node.logger.Warn("the node stays on its previous CPUs", "error", err)
 	}
-	if err := affinity.ConfineProcess(cpus); err != nil {
-		p.logger.Warn("the node stays on its previous CPUs", "error", err)
+}
+
+// delayLoadAfterCrash returns the executor for a new replica, whose first job loads the data. On a
+// shared host that job would compete, for CPUs and the disk, with the election that this node's
+// release starts (journal/failover-time.md).
+func (n *node) delayLoadAfterCrash(executor storage.Executor) storage.Executor {
+	if n.placer == nil || n.store.GetHardState().Promise.Leader != n.self.ID {
+		return executor
 	}
+	return &delayedExecutor{Executor: executor, loop: n.loop, delay: n.options.Cluster.Timing.ElectionTimeout / loadDelayDivisor}
+}
+
+// delayedExecutor starts its first job after delay.
+type delayedExecutor struct {
+	storage.Executor
+	loop  *eventloop.Loop
+	delay time.Duration
+}
+
+// Run implements storage.Executor.
+func (e *delayedExecutor) Run(work func() error, done func(error)) {
+	if e.delay == 0 {
+		e.Executor.Run(work, done)
+		return
+	}
+	e.loop.NewTimer(func() { e.Executor.Run(work, done) }).Reset(e.delay)
+	e.delay = 0
 }

@@ -46,6 +46,9 @@ func (r *Replica) load() {
 	})
 }
 
+// IsLoaded reports whether the state and the log have been read from storage.
+func (r *Replica) IsLoaded() bool { return r.isLoaded }
+
 func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
 	r.state.Close()
 	r.state, r.isLoaded = state, true
