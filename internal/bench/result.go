@@ -29,6 +29,8 @@ type Result struct {
 	Duration time.Duration `json:"duration_ns"`
 	Reads    Summary       `json:"reads"`
 	Writes   Summary       `json:"writes"`
+	// ShardReads covers the intervals of the timeline that start after the warm-up, for each shard.
+	ShardReads []Summary `json:"shard_reads"`
 	// Lag is the time from a request's intended time until the generator had passed it on.
 	// It is part of the latency.
 	Lag Percentiles `json:"lag"`
@@ -110,6 +112,8 @@ func (l *Load) collectResult() *Result {
 	}
 	for shard := range l.gaps {
 		l.gaps[shard].recordSuccess(l.getEndTime(), l.timeline)
+		reads, _ := l.timeline.GetStatistics([]int{shard}, l.options.WarmUp, never)
+		result.ShardReads = append(result.ShardReads, reads.Summarize(result.Duration))
 	}
 	result.Reads, result.Writes = totals[opRead].Summarize(result.Duration), totals[opWrite].Summarize(result.Duration)
 	result.Lag = lag.GetPercentiles()

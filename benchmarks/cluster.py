@@ -1,0 +1,156 @@
+"""Starts one system under test on loopback, and reads the resource use of its processes."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+SYSTEMS = ("leasekv", "leasekv-quorum", "leasekv-tls", "valkey-everysec", "valkey-always", "etcd")
+REPLICA_COUNT = 5
+READY_TIMEOUT_SECONDS = 300
+SAMPLE_INTERVAL_SECONDS = 0.5
+
+
+@dataclass
+class Cluster:
+    system: str
+    shard_count: int
+    base_port: int
+    program_directory: Path
+    work_directory: Path
+    process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def data_directory(self) -> Path:
+        return self.work_directory / "data"
+
+    def get_program(self, name: str) -> str:
+        return str(self.program_directory / name)
+
+    def get_shape_flags(self) -> list[str]:
+        return f"--shards {self.shard_count} --replicas {REPLICA_COUNT} --base-port {self.base_port}".split()
+
+    def get_server_command(self) -> list[str]:
+        """The peers get the CPUs that leasekv local chooses by itself: the upper three quarters."""
+        local = [self.get_program("leasekv"), "local"]
+        peers = ["taskset", "-c", format_cpus(0.25, 1), self.get_program("peers")]
+        return {
+            "leasekv": local,
+            "leasekv-quorum": [*local, "--read-mode", "quorum"],
+            "leasekv-tls": [*local, "--tls"],
+            "valkey-everysec": [*peers, "valkey", "--appendfsync", "everysec"],
+            "valkey-always": [*peers, "valkey", "--appendfsync", "always"],
+            "etcd": [*peers, "etcd", "--program", self.get_program("etcd")],
+        }[self.system] + [*self.get_shape_flags(), "--data-dir", str(self.data_directory)]
+
+    def get_bench_command(self) -> list[str]:
+        if self.system == "etcd":
+            return [self.get_program("peers"), "etcd-bench", *self.get_shape_flags()]
+        return [self.get_program("leasekv"), "bench", "--address", f"127.0.0.1:{self.base_port}"]
+
+    def start_servers(self) -> float:
+        """Returns the seconds until the line that starts with "ready"."""
+        log_path, start_time = self.work_directory / "server.log", time.monotonic()
+        with log_path.open("wb") as log:
+            self.process = subprocess.Popen(self.get_server_command(), stdout=log, stderr=log)
+        while b"\nready" not in b"\n" + log_path.read_bytes():
+            if self.process.poll() is not None or time.monotonic() - start_time > READY_TIMEOUT_SECONDS:
+                raise RuntimeError(f"{self.system} did not become ready: {log_path.read_text()[-500:]}")
+            time.sleep(0.05)
+        return time.monotonic() - start_time
+
+    def stop_servers(self) -> None:
+        if self.process is not None:
+            self.process.terminate()
+            self.process.wait()
+
+    def kill_servers(self) -> None:
+        """The kernel kills the nodes with their supervisor."""
+        assert self.process is not None
+        self.process.kill()
+        self.process.wait()
+
+    def list_process_ids(self) -> list[int]:
+        assert self.process is not None
+        paths = Path(f"/proc/{self.process.pid}/task").glob("*/children")
+        return [int(word) for path in paths for word in read_process_file(path).split()]
+
+    def get_status(self) -> dict[str, Any]:
+        command = [self.get_program("leasekv"), "status", "--json", "--data-dir", str(self.data_directory)]
+        return json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+
+    def replace_with_empty_nodes(self, nodes: list[dict[str, Any]]) -> None:
+        """Kills nodes and moves their directories away while the supervisor is paused."""
+        assert self.process is not None
+        self.process.send_signal(signal.SIGSTOP)
+        try:
+            for node in nodes:
+                os.kill(node["process_id"], signal.SIGKILL)
+            for node in nodes:
+                shutil.move(node["data_dir"], self.work_directory / f"wiped-{node['process_id']}")
+        finally:
+            self.process.send_signal(signal.SIGCONT)
+
+
+def format_cpus(start_fraction: float, end_fraction: float) -> str:
+    cpu_count = os.cpu_count() or 1
+    first = int(cpu_count * start_fraction)
+    return f"{first}-{max(first, int(cpu_count * end_fraction) - 1)}"
+
+
+def read_process_file(path: Path) -> str:
+    """Returns an empty string if the process has exited."""
+    try:
+        return path.read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
+@dataclass
+class Usage:
+    wall_time: float
+    cpu_seconds: float
+    max_resident_bytes: int
+    # The time for which this virtual machine's CPUs were runnable while its host ran something else.
+    steal_seconds: float
+
+
+def read_usage(process_ids: list[int]) -> Usage:
+    """Sums the user and system time of the processes. Kernel threads are not included."""
+    tick_count, max_page_count, wall_time = 0, 0, time.time()
+    for process_id in process_ids:
+        # These are the fields of proc_pid_stat(5) from the third on.
+        if fields := read_process_file(Path(f"/proc/{process_id}/stat")).rpartition(")")[2].split():
+            tick_count += int(fields[11]) + int(fields[12])
+            max_page_count = max(max_page_count, int(fields[21]))
+    steal_tick_count, tick_rate = int(Path("/proc/stat").read_text().split()[8]), os.sysconf("SC_CLK_TCK")
+    return Usage(wall_time, tick_count / tick_rate, max_page_count * os.sysconf("SC_PAGESIZE"), steal_tick_count / tick_rate)
+
+
+def compute_cores(first: Usage, last: Usage) -> float:
+    return (last.cpu_seconds - first.cpu_seconds) / (last.wall_time - first.wall_time)
+
+
+def compute_stolen_cores(first: Usage, last: Usage) -> float:
+    return (last.steal_seconds - first.steal_seconds) / (last.wall_time - first.wall_time)
+
+
+class UsageSampler(threading.Thread):
+    """Samples on the last CPU, which neither the generator nor a leader uses."""
+
+    def __init__(self, process_ids: list[int]) -> None:
+        super().__init__(daemon=True)
+        self.process_ids = process_ids
+        self.samples: list[Usage] = []
+        self.stop_event = threading.Event()
+
+    def run(self) -> None:
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        while not self.stop_event.wait(SAMPLE_INTERVAL_SECONDS):
+            self.samples.append(read_usage(self.process_ids))

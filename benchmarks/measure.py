@@ -1,0 +1,189 @@
+#!/usr/bin/env python3
+"""Starts one system on an empty directory, runs steps on it, and prints one line for each.
+
+A step is "NAME" or "NAME: flags of leasekv bench". These names are special:
+
+  idle      CPU use and hint traffic without load
+  memory    table memory of the nodes
+  restart   kills all nodes, and times the next start until every shard serves
+  wipe      a load during which the nodes of one machine are killed and return empty
+  <number>  a load of that many reads a second, and a sixteenth as many writes
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+from cluster import SYSTEMS, Cluster, UsageSampler, compute_cores, compute_stolen_cores, format_cpus, read_usage
+
+IDLE_SECONDS = 5
+WIPE_DELAY_SECONDS = 4
+WIPED_MACHINE = "m1"
+Result = dict[str, Any]
+
+
+def format_milliseconds(*nanoseconds: float) -> str:
+    return "/".join(f"{value / 1e6:.{2 if value < 1e7 else 0}f}" for value in nanoseconds)
+
+
+def run_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None] | None = None) -> tuple[Result, str]:
+    """Returns the bench's result and a summary of it. inject_fault runs beside the bench."""
+    sampler = UsageSampler(cluster.list_process_ids())
+    sampler.start()
+    command = [*cluster.get_bench_command(), "--json", "--cpus", format_cpus(0, 0.25), *flags]
+    with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as log:
+        with subprocess.Popen(command, stdout=output, stderr=log) as bench:
+            if inject_fault is not None:
+                inject_fault()
+        sampler.stop_event.set()
+        output.seek(0)
+        log.seek(0)
+        text, log_text = output.read(), log.read().decode()
+    if not text:
+        raise RuntimeError(f"the bench exited with status {bench.returncode}: {log_text[-300:]}")
+    result = json.loads(text)
+    return result, summarize_load(result, sampler)
+
+
+def summarize_load(result: Result, sampler: UsageSampler) -> str:
+    start = datetime.fromisoformat(result["start_time"]).timestamp() + result["options"]["warm_up_ns"] / 1e9
+    samples = [sample for sample in sampler.samples if start <= sample.wall_time <= start + result["duration_ns"] / 1e9]
+    reads, writes = result["reads"], result["writes"]
+    parts = [
+        f"read {format_milliseconds(reads['p50_ns'], reads['p99_ns'], reads['p99_9_ns'])}",
+        f"write {format_milliseconds(writes['p50_ns'], writes['p99_ns'])}",
+        f"lag {format_milliseconds(result['lag']['p99_ns'])}",
+    ]
+    if len(samples) > 1:
+        parts.append(f"cores {compute_cores(samples[0], samples[-1]):.1f}")
+        parts.append(f"steal {compute_stolen_cores(samples[0], samples[-1]):.1f}")
+        parts.append(f"rss {max(sample.max_resident_bytes for sample in samples) >> 20}M")
+    if result["failures"]:
+        parts.append(f"FAILED {reads['failed']} reads, {writes['failed']} writes")
+    if result["violation_counts"]:
+        parts.append(f"VIOLATIONS {result['violation_counts']}")
+    if not result["is_complete"]:
+        parts.append("INCOMPLETE")
+    return " ".join(parts)
+
+
+def list_nodes(cluster: Cluster, machine: str | None = None) -> list[Result]:
+    members = [member for shard in cluster.get_status()["shards"] for member in shard["members"]]
+    return [member["status"] | member["status"]["replica"] for member in members if "status" in member and machine in (None, member["machine"])]
+
+
+def sum_terms(cluster: Cluster) -> int:
+    return sum(node["term"] for node in list_nodes(cluster) if node["role"] == "leader")
+
+
+def measure_load(cluster: Cluster, flags: list[str]) -> str:
+    if not cluster.system.startswith("leasekv"):
+        return run_load(cluster, flags)[1]
+    previous_term_sum = sum_terms(cluster)
+    summary = run_load(cluster, flags)[1]
+    election_count = sum_terms(cluster) - previous_term_sum
+    return summary + (f" ELECTIONS {election_count}" if election_count else "")
+
+
+def measure_idle(cluster: Cluster, _: list[str]) -> str:
+    def sum_counter(name: str) -> int:
+        return sum(node["counters"][name] for node in list_nodes(cluster))
+
+    time.sleep(2)
+    start_count, start_size = sum_counter("hint_sent_messages"), sum_counter("hint_sent_bytes")
+    process_ids = cluster.list_process_ids()
+    first = read_usage(process_ids)
+    time.sleep(IDLE_SECONDS)
+    last = read_usage(process_ids)
+    return (
+        f"cores {compute_cores(first, last):.2f} rss {last.max_resident_bytes >> 20}M; hint messages: {start_count} "
+        f"({start_size} bytes) since the start, {sum_counter('hint_sent_messages') - start_count} while idle"
+    )
+
+
+def measure_memory(cluster: Cluster, _: list[str]) -> str:
+    nodes = list_nodes(cluster)
+    totals = {name: sum(node[name] for node in nodes) for name in ("memory_bytes", "key_count", "request_id_count")}
+    return " ".join(f"{name} {total // len(nodes)}" for name, total in totals.items()) + " (mean of the nodes)"
+
+
+def measure_restart(cluster: Cluster, _: list[str]) -> str:
+    start_time = time.monotonic()
+    cluster.kill_servers()
+    time.sleep(0.5)  # the next supervisor needs the directory lock, which the nodes hold until they have exited
+    cluster.start_servers()
+    return f"{time.monotonic() - start_time:.1f} s"
+
+
+def measure_wipe(cluster: Cluster, flags: list[str]) -> str:
+    """The keys must exist already, and --duration must outlast the catch-up."""
+    shards = cluster.get_status()["shards"]
+    nodes = list_nodes(cluster, WIPED_MACHINE)
+    wiped_ids = {node["id"] for node in nodes}
+    catch_up_seconds = 0.0
+
+    def count_request_ids() -> int:
+        return sum(node["request_id_count"] for node in list_nodes(cluster, WIPED_MACHINE))
+
+    def inject_fault() -> None:
+        nonlocal catch_up_seconds
+        previous_count = count_request_ids()
+        while count_request_ids() == previous_count:  # the first debit marks the end of the preload
+            time.sleep(1)
+        time.sleep(WIPE_DELAY_SECONDS)
+        start_time = time.monotonic()
+        cluster.replace_with_empty_nodes(nodes)
+        while sum(not node["is_recovering"] and node["key_count"] > 0 for node in list_nodes(cluster, WIPED_MACHINE)) < len(nodes):
+            time.sleep(2)
+        catch_up_seconds = time.monotonic() - start_time
+
+    result, summary = run_load(cluster, flags, inject_fault)
+    p99s = [result["shard_reads"][shard["shard"]]["p99_ns"] for shard in shards if shard["leader"] not in wiped_ids]
+    return (
+        f"caught up in {catch_up_seconds:.0f} s; read p99 of the {len(p99s)} shards that kept their leader, "
+        f"median/worst {format_milliseconds(statistics.median(p99s), max(p99s))}; all shards: {summary}"
+    )
+
+
+def run_step(cluster: Cluster, step: str, common_flags: list[str]) -> str:
+    name, _, flag_text = step.partition(":")
+    flags = common_flags + flag_text.split()
+    if name.isdigit():
+        flags += ["--read-rate", name, "--write-rate", str(int(name) // 16)]
+    special_steps = {"idle": measure_idle, "memory": measure_memory, "restart": measure_restart, "wipe": measure_wipe}
+    return f"{name}: {special_steps.get(name, measure_load)(cluster, flags)}"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("system", choices=SYSTEMS)
+    parser.add_argument("steps", nargs="+", metavar="step")
+    parser.add_argument("--flags", default="", help='flags of every load, such as --flags="--keys 1000000"')
+    parser.add_argument("--shards", type=int, default=64)
+    parser.add_argument("--base-port", type=int, default=7000)
+    parser.add_argument("--programs", type=Path, default=Path(__file__).parent.parent / "bin", help="directory of the built programs")
+    arguments = parser.parse_args()
+    is_correct = True
+    with tempfile.TemporaryDirectory(prefix="leasekv-measure-") as directory:
+        cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, arguments.programs.resolve(), Path(directory))
+        try:
+            print(f"{cluster.system}, {cluster.shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
+            for step in arguments.steps:
+                line = run_step(cluster, step, arguments.flags.split())
+                is_correct = is_correct and "VIOLATIONS" not in line and "INCOMPLETE" not in line
+                print(line, flush=True)
+        finally:
+            cluster.stop_servers()
+    return 0 if is_correct else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
