@@ -52,7 +52,8 @@ class Cluster:
     def get_bench_command(self) -> list[str]:
         if self.system == "etcd":
             return [self.get_program("peers"), "etcd-bench", *self.get_shape_flags()]
-        return [self.get_program("leasekv"), "bench", "--address", f"127.0.0.1:{self.base_port}"]
+        security_flags = ["--security-dir", str(self.data_directory / "security")] if self.system == "leasekv-tls" else []
+        return [self.get_program("leasekv"), "bench", "--address", f"127.0.0.1:{self.base_port}", *security_flags]
 
     def start_servers(self) -> float:
         """Returns the seconds until the line that starts with "ready"."""
