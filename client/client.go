@@ -42,7 +42,8 @@ type Options struct {
 	// Addresses holds host:port of one or more nodes. The others are discovered.
 	Addresses []string
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
-	// twice the cluster's election_timeout. The default is 20 s.
+	// twice the cluster's election_timeout. The default is 20 s. It must be less than the cluster's
+	// request_id_retention, or a resent DEBIT or CREDIT could be applied again.
 	RetryTimeout time.Duration
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.

@@ -138,3 +138,15 @@ func TestDebitsApplyOnceAcrossFailovers(t *testing.T) {
 		t.Errorf("expected balance %d, actual %d and error %v", initialBalance-debitCount.Load(), actual, err)
 	}
 }
+
+func TestCopyingNoExpiryDoesNotDeleteTheKey(t *testing.T) {
+	client, ctx := dialCluster(t, testcluster.Start(t, testcluster.Options{})), testcluster.NewContext(t)
+	if err := client.Set(ctx, "key", []byte("value")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := client.SetTTL(ctx, "key", NoExpiry)
+	if actual, _, _ := client.Get(ctx, "key"); string(actual) != "value" {
+		t.Fatalf("expected %q, actual %q", "value", actual)
+	}
+	checkError(t, err, ErrNotExecuted, ErrInvalidArgument)
+}

@@ -168,8 +168,12 @@ func (c *Client) IncrementBy(ctx context.Context, key string, delta int64) (int6
 	return getInteger(c.Execute(ctx, "INCRBY", key, strconv.FormatInt(delta, 10)))
 }
 
-// SetTTL makes key expire after ttl, rounded up to milliseconds (PEXPIRE).
+// SetTTL makes key expire after ttl, rounded up to milliseconds (PEXPIRE). A ttl that is not
+// positive deletes the key, except that NoExpiry is refused.
 func (c *Client) SetTTL(ctx context.Context, key string, ttl time.Duration) (found bool, err error) {
+	if ttl == NoExpiry {
+		return false, newArgumentError("ttl is NoExpiry: use RemoveTTL")
+	}
 	return getBoolean(c.Execute(ctx, "PEXPIRE", key, formatMilliseconds(ttl)))
 }
 

@@ -11,6 +11,12 @@ where two features meet.
 | `recover` ignored the logs of learners | During a membership change it discarded acknowledged writes that only a learner still held. If the voters were all empty it advised `restore`, which refuses a learner with data | The seed is the best log of any member. A learner is promoted in the first layout of the epoch | `TestRecoverFromALearner`, `TestRecoveryPlans` |
 | `restore` took the members from the cluster file or a node's view | Both lag behind the log. The epoch started with an older membership than the nodes' views, which never go back | It follows the logs as `recover` does. Both check the revision again after fencing, and wait on the new members | `TestRestoreKeepsMembersThatTheClusterFileLacks` |
 | The server checked for its removal only when it could not execute a request | A node that `recover` has removed can lead the earlier epoch. It served stale reads until its lease ended, although it knew of its removal | Removal ends lease reads and proposals at once | `TestRemovedLeaderServesNothing` |
+| The client's `GetTTL` returns `NoExpiry`, which `SetTTL` sent as `PEXPIRE 0` | Copying the TTL of a key without expiry deleted the other key | `SetTTL` refuses `NoExpiry` | `TestCopyingNoExpiryDoesNotDeleteTheKey` |
+
+## Not fixed
+
+The client does not know `request_id_retention`, which may be as short as 1 s. With less than its `RetryTimeout` of 20 s,
+a resent debit can be applied twice. The default of 1 h is safe, and the option states the requirement.
 
 ## Suspicions that were wrong
 
@@ -23,4 +29,5 @@ These were settled by reading, not by new tests.
 - **`restore` overwrites a write that arrives after its check.** Every member checks again as it is fenced, and all must
   succeed. The shard may then be stopped with that write in its log, and needs `recover`.
 - **`local` initializes a wiped shard.** It prepares shards only while its marker file exists, which is before any write.
+- **`init` or `local` activates a node whose damaged log looks empty.** Every repair replaces the directory ID.
 - **A failed log write is repeated.** Only a write that the kernel declined to perform, or performed in part, is.
