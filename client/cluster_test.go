@@ -120,7 +120,7 @@ func TestDebitsApplyOnceAcrossFailovers(t *testing.T) {
 		func(leader []topology.Node) error { return cluster.Faults.Kill(ctx, leader) },
 		cluster.Faults.Pause,
 		func(leader []topology.Node) error {
-			return cluster.Faults.Apply(ctx, leader, injector.Isolate(cluster.Topology, leader, fault.DirectionBoth))
+			return cluster.Faults.Apply(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
 		},
 	} {
 		leader := []topology.Node{cluster.WaitForLeader(0)}

@@ -66,7 +66,7 @@ func (s *etcdStore) closeClients() {
 func (s *etcdStore) FindShard(slotIndex int) int { return slot.FindShard(slotIndex, len(s.readers)) }
 
 func (s *etcdStore) selectClient(clients []*clientv3.Client, key []byte) *clientv3.Client {
-	return clients[s.FindShard(slot.Compute(key))]
+	return clients[s.FindShard(slot.ComputeSlot(key))]
 }
 
 func (s *etcdStore) Get(ctx context.Context, key []byte) ([]byte, error) {

@@ -73,7 +73,7 @@ DIR/manifest.json exists.`,
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
 			startTime := time.Now()
-			manifest, err := backup.Create(ctx, options, outputDirectory)
+			manifest, err := backup.CreateBackup(ctx, options, outputDirectory)
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "backed up in %v: %s\n", measureElapsed(startTime), manifest.DescribeContents())
 			}
@@ -97,7 +97,7 @@ DIR/manifest.json exists.`,
 
 func openBackup(command *cobra.Command, directory string) (*backup.Backup, error) {
 	startTime := time.Now()
-	source, err := backup.Open(command.Context(), directory)
+	source, err := backup.OpenBackup(command.Context(), directory)
 	if err == nil {
 		fmt.Fprintf(command.OutOrStdout(), "verified in %v: %s\n", measureElapsed(startTime), source.Manifest.DescribeContents())
 	}

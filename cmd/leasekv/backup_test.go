@@ -27,7 +27,7 @@ func startCheckedLoad(t *testing.T, cluster *testcluster.Cluster) (finish func()
 	options.Addresses, options.Seed, options.ThreadCount = cluster.GetAddresses(), 1, 1
 	options.KeyCount, options.ReadRate, options.WriteRate, options.WarmUp, options.Duration = 1000, 2000, 400, 0, 0
 	ctx := testcluster.NewContext(t)
-	load, err := bench.Prepare(ctx, options)
+	load, err := bench.PrepareLoad(ctx, options)
 	requireNoError(t, err)
 	var group errgroup.Group
 	group.Go(func() error {

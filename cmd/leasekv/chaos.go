@@ -203,7 +203,7 @@ P3, P5 and P6 are reported as not checked. The load writes test keys and does no
 				return err
 			}
 			f.options.OnStart = func() { fmt.Fprintln(command.OutOrStdout(), "ready: the load is running") }
-			return f.recordAndCheck(command, "observe", func(options chaos.Options) error { return chaos.Observe(command.Context(), cluster, options) })
+			return f.recordAndCheck(command, "observe", func(options chaos.Options) error { return chaos.ObserveCluster(command.Context(), cluster, options) })
 		},
 	}
 	f.registerFlags(command.Flags())

@@ -34,7 +34,7 @@ The default names are m1, m2, ... Generate the file once and copy it to every ma
 				}
 				plan.Machines[index] = topology.Machine{Name: cmp.Or(name, plan.Machines[index].Name), Host: host, ListenHost: listenHost}
 			}
-			cluster, err := topology.Generate(plan)
+			cluster, err := topology.GenerateCluster(plan)
 			if err != nil {
 				return err
 			}

@@ -26,7 +26,7 @@ func (f *faultFlags) newIsolateCommand() *cobra.Command {
 	var direction fault.Direction
 	command := f.newInjectionCommand("isolate", "Cut the links between the selected nodes and all other nodes",
 		func(ctx context.Context, target faultTarget) error {
-			return target.Apply(ctx, target.nodes, injector.Isolate(target.client.GetCluster(), target.nodes, direction))
+			return target.Apply(ctx, target.nodes, injector.IsolateNodes(target.client.GetCluster(), target.nodes, direction))
 		})
 	registerDirectionFlag(command, &direction)
 	return command

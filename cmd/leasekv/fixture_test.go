@@ -42,7 +42,7 @@ func findInFile(path, expected string) error {
 
 // startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
 func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, adminClient *admin.Client, stop func() error) {
-	cluster, err := topology.Parse([]byte(requireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
+	cluster, err := topology.ParseCluster([]byte(requireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "127.0.0.1")))
 	requireNoError(t, err)
 	cluster.ID, clusterFile = "fixture", filepath.Join(t.TempDir(), "cluster.toml")

@@ -37,7 +37,7 @@ func (f *clusterFlags) loadClusterFile() (*topology.Cluster, error) {
 	if f.clusterFile == "" && f.dataDirectory == "" {
 		return nil, errors.New("--config FILE or --data-dir DIR is required")
 	}
-	return topology.Load(f.getClusterFile())
+	return topology.LoadCluster(f.getClusterFile())
 }
 
 // loadCluster asks the nodes for newer members, unless the file is the one that leasekv local keeps current.

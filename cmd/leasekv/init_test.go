@@ -27,7 +27,7 @@ func newDeployment(t *testing.T) *deployment {
 	content := requireSuccess(t, "config", "--shards", "2", "--replicas", "3", "--profile", "fast",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 6)), "a=127.0.0.1", "b=localhost", "c=127.0.0.1")
 	requireNoError(t, os.WriteFile(d.clusterFile, []byte(content), 0o600))
-	cluster, err := topology.Load(d.clusterFile)
+	cluster, err := topology.LoadCluster(d.clusterFile)
 	requireNoError(t, err)
 	d.client = admin.NewClient(cluster)
 	return d

@@ -20,7 +20,7 @@ func newNodeCommand() *cobra.Command {
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
 			node.ConfigureRuntime()
-			cluster, err := topology.Load(clusterFile)
+			cluster, err := topology.LoadCluster(clusterFile)
 			if err == nil && membersFile != "" {
 				cluster, err = cluster.MergeMembersFile(membersFile)
 			}

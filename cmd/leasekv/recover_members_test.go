@@ -50,7 +50,7 @@ func TestRecoverRefusesAShardThatStillHasALeader(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	waitUntilHealthy(t, cluster.Admin)
 	// The command reaches one follower. The other nodes run, but not at the admin ports of its file.
-	partial, err := topology.Load(cluster.Directory.GetClusterFile())
+	partial, err := topology.LoadCluster(cluster.Directory.GetClusterFile())
 	requireNoError(t, err)
 	reachable, closedPort := int(cluster.WaitForLeader(0).ID)%len(partial.Nodes), testcluster.ReservePorts(t, 1)
 	for index := range partial.Nodes {

@@ -73,8 +73,8 @@ func GetAllowed() (cpus unix.CPUSet, err error) {
 	return cpus, nil
 }
 
-// Split returns the lowest count CPUs of cpus, and the others.
-func Split(cpus unix.CPUSet, count int) (lowest, others unix.CPUSet) {
+// SplitCPUs returns the lowest count CPUs of cpus, and the others.
+func SplitCPUs(cpus unix.CPUSet, count int) (lowest, others unix.CPUSet) {
 	for cpu := 0; lowest.Count() < count && cpu < maxCPUCount; cpu++ {
 		if cpus.IsSet(cpu) {
 			cpus.Clear(cpu)

@@ -24,7 +24,7 @@ func SplitByRole(cpus unix.CPUSet) (leaderCPUs, followerCPUs unix.CPUSet) {
 	if cpus.Count() == 1 {
 		return cpus, cpus
 	}
-	return Split(cpus, cpus.Count()*2/3)
+	return SplitCPUs(cpus, cpus.Count()*2/3)
 }
 
 // ReserveClientCPUs confines this process, which is about to start nodeCount nodes, to the upper
@@ -35,7 +35,7 @@ func ReserveClientCPUs(nodeCount int) error {
 	if err != nil {
 		return err
 	}
-	_, nodeCPUs := Split(allowed, allowed.Count()/4)
+	_, nodeCPUs := SplitCPUs(allowed, allowed.Count()/4)
 	if !NeedsPlacement(nodeCPUs, nodeCount) {
 		return nil
 	}

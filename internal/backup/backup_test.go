@@ -38,7 +38,7 @@ func encodeShard(t testing.TB, keyCount int, slots slot.Range, logTime raft.LogT
 	defer state.Close()
 	state.AdvanceTime(logTime)
 	for index := range keyCount {
-		if keys := [][]byte{formatKey(index)}; slots.Contains(slot.Compute(keys[0])) {
+		if keys := [][]byte{formatKey(index)}; slots.Contains(slot.ComputeSlot(keys[0])) {
 			for _, command := range []kv.Command{
 				{Op: kv.OpSet, Keys: keys, Values: [][]byte{[]byte("10")}, TTL: getLifetime(index)},
 				{Op: kv.OpDebit, Keys: keys, Amount: 3, RequestID: []byte("id"), Retention: getLifetime(index)},
@@ -78,7 +78,7 @@ func loadState(input io.Reader, state *kv.State) (shardfile.Header, error) {
 
 func TestReshardingKeepsEveryKeyRequestIDAndLifetime(t *testing.T) {
 	const keyCount = 300
-	source, err := Open(t.Context(), writeBackup(t, keyCount, 5))
+	source, err := OpenBackup(t.Context(), writeBackup(t, keyCount, 5))
 	requireNoError(t, err)
 	for _, shardCount := range []int{1, 2, 5, 7, 64} {
 		for shard := range shardCount {
@@ -90,7 +90,7 @@ func TestReshardingKeepsEveryKeyRequestIDAndLifetime(t *testing.T) {
 			}))
 			var indexes []int
 			for index := range keyCount {
-				if slots.Contains(slot.Compute(formatKey(index))) {
+				if slots.Contains(slot.ComputeSlot(formatKey(index))) {
 					indexes = append(indexes, index)
 				}
 			}
@@ -112,7 +112,7 @@ func TestReshardingKeepsEveryKeyRequestIDAndLifetime(t *testing.T) {
 
 func TestEveryDamageToABackupIsFoundOrHarmless(t *testing.T) {
 	directory := writeBackup(t, 4, 1)
-	expected, err := Open(t.Context(), directory)
+	expected, err := OpenBackup(t.Context(), directory)
 	requireNoError(t, err)
 	for _, path := range []string{getShardPath(directory, 0), filepath.Join(directory, manifestName)} {
 		original, err := os.ReadFile(path)
@@ -126,7 +126,7 @@ func TestEveryDamageToABackupIsFoundOrHarmless(t *testing.T) {
 		for _, variant := range variants {
 			requireNoError(t, os.WriteFile(path, variant, fileMode))
 			// JSON has insignificant bytes, such as the last newline and the case of a field name.
-			actual, err := Open(t.Context(), directory)
+			actual, err := OpenBackup(t.Context(), directory)
 			if err == nil && (!strings.HasSuffix(path, ".json") || fmt.Sprint(actual.Manifest) != fmt.Sprint(expected.Manifest)) {
 				t.Fatalf("%s: expected an error for %q", path, variant)
 			}
@@ -151,7 +151,7 @@ func TestInvalidBackupsNameTheCause(t *testing.T) {
 	} {
 		directory := writeBackup(t, 20, 2)
 		requireNoError(t, damage(directory))
-		if _, actual := Open(t.Context(), directory); !strings.Contains(fmt.Sprint(actual), expected) {
+		if _, actual := OpenBackup(t.Context(), directory); !strings.Contains(fmt.Sprint(actual), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
 	}
@@ -190,7 +190,7 @@ func FuzzShardFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var framed bytes.Buffer
 		source := bytes.NewReader(data)
-		requireNoError(t, shardfile.Write(&framed, shardfile.Header{}, func() ([]byte, error) {
+		requireNoError(t, shardfile.WriteChunks(&framed, shardfile.Header{}, func() ([]byte, error) {
 			chunk := make([]byte, min(len(data), shardfile.MaxChunkSize))
 			size, err := source.Read(chunk)
 			return chunk[:size], err

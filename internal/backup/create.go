@@ -36,9 +36,9 @@ func (o Options) reportCopy() {
 	}
 }
 
-// Create writes a backup to directory, which must be new or empty. After an error it removes
+// CreateBackup writes a backup to directory, which must be new or empty. After an error it removes
 // what it has written. If the process is killed, the directory has no manifest.
-func Create(ctx context.Context, options Options, directory string) (*Manifest, error) {
+func CreateBackup(ctx context.Context, options Options, directory string) (*Manifest, error) {
 	cluster := options.Client.GetCluster()
 	manifest := &Manifest{
 		FormatVersion: formatVersion, ClusterID: cluster.ID, StartTime: time.Now().UTC().Truncate(time.Second),

@@ -161,7 +161,7 @@ func writeState(output io.Writer, state *kv.State, header shardfile.Header) erro
 	defer snapshot.Close()
 	var chunk []byte
 	isLast := false
-	return shardfile.Write(output, header, func() ([]byte, error) {
+	return shardfile.WriteChunks(output, header, func() ([]byte, error) {
 		if isLast {
 			return nil, io.EOF
 		}

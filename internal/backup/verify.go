@@ -17,14 +17,14 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
 
-// Backup is a directory that has passed Open.
+// Backup is a directory that has passed OpenBackup.
 type Backup struct {
 	Directory string
 	Manifest  *Manifest
 }
 
-// Open verifies every byte of the backup in directory, and decodes every record.
-func Open(ctx context.Context, directory string) (*Backup, error) {
+// OpenBackup verifies every byte of the backup in directory, and decodes every record.
+func OpenBackup(ctx context.Context, directory string) (*Backup, error) {
 	manifest, err := loadManifest(directory)
 	if err != nil {
 		return nil, err

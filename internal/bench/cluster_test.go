@@ -39,7 +39,7 @@ func TestLoadOutlastsKilledLeader(t *testing.T) {
 	options.Addresses, options.Seed, options.ThreadCount = cluster.GetAddresses(), 1, 1
 	options.KeyCount, options.ReadRate, options.WriteRate, options.WarmUp, options.Duration = 500, 4000, 400, 0, 0
 	ctx := testcluster.NewContext(t)
-	load, err := bench.Prepare(ctx, options)
+	load, err := bench.PrepareLoad(ctx, options)
 	if err != nil {
 		t.Fatal(err)
 	}

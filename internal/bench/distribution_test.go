@@ -26,7 +26,7 @@ func TestKeysAreDistinctAndInTheirSlots(t *testing.T) {
 		for row := range keys.countRows(column) {
 			var name keyName
 			keys.formatName(&name, keys.getKey(column, row))
-			if actual := slot.Compute(name[:]); actual != expected || slices.Contains(name[:], 0) {
+			if actual := slot.ComputeSlot(name[:]); actual != expected || slices.Contains(name[:], 0) {
 				t.Fatalf("key %q: expected text in slot %d, actual slot %d", name, expected, actual)
 			}
 			names[name] = true

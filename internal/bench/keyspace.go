@@ -41,7 +41,7 @@ var getSuffixes = sync.OnceValue(func() *[slot.Count][keySuffixSize]byte {
 	var suffixes [slot.Count][keySuffixSize]byte
 	for code := 1<<(6*keySuffixSize) - 1; code >= 0; code-- {
 		suffix := [keySuffixSize]byte{keyAlphabet[code>>12], keyAlphabet[code>>6&63], keyAlphabet[code&63]}
-		suffixes[slot.Compute(suffix[:])] = suffix
+		suffixes[slot.ComputeSlot(suffix[:])] = suffix
 	}
 	return &suffixes
 })
@@ -95,6 +95,6 @@ func (k *keyspace) formatName(name *keyName, key keyID) {
 		name[index] = keyAlphabet[row&31]
 		row >>= 5
 	}
-	suffix := &k.suffixes[slot.Compute(name[:])^k.slots[k.getColumn(key)]]
+	suffix := &k.suffixes[slot.ComputeSlot(name[:])^k.slots[k.getColumn(key)]]
 	copy(name[keySize-keySuffixSize:], suffix[:])
 }

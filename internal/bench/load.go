@@ -45,8 +45,8 @@ type Load struct {
 	endTime   atomic.Int64 // from startTime; no later request is generated
 }
 
-// Prepare connects to the cluster and creates the keys that are missing. The caller must close the Load.
-func Prepare(ctx context.Context, options Options) (*Load, error) {
+// PrepareLoad connects to the cluster and creates the keys that are missing. The caller must close the Load.
+func PrepareLoad(ctx context.Context, options Options) (*Load, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}

@@ -146,7 +146,7 @@ func TestOneShardWithoutPipelining(t *testing.T) {
 	runCleanLoad(t, options)
 	mock.inspectState(func() {
 		for key := range mock.values {
-			if actual := slot.FindShard(slot.Compute([]byte(key)), 4); actual != options.Shard {
+			if actual := slot.FindShard(slot.ComputeSlot([]byte(key)), 4); actual != options.Shard {
 				t.Fatalf("key %q: expected shard %d, actual %d", key, options.Shard, actual)
 			}
 		}
@@ -215,7 +215,7 @@ func TestStopCompletesChecksAndCancelAbandonsThem(t *testing.T) {
 				return nil
 			})), driver)
 			options.Duration = 0
-			load, err := Prepare(ctx, options)
+			load, err := PrepareLoad(ctx, options)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -258,7 +258,7 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 }
 
 func prepareAndRun(ctx context.Context, options Options) (*Result, error) {
-	load, err := Prepare(ctx, options)
+	load, err := PrepareLoad(ctx, options)
 	if err != nil {
 		return nil, err
 	}

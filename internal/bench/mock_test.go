@@ -125,7 +125,7 @@ func (m *mockCluster) routeRequest(request mockRequest) []byte {
 	case name == "COMMAND":
 		return []byte("*1\r\n*-1\r\n")
 	}
-	keySlot := slot.Compute([]byte(request.arguments[1]))
+	keySlot := slot.ComputeSlot([]byte(request.arguments[1]))
 	if leader := m.leaders[slot.FindShard(keySlot, len(m.leaders))]; leader != request.node {
 		return fmt.Appendf(nil, "-MOVED %d %s\r\n", keySlot, m.addresses[leader])
 	}
@@ -160,7 +160,7 @@ func (m *mockCluster) executeRequest(request mockRequest) []byte {
 	case name == "MGET":
 		reply := resp.AppendArrayHeader(nil, len(arguments))
 		for _, other := range arguments {
-			if slot.Compute([]byte(other)) != slot.Compute([]byte(key)) {
+			if slot.ComputeSlot([]byte(other)) != slot.ComputeSlot([]byte(key)) {
 				return resp.AppendError(nil, "CROSSSLOT keys of different slots")
 			}
 			reply = appendMockValue(reply, m.values, other)

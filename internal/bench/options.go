@@ -1,6 +1,6 @@
 // Package bench generates an open-loop load on a cluster, measures it and checks every answer.
 //
-// Prepare connects and preloads, Load.Run sends the load and reads the written keys back, and the
+// PrepareLoad connects and preloads, Load.Run sends the load and reads the written keys back, and the
 // Result holds latencies, read gaps and violations. docs/bench.md describes the method.
 package bench
 

@@ -62,7 +62,7 @@ func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay tim
 	}
 	c.directory = supervisor.Directory(filepath.Join(c.rootDirectory, "cluster"))
 	if err = c.initializeCluster(ctx); err == nil {
-		c.topology, err = topology.Load(c.directory.GetClusterFile())
+		c.topology, err = topology.LoadCluster(c.directory.GetClusterFile())
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.close())

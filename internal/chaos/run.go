@@ -59,7 +59,7 @@ func (o *Options) ValidateScenarioOptions() error {
 			return fmt.Errorf("event %q must be one of %v", event, ListFailoverEvents())
 		}
 	}
-	_, err := topology.Generate(topology.Plan{ShardCount: o.ShardCount, ReplicaCount: o.ReplicaCount, Profile: o.Profile, ReadMode: o.ReadMode})
+	_, err := topology.GenerateCluster(topology.Plan{ShardCount: o.ShardCount, ReplicaCount: o.ReplicaCount, Profile: o.Profile, ReadMode: o.ReadMode})
 	return err
 }
 
@@ -102,9 +102,9 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	})
 }
 
-// Observe runs the checking load on a cluster whose faults are injected by other means, until
+// ObserveCluster runs the checking load on a cluster whose faults are injected by other means, until
 // options.Duration has passed (unless it is 0) or ctx ends. The faults must be over by then.
-func Observe(ctx context.Context, cluster *topology.Cluster, options Options) error {
+func ObserveCluster(ctx context.Context, cluster *topology.Cluster, options Options) error {
 	s := newSession("observe", cluster, options)
 	s.run.IsExternal = true
 	return s.recordHistory(ctx, func() error {
@@ -171,7 +171,7 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	loadOptions := s.getLoadOptions()
 	loadOptions.GetCredentials = admin.GetCredentialSource(s.cluster)
 	s.options.Logger.Info("creating the keys of the background load", "keys", loadOptions.KeyCount)
-	if s.load, err = bench.Prepare(ctx, loadOptions); err != nil {
+	if s.load, err = bench.PrepareLoad(ctx, loadOptions); err != nil {
 		return err
 	}
 	defer s.load.Close()

@@ -114,7 +114,7 @@ func (d *demo) waitUntilReady(ctx context.Context, process *supervisor.Process) 
 	if err := process.WaitUntilReady(ctx); err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
-	cluster, err := topology.Load(d.directory.GetClusterFile())
+	cluster, err := topology.LoadCluster(d.directory.GetClusterFile())
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (d *demo) runLoad(ctx context.Context) error {
 		d.display.ShowProgress(progress)
 	}
 	d.printStep("Loading %s cardholders", console.FormatCount(int64(options.KeyCount)))
-	load, err := bench.Prepare(ctx, options)
+	load, err := bench.PrepareLoad(ctx, options)
 	if err != nil {
 		return err
 	}

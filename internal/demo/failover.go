@@ -43,7 +43,7 @@ func (d *demo) cutOffLeader(ctx context.Context, startTime time.Time, cutTime ti
 	d.printStep("Cutting off node %d, the leader of shard %d, from its peers; clients can still reach it", leader.ID, faultShard)
 	faults, isolated := injector.New(d.admin, d.directory), []topology.Node{leader}
 	times := &failover{cutTime: time.Since(startTime)}
-	if err := faults.Apply(ctx, isolated, injector.Isolate(d.admin.GetCluster(), isolated, fault.DirectionBoth)); err != nil {
+	if err := faults.Apply(ctx, isolated, injector.IsolateNodes(d.admin.GetCluster(), isolated, fault.DirectionBoth)); err != nil {
 		return nil, fmt.Errorf("cut off node %d: %w", leader.ID, err)
 	}
 	var successor topology.Node

@@ -65,6 +65,6 @@ func (s Size) splitCPUs() (loadCPUs, clusterCPUs unix.CPUSet, err error) {
 	if err != nil || s.ThreadCount == 1 || clusterCPUs.Count() < loadCPUDivisor*s.ThreadCount {
 		return clusterCPUs, clusterCPUs, err
 	}
-	loadCPUs, clusterCPUs = affinity.Split(clusterCPUs, s.ThreadCount)
+	loadCPUs, clusterCPUs = affinity.SplitCPUs(clusterCPUs, s.ThreadCount)
 	return loadCPUs, clusterCPUs, nil
 }

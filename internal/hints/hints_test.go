@@ -34,7 +34,7 @@ type network struct {
 }
 
 func newNetwork(t *testing.T, shardCount, replicaCount int) *network {
-	cluster, err := topology.Generate(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount})
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount})
 	if err != nil {
 		t.Fatal(err)
 	}

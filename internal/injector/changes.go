@@ -15,9 +15,9 @@ func AddLinkRule(rule fault.LinkRule) Change {
 	return func(settings *fault.Settings) { settings.Links = append(settings.Links, rule) }
 }
 
-// Isolate cuts the links between nodes and the rest of cluster. Links among nodes stay intact,
+// IsolateNodes cuts the links between nodes and the rest of cluster. Links among nodes stay intact,
 // as they do when a machine is disconnected.
-func Isolate(cluster *topology.Cluster, nodes []topology.Node, direction fault.Direction) Change {
+func IsolateNodes(cluster *topology.Cluster, nodes []topology.Node, direction fault.Direction) Change {
 	isolated := GetNodeIDs(nodes)
 	others := slices.DeleteFunc(GetNodeIDs(cluster.Nodes), func(id raft.NodeID) bool { return slices.Contains(isolated, id) })
 	if len(nodes) == 1 {

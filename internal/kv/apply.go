@@ -194,7 +194,7 @@ func (s *State) executeRequest(command *Command) Result {
 		}
 		return first.getResult()
 	}
-	current.slot = uint16(slot.Compute(key))
+	current.slot = uint16(slot.ComputeSlot(key))
 	current.outcome, current.remaining = s.changeBalance(key, current.change)
 	granularity := max(1, command.Retention/cohortsPerRetention)
 	s.requests.add(&current, computeExpiry(s.keys.now, command.Retention, granularity))

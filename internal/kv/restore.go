@@ -48,7 +48,7 @@ func (r *Record) GetSlot() int {
 	if r.Kind == RecordRequest {
 		return int(r.request.slot)
 	}
-	return slot.Compute(r.Key)
+	return slot.ComputeSlot(r.Key)
 }
 
 // DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error.

@@ -322,7 +322,7 @@ func TestRecordsCanBeRedistributedBySlot(t *testing.T) {
 	}
 	for number := range keyCount {
 		key := formatKey(number)
-		shard := shards[slot.FindShard(slot.Compute([]byte(key)), shardCount)]
+		shard := shards[slot.FindShard(slot.ComputeSlot([]byte(key)), shardCount)]
 		checkResult(t, newApproval(7), applyCommand(t, shard, newDebit(key, 3, "id")))
 		checkValue(t, shard, key, "7")
 		actual, _ := shard.GetTTL([]byte(key))

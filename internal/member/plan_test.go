@@ -18,7 +18,7 @@ func checkError(t *testing.T, err error) {
 }
 
 func generateCluster(t *testing.T, shardCount int) *topology.Cluster {
-	cluster, err := topology.Generate(topology.Plan{ShardCount: shardCount})
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: shardCount})
 	checkError(t, err)
 	return cluster
 }

@@ -56,7 +56,7 @@ func TestBrowserShowsClusterWithDeadNode(t *testing.T) {
 
 func TestBrowserRefreshesEscapesTextAndReportsOutage(t *testing.T) {
 	const markup = `"><img src=x><script>document.title=1</script>`
-	cluster, err := topology.Generate(topology.Plan{})
+	cluster, err := topology.GenerateCluster(topology.Plan{})
 	requireNoError(t, err)
 	routes := http.NewServeMux()
 	// The real handler serves only the script and the style sheet here, so it contacts no node.

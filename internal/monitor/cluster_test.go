@@ -136,7 +136,7 @@ func TestNodeWithoutLeaderIsLiveButNotReady(t *testing.T) {
 	follower := findFollower(cluster)
 	nodes, url := []topology.Node{follower}, "http://"+follower.GetAdminAddress()
 	waitForResponse(t, url+"/readyz", http.StatusOK, "ready")
-	requireNoError(t, cluster.Faults.Apply(testcluster.NewContext(t), nodes, injector.Isolate(cluster.Topology, nodes, fault.DirectionBoth)))
+	requireNoError(t, cluster.Faults.Apply(testcluster.NewContext(t), nodes, injector.IsolateNodes(cluster.Topology, nodes, fault.DirectionBoth)))
 	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "not ready: no leader")
 	waitForResponse(t, url+"/livez", http.StatusOK, "live")
 }

@@ -53,7 +53,7 @@ func (b adminBackend) ExportSnapshot(index raft.Index, output io.Writer) error {
 	}
 	defer reader.Close()
 	var chunk []byte
-	return shardfile.Write(output, shardfile.Header{Index: index, LogTime: reader.GetMetadata().Time}, func() (_ []byte, err error) {
+	return shardfile.WriteChunks(output, shardfile.Header{Index: index, LogTime: reader.GetMetadata().Time}, func() (_ []byte, err error) {
 		chunk, err = reader.ReadChunk(chunk)
 		return chunk, err
 	})

@@ -40,7 +40,7 @@ type testCluster struct {
 
 func newCluster(t *testing.T, shardCount int, timing raft.Timing, enableFaults bool) *testCluster {
 	const replicaCount = 3
-	cluster, err := topology.Generate(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount, BasePort: testcluster.ReservePorts(t, shardCount*replicaCount)})
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount, BasePort: testcluster.ReservePorts(t, shardCount*replicaCount)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -37,7 +37,7 @@ func TestParseTableGivesEverySlotAProbeKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	for expected, shard := range table.Shards {
-		if actual := slot.Compute([]byte(shard.ProbeKey)); actual != expected {
+		if actual := slot.ComputeSlot([]byte(shard.ProbeKey)); actual != expected {
 			t.Fatalf("slot of probe key: expected %d, actual %d", expected, actual)
 		}
 	}

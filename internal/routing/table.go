@@ -96,7 +96,7 @@ func (t *Table) assignProbeKeys() {
 }
 
 // FindShard returns the index in Shards of the shard that holds key.
-func (t *Table) FindShard(key []byte) int { return t.FindShardBySlot(slot.Compute(key)) }
+func (t *Table) FindShard(key []byte) int { return t.FindShardBySlot(slot.ComputeSlot(key)) }
 
 // FindShardBySlot returns the index in Shards of the shard that holds slotNumber.
 func (t *Table) FindShardBySlot(slotNumber int) int { return int(t.shardIndexes[slotNumber]) }

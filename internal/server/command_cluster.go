@@ -152,7 +152,7 @@ func answerClusterInfo(c *connection, output []byte, _ [][]byte) ([]byte, error)
 }
 
 func answerKeySlot(_ *connection, output []byte, arguments [][]byte) ([]byte, error) {
-	return resp.AppendInteger(output, int64(slot.Compute(arguments[2]))), nil
+	return resp.AppendInteger(output, int64(slot.ComputeSlot(arguments[2]))), nil
 }
 
 func answerNodeName(c *connection, output []byte, _ [][]byte) ([]byte, error) {

@@ -96,7 +96,7 @@ func (s *Server) findSlot(keys [][]byte) (int, error) {
 		if len(key) > kv.MaxKeySize {
 			return 0, fmt.Errorf("%w: key has %d bytes, the maximum key size is %d", resp.ErrLimit, len(key), kv.MaxKeySize)
 		}
-		keySlot := slot.Compute(key)
+		keySlot := slot.ComputeSlot(key)
 		if index > 0 && keySlot != sharedSlot {
 			return 0, errCrossSlot
 		}

@@ -66,7 +66,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 }
 
 func (s *Server) ownsKey(key []byte) bool {
-	return len(key) <= kv.MaxKeySize && s.slots.Contains(slot.Compute(key))
+	return len(key) <= kv.MaxKeySize && s.slots.Contains(slot.ComputeSlot(key))
 }
 
 func appendValue(output []byte, version resp.Version, value []byte, found bool) []byte {

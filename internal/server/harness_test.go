@@ -110,7 +110,7 @@ type harness struct {
 }
 
 func startHarness(t testing.TB, configure ...func(*Options)) *harness {
-	cluster, err := topology.Generate(topology.Plan{ShardCount: 2, ReplicaCount: 3})
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 2, ReplicaCount: 3})
 	checkError(t, err)
 	cluster.RequestTimeout = time.Hour
 	h := &harness{t: t, replica: &fakeReplica{state: kv.NewSeededState(1), route: replica.Route{Leader: selfID, Term: 1}, hasLease: true}}

@@ -18,9 +18,9 @@ var crcTable = func() (table [256]uint16) {
 	return table
 }()
 
-// Compute returns the slot of key. If the first "{" is followed by a "}" and the hash tag
+// ComputeSlot returns the slot of key. If the first "{" is followed by a "}" and the hash tag
 // between them is not empty, only the tag is hashed.
-func Compute(key []byte) int {
+func ComputeSlot(key []byte) int {
 	if start := bytes.IndexByte(key, '{'); start >= 0 {
 		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
 			key = key[start+1 : start+1+length]

@@ -5,16 +5,16 @@ import "testing"
 func TestComputeMatchesRedis(t *testing.T) {
 	// The expected values are replies of CLUSTER KEYSLOT on a Redis server.
 	for key, expected := range map[string]int{"": 0, "123456789": 12739, "foo": 12182, "bar": 5061, "a{foo}{bar}": 12182} {
-		if actual := Compute([]byte(key)); actual != expected {
+		if actual := ComputeSlot([]byte(key)); actual != expected {
 			t.Errorf("key %q: expected slot %d, actual %d", key, expected, actual)
 		}
 	}
 }
 
 func TestComputeIgnoresIncompleteHashTags(t *testing.T) {
-	tagSlot := Compute([]byte("foo"))
+	tagSlot := ComputeSlot([]byte("foo"))
 	for _, key := range []string{"{}{foo}", "{foo", "foo}", "{{foo}}"} {
-		if actual := Compute([]byte(key)); actual == tagSlot {
+		if actual := ComputeSlot([]byte(key)); actual == tagSlot {
 			t.Errorf("key %q: expected a slot other than %d", key, tagSlot)
 		}
 	}

@@ -31,7 +31,7 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 	}
 	defer s.lock.Close()
 	s.clusterFile = s.Directory.GetClusterFile()
-	cluster, err := topology.Load(s.clusterFile)
+	cluster, err := topology.LoadCluster(s.clusterFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		cluster, err = s.createCluster(plan)
 	} else if err == nil {
@@ -68,7 +68,7 @@ func (s *supervisor) createCluster(plan topology.Plan) (*topology.Cluster, error
 	if err := s.Directory.checkEntries(uninitializedEntryPattern); err != nil {
 		return nil, fmt.Errorf("%w but no %s", err, clusterFileName)
 	}
-	cluster, err := topology.Generate(plan)
+	cluster, err := topology.GenerateCluster(plan)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ type supervisor struct {
 // RunMachine runs the nodes of the named machine until ctx is done. It is ready once each of
 // them has loaded its data. It never initializes a shard.
 func RunMachine(ctx context.Context, options Options, clusterFile, machineName string) error {
-	cluster, err := topology.Load(clusterFile)
+	cluster, err := topology.LoadCluster(clusterFile)
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Cleanup(c.logNodeOutput)
 	c.Reopen()
 	var err error
-	if c.Topology, err = topology.Load(c.Directory.GetClusterFile()); err != nil {
+	if c.Topology, err = topology.LoadCluster(c.Directory.GetClusterFile()); err != nil {
 		t.Fatal(err)
 	}
 	c.Admin = admin.NewClient(c.Topology)

@@ -62,7 +62,7 @@ heartbeat_interval = "%v"
 # Adding a machine moves no node: only the [[shard]] tables assign nodes to machines.
 `
 
-// Format returns the commented cluster file from which Parse returns an equal cluster.
+// Format returns the commented cluster file from which ParseCluster returns an equal cluster.
 // Validated names and hosts are ASCII without escapes, so Go's quoting is valid TOML.
 func (c *Cluster) Format() []byte {
 	data := fmt.Appendf(nil, settingsTemplate, formatVersion, c.ID, c.ShardCount, c.ReplicaCount,

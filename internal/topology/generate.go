@@ -67,7 +67,7 @@ func FindProfile(name string) (raft.Timing, error) {
 	return raft.Timing{}, fmt.Errorf("profile %q must be %q or %q", name, ProfileDefault, ProfileFast)
 }
 
-// Plan is the input of Generate. A zero field selects its default.
+// Plan is the input of GenerateCluster. A zero field selects its default.
 type Plan struct {
 	ShardCount   int
 	ReplicaCount int
@@ -95,10 +95,10 @@ func NewLocalMachines(count int) []Machine {
 	return machines
 }
 
-// Generate returns a cluster with a random ID. The node at index i has ID i+1 and the ports
+// GenerateCluster returns a cluster with a random ID. The node at index i has ID i+1 and the ports
 // BasePort+i (client), BasePort+nodeCount+i (peer) and BasePort+2*nodeCount+i (admin).
 // The monitor ports follow.
-func Generate(plan Plan) (*Cluster, error) {
+func GenerateCluster(plan Plan) (*Cluster, error) {
 	plan.ShardCount = cmp.Or(plan.ShardCount, DefaultShardCount)
 	plan.ReplicaCount = cmp.Or(plan.ReplicaCount, DefaultReplicaCount)
 	plan.BasePort = cmp.Or(plan.BasePort, DefaultBasePort)

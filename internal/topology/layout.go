@@ -140,7 +140,7 @@ func (c *Cluster) checkAlone(layout Layout) error {
 	alone, shard := *c, layout.Shard
 	alone.ShardCount, alone.Machines, alone.Nodes = 1, nil, nil
 	alone.Revisions, alone.PreferredLeaders, layout.Shard = make([]Revision, 1), make([]raft.NodeID, 1), 0
-	_, err := Parse(alone.Merge(layout).Format())
+	_, err := ParseCluster(alone.Merge(layout).Format())
 	if invalid, ok := errors.AsType[*valueError](err); ok {
 		// The line and the path are those of a file that nobody sees.
 		return fmt.Errorf("shard %d: %s = %#v: %s", shard, invalid.key[strings.LastIndex(invalid.key, ".")+1:], invalid.value, invalid.problem)

@@ -12,7 +12,7 @@ import (
 
 // newChangedLayout returns a cluster, and a layout of its shard 1 with a drained node and a learner.
 func newChangedLayout(t testing.TB) (*Cluster, Layout) {
-	cluster, err := Generate(Plan{ShardCount: 3, ReplicaCount: 3})
+	cluster, err := GenerateCluster(Plan{ShardCount: 3, ReplicaCount: 3})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +37,7 @@ func TestLayoutSurvivesTheLogAndBothFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if actual, err := Load(clusterFile); !reflect.DeepEqual(actual, expected) {
+	if actual, err := LoadCluster(clusterFile); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("expected %+v, actual %+v and error %v", expected, actual, err)
 	}
 	if actual, err := first.MergeMembersFile(membersFile); !reflect.DeepEqual(actual, expected) {

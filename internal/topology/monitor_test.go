@@ -7,7 +7,7 @@ import (
 )
 
 func TestMachinesOnOneHostTakeConsecutiveMonitorPorts(t *testing.T) {
-	cluster, err := Generate(Plan{ShardCount: 1, ReplicaCount: 4, AllowInsecure: true, Machines: []Machine{
+	cluster, err := GenerateCluster(Plan{ShardCount: 1, ReplicaCount: 4, AllowInsecure: true, Machines: []Machine{
 		{Name: "a", Host: "127.0.0.1"}, {Name: "b", Host: "192.0.2.1"}, {Name: "c", Host: "localhost"}, {Name: "d", Host: "192.0.2.2"},
 	}})
 	if err != nil {
@@ -20,7 +20,7 @@ func TestMachinesOnOneHostTakeConsecutiveMonitorPorts(t *testing.T) {
 	}
 	for port, expected := range map[int]string{7000: "node 1 already uses", 65535: "exceeds 65535", -1: "must be between", 0: "<nil>"} {
 		cluster.MonitorPort = port
-		if _, err := Parse(cluster.Format()); !strings.Contains(fmt.Sprint(err), expected) {
+		if _, err := ParseCluster(cluster.Format()); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("monitor_port %d: expected %q, actual %v", port, expected, err)
 		}
 	}

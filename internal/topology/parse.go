@@ -17,8 +17,8 @@ import (
 // MaxFileSize bounds a cluster file, in bytes.
 const MaxFileSize = 16 << 20
 
-// Load reads and validates the cluster file at path.
-func Load(path string) (*Cluster, error) {
+// LoadCluster reads and validates the cluster file at path.
+func LoadCluster(path string) (*Cluster, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
@@ -28,7 +28,7 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
 	}
-	cluster, err := Parse(data)
+	cluster, err := ParseCluster(data)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
 	}
@@ -38,8 +38,8 @@ func Load(path string) (*Cluster, error) {
 	return cluster, err
 }
 
-// Parse validates the content of a cluster file. An error names the line, the key and the value.
-func Parse(data []byte) (*Cluster, error) {
+// ParseCluster validates the content of a cluster file. An error names the line, the key and the value.
+func ParseCluster(data []byte) (*Cluster, error) {
 	if len(data) > MaxFileSize {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", MaxFileSize)
 	}

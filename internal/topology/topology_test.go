@@ -13,7 +13,7 @@ import (
 
 func generateCluster(t testing.TB, plan Plan) *Cluster {
 	t.Helper()
-	cluster, err := Generate(plan)
+	cluster, err := GenerateCluster(plan)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func TestParseReversesFormat(t *testing.T) {
 		"CRLF":  bytes.ReplaceAll(clean, []byte("\n"), []byte("\r\n")),
 		"BOM":   append([]byte("\ufeff"), clean...),
 	} {
-		actual, err := Parse(data)
+		actual, err := ParseCluster(data)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
@@ -43,7 +43,7 @@ func TestParseReversesFormat(t *testing.T) {
 
 func TestAddedMachineMovesNoNode(t *testing.T) {
 	expected := generateCluster(t, Plan{ShardCount: 8, ReplicaCount: 3})
-	actual, err := Parse(append(expected.Format(), "[[machine]]\nname = \"m4\"\nhost = \"127.0.0.1\"\n"...))
+	actual, err := ParseCluster(append(expected.Format(), "[[machine]]\nname = \"m4\"\nhost = \"127.0.0.1\"\n"...))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +80,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 	} {
 		before, after, _ := strings.Cut(clean, test.original)
 		expectedLine := fmt.Sprintf("line %d: ", 1+strings.Count(before, "\n"))
-		_, err := Parse([]byte(before + test.replacement + after))
+		_, err := ParseCluster([]byte(before + test.replacement + after))
 		if actual := fmt.Sprint(err); !strings.HasPrefix(actual, expectedLine) || !strings.Contains(actual, test.expected) {
 			t.Errorf("%s: expected %q and %q, actual %q", test.replacement, expectedLine, test.expected, actual)
 		}
@@ -126,7 +126,7 @@ func TestGenerateRejectsInvalidPlans(t *testing.T) {
 		`profile "slow"`:   {ShardCount: 1, ReplicaCount: 1, Profile: "slow"},
 		`machine "m2"`:     {ShardCount: 1, ReplicaCount: 1, LeaderMachine: "m2"},
 	} {
-		if _, actual := Generate(plan); !strings.Contains(fmt.Sprint(actual), expected) {
+		if _, actual := GenerateCluster(plan); !strings.Contains(fmt.Sprint(actual), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
 	}
@@ -135,11 +135,11 @@ func TestGenerateRejectsInvalidPlans(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(generateCluster(f, Plan{ShardCount: 2, ReplicaCount: 2}).Format())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		expected, err := Parse(data)
+		expected, err := ParseCluster(data)
 		if err != nil {
 			return
 		}
-		actual, err := Parse(expected.Format())
+		actual, err := ParseCluster(expected.Format())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -68,7 +68,7 @@ func (c *Cluster) SaveMembersFile(path string) error {
 // UpdateClusterFile merges the layouts of c into the cluster file at path. It keeps the file's
 // settings, and writes nothing if the file is current.
 func (c *Cluster) UpdateClusterFile(path string) error {
-	stored, err := Load(path)
+	stored, err := LoadCluster(path)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (c *Cluster) UpdateClusterFile(path string) error {
 		return err
 	}
 	data := merged.Format()
-	if _, err := Parse(data); err != nil {
+	if _, err := ParseCluster(data); err != nil {
 		return fmt.Errorf("the settings of %s do not permit the current members: %w", path, err)
 	}
 	return replaceFile(path, data)

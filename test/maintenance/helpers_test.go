@@ -56,7 +56,7 @@ func startLoad(t *testing.T, cluster *topology.Cluster) (finish func()) {
 	options.Addresses, options.Driver, options.Seed = []string{cluster.Nodes[0].GetClientAddress()}, bench.DriverClient, 1
 	options.ReadRate, options.WriteRate, options.KeyCount, options.ValueSize = 1000, 500, 2000, 32
 	options.ThreadCount, options.Duration, options.WarmUp = 1, 0, 0
-	load, err := bench.Prepare(t.Context(), options)
+	load, err := bench.PrepareLoad(t.Context(), options)
 	checkError(t, err)
 	var result *bench.Result
 	done := make(chan struct{})
@@ -141,7 +141,7 @@ func startMachines(t *testing.T, shardCount int, usesTLS bool) (clusterFile stri
 
 func loadCluster(t *testing.T, clusterFile string) *topology.Cluster {
 	t.Helper()
-	cluster, err := topology.Load(clusterFile)
+	cluster, err := topology.LoadCluster(clusterFile)
 	checkError(t, err)
 	return cluster
 }

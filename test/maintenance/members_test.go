@@ -70,7 +70,7 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 // expectRemovedNodeRedirects starts a node of the first cluster again. It knows only a membership of
 // its own log, and must learn the rest from those members.
 func expectRemovedNodeRedirects(t *testing.T, first *topology.Cluster, firstFile string, client *admin.Client, key string) {
-	keySlot := slot.Compute([]byte(key))
+	keySlot := slot.ComputeSlot([]byte(key))
 	removed := first.GetMachineNodes("m3")[slot.FindShard(keySlot, first.ShardCount)]
 	leader, err := client.WaitForLeader(testcluster.NewContext(t), removed.Shard)
 	checkError(t, err)

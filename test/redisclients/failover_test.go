@@ -15,7 +15,7 @@ func TestClientLeavesACutOffLeader(t *testing.T) {
 	client := newClusterClient(t, cluster, 3)
 	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "old")) })
 	oldLeader := []topology.Node{cluster.WaitForLeader(0)}
-	checkError(t, cluster.Faults.Apply(ctx, oldLeader, injector.Isolate(cluster.Topology, oldLeader, fault.DirectionBoth)))
+	checkError(t, cluster.Faults.Apply(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, fault.DirectionBoth)))
 	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "new")) })
 
 	direct := newNodeClient(t, oldLeader[0])

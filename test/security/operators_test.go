@@ -86,7 +86,7 @@ func TestRotationFailsNoRequest(t *testing.T) {
 		options.KeyCount, options.ReadRate, options.WriteRate, options.WarmUp, options.Duration = 500, 2000, 200, 0, 0
 		// The application receives a new secret only after the nodes have loaded it.
 		options.GetCredentials = credentials.NewFileSource(c.files.GetAuthorityFile(), "writer", c.deploySecret("writer"))
-		load, err := bench.Prepare(ctx, options)
+		load, err := bench.PrepareLoad(ctx, options)
 		checkError(t, err)
 		defer load.Close()
 		loads = append(loads, load)
@@ -187,7 +187,7 @@ func TestMachinesRunWithOnlyTheirOwnFiles(t *testing.T) {
 	clusterFile := filepath.Join(t.TempDir(), "cluster.toml")
 	checkError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
 	runCommand("certs", "--config", clusterFile)
-	cluster, err := topology.Load(clusterFile)
+	cluster, err := topology.LoadCluster(clusterFile)
 	checkError(t, err)
 	files := admin.GetSecurityDirectory(cluster)
 	startMachine := func(name string, arguments ...string) {

@@ -111,7 +111,7 @@ func TestFailover(t *testing.T) {
 			return cluster.Faults.KillAndHold(ctx, leader)
 		},
 		"cut off": func(ctx context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
-			return cluster.Faults.Apply(ctx, leader, injector.Isolate(cluster.Topology, leader, fault.DirectionBoth))
+			return cluster.Faults.Apply(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
 		},
 		"silent": func(_ context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
 			return cluster.Faults.Pause(leader)

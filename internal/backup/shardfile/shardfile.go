@@ -45,9 +45,9 @@ func computeChecksum(sizeField, payload []byte) uint32 {
 	return crc32.Update(crc32.Checksum(sizeField, castagnoliTable), castagnoliTable, payload)
 }
 
-// Write encodes header and the chunks that readChunk returns until io.EOF. After any other error
+// WriteChunks encodes header and the chunks that readChunk returns until io.EOF. After any other error
 // the output lacks its last frame.
-func Write(output io.Writer, header Header, readChunk func() ([]byte, error)) error {
+func WriteChunks(output io.Writer, header Header, readChunk func() ([]byte, error)) error {
 	if _, err := io.WriteString(output, magic); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (s *Settings) RunLoad(ctx context.Context, output, messages io.Writer) erro
 	}
 	display := NewProgressDisplay(messages)
 	s.Options.OnProgress = display.ShowProgress
-	load, err := bench.Prepare(ctx, s.Options)
+	load, err := bench.PrepareLoad(ctx, s.Options)
 	if err != nil {
 		display.ClearLine()
 		return err
