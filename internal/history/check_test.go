@@ -177,15 +177,19 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 		modify   func(*sample)
 		expected failures
 	}{
-		"valid":                {func(*sample) {}, failures{}},
-		"no final read":        {func(s *sample) { s.addSwap(1, 2, 7, Missing, Answered) }, failures{P1: Inconclusive}},
-		"incomplete read-back": {func(s *sample) { s.Load.IsComplete = false }, failures{P1: Inconclusive}},
-		"load loses a write":   {addViolation(bench.LostWrite), failures{P1: Violated}},
-		"load reads stale":     {addViolation(bench.StaleRead), failures{P2: Violated}},
-		"load applies twice":   {addViolation(bench.AppliedTwice), failures{P7: Violated}},
-		"consecutive leases":   {addInterval(ServingInterval{newSpan(10.001, 11), 2, 2}), failures{}},
-		"overlapping leases":   {addInterval(ServingInterval{newSpan(9.999, 11), 2, 2}), failures{P3: Violated}},
-		"unrecorded lease":     {func(s *sample) { s.Shards[0].ServingIntervals = nil }, failures{P3: Inconclusive}},
+		"valid":                            {func(*sample) {}, failures{}},
+		"no final read":                    {func(s *sample) { s.addSwap(1, 2, 7, Missing, Answered) }, failures{P1: Inconclusive}},
+		"incomplete read-back":             {func(s *sample) { s.Load.IsComplete = false }, failures{P1: Inconclusive}},
+		"load loses a write":               {addViolation(bench.LostWrite), failures{P1: Violated}},
+		"load reads stale":                 {addViolation(bench.StaleRead), failures{P2: Violated}},
+		"load applies twice":               {addViolation(bench.AppliedTwice), failures{P7: Violated}},
+		"consecutive leases":               {addInterval(ServingInterval{newSpan(10.001, 11), 2, 2}), failures{}},
+		"overlapping leases":               {addInterval(ServingInterval{newSpan(9.999, 11), 2, 2}), failures{P3: Violated}},
+		"unrecorded lease":                 {func(s *sample) { s.Shards[0].ServingIntervals = nil }, failures{P3: Inconclusive}},
+		"unrecorded last 0.6 s of a lease": {func(s *sample) { s.Shards[0].ServingIntervals[0].Span = newSpan(0, 9.4) }, failures{P3: Inconclusive}},
+		"one unrecorded answer during another lease": {func(s *sample) {
+			s.addOperation(5, 5.001, Operation{Key: "other", Command: Get, Node: 2, Value: Missing})
+		}, failures{P3: Violated}},
 		"quorum reads in two short terms": {func(s *sample) {
 			for index := range 30 {
 				s.addOperation(0, float64(1+5*(index/15)), Operation{Key: "other", Command: Get, Node: 2, Value: Missing})

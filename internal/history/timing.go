@@ -30,33 +30,42 @@ func (c *shardChecker) checkServingIntervals() {
 }
 
 // checkIntervalCoverage compares the intervals, which the nodes write themselves, with the probes.
-// A leader without a lease may answer single reads after asking a majority, but a node that
-// answers for a whole election timeout outside any interval has an incomplete record.
+// An answer outside its node's intervals is valid only if a majority confirmed it after it arrived.
+// That is impossible while another node holds the lease. And a confirmation within half an election
+// timeout renews the lease, so the next read is covered unless the node loses its term first.
 func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
-	const minUncoveredCount = 20
-	uncovered := map[raft.NodeID][]*Operation{} // consecutive answers
+	const maxUncoveredCount = 4
+	type sequence struct {
+		length int
+		end    time.Duration
+	}
+	uncovered := map[raft.NodeID]sequence{} // quick answers, each sent after the previous one
 	for index := range c.operations {
 		probe := &c.operations[index]
 		if probe.Node == 0 || probe.Outcome != Answered {
 			continue
 		}
 		tolerance := probe.End / 1000 // for the slewing of the recorder's clock against the raw clock
+		start, end := probe.Start-tolerance, probe.End+tolerance
 		if slices.ContainsFunc(intervals, func(interval ServingInterval) bool {
-			return interval.Node == probe.Node && interval.Start <= probe.End+tolerance && probe.Start-tolerance <= interval.End
+			return interval.Node == probe.Node && interval.Start <= end && start <= interval.End
 		}) {
 			delete(uncovered, probe.Node)
 			continue
 		}
-		answers := uncovered[probe.Node]
-		if len(answers) > 0 && probe.End-answers[len(answers)-1].End > c.report.Run.ElectionTimeout/2 {
-			answers = nil // the node did not answer in between
-		}
-		answers = append(answers, probe)
-		uncovered[probe.Node] = answers
-		if len(answers) >= minUncoveredCount && probe.End-answers[0].End > c.report.Run.ElectionTimeout {
-			c.addFinding(P3, Inconclusive, answers[0].End, "no serving interval covers %d consecutive answers of node %d", len(answers), probe.Node)
+		if other := slices.IndexFunc(intervals, func(interval ServingInterval) bool { return interval.Start <= start && end <= interval.End }); other >= 0 {
+			c.addFinding(P3, Violated, probe.End, "%s, while node %d served lease reads", probe, intervals[other].Node)
 			return
 		}
+		previous := uncovered[probe.Node]
+		if probe.Start < previous.end || probe.GetDuration() > c.report.Run.ElectionTimeout/2 {
+			continue
+		}
+		if previous.length == maxUncoveredCount {
+			c.addFinding(P3, Inconclusive, probe.End, "no serving interval covers %d consecutive answers of node %d", previous.length+1, probe.Node)
+			return
+		}
+		uncovered[probe.Node] = sequence{previous.length + 1, probe.End}
 	}
 }
 
