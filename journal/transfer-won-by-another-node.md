@@ -5,8 +5,9 @@ Found by `leasekv chaos failover --shards 64 --profile fast`, on a machine with 
 Of 64 simultaneous transfers to one machine, at least two ended with another node as the leader. The admin client
 then waited for the requested node until its timeout. No promise was violated, and the shards kept serving.
 
-A release frees every follower. The named successor campaigns at once, and the others after their rank times E/400,
-which is 2.5 ms in the fast profile. So a successor that is descheduled for a few milliseconds can lose. This cause is
-inferred from the code and was not traced.
+A wrong guess was that the other followers campaign only 2.5 ms behind the named successor. A release that names one
+postpones them by E/10 to E/5, which is 100 to 200 ms in the fast profile. So the successor must have been delayed for
+that long, by the scheduler or by the sync of its vote. This was not traced.
 
-The chaos scenarios repeat such a transfer. Anything else that needs a particular leader must do so too.
+At first the chaos scenarios repeated such a transfer, which left `leasekv transfer` waiting. The admin client now
+repeats the request itself, up to three in all, and chaos fails if those do not suffice.

@@ -2,11 +2,18 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
+
+const maxTransferRequestCount = 3
+
+// ErrTransferFailed means that maxTransferRequestCount accepted requests did not make the target the leader.
+var ErrTransferFailed = errors.New("the transfer failed")
 
 // Transfer is one requested or completed change of leader.
 type Transfer struct {
@@ -27,16 +34,34 @@ func (c *Client) TransferLeadership(ctx context.Context, shard int, target raft.
 	if err := c.sendCommand(ctx, source, transferPath, transferRequest{Target: target}); err != nil {
 		return transfer, AnnotateError(source, err)
 	}
-	var leader topology.Node
-	err = RetryUntilSuccess(ctx, func() (err error) {
-		leader, err = c.FindLeader(ctx, shard)
-		if err == nil && (leader.ID == source.ID || target != raft.None && leader.ID != target) {
-			return fmt.Errorf("shard %d: the transfer is incomplete and node %d is the leader", shard, leader.ID)
-		}
-		return err
-	})
-	transfer.To = leader.ID
+	transfer.To, err = c.completeTransfer(ctx, transfer)
 	return transfer, err
+}
+
+// completeTransfer waits for a requested transfer, and returns the last leader that it saw. It repeats
+// the request if another node wins the election, or if the leader must have abandoned the transfer.
+func (c *Client) completeTransfer(ctx context.Context, transfer Transfer) (raft.NodeID, error) {
+	var leader topology.Node
+	var finalErr error
+	requestedNode, requestTime, requestCount := transfer.From, time.Now(), 1
+	err := RetryUntilSuccess(ctx, func() (err error) {
+		leader, err = c.FindLeader(ctx, transfer.Shard)
+		if err != nil || leader.ID == transfer.To || transfer.To == raft.None && leader.ID != transfer.From {
+			return err
+		}
+		if leader.ID != requestedNode || time.Since(requestTime) > 2*c.cluster.Timing.ElectionTimeout {
+			if requestCount == maxTransferRequestCount {
+				finalErr = fmt.Errorf("shard %d: %w: node %d is the leader after %d requests", transfer.Shard, ErrTransferFailed, leader.ID, requestCount)
+				return nil
+			}
+			if err := c.sendCommand(ctx, leader, transferPath, transferRequest{Target: transfer.To}); err != nil {
+				return AnnotateError(leader, err)
+			}
+			requestedNode, requestTime, requestCount = leader.ID, time.Now(), requestCount+1
+		}
+		return fmt.Errorf("shard %d: the transfer is incomplete and node %d is the leader", transfer.Shard, leader.ID)
+	})
+	return leader.ID, errors.Join(err, finalErr)
 }
 
 // TransferLeaderships runs transfers concurrently and returns those that completed.

@@ -222,13 +222,17 @@ func keepDown() faultKind {
 // receiveLeadership transfers the leadership of the node's shard to it.
 func receiveLeadership() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		// The leader refuses until it has heard that the node has caught up, and another node can win the election.
-		return admin.RetryUntilSuccess(ctx, func() error {
-			ctx, cancel := context.WithTimeout(ctx, 2*cluster.topology.Timing.ElectionTimeout)
-			defer cancel()
+		// The leader refuses until it has heard that the node has caught up. Accepted requests must succeed.
+		var finalErr error
+		err := admin.RetryUntilSuccess(ctx, func() error {
 			_, err := cluster.admin.TransferLeadership(ctx, node.Shard, node.ID)
+			if errors.Is(err, admin.ErrTransferFailed) {
+				finalErr = err
+				return nil
+			}
 			return err
 		})
+		return errors.Join(err, finalErr)
 	}
 	return faultKind{description: "receives the leadership", begin: begin}
 }
