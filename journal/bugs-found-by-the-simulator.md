@@ -43,11 +43,11 @@ chunk in flight.
 
 - **Rollback across a promotion** (50193, 94318, 125709). The old volume names an old membership. The node
   asks those members, all answer, and none holds the newer writes. No local rule can ask nodes that the node
-  does not know. docs/leases.md states this limit, and the simulator leaves the combination out.
+  does not know. docs/leases.md states this limit, and the simulator leaves out volumes from before a promotion.
 - **Lag on every node during a snapshot transfer** (6287, 70801, 113458). After the 1.5 E of a restart check,
   an election and one round trip per chunk do not fit into 2 E when each event loop iteration takes 0.03 E.
   Transfer time grows with the data, so no bound can include it. The lag stays for elections and log
-  replication, and ends on the two nodes of a transfer.
+  replication, and ends on the two nodes of a transfer within the majority.
 
 Three failures were bugs in the simulator: a queued pause began after the faults had ended (230), a node
 with a full disk restarted every 20 us (188524), and the checker ignored what an old epoch committed after

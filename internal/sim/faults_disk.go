@@ -97,7 +97,10 @@ func (i *injector) stopForDamage(target *node, downtime time.Duration) bool {
 func (i *injector) captureImage() {
 	n := drawElement(i.random, i.nodes...)
 	if _, found := i.images[n]; !found || i.random.drawBool(0.3) {
-		i.images[n] = n.disk.CaptureImage(dataDirectory)
+		i.images[n], i.imagePromotionCounts[n] = n.disk.CaptureImage(dataDirectory), 0
+		if n != i.findLeader() && i.hasCaughtUp(n, i.getCommitIndex()) {
+			i.imagePromotionCounts[n] = i.paths[pathLearnerPromoted]
+		}
 	}
 }
 
@@ -191,11 +194,11 @@ func (i *injector) rollBackWithRecovery(target *node, duration time.Duration) bo
 
 // rollBackUnnoticed rolls a volume back at block level, which looks like a crash. It is within
 // the fault model only while a node that holds the newer writes can be reached. So until target
-// has caught up, all faults end, except that the tolerated number of nodes may be down. After a
-// promotion, the old volume may not even name the nodes that hold those writes.
+// has caught up, all faults end, except that the tolerated number of nodes may be down. A volume
+// from before a promotion is left out, because it may not even name the nodes that hold those writes.
 func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool {
 	target, image := i.findImage(target)
-	if i.paths[pathLearnerPromoted] > 0 || !i.stopForDamage(target, 0) {
+	if i.paths[pathLearnerPromoted] > i.imagePromotionCounts[target] || !i.stopForDamage(target, 0) {
 		return false
 	}
 	target.disk.RollBack(dataDirectory, image)

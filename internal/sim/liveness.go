@@ -35,7 +35,8 @@ func (c *cluster) disturbMinority() {
 			minority = append(minority, n)
 		}
 	}
-	for _, n := range minority[:min(len(minority), c.countTolerated())] {
+	minority = minority[:min(len(minority), c.countTolerated())]
+	for _, n := range minority {
 		choice := c.random.IntN(6)
 		c.tracef("FAULT %s remains on %v", [...]string{"power-loss", "pause", "disk-stall", "isolation", "partial-cut", "partial-cut"}[choice], n)
 		switch choice {
@@ -50,19 +51,20 @@ func (c *cluster) disturbMinority() {
 		}
 	}
 	if c.random.drawBool(0.15) {
-		c.lagAllNodes()
+		c.lagAllNodes(minority)
 	}
 }
 
 // lagAllNodes keeps the lag of F1 on every node, for the elections and the replication of the log.
-// It ends with a snapshot transfer, whose round trips grow with the data and so have no bound.
-func (c *cluster) lagAllNodes() {
+// It ends with a snapshot transfer to a node outside minority, which the majority may have to wait
+// for: its round trips grow with the data and so have no bound.
+func (c *cluster) lagAllNodes(minority []*node) {
 	c.tracef("FAULT loop-lag remains on all nodes")
 	for _, n := range c.nodes {
 		n.loopLag, n.laggingUntil = c.scaleTimeout(0.03), never
 	}
 	c.interceptMessage = func(message *raft.Message, _ []byte) bool {
-		if message.Type == raft.MessageSnapshot {
+		if message.Type == raft.MessageSnapshot && !slices.Contains(minority, c.nodes[message.To-1]) {
 			c.nodes[message.From-1].laggingUntil, c.nodes[message.To-1].laggingUntil = 0, 0
 		}
 		return false
