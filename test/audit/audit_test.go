@@ -1,0 +1,27 @@
+package main
+
+import "testing"
+
+// getShortOptions gives P5 a limit of 20 s, because a test may share two cores with many others.
+func getShortOptions(t *testing.T) options {
+	return options{
+		tempDirectory: t.TempDir(), profile: "fast", shardCount: 3, readRate: 1500, writeRate: 300, seed: 1,
+		resumeTimeoutCount: 20,
+	}
+}
+
+func TestShortAuditPasses(t *testing.T) {
+	result, err := runAudit(t.Context(), getShortOptions(t), t.Logf)
+	if err != nil || !result.hasPassed() {
+		t.Fatalf("expected a pass, actual error %v and\n%v", err, result)
+	}
+}
+
+func TestAuditDetectsPlantedDefect(t *testing.T) {
+	o := getShortOptions(t)
+	o.shardCount, o.defect, o.scenario = 1, "no-deduplication", "cut-leader"
+	result, err := runAudit(t.Context(), o, t.Logf)
+	if result.verdicts[promiseSingleDebit].violationCount == 0 {
+		t.Fatalf("expected a violation of P7, actual error %v and\n%v", err, result)
+	}
+}

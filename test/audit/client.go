@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+)
+
+// The values of docs/clients.md.
+const (
+	attemptTimeout = 2 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+func init() { logging.Disable() }
+
+func (c *cluster) newClusterClient(shards []shardStatus) *redis.ClusterClient {
+	var addresses []string
+	for _, member := range shards[0].Members {
+		addresses = append(addresses, member.Address)
+	}
+	return redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: addresses, TLSConfig: c.tlsConfig, Username: "admin", Password: c.secret,
+		DialTimeout: attemptTimeout, DialerRetries: 1, ReadTimeout: attemptTimeout,
+		ContextTimeoutEnabled: true, ClusterStateReloadInterval: time.Second,
+	})
+}
+
+// getNodeOptions configures a client that sends each request once, to one node.
+func (c *cluster) getNodeOptions(address string) *redis.Options {
+	return &redis.Options{
+		Addr: address, TLSConfig: c.tlsConfig, Username: "admin", Password: c.secret, MaxRetries: -1,
+		DialTimeout: attemptTimeout, DialerRetries: 1, ReadTimeout: attemptTimeout, ContextTimeoutEnabled: true,
+	}
+}
+
+// classifyError returns the first word of an error reply, and whether the documentation permits a retry.
+func classifyError(err error, isWrite bool) (class string, isRetryable bool) {
+	reply, isReply := errors.AsType[redis.Error](err)
+	if !isReply {
+		return "connection error", true
+	}
+	class, _, _ = strings.Cut(reply.Error(), " ")
+	return class, slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, class) || isWrite && class == "UNCERTAIN"
+}
+
+func sendPipeline(ctx context.Context, client redis.Cmdable, requests [][]any) []*redis.Cmd {
+	pipeline := client.Pipeline()
+	replies := make([]*redis.Cmd, len(requests))
+	for i, request := range requests {
+		replies[i] = pipeline.Do(ctx, request...)
+	}
+	if _, err := pipeline.Exec(ctx); err != nil {
+		for _, reply := range replies {
+			if reply.Err() == nil && reply.Val() == nil {
+				reply.SetErr(err)
+			}
+		}
+	}
+	return replies
+}
+
+// resolveRequests resends each idempotent request until it has a final reply, and passes that to handleReply.
+func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, requests [][]any, handleReply func(index int, reply *redis.Cmd)) error {
+	pendingIndexes := make([]int, len(requests))
+	for i := range pendingIndexes {
+		pendingIndexes[i] = i
+	}
+	for deadline := time.Now().Add(settleTimeout); ; {
+		var retryIndexes []int
+		var retryRequests [][]any
+		var lastErr error
+		for i, reply := range sendPipeline(ctx, client, requests) {
+			if err := reply.Err(); err != nil {
+				if class, isRetryable := classifyError(err, reply.Name() != "get"); isRetryable {
+					a.report.countError("resent after " + class)
+					retryIndexes, retryRequests, lastErr = append(retryIndexes, pendingIndexes[i]), append(retryRequests, requests[i]), err
+					continue
+				}
+			}
+			handleReply(pendingIndexes[i], reply)
+		}
+		if pendingIndexes, requests = retryIndexes, retryRequests; len(requests) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) || !sleepFor(ctx, retryInterval) {
+			return fmt.Errorf("%v has no final reply: %w", requests[0], lastErr)
+		}
+	}
+}
+
+// parseBalance returns the version in a GET reply.
+func parseBalance(reply *redis.Cmd) (int32, error) {
+	text, err := reply.Text()
+	if err != nil {
+		return 0, err
+	}
+	balance, err := strconv.ParseInt(text, 10, 32)
+	return initialBalance - int32(balance), err
+}
+
+// parseDebit returns the version in the reply to an approved DEBIT.
+func parseDebit(reply *redis.Cmd) (int32, error) {
+	values, err := reply.Int64Slice()
+	if err != nil || len(values) != 2 || values[0] != 1 || values[1] < 0 || values[1] >= initialBalance {
+		return 0, fmt.Errorf("expected an approval, actual %v", reply)
+	}
+	return int32(initialBalance - values[1]), nil
+}
+
+// computeShard returns the shard of a key without a hash tag, from the CRC16 of Redis Cluster.
+func computeShard(key string, shardCount int) int {
+	var checksum uint16
+	for _, character := range []byte(key) {
+		checksum ^= uint16(character) << 8
+		for range 8 {
+			checksum = checksum<<1 ^ 0x1021*(checksum>>15)
+		}
+	}
+	return ((int(checksum%16384)+1)*shardCount - 1) / 16384
+}

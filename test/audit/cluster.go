@@ -1,0 +1,222 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	replicaCount = 5
+	// settleTimeout bounds each wait for a healthy cluster. It is not the limit of a promise.
+	settleTimeout = 90 * time.Second
+)
+
+type nodeID int
+
+// memberStatus and shardStatus are the parts of leasekv status --json that the audit needs.
+type memberStatus struct {
+	ID      nodeID
+	Machine string
+	Address string
+	Status  *struct {
+		ProcessID int `json:"process_id"`
+		Metrics   struct{ Events map[string]int }
+		Replica   struct {
+			Leader       nodeID
+			IsRecovering bool `json:"is_recovering"`
+			Divergences  []json.RawMessage
+		}
+	}
+}
+
+type shardStatus struct {
+	Shard     int
+	Leader    nodeID
+	IsServing bool `json:"is_serving"`
+	Members   []memberStatus
+}
+
+func (s shardStatus) isHealthy() bool {
+	return s.IsServing && !slices.ContainsFunc(s.Members, func(m memberStatus) bool {
+		return m.Status == nil || m.Status.Replica.IsRecovering || m.Status.Replica.Leader != s.Leader
+	})
+}
+
+// cluster is one leasekv local process with TLS and faults enabled.
+type cluster struct {
+	binary, directory string
+	supervisor        *exec.Cmd
+	exited            chan struct{}
+	tlsConfig         *tls.Config
+	secret            string
+}
+
+func buildBinary(ctx context.Context, directory string, hasDefects bool) (string, error) {
+	binary := filepath.Join(directory, "leasekv")
+	arguments := []string{"build", "-o", binary}
+	if hasDefects {
+		arguments = append(arguments, "-tags", "defects")
+	}
+	arguments = append(arguments, "github.com/bellhaven-pay/leasekv/cmd/leasekv")
+	if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w: %s", err, output)
+	}
+	return binary, nil
+}
+
+// findBasePort returns the first of portCount free loopback ports below the ephemeral range.
+func findBasePort(portCount int) (int, error) {
+search:
+	for range 100 {
+		basePort := 20000 + rand.IntN(32768-20000-portCount)
+		for port := basePort; port < basePort+portCount; port++ {
+			listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+			if err != nil {
+				continue search
+			}
+			listener.Close()
+		}
+		return basePort, nil
+	}
+	return 0, fmt.Errorf("found no %d consecutive free ports", portCount)
+}
+
+func createCluster(ctx context.Context, o options, directory string, shardCount int) (*cluster, error) {
+	basePort, err := findBasePort(4*replicaCount*shardCount + 16)
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{binary: o.binary, directory: directory}
+	err = c.startSupervisor(ctx, nil, "--tls", "--profile", o.profile,
+		"--shards", strconv.Itoa(shardCount), "--base-port", strconv.Itoa(basePort))
+	if err != nil {
+		return nil, err
+	}
+	if err := c.loadCredentials(); err != nil {
+		c.stopSupervisor()
+		return nil, err
+	}
+	return c, nil
+}
+
+// startSupervisor runs leasekv local, and returns once it has printed its ready line.
+func (c *cluster) startSupervisor(ctx context.Context, environment []string, flags ...string) error {
+	output, err := os.Create(c.directory + ".log")
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	supervisor := exec.Command(c.binary, append([]string{"local", "--enable-faults", "--data-dir", c.directory}, flags...)...)
+	supervisor.Env = append(os.Environ(), environment...)
+	supervisor.Stdout, supervisor.Stderr = output, output
+	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := supervisor.Start(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	exited := make(chan struct{})
+	c.supervisor, c.exited = supervisor, exited
+	go func() {
+		cancel(errors.Join(errors.New("leasekv local exited"), supervisor.Wait()))
+		close(exited)
+	}()
+	err = waitUntil(ctx, "the ready line in "+output.Name(), func() bool {
+		text, _ := os.ReadFile(output.Name())
+		return bytes.Contains(append([]byte("\n"), text...), []byte("\nready"))
+	})
+	if err != nil {
+		c.stopSupervisor()
+	}
+	return err
+}
+
+func (c *cluster) stopSupervisor() {
+	_ = c.supervisor.Process.Signal(syscall.SIGTERM) // It fails only if the process has exited.
+	<-c.exited
+}
+
+func (c *cluster) loadCredentials() error {
+	authority, authorityErr := os.ReadFile(filepath.Join(c.directory, "security", "ca.pem"))
+	secret, secretErr := os.ReadFile(filepath.Join(c.directory, "security", "admin.secret"))
+	c.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
+	c.tlsConfig.RootCAs.AppendCertsFromPEM(authority)
+	c.secret = strings.TrimSpace(string(secret))
+	return errors.Join(authorityErr, secretErr)
+}
+
+// runCommand runs a leasekv command on this cluster, and returns its standard output, also on an error.
+func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, c.binary, slices.Concat(arguments, []string{"--data-dir", c.directory})...)
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("leasekv %s: %w: %s", strings.Join(arguments, " "), err, &errorOutput)
+	}
+	return output, err
+}
+
+// getStatus ignores the exit status 1 with which leasekv status reports a shard that is not serving.
+func (c *cluster) getStatus(ctx context.Context) ([]shardStatus, error) {
+	var status struct{ Shards []shardStatus }
+	output, commandErr := c.runCommand(ctx, "status", "--json")
+	if err := json.Unmarshal(output, &status); err != nil {
+		return nil, errors.Join(commandErr, err)
+	}
+	return status.Shards, nil
+}
+
+// waitUntilHealthy returns the first status in which every member is a caught-up voter of a serving shard.
+func (c *cluster) waitUntilHealthy(ctx context.Context) ([]shardStatus, error) {
+	var shards []shardStatus
+	var statusErr error
+	err := waitUntil(ctx, "a healthy cluster", func() bool {
+		shards, statusErr = c.getStatus(ctx)
+		return statusErr == nil && !slices.ContainsFunc(shards, func(s shardStatus) bool { return !s.isHealthy() })
+	})
+	if err != nil {
+		return nil, errors.Join(err, statusErr)
+	}
+	return shards, nil
+}
+
+func (c *cluster) getNodeDirectory(node nodeID) string {
+	return filepath.Join(c.directory, fmt.Sprintf("node-%d", node))
+}
+
+func waitUntil(ctx context.Context, description string, isMet func() bool) error {
+	deadline := time.Now().Add(settleTimeout)
+	for !isMet() {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("timeout after %v waiting for %s", settleTimeout, description)
+		}
+		if !sleepFor(ctx, 100*time.Millisecond) {
+			return fmt.Errorf("waiting for %s: %w", description, context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// sleepFor reports whether ctx is still active after duration.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+)
+
+type promise string
+
+const (
+	promiseDurability   promise = "P1 acknowledged writes survive"
+	promiseFreshness    promise = "P2 reads are linearizable"
+	promiseSingleLease  promise = "P3 leases do not overlap"
+	promiseRefusal      promise = "P4 no lease: a delay or a retryable error"
+	promiseResumption   promise = "P5 reads resume"
+	promiseRecovery     promise = "P6 a bad disk catches up first"
+	promiseSingleDebit  promise = "P7 a debit is applied once"
+	promiseBackup       promise = "a backup is complete and consistent"
+	promiseMaintenance  promise = "maintenance completes, and replicas agree"
+	promiseAccess       promise = "data needs TLS and a secret"
+	maxExamplesPerCheck         = 5
+)
+
+var allPromises = []promise{
+	promiseDurability, promiseFreshness, promiseSingleLease, promiseRefusal, promiseResumption,
+	promiseRecovery, promiseSingleDebit, promiseBackup, promiseMaintenance, promiseAccess,
+}
+
+type verdict struct {
+	evidenceCount, violationCount int
+	examples                      []string
+}
+
+// report collects the verdicts. A promise without evidence fails the run.
+type report struct {
+	mutex       sync.Mutex
+	verdicts    map[promise]*verdict
+	errorCounts map[string]int
+	notes       []string
+	// isPartial is set if only one scenario ran, so that some promises cannot have evidence.
+	isPartial bool
+}
+
+func newReport() *report {
+	r := &report{verdicts: map[promise]*verdict{}, errorCounts: map[string]int{}}
+	for _, p := range allPromises {
+		r.verdicts[p] = &verdict{}
+	}
+	return r
+}
+
+func (r *report) addEvidence(p promise, count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.verdicts[p].evidenceCount += count
+}
+
+func (r *report) addViolation(p promise, format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	v := r.verdicts[p]
+	if v.violationCount++; len(v.examples) < maxExamplesPerCheck {
+		v.examples = append(v.examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (r *report) countError(class string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.errorCounts[class]++
+}
+
+func (r *report) hasPassed() bool {
+	return !slices.ContainsFunc(allPromises, func(p promise) bool {
+		return r.verdicts[p].violationCount > 0 || r.verdicts[p].evidenceCount == 0 && !r.isPartial
+	})
+}
+
+func (r *report) String() string {
+	var text strings.Builder
+	for _, p := range allPromises {
+		v, outcome := r.verdicts[p], "passed"
+		if v.violationCount > 0 {
+			outcome = fmt.Sprintf("VIOLATED %d times", v.violationCount)
+		} else if v.evidenceCount == 0 {
+			outcome = "NOT CHECKED"
+		}
+		fmt.Fprintf(&text, "%-44s %10d checks  %s\n", p, v.evidenceCount, outcome)
+		for _, example := range v.examples {
+			fmt.Fprintf(&text, "    %s\n", example)
+		}
+	}
+	for _, note := range r.notes {
+		fmt.Fprintln(&text, note)
+	}
+	for _, class := range slices.Sorted(maps.Keys(r.errorCounts)) {
+		fmt.Fprintf(&text, "%s: %d\n", class, r.errorCounts[class])
+	}
+	return text.String()
+}
