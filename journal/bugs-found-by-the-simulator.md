@@ -34,6 +34,7 @@ only shifted the race by the 100 ms of the load. The trace showed cause 3, and a
 | 11 | 62472, 236010 | A leader with a stalled disk chose a target that needed a snapshot from that disk, because the up-to-date follower ranked last, and waited E for it. | A stalled leader skips or abandons a target that needs a snapshot or is not syncing. |
 | 12 | 64826, 177266 | A promotion reached only some voters, and a later leader gave the learner the newest entry before it failed. Those voters needed the learner's vote, which it refused for their older logs; as a learner it never campaigned. No leader until the failed node returned. About 1 seed in 100,000. | Such a learner campaigns without counting itself, repairs the logs and hands over. Letting it vote for an older log was rejected: from four voters to five, a commit can depend on its copy. |
 | 13 | 596267, 1411560, 1484337, 1583575 | A new leader reached a bare majority, one of which had a stalled disk. Rounds were acknowledged, so it stayed, but its first entry never committed, although the other nodes formed a working majority. | Until that commit, a leader steps down after E in which no voter synced an entry or a snapshot chunk. |
+| 14 | 2886660, 3591725 | The restart check waited the extra 0.1 E of fix 3 for a peer with a newer log, whose stalled disk kept it from campaigning. With lag on every node and one failed election, reads resumed just after 2 E. Found in 2 of 2,000,000 seeds. | The answer to a probe says whether the disk is stalled, and such a peer earns no extra wait. The margin stays thin: those seeds now resume at 1.95 E and 1.93 E. |
 
 The script for crashes during snapshots found two delays of up to four heartbeat intervals each. A finished
 transfer lingered when the follower needed a newer snapshot next, and a new connection did not resend the

@@ -101,6 +101,8 @@ type Message struct {
 	RequestTerm Term
 	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock.
 	Promise PromiseRecord
+	// IsStalled says, in a ProbeResponse, that the sender's disk keeps it from campaigning.
+	IsStalled bool
 
 	// Snapshot describes the snapshot of which Chunk is number Sequence, from 0.
 	Snapshot SnapshotMetadata
@@ -143,6 +145,7 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		buffer = wire.AppendUint(buffer, message.Release.Term)
 		buffer = wire.AppendUint(buffer, message.Release.Successor)
 		buffer = wire.AppendUint(buffer, message.RequestTerm)
+		buffer = wire.AppendBool(buffer, message.IsStalled)
 		return appendPromise(buffer, message.Promise)
 	}
 }
@@ -180,7 +183,7 @@ func DecodeMessage(data []byte, message *Message) error {
 		message.Chunk = bytes.Clone(reader.ReadBytes())
 	default:
 		message.Release = Release{Leader: readNodeID(&reader), Term: readTerm(&reader), Successor: readNodeID(&reader)}
-		message.RequestTerm, message.Promise = readTerm(&reader), readPromise(&reader)
+		message.RequestTerm, message.IsStalled, message.Promise = readTerm(&reader), reader.ReadBool(), readPromise(&reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("peer message: %w", err)

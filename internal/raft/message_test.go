@@ -22,7 +22,7 @@ var sampleMessages = []Message{
 		},
 	},
 	{Type: MessageAppendResponse, From: 2, To: 1, Term: 3, IsRejected: true, Round: 5, Match: 3, Received: 4, IsRecovering: true, SenderTime: -8},
-	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}},
+	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, IsStalled: true, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}},
 	{Type: MessageSnapshot, From: 1, To: 2, Snapshot: SnapshotMetadata{Position{9, 3}, 7, sampleMembership}, Sequence: 2, Chunk: []byte("chunk"), IsLast: true},
 }
 

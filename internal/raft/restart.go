@@ -13,7 +13,8 @@ type restartCheck struct {
 	// that holds the committed entries until the check has timed out.
 	intact nodeTimes
 	best   Position
-	// reachable is the most up-to-date log among the recent answers, last heard at reachableTime.
+	// reachable is the most up-to-date log among the recent answers of peers that are able to
+	// campaign, last heard at reachableTime.
 	reachable     Position
 	reachableTime clock.Instant
 }
@@ -79,7 +80,7 @@ func (c *Core) handleProbe(message *Message) {
 	record.Lock = LockID{}
 	c.send(Message{
 		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(),
-		Promise: record, IsRejected: c.state.IsRecovering,
+		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSyncVote(),
 	})
 }
 
@@ -89,7 +90,7 @@ func (c *Core) handleProbeResponse(message *Message) {
 		return
 	}
 	isOutdated := check.reachableTime < c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
-	if !message.IsRejected && (isOutdated || !message.Position.IsBefore(check.reachable)) {
+	if !message.IsRejected && !message.IsStalled && (isOutdated || !message.Position.IsBefore(check.reachable)) {
 		check.reachable, check.reachableTime = message.Position, c.now.Raw
 	}
 	if check.answered.contains(message.From) {
