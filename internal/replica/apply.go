@@ -43,8 +43,7 @@ func (r *Replica) matchBatch(entry *raft.Entry) bool {
 	for oldest := queue.batches.Peek(); oldest != nil; oldest = queue.batches.Peek() {
 		switch position := oldest.position; {
 		case position == raft.Position{Index: entry.Index, Term: entry.Term}:
-			latency := min(r.now.Sub(queue.popBatch().proposalTime), r.options.MaxBatchInterval)
-			queue.commitLatency += (latency - queue.commitLatency) / latencyWeightDivisor
+			r.updateAverage(&queue.commitLatency, r.now.Sub(queue.popBatch().proposalTime))
 			return true
 		case position.Index == entry.Index || position.Term < entry.Term:
 			queue.failBatch(ErrNotLeader)

@@ -32,7 +32,7 @@ const (
 	defaultSnapshotLogSize   = 32 << 20
 	defaultRetainedLogSize   = 2 << 20
 	defaultSnapshotChunkSize = 256 << 10
-	defaultMaxBatchInterval  = 12 * time.Millisecond
+	defaultMaxBatchInterval  = 16 * time.Millisecond
 	defaultDeferInterval     = 100 * time.Millisecond
 )
 
@@ -240,7 +240,7 @@ func (r *Replica) hasUnfinishedWork() bool {
 
 func (r *Replica) submitWrite(now clock.Reading) {
 	if write, found := r.core.TakeWrite(now); found {
-		r.write = write
+		r.write, r.writes.syncStart = write, now.Raw
 		r.options.Store.Append(&r.write, r.onWritten)
 	}
 }
@@ -250,6 +250,7 @@ func (r *Replica) completeWrite(err error) {
 		return
 	}
 	r.core.CompleteWrite()
+	r.updateAverage(&r.writes.syncLatency, r.options.Clock.Now().Raw.Sub(r.writes.syncStart))
 	if r.write.Snapshot != nil {
 		r.snapshots.completeAdoption(r.write.Snapshot.Index, r.random)
 	}

@@ -17,9 +17,11 @@ const (
 	fullBatchSize = 16 << 10
 	// pipelineDelay is the longest time for which a batch waits for the previous one's commit.
 	pipelineDelay = 20 * time.Millisecond
-	// batchIntervalFactor is the ratio of the time between entries to the commit latency.
-	batchIntervalFactor = 3
-	// latencyWeightDivisor gives the weight of the newest sample in the average commit latency.
+	// The time between entries is at least these multiples of the commit latency and of the
+	// duration of this node's log writes. The second is the larger only on a busy disk.
+	commitLatencyFactor = 3
+	syncLatencyFactor   = 6
+	// latencyWeightDivisor gives the weight of the newest sample in an average latency.
 	latencyWeightDivisor = 8
 
 	// Writes are refused beyond these limits on what awaits a commit, or this node's own sync.
@@ -58,6 +60,9 @@ type writeQueue struct {
 	lastTime clock.Instant
 	// commitLatency is a moving average of the time from proposing an entry to applying it.
 	commitLatency time.Duration
+	// syncLatency is a moving average of the duration of a log write. The last began at syncStart.
+	syncLatency time.Duration
+	syncStart   clock.Instant
 	// isConcurrent is true if the last batch showed several writes in progress at once.
 	isConcurrent bool
 }
@@ -103,7 +108,8 @@ func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 	if queue.openCount == 0 {
 		return clock.Never
 	}
-	dueTime, interval := now.Raw, min(batchIntervalFactor*queue.commitLatency, r.options.MaxBatchInterval)
+	dueTime := now.Raw
+	interval := min(max(commitLatencyFactor*queue.commitLatency, syncLatencyFactor*queue.syncLatency), r.options.MaxBatchInterval)
 	if queue.batches.GetLength() > 0 {
 		queue.isConcurrent = true
 		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(interval))
@@ -115,6 +121,11 @@ func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 	}
 	r.closeBatch(now)
 	return clock.Never
+}
+
+// updateAverage adds sample to a moving average. The limit keeps one stall from outweighing many samples.
+func (r *Replica) updateAverage(average *time.Duration, sample time.Duration) {
+	*average += (min(sample, r.options.MaxBatchInterval) - *average) / latencyWeightDivisor
 }
 
 func (r *Replica) closeBatch(now clock.Reading) {
