@@ -131,6 +131,7 @@ func (s *Listener) acceptConn() error {
 		return err
 	}
 	conn.setHandler(s.accept(conn))
+	s.loop.moveToRing(conn)
 	return nil
 }
 
