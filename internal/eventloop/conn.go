@@ -71,7 +71,6 @@ type Conn struct {
 	remoteAddress netip.AddrPort
 	handler       Handler
 	tls           *tlsLayer // nil for a plain connection
-	ringID        int       // 0 unless the ring serves the connection
 	keptInput     []byte
 	sentSize      int    // the prefix of Output that is already in the socket, or encrypted
 	interest      uint32 // the events enabled in the epoll set
@@ -193,7 +192,7 @@ func (c *Conn) updateInterest() {
 	if c.isWriteBlocked {
 		interest |= unix.EPOLLOUT
 	}
-	if interest == c.interest || c.ringID != 0 || c.state == stateClosed {
+	if interest == c.interest || c.state == stateClosed {
 		return
 	}
 	c.interest = interest
@@ -307,10 +306,6 @@ func (c *Conn) sendOutput() (isBlocked bool, err error) {
 	if c.tls != nil {
 		return c.sendEncrypted()
 	}
-	if c.ringID != 0 {
-		c.loop.ring.queueSend(c)
-		return false, nil
-	}
 	if c.CountUnsent() > 0 {
 		size, errno := sendBytes(c.fd, c.Output[c.sentSize:])
 		if errno == 0 {
@@ -324,9 +319,6 @@ func (c *Conn) sendOutput() (isBlocked bool, err error) {
 
 // release frees the socket of a closed connection and notifies its handler.
 func (c *Conn) release() {
-	if c.ringID != 0 {
-		_ = unix.Shutdown(c.fd, unix.SHUT_RDWR) // ends the multishot receive
-	}
 	c.loop.unregister(c.fd)
 	closeDescriptor(c.fd)
 	if c.closeTimer != nil {

@@ -131,7 +131,6 @@ func (s *Listener) acceptConn() error {
 		return err
 	}
 	conn.setHandler(s.accept(conn))
-	s.loop.moveToRing(conn)
 	return nil
 }
 

@@ -57,7 +57,6 @@ type source struct {
 // Loop is an event loop. The zero value is not usable; call New.
 type Loop struct {
 	poller     *poller
-	ring       *ring    // nil until the first client connects, and without LEASEKV_IO_URING
 	sources    []source // indexed by descriptor
 	events     [maxEventCount]unix.EpollEvent
 	readBuffer []byte // shared by all connections
@@ -118,7 +117,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 	defer l.Close()
 	now := readMonotonic()
 	for deadline := now; !l.isStopping.Load(); {
-		eventCount, err := l.waitForEvents(now, deadline)
+		eventCount, err := l.poller.wait(l.events[:], now, deadline)
 		if err != nil {
 			return err
 		}
@@ -150,9 +149,6 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) {
 	l.dispatchPriority(events, priorityWatch)
 	l.runTasks()
 	l.dispatchPriority(events, PriorityClient)
-	if l.ring != nil {
-		l.ring.deliverCompletions()
-	}
 	l.presentResumedInput()
 }
 
