@@ -24,6 +24,8 @@ class Cluster:
     base_port: int
     program_directory: Path
     work_directory: Path
+    # The leasekv that runs the nodes, which may be older than the bench.
+    server_program: str
     process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -38,7 +40,7 @@ class Cluster:
 
     def get_server_command(self) -> list[str]:
         """The peers get the CPUs that leasekv local chooses by itself: the upper three quarters."""
-        local = [self.get_program("leasekv"), "local"]
+        local = [self.server_program, "local"]
         peers = ["taskset", "-c", format_cpus(0.25, 1), self.get_program("peers")]
         return {
             "leasekv": local,
@@ -83,7 +85,7 @@ class Cluster:
         return [int(word) for path in paths for word in read_process_file(path).split()]
 
     def get_status(self) -> dict[str, Any]:
-        command = [self.get_program("leasekv"), "status", "--json", "--data-dir", str(self.data_directory)]
+        command = [self.server_program, "status", "--json", "--data-dir", str(self.data_directory)]
         return json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
 
     def replace_with_empty_nodes(self, nodes: list[dict[str, Any]]) -> None:

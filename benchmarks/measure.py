@@ -24,6 +24,7 @@ from typing import Any
 
 from cluster import SYSTEMS, Cluster, UsageSampler, compute_cores, compute_stolen_cores, format_cpus, read_usage
 
+PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 IDLE_SECONDS = 5
 WIPE_DELAY_SECONDS = 4
 WIPED_MACHINE = "m1"
@@ -169,11 +170,11 @@ def main() -> int:
     parser.add_argument("--flags", default="", help='flags of every load, such as --flags="--keys 1000000"')
     parser.add_argument("--shards", type=int, default=64)
     parser.add_argument("--base-port", type=int, default=7000)
-    parser.add_argument("--programs", type=Path, default=Path(__file__).parent.parent / "bin", help="directory of the built programs")
+    parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
     arguments = parser.parse_args()
     is_correct = True
     with tempfile.TemporaryDirectory(prefix="leasekv-measure-") as directory:
-        cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, arguments.programs.resolve(), Path(directory))
+        cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
         try:
             print(f"{cluster.system}, {cluster.shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
             for step in arguments.steps:
