@@ -95,3 +95,11 @@ the test. The loop now makes one ordinary system call after each 32 ms in which 
 
 io_uring, and reading the lease clocks through the vDSO: `clock.System.Now` is two raw system calls, 0.64 us on
 the busy machine.
+
+## Read size of a lagging loop
+
+One iteration read at most 32 KiB from a client connection. With the 300 ms lag of F1, a shard at peak receives
+about 70 KiB in that time on one pipelined connection, so its backlog grew for as long as the lag lasted. A larger
+fixed size would let one heavy client delay the others in every iteration. So the size grows only after an iteration
+of 50 ms or more, and the ready connections then share 256 KiB. In `leasekv chaos f1-lag --shards 2`, one run each on
+a busy machine, read p99 fell from 8.7 s to 2.3 s and p50 from 639 ms to 471 ms.

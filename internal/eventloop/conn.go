@@ -211,7 +211,7 @@ func (c *Conn) readInput() {
 	c.readIteration = iteration
 	buffer := c.loop.readBuffer
 	if c.priority == PriorityClient || c.isInHandshake() {
-		buffer = buffer[:clientReadSize]
+		buffer = buffer[:c.loop.clientReadSize]
 	}
 	size, errno := receiveBytes(c.fd, buffer)
 	switch {

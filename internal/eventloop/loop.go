@@ -36,11 +36,14 @@ const (
 const Forever time.Duration = math.MaxInt64
 
 const (
-	// maxEventCount, peerReadSize and clientReadSize bound the work of one iteration.
-	maxEventCount  = 128
-	peerReadSize   = 256 << 10
-	clientReadSize = 32 << 10
-	maxSleep       = time.Hour
+	// maxEventCount, peerReadSize and minClientReadSize bound the work of one iteration.
+	maxEventCount     = 128
+	peerReadSize      = 256 << 10
+	minClientReadSize = 32 << 10
+	// After an iteration of slowIterationDuration, the ready connections share peerReadSize
+	// instead. A fixed size would let a lagging loop fall ever further behind a pipelining client.
+	slowIterationDuration = 50 * time.Millisecond
+	maxSleep              = time.Hour
 )
 
 // ErrStopped reports that the loop has stopped.
@@ -60,6 +63,8 @@ type Loop struct {
 	sources    []source // indexed by descriptor
 	events     [maxEventCount]unix.EpollEvent
 	readBuffer []byte // shared by all connections
+	// clientReadSize bounds one read of a client connection in this iteration.
+	clientReadSize int
 	// plaintextBuffer is shared by the TLS connections, and allocated for the first.
 	plaintextBuffer []byte
 	// handshakeSlots are semaphores of capacity 1.
@@ -116,6 +121,7 @@ func New() (*Loop, error) {
 func (l *Loop) Run(process func() time.Duration) error {
 	defer l.Close()
 	now := readMonotonic()
+	var lag time.Duration
 	for deadline := now; !l.isStopping.Load(); {
 		eventCount, err := l.poller.wait(l.events[:], now, deadline)
 		if err != nil {
@@ -123,19 +129,33 @@ func (l *Loop) Run(process func() time.Duration) error {
 		}
 		startTime := readMonotonic()
 		dueTime := max(now, min(startTime, deadline))
+		l.clientReadSize = minClientReadSize
+		if lag >= slowIterationDuration {
+			l.clientReadSize = max(minClientReadSize, peerReadSize/max(l.countClientEvents(l.events[:eventCount]), 1))
+		}
 		l.dispatchEvents(l.events[:eventCount])
 		l.runTimers(startTime)
 		sleep := process()
 		l.flushConns()
 
 		now = readMonotonic()
-		l.meter.record(now, now-dueTime)
+		lag = now - dueTime
+		l.meter.record(now, lag)
 		deadline = min(now+min(max(sleep, 0), maxSleep), l.timers.getNextDeadline())
 		if l.hasPendingWork {
 			l.hasPendingWork, deadline = false, now
 		}
 	}
 	return nil
+}
+
+func (l *Loop) countClientEvents(events []unix.EpollEvent) (count int) {
+	for _, event := range events {
+		if l.sources[event.Fd].priority == PriorityClient {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *Loop) dispatchEvents(events []unix.EpollEvent) {
