@@ -18,6 +18,7 @@ safety violation was found under any other fault. Together they failed about 1 s
 | 4 | Script | The timeouts of the check ran from the start of the process, but a node asks only after it has loaded. After a load longer than 1.5 E it voted without having asked. Noticed while reading the code for 1. | The timeouts run from the end of loading. The rollback fault now includes slow loads. |
 | 5 | Script | The rolled-back node acknowledged a deposed leader before its probes were answered, which renewed that leader's lease beside its successor's. Random seeds do not find it, because they heal all links at a rollback. | The node acknowledges no leader until a majority without it, or every peer, has answered, for at most E/10. |
 | 5b | 1590928, 1683929 | The limit of E/10 in fix 5 was too short. The only holder of the newer writes was itself restarting, and the deposed leader had been frozen in quorum mode, so no clock had ended its term. Found in 2 of 1,000,000 seeds. | The node waits as long as for a vote: up to E. This costs time only if the majority needs that node. |
+| 5c | 3754184 | Like 3, with 5% drift, which used up the 0.1 E between the two timeouts. The holder was waiting for a log that the rolled-back node had reported and then lost. Found in 1 of 3,000,000 seeds. | A later answer that shows a shorter log replaces the peer's first one, so the holder campaigns at once. If the best log vanishes without such an answer, 0.1 E still covers only about 3% of drift; the default bound is 0.5%. |
 
 A wrong guess: seed 13274 first failed after slow loads were added, and passed after fix 4. That fix had
 only shifted the race by the 100 ms of the load. The trace showed cause 3, and a script reproduces it.
@@ -35,6 +36,7 @@ only shifted the race by the 100 ms of the load. The trace showed cause 3, and a
 | 12 | 64826, 177266 | A promotion reached only some voters, and a later leader gave the learner the newest entry before it failed. Those voters needed the learner's vote, which it refused for their older logs; as a learner it never campaigned. No leader until the failed node returned. About 1 seed in 100,000. | Such a learner campaigns without counting itself, repairs the logs and hands over. Letting it vote for an older log was rejected: from four voters to five, a commit can depend on its copy. |
 | 13 | 596267, 1411560, 1484337, 1583575 | A new leader reached a bare majority, one of which had a stalled disk. Rounds were acknowledged, so it stayed, but its first entry never committed, although the other nodes formed a working majority. | Until that commit, a leader steps down after E in which no voter synced an entry or a snapshot chunk. |
 | 14 | 2886660, 3591725 | The restart check waited the extra 0.1 E of fix 3 for a peer with a newer log, whose stalled disk kept it from campaigning. With lag on every node and one failed election, reads resumed just after 2 E. Found in 2 of 2,000,000 seeds. | The answer to a probe says whether the disk is stalled, and such a peer earns no extra wait. The margin stays thin: those seeds now resume at 1.95 E and 1.93 E. |
+| 15 | 2947933 | Two candidates each needed the vote of one lagging node. It answered both pre-votes in one iteration, so they stood at the same instant, five times in a row. Only non-candidates yielded to a better rank. Found in 1 of 3,000,000 seeds. | A candidate yields its next pre-vote too, once a term. It still counts the votes of its current term. |
 
 The script for crashes during snapshots found two delays of up to four heartbeat intervals each. A finished
 transfer lingered when the follower needed a newer snapshot next, and a new connection did not resend the

@@ -78,7 +78,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 		state:       state,
 		stableState: state,
 		log:         newLog(SnapshotMetadata{}, config.Members),
-		restart:     &restartCheck{processStart: now.Raw},
+		restart:     &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}},
 	}
 	c.renewNonce()
 	c.promise.until = now.Raw

@@ -214,7 +214,7 @@ func (c *Core) handlePreVote(message *Message) {
 		state.isBlockingCandidate = true
 	}
 	isBetter := c.log.getLastPosition().IsBefore(message.Position) || c.computePriority(message.From) < c.computePriority(c.config.ID)
-	if isGranted && isBetter && !state.isCandidate && !state.hasYielded {
+	if isGranted && isBetter && !state.hasYielded {
 		state.hasYielded = true
 		c.postponeCampaign()
 	}

@@ -13,6 +13,7 @@ type restartCheck struct {
 	// that holds the committed entries until the check has timed out.
 	intact nodeTimes
 	best   Position
+	logs   map[NodeID]Position
 	// reachable is the most up-to-date log among the recent answers of peers that are able to
 	// campaign, last heard at reachableTime.
 	reachable     Position
@@ -84,6 +85,24 @@ func (c *Core) handleProbe(message *Message) {
 	})
 }
 
+// recordLog keeps the log of each peer's first answer, unless a later answer shows that the peer
+// has lost it. Waiting for such a log would only keep the remaining holder from campaigning.
+func (r *restartCheck) recordLog(answer *Message) {
+	position := answer.Position
+	if answer.IsRejected {
+		position = Position{}
+	}
+	if previous, found := r.logs[answer.From]; found && !position.IsBefore(previous) {
+		return
+	}
+	r.logs[answer.From], r.best = position, Position{}
+	for _, position := range r.logs {
+		if r.best.IsBefore(position) {
+			r.best = position
+		}
+	}
+}
+
 func (c *Core) handleProbeResponse(message *Message) {
 	check := c.restart
 	if check == nil || message.Nonce != c.nonce {
@@ -93,15 +112,13 @@ func (c *Core) handleProbeResponse(message *Message) {
 	if !message.IsRejected && !message.IsStalled && (isOutdated || !message.Position.IsBefore(check.reachable)) {
 		check.reachable, check.reachableTime = message.Position, c.now.Raw
 	}
+	check.recordLog(message)
 	if check.answered.contains(message.From) {
 		return
 	}
 	check.answered.add(message.From, c.now.Raw)
 	if !message.IsRejected {
 		check.intact.add(message.From, c.now.Raw)
-		if check.best.IsBefore(message.Position) {
-			check.best = message.Position
-		}
 	}
 	// A rollback also loses promises and votes. Assume the peer's promise, and that the vote of
 	// the peer's term is spent.
