@@ -149,7 +149,7 @@ func TestMonitorFollowsMembershipChanges(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	// ReservePorts locks blocks of 64 ports, which include the monitor port of the new machine.
+	// ReservePorts adds spare ports, which include the monitor port of the new machine.
 	cluster.Topology, err = cluster.Admin.DiscoverCluster(testcluster.NewContext(t))
 	requireNoError(t, err)
 	waitForResponse(t, formatURL(cluster, "m4", "/readyz"), http.StatusOK, "ready: 1 nodes")

@@ -19,12 +19,14 @@ type PortRange struct {
 // receives them, also while a node that uses them is down.
 func ReservePorts(count int) (*PortRange, error) {
 	const firstPort, endPort, blockSize, attemptCount = 16384, 32768, 64, 200
-	blockCount := (count + blockSize - 1) / blockSize
+	// A machine that joins takes a further monitor port, and its nodes skip the ports kept for those.
+	const spareCount = 80
+	blockCount := (count + spareCount + blockSize - 1) / blockSize
 	choiceCount := (endPort-firstPort)/blockSize - blockCount + 1
 	err := errors.New("the range is too small")
 	for attempt := 0; attempt < attemptCount && choiceCount > 0; attempt++ {
 		ports := &PortRange{BasePort: firstPort + blockSize*rand.IntN(choiceCount)}
-		if err = ports.lockAndProbe(count, blockSize); err == nil {
+		if err = ports.lockAndProbe(blockCount*blockSize, blockSize); err == nil {
 			return ports, nil
 		}
 		ports.Release()

@@ -79,11 +79,12 @@ func buildBinary(ctx context.Context, directory string, hasDefects bool) (string
 	return binary, nil
 }
 
-// findBasePort returns the first of portCount free loopback ports below the ephemeral range.
+// findBasePort returns the first of portCount free loopback ports below 16384, from which
+// the other tests and leasekv demo take theirs.
 func findBasePort(portCount int) (int, error) {
 search:
 	for range 100 {
-		basePort := 20000 + rand.IntN(32768-20000-portCount)
+		basePort := 10000 + rand.IntN(16384-10000-portCount)
 		for port := basePort; port < basePort+portCount; port++ {
 			listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
 			if err != nil {
