@@ -1,0 +1,38 @@
+# Tests on separate machines
+
+## The network was the limit
+
+The first run on five servers and one load machine, at peak load, gave a read p50 of 178 ms and a p99 of 2.1 s,
+with the generator at 2 cores. The machines are joined by tunnels in user space, and the load machine's tunnel
+thread was the bottleneck:
+
+| Reads/s | Tunnel thread | Read p50 | Read p99 |
+|---|---|---|---|
+| 16,000 | 68% of a core | 2.5 ms | 9.7 ms |
+| 50,000 | 91% | 4.4 ms | 18 ms |
+| 100,000 | 99% | 22 ms | 62 ms |
+| 200,000 | 91%, with 19% steal | 41 ms | 174 ms |
+
+The first fault run used 100,000 reads/s all the same. It found no violation in 44 million answers, but read gaps
+of over a second occurred in every phase, with or without a fault, so it could not time a failover. The run in
+docs/guarantees.md uses 20,000 reads/s, and its gaps match the protocol: 3.2 s when a cut-off leader serves out its
+lease, and one election timeout otherwise. Scaling was measured with as many load machines as servers.
+
+## Bugs
+
+None in the product. One surprise: after `member grow`, a bench that was given `db1:7000` could not start, because
+that node had moved to another machine. Give clients several addresses.
+
+With TLS, `restore` and `recover` keep about one core of the operator's host busy while they wait (46 s of user time
+in a run of 61 s). The cause was not profiled; a handshake for each status poll is the likely one.
+
+## Which method found what
+
+| Method | Bugs | Record |
+|---|---|---|
+| Simulator | 17 in Raft and the replica. The 7 that lost writes or gave wrong answers all needed an undeclared rollback at block level | bugs-found-by-the-simulator.md |
+| Formal model | None | lease-model.md |
+| Chaos tests | Slow loading after a full restart; a transfer that waited for its timeout; a lagging loop that fell behind its clients | slow-load-after-full-restart.md, transfer-won-by-another-node.md, event-loop-wait.md |
+| Reading the code | 6, in operator commands and the Go client | bugs-found-by-review.md |
+| Independent audit | None | audit.md |
+| Separate machines | None | This file |
