@@ -63,7 +63,8 @@ def summarize_load(result: Result, sampler: UsageSampler) -> str:
         f"write {format_milliseconds(writes['p50_ns'], writes['p99_ns'])}",
         f"lag {format_milliseconds(result['lag']['p99_ns'])}",
     ]
-    if len(samples) > 1:
+    # A process that exits takes its CPU time out of the sum.
+    if len(samples) > 1 and all(first.cpu_seconds <= second.cpu_seconds for first, second in zip(samples, samples[1:])):
         parts.append(f"cores {compute_cores(samples[0], samples[-1]):.1f}")
         parts.append(f"steal {compute_stolen_cores(samples[0], samples[-1]):.1f}")
         parts.append(f"rss {max(sample.max_resident_bytes for sample in samples) >> 20}M")

@@ -1,0 +1,44 @@
+# Failover time
+
+## Problem
+
+At peak on 64 x 5, a transfer left a read gap of 36 ms at the median and 104 ms at worst (target 50), and a killed leader 212 and
+304 ms (target 300). `leasekv chaos failover` fails over 16 shards at once. We split each gap at the times in the nodes' logs:
+
+| Median, ms | Until the release | Until the campaign | Until it is won | Until the first read is served | Client |
+|---|---|---|---|---|---|
+| Transfer | 0 | 12 | 14 | 37 | 6 |
+| Killed | 106 | 43 | 11 | 28 | 3 |
+
+An election needs only two syncs in series and a few round trips. The rest was our own background work.
+
+## Changes
+
+48 trials a run, 2 million keys; median/worst in ms. *Wait* is the time in seconds for which the host withheld vCPUs during a run
+of about 21 s. It disturbs the worst case badly, so the rows are comparable only at a similar wait.
+
+| Variant | Wait | Transfer | Killed |
+|---|---|---|---|
+| Before | 45 | 80/199 | 204/330 |
+| A: no CPU move during a handover; the crashed leader ranks last | 42; 87; 183 | 36/68; 44/135; 115/263 | 192/315; 315/531; 199/659 |
+| A, load delayed 200 ms, CPU move delayed 20 ms | 18; 37 | 35/94; 29/49 | 174/256; 172/246 |
+| A, load delayed, hint delayed 50 ms | 9; 161 | 23/37; 59/111 | 151/221; 295/515 |
+| A, batch interval up to 18 ms | 8; 46 | 31/179; 34/106 | 183/374; 169/277 |
+| All of them | 8; 9 | 20/33; 21/42 | 151/225; 168/228 |
+
+- **CPU moves.** The old leader moved to the followers' CPUs while it still served, and the new one migrated before its first reply.
+- **Hints.** The first winner's hint wakes all 320 nodes, mostly on the CPUs where the other elections run.
+- **Load.** A restarted node reads its whole log, blank segments included, on the disk on which the voters sync.
+- **Rank.** The crashed leader usually had the first rank, so everybody waited 25 ms for it.
+
+The delays apply only on a shared host. We first blamed disk saturation, but a longer batch interval alone fixed neither worst case.
+
+## What remains
+
+- About 95 ms pass before the release. Most of it is the kernel's teardown of the AIO context, which also keeps a write in flight
+  from outliving the directory lock, so we left it.
+- A deferred follower may rank first and cannot win, which costs 25 ms for each. Skipping its turn on seeing its older log was
+  rejected without being built: two campaigns could then split the vote, which costs a second.
+- Directly after a preload of 100 million keys, on a host with a wait of 550 s in 122 s, transfers took 407/1,872 ms, with single
+  syncs of over 600 ms. Killed leaders, measured next, took 207/491 ms. Snapshots are the likely cause; pacing them was not tried.
+- Confining the chaos process to CPUs 0-7 was tried once, on a host too noisy to tell anything.

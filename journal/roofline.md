@@ -1,0 +1,42 @@
+# Roofline
+
+What one operation must cost on the 32-vCPU machine of [docs/performance.md](../docs/performance.md), and what it does cost. Counts
+come from the code, and unit costs from the named measurements. Hardware counters were not read.
+
+## A read
+
+| Resource | Minimum | Unit cost | At peak | At 10 x peak |
+|---|---|---|---|---|
+| Table lookup | 2 cache misses: index and record | [0.2-0.4 us](table-against-pebble.md) with skewed keys | 0.1 cores | 1 core |
+| Lease check | 2 clock reads for each batch | [0.64 us](event-loop-wait.md) | at most 0.3 cores | shared |
+| System calls | Wait, receive and send for each batch | | | shared |
+| Wake-up, with those calls and TCP | 1 for each batch | 16 us a read in an I/O skeleton without logic | 6.4 cores | shared |
+| Bytes | 36 in, about 20 out | | 22 MB/s | 220 MB/s |
+| Syncs, peer messages, allocations | 0 | | | |
+
+A leader gets a read every 160 us at peak, so most reads pay for a wake-up of their own. At ten times peak they share one: the load
+grows tenfold and the nodes go from 14.2 cores to 18.8. A profile of the leaders' CPUs at peak shows 26% idle, 11% in
+`finish_task_switch`, 7% in `_raw_spin_unlock_irqrestore` (the interrupts that wake another vCPU), and about 3% in our code.
+
+## A write
+
+| Resource | Minimum | At peak |
+|---|---|---|
+| Apply | 1.2 us on each of 5 replicas | 0.15 cores |
+| Syncs, without batching | 3 | 75,000/s, against a [limit](log-write-submission.md) of 12,000-18,000/s |
+| Syncs, with an interval of 16 ms | 3 for each entry, and 10/s on 2 deferred followers | 13,300/s, 54 MB/s in 4 KiB blocks |
+| CPU for these syncs | about 100 us each | 1.3 cores |
+
+192 prompt logs at 18,000 syncs/s need 11 ms for a round. A write waits for up to one round and then for its own sync, so a p99 of
+15 ms is about the limit of this disk; we are at 24, having [traded](write-batching.md) a few milliseconds for CPU. With 16 shards it is 7.3.
+
+## What limits us
+
+| Figure | Skeleton | leasekv | Limit |
+|---|---|---|---|
+| Read p99 at peak | 1.3 ms | 0.49-0.90 ms | The generator's lag p99 is 0.34-0.58 ms |
+| Read p99 at 10 x peak | about 1.5 ms | 1.31-2.59 ms | The generator's lag p99 is 0.78-1.65 ms. Its 8 CPUs are 0.3% idle, and spend 30% in `_raw_spin_unlock_irqrestore` |
+| Node cores at peak | 13-14 | 14.2 | Wake-ups. [io_uring](io-uring.md) saves none; [sleeping](cpu-placement.md) saves 2 cores and doubles the median |
+| Full restart | | 16-19 s | Restoring 320 tables takes [6 s](key-table.md) of 24 cores; the rest, not profiled, includes reading the files and replaying the logs |
+
+The one design that would remove most wake-ups is fewer processes: 16 shards serve the same peak with 7.8 cores.

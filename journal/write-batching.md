@@ -1,0 +1,39 @@
+# Write batching
+
+## Problem
+
+320 logs share a disk that completes [12,000 to 18,000 syncs/s](log-write-submission.md). Syncing as often as possible keeps its
+queue full: writes took 25 ms at the median and 44 ms at p99.
+
+## Options
+
+Single runs of 5 s at peak, 2 million keys. *Deferral* is how long the leader batches entries for the followers that the quorum
+does not need. *Interval* is the least time between two entries.
+
+| Deferral | Interval | Write p50, ms | Write p99, ms |
+|---|---|---|---|
+| None | 4 ms | 25 | 44 |
+| 25 ms | 4 ms | 16 | 46 |
+| 50 ms | 4 ms | 15 | 26 |
+| 100 ms | 4 ms | 14 | 29 |
+| 100 ms | 0 | 13 | 27 |
+| 100 ms | 8 ms | 10 | 35 |
+| 100 ms | 12 ms | 9 | 18 |
+
+Waiting longer made writes faster, because the disk left saturation. The last row also cut the followers from 3.3 cores to 2.3.
+A fixed interval would slow a fast disk, so it became three times the commit latency, at most 12 ms.
+
+The nodes then used 14.1 to 14.7 cores, against a target of 14. Later runs, on a host that withheld some vCPUs (steal):
+
+| Interval | Steal | Node cores | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|
+| 3 x commit latency, at most 12 ms | 0.5 | 14.1 | 9 | 37 |
+| 6 x commit latency, at most 18 ms | 0.8 | 13.3 | 13 | 39 |
+| 3 x commit latency, at most 12 ms | 2.3 | 14.0 | 11 | 24 |
+| The same or 6 x the local sync time, at most 16 ms | 2.5 | 13.4 | 14 | 26 |
+
+## Choice
+
+A deferral of 100 ms, and the last row. A larger multiple of the commit latency would also multiply a network round trip; the
+local sync time is large only on a busy disk. That reasoning was not measured on separate machines. The gain is about 0.6 cores
+for 2 to 3 ms of write latency, and runs of 60 s with 100 million keys still use 14.2 cores. A lone writer never waits.
