@@ -35,6 +35,8 @@ The delays apply only on a shared host. We first blamed disk saturation, but a l
 
 ## What remains
 
+- The final run, with 10 million keys, the shorter batch interval that was [chosen](write-batching.md) and a wait of 111 s in 219 s,
+  gave 34/63 ms for transfers and 166/272 ms for killed leaders. So the transfer's worst case still misses its target.
 - About 95 ms pass before the release. Most of it is the kernel's teardown of the AIO context, which also keeps a write in flight
   from outliving the directory lock, so we left it.
 - A deferred follower may rank first and cannot win, which costs 25 ms for each. Skipping its turn on seeing its older log was
