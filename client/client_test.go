@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func checkError(t *testing.T, actual error, expected ...error) {
@@ -184,9 +186,7 @@ func TestLeaderlessShardQueuesRequestsWithinItsBound(t *testing.T) {
 		}
 	})
 	for index := range maxPendingCount {
-		if err := client.Submit(handler, []byte("GET"), []byte(key)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, client.Submit(handler, []byte("GET"), []byte(key)))
 		if index == 0 {
 			waitUntil(t, "a probe arrives", func() bool { return len(nodes[1].getCommands("EXISTS")) > 0 })
 		}
@@ -237,9 +237,7 @@ func TestCloseFailsPendingAndLaterRequests(t *testing.T) {
 	client := dialMock(t, node, Options{})
 	var pendingError error
 	handler := HandlerFunc(func(_ Reply, err error) { pendingError = err })
-	if err := client.Submit(handler, []byte("DEBIT"), []byte("key"), []byte("1"), []byte("id")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, client.Submit(handler, []byte("DEBIT"), []byte("key"), []byte("1"), []byte("id")))
 	waitUntil(t, "the debit arrives", func() bool { return len(node.getCommands("DEBIT")) == 1 })
 	client.Close()
 	checkError(t, pendingError, ErrUnknownOutcome, ErrClosed)

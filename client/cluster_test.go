@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
@@ -19,9 +20,7 @@ import (
 
 func dialCluster(t *testing.T, cluster *testcluster.Cluster) *Client {
 	client, err := Dial(t.Context(), Options{Addresses: cluster.GetAddresses()})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -75,9 +74,7 @@ func TestTypedCommands(t *testing.T) {
 		}
 	}
 	for key, err := range client.ScanKeys(ctx, "scan:*") {
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		actual = append(actual, key)
 	}
 	slices.Sort(actual)
@@ -124,14 +121,10 @@ func TestDebitsApplyOnceAcrossFailovers(t *testing.T) {
 		},
 	} {
 		leader := []topology.Node{cluster.WaitForLeader(0)}
-		if err := depose(leader); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, depose(leader))
 		expected := debitCount.Load() + 100
 		waitUntil(t, "debits resume", func() bool { return debitCount.Load() > expected })
-		if err := cluster.Faults.Heal(ctx, leader); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, cluster.Faults.Heal(ctx, leader))
 	}
 	stopCallers()
 	if actual, _, err := client.GetInteger(ctx, "card"); actual != initialBalance-debitCount.Load() {
@@ -141,9 +134,7 @@ func TestDebitsApplyOnceAcrossFailovers(t *testing.T) {
 
 func TestCopyingNoExpiryDoesNotDeleteTheKey(t *testing.T) {
 	client, ctx := dialCluster(t, testcluster.Start(t, testcluster.Options{})), testcluster.NewContext(t)
-	if err := client.Set(ctx, "key", []byte("value")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, client.Set(ctx, "key", []byte("value")))
 	_, err := client.SetTTL(ctx, "key", NoExpiry)
 	if actual, _, _ := client.Get(ctx, "key"); string(actual) != "value" {
 		t.Fatalf("expected %q, actual %q", "value", actual)

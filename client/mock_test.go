@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
@@ -40,9 +42,7 @@ func startMockCluster(t testing.TB, shardCount, replicaCount int) [][]*mockNode 
 	for shard := range shards {
 		for range replicaCount {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			node := &mockNode{address: listener.Addr().String(), listener: listener}
 			t.Cleanup(node.stop)
 			go node.acceptConnections()
@@ -182,9 +182,7 @@ func (n *mockNode) executeCommand(rawArguments [][]byte) string {
 func dialMock(t testing.TB, node *mockNode, options Options) *Client {
 	options.Addresses = []string{node.address}
 	client, err := Dial(t.Context(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
 }

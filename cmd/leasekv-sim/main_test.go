@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/sim"
 )
 
@@ -42,9 +44,7 @@ func TestMergePrintsTheReportOfTheWholeRange(t *testing.T) {
 func TestMergeFailsOnAViolation(t *testing.T) {
 	path, report := filepath.Join(t.TempDir(), "report.json"), sim.NewReport()
 	report.SeedCount, report.ViolationCounts[sim.CheckDurability] = 1, 1
-	if err := saveReport(path, report); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, saveReport(path, report))
 	if _, actual := runCommand(t, "merge", path); !errors.Is(actual, errViolation) {
 		t.Errorf("merge returns %v, expected %v", actual, errViolation)
 	}
@@ -61,9 +61,7 @@ func TestTracePrintsFaultsAndMessages(t *testing.T) {
 
 func TestBadInputNamesTheCause(t *testing.T) {
 	unfinishedPath := filepath.Join(t.TempDir(), "unfinished.json")
-	if err := saveReport(unfinishedPath, sim.NewReport()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, saveReport(unfinishedPath, sim.NewReport()))
 	for expected, arguments := range map[string][]string{
 		"--workers 0":    {"run", "--workers", "0"},
 		`SEED "x"`:       {"trace", "x"},

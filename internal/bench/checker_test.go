@@ -4,6 +4,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // TestCheckerHistories runs exact interleavings on key 0.
@@ -49,18 +51,14 @@ func TestCheckerHistories(t *testing.T) {
 		options := NewDefaultOptions()
 		options.KeyCount = 1
 		c, err := newChecker(newTestKeyspace(t, &options, 1), 0, func() time.Duration { return 0 })
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		c.beginWrite(0)
 		c.beginWrite(0)
 		test.run(c)
 		if !maps.Equal(c.violationCounts, test.expected) {
 			t.Errorf("%s: expected %v, actual %v", test.name, test.expected, c.violations)
 		}
-		if err := c.releaseMemory(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, c.releaseMemory())
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -40,9 +42,7 @@ func TestLoadOutlastsKilledLeader(t *testing.T) {
 	options.KeyCount, options.ReadRate, options.WriteRate, options.WarmUp, options.Duration = 500, 4000, 400, 0, 0
 	ctx := testcluster.NewContext(t)
 	load, err := bench.PrepareLoad(ctx, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer load.Close()
 	leader := cluster.WaitForLeader(0)
 	killed := make(chan error, 1)

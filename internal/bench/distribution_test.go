@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
 
 func newTestKeyspace(t testing.TB, options *Options, shardCount int) *keyspace {
 	keys, err := newKeyspace(options, func(slotIndex int) int { return slot.FindShard(slotIndex, shardCount) })
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return keys
 }
 

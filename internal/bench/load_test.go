@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
@@ -37,9 +39,7 @@ func runWithEachDriver(t *testing.T, name string, test func(*testing.T, Driver))
 func runTestLoad(t *testing.T, options Options) *Result {
 	t.Helper()
 	result, err := prepareAndRun(t.Context(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return result
 }
 
@@ -216,9 +216,7 @@ func TestStopCompletesChecksAndCancelAbandonsThem(t *testing.T) {
 			})), driver)
 			options.Duration = 0
 			load, err := PrepareLoad(ctx, options)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			defer load.Close()
 			go func() {
 				if <-end; isStop {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
@@ -58,9 +60,7 @@ func startMockCluster(t testing.TB, shardCount int, hasDebit bool, intercept int
 	defer m.mutex.Unlock()
 	for node := range shardCount * mockReplicaCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		t.Cleanup(func() { listener.Close() })
 		m.addresses = append(m.addresses, listener.Addr().String())
 		if node%mockReplicaCount == 0 {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -27,13 +29,9 @@ func newTestOptions(t *testing.T) Options {
 
 func checkHistory(t *testing.T, options Options) *history.Report {
 	report, err := history.Check(t.Context(), options.OutputDirectory, history.DefaultTimeout)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var text bytes.Buffer
-	if err := report.WriteText(&text); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, report.WriteText(&text))
 	t.Log(text.String())
 	return report
 }
@@ -43,9 +41,7 @@ func runAndCheck(t *testing.T, name string, options Options) *history.Report {
 	if err == nil {
 		err = RunScenario(t.Context(), scenario, options)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return checkHistory(t, options)
 }
 
@@ -119,9 +115,7 @@ func TestInterruptedScenarioIsInconclusive(t *testing.T) {
 	if err == nil {
 		err = RunScenario(ctx, scenario, options)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	report := checkHistory(t, options)
 	checkStatus(t, report, history.Inconclusive, history.Validity)
 	checkStatus(t, report, history.Passed, history.P1, history.P2)
@@ -131,9 +125,7 @@ func TestObserveAndCheckCommands(t *testing.T) {
 	cluster, directory := testcluster.Start(t, testcluster.Options{DisableFaults: true}), t.TempDir()
 	observer := testcluster.StartCommand(t, "chaos", "observe", "--config", cluster.Directory.GetClusterFile(), "--output", directory,
 		"--duration", "1s", "--keys", "500", "--read-rate", "1000", "--threads", "1")
-	if err := observer.WaitForExit(testcluster.NewContext(t)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, observer.WaitForExit(testcluster.NewContext(t)))
 	output, err := testcluster.RunCommand(t, "check", filepath.Join(directory, "observe"))
 	for _, expected := range []string{"P2 reads are linearizable passed", "P3 leases never overlap not checked"} {
 		if actual := strings.Join(strings.Fields(output), " "); err != nil || !strings.Contains(actual, expected) {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/security/securitytest"
 )
@@ -15,9 +17,7 @@ import (
 func TestReadSecretAcceptsOneWord(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "secret")
 	for content, expected := range map[string]string{"abc": "abc", "\ufeffabc\r\n": "abc", "": "", "abc def": "", strings.Repeat("abc", 100): ""} {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		if actual, err := credentials.ReadSecret(path); actual != expected || (err == nil) != (expected != "") {
 			t.Errorf("%.10q: expected %q, actual %q and %v", content, expected, actual, err)
 		}

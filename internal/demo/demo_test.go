@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/demo"
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -39,9 +41,7 @@ func startDemo(t *testing.T, duration string) (*supervisor.Process, string) {
 	parentDirectory := t.TempDir()
 	command.Env = append(os.Environ(), "TMPDIR="+parentDirectory, "GOMAXPROCS=2")
 	process, err := supervisor.StartCommand(command)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(process.Kill)
 	return process, parentDirectory
 }
@@ -89,9 +89,7 @@ func TestDemoCleansUpAfterSignal(t *testing.T) {
 			if actual := findRemains(parentDirectory); len(actual) < 11 {
 				t.Fatalf("expected a directory and 10 nodes, actual %q", actual)
 			}
-			if err := syscall.Kill(process.GetProcessID(), signal); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, syscall.Kill(process.GetProcessID(), signal))
 			waitUntil(func() bool { return len(findRemains(parentDirectory)) == 0 })
 		})
 	}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
@@ -22,35 +24,28 @@ type fixture struct {
 	file     vfs.File
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t}
 	directory, err := vfs.OS.LockDirectory(t.TempDir())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.file, err = directory.Create("log")
-	requireNoError(t, err)
-	requireNoError(t, f.file.WriteDurably(vfs.AllocateBlocks(testFileSize), 0))
+	require.NoError(t, err)
+	require.NoError(t, f.file.WriteDurably(vfs.AllocateBlocks(testFileSize), 0))
 	f.loop, err = eventloop.New()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.executor, err = NewExecutor(f.loop)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stopped := make(chan error)
 	go func() { stopped <- f.loop.Run(func() time.Duration { return eventloop.Forever }) }()
 	t.Cleanup(func() {
 		f.loop.Stop()
-		requireNoError(t, errors.Join(<-stopped, f.executor.Close(), directory.Close()))
+		require.NoError(t, errors.Join(<-stopped, f.executor.Close(), directory.Close()))
 		_ = f.file.Close()
 	})
 	return f
 }
 
-func (f *fixture) callOnLoop(task func()) { requireNoError(f, f.loop.Call(f.Context(), task)) }
+func (f *fixture) callOnLoop(task func()) { require.NoError(f, f.loop.Call(f.Context(), task)) }
 
 func (f *fixture) setFaults(faults Faults) { f.callOnLoop(func() { f.executor.SetFaults(faults) }) }
 
@@ -69,7 +64,7 @@ func (f *fixture) requireContents(expected []byte, offset int64) {
 	f.Helper()
 	actual := vfs.AllocateBlocks(len(expected))
 	_, err := f.file.ReadAt(actual, offset)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	if !bytes.Equal(expected, actual) {
 		f.Fatalf("the %d bytes at offset %d differ from the expected ones", len(expected), offset)
 	}
@@ -87,7 +82,7 @@ func TestWriteDurablyStoresData(t *testing.T) {
 		{vfs.BlockSize, 0}, {maxSubmitSize, vfs.BlockSize}, {2 * maxSubmitSize, 0}, {vfs.BlockSize, testFileSize},
 	} {
 		data := makeBlocks(write.size, byte(index+1))
-		requireNoError(t, <-f.startWrite(data, int64(write.offset)))
+		require.NoError(t, <-f.startWrite(data, int64(write.offset)))
 		f.requireContents(data, int64(write.offset))
 	}
 }
@@ -102,7 +97,7 @@ func TestMoreWritesThanSlotsComplete(t *testing.T) {
 		}
 	})
 	for range writeCount {
-		requireNoError(t, <-results)
+		require.NoError(t, <-results)
 	}
 	for index := range int64(writeCount) {
 		f.requireContents(makeBlocks(vfs.BlockSize, byte(index+1)), index*vfs.BlockSize)
@@ -111,7 +106,7 @@ func TestMoreWritesThanSlotsComplete(t *testing.T) {
 
 func TestWriteErrorNamesFile(t *testing.T) {
 	f := newFixture(t)
-	requireNoError(t, f.file.Close())
+	require.NoError(t, f.file.Close())
 	var pathErr *fs.PathError
 	if err := <-f.startWrite(makeBlocks(vfs.BlockSize, 1), 0); !errors.As(err, &pathErr) || !errors.Is(err, syscall.EBADF) {
 		t.Fatalf("expected EBADF with a path, actual %v", err)
@@ -132,7 +127,7 @@ func TestStallHoldsWritesAndJobs(t *testing.T) {
 		t.Fatalf("expected 0 completed and 2 stalled operations, actual %d and %d", completedCount, faultCount)
 	}
 	f.setFaults(Faults{})
-	requireNoError(t, <-writeResult)
+	require.NoError(t, <-writeResult)
 	f.requireContents(data, 0)
 	if actual := <-jobResult; !errors.Is(actual, jobErr) {
 		t.Fatalf("expected %v, actual %v", jobErr, actual)
@@ -153,7 +148,7 @@ func TestDelayedWriteIsCompleteWhenAcknowledged(t *testing.T) {
 	f.setFaults(Faults{DropsUnsyncedWrites: true})
 	for index := range int64(2 * tornWriteInterval) {
 		data, startTime := makeBlocks(vfs.BlockSize, 1), time.Now()
-		requireNoError(t, <-f.startWrite(data, index*vfs.BlockSize))
+		require.NoError(t, <-f.startWrite(data, index*vfs.BlockSize))
 		if actual := time.Since(startTime); actual < unsyncedDuration {
 			t.Fatalf("expected a delay of at least %v, actual %v", unsyncedDuration, actual)
 		}
@@ -186,7 +181,7 @@ func BenchmarkDurableWrite(b *testing.B) {
 			b.ReportAllocs()
 			b.ResetTimer()
 			f.loop.Post(func() { writeNext(nil) })
-			requireNoError(b, <-finished)
+			require.NoError(b, <-finished)
 			b.ReportMetric(float64(submitDuration)/float64(b.N), "submit-ns/op")
 		})
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop/looptest"
 )
@@ -51,13 +53,9 @@ func echoInput(conn *eventloop.Conn, input []byte) int {
 func dialServer(t testing.TB, address string) *net.TCPConn {
 	t.Helper()
 	conn, err := net.Dial("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	if err := conn.SetDeadline(time.Now().Add(looptest.Timeout)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, conn.SetDeadline(time.Now().Add(looptest.Timeout)))
 	return conn.(*net.TCPConn)
 }
 
@@ -132,9 +130,7 @@ func TestPausedConnectionDoesNotSpinAndSeesReset(t *testing.T) {
 	loop.WaitUntil("the input is paused", func() bool { return inputCount == 1 })
 	writeText(t, client, "b")
 	expectFewIterations(t, loop)
-	if err := errors.Join(client.SetLinger(0), client.Close()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(client.SetLinger(0), client.Close()))
 	loop.WaitUntil("the handler is closed", func() bool { return len(server.handlers[0].closeErrors) > 0 })
 	if actual := server.handlers[0].closeErrors[0]; !errors.Is(actual, syscall.ECONNRESET) || inputCount != 1 {
 		t.Errorf("expected ECONNRESET after 1 input, actual %v after %d", actual, inputCount)

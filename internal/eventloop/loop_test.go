@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
@@ -112,9 +113,7 @@ func TestStatsReportLag(t *testing.T) {
 func TestWatchReadable(t *testing.T) {
 	loop := looptest.Start(t)
 	var fds [2]int
-	if err := unix.Pipe2(fds[:], unix.O_NONBLOCK|unix.O_CLOEXEC); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, unix.Pipe2(fds[:], unix.O_NONBLOCK|unix.O_CLOEXEC))
 	defer unix.Close(fds[0])
 	defer unix.Close(fds[1])
 	actual := make([]byte, 1)
@@ -156,9 +155,7 @@ func TestAcceptPausesWithoutDescriptors(t *testing.T) {
 	loop := looptest.Start(t)
 	address := startServer(loop, eventloop.PriorityClient, echoInput).address
 	var original syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
 	setLimit := func(limit uint64) {
 		if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: original.Max}); err != nil {
 			t.Error(err)
@@ -209,16 +206,10 @@ func TestDial(t *testing.T) {
 // reserveRefusingAddress binds a port without listening on it.
 func reserveRefusingAddress(t *testing.T) string {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { unix.Close(fd) })
-	if err := unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
 	bound, err := unix.Getsockname(fd)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return (&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: bound.(*unix.SockaddrInet4).Port}).String()
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop/looptest"
 )
@@ -28,9 +30,7 @@ func TestSaturatedLoopDoesNotStarveOtherGoroutines(t *testing.T) {
 		if err == nil {
 			err = child.Start()
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		line, _ := bufio.NewReader(output).ReadString('\n')
 		stopChild := func() { _, _ = child.Process.Kill(), child.Wait() }
 		t.Cleanup(stopChild)
@@ -62,9 +62,7 @@ func runSaturatedLoop(t *testing.T) {
 		return echoInput(conn, input)
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	fmt.Println(server.address, listener.Addr())
 	conn, err := listener.Accept()
 	if err == nil {

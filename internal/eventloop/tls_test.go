@@ -9,6 +9,8 @@ import (
 	"net"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop/looptest"
 	"github.com/bellhaven-pay/leasekv/internal/security/securitytest"
@@ -134,9 +136,7 @@ func TestTLSPresentsNothingOfDamagedRecord(t *testing.T) {
 		}
 		return socket.Write(data)
 	}}, server.clientConfig)
-	if err := session.Handshake(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, session.Handshake())
 	isDamaging = true
 	if _, err := session.Write([]byte("request")); err != nil {
 		t.Fatal(err)

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/diskio"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop/looptest"
@@ -46,9 +48,7 @@ func startInjector(t *testing.T, dataDirectory string) *testInjector {
 
 func startWithSettings(t *testing.T, dataDirectory string, settings Settings) *testInjector {
 	injector := startInjector(t, dataDirectory)
-	if err := injector.SetSettings(t.Context(), settings); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, injector.SetSettings(t.Context(), settings))
 	return injector
 }
 
@@ -160,9 +160,7 @@ func TestSettingsSurviveRestartUntilRemoved(t *testing.T) {
 	if actual := restarted.GetStatus().Settings; !reflect.DeepEqual(expected, actual) || restarted.disk.settings != expected.Disk {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
-	if err := RemoveState(dataDirectory); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, RemoveState(dataDirectory))
 	if _, err := ReadServingIntervals(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("expected no record, actual %v", err)
 	}
@@ -234,9 +232,7 @@ func TestIncompleteRecordIsAnError(t *testing.T) {
 	if _, err := ReadServingIntervals(dataDirectory); err == nil || !strings.Contains(err.Error(), "incomplete") {
 		t.Errorf("expected an error for the overflow, actual %v", err)
 	}
-	if err := os.Truncate(getRecordPath(dataDirectory), 100); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Truncate(getRecordPath(dataDirectory), 100))
 	if _, err := ReadServingIntervals(dataDirectory); err == nil || !strings.Contains(err.Error(), "has 100 bytes") {
 		t.Errorf("expected an error for the size, actual %v", err)
 	}

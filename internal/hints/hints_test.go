@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -35,9 +37,7 @@ type network struct {
 
 func newNetwork(t *testing.T, shardCount, replicaCount int) *network {
 	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	n := &network{
 		t: t, cluster: cluster, now: time.Unix(1, 0), random: rand.New(rand.NewPCG(1, 2)), expected: make([]Hint, shardCount),
 		nodes: make([]*Gossip, len(cluster.Nodes)+1), peers: make([][]raft.NodeID, len(cluster.Nodes)+1),
@@ -87,9 +87,7 @@ func (n *network) runStep() (isIdle bool) {
 	n.packets = nil
 	for _, delivered := range packets {
 		if receiver := n.nodes[delivered.to]; receiver != nil {
-			if err := receiver.Receive(delivered.from, delivered.payload); err != nil {
-				n.t.Fatal(err)
-			}
+			require.NoError(n.t, receiver.Receive(delivered.from, delivered.payload))
 		}
 	}
 	isIdle = true

@@ -15,6 +15,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 )
@@ -80,23 +81,17 @@ func (s *sample) removeReads(span Span) {
 func (s *sample) saveHistory(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	recorder, err := NewRecorder(directory, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, operation := range s.operations {
 		recorder.Record(0, operation)
 	}
-	if err := recorder.Finish(&s.Run); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, recorder.Finish(&s.Run))
 	return directory
 }
 
 func (s *sample) checkHistory(t *testing.T, timeout time.Duration) *Report {
 	report, err := Check(t.Context(), s.saveHistory(t), timeout)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return report
 }
 
@@ -111,9 +106,7 @@ func checkFailures(t *testing.T, report *Report, expected failures) {
 		}
 	}
 	var text bytes.Buffer
-	if err := report.WriteText(&text); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, report.WriteText(&text))
 	if difference := cmp.Diff(expected, actual); difference != "" || (report.GetError() != nil) != (len(expected) > 0) {
 		t.Errorf("failures (-expected +actual):\n%s\n%s", difference, &text)
 	}

@@ -7,19 +7,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func generateCluster(t *testing.T, shardCount int) *topology.Cluster {
 	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: shardCount})
-	checkError(t, err)
+	require.NoError(t, err)
 	return cluster
 }
 
@@ -27,7 +22,7 @@ func generateCluster(t *testing.T, shardCount int) *topology.Cluster {
 func applySteps(t *testing.T, plan *Plan, getCount func(stepCount int) int) (cluster *topology.Cluster, appliedCount int) {
 	t.Helper()
 	steps, err := plan.listSteps()
-	checkError(t, err)
+	require.NoError(t, err)
 	cluster = plan.cluster
 	for shard := range steps {
 		for _, next := range steps[shard][:getCount(len(steps[shard]))] {
@@ -41,7 +36,7 @@ func applySteps(t *testing.T, plan *Plan, getCount func(stepCount int) int) (clu
 				}
 			}
 			if cluster.ShardCount < 10 {
-				checkError(t, cluster.ValidateChange(next.layout))
+				require.NoError(t, cluster.ValidateChange(next.layout))
 			}
 			cluster, appliedCount = cluster.Merge(next.layout), appliedCount+1
 		}
@@ -65,7 +60,7 @@ func describeSpread(cluster *topology.Cluster) string {
 
 func planGrowth(t *testing.T, cluster *topology.Cluster) *Plan {
 	plan := NewPlan(cluster)
-	checkError(t, plan.GrowCluster(topology.NewLocalMachines(10)[5:]))
+	require.NoError(t, plan.GrowCluster(topology.NewLocalMachines(10)[5:]))
 	return plan
 }
 
@@ -99,7 +94,7 @@ func TestCancelRemovesLearnersAndNeverReusesTheirIDs(t *testing.T) {
 	first := generateCluster(t, 1)
 	planReplacement := func(cluster *topology.Cluster) *Plan {
 		plan := NewPlan(cluster)
-		checkError(t, plan.ReplaceNode(2, topology.Machine{Name: "m6", Host: "localhost"}))
+		require.NoError(t, plan.ReplaceNode(2, topology.Machine{Name: "m6", Host: "localhost"}))
 		return plan
 	}
 	cluster, _ := applySteps(t, planReplacement(first), func(int) int { return 1 })
@@ -117,7 +112,7 @@ func TestCancelRemovesLearnersAndNeverReusesTheirIDs(t *testing.T) {
 func TestDrainMovesOnlyTheDrainedLeaders(t *testing.T) {
 	first := generateCluster(t, 64)
 	plan := NewPlan(first)
-	checkError(t, plan.DrainMachine("m1", true))
+	require.NoError(t, plan.DrainMachine("m1", true))
 	cluster, _ := applySteps(t, plan, selectAll)
 	if expected, actual := "[64 64 64 64 64] [16 16 16 16]", describeSpread(cluster); actual != expected {
 		t.Errorf("expected the spread %s, actual %s", expected, actual)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/monitor"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -26,7 +28,7 @@ func dumpDocument(t *testing.T, url string) string {
 	}
 	// A helper process of Chromium can outlive it briefly, so the removal may fail, unlike t.TempDir's.
 	profileDirectory, err := os.MkdirTemp("", "leasekv-chromium-")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer os.RemoveAll(profileDirectory)
 	command := exec.CommandContext(testcluster.NewContext(t), path, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-proxy-server",
@@ -36,17 +38,17 @@ func dumpDocument(t *testing.T, url string) string {
 		command.Args = append(command.Args, "--no-sandbox")
 	}
 	output, err := command.Output()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(output)
 }
 
 func TestBrowserShowsClusterWithDeadNode(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, Profile: topology.ProfileDefault})
-	requireNoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{findFollower(cluster)}))
+	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{findFollower(cluster)}))
 	url := formatURL(cluster, "m1", "/")
 	waitForResponse(t, url, http.StatusOK, `<b>5 of 6</b> nodes ready`)
 	document := dumpDocument(t, url)
-	requireContains(t, document, "<b>2 of 2</b> shards serving", `class="node failed">down`, `<li id="shard-0">`, `role="alert" hidden`)
+	testcluster.RequireSubstrings(t, document, "<b>2 of 2</b> shards serving", `class="node failed">down`, `<li id="shard-0">`, `role="alert" hidden`)
 	for class, expected := range map[string]int{"node leader": 2, "node follower": 3, "node failed": 1} {
 		if actual := strings.Count(document, `class="`+class+`"`); actual != expected {
 			t.Errorf("cells of class %q: expected %d, actual %d", class, expected, actual)
@@ -57,7 +59,7 @@ func TestBrowserShowsClusterWithDeadNode(t *testing.T) {
 func TestBrowserRefreshesEscapesTextAndReportsOutage(t *testing.T) {
 	const markup = `"><img src=x><script>document.title=1</script>`
 	cluster, err := topology.GenerateCluster(topology.Plan{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	routes := http.NewServeMux()
 	// The real handler serves only the script and the style sheet here, so it contacts no node.
 	assets := monitor.NewHandler(monitor.Options{GetClient: func() *admin.Client { return admin.NewClient(cluster) }, Logger: slog.Default()})
@@ -82,7 +84,7 @@ func TestBrowserRefreshesEscapesTextAndReportsOutage(t *testing.T) {
 	server := httptest.NewServer(routes)
 	defer server.Close()
 	document := dumpDocument(t, server.URL)
-	requireContains(t, document, `cluster "&gt;&lt;img src=x&gt;&lt;script&gt;`, `at &quot;`, `role="alert">This page is out of date: Error: HTTP status 502`)
+	testcluster.RequireSubstrings(t, document, `cluster "&gt;&lt;img src=x&gt;&lt;script&gt;`, `at &quot;`, `role="alert">This page is out of date: Error: HTTP status 502`)
 	if strings.Contains(document, `<img src="x">`) {
 		t.Errorf("expected no element from the text, actual:\n%s", document)
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -23,7 +25,7 @@ func executeCommand(t *testing.T, node topology.Node, arguments ...string) {
 	connection := respconn.Conn{Address: node.GetClientAddress()}
 	defer connection.Close()
 	_, err := connection.Execute(testcluster.NewContext(t), arguments...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func findFollower(cluster *testcluster.Cluster) topology.Node {
@@ -62,19 +64,19 @@ func TestElectionsAreCountedByCause(t *testing.T) {
 	waitForSum(t, cluster, 1, unlimited, "elections_won_total", `cause="first_election"`)
 
 	_, err := cluster.Admin.TransferLeadership(ctx, 0, raft.None)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitForSum(t, cluster, 1, unlimited, "releases_total", `cause="transfer"`)
 	waitForSum(t, cluster, 1, unlimited, "elections_won_total", `cause="transfer"`)
 
 	paused := []topology.Node{cluster.WaitForLeader(0)}
-	requireNoError(t, cluster.Faults.Pause(paused))
+	require.NoError(t, cluster.Faults.Pause(paused))
 	waitForSum(t, cluster, 1, unlimited, "elections_won_total", `cause="leader_timeout"`)
 }
 
 func TestCrashIsCountedAsRelease(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
-	requireNoError(t, cluster.Faults.Kill(testcluster.NewContext(t), []topology.Node{cluster.WaitForLeader(0)}))
+	require.NoError(t, cluster.Faults.Kill(testcluster.NewContext(t), []topology.Node{cluster.WaitForLeader(0)}))
 	waitForSum(t, cluster, 1, 1, "releases_total", `cause="crash"`)
 	waitForSum(t, cluster, 1, unlimited, "elections_won_total", `cause="release"`)
 }
@@ -88,14 +90,14 @@ func TestPausedOrDeadNodeIsDownAndItsMachineIsLiveButNotReady(t *testing.T) {
 		func() error { return cluster.Faults.Pause(nodes) },
 		func() error { return cluster.Faults.KillAndHold(ctx, nodes) },
 	} {
-		requireNoError(t, stopNode())
+		require.NoError(t, stopNode())
 		waitForResponse(t, readinessURL, http.StatusServiceUnavailable, "down: 1 of 2 nodes")
 		waitForResponse(t, formatURL(cluster, follower.Machine, "/livez"), http.StatusOK, "live")
 		waitForSum(t, cluster, 5, 5, "node_up")
 		executeCommand(t, cluster.WaitForLeader(0), "SET", "{b}", "1")
 		waitForSum(t, cluster, 1, unlimited, "replication_lag_entries", fmt.Sprintf(`follower="%d"`, follower.ID))
 
-		requireNoError(t, cluster.Faults.Heal(ctx, nodes))
+		require.NoError(t, cluster.Faults.Heal(ctx, nodes))
 		waitForResponse(t, readinessURL, http.StatusOK, "ready: 2 nodes")
 	}
 }
@@ -105,11 +107,11 @@ func TestDriftAndStalledDiskAreMeasured(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	ctx, follower := testcluster.NewContext(t), findFollower(cluster)
 	nodes := []topology.Node{follower}
-	requireNoError(t, cluster.Faults.Apply(ctx, nodes, injector.SkewClock(injector.BothClocks, 0.1)))
+	require.NoError(t, cluster.Faults.Apply(ctx, nodes, injector.SkewClock(injector.BothClocks, 0.1)))
 	waitForSum(t, cluster, 0.02, 0.11, "clock_drift_ratio", fmt.Sprintf(`follower="%d"`, follower.ID))
 	waitForSum(t, cluster, 1, unlimited, "events_total", `event="drift-exceeded"`)
 
-	requireNoError(t, cluster.Faults.Apply(ctx, nodes, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
+	require.NoError(t, cluster.Faults.Apply(ctx, nodes, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
 	executeCommand(t, cluster.WaitForLeader(0), "SET", "key", "1")
 	waitForSum(t, cluster, 1, unlimited, "sync_pending_seconds", fmt.Sprintf(`node="%d"`, follower.ID))
 }
@@ -136,7 +138,7 @@ func TestNodeWithoutLeaderIsLiveButNotReady(t *testing.T) {
 	follower := findFollower(cluster)
 	nodes, url := []topology.Node{follower}, "http://"+follower.GetAdminAddress()
 	waitForResponse(t, url+"/readyz", http.StatusOK, "ready")
-	requireNoError(t, cluster.Faults.Apply(testcluster.NewContext(t), nodes, injector.IsolateNodes(cluster.Topology, nodes, fault.DirectionBoth)))
+	require.NoError(t, cluster.Faults.Apply(testcluster.NewContext(t), nodes, injector.IsolateNodes(cluster.Topology, nodes, fault.DirectionBoth)))
 	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "not ready: no leader")
 	waitForResponse(t, url+"/livez", http.StatusOK, "live")
 }
@@ -151,7 +153,7 @@ func TestMonitorFollowsMembershipChanges(t *testing.T) {
 	}
 	// ReservePorts adds spare ports, which include the monitor port of the new machine.
 	cluster.Topology, err = cluster.Admin.DiscoverCluster(testcluster.NewContext(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitForResponse(t, formatURL(cluster, "m4", "/readyz"), http.StatusOK, "ready: 1 nodes")
 	waitForSum(t, cluster, 0, 0, "node_up", `machine="m2"`)
 	waitForSum(t, cluster, 3, 3, "node_up")

@@ -10,31 +10,10 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireContains(t *testing.T, actual string, expected ...string) {
-	t.Helper()
-	for _, substring := range expected {
-		if !strings.Contains(actual, substring) {
-			t.Fatalf("expected text with %q, actual:\n%s", substring, actual)
-		}
-	}
-}
-
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	requireNoError(t, admin.RetryUntilSuccess(testcluster.NewContext(t), check))
-}
 
 func formatURL(cluster *testcluster.Cluster, machineName, path string) string {
 	port, _ := cluster.Topology.FindMonitorPort(machineName)
@@ -44,17 +23,17 @@ func formatURL(cluster *testcluster.Cluster, machineName, path string) string {
 func newRequest(t *testing.T, method, url string) *http.Request {
 	t.Helper()
 	request, err := http.NewRequestWithContext(testcluster.NewContext(t), method, url, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return request
 }
 
 func sendRequest(t *testing.T, client *http.Client, request *http.Request) (statusCode int, body string) {
 	t.Helper()
 	response, err := client.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(data)
 }
 
@@ -65,7 +44,7 @@ func fetchURL(t *testing.T, url string) (statusCode int, body string) {
 
 func waitForResponse(t *testing.T, url string, expectedCode int, expectedText string) {
 	t.Helper()
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if code, body := fetchURL(t, url); code != expectedCode || !strings.Contains(body, expectedText) {
 			return fmt.Errorf("%s: expected %d with %q, actual %d with %q", url, expectedCode, expectedText, code, body)
 		}
@@ -80,10 +59,10 @@ func sumSeries(t *testing.T, cluster *testcluster.Cluster, name string, labels .
 		_, body := fetchURL(t, formatURL(cluster, machineName, "/metrics"))
 		parser := expfmt.NewTextParser(model.LegacyValidation)
 		families, err := parser.TextToMetricFamilies(strings.NewReader(body))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, family := range families {
 			samples, err := expfmt.ExtractSamples(&expfmt.DecodeOptions{}, family)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, sample := range samples {
 				isMissing := func(label string) bool { return !strings.Contains(sample.Metric.String(), label) }
 				if string(sample.Metric[model.MetricNameLabel]) == "leasekv_"+name && !slices.ContainsFunc(labels, isMissing) {
@@ -98,7 +77,7 @@ func sumSeries(t *testing.T, cluster *testcluster.Cluster, name string, labels .
 // waitForSum waits until sumSeries is between minimum and maximum, inclusive.
 func waitForSum(t *testing.T, cluster *testcluster.Cluster, minimum, maximum float64, name string, labels ...string) {
 	t.Helper()
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if actual := sumSeries(t, cluster, name, labels...); actual < minimum || actual > maximum {
 			return fmt.Errorf("%s%q: expected %v to %v, actual %v", name, labels, minimum, maximum, actual)
 		}

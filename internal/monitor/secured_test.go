@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/security"
@@ -27,7 +28,7 @@ type securedMonitor struct {
 func startSecuredMonitor(t *testing.T) securedMonitor {
 	cluster := testcluster.Start(t, testcluster.Options{UsesTLS: true, Profile: "default"})
 	operator, err := admin.GetCredentialSource(cluster.Topology)()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: operator.TLS.RootCAs}, DisableKeepAlives: true}
 	return securedMonitor{t, cluster, &http.Client{Transport: transport}, cluster.WaitForLeader(0).Machine}
 }
@@ -44,11 +45,11 @@ func (m securedMonitor) fetchPath(path, user, secret string) (statusCode int, bo
 // addReader creates a read-only user, and returns its secret once the monitor accepts it.
 func (m securedMonitor) addReader(user string) string {
 	directory := admin.GetSecurityDirectory(m.cluster.Topology)
-	requireNoError(m.t, directory.AddUser(user, security.RoleReadOnly))
+	require.NoError(m.t, directory.AddUser(user, security.RoleReadOnly))
 	data, err := os.ReadFile(directory.GetSecretFile(user))
-	requireNoError(m.t, err)
+	require.NoError(m.t, err)
 	secret := strings.TrimSpace(string(data))
-	waitUntil(m.t, func() error {
+	testcluster.WaitUntil(m.t, func() error {
 		if code, body := m.fetchPath("/metrics", user, secret); code != http.StatusOK {
 			return errors.New(body)
 		}
@@ -90,7 +91,7 @@ func TestRulesAndManualNameOnlyExportedMetrics(t *testing.T) {
 	}
 	for _, path := range []string{"../../packaging/prometheus/alerts.yml", "../../docs/monitoring.md"} {
 		text, err := os.ReadFile(path)
-		requireNoError(t, err)
-		requireContains(t, metrics, regexp.MustCompile(`leasekv_\w+`).FindAllString(string(text), -1)...)
+		require.NoError(t, err)
+		testcluster.RequireSubstrings(t, metrics, regexp.MustCompile(`leasekv_\w+`).FindAllString(string(text), -1)...)
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/node"
@@ -41,9 +43,7 @@ type testCluster struct {
 func newCluster(t *testing.T, shardCount int, timing raft.Timing, enableFaults bool) *testCluster {
 	const replicaCount = 3
 	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount, BasePort: testcluster.ReservePorts(t, shardCount*replicaCount)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	cluster.Timing = timing
 	return &testCluster{
 		t: t, ctx: testcluster.NewContext(t), topology: cluster, admin: admin.NewClient(cluster),
@@ -57,18 +57,11 @@ func startCluster(t *testing.T, shardCount int, timing raft.Timing, enableFaults
 		c.startNode(member)
 	}
 	_, err := c.admin.WaitForNodes(c.ctx, c.topology.Nodes)
-	c.checkError(err)
+	require.NoError(c.t, err)
 	_, err = c.admin.InitializeCluster(c.ctx)
-	c.checkError(err)
-	c.checkError(c.admin.WaitUntilServing(c.ctx))
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.admin.WaitUntilServing(c.ctx))
 	return c
-}
-
-func (c *testCluster) checkError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
 }
 
 func (c *testCluster) getOptions(member topology.Node) node.Options {
@@ -138,7 +131,7 @@ func TestEveryNodeRedirectsToTheLeaderOfAnotherShard(t *testing.T) {
 	members := c.topology.GetShardNodes(leader.Shard)
 	target := members[(leader.Replica+1)%len(members)]
 	_, err := c.admin.TransferLeadership(c.ctx, leader.Shard, target.ID)
-	c.checkError(err)
+	require.NoError(c.t, err)
 	c.findServingNode([]topology.Node{target}, "100", "GET", "card")
 	for _, member := range c.listOtherNodes(target) {
 		c.waitUntil("the redirect names the leader", func() bool {
@@ -147,7 +140,7 @@ func TestEveryNodeRedirectsToTheLeaderOfAnotherShard(t *testing.T) {
 	}
 
 	status, err := c.admin.GetStatus(c.ctx, target)
-	c.checkError(err)
+	require.NoError(c.t, err)
 	for _, name := range []string{"accepted_connections", "peer_connected_links", "hint_sent_messages"} {
 		if status.Counters[name] == 0 {
 			t.Errorf("expected counter %s to be positive, actual counters %v", name, status.Counters)
@@ -168,7 +161,7 @@ func TestStoppedLeaderHandsOverAndRejoins(t *testing.T) {
 	timing.ElectionTimeout = 10 * testcluster.Timeout
 	c := startCluster(t, 1, timing, false)
 	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
-	c.checkError(c.stopFunctions[leader.ID]())
+	require.NoError(c.t, c.stopFunctions[leader.ID]())
 	c.findServingNode(c.listOtherNodes(leader), "OK", "SET", "other", "1")
 	c.startNode(leader)
 	c.waitUntil("the restarted node has both keys", func() bool {
@@ -187,7 +180,7 @@ func TestCutOffLeaderServesNoStaleReadAndIntervalsDoNotOverlap(t *testing.T) {
 		return len(c.readIntervals(oldLeader)) > 0
 	})
 	skew := fault.ClockSettings{Skew: -0.005, Step: time.Hour}
-	c.checkError(c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{RawClock: skew, BootClock: skew, Links: []fault.LinkRule{{IsCut: true}}}))
+	require.NoError(c.t, c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{RawClock: skew, BootClock: skew, Links: []fault.LinkRule{{IsCut: true}}}))
 	others := c.listOtherNodes(oldLeader)
 	c.findServingNode(others, "OK", "SET", "card", "new")
 	if actual := c.execute(oldLeader, "GET", "card"); actual == "old" {
@@ -203,13 +196,13 @@ func TestCutOffLeaderServesNoStaleReadAndIntervalsDoNotOverlap(t *testing.T) {
 		t.Errorf("expected %+v to precede %+v", before, after)
 	}
 
-	c.checkError(c.stopFunctions[oldLeader.ID]())
+	require.NoError(c.t, c.stopFunctions[oldLeader.ID]())
 	c.startNode(oldLeader)
 	c.waitUntil("the restarted node is still cut off", func() bool {
 		status, err := c.admin.GetFaults(c.ctx, oldLeader)
 		return err == nil && status.Counters.Inbound.Cut > 0 && status.Counters.Outbound.Cut > 0
 	})
-	c.checkError(c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{}))
+	require.NoError(c.t, c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{}))
 	c.waitUntil("the healed node follows the new leader", func() bool {
 		status, err := c.admin.GetStatus(c.ctx, oldLeader)
 		return err == nil && status.Replica.Leader != raft.None && status.Replica.Term >= newIntervals[len(newIntervals)-1].Term
@@ -218,7 +211,7 @@ func TestCutOffLeaderServesNoStaleReadAndIntervalsDoNotOverlap(t *testing.T) {
 
 func (c *testCluster) readIntervals(member topology.Node) []fault.ServingInterval {
 	intervals, err := fault.ReadServingIntervals(c.getOptions(member).DataDirectory)
-	c.checkError(err)
+	require.NoError(c.t, err)
 	return intervals
 }
 
@@ -226,7 +219,7 @@ func TestFailedDiskEndsTheNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, raft.NewDefaultTiming(), true)
 	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
-	c.checkError(c.admin.SetFaults(c.ctx, leader, fault.Settings{Disk: fault.DiskSettings{IsFailing: true}}))
+	require.NoError(c.t, c.admin.SetFaults(c.ctx, leader, fault.Settings{Disk: fault.DiskSettings{IsFailing: true}}))
 	c.waitUntil("the node has ended", func() bool { return strings.Contains(c.execute(leader, "SET", "card", "100"), "connection refused") })
 	if actual := c.stopFunctions[leader.ID](); actual == nil || !strings.Contains(actual.Error(), "input/output error") {
 		t.Errorf("expected an I/O error, actual %v", actual)
@@ -242,7 +235,7 @@ func TestPortInUseIsNamed(t *testing.T) {
 			member := c.topology.Nodes[0]
 			address := map[string]string{"client": member.GetClientAddress(), "peer": member.GetPeerAddress(), "admin": member.GetAdminAddress()}[name]
 			listener, err := net.Listen("tcp", address)
-			c.checkError(err)
+			require.NoError(c.t, err)
 			defer listener.Close()
 			actual := fmt.Sprint(node.Run(c.ctx, c.getOptions(member)))
 			if !strings.Contains(actual, name+" port") || !strings.Contains(actual, address) || !strings.Contains(actual, "in use") {
@@ -260,7 +253,7 @@ func TestLockedAndForeignDirectoriesAreRefused(t *testing.T) {
 	if actual := node.Run(c.ctx, options); !errors.Is(actual, storage.ErrLocked) {
 		t.Errorf("expected ErrLocked, actual %v", actual)
 	}
-	c.checkError(c.stopFunctions[member.ID]())
+	require.NoError(c.t, c.stopFunctions[member.ID]())
 	options.ID = c.topology.Nodes[2].ID
 	if actual := node.Run(c.ctx, options); !errors.Is(actual, storage.ErrForeignDirectory) {
 		t.Errorf("expected ErrForeignDirectory, actual %v", actual)

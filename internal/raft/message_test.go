@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
@@ -30,9 +31,7 @@ func TestMessageRoundTrip(t *testing.T) {
 	for _, expected := range sampleMessages {
 		encoded := AppendMessage(nil, &expected)
 		var actual Message
-		if err := DecodeMessage(encoded, &actual); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, DecodeMessage(encoded, &actual))
 		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
 			t.Errorf("%v (-expected +actual):\n%s", expected.Type, difference)
 		}
@@ -53,9 +52,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		if DecodeMessage(data, &expected) != nil {
 			return
 		}
-		if err := DecodeMessage(AppendMessage(nil, &expected), &actual); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, DecodeMessage(AppendMessage(nil, &expected), &actual))
 		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
 			t.Fatalf("(-expected +actual):\n%s", difference)
 		}

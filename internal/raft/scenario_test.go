@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
 )
 
 // TestScenarios runs the scripts in testdata. Each line of a "run" block is a command; the
@@ -174,16 +175,12 @@ func (n *testNetwork) parseNodes(list string) []*testNode {
 
 func (n *testNetwork) parseInteger(text string) int {
 	value, err := strconv.Atoi(text)
-	if err != nil {
-		n.t.Fatal(err)
-	}
+	require.NoError(n.t, err)
 	return value
 }
 
 func (n *testNetwork) parseDuration(text string) time.Duration {
 	duration, err := time.ParseDuration(text)
-	if err != nil {
-		n.t.Fatal(err)
-	}
+	require.NoError(n.t, err)
 	return duration
 }

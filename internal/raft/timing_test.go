@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestEffectiveLease(t *testing.T) {
@@ -19,9 +21,7 @@ func TestEffectiveLease(t *testing.T) {
 
 func TestValidateNamesTheValuesThatLeaveNoLease(t *testing.T) {
 	timing := NewDefaultTiming()
-	if err := timing.Validate(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, timing.Validate())
 	timing.ElectionTimeout = 3 * time.Second
 	err := timing.Validate()
 	if !errors.Is(err, ErrInvalidTiming) || !strings.Contains(err.Error(), "election_timeout 3s") || !strings.Contains(err.Error(), "max_clock_pause 3s") {

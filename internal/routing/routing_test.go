@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
@@ -33,9 +35,7 @@ func TestParseTableGivesEverySlotAProbeKey(t *testing.T) {
 		ranges = append(ranges, [2]int64{number, number})
 	}
 	table, err := parseEncodedTable(encodeSlotMap(ranges...))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for expected, shard := range table.Shards {
 		if actual := slot.ComputeSlot([]byte(shard.ProbeKey)); actual != expected {
 			t.Fatalf("slot of probe key: expected %d, actual %d", expected, actual)

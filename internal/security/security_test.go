@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/security/securitytest"
@@ -15,53 +18,39 @@ import (
 
 const clusterID = "blue"
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func expectError(t *testing.T, expected string, err error) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("expected an error with %q, actual %v", expected, err)
-	}
-}
-
 func readFile(t testing.TB, path string) []byte {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	checkError(t, err)
+	require.NoError(t, err)
 	return data
 }
 
 // writeFile changes the inode, because the change time of a file has the resolution of a kernel tick.
 func writeFile(t *testing.T, path string, data []byte) {
 	t.Helper()
-	checkError(t, os.WriteFile(path+".new", data, 0o600))
-	checkError(t, os.Rename(path+".new", path))
+	require.NoError(t, os.WriteFile(path+".new", data, 0o600))
+	require.NoError(t, os.Rename(path+".new", path))
 }
 
 func TestUserLifecycle(t *testing.T) {
 	directory := securitytest.CreateDirectory(t, clusterID)
 	readSecret := func() string {
 		secret, err := credentials.ReadSecret(directory.GetSecretFile("app"))
-		checkError(t, err)
+		require.NoError(t, err)
 		return secret
 	}
 	expectRole := func(expected security.Role, user, secret string) {
 		t.Helper()
 		users, err := directory.ReadUsers()
-		checkError(t, err)
+		require.NoError(t, err)
 		if actual := users.FindRole(user, security.HashSecret([]byte(secret))); actual != expected {
 			t.Errorf("expected %v, actual %v", expected, actual)
 		}
 	}
-	checkError(t, directory.AddUser("app", security.RoleReadOnly))
+	require.NoError(t, directory.AddUser("app", security.RoleReadOnly))
 	first := readSecret()
-	expectError(t, "exists already", directory.AddUser("app", security.RoleAdmin))
-	expectError(t, "must be 1 to 64 letters", directory.AddUser("../app", security.RoleAdmin))
+	assert.ErrorContains(t, directory.AddUser("app", security.RoleAdmin), "exists already")
+	assert.ErrorContains(t, directory.AddUser("../app", security.RoleAdmin), "must be 1 to 64 letters")
 	expectRole(security.RoleReadOnly, "app", readSecret())
 	expectRole(security.RoleNone, "admin", first)
 	expectRole(security.RoleNone, "app", "")
@@ -69,25 +58,25 @@ func TestUserLifecycle(t *testing.T) {
 		t.Error("expected only a hash in the users file, actual the secret")
 	}
 
-	checkError(t, directory.SetRole("app", security.RoleReadWrite))
-	checkError(t, directory.RotateSecret("app"))
-	expectError(t, "revoke the previous one first", directory.RotateSecret("app"))
+	require.NoError(t, directory.SetRole("app", security.RoleReadWrite))
+	require.NoError(t, directory.RotateSecret("app"))
+	assert.ErrorContains(t, directory.RotateSecret("app"), "revoke the previous one first")
 	expectRole(security.RoleReadWrite, "app", first)
-	checkError(t, directory.RevokePreviousSecret("app"))
+	require.NoError(t, directory.RevokePreviousSecret("app"))
 	expectRole(security.RoleNone, "app", first)
 	expectRole(security.RoleReadWrite, "app", readSecret())
 
-	expectError(t, "at least one user must have the role admin", directory.RemoveUser("admin"))
-	checkError(t, directory.RemoveUser("app"))
+	assert.ErrorContains(t, directory.RemoveUser("admin"), "at least one user must have the role admin")
+	require.NoError(t, directory.RemoveUser("app"))
 	expectRole(security.RoleNone, "app", readSecret())
-	expectError(t, "does not exist", directory.RemoveUser("app"))
+	assert.ErrorContains(t, directory.RemoveUser("app"), "does not exist")
 }
 
 func TestPrivateFilesAreReadableOnlyByOwner(t *testing.T) {
 	directory := securitytest.CreateDirectory(t, clusterID, "m1")
 	for _, path := range []string{directory.GetSignerFile(), directory.GetMachineFile("m1"), directory.GetUsersFile(), directory.GetSecretFile("admin")} {
 		info, err := os.Stat(path)
-		checkError(t, err)
+		require.NoError(t, err)
 		if expected, actual := os.FileMode(0o600), info.Mode(); actual != expected {
 			t.Errorf("%s: expected mode %v, actual %v", path, expected, actual)
 		}
@@ -101,24 +90,24 @@ func TestIssueNeverReplacesAuthority(t *testing.T) {
 	if actual, err := directory.Issue(options); err != nil || len(actual) != 1 || actual[0] != directory.GetMachineFile("m2") {
 		t.Errorf("expected only the file of m2, actual %v and %v", actual, err)
 	}
-	checkError(t, directory.AddAuthority(clusterID))
-	expectError(t, "renew the certificates first", directory.RemoveOldAuthorities(clusterID, machines))
+	require.NoError(t, directory.AddAuthority(clusterID))
+	assert.ErrorContains(t, directory.RemoveOldAuthorities(clusterID, machines), "renew the certificates first")
 	_, err := directory.Issue(security.IssueOptions{ClusterID: "green"})
-	expectError(t, `is the authority of cluster "blue"`, err)
-	checkError(t, os.Remove(directory.GetSignerFile()))
+	assert.ErrorContains(t, err, `is the authority of cluster "blue"`)
+	require.NoError(t, os.Remove(directory.GetSignerFile()))
 	_, err = directory.Issue(options)
-	expectError(t, "only the host with the authority's key", err)
+	assert.ErrorContains(t, err, "only the host with the authority's key")
 }
 
 func TestReloadKeepsPreviousContentOfInvalidFile(t *testing.T) {
 	directory := securitytest.CreateDirectory(t, clusterID, "m1", "m2")
 	machineFile, authorityFile, usersFile := directory.GetMachineFile("m1"), directory.GetAuthorityFile(), directory.GetUsersFile()
-	checkError(t, directory.AddUser("app", security.RoleReadOnly))
+	require.NoError(t, directory.AddUser("app", security.RoleReadOnly))
 	valid, authority, users := readFile(t, machineFile), readFile(t, authorityFile), readFile(t, usersFile)
 	securitytest.RenewCertificates(t, directory, clusterID, -time.Hour, "m1")
 	expired := readFile(t, machineFile)
 	_, err := directory.Issue(security.IssueOptions{ClusterID: clusterID, Machines: []security.Machine{{Name: "m1", Host: "db1.test"}}, Validity: time.Hour, IsRenewal: true})
-	checkError(t, err)
+	require.NoError(t, err)
 	otherHost := readFile(t, machineFile)
 	writeFile(t, machineFile, valid)
 	store := securitytest.OpenStore(t, directory, clusterID, "m1")
@@ -177,7 +166,7 @@ func FuzzParseUsers(f *testing.F) {
 
 func BenchmarkFindRole(b *testing.B) {
 	users, err := securitytest.CreateDirectory(b, clusterID).ReadUsers()
-	checkError(b, err)
+	require.NoError(b, err)
 	secret := bytes.Repeat([]byte("A"), 26)
 	for b.Loop() {
 		users.FindRole(security.DefaultUser, security.HashSecret(secret))

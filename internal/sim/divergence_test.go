@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
@@ -19,9 +20,7 @@ func TestLeaderReportsADivergentFollowerUntilItIsRepaired(t *testing.T) {
 			leader := c.findLeader()
 			follower := c.nodes[int(leader.id)%len(c.nodes)]
 			applyOutsideLog := func(command kv.Command) {
-				if err := follower.process.replica.GetState().Apply(kv.AppendCommand(nil, &command), new(kv.Result)); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, follower.process.replica.GetState().Apply(kv.AppendCommand(nil, &command), new(kv.Result)))
 				c.runFor(3 * c.settings.Timing.HeartbeatInterval)
 			}
 			applyOutsideLog(newSetCommand("stray", []byte("1")))

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
@@ -203,9 +205,7 @@ func (s *script) startNode(n *node, a arguments) {
 // setClockRate sets the rate of both clocks or, with the flag "slew", only of the boot clock.
 func (s *script) setClockRate(n *node, a arguments) {
 	rate, err := strconv.ParseFloat(a.positional[0], 64)
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, err)
 	if a.hasFlag("slew") {
 		n.clock.boot.setRate(s.now, rate)
 	} else {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
@@ -195,9 +196,7 @@ func (s *script) parseNodes(text string) []*node {
 
 func (s *script) parseInteger(text string) int {
 	value, err := strconv.Atoi(text)
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	require.NoError(s.t, err)
 	return value
 }
 
@@ -220,9 +219,7 @@ func (s *script) parseDuration(text string) time.Duration {
 			sum += s.scaleTimeout(float64(s.parseInteger(factor)))
 		default:
 			duration, err := time.ParseDuration(term)
-			if err != nil {
-				s.t.Fatal(err)
-			}
+			require.NoError(s.t, err)
 			sum += duration
 		}
 	}

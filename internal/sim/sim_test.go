@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 )
 
 func runSweep(t *testing.T, firstSeed, seedCount uint64) *Report {
@@ -67,13 +68,9 @@ func TestMergedReportsEqualOneSweep(t *testing.T) {
 	expected, actual := runSweep(t, 1, 30), NewReport()
 	for _, part := range []*Report{runSweep(t, 11, 20), runSweep(t, 1, 10)} {
 		encoded, err := json.Marshal(part)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		var decoded Report
-		if err := json.Unmarshal(encoded, &decoded); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, json.Unmarshal(encoded, &decoded))
 		actual.Merge(&decoded)
 	}
 	if difference := cmp.Diff(expected, actual); difference != "" {
@@ -86,9 +83,7 @@ func TestReportNamesViolationsAndUnreachedPaths(t *testing.T) {
 	violation := &Violation{Seed: 7, Check: CheckDurability, Detail: "entry lost"}
 	report.Merge(summarizeRun(7, Result{Violation: violation, Paths: map[Path]int{pathReadByLease: 3}}))
 	var actual strings.Builder
-	if err := report.WriteText(&actual); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, report.WriteText(&actual))
 	for _, expected := range []string{"seed 7 violates durability at 0s: entry lost\n", " 1 violations\n"} {
 		if !strings.Contains(actual.String(), expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, &actual)

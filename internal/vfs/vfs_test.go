@@ -9,21 +9,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, expected, actual error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %v, actual %v", expected, actual)
-	}
-}
 
 func makeBlock(value byte) []byte {
 	return append(AllocateBlocks(BlockSize)[:0], bytes.Repeat([]byte{value}, BlockSize)...)
@@ -32,10 +20,10 @@ func makeBlock(value byte) []byte {
 // createSyncedFile returns a locked directory with the durable file "a" of one block of ones.
 func createSyncedFile(t *testing.T, fileSystem FS, path string) (Directory, File) {
 	directory, err := fileSystem.LockDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, err := directory.Create("a")
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(file.WriteAt(makeBlock(1), 0), file.Sync(), directory.Sync()))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(file.WriteAt(makeBlock(1), 0), file.Sync(), directory.Sync()))
 	return directory, file
 }
 
@@ -45,10 +33,10 @@ func TestImplementationsAgree(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "parent", "node")
 			directory, file := createSyncedFile(t, fileSystem, path)
 			_, err := fileSystem.LockDirectory(path)
-			requireError(t, ErrLocked, err)
+			require.ErrorIs(t, err, ErrLocked)
 
-			requireNoError(t, directory.Rename("a", "b"))
-			requireNoError(t, file.WriteDurably(makeBlock(2), BlockSize))
+			require.NoError(t, directory.Rename("a", "b"))
+			require.NoError(t, file.WriteDurably(makeBlock(2), BlockSize))
 			attributes, err := file.Stat()
 			if err != nil || attributes.Size != 2*BlockSize || attributes.ChangeTime != attributes.ModifyTime {
 				t.Fatalf("expected two blocks and equal times, actual %+v, %v", attributes, err)
@@ -57,22 +45,22 @@ func TestImplementationsAgree(t *testing.T) {
 				t.Fatalf("expected [b], actual %v, %v", names, err)
 			}
 
-			requireNoError(t, directory.Remove("b"))
+			require.NoError(t, directory.Remove("b"))
 			_, err = directory.Open("b")
-			requireError(t, fs.ErrNotExist, err)
+			require.ErrorIs(t, err, fs.ErrNotExist)
 			buffer := AllocateBlocks(2 * BlockSize)
 			if size, err := file.ReadAt(buffer, BlockSize); err != nil || !bytes.Equal(makeBlock(2), buffer[:size]) {
 				t.Fatalf("expected the last block of the removed file, actual %d bytes, %v", size, err)
 			}
 
 			expectedKey := directory.GetLockKey()
-			requireNoError(t, errors.Join(file.Close(), directory.Close()))
+			require.NoError(t, errors.Join(file.Close(), directory.Close()))
 			directory, err = fileSystem.LockDirectory(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if actual := directory.GetLockKey(); expectedKey != actual {
 				t.Fatalf("expected lock key %v, actual %v", expectedKey, actual)
 			}
-			requireNoError(t, directory.Close())
+			require.NoError(t, directory.Close())
 		})
 	}
 }
@@ -82,9 +70,9 @@ func TestCrashKeepsAnySubsetOfSectors(t *testing.T) {
 	for seed := range uint64(5000) {
 		memory := NewMemory(seed)
 		_, file := createSyncedFile(t, memory, "node")
-		requireNoError(t, file.WriteAt(makeBlock(2), 0))
+		require.NoError(t, file.WriteAt(makeBlock(2), 0))
 		memory.Kill()
-		requireError(t, ErrProcessEnded, file.Sync())
+		require.ErrorIs(t, file.Sync(), ErrProcessEnded)
 		memory.Crash()
 		subsets[string(memory.GetContents("node", "a"))] = true
 	}
@@ -98,9 +86,9 @@ func TestCrashKeepsAnySubsetOfDirectoryOperations(t *testing.T) {
 	for seed := range uint64(200) {
 		memory := NewMemory(seed)
 		directory, _ := createSyncedFile(t, memory, "node")
-		requireNoError(t, directory.Rename("a", "b"))
+		require.NoError(t, directory.Rename("a", "b"))
 		_, err := directory.Create("c")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		memory.Crash()
 		actual = append(actual, strings.Join(memory.ListFiles("node"), ""))
 	}
@@ -116,8 +104,8 @@ func TestFailedSyncLosesSectorsPermanently(t *testing.T) {
 		memory := NewMemory(seed)
 		_, file := createSyncedFile(t, memory, "node")
 		memory.FailNextSync(syscall.EIO)
-		requireError(t, syscall.EIO, file.WriteDurably(makeBlock(2), 0))
-		requireNoError(t, file.Sync())
+		require.ErrorIs(t, file.WriteDurably(makeBlock(2), 0), syscall.EIO)
+		require.NoError(t, file.Sync())
 		if !bytes.Equal(makeBlock(2), memory.GetContents("node", "a")) {
 			lossCount++
 		}
@@ -131,8 +119,8 @@ func TestFullDiskAllowsOnlyOverwrites(t *testing.T) {
 	memory := NewMemory(1)
 	directory, file := createSyncedFile(t, memory, "node")
 	memory.SetCapacity(0)
-	requireNoError(t, file.WriteAt(makeBlock(2), 0))
-	requireError(t, syscall.ENOSPC, file.WriteAt(makeBlock(2), BlockSize))
+	require.NoError(t, file.WriteAt(makeBlock(2), 0))
+	require.ErrorIs(t, file.WriteAt(makeBlock(2), BlockSize), syscall.ENOSPC)
 	_, err := directory.Create("b")
-	requireError(t, syscall.ENOSPC, err)
+	require.ErrorIs(t, err, syscall.ENOSPC)
 }

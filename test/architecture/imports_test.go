@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -21,9 +23,7 @@ type groupIndexes map[string]int
 
 func readGroupIndexes(t *testing.T) groupIndexes {
 	document, err := os.ReadFile(path.Join(rootDirectory, "docs/architecture.md"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	indexes, groupIndex := groupIndexes{}, 0
 	for _, row := range regexp.MustCompile("(?m)^\\| (\\w*) ?\\| (`[^|]*`) \\|").FindAllStringSubmatch(string(document), -1) {
 		if row[1] != "" {
@@ -68,8 +68,6 @@ func TestPackagesImportOnlyFromTheirGroupOrBelow(t *testing.T) {
 			}
 			return err
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/respconn"
@@ -18,22 +20,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func runCommand(t *testing.T, arguments ...string) string {
-	t.Helper()
-	output, err := testcluster.RunCommand(t, arguments...)
-	if err != nil {
-		t.Fatalf("leasekv %q: %v\n%s", arguments, err, output)
-	}
-	return output
-}
 
 func expectRefusal(t *testing.T, expected string, arguments ...string) {
 	t.Helper()
@@ -45,7 +31,7 @@ func expectRefusal(t *testing.T, expected string, arguments ...string) {
 func waitUntil(t *testing.T, attempt func(ctx context.Context) error) {
 	t.Helper()
 	ctx := testcluster.NewContext(t)
-	checkError(t, admin.RetryUntilSuccess(ctx, func() error { return attempt(ctx) }))
+	require.NoError(t, admin.RetryUntilSuccess(ctx, func() error { return attempt(ctx) }))
 }
 
 // startLoad sends SET through the Go client, which cannot retry one whose outcome is unknown.
@@ -57,7 +43,7 @@ func startLoad(t *testing.T, cluster *topology.Cluster) (finish func()) {
 	options.ReadRate, options.WriteRate, options.KeyCount, options.ValueSize = 1000, 500, 2000, 32
 	options.ThreadCount, options.Duration, options.WarmUp = 1, 0, 0
 	load, err := bench.PrepareLoad(t.Context(), options)
-	checkError(t, err)
+	require.NoError(t, err)
 	var result *bench.Result
 	done := make(chan struct{})
 	go func() {
@@ -70,7 +56,7 @@ func startLoad(t *testing.T, cluster *topology.Cluster) (finish func()) {
 		t.Helper()
 		load.Stop()
 		<-done
-		checkError(t, err)
+		require.NoError(t, err)
 		if err := result.Check(false); err != nil {
 			t.Fatalf("%v; the first error: %s", err, result.FirstError)
 		}
@@ -118,7 +104,7 @@ func startMachine(t *testing.T, clusterFile, name string, extraArguments ...stri
 	t.Helper()
 	directory := filepath.Join(filepath.Dir(clusterFile), name)
 	process := testcluster.StartCommand(t, append([]string{"machine", "--config", clusterFile, "--name", name, "--data-dir", directory}, extraArguments...)...)
-	checkError(t, process.WaitUntilReady(testcluster.NewContext(t)))
+	require.NoError(t, process.WaitUntilReady(testcluster.NewContext(t)))
 	return process
 }
 
@@ -126,22 +112,22 @@ func startMachine(t *testing.T, clusterFile, name string, extraArguments ...stri
 func startMachines(t *testing.T, shardCount int, usesTLS bool) (clusterFile string, machines map[string]*supervisor.Process) {
 	t.Helper()
 	clusterFile, machines = filepath.Join(t.TempDir(), "first.toml"), map[string]*supervisor.Process{}
-	content := runCommand(t, "config", "--replicas=3", fmt.Sprint("--shards=", shardCount), fmt.Sprint("--tls=", usesTLS),
+	content := testcluster.RequireSuccess(t, "config", "--replicas=3", fmt.Sprint("--shards=", shardCount), fmt.Sprint("--tls=", usesTLS),
 		fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 3*shardCount+2)), "127.0.0.1", "127.0.0.1", "127.0.0.1")
-	checkError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
 	if usesTLS {
-		runCommand(t, "certs", "--config", clusterFile)
+		testcluster.RequireSuccess(t, "certs", "--config", clusterFile)
 	}
 	for _, name := range loadCluster(t, clusterFile).GetMachineNames() {
 		machines[name] = startMachine(t, clusterFile, name)
 	}
-	runCommand(t, "init", "--config", clusterFile)
+	testcluster.RequireSuccess(t, "init", "--config", clusterFile)
 	return clusterFile, machines
 }
 
 func loadCluster(t *testing.T, clusterFile string) *topology.Cluster {
 	t.Helper()
 	cluster, err := topology.LoadCluster(clusterFile)
-	checkError(t, err)
+	require.NoError(t, err)
 	return cluster
 }

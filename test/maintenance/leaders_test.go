@@ -3,6 +3,8 @@ package maintenance
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -13,7 +15,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 3, Profile: topology.ProfileDefault})
 	before := cluster.Admin.GetClusterStatus(t.Context())
 	finishLoad := startLoad(t, cluster.Topology)
-	runCommand(t, "restart", "--all", "--data-dir", string(cluster.Directory))
+	testcluster.RequireSuccess(t, "restart", "--all", "--data-dir", string(cluster.Directory))
 	finishLoad()
 	for shard, status := range cluster.Admin.GetClusterStatus(t.Context()).Shards {
 		for replica, member := range status.Members {
@@ -28,28 +30,28 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 func TestDrainOutlastsARestartOfEveryNode(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 6, Arguments: []string{"--rebalance-delay", "1s"}})
 	directory := "--data-dir=" + string(cluster.Directory)
-	runCommand(t, "drain", directory, "m1")
+	testcluster.RequireSuccess(t, "drain", directory, "m1")
 	expectLeaders(t, cluster.Admin, "map[m2:3 m3:3]")
-	checkError(t, cluster.Process.Stop())
+	require.NoError(t, cluster.Process.Stop())
 	cluster.Reopen()
 	waitForLeaders(t, cluster.Admin, "map[m2:3 m3:3]")
-	runCommand(t, "drain", directory, "m2")
+	testcluster.RequireSuccess(t, "drain", directory, "m2")
 	expectLeaders(t, cluster.Admin, "map[m3:6]")
 	expectRefusal(t, "no voter that may lead", "drain", directory, "m3")
 	expectRefusal(t, `machine "m9" has no nodes`, "drain", directory, "m9")
-	runCommand(t, "drain", directory, "m1", "--undo")
-	runCommand(t, "drain", directory, "m2", "--undo")
+	testcluster.RequireSuccess(t, "drain", directory, "m1", "--undo")
+	testcluster.RequireSuccess(t, "drain", directory, "m2", "--undo")
 	expectLeaders(t, cluster.Admin, "map[m1:2 m2:2 m3:2]")
 }
 
 func TestLeadersReturnAfterAFailover(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 3, Arguments: []string{"--rebalance-delay", "1s"}})
 	nodes := cluster.Topology.GetMachineNodes("m2")
-	checkError(t, cluster.Faults.KillAndHold(t.Context(), nodes))
+	require.NoError(t, cluster.Faults.KillAndHold(t.Context(), nodes))
 	for shard := range cluster.Topology.ShardCount {
 		cluster.WaitForLeader(shard)
 	}
-	checkError(t, cluster.Faults.Heal(t.Context(), nodes))
+	require.NoError(t, cluster.Faults.Heal(t.Context(), nodes))
 	waitForLeaders(t, cluster.Admin, "map[m1:1 m2:1 m3:1]")
 }
 
@@ -58,12 +60,12 @@ func TestMachinesRestartBySignalWithoutAFailedRequest(t *testing.T) {
 	cluster := loadCluster(t, clusterFile)
 	finishLoad := startLoad(t, cluster)
 	for _, name := range cluster.GetMachineNames() {
-		checkError(t, machines[name].Stop())
+		require.NoError(t, machines[name].Stop())
 		if err := admin.NewClient(cluster).GetClusterStatus(t.Context()).CheckServing(); err != nil {
 			t.Errorf("expected every shard to serve once %s has stopped, actual %v", name, err)
 		}
 		startMachine(t, clusterFile, name)
-		runCommand(t, "drain", "--undo", "--config", clusterFile, name)
+		testcluster.RequireSuccess(t, "drain", "--undo", "--config", clusterFile, name)
 	}
 	finishLoad()
 }

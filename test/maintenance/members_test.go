@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
@@ -24,10 +25,10 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 	firstFile, machines := startMachines(t, shardCount, false)
 	first, directory := loadCluster(t, firstFile), filepath.Dir(firstFile)
 	operatorFile := filepath.Join(directory, "operator.toml")
-	checkError(t, os.WriteFile(operatorFile, first.Format(), 0o600))
+	require.NoError(t, os.WriteFile(operatorFile, first.Format(), 0o600))
 	stockClient := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{first.Nodes[0].GetClientAddress()}})
 	defer stockClient.Close()
-	checkError(t, stockClient.Set(t.Context(), key, "100", 0).Err())
+	require.NoError(t, stockClient.Set(t.Context(), key, "100", 0).Err())
 	expectValue := func() {
 		waitUntil(t, func(ctx context.Context) error {
 			if actual, err := stockClient.Get(ctx, key).Result(); actual != "100" {
@@ -48,9 +49,9 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 		waitForOutput(t, interrupted, "add learner")
 		interrupted.Kill()
 		machines[name] = startMachine(t, firstFile, name, "--join")
-		runCommand(t, move...)
+		testcluster.RequireSuccess(t, move...)
 		expectValue()
-		checkError(t, machines[source].Stop())
+		require.NoError(t, machines[source].Stop())
 	}
 	finishLoad()
 	expectValue()
@@ -73,7 +74,7 @@ func expectRemovedNodeRedirects(t *testing.T, first *topology.Cluster, firstFile
 	keySlot := slot.ComputeSlot([]byte(key))
 	removed := first.GetMachineNodes("m3")[slot.FindShard(keySlot, first.ShardCount)]
 	leader, err := client.WaitForLeader(testcluster.NewContext(t), removed.Shard)
-	checkError(t, err)
+	require.NoError(t, err)
 	directory := supervisor.Directory(filepath.Join(filepath.Dir(firstFile), "m3")).GetNodeDirectory(removed.ID)
 	testcluster.StartCommand(t, "node", "--config", firstFile, "--id", fmt.Sprint(removed.ID), "--data-dir", directory)
 	waitUntil(t, func(ctx context.Context) error {
@@ -96,17 +97,17 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	expectRefusal(t, "must be a host name or an IP address", "member", "add", directory, "--shard=0", "m4=a b")
 	expectRefusal(t, "node 9 is not a member", "member", "remove", directory, "--node=9")
 	expectRefusal(t, "every destination has a node of shard 0", "member", "move", directory, "--from=m1")
-	checkError(t, cluster.Faults.KillAndHold(t.Context(), cluster.Topology.GetMachineNodes("m3")))
+	require.NoError(t, cluster.Faults.KillAndHold(t.Context(), cluster.Topology.GetMachineNodes("m3")))
 	expectRefusal(t, "1 of 2 voters would be available", "member", "remove", directory, "--node=2")
 	expectRefusal(t, "a quorum without node 2", "restart", directory, "--timeout=2s", "m2")
 	if actual := loadCluster(t, cluster.Directory.GetClusterFile()).SumRevisions(); actual != 0 {
 		t.Fatalf("expected no change, actual %d revisions", actual)
 	}
 
-	runCommand(t, "member", "remove", directory, "--node=3")
+	testcluster.RequireSuccess(t, "member", "remove", directory, "--node=3")
 	expectRefusal(t, "majority on one machine", "member", "remove", directory, "--node=2")
-	runCommand(t, "member", "add", directory, basePort, "--shard=0", "m4=127.0.0.1")
-	runCommand(t, "member", "replace", directory, basePort, "--node=1", "m5=127.0.0.1")
+	testcluster.RequireSuccess(t, "member", "add", directory, basePort, "--shard=0", "m4=127.0.0.1")
+	testcluster.RequireSuccess(t, "member", "replace", directory, basePort, "--node=1", "m5=127.0.0.1")
 	var actual []string
 	for _, node := range loadCluster(t, cluster.Directory.GetClusterFile()).Nodes {
 		actual = append(actual, fmt.Sprintf("%d:%s", node.ID, node.Machine))
@@ -120,7 +121,7 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		}
 		return nil
 	})
-	checkError(t, cluster.Process.Stop())
+	require.NoError(t, cluster.Process.Stop())
 	cluster.Reopen()
 }
 
@@ -130,7 +131,7 @@ func TestCancelEndsAChangeWhoseMachineNeverStarts(t *testing.T) {
 	waiting := testcluster.StartCommand(t, append(replace, "absent=127.0.0.1")...)
 	waitForOutput(t, waiting, "add learner 4")
 	expectRefusal(t, "is already replacing node 2", append(replace, "other=127.0.0.1")...)
-	runCommand(t, "member", "cancel", "--config", clusterFile)
+	testcluster.RequireSuccess(t, "member", "cancel", "--config", clusterFile)
 	if err := waiting.WaitForExit(testcluster.NewContext(t)); err == nil || !strings.Contains(waiting.GetOutput(), "another command has changed the shard") {
 		t.Errorf("expected the waiting command to fail, actual error %v and output %q", err, waiting.GetOutput())
 	}
@@ -151,13 +152,13 @@ func waitForOutput(t *testing.T, process *supervisor.Process, expected string) {
 
 func TestMachineJoinsASecuredCluster(t *testing.T) {
 	clusterFile, machines := startMachines(t, 2, true)
-	runCommand(t, "certs", "--config", clusterFile, "m4=127.0.0.1")
+	testcluster.RequireSuccess(t, "certs", "--config", clusterFile, "m4=127.0.0.1")
 	startMachine(t, clusterFile, "m4", "--join")
-	runCommand(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 2)), "--from=m1", "m4=127.0.0.1")
-	checkError(t, machines["m1"].Stop())
+	testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 2)), "--from=m1", "m4=127.0.0.1")
+	require.NoError(t, machines["m1"].Stop())
 	// With three replicas, the shards now serve only if the nodes on m4 vote.
-	runCommand(t, "drain", "--config", clusterFile, "m2")
-	checkError(t, machines["m2"].Stop())
-	runCommand(t, "drain", "--config", clusterFile, "m3")
+	testcluster.RequireSuccess(t, "drain", "--config", clusterFile, "m2")
+	require.NoError(t, machines["m2"].Stop())
+	testcluster.RequireSuccess(t, "drain", "--config", clusterFile, "m3")
 	expectLeaders(t, admin.NewClient(loadCluster(t, clusterFile)), "map[m4:2]")
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -147,7 +148,7 @@ func TestCommandSemantics(t *testing.T) {
 			// A cluster pipeline would reorder FCALL, whose key go-redis cannot find in untyped arguments.
 			hashTag := fmt.Sprint("pipelined", protocol)
 			leader, err := client.MasterForKey(ctx, hashTag)
-			checkError(t, err)
+			require.NoError(t, err)
 			pipeline := leader.Pipeline()
 			runCommandScript(t, hashTag, func(arguments []any) *redis.Cmd { return pipeline.Do(ctx, arguments...) },
 				func() { _, _ = pipeline.Exec(ctx) }) // each command holds its own error
@@ -159,10 +160,10 @@ func TestCommandSemantics(t *testing.T) {
 
 func TestKeysExpireOnAnIdleShard(t *testing.T) {
 	client, ctx := newClusterClient(t, startCluster(t, topology.ReadModeLease), 3), testcluster.NewContext(t)
-	checkError(t, client.Set(ctx, "long", "v", time.Hour).Err())
+	require.NoError(t, client.Set(ctx, "long", "v", time.Hour).Err())
 	const ttl = 300 * time.Millisecond
 	start := time.Now()
-	checkError(t, client.Set(ctx, "short", "v", ttl).Err())
+	require.NoError(t, client.Set(ctx, "short", "v", ttl).Err())
 	waitForValue(t, "nil", func() string { return formatResult(client.Do(ctx, "GET", "short")) })
 	if elapsed := time.Since(start); elapsed < ttl {
 		t.Errorf("expected the key to exist for %v, actual %v", ttl, elapsed)
@@ -183,14 +184,14 @@ func TestScanVisitsEveryMatchingKey(t *testing.T) {
 		pipeline.Set(ctx, fmt.Sprint("user:", index), 1, 0)
 	}
 	_, err := pipeline.Exec(ctx)
-	checkError(t, err)
+	require.NoError(t, err)
 	keys := map[string]bool{}
 	for shard := range shardCount {
 		leader := newNodeClient(t, cluster.WaitForLeader(shard))
 		for cursor, isDone := uint64(0), false; !isDone; isDone = cursor == 0 {
 			var page []string
 			page, cursor, err = leader.Scan(ctx, cursor, "c?rd:[0-9]*", 100).Result()
-			checkError(t, err)
+			require.NoError(t, err)
 			for _, key := range page {
 				keys[key] = true
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -30,9 +31,9 @@ func runOnLeader(t *testing.T, cluster *testcluster.Cluster, arguments ...any) (
 func replaceLeader(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
 	ctx, leader := testcluster.NewContext(t), []topology.Node{cluster.WaitForLeader(0)}
-	checkError(t, cluster.Faults.KillAndHold(ctx, leader))
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, leader))
 	cluster.WaitForLeader(0)
-	checkError(t, cluster.Faults.Heal(ctx, leader))
+	require.NoError(t, cluster.Faults.Heal(ctx, leader))
 }
 
 func restartCluster(_ *testing.T, cluster *testcluster.Cluster) {
@@ -46,14 +47,14 @@ func TestTTLContinuesAfterFailoverAndRestart(t *testing.T) {
 	leader := cluster.WaitForLeader(0)
 	for _, node := range cluster.Topology.Nodes {
 		if node.ID != leader.ID {
-			checkError(t, cluster.Faults.Apply(t.Context(), []topology.Node{node}, injector.StepClock(injector.BothClocks, 24*time.Hour)))
+			require.NoError(t, cluster.Faults.Apply(t.Context(), []topology.Node{node}, injector.StepClock(injector.BothClocks, 24*time.Hour)))
 		}
 	}
 	startTime, previous := time.Now(), time.Hour
 	runOnLeader(t, cluster, "SET", "long", "value", "PX", previous.Milliseconds())
 	checkTTL := func(event string) {
 		milliseconds, err := runOnLeader(t, cluster, "PTTL", "long").Int64()
-		checkError(t, err)
+		require.NoError(t, err)
 		actual := time.Duration(milliseconds) * time.Millisecond
 		if minimum := time.Hour - time.Since(startTime) - time.Millisecond; actual < minimum || actual > previous {
 			t.Fatalf("TTL after %s: expected %v to %v, actual %v", event, minimum, previous, actual)

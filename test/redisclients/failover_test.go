@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -15,7 +17,7 @@ func TestClientLeavesACutOffLeader(t *testing.T) {
 	client := newClusterClient(t, cluster, 3)
 	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "old")) })
 	oldLeader := []topology.Node{cluster.WaitForLeader(0)}
-	checkError(t, cluster.Faults.Apply(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, fault.DirectionBoth)))
+	require.NoError(t, cluster.Faults.Apply(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, fault.DirectionBoth)))
 	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "new")) })
 
 	direct := newNodeClient(t, oldLeader[0])
@@ -28,16 +30,16 @@ func TestClientLeavesACutOffLeader(t *testing.T) {
 	}
 	waitForValue(t, "-MOVED", func() string { return getErrorCode("GET", "key") })
 	waitForValue(t, "-CLUSTERDOWN", func() string { return getErrorCode("CLUSTER", "SLOTS") })
-	checkError(t, cluster.Faults.Heal(ctx, oldLeader))
+	require.NoError(t, cluster.Faults.Heal(ctx, oldLeader))
 	waitForSlotMaps(t, cluster)
 }
 
 func TestRestartedMachineLearnsEveryLeader(t *testing.T) {
 	cluster, ctx := startCluster(t, topology.ReadModeLease), testcluster.NewContext(t)
 	client := newClusterClient(t, cluster, 3)
-	checkError(t, client.Set(ctx, "key", "value", 0).Err())
+	require.NoError(t, client.Set(ctx, "key", "value", 0).Err())
 	nodes := cluster.Topology.GetMachineNodes(cluster.WaitForLeader(0).Machine)
-	checkError(t, cluster.Faults.Kill(ctx, nodes))
+	require.NoError(t, cluster.Faults.Kill(ctx, nodes))
 	waitForSlotMaps(t, cluster)
 	waitForValue(t, "value", func() string { return formatResult(client.Do(ctx, "GET", "key")) })
 	checkEqual(t, "hints were sent", true, sumCounter(t, cluster, "hint_messages_sent") > 0)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -32,7 +33,7 @@ func TestMixedPipelineAcrossShards(t *testing.T) {
 				reads = append(reads, pipeline.Get(ctx, key))
 			}
 			_, err := pipeline.Exec(ctx)
-			checkError(t, err)
+			require.NoError(t, err)
 			for index, read := range reads {
 				if expected, actual := fmt.Sprint(index/keyCount+1), read.Val(); actual != expected {
 					t.Fatalf("read %d: expected %s, actual %s", index, expected, actual)
@@ -40,7 +41,7 @@ func TestMixedPipelineAcrossShards(t *testing.T) {
 			}
 		}
 		status, err := cluster.Admin.GetStatus(ctx, cluster.WaitForLeader(0))
-		checkError(t, err)
+		require.NoError(t, err)
 		if limit := raft.Index(roundCount); status.Replica.CommitIndex > limit {
 			t.Errorf("expected the writes to share at most %d log entries, actual %d", limit, status.Replica.CommitIndex)
 		}
@@ -69,7 +70,7 @@ func TestInvalidRequestsLoseNothing(t *testing.T) {
 	cluster, ctx := startCluster(t, topology.ReadModeLease), testcluster.NewContext(t)
 	client := newClusterClient(t, cluster, 3)
 	value := strings.Repeat("\r\n\x00\xff", kv.MaxValueSize/4)
-	checkError(t, client.Set(ctx, "key", value, 0).Err())
+	require.NoError(t, client.Set(ctx, "key", value, 0).Err())
 	for oversizedValue, expected := range map[string]string{value + "v": "exceeds the limit of 1048576", strings.Repeat(value, 30): "maximum request size"} {
 		if actual := fmt.Sprint(client.Set(ctx, "key", oversizedValue, 0).Err()); !strings.Contains(actual, expected) {
 			t.Errorf("expected an error with %q, actual %q", expected, actual)
@@ -84,13 +85,13 @@ func TestInvalidRequestsLoseNothing(t *testing.T) {
 		strings.Repeat("x", 1<<20):            "maximum inline command size",
 	} {
 		socket, err := net.Dial("tcp", leader.GetClientAddress())
-		checkError(t, err)
-		checkError(t, socket.SetDeadline(time.Now().Add(testcluster.Timeout)))
+		require.NoError(t, err)
+		require.NoError(t, socket.SetDeadline(time.Now().Add(testcluster.Timeout)))
 		_, err = io.WriteString(socket, input+"DEL key\r\n")
-		checkError(t, err)
+		require.NoError(t, err)
 		actual, err := io.ReadAll(socket)
-		checkError(t, err)
-		checkError(t, socket.Close())
+		require.NoError(t, err)
+		require.NoError(t, socket.Close())
 		if !strings.HasPrefix(string(actual), "-ERR Protocol error") || !strings.Contains(string(actual), expected) {
 			t.Errorf("%.40q: expected a protocol error with %q, actual %q", input, expected, actual)
 		}
@@ -128,7 +129,7 @@ func TestLeadershipTransfersFailNoRequest(t *testing.T) {
 				waitForValue(t, "true", func() string { return fmt.Sprint(t.Failed() || roundCounts[worker].Load() > firstRound) })
 			}
 			_, err := cluster.Admin.TransferLeadership(ctx, transferIndex%shardCount, raft.None)
-			checkError(t, err)
+			require.NoError(t, err)
 		}
 		waitForSlotMaps(t, cluster)
 		if actual := sumCounter(t, cluster, "redirects"); actual == 0 {

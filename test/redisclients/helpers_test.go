@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -85,19 +86,12 @@ func sumCounter(t *testing.T, cluster *testcluster.Cluster, name string) (sum in
 	t.Helper()
 	for _, node := range cluster.Topology.Nodes {
 		info := newNodeClient(t, node).InfoMap(t.Context(), "stats")
-		checkError(t, info.Err())
+		require.NoError(t, info.Err())
 		value, err := strconv.Atoi(info.Item("Stats", name))
-		checkError(t, err)
+		require.NoError(t, err)
 		sum += value
 	}
 	return sum
-}
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func checkEqual[T comparable](t *testing.T, subject string, expected, actual T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 )
@@ -14,7 +15,7 @@ func TestMemoryLimitRefusesWritesAndEvictsNothing(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Arguments: []string{"--memory-limit-mib", "1"}})
 	ctx, client := testcluster.NewContext(t), newNodeClient(t, cluster.WaitForLeader(0))
 	const refusal = "-OOM the data of this shard is at the memory limit of 1048576 bytes (memory_limit_mib)"
-	checkError(t, client.Set(ctx, "card", 100, 0).Err())
+	require.NoError(t, client.Set(ctx, "card", 100, 0).Err())
 	checkEqual(t, "DEBIT", "[1 40]", formatResult(client.Do(ctx, "DEBIT", "card", 60, "first")))
 
 	// Each record occupies 128 KiB, so the ninth is refused. Keys with a TTL are not evicted either.

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/admission"
@@ -93,7 +95,7 @@ func TestIdleConnectionsExcludeNobodyAndExpire(t *testing.T) {
 	}
 	c.openSession(leader, "writer").expectReplies("SET key value", "OK")
 	status, err := c.Admin.GetStatus(t.Context(), leader)
-	checkError(t, err)
+	require.NoError(t, err)
 	if limit, actual := uint64(server.MaxPendingConnections+2), status.Counters["connected_clients"]; actual > limit {
 		t.Errorf("expected at most %d connections, actual %d", limit, actual)
 	}
@@ -118,13 +120,13 @@ func TestClientLibrariesConnect(t *testing.T) {
 		}
 		for _, key := range []string{"a", "b"} { // one for each shard
 			expected := strings.Repeat(strconv.Itoa(protocol), 1<<20)
-			checkError(t, connect("writer", "writer").Set(ctx, key, expected, 0).Err())
+			require.NoError(t, connect("writer", "writer").Set(ctx, key, expected, 0).Err())
 			if actual, err := connect("reader", "reader").Get(ctx, key).Result(); err != nil || actual != expected {
 				t.Errorf("RESP%d: expected the value of %d bytes, actual %d bytes and %v", protocol, len(expected), len(actual), err)
 			}
-			expectError(t, "NOPERM", connect("reader", "reader").Del(ctx, key).Err())
+			assert.ErrorContains(t, connect("reader", "reader").Del(ctx, key).Err(), "NOPERM")
 		}
-		expectError(t, "WRONGPASS", connect("writer", "reader").Get(ctx, "a").Err())
+		assert.ErrorContains(t, connect("writer", "reader").Get(ctx, "a").Err(), "WRONGPASS")
 	}
 
 	dial := func(authorityFile, secretOwner string) error {
@@ -136,13 +138,13 @@ func TestClientLibrariesConnect(t *testing.T) {
 		}
 		return err
 	}
-	checkError(t, dial(c.files.GetAuthorityFile(), "reader"))
+	require.NoError(t, dial(c.files.GetAuthorityFile(), "reader"))
 	if err := dial(c.files.GetAuthorityFile(), "writer"); !errors.Is(err, client.ErrAuthentication) {
 		t.Errorf("expected ErrAuthentication, actual %v", err)
 	}
-	expectError(t, "unknown authority", dial(securitytest.CreateDirectory(t, c.Topology.ID).GetAuthorityFile(), "reader"))
+	assert.ErrorContains(t, dial(securitytest.CreateDirectory(t, c.Topology.ID).GetAuthorityFile(), "reader"), "unknown authority")
 	_, err := client.Dial(ctx, client.Options{Addresses: addresses})
-	expectError(t, "this port requires TLS", err)
+	assert.ErrorContains(t, err, "this port requires TLS")
 }
 
 func TestRedisCLIConnects(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
@@ -54,7 +56,7 @@ func (c *securedCluster) runCommand(arguments ...string) string {
 func (c *securedCluster) changeFiles(arguments ...string) {
 	c.t.Helper()
 	c.runCommand(arguments...)
-	waitForSuccess(c.t, func() error {
+	testcluster.WaitUntil(c.t, func() error {
 		_, err := c.tryCommand("certs", "status")
 		return err
 	})
@@ -63,7 +65,7 @@ func (c *securedCluster) changeFiles(arguments ...string) {
 func (c *securedCluster) readCredentials(user string) credentials.Credentials {
 	c.t.Helper()
 	current, err := credentials.NewFileSource(c.files.GetAuthorityFile(), user, c.files.GetSecretFile(user))()
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 	current.TLS.ServerName = c.Topology.Nodes[0].Host
 	return current
 }
@@ -72,7 +74,7 @@ func (c *securedCluster) readLogs() string {
 	logs := c.Process.GetOutput()
 	for _, node := range c.Topology.Nodes {
 		data, err := os.ReadFile(c.Directory.GetLogFile(node.ID))
-		checkError(c.t, err)
+		require.NoError(c.t, err)
 		logs += string(data)
 	}
 	return logs
@@ -81,9 +83,9 @@ func (c *securedCluster) readLogs() string {
 func dialTCP(t *testing.T, address string) net.Conn {
 	t.Helper()
 	socket, err := net.Dial("tcp", address)
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	checkError(t, socket.SetDeadline(time.Now().Add(testcluster.Timeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testcluster.Timeout)))
 	return socket
 }
 
@@ -111,7 +113,7 @@ const closedReply = "(closed)"
 func (s *session) expectReplies(requests string, expected ...string) {
 	s.t.Helper()
 	_, err := io.WriteString(s.socket, requests+"\r\n")
-	checkError(s.t, err)
+	require.NoError(s.t, err)
 	var actual []string
 	for len(actual) < len(expected) && err == nil {
 		var replies []resp.Reply
@@ -134,33 +136,14 @@ func (s *session) expectReplies(requests string, expected ...string) {
 func sendHTTP(t *testing.T, current credentials.Credentials, method, url string) (int, string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(testcluster.NewContext(t), method, url, nil)
-	checkError(t, err)
+	require.NoError(t, err)
 	if current.Secret != "" {
 		request.SetBasicAuth(current.User, current.Secret)
 	}
 	response, err := (&http.Transport{TLSClientConfig: current.TLS, DisableKeepAlives: true}).RoundTrip(request)
-	checkError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	checkError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, string(body)
-}
-
-func waitForSuccess(t *testing.T, attempt func() error) {
-	t.Helper()
-	checkError(t, admin.RetryUntilSuccess(testcluster.NewContext(t), attempt))
-}
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func expectError(t *testing.T, expected string, err error) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("expected an error with %q, actual %v", expected, err)
-	}
 }

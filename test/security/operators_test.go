@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
 	"github.com/bellhaven-pay/leasekv/internal/credentials"
@@ -28,8 +31,8 @@ func TestHTTPPortsEnforceRoles(t *testing.T) {
 	anonymous, wrongSecret := credentials.Credentials{TLS: c.readCredentials("admin").TLS}, c.readCredentials("reader")
 	wrongSecret.User = "admin"
 	machine, err := c.files.GetMachineSource("m2")()
-	checkError(t, err)
-	waitForSuccess(t, func() error { // The supervisor reloads the users on its own schedule.
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, func() error { // The supervisor reloads the users on its own schedule.
 		if statusCode, body := sendHTTP(t, c.readCredentials("reader"), http.MethodGet, monitorURL+"/metrics"); statusCode != http.StatusOK {
 			return errors.New(body)
 		}
@@ -71,7 +74,7 @@ func TestHTTPPortsEnforceRoles(t *testing.T) {
 	}
 	node.Machine = "m2"
 	_, err = c.Admin.GetStatus(t.Context(), node)
-	expectError(t, `belongs to machine "m1", expected "m2"`, err)
+	assert.ErrorContains(t, err, `belongs to machine "m1", expected "m2"`)
 }
 
 func TestRotationFailsNoRequest(t *testing.T) {
@@ -87,7 +90,7 @@ func TestRotationFailsNoRequest(t *testing.T) {
 		// The application receives a new secret only after the nodes have loaded it.
 		options.GetCredentials = credentials.NewFileSource(c.files.GetAuthorityFile(), "writer", c.deploySecret("writer"))
 		load, err := bench.PrepareLoad(ctx, options)
-		checkError(t, err)
+		require.NoError(t, err)
 		defer load.Close()
 		loads = append(loads, load)
 		go func() {
@@ -101,7 +104,7 @@ func TestRotationFailsNoRequest(t *testing.T) {
 	}
 	node := c.Topology.Nodes[0]
 	before, err := c.Admin.GetSecurityStatus(ctx, node)
-	checkError(t, err)
+	require.NoError(t, err)
 	c.changeFiles("certs", "add-authority")
 	c.changeFiles("certs", "--renew")
 	c.changeFiles("certs", "remove-old-authorities")
@@ -114,8 +117,8 @@ func TestRotationFailsNoRequest(t *testing.T) {
 		t.Errorf("expected every digest of %+v to change, actual %+v and %v", before, after, err)
 	}
 
-	checkError(t, os.WriteFile(c.files.GetMachineFile(node.Machine), []byte("damaged"), 0o600))
-	waitForSuccess(t, func() error {
+	require.NoError(t, os.WriteFile(c.files.GetMachineFile(node.Machine), []byte("damaged"), 0o600))
+	testcluster.WaitUntil(t, func() error {
 		if output, err := c.tryCommand("certs", "status"); err == nil || !strings.Contains(output, "failed to find any PEM data") {
 			return errors.New(output)
 		}
@@ -124,15 +127,15 @@ func TestRotationFailsNoRequest(t *testing.T) {
 	c.openSession(node, "reader").expectReplies("PING", "PONG")
 	for _, load := range loads {
 		load.Stop()
-		checkError(t, <-results)
+		require.NoError(t, <-results)
 	}
 }
 
 // deploySecret copies the secret of user to the file of an application, and returns that path.
 func (c *securedCluster) deploySecret(user string) string {
 	path := filepath.Join(string(c.Directory), "application.secret")
-	checkError(c.t, os.WriteFile(path+".new", []byte(c.readCredentials(user).Secret), 0o600))
-	checkError(c.t, os.Rename(path+".new", path))
+	require.NoError(c.t, os.WriteFile(path+".new", []byte(c.readCredentials(user).Secret), 0o600))
+	require.NoError(c.t, os.Rename(path+".new", path))
 	return path
 }
 
@@ -154,7 +157,7 @@ func TestOperatorCommandsWork(t *testing.T) {
 			t.Errorf("bench with driver %s: %v\n%s", driver, err, output)
 		}
 	}
-	checkError(t, c.Process.Stop())
+	require.NoError(t, c.Process.Stop())
 	c.Reopen()
 	c.openSession(c.WaitForLeader(0), "reader").expectReplies("GET key", "value")
 }
@@ -185,20 +188,20 @@ func TestMachinesRunWithOnlyTheirOwnFiles(t *testing.T) {
 	basePort := testcluster.ReservePorts(t, 12)
 	content := runCommand("config", "--tls", "--shards", "1", "--replicas", "3", "--profile", "fast", "--base-port", strconv.Itoa(basePort), "127.0.0.1", "127.0.0.1", "127.0.0.1")
 	clusterFile := filepath.Join(t.TempDir(), "cluster.toml")
-	checkError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
 	runCommand("certs", "--config", clusterFile)
 	cluster, err := topology.LoadCluster(clusterFile)
-	checkError(t, err)
+	require.NoError(t, err)
 	files := admin.GetSecurityDirectory(cluster)
 	startMachine := func(name string, arguments ...string) {
 		directory := t.TempDir()
-		checkError(t, os.Mkdir(filepath.Join(directory, "security"), 0o700))
-		checkError(t, os.WriteFile(filepath.Join(directory, "cluster.toml"), []byte(content), 0o600))
+		require.NoError(t, os.Mkdir(filepath.Join(directory, "security"), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.toml"), []byte(content), 0o600))
 		for _, path := range []string{files.GetAuthorityFile(), files.GetUsersFile(), files.GetMachineFile(name)} {
-			checkError(t, os.Link(path, filepath.Join(directory, "security", filepath.Base(path))))
+			require.NoError(t, os.Link(path, filepath.Join(directory, "security", filepath.Base(path))))
 		}
 		arguments = append([]string{"machine", "--config", filepath.Join(directory, "cluster.toml"), "--name", name, "--data-dir", directory}, arguments...)
-		checkError(t, testcluster.StartCommand(t, arguments...).WaitUntilReady(testcluster.NewContext(t)))
+		require.NoError(t, testcluster.StartCommand(t, arguments...).WaitUntilReady(testcluster.NewContext(t)))
 	}
 	for _, name := range cluster.GetMachineNames() {
 		startMachine(name)

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/eventloop/looptest"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/security"
@@ -25,14 +27,14 @@ import (
 // signCertificate issues a certificate as an external authority would, with the key in directory.
 func signCertificate(t *testing.T, directory security.Directory, clusterID, machineName string, validity time.Duration) []tls.Certificate {
 	signer, err := tls.LoadX509KeyPair(directory.GetSignerFile(), directory.GetSignerFile())
-	checkError(t, err)
+	require.NoError(t, err)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	checkError(t, err)
+	require.NoError(t, err)
 	encoded, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		URIs:      []*url.URL{{Scheme: "leasekv", Host: clusterID, Path: "/machine/" + machineName}},
 		NotBefore: time.Now().Add(-2 * time.Hour), NotAfter: time.Now().Add(validity),
 	}, signer.Leaf, key.Public(), signer.PrivateKey)
-	checkError(t, err)
+	require.NoError(t, err)
 	return []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}}
 }
 
@@ -40,7 +42,7 @@ func TestPeerPortRefusesWrongCertificates(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	clusterID, target, absent := c.Topology.ID, c.Topology.Nodes[0], c.Topology.Nodes[1]
-	checkError(t, c.Faults.KillAndHold(t.Context(), []topology.Node{absent}))
+	require.NoError(t, c.Faults.KillAndHold(t.Context(), []topology.Node{absent}))
 	for expected, presented := range map[string][]tls.Certificate{
 		"connected":                     signCertificate(t, c.files, clusterID, absent.Machine, time.Hour),
 		"unknown certificate authority": signCertificate(t, securitytest.CreateDirectory(t, clusterID), clusterID, absent.Machine, time.Hour),

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9/logging"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
@@ -89,13 +90,13 @@ func startLoad(callers []*caller) (stop func()) {
 func createCards(t *testing.T, cluster *testcluster.Cluster) (cards []*card) {
 	ctx := testcluster.NewContext(t)
 	owner, err := client.Dial(ctx, client.Options{Addresses: cluster.GetAddresses()})
-	checkError(t, err)
+	require.NoError(t, err)
 	defer owner.Close()
 	for shard, key := range []string{"limit:{b}", "limit:{a}"} {
 		if actual := owner.FindShard(key); actual != shard {
 			t.Fatalf("shard of %s: expected %d, actual %d", key, shard, actual)
 		}
-		checkError(t, owner.Set(ctx, key, fmt.Append(nil, initialLimit)))
+		require.NoError(t, owner.Set(ctx, key, fmt.Append(nil, initialLimit)))
 		cards = append(cards, newCard(key))
 	}
 	return cards
@@ -146,12 +147,12 @@ func runFailover(t *testing.T, libraries []library, inject leaderFault) {
 	leader := []topology.Node{cluster.WaitForLeader(0)}
 	stopLoad := startLoad(callers)
 	defer stopLoad()
-	checkError(t, inject(testcluster.NewContext(t), cluster, leader))
+	require.NoError(t, inject(testcluster.NewContext(t), cluster, leader))
 	runRounds(callers) // Every library must recover while the fault lasts, first under load.
 	stopLoad()
 
 	// The old leader returns, possibly with requests in its socket buffers.
-	checkError(t, cluster.Faults.Heal(testcluster.NewContext(t), leader))
+	require.NoError(t, cluster.Faults.Heal(testcluster.NewContext(t), leader))
 	for range 5 {
 		runRounds(callers)
 	}

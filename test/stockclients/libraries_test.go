@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/examples/clients"
 )
 
@@ -36,7 +38,7 @@ func listLibraries() []library {
 		{name: "go-redis", open: func(_ *testing.T, addresses []string) store { return clients.NewGoRedisStore(addresses) }},
 		{name: "rueidis", open: func(t *testing.T, addresses []string) store {
 			opened, err := clients.NewRueidisStore(addresses)
-			checkError(t, err)
+			require.NoError(t, err)
 			return opened
 		}},
 		newNodeLibrary("ioredis"),
@@ -84,11 +86,4 @@ func findInstalledLibraries(t *testing.T) (installed []library) {
 		})
 	}
 	return installed
-}
-
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

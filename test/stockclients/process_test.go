@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/examples/clients"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 )
@@ -48,7 +50,7 @@ func startProcessStore(t *testing.T, program string, arguments ...string) *proce
 	s.process.Stderr = &errorOutput
 	input, inputErr := s.process.StdinPipe()
 	output, outputErr := s.process.StdoutPipe()
-	checkError(t, errors.Join(inputErr, outputErr, s.process.Start()))
+	require.NoError(t, errors.Join(inputErr, outputErr, s.process.Start()))
 	s.input = input
 	go func() {
 		defer close(s.exited)
