@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -169,15 +170,27 @@ func FuzzManifest(f *testing.F) {
 	requireNoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		manifest, err := parseManifest(data)
-		if err != nil {
+		checkManifest(t, data)
+		var unchecked Manifest
+		if json.Unmarshal(data, &unchecked) != nil {
 			return
 		}
-		expected := manifest.Checksum
-		if _, err := formatManifest(manifest); err != nil || manifest.Checksum != expected {
-			t.Fatalf("expected checksum %s, actual %s and error %v", expected, manifest.Checksum, err)
+		if withValidChecksum, err := formatManifest(&unchecked); err == nil {
+			checkManifest(t, withValidChecksum)
 		}
 	})
+}
+
+// checkManifest verifies that a manifest that parses keeps its checksum when it is formatted again.
+func checkManifest(t *testing.T, data []byte) {
+	manifest, err := parseManifest(data)
+	if err != nil {
+		return
+	}
+	expected := manifest.Checksum
+	if _, err := formatManifest(manifest); err != nil || manifest.Checksum != expected {
+		t.Fatalf("expected checksum %s, actual %s and error %v", expected, manifest.Checksum, err)
+	}
 }
 
 // FuzzShardFile parses data as a whole file, and as the only chunk of a file with valid checksums.

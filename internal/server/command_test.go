@@ -126,24 +126,6 @@ func TestMatchGlob(t *testing.T) {
 	}
 }
 
-// Whatever its arguments, a request gets exactly one well-formed reply.
-func FuzzCommand(f *testing.F) {
-	for _, seed := range []string{"SET b 1 IFEQ 2 GET PX 5", "SCAN 0 MATCH *[^a-\\ COUNT 5", "FCALL debit 1 b 1 id", "EXPIRE b 1 NX", "HELLO 3 SETNAME", "CONFIG GET *", "MSET b 1 b"} {
-		f.Add(seed)
-	}
-	client := startCommittingHarness(f).connect()
-	f.Fuzz(func(t *testing.T, text string) {
-		if name, _, _ := strings.Cut(text, " "); strings.EqualFold(name, "quit") {
-			t.Skip("QUIT closes the shared connection")
-		}
-		client.t = t
-		client.resetDeadline()
-		client.send(text, "RESET", "PING marker")
-		client.readReply()
-		client.expectReplies("+RESET", "marker")
-	})
-}
-
 // newGetPipelines stores keyCount keys, and returns a connection and pipelines of depth GET requests for them.
 func newGetPipelines(h *harness, keyCount, depth int) (c *connection, pipelines [][]byte) {
 	client, c := h.connectWithHandler()

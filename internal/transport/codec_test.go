@@ -2,6 +2,8 @@ package transport
 
 import (
 	"bytes"
+	"io"
+	"net"
 	"testing"
 )
 
@@ -45,6 +47,34 @@ func FuzzDecodeHello(f *testing.F) {
 		}
 		if actual, err := decodeHello(appendHello(nil, expected)); err != nil || actual != expected {
 			t.Errorf("expected %+v, actual %+v, error %v", expected, actual, err)
+		}
+	})
+}
+
+// FuzzSession sends a stream to the peer port. No frame may be delivered without a handshake, and
+// nothing may remain of the connection once it has ended.
+func FuzzSession(f *testing.F) {
+	stream := appendFrame(nil, channelHello, appendHello(nil, hello{versions: supportedVersions, sender: newIdentity(2), receiver: 1}))
+	for _, channel := range []Channel{ChannelRaft, ChannelHints, ChannelLayouts, channelRefusal, channelHello} {
+		f.Add(appendFrame(bytes.Clone(stream), channel, []byte("payload")))
+	}
+	node := startNode(f, newIdentity(1))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		conn := sendRaw(t, node, stream).(*net.TCPConn)
+		// The node may reset the connection, so errors are expected.
+		_ = conn.CloseWrite()
+		_, _ = io.Copy(io.Discard, conn)
+		var frameCount, connectionCount, disconnectionCount, linkCount int
+		err := node.loop.Call(t.Context(), func() {
+			frameCount, connectionCount, disconnectionCount, linkCount = len(node.frames), node.connections, node.disconnections, len(node.transport.links)
+			node.frames, node.connections, node.disconnections = nil, 0, 0
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if connectionCount > 1 || frameCount > 0 && connectionCount == 0 || disconnectionCount != connectionCount || linkCount != 0 {
+			t.Fatalf("expected frames only within one ended session, actual %d frames, %d connections, %d disconnections and %d links",
+				frameCount, connectionCount, disconnectionCount, linkCount)
 		}
 	})
 }

@@ -32,7 +32,7 @@ type testNode struct {
 
 func newIdentity(id raft.NodeID) Identity { return Identity{ClusterID: "blue", ID: id} }
 
-func startNode(t *testing.T, identity Identity) *testNode {
+func startNode(t testing.TB, identity Identity) *testNode {
 	n := &testNode{loop: looptest.Start(t)}
 	n.transport = New(Options{
 		Loop: n.loop.Loop, Identity: identity, ElectionTimeout: time.Second,
