@@ -138,7 +138,7 @@ func TestDebitOutcomeAccountsForEveryAttempt(t *testing.T) {
 func TestRequestsFollowANewLeader(t *testing.T) {
 	for name, depose := range map[string]func(old, successor *mockNode){
 		"transfer": func(old, successor *mockNode) { electLeader(successor, old) },
-		"kill":     func(old, _ *mockNode) { old.stop() },
+		"kill":     func(old, _ *mockNode) { old.stopNode() },
 		"silence":  func(old, _ *mockNode) { old.setScript(func([]string) string { return stopReplying }) },
 		"refusals": func(old, _ *mockNode) { old.setScript(func([]string) string { return "-TRYAGAIN x\r\n" }) },
 	} {
@@ -216,7 +216,7 @@ func TestClientDiscoversReplacedMembers(t *testing.T) {
 	seed := startMockCluster(t, 1, 1)[0][0]
 	seed.setSlotMap(old)
 	client := dialMock(t, seed, Options{})
-	old[0][0].stop()
+	old[0][0].stopNode()
 	seed.setSlotMap(replacement)
 	checkGet(t, client, "key")
 }

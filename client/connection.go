@@ -86,7 +86,7 @@ func (c *connection) waitForBatch(batch []byte) []byte {
 		for len(batch) < maxBatchSize && c.pipeline.hasUnsent() && c.acceptsRequests() {
 			request := c.pipeline.popUnsent()
 			if request.isFinished {
-				c.pipeline.release(request)
+				c.pipeline.releaseRequest(request)
 				continue
 			}
 			if c.inFlight.GetLength() == 0 {
@@ -153,14 +153,14 @@ func (c *connection) matchReplies(replies []Reply, completions []completion) []c
 			continue
 		}
 		c.pipeline.refusalCount = 0
-		if c.pipeline.release(request) {
+		if c.pipeline.releaseRequest(request) {
 			completions = append(completions, completion{request: request, reply: reply})
 		}
 	}
 	if c.isRetired() {
-		c.retire()
+		c.retireConnection()
 	}
-	c.shard.dispatch(c.pipeline)
+	c.shard.dispatchRequests(c.pipeline)
 	return completions
 }
 
@@ -168,7 +168,7 @@ func (c *connection) handleErrorReply(request *request, text []byte) {
 	cause := &ServerError{Message: string(text)}
 	class := routing.ClassifyError(text)
 	if class != routing.Final {
-		c.shard.retry(c.pipeline, request, class == routing.Uncertain, cause)
+		c.shard.retryRequest(c.pipeline, request, class == routing.Uncertain, cause)
 		if class == routing.Moved && !c.isRetired() {
 			redirect, _ := routing.ParseMoved(text, c.address)
 			c.shard.reportFailure(c.address, redirect)
@@ -180,7 +180,7 @@ func (c *connection) handleErrorReply(request *request, text []byte) {
 	// NOKEY and IDCONFLICT are decided by the log and hold for every attempt. Any other error
 	// may have been raised before the log, and then says nothing about an earlier attempt.
 	request.isUncertain = request.isUncertain && cause.Unwrap() == nil
-	c.shard.fail(c.pipeline, request, cause)
+	c.shard.failRequest(c.pipeline, request, cause)
 }
 
 func (c *connection) checkSilence() {
@@ -190,14 +190,14 @@ func (c *connection) checkSilence() {
 	c.silence += monitorInterval
 	switch {
 	case c.isRetired():
-		c.retire()
+		c.retireConnection()
 	case c.silence >= c.pipeline.replyTimeout || !c.isConnected && c.silence >= routing.ReadTimeout:
 		c.close(fmt.Errorf("no reply for %v", c.silence))
 	}
 }
 
-// retire sends no more requests to a former leader, and closes the connection unless replies still arrive.
-func (c *connection) retire() {
+// retireConnection sends no more requests to a former leader, and closes the connection unless replies still arrive.
+func (c *connection) retireConnection() {
 	if !c.isRetired() {
 		c.pipeline.connection = nil
 	}
@@ -217,7 +217,7 @@ func (c *connection) close(cause error) {
 	shard.connections = slices.DeleteFunc(shard.connections, func(other *connection) bool { return other == c })
 	cause = fmt.Errorf("connection to %s: %w", c.address, cause)
 	for c.inFlight.GetLength() > 0 {
-		shard.retry(pipeline, c.inFlight.Pop(), true, cause)
+		shard.retryRequest(pipeline, c.inFlight.Pop(), true, cause)
 	}
 	if !c.isRetired() {
 		pipeline.connection = nil

@@ -44,7 +44,7 @@ func startMockCluster(t testing.TB, shardCount, replicaCount int) [][]*mockNode 
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			node := &mockNode{address: listener.Addr().String(), listener: listener}
-			t.Cleanup(node.stop)
+			t.Cleanup(node.stopNode)
 			go node.acceptConnections()
 			shards[shard] = append(shards[shard], node)
 		}
@@ -114,7 +114,7 @@ func (n *mockNode) getCommands(name string) [][]string {
 	return slices.DeleteFunc(slices.Clone(n.commands), func(arguments []string) bool { return arguments[0] != name })
 }
 
-func (n *mockNode) stop() {
+func (n *mockNode) stopNode() {
 	n.listener.Close()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -143,7 +143,7 @@ func (n *mockNode) serveConnection(socket net.Conn) {
 	var input []byte
 	chunk, isSilent := make([]byte, 64<<10), false
 	for {
-		arguments, consumed, _ := parser.Parse(input, nil)
+		arguments, consumed, _ := parser.ParseRequest(input, nil)
 		if consumed == 0 {
 			size, err := socket.Read(chunk)
 			if err != nil {

@@ -102,10 +102,10 @@ func (s *shard) probeMember(ctx context.Context, connection *respconn.Conn) {
 func (s *shard) adoptLeader(leader string) {
 	for _, connection := range slices.Backward(s.connections) {
 		if connection.address != leader {
-			connection.retire()
+			connection.retireConnection()
 		}
 	}
 	for _, pipeline := range s.getPipelines() {
-		s.dispatch(pipeline)
+		s.dispatchRequests(pipeline)
 	}
 }

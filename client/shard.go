@@ -51,8 +51,8 @@ func (p *pipeline) popUnsent() *request {
 	return p.unsent.Pop()
 }
 
-// release removes request from the pending totals. It reports whether a caller awaits the result.
-func (p *pipeline) release(request *request) (isAwaited bool) {
+// releaseRequest removes request from the pending totals. It reports whether a caller awaits the result.
+func (p *pipeline) releaseRequest(request *request) (isAwaited bool) {
 	p.pendingCount--
 	p.pendingSize -= len(request.data)
 	isAwaited, request.isFinished = !request.isFinished, true
@@ -88,7 +88,7 @@ func (s *shard) submit(request *request) error {
 	pipeline.pendingCount++
 	pipeline.pendingSize += len(request.data)
 	pipeline.unsent.Push(request)
-	s.dispatch(pipeline)
+	s.dispatchRequests(pipeline)
 	return nil
 }
 
@@ -126,7 +126,7 @@ func (s *shard) close(cause error) {
 	}
 	for _, pipeline := range s.getPipelines() {
 		for pipeline.hasUnsent() {
-			s.fail(pipeline, pipeline.popUnsent(), cause)
+			s.failRequest(pipeline, pipeline.popUnsent(), cause)
 		}
 	}
 }
@@ -160,8 +160,8 @@ func (s *shard) unlockAndDeliver() {
 
 // The remaining methods require the mutex.
 
-// dispatch starts whatever the unsent requests of pipeline need next: a search, a connection or a write.
-func (s *shard) dispatch(pipeline *pipeline) {
+// dispatchRequests starts whatever the unsent requests of pipeline need next: a search, a connection or a write.
+func (s *shard) dispatchRequests(pipeline *pipeline) {
 	if !pipeline.hasUnsent() || s.closeCause != nil {
 		return
 	}
@@ -175,22 +175,22 @@ func (s *shard) dispatch(pipeline *pipeline) {
 	}
 }
 
-func (s *shard) fail(pipeline *pipeline, request *request, cause error) {
-	if pipeline.release(request) {
+func (s *shard) failRequest(pipeline *pipeline, request *request, cause error) {
+	if pipeline.releaseRequest(request) {
 		s.failures = append(s.failures, completion{request: request, err: request.describeFailure(cause)})
 	}
 }
 
-// retry queues a request again after an attempt that brought no result, unless that is unsafe.
-func (s *shard) retry(pipeline *pipeline, request *request, isUncertain bool, cause error) {
+// retryRequest queues a request again after an attempt that brought no result, unless that is unsafe.
+func (s *shard) retryRequest(pipeline *pipeline, request *request, isUncertain bool, cause error) {
 	request.isInFlight = false
 	request.isUncertain = request.isUncertain || isUncertain
 	s.lastFailure = cause
 	switch {
 	case request.isFinished || request.isUncertain && request.class == classPlainWrite:
-		s.fail(pipeline, request, cause)
+		s.failRequest(pipeline, request, cause)
 	case s.client.readClock() >= request.deadline:
-		s.fail(pipeline, request, s.describeRetryTimeout())
+		s.failRequest(pipeline, request, s.describeRetryTimeout())
 	default:
 		pipeline.retries.Push(request)
 		s.backOff(pipeline)
@@ -208,7 +208,7 @@ func (s *shard) backOff(pipeline *pipeline) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		pipeline.isBackingOff = false
-		s.dispatch(pipeline)
+		s.dispatchRequests(pipeline)
 	})
 }
 
@@ -229,12 +229,12 @@ func (s *shard) expireRequests(pipeline *pipeline) {
 	isExpired := func(request *request) bool { return request.isFinished || now >= request.deadline }
 	for range pipeline.retries.GetLength() {
 		if request := pipeline.retries.Pop(); isExpired(request) {
-			s.fail(pipeline, request, getCause())
+			s.failRequest(pipeline, request, getCause())
 		} else {
 			pipeline.retries.Push(request)
 		}
 	}
 	for pipeline.unsent.GetLength() > 0 && isExpired(*pipeline.unsent.Peek()) {
-		s.fail(pipeline, pipeline.unsent.Pop(), getCause())
+		s.failRequest(pipeline, pipeline.unsent.Pop(), getCause())
 	}
 }

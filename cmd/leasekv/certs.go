@@ -72,7 +72,7 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 			}
 			options.Machines = append(options.Machines, security.Machine{Name: name, Host: host})
 		}
-		paths, err := directory.Issue(options)
+		paths, err := directory.IssueCertificates(options)
 		if printWrittenFiles(command, paths...); err == nil && len(paths) == 0 {
 			fmt.Fprintln(command.OutOrStdout(), "every certificate exists; --renew replaces them")
 		}

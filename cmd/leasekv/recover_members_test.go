@@ -21,7 +21,7 @@ func addLearner(t *testing.T, cluster *testcluster.Cluster) (*admin.Client, topo
 	}
 	next.Nodes = append(next.Nodes, learner)
 	waitUntil(t, func() error { return cluster.Admin.ChangeLayout(t.Context(), cluster.WaitForLeader(0), next) })
-	client := cluster.Admin.WithCluster(cluster.Topology.Merge(next))
+	client := cluster.Admin.WithCluster(cluster.Topology.MergeLayouts(next))
 	waitUntilHealthy(t, client)
 	return client, learner
 }

@@ -35,8 +35,8 @@ type MemberBackend interface {
 	ChangeLayout(ctx context.Context, next topology.Layout) error
 	// ReturnLeadership starts a transfer to the preferred leader, if that is caught up and stable.
 	ReturnLeadership(ctx context.Context) error
-	// Stop has the effect of SIGTERM.
-	Stop()
+	// StopNode has the effect of SIGTERM.
+	StopNode()
 }
 
 func (h *handler) addMemberRoutes() {
@@ -44,7 +44,7 @@ func (h *handler) addMemberRoutes() {
 	h.routes.Handle("POST "+membersPath, handleCommand(h.Members.ChangeLayout))
 	h.routes.Handle("POST "+rebalancePath, handleCommand(func(ctx context.Context, _ emptyBody) error { return h.Members.ReturnLeadership(ctx) }))
 	h.routes.Handle("POST "+stopPath, handleCommand(func(context.Context, emptyBody) error {
-		h.Members.Stop()
+		h.Members.StopNode()
 		return nil
 	}))
 }
@@ -112,7 +112,7 @@ func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (*topolo
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			merged, hasResponse = merged.Merge(view.ListChangedLayouts()...), true
+			merged, hasResponse = merged.MergeLayouts(view.ListChangedLayouts()...), true
 			time.AfterFunc(discoveryWindow, cancel)
 		}
 		return err

@@ -9,16 +9,16 @@ import (
 func TestPendingSetEvictsOldestOfBusiestSource(t *testing.T) {
 	set := NewPendingSet[int](4)
 	for connection, address := range []string{"192.0.2.1", "2001:db8::1", "2001:db8::2", "2001:db8::3"} {
-		if _, hasEvicted := set.Add(connection, netip.MustParseAddr(address)); hasEvicted {
+		if _, hasEvicted := set.AddConnection(connection, netip.MustParseAddr(address)); hasEvicted {
 			t.Fatalf("connection %d: expected no eviction below the capacity", connection)
 		}
 	}
 	for expected := 1; expected < 20; expected++ {
-		if actual, _ := set.Add(expected+3, netip.MustParseAddr("2001:db8::4")); actual != expected {
+		if actual, _ := set.AddConnection(expected+3, netip.MustParseAddr("2001:db8::4")); actual != expected {
 			t.Fatalf("expected the eviction of %d, actual %d", expected, actual)
 		}
 	}
-	if !set.Remove(0) || set.Remove(0) || set.CountConnections() != 3 || len(set.queues) != 1 {
+	if !set.RemoveConnection(0) || set.RemoveConnection(0) || set.CountConnections() != 3 || len(set.queues) != 1 {
 		t.Errorf("expected connection 0 to be removable once, actual %d connections of %d sources", set.CountConnections(), len(set.queues))
 	}
 }

@@ -33,9 +33,9 @@ func NewPendingSet[Connection comparable](capacity int) *PendingSet[Connection] 
 	return &PendingSet[Connection]{capacity: capacity, entries: map[Connection]pendingEntry{}, queues: map[netip.Addr]*list.List{}}
 }
 
-// Add inserts a connection that is not in the set. If the set is full, it first removes the oldest
+// AddConnection inserts a connection that is not in the set. If the set is full, it first removes the oldest
 // connection of the source that has the most, which the caller must close.
-func (s *PendingSet[Connection]) Add(connection Connection, address netip.Addr) (evicted Connection, hasEvicted bool) {
+func (s *PendingSet[Connection]) AddConnection(connection Connection, address netip.Addr) (evicted Connection, hasEvicted bool) {
 	if len(s.entries) >= s.capacity {
 		var longest *list.List
 		for _, queue := range s.queues {
@@ -44,7 +44,7 @@ func (s *PendingSet[Connection]) Add(connection Connection, address netip.Addr) 
 			}
 		}
 		evicted = longest.Front().Value.(Connection)
-		hasEvicted = s.Remove(evicted)
+		hasEvicted = s.RemoveConnection(evicted)
 	}
 	source := getSource(address)
 	if s.queues[source] == nil {
@@ -54,8 +54,8 @@ func (s *PendingSet[Connection]) Add(connection Connection, address netip.Addr) 
 	return evicted, hasEvicted
 }
 
-// Remove reports whether connection was in the set.
-func (s *PendingSet[Connection]) Remove(connection Connection) bool {
+// RemoveConnection reports whether connection was in the set.
+func (s *PendingSet[Connection]) RemoveConnection(connection Connection) bool {
 	entry, found := s.entries[connection]
 	if !found {
 		return false

@@ -44,7 +44,7 @@ func encodeShard(t testing.TB, keyCount int, slots slot.Range, logTime raft.LogT
 				{Op: kv.OpSet, Keys: keys, Values: [][]byte{[]byte("10")}, TTL: getLifetime(index)},
 				{Op: kv.OpDebit, Keys: keys, Amount: 3, RequestID: []byte("id"), Retention: getLifetime(index)},
 			} {
-				requireNoError(t, state.Apply(kv.AppendCommand(nil, &command), new(kv.Result)))
+				requireNoError(t, state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
 			}
 		}
 	}
@@ -98,8 +98,8 @@ func TestReshardingKeepsEveryKeyRequestIDAndLifetime(t *testing.T) {
 			for position, index := range indexes {
 				expectedCount := len(indexes) - position
 				// The previous request ID has expired by now, and this one has not.
-				state.AdvanceTime(header.LogTime.Add(getLifetime(index) - time.Millisecond))
-				value, _ := state.Get(formatKey(index))
+				state.AdvanceTime(header.LogTime.AddDuration(getLifetime(index) - time.Millisecond))
+				value, _ := state.GetValue(formatKey(index))
 				ttl, _ := state.GetTTL(formatKey(index))
 				if string(value) != "7" || ttl < time.Millisecond || ttl > 3*time.Millisecond || state.CountKeys() != expectedCount || state.CountRequestIDs() != expectedCount {
 					t.Fatalf("shard %d of %d, key %d: expected 7, a TTL of 1ms and %d keys and IDs, actual %q, %v, %d and %d",

@@ -115,7 +115,7 @@ func waitForPollInterval(ctx context.Context, client *admin.Client) {
 
 // waitForEpoch waits until the shard of layout serves in epoch, and its members that respond hold the data.
 func waitForEpoch(ctx context.Context, client *admin.Client, layout topology.Layout, epoch raft.Epoch) error {
-	client = client.WithCluster(client.GetCluster().Merge(layout))
+	client = client.WithCluster(client.GetCluster().MergeLayouts(layout))
 	return admin.RetryUntilSuccess(ctx, func() error {
 		waitForPollInterval(ctx, client)
 		status := client.GetShardStatus(ctx, layout.Shard)

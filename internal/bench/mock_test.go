@@ -83,7 +83,7 @@ func (m *mockCluster) serveConnection(socket net.Conn, node int) {
 	for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
 		input, output = append(input, buffer[:size]...), output[:0]
 		for depth := 1; !isSilent; depth++ {
-			arguments, consumed, err := parser.Parse(input, nil)
+			arguments, consumed, err := parser.ParseRequest(input, nil)
 			if err != nil || consumed == 0 {
 				break
 			}

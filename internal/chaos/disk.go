@@ -127,7 +127,7 @@ func loseWrites(description string, change diskChange) func(*script) {
 		s.waitUntilHealthy(s.shard)
 
 		partition := s.beginFault(cutLinks(fault.DirectionBoth, append([]topology.Node{target}, holders...)...), laggingNodes...)
-		s.sleep(max(s.scaleTimeout(0.2), 500*time.Millisecond))
+		s.sleepFor(max(s.scaleTimeout(0.2), 500*time.Millisecond))
 		s.retryStep("commit writes that the minority lacks", func(context.Context) error {
 			const minEntryCount = 10
 			committed := s.getStatus(s.leader).Replica.CommitIndex

@@ -98,7 +98,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	return s.recordHistory(ctx, func() error {
 		s.workload.areWritesPaused.Store(scenario.isIdle)
 		defer s.workload.areWritesPaused.Store(false)
-		return errors.Join(scenario.run(ctx, s), context.Cause(ctx))
+		return errors.Join(scenario.runSteps(ctx, s), context.Cause(ctx))
 	})
 }
 
@@ -188,7 +188,7 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 		s.recordError(err)
 	})
 	s.startTime = s.load.WaitForStart()
-	stopWorkload := s.workload.start(checkContext)
+	stopWorkload := s.workload.startClients(checkContext)
 
 	// Traffic before and after the faults gives the checks their reference values.
 	margin := max(time.Second, s.scaleTimeout(0.2))

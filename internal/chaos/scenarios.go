@@ -24,7 +24,7 @@ type Scenario struct {
 	rebalanceDelay time.Duration
 }
 
-func (c Scenario) run(ctx context.Context, s *session) error {
+func (c Scenario) runSteps(ctx context.Context, s *session) error {
 	switch {
 	case c.shardSteps != nil:
 		return s.runOnShards(ctx, s.listShards(), c.shardSteps)

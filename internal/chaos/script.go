@@ -108,14 +108,14 @@ func (s *script) retryStep(description string, attempt func(ctx context.Context)
 	})
 }
 
-func (s *script) sleep(duration time.Duration) {
+func (s *script) sleepFor(duration time.Duration) {
 	if s.err == nil {
 		clock.SleepUntilDone(s.ctx, duration)
 	}
 }
 
 // sleepTimeouts sleeps for factor election timeouts.
-func (s *script) sleepTimeouts(factor float64) { s.sleep(s.scaleTimeout(factor)) }
+func (s *script) sleepTimeouts(factor float64) { s.sleepFor(s.scaleTimeout(factor)) }
 
 func (s *script) getStatus(node topology.Node) (status admin.NodeStatus) {
 	s.retryStep("get a status", func(ctx context.Context) (err error) {

@@ -39,7 +39,7 @@ func killMinority(s *script) {
 // killAll pauses the nodes first, so that none outlives the others to replicate what it holds.
 func killAll(s *script) {
 	dropping := s.beginFault(dropUnsyncedWrites(), s.cluster.Nodes...)
-	s.sleep(200 * time.Millisecond)
+	s.sleepFor(200 * time.Millisecond)
 	pause := markOutage(pauseProcess())
 	pause.end = nil
 	paused := s.beginFault(pause, s.cluster.Nodes...)
@@ -135,7 +135,7 @@ func interruptCatchUp(s *script) {
 	dropping := s.beginFault(dropUnsyncedWrites(), follower)
 	wipeNodes(s, follower)
 	for range killCount {
-		s.sleep(time.Duration(s.random.Int64N(int64(maxUptime))))
+		s.sleepFor(time.Duration(s.random.Int64N(int64(maxUptime))))
 		s.holdFault(0, killProcess(), follower)
 	}
 	s.endFault(dropping)

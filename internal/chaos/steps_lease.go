@@ -64,7 +64,7 @@ func cutWithDrift(freezesClocks, pausesProcess bool) func(*script) {
 			s.holdFault(briefPauseFactor, pauseProcess(), s.leader)
 		}
 		if freezesClocks {
-			s.sleep(frozen.record.Start + freeze - s.readClock())
+			s.sleepFor(frozen.record.Start + freeze - s.readClock())
 			s.endFault(frozen)
 		}
 		s.waitForDeposal(s.leader)

@@ -180,7 +180,7 @@ func drainMachine(s *script) {
 	s.expectEvenLeaders()
 	s.expectStableTerms(func() {
 		s.holdFault(0.3, keepDown(), nodes...)
-		s.sleep(3 * shortRebalanceDelay)
+		s.sleepFor(3 * shortRebalanceDelay)
 	})
 	s.runOperation("undo the drain of "+name, s.logProgress, func(ctx context.Context, operator *member.Operator) error { return operator.UndoDrain(ctx, name) })
 	s.expectEvenLeaders()
@@ -193,7 +193,7 @@ func rebalanceLeaders(s *script) {
 	s.expectEvenLeaders()
 	elapsed := s.readClock() - startTime
 	s.recordExpectation(history.Expectations, elapsed >= shortRebalanceDelay || len(nodes) == 1, "a manual transfer lasts for rebalance_delay %v; it lasted %v", shortRebalanceDelay, elapsed)
-	s.expectStableTerms(func() { s.sleep(3 * shortRebalanceDelay) })
+	s.expectStableTerms(func() { s.sleepFor(3 * shortRebalanceDelay) })
 }
 
 // keepDownForever is keepDown for a node that will be removed, and that its supervisor then no longer starts.

@@ -84,8 +84,8 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 	return w, nil
 }
 
-// start runs the workers and probes until stop is called.
-func (w *workload) start(ctx context.Context) (stop func()) {
+// startClients runs the workers and probes until stop is called.
+func (w *workload) startClients(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	w.startProbe = func(node topology.Node) { goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node) }) }

@@ -10,7 +10,7 @@ type manualClock struct{ reading Reading }
 
 func (c *manualClock) Now() Reading { return c.reading }
 
-func (c *manualClock) advance(duration time.Duration) {
+func (c *manualClock) advanceTime(duration time.Duration) {
 	c.reading = Reading{Raw: c.reading.Raw.Add(duration), Boot: c.reading.Boot.Add(duration)}
 }
 
@@ -40,7 +40,7 @@ func TestFaultyAccumulatesOffsets(t *testing.T) {
 		{Distortion{}, Distortion{Pause: time.Second}, -5500 * time.Millisecond, 3 * time.Second},
 	} {
 		faulty.SetDistortions(step.raw, step.boot)
-		host.advance(2 * time.Second)
+		host.advanceTime(2 * time.Second)
 		expected := Reading{Raw: host.reading.Raw.Add(step.expectedRaw), Boot: host.reading.Boot.Add(step.expectedBoot)}
 		if actual := faulty.Now(); actual != expected || faulty.GetLastHostReading() != host.reading {
 			t.Errorf("step %d: expected %+v, actual %+v from host reading %+v", index, expected, actual, faulty.GetLastHostReading())
@@ -55,7 +55,7 @@ func TestFaultyDoesNotReplayInitialStepAndPause(t *testing.T) {
 	host, distortion := &manualClock{}, Distortion{Step: time.Hour, Pause: time.Minute}
 	faulty := NewFaulty(host, distortion, distortion)
 	faulty.SetDistortions(distortion, distortion)
-	host.advance(time.Second)
+	host.advanceTime(time.Second)
 	if expected, actual := host.reading, faulty.Now(); expected != actual {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
@@ -73,7 +73,7 @@ func TestFaultyNeverMovesBackwards(t *testing.T) {
 		if random.IntN(2) == 0 {
 			faulty.SetDistortions(drawDistortion(), drawDistortion())
 		} else {
-			host.advance(time.Duration(random.Int64N(1 << random.IntN(40))))
+			host.advanceTime(time.Duration(random.Int64N(1 << random.IntN(40))))
 		}
 		actual := faulty.Now()
 		if actual.Raw < previous.Raw || actual.Boot < previous.Boot {

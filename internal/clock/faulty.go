@@ -46,7 +46,7 @@ func NewFaulty(host Clock, raw, boot Distortion) *Faulty {
 // Now implements Clock.
 func (f *Faulty) Now() Reading {
 	f.lastHostReading = f.host.Now()
-	return Reading{Raw: f.raw.convert(f.lastHostReading.Raw), Boot: f.boot.convert(f.lastHostReading.Boot)}
+	return Reading{Raw: f.raw.convertReading(f.lastHostReading.Raw), Boot: f.boot.convertReading(f.lastHostReading.Boot)}
 }
 
 // GetLastHostReading returns the undistorted reading behind the last result of Now.
@@ -67,7 +67,7 @@ func (f *Faulty) IsRawStopped() bool {
 // GetOffsets returns, for each source, this clock minus the host's.
 func (f *Faulty) GetOffsets() (raw, boot time.Duration) {
 	now := f.host.Now()
-	return f.raw.convert(now.Raw).Sub(now.Raw), f.boot.convert(now.Boot).Sub(now.Boot)
+	return f.raw.convertReading(now.Raw).Sub(now.Raw), f.boot.convertReading(now.Boot).Sub(now.Boot)
 }
 
 // distortedSource is a linear function of the host's source that maps hostOrigin to origin.
@@ -77,12 +77,12 @@ type distortedSource struct {
 	distortion         Distortion
 }
 
-func (s *distortedSource) convert(host Instant) Instant {
+func (s *distortedSource) convertReading(host Instant) Instant {
 	return s.origin.Add(time.Duration(float64(max(0, host.Sub(s.hostOrigin))) * s.distortion.GetRate()))
 }
 
 func (s *distortedSource) setDistortion(host Instant, distortion Distortion) {
-	origin := s.convert(host).Add(max(0, distortion.Step-s.distortion.Step))
+	origin := s.convertReading(host).Add(max(0, distortion.Step-s.distortion.Step))
 	hostOrigin := max(host, s.hostOrigin).Add(max(0, distortion.Pause-s.distortion.Pause))
 	*s = distortedSource{hostOrigin: hostOrigin, origin: origin, distortion: distortion}
 }

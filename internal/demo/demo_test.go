@@ -46,8 +46,8 @@ func startDemo(t *testing.T, duration string) (*supervisor.Process, string) {
 	return process, parentDirectory
 }
 
-// findRemains returns the demonstration's files, and the processes that name them.
-func findRemains(parentDirectory string) []string {
+// findLeftoverResources returns the demonstration's files, and the processes that name them.
+func findLeftoverResources(parentDirectory string) []string {
 	remains, _ := filepath.Glob(filepath.Join(parentDirectory, "leasekv-demo-*"))
 	commandFiles, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, file := range commandFiles {
@@ -68,7 +68,7 @@ func TestDemoReportsGapAndVerdict(t *testing.T) {
 			t.Errorf("expected %q in the output, actual:\n%s", expected, actual)
 		}
 	}
-	if actual := findRemains(parentDirectory); len(actual) > 0 {
+	if actual := findLeftoverResources(parentDirectory); len(actual) > 0 {
 		t.Errorf("expected no file or process, actual %q", actual)
 	}
 }
@@ -81,16 +81,16 @@ func TestDemoCleansUpAfterSignal(t *testing.T) {
 				t.Helper()
 				for ctx := testcluster.NewContext(t); !condition(); time.Sleep(20 * time.Millisecond) {
 					if ctx.Err() != nil {
-						t.Fatalf("timeout with the remains %q and the output:\n%s", findRemains(parentDirectory), process.GetOutput())
+						t.Fatalf("timeout with the remains %q and the output:\n%s", findLeftoverResources(parentDirectory), process.GetOutput())
 					}
 				}
 			}
 			waitUntil(func() bool { return strings.Contains(process.GetOutput(), "Sending") })
-			if actual := findRemains(parentDirectory); len(actual) < 11 {
+			if actual := findLeftoverResources(parentDirectory); len(actual) < 11 {
 				t.Fatalf("expected a directory and 10 nodes, actual %q", actual)
 			}
 			require.NoError(t, syscall.Kill(process.GetProcessID(), signal))
-			waitUntil(func() bool { return len(findRemains(parentDirectory)) == 0 })
+			waitUntil(func() bool { return len(findLeftoverResources(parentDirectory)) == 0 })
 		})
 	}
 }

@@ -88,7 +88,7 @@ type Conn struct {
 func (l *Loop) addConn(fd int, priority Priority, remoteAddress netip.AddrPort) (*Conn, error) {
 	c := &Conn{loop: l, fd: fd, priority: priority, remoteAddress: remoteAddress, interest: unix.EPOLLIN}
 	release := func() { closeDescriptor(fd) }
-	if err := l.register(fd, c.interest, source{priority: priority, handleEvent: c.handleEvent, release: release}); err != nil {
+	if err := l.registerDescriptor(fd, c.interest, source{priority: priority, handleEvent: c.handleEvent, release: release}); err != nil {
 		release()
 		return nil, err
 	}
@@ -196,7 +196,7 @@ func (c *Conn) updateInterest() {
 		return
 	}
 	c.interest = interest
-	if err := c.loop.poller.control(unix.EPOLL_CTL_MOD, c.fd, interest); err != nil {
+	if err := c.loop.poller.controlDescriptor(unix.EPOLL_CTL_MOD, c.fd, interest); err != nil {
 		c.closeWithCause(err)
 	}
 }
@@ -317,9 +317,9 @@ func (c *Conn) sendOutput() (isBlocked bool, err error) {
 	return c.CountUnsent() > 0, nil
 }
 
-// release frees the socket of a closed connection and notifies its handler.
-func (c *Conn) release() {
-	c.loop.unregister(c.fd)
+// releaseSocket frees the socket of a closed connection and notifies its handler.
+func (c *Conn) releaseSocket() {
+	c.loop.unregisterDescriptor(c.fd)
 	closeDescriptor(c.fd)
 	if c.closeTimer != nil {
 		c.closeTimer.Stop()

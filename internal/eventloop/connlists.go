@@ -30,7 +30,7 @@ func (l *Loop) flushConns() {
 	if len(l.closedConns) > 0 || len(l.resumedConns) > 0 {
 		l.hasPendingWork = true
 	}
-	drainConns(&l.closedConns, (*Conn).release)
+	drainConns(&l.closedConns, (*Conn).releaseSocket)
 }
 
 // trackBuffers records a use of the connection's buffers, for trimBuffers.

@@ -26,39 +26,39 @@ type dialer struct {
 // ignored after an error.
 func (l *Loop) Dial(address string, timeout time.Duration, priority Priority, done func(*Conn, error) Handler) {
 	d := &dialer{loop: l, address: address, priority: priority, done: done, fd: -1}
-	d.timer = l.NewTimer(func() { d.finish(nil, fmt.Errorf("no answer within %v: %w", timeout, os.ErrDeadlineExceeded)) })
+	d.timer = l.NewTimer(func() { d.finishDial(nil, fmt.Errorf("no answer within %v: %w", timeout, os.ErrDeadlineExceeded)) })
 	d.timer.Reset(timeout)
 	if resolved, err := netip.ParseAddrPort(address); err == nil {
-		l.Post(func() { d.connect(resolved) })
+		l.Post(func() { d.startConnect(resolved) })
 		return
 	}
 	go func() {
 		resolved, err := resolveAddress(address)
 		l.Post(func() {
 			if err != nil {
-				d.finish(nil, err)
+				d.finishDial(nil, err)
 			}
-			d.connect(resolved)
+			d.startConnect(resolved)
 		})
 	}()
 }
 
-func (d *dialer) connect(address netip.AddrPort) {
+func (d *dialer) startConnect(address netip.AddrPort) {
 	if d.done == nil {
 		return
 	}
 	fd, socketAddress, err := openSocket(address)
 	if err != nil {
-		d.finish(nil, err)
+		d.finishDial(nil, err)
 		return
 	}
 	release := func() { closeDescriptor(fd) }
 	if err = unix.Connect(fd, socketAddress); err == nil || errors.Is(err, unix.EINPROGRESS) {
-		err = d.loop.register(fd, unix.EPOLLOUT, source{priority: PriorityPeer, handleEvent: d.handleEvent, release: release})
+		err = d.loop.registerDescriptor(fd, unix.EPOLLOUT, source{priority: PriorityPeer, handleEvent: d.handleEvent, release: release})
 	}
 	if err != nil {
 		release()
-		d.finish(nil, err)
+		d.finishDial(nil, err)
 		return
 	}
 	d.fd, d.resolved = fd, address
@@ -66,16 +66,16 @@ func (d *dialer) connect(address netip.AddrPort) {
 
 func (d *dialer) handleEvent(uint32) {
 	if err := getSocketError(d.fd, nil); err != nil {
-		d.finish(nil, err)
+		d.finishDial(nil, err)
 		return
 	}
 	fd := d.fd
 	d.fd = -1
-	d.loop.unregister(fd)
-	d.finish(d.loop.addConn(fd, d.priority, d.resolved))
+	d.loop.unregisterDescriptor(fd)
+	d.finishDial(d.loop.addConn(fd, d.priority, d.resolved))
 }
 
-func (d *dialer) finish(conn *Conn, err error) {
+func (d *dialer) finishDial(conn *Conn, err error) {
 	done := d.done
 	if done == nil {
 		return
@@ -83,7 +83,7 @@ func (d *dialer) finish(conn *Conn, err error) {
 	d.done = nil
 	d.timer.Stop()
 	if d.fd >= 0 {
-		d.loop.unregister(d.fd)
+		d.loop.unregisterDescriptor(d.fd)
 		closeDescriptor(d.fd)
 	}
 	if err != nil {

@@ -36,13 +36,13 @@ type Listener struct {
 func (l *Loop) Listen(address string, priority Priority, accept func(*Conn) Handler) (*Listener, error) {
 	listener := &Listener{loop: l, priority: priority, accept: accept}
 	listener.retryTimer = l.NewTimer(func() { listener.setInterest(unix.EPOLLIN) })
-	if err := listener.open(address); err != nil {
+	if err := listener.openSocket(address); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
 	}
 	return listener, nil
 }
 
-func (s *Listener) open(address string) error {
+func (s *Listener) openSocket(address string) error {
 	resolved, err := resolveAddress(address)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (s *Listener) open(address string) error {
 		return err
 	}
 	if s.address, err = bindSocket(fd, socketAddress); err == nil {
-		err = s.loop.register(fd, unix.EPOLLIN, source{priority: s.priority, handleEvent: s.acceptConns, release: s.Close})
+		err = s.loop.registerDescriptor(fd, unix.EPOLLIN, source{priority: s.priority, handleEvent: s.acceptConns, release: s.Close})
 	}
 	if err != nil {
 		closeDescriptor(fd)
@@ -94,7 +94,7 @@ func (s *Listener) Close() {
 		return
 	}
 	s.retryTimer.Stop()
-	s.loop.unregister(s.fd)
+	s.loop.unregisterDescriptor(s.fd)
 	closeDescriptor(s.fd)
 	s.fd = -1
 }
@@ -135,7 +135,7 @@ func (s *Listener) acceptConn() error {
 }
 
 func (s *Listener) setInterest(events uint32) {
-	if err := s.loop.poller.control(unix.EPOLL_CTL_MOD, s.fd, events); err != nil {
+	if err := s.loop.poller.controlDescriptor(unix.EPOLL_CTL_MOD, s.fd, events); err != nil {
 		panic(fmt.Sprintf("listener %v is not in the epoll set: %v", s.address, err))
 	}
 }

@@ -109,7 +109,7 @@ func New() (*Loop, error) {
 	}
 	l.trimTimer = l.NewTimer(l.trimBuffers)
 	// An edge-triggered eventfd reports every write, so it never has to be read.
-	if err := l.register(wakeFD, unix.EPOLLIN|unix.EPOLLET, source{priority: priorityWatch, handleEvent: func(uint32) {}}); err != nil {
+	if err := l.registerDescriptor(wakeFD, unix.EPOLLIN|unix.EPOLLET, source{priority: priorityWatch, handleEvent: func(uint32) {}}); err != nil {
 		l.Close()
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 	now := readMonotonic()
 	var lag time.Duration
 	for deadline := now; !l.isStopping.Load(); {
-		eventCount, err := l.poller.wait(l.events[:], now, deadline)
+		eventCount, err := l.poller.waitForEvents(l.events[:], now, deadline)
 		if err != nil {
 			return err
 		}
@@ -140,7 +140,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 
 		now = readMonotonic()
 		lag = now - dueTime
-		l.meter.record(now, lag)
+		l.meter.recordLag(now, lag)
 		deadline = min(now+min(max(sleep, 0), maxSleep), l.timers.getNextDeadline())
 		if l.hasPendingWork {
 			l.hasPendingWork, deadline = false, now
@@ -254,11 +254,11 @@ func (l *Loop) Close() {
 // WatchReadable calls onReadable in every iteration in which fd is readable. The caller keeps
 // the ownership of fd.
 func (l *Loop) WatchReadable(fd int, onReadable func()) error {
-	return l.register(fd, unix.EPOLLIN, source{priority: priorityWatch, handleEvent: func(uint32) { onReadable() }})
+	return l.registerDescriptor(fd, unix.EPOLLIN, source{priority: priorityWatch, handleEvent: func(uint32) { onReadable() }})
 }
 
-func (l *Loop) register(fd int, events uint32, source source) error {
-	if err := l.poller.control(unix.EPOLL_CTL_ADD, fd, events); err != nil {
+func (l *Loop) registerDescriptor(fd int, events uint32, source source) error {
+	if err := l.poller.controlDescriptor(unix.EPOLL_CTL_ADD, fd, events); err != nil {
 		return err
 	}
 	if missing := fd + 1 - len(l.sources); missing > 0 {
@@ -268,9 +268,9 @@ func (l *Loop) register(fd int, events uint32, source source) error {
 	return nil
 }
 
-// unregister removes fd from the epoll set explicitly, because closing it does not do so while
+// unregisterDescriptor removes fd from the epoll set explicitly, because closing it does not do so while
 // a forked child holds a copy.
-func (l *Loop) unregister(fd int) {
-	_ = l.poller.control(unix.EPOLL_CTL_DEL, fd, 0) // fails only if fd is not in the set
+func (l *Loop) unregisterDescriptor(fd int) {
+	_ = l.poller.controlDescriptor(unix.EPOLL_CTL_DEL, fd, 0) // fails only if fd is not in the set
 	l.sources[fd] = source{}
 }

@@ -53,14 +53,14 @@ type poller struct {
 func newPoller() (*poller, error) {
 	p := &poller{epollFD: -1, timerFD: -1, canBlock: runtime.GOMAXPROCS(0) > 1}
 	p.pollParkedFunc = p.pollParked
-	if err := p.open(); err != nil {
+	if err := p.openDescriptors(); err != nil {
 		p.close()
 		return nil, fmt.Errorf("create event loop descriptors: %w", err)
 	}
 	return p, nil
 }
 
-func (p *poller) open() (err error) {
+func (p *poller) openDescriptors() (err error) {
 	if p.epollFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return err
 	}
@@ -85,12 +85,12 @@ func (p *poller) close() {
 	closeDescriptor(p.epollFD)
 }
 
-func (p *poller) control(operation, fd int, events uint32) error {
+func (p *poller) controlDescriptor(operation, fd int, events uint32) error {
 	return controlEpoll(p.epollFD, operation, fd, events)
 }
 
-// wait fills events and returns their number. It may return 0 before deadline.
-func (p *poller) wait(events []unix.EpollEvent, now, deadline time.Duration) (int, error) {
+// waitForEvents fills events and returns their number. It may return 0 before deadline.
+func (p *poller) waitForEvents(events []unix.EpollEvent, now, deadline time.Duration) (int, error) {
 	if err := p.updateMode(now); err != nil {
 		return 0, err
 	}

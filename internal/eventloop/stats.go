@@ -33,7 +33,7 @@ type lagMeter struct {
 	lags                            latency.Histogram
 }
 
-func (m *lagMeter) record(now, lag time.Duration) {
+func (m *lagMeter) recordLag(now, lag time.Duration) {
 	if now-m.windowStart >= lagWindow {
 		m.windowStart, m.previousLag, m.currentLag = now, m.currentLag, 0
 	}

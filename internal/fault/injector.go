@@ -103,12 +103,12 @@ func (i *Injector) GetClock() clock.Clock { return i.clock }
 
 // FilterInbound returns a function that passes received frames to receive as the link rules permit.
 func (i *Injector) FilterInbound(receive transport.FrameFunc) transport.FrameFunc {
-	return i.inbound.wrap(receive)
+	return i.inbound.wrapDelivery(receive)
 }
 
 // FilterOutbound returns a function that passes frames to send as the link rules permit.
 func (i *Injector) FilterOutbound(send transport.FrameFunc) transport.FrameFunc {
-	return i.outbound.wrap(send)
+	return i.outbound.wrapDelivery(send)
 }
 
 // WrapProcess returns a process function for Loop.Run that adds the loop lag to process, and

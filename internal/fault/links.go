@@ -43,8 +43,8 @@ func newLinkFilter(loop *eventloop.Loop, direction Direction, seed uint64) *link
 	return &linkFilter{loop: loop, direction: direction, random: rand.New(rand.NewPCG(seed, 0)), links: map[raft.NodeID]*linkState{}}
 }
 
-// wrap returns a function that passes frames to deliver as the rules permit.
-func (f *linkFilter) wrap(deliver transport.FrameFunc) transport.FrameFunc {
+// wrapDelivery returns a function that passes frames to deliver as the rules permit.
+func (f *linkFilter) wrapDelivery(deliver transport.FrameFunc) transport.FrameFunc {
 	return func(peer raft.NodeID, channel transport.Channel, payload []byte) {
 		link := f.links[peer]
 		if link == nil {

@@ -15,7 +15,7 @@ func TestDelayedPublishWaitsForOneSendInterval(t *testing.T) {
 	})
 	gossip.HandleConnected(2)
 	gossip.Process()
-	gossip.Publish(0, 1, 1)
+	gossip.PublishLeader(0, 1, 1)
 	if actual := gossip.Process(); actual != sendInterval || sendCount != 0 {
 		t.Fatalf("expected a wait of %v and no message, actual %v and %d", sendInterval, actual, sendCount)
 	}

@@ -78,8 +78,8 @@ func (g *Gossip) GetTable() *Table { return &g.table }
 // GetCounters returns the traffic counters.
 func (g *Gossip) GetCounters() Counters { return g.counters }
 
-// Publish records that leader won term in shard. It ignores raft.None and terms that are already known.
-func (g *Gossip) Publish(shard int, leader raft.NodeID, term raft.Term) {
+// PublishLeader records that leader won term in shard. It ignores raft.None and terms that are already known.
+func (g *Gossip) PublishLeader(shard int, leader raft.NodeID, term raft.Term) {
 	hadChanges := g.hasChanges
 	g.PublishHint(shard, Hint{Leader: leader, Term: term})
 	if g.options.DelaysPublish && g.hasChanges && !hadChanges {
@@ -89,7 +89,7 @@ func (g *Gossip) Publish(shard int, leader raft.NodeID, term raft.Term) {
 
 // PublishHint is Publish for a hint with Data.
 func (g *Gossip) PublishHint(shard int, hint Hint) {
-	if g.table.update(shard, hint) {
+	if g.table.updateHint(shard, hint) {
 		g.hasChanges = true
 	}
 }

@@ -77,7 +77,7 @@ func (n *network) electLeader(shard int) {
 	members := slices.DeleteFunc(slices.Clone(n.cluster.GetShardNodes(shard)), func(node topology.Node) bool { return n.nodes[node.ID] == nil })
 	leader := members[n.random.IntN(len(members))].ID
 	n.expected[shard] = Hint{Leader: leader, Term: n.expected[shard].Term + 1}
-	n.nodes[leader].Publish(shard, leader, n.expected[shard].Term)
+	n.nodes[leader].PublishLeader(shard, leader, n.expected[shard].Term)
 }
 
 // runStep reports whether the cluster is idle.
@@ -192,9 +192,9 @@ func TestLostMessagesAreRepairedAndTrafficEnds(t *testing.T) {
 func TestHighestTermWins(t *testing.T) {
 	gossip := NewGossip(Options{ShardCount: 1})
 	for _, hint := range []Hint{{1, 4, ""}, {2, 5, ""}, {3, 4, ""}, {raft.None, 9, ""}} {
-		gossip.Publish(0, hint.Leader, hint.Term)
+		gossip.PublishLeader(0, hint.Leader, hint.Term)
 	}
-	if expected, actual := (Hint{Leader: 2, Term: 5}), gossip.GetTable().Get(0); actual != expected || gossip.GetTable().GetVersion() != 2 {
+	if expected, actual := (Hint{Leader: 2, Term: 5}), gossip.GetTable().GetHint(0); actual != expected || gossip.GetTable().GetVersion() != 2 {
 		t.Fatalf("expected %v at version 2, actual %v at version %d", expected, actual, gossip.GetTable().GetVersion())
 	}
 }

@@ -19,14 +19,14 @@ type Table struct {
 	version uint64
 }
 
-// Get returns the hint for shard.
-func (t *Table) Get(shard int) Hint { return t.hints[shard] }
+// GetHint returns the hint for shard.
+func (t *Table) GetHint(shard int) Hint { return t.hints[shard] }
 
 // GetVersion returns a number that increases whenever a hint changes.
 func (t *Table) GetVersion() uint64 { return t.version }
 
-// update stores hint if it names a leader of a higher term, and reports whether it did.
-func (t *Table) update(shard int, hint Hint) bool {
+// updateHint stores hint if it names a leader of a higher term, and reports whether it did.
+func (t *Table) updateHint(shard int, hint Hint) bool {
 	if hint.Leader == raft.None || hint.Term <= t.hints[shard].Term {
 		return false
 	}

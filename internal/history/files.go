@@ -156,7 +156,7 @@ func parseOperations(source io.Reader, expectedCount int) ([]Operation, error) {
 		var operation Operation
 		err := json.Unmarshal(trimByteOrderMark(lines.Bytes()), &operation)
 		if err == nil {
-			err = operation.validate()
+			err = operation.validateFields()
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", len(operations)+1, err)
@@ -173,7 +173,7 @@ func parseOperations(source io.Reader, expectedCount int) ([]Operation, error) {
 	return operations, nil
 }
 
-func (o *Operation) validate() error {
+func (o *Operation) validateFields() error {
 	switch {
 	case !slices.Contains([]Command{Get, Swap, CompareAndSwap, Create, Debit}, o.Command):
 		return fmt.Errorf("unknown command %q", o.Command)

@@ -136,12 +136,12 @@ func (g *Guard) trackConnection(connection net.Conn, state http.ConnState) {
 	defer g.mutex.Unlock()
 	switch state {
 	case http.StateNew:
-		if evicted, hasEvicted := g.pending.Add(connection, parseRemoteAddress(connection.RemoteAddr().String())); hasEvicted {
+		if evicted, hasEvicted := g.pending.AddConnection(connection, parseRemoteAddress(connection.RemoteAddr().String())); hasEvicted {
 			g.cancelFunctions[evicted]()
 			evicted.(*tls.Conn).NetConn().Close() // Closing the TLS layer could block on a write.
 		}
 	case http.StateClosed:
-		g.pending.Remove(connection)
+		g.pending.RemoveConnection(connection)
 		delete(g.authenticated, connection)
 		g.cancelFunctions[connection]()
 		delete(g.cancelFunctions, connection)
@@ -153,7 +153,7 @@ func (g *Guard) admitConnection(ctx context.Context) bool {
 	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.authenticated) < MaxAuthenticatedCount && g.pending.Remove(connection) {
+	if len(g.authenticated) < MaxAuthenticatedCount && g.pending.RemoveConnection(connection) {
 		g.authenticated[connection] = true
 	}
 	return g.authenticated[connection]

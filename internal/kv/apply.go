@@ -18,20 +18,20 @@ const (
 	cohortsPerRetention = 1024
 )
 
-// Apply executes a value of AppendCommand at the current log time. It returns an error, and
+// ApplyCommand executes a value of AppendCommand at the current log time. It returns an error, and
 // changes nothing, only if the command cannot be decoded.
-func (s *State) Apply(encoded []byte, result *Result) error {
+func (s *State) ApplyCommand(encoded []byte, result *Result) error {
 	if err := DecodeCommand(encoded, &s.command); err != nil {
 		return fmt.Errorf("decode command of %d bytes: %w", len(encoded), err)
 	}
 	// Each command frees more than it adds, so memory stays bounded however rarely Maintain runs.
 	const sweepBudgetPerKey = 8
-	s.sweep(sweepBudgetPerKey * len(s.command.Keys))
-	*result = s.execute(&s.command)
+	s.sweepExpired(sweepBudgetPerKey * len(s.command.Keys))
+	*result = s.executeCommand(&s.command)
 	return nil
 }
 
-func (s *State) execute(command *Command) Result {
+func (s *State) executeCommand(command *Command) Result {
 	if command.Validate() != nil {
 		return Result{Kind: ResultInvalid}
 	}
@@ -58,7 +58,7 @@ func (s *State) execute(command *Command) Result {
 func newIntegerResult(value int64) Result { return Result{Kind: ResultInteger, Integer: value} }
 
 func (s *State) executeSet(command *Command) Result {
-	lookup := s.keys.find(command.Keys[0])
+	lookup := s.keys.findKey(command.Keys[0])
 	previous, expiry := lookup.getVisible()
 	isAllowed := command.Condition == ConditionNone ||
 		command.Condition == ConditionIfAbsent && !lookup.isLive ||
@@ -80,14 +80,14 @@ func (s *State) executeSet(command *Command) Result {
 	} else if !command.KeepsTTL {
 		expiry = noExpiry
 	}
-	s.keys.put(&lookup, command.Keys[0], command.Values[0], expiry)
+	s.keys.putRecord(&lookup, command.Keys[0], command.Values[0], expiry)
 	return result
 }
 
 func (s *State) executeMSet(command *Command) Result {
 	for i, key := range command.Keys {
-		lookup := s.keys.find(key)
-		s.keys.put(&lookup, key, command.Values[i], noExpiry)
+		lookup := s.keys.findKey(key)
+		s.keys.putRecord(&lookup, key, command.Values[i], noExpiry)
 	}
 	return Result{Kind: ResultOK}
 }
@@ -95,8 +95,8 @@ func (s *State) executeMSet(command *Command) Result {
 func (s *State) executeDel(command *Command) Result {
 	var deletedCount int64
 	for _, key := range command.Keys {
-		if lookup := s.keys.find(key); lookup.isLive {
-			s.keys.remove(&lookup)
+		if lookup := s.keys.findKey(key); lookup.isLive {
+			s.keys.removeRecord(&lookup)
 			deletedCount++
 		}
 	}
@@ -104,16 +104,16 @@ func (s *State) executeDel(command *Command) Result {
 }
 
 func (s *State) executeDelIfEq(command *Command) Result {
-	lookup := s.keys.find(command.Keys[0])
+	lookup := s.keys.findKey(command.Keys[0])
 	if !lookup.hasValue(command.Expected) {
 		return newIntegerResult(0)
 	}
-	s.keys.remove(&lookup)
+	s.keys.removeRecord(&lookup)
 	return newIntegerResult(1)
 }
 
 func (s *State) executeIncrBy(command *Command) Result {
-	lookup := s.keys.find(command.Keys[0])
+	lookup := s.keys.findKey(command.Keys[0])
 	text, _ := lookup.getVisible()
 	current, isInteger := resp.ParseInteger(text) // 0 for a missing key
 	if lookup.isLive && !isInteger {
@@ -137,11 +137,11 @@ func addIntegers(left, right int64) (sum int64, isValid bool) {
 func (s *State) putInteger(lookup *keyLookup, key []byte, value int64) {
 	var buffer [20]byte
 	_, expiry := lookup.getVisible()
-	s.keys.put(lookup, key, strconv.AppendInt(buffer[:0], value, 10), expiry)
+	s.keys.putRecord(lookup, key, strconv.AppendInt(buffer[:0], value, 10), expiry)
 }
 
 func (s *State) executeExpire(command *Command) Result {
-	lookup := s.keys.find(command.Keys[0])
+	lookup := s.keys.findKey(command.Keys[0])
 	value, oldExpiry := lookup.getVisible()
 	newExpiry := s.keys.now
 	if command.TTL > 0 {
@@ -151,9 +151,9 @@ func (s *State) executeExpire(command *Command) Result {
 		return newIntegerResult(0)
 	}
 	if command.TTL > 0 {
-		s.keys.put(&lookup, command.Keys[0], value, newExpiry)
+		s.keys.putRecord(&lookup, command.Keys[0], value, newExpiry)
 	} else {
-		s.keys.remove(&lookup)
+		s.keys.removeRecord(&lookup)
 	}
 	return newIntegerResult(1)
 }
@@ -172,12 +172,12 @@ func findSatisfiedFlags(oldExpiry, newExpiry raft.LogTime) ExpireFlags {
 }
 
 func (s *State) executePersist(command *Command) Result {
-	lookup := s.keys.find(command.Keys[0])
+	lookup := s.keys.findKey(command.Keys[0])
 	value, expiry := lookup.getVisible()
 	if expiry == noExpiry {
 		return newIntegerResult(0)
 	}
-	s.keys.put(&lookup, command.Keys[0], value, noExpiry)
+	s.keys.putRecord(&lookup, command.Keys[0], value, noExpiry)
 	return newIntegerResult(1)
 }
 
@@ -188,7 +188,7 @@ func (s *State) executeRequest(command *Command) Result {
 	if command.Op == OpDebit {
 		current.change = -command.Amount
 	}
-	if first, found := s.requests.find(current.digest); found && !defect.NoDeduplication {
+	if first, found := s.requests.findRequest(current.digest); found && !defect.NoDeduplication {
 		if first.change != current.change {
 			return Result{Kind: ResultIDConflict}
 		}
@@ -197,12 +197,12 @@ func (s *State) executeRequest(command *Command) Result {
 	current.slot = uint16(slot.ComputeSlot(key))
 	current.outcome, current.remaining = s.changeBalance(key, current.change)
 	granularity := max(1, command.Retention/cohortsPerRetention)
-	s.requests.add(&current, computeExpiry(s.keys.now, command.Retention, granularity))
+	s.requests.addRequest(&current, computeExpiry(s.keys.now, command.Retention, granularity))
 	return current.getResult()
 }
 
 func (s *State) changeBalance(key []byte, change int64) (result outcome, remaining int64) {
-	lookup := s.keys.find(key)
+	lookup := s.keys.findKey(key)
 	if !lookup.isLive {
 		return outcomeNoKey, 0
 	}

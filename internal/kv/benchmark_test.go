@@ -44,10 +44,10 @@ func BenchmarkGet(b *testing.B) {
 						fillRandomKey(key, random)
 					}
 					if usesPrefetch {
-						state.Prefetch(keys)
+						state.PrefetchKeys(keys)
 					}
 					for _, key := range keys {
-						value, _ := state.Get(key)
+						value, _ := state.GetValue(key)
 						checkEqual(b, "value size", 10, len(value))
 					}
 				}

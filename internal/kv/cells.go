@@ -63,7 +63,7 @@ func (s *cellStore) allocateCell(class int) reference {
 		panic(fmt.Sprintf("kv: %d records of %d bytes exceed MaxMemoryUsage", array.cellCount, cellSizes[class]))
 	}
 	array.cellCount++
-	array.memory.grow(array.cellCount * cellSizes[class])
+	array.memory.growMemory(array.cellCount * cellSizes[class])
 	s.cellCount++
 	s.memoryUsage += int64(cellSizes[class])
 	return s.getLastCell(class)
@@ -72,14 +72,14 @@ func (s *cellStore) allocateCell(class int) reference {
 func (s *cellStore) releaseLastCell(class int) {
 	array := &s.arrays[class]
 	array.cellCount--
-	array.memory.shrink(array.cellCount * cellSizes[class])
+	array.memory.shrinkMemory(array.cellCount * cellSizes[class])
 	s.cellCount--
 	s.memoryUsage -= int64(cellSizes[class])
 }
 
-func (s *cellStore) free() {
+func (s *cellStore) freeMemory() {
 	for i := range s.arrays {
-		s.arrays[i].memory.free()
+		s.arrays[i].memory.freeMemory()
 	}
 	*s = cellStore{}
 }

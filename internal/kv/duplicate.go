@@ -7,6 +7,6 @@ func (s *State) IsDuplicateRequest(encoded []byte) bool {
 	if DecodeCommand(encoded, &command) != nil || command.Op != OpDebit && command.Op != OpCredit || command.Validate() != nil {
 		return false
 	}
-	_, found := s.requests.find(computeRequestDigest(command.Keys[0], command.RequestID))
+	_, found := s.requests.findRequest(computeRequestDigest(command.Keys[0], command.RequestID))
 	return found
 }

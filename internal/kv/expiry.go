@@ -24,13 +24,13 @@ type totals struct {
 	hash  uint64
 }
 
-func (t *totals) add(other totals) {
+func (t *totals) addTotals(other totals) {
 	t.count += other.count
 	t.size += other.size
 	t.hash += other.hash
 }
 
-func (t totals) negate() totals { return totals{count: -t.count, size: -t.size, hash: -t.hash} }
+func (t totals) negateTotals() totals { return totals{count: -t.count, size: -t.size, hash: -t.hash} }
 
 // expiryGroup summarizes the keys with one expiry time.
 type expiryGroup struct {
@@ -46,8 +46,8 @@ type expirySchedule struct {
 	nextExpiry raft.LogTime
 }
 
-// add adds change, which may be negative, to the group of expiry.
-func (s *expirySchedule) add(expiry raft.LogTime, change totals) {
+// addTotals adds change, which may be negative, to the group of expiry.
+func (s *expirySchedule) addTotals(expiry raft.LogTime, change totals) {
 	if s.groups == nil {
 		const degree = 16
 		s.groups = btree.NewG(degree, func(left, right expiryGroup) bool { return left.expiry < right.expiry })
@@ -57,7 +57,7 @@ func (s *expirySchedule) add(expiry raft.LogTime, change totals) {
 	}
 	group, _ := s.groups.Get(expiryGroup{expiry: expiry})
 	group.expiry = expiry
-	group.add(change)
+	group.addTotals(change)
 	if group.count == 0 {
 		s.groups.Delete(group)
 	} else {
@@ -71,7 +71,7 @@ func (s *expirySchedule) removeExpired(now raft.LogTime) (expired totals) {
 		group, _ := s.groups.Min()
 		if s.nextExpiry = group.expiry; group.expiry <= now {
 			s.groups.DeleteMin()
-			expired.add(group.totals)
+			expired.addTotals(group.totals)
 		}
 	}
 	return expired

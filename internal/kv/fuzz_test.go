@@ -24,7 +24,7 @@ func FuzzApply(f *testing.F) {
 		applyCommand(t, state, newSet("a", "100", time.Minute))
 		oldHash := state.GetHash()
 		var result Result
-		if err := state.Apply(encoded, &result); err != nil || result.Kind == ResultInvalid {
+		if err := state.ApplyCommand(encoded, &result); err != nil || result.Kind == ResultInvalid {
 			checkEqual(t, "hash", oldHash, state.GetHash())
 		}
 		checkSnapshotRoundTrip(t, state)

@@ -35,7 +35,7 @@ func checkResult(t testingT, expected, actual Result) {
 }
 
 func checkValue(t testingT, state *State, key, expected string) {
-	if actual, found := state.Get([]byte(key)); !found || string(actual) != expected {
+	if actual, found := state.GetValue([]byte(key)); !found || string(actual) != expected {
 		t.Helper()
 		t.Fatalf("value of %.20q: expected %.20q, actual %.20q (found: %t)", key, expected, actual, found)
 	}
@@ -43,7 +43,7 @@ func checkValue(t testingT, state *State, key, expected string) {
 
 func applyCommand(t testingT, state *State, command *Command) (result Result) {
 	var buffer [128]byte
-	checkNoError(t, state.Apply(AppendCommand(buffer[:0], command), &result))
+	checkNoError(t, state.ApplyCommand(AppendCommand(buffer[:0], command), &result))
 	return result
 }
 
@@ -73,7 +73,7 @@ func fillState(t testingT, state *State, start, end int, value string, ttl time.
 
 func scanAllKeys(state *State) (keys []string) {
 	for cursor := uint64(0); ; {
-		if cursor = state.Scan(cursor, 3, func(key []byte) { keys = append(keys, string(key)) }); cursor == 0 {
+		if cursor = state.ScanKeys(cursor, 3, func(key []byte) { keys = append(keys, string(key)) }); cursor == 0 {
 			slices.Sort(keys)
 			return keys
 		}

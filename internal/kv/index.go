@@ -60,8 +60,8 @@ type hashIndex struct {
 	entryCounts []uint16
 }
 
-// locate returns the segment of hash and the home position of hash in it.
-func (x *hashIndex) locate(hash keyHash) (pointer segmentPointer, segment []indexEntry, home int) {
+// locateHash returns the segment of hash and the home position of hash in it.
+func (x *hashIndex) locateHash(hash keyHash) (pointer segmentPointer, segment []indexEntry, home int) {
 	pointer = x.directory[hash>>(hashBits-x.depth)]
 	start := int(pointer.number) * x.segmentSize
 	return pointer, x.entries[start : start+x.segmentSize], x.computeHome(hash, pointer.depth)
@@ -83,19 +83,19 @@ func skipSmaller(segment []indexEntry, home int, hash keyHash) int {
 	return position
 }
 
-// seek returns the rest of a segment. The entries with hash, if any, are at its start.
-func (x *hashIndex) seek(hash keyHash) []indexEntry {
+// seekHash returns the rest of a segment. The entries with hash, if any, are at its start.
+func (x *hashIndex) seekHash(hash keyHash) []indexEntry {
 	if x.directory == nil {
 		return nil
 	}
-	_, segment, home := x.locate(hash)
+	_, segment, home := x.locateHash(hash)
 	return segment[skipSmaller(segment, home, hash):]
 }
 
 // findReferences yields the references that are stored with hash.
 func (x *hashIndex) findReferences(hash keyHash) iter.Seq[reference] {
 	return func(yield func(reference) bool) {
-		for _, entry := range x.seek(hash) {
+		for _, entry := range x.seekHash(hash) {
 			if entry.getHash() != hash || !yield(entry.getReference()) {
 				return
 			}
@@ -103,7 +103,7 @@ func (x *hashIndex) findReferences(hash keyHash) iter.Seq[reference] {
 	}
 }
 
-func (x *hashIndex) insert(entry indexEntry) {
+func (x *hashIndex) insertEntry(entry indexEntry) {
 	if x.directory == nil {
 		x.directory, x.entryCounts, x.segmentSize = []segmentPointer{{}}, []uint16{0}, minSegmentSize
 		x.growMemory()
@@ -115,7 +115,7 @@ func (x *hashIndex) insert(entry indexEntry) {
 
 // tryInsert returns false if the segment of entry is full.
 func (x *hashIndex) tryInsert(entry indexEntry) bool {
-	pointer, segment, home := x.locate(entry.getHash())
+	pointer, segment, home := x.locateHash(entry.getHash())
 	position := skipSmaller(segment, home, entry.getHash())
 	end := position
 	for segment[end] != 0 {
@@ -133,7 +133,7 @@ func (x *hashIndex) tryInsert(entry indexEntry) bool {
 
 // growSegment doubles the room for the segment of hash. Only the first segment changes its size.
 func (x *hashIndex) growSegment(hash keyHash) {
-	pointer, segment, _ := x.locate(hash)
+	pointer, segment, _ := x.locateHash(hash)
 	var buffer [maxSegmentSize]indexEntry
 	oldEntries := buffer[:copy(buffer[:], segment)]
 	clear(segment)
@@ -146,7 +146,7 @@ func (x *hashIndex) growSegment(hash keyHash) {
 	x.growMemory()
 	for _, entry := range oldEntries {
 		if entry != 0 {
-			x.insert(entry)
+			x.insertEntry(entry)
 		}
 	}
 }
@@ -174,13 +174,13 @@ func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
 }
 
 func (x *hashIndex) growMemory() {
-	x.memory.grow(int(x.getMemoryUsage()))
+	x.memory.growMemory(int(x.getMemoryUsage()))
 	x.entries = unsafe.Slice((*indexEntry)(unsafe.Pointer(&x.memory.data[0])), len(x.memory.data)/entrySize)
 }
 
 // findEntry returns the position of entry, which must exist.
 func (x *hashIndex) findEntry(entry indexEntry) (pointer segmentPointer, segment []indexEntry, position int) {
-	pointer, segment, position = x.locate(entry.getHash())
+	pointer, segment, position = x.locateHash(entry.getHash())
 	for ; segment[position] != entry; position++ {
 		if segment[position] == 0 {
 			panic(fmt.Sprintf("kv: index has no entry with hash %#x and reference %#x", entry.getHash(), entry.getReference()))
@@ -189,14 +189,14 @@ func (x *hashIndex) findEntry(entry indexEntry) (pointer segmentPointer, segment
 	return pointer, segment, position
 }
 
-// redirect changes the reference of an entry.
-func (x *hashIndex) redirect(hash keyHash, source, target reference) {
+// replaceReference changes the reference of an entry.
+func (x *hashIndex) replaceReference(hash keyHash, source, target reference) {
 	_, segment, position := x.findEntry(newIndexEntry(hash, source))
 	segment[position] = newIndexEntry(hash, target)
 }
 
-// remove deletes entry and moves the displaced entries after it one position back.
-func (x *hashIndex) remove(entry indexEntry) {
+// removeEntry deletes entry and moves the displaced entries after it one position back.
+func (x *hashIndex) removeEntry(entry indexEntry) {
 	pointer, segment, position := x.findEntry(entry)
 	for segment[position+1] != 0 && x.computeHome(segment[position+1].getHash(), pointer.depth) <= position {
 		segment[position] = segment[position+1]
@@ -206,9 +206,9 @@ func (x *hashIndex) remove(entry indexEntry) {
 	x.entryCounts[pointer.number]--
 }
 
-// scan visits about count entries in hash order, beginning at start. It returns the hash at
+// scanEntries visits about count entries in hash order, beginning at start. It returns the hash at
 // which to continue, or 0 at the end. It never stops between entries with equal hashes.
-func (x *hashIndex) scan(start keyHash, count int, visit func(reference)) (next keyHash) {
+func (x *hashIndex) scanEntries(start keyHash, count int, visit func(reference)) (next keyHash) {
 	// segmentCost is charged against count, which bounds the work in an almost empty index.
 	const segmentCost = 16
 	if x.directory == nil {
@@ -216,7 +216,7 @@ func (x *hashIndex) scan(start keyHash, count int, visit func(reference)) (next 
 	}
 	var previous keyHash
 	for ; count > 0 && start < 1<<hashBits; count -= segmentCost {
-		for _, entry := range x.seek(start) {
+		for _, entry := range x.seekHash(start) {
 			if entry == 0 {
 				continue
 			}
@@ -227,7 +227,7 @@ func (x *hashIndex) scan(start keyHash, count int, visit func(reference)) (next 
 			previous = entry.getHash()
 			count--
 		}
-		pointer, _, _ := x.locate(start)
+		pointer, _, _ := x.locateHash(start)
 		suffixBits := hashBits - pointer.depth
 		start = (start>>suffixBits + 1) << suffixBits
 	}
@@ -238,7 +238,7 @@ func (x *hashIndex) getMemoryUsage() int64 {
 	return int64(len(x.entryCounts)) * int64(x.segmentSize) * entrySize
 }
 
-func (x *hashIndex) free() {
-	x.memory.free()
+func (x *hashIndex) freeMemory() {
+	x.memory.freeMemory()
 	*x = hashIndex{}
 }

@@ -50,12 +50,12 @@ func (l *keyLookup) hasValue(expected []byte) bool {
 }
 
 func (t *keyTable) readRecord(cell reference, record *keyRecord) {
-	if !record.decode(t.cells.getCell(cell)) {
+	if !record.decodeRecord(t.cells.getCell(cell)) {
 		panic(fmt.Sprintf("kv: cell %d of size class %d holds no valid record", cell.getPosition(), cell.getClass()))
 	}
 }
 
-func (t *keyTable) find(key []byte) (lookup keyLookup) {
+func (t *keyTable) findKey(key []byte) (lookup keyLookup) {
 	lookup.hash = t.seed.computeHash(key)
 	for cell := range t.index.findReferences(lookup.hash) {
 		if t.readRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
@@ -66,8 +66,8 @@ func (t *keyTable) find(key []byte) (lookup keyLookup) {
 	return lookup
 }
 
-// put stores a record. lookup is the result of find for key. value may alias the old record.
-func (t *keyTable) put(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
+// putRecord stores a record. lookup is the result of find for key. value may alias the old record.
+func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
 	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry)
 	class := findSizeClass(len(t.scratch))
 	cell := lookup.cell
@@ -75,26 +75,26 @@ func (t *keyTable) put(lookup *keyLookup, key, value []byte, expiry raft.LogTime
 		t.retireRecord(lookup)
 	} else {
 		if lookup.isStored {
-			t.remove(lookup)
+			t.removeRecord(lookup)
 		}
 		cell = t.cells.allocateCell(class)
-		t.index.insert(newIndexEntry(lookup.hash, cell))
+		t.index.insertEntry(newIndexEntry(lookup.hash, cell))
 	}
 	copy(t.cells.getCell(cell), t.scratch)
 	record := keyRecord{expiry: expiry, encoded: t.scratch}
 	t.updateTotals(&record, summarizeRecord(&record))
 }
 
-// remove deletes a stored record, and moves the last record of its size class into the gap.
-func (t *keyTable) remove(lookup *keyLookup) {
+// removeRecord deletes a stored record, and moves the last record of its size class into the gap.
+func (t *keyTable) removeRecord(lookup *keyLookup) {
 	t.retireRecord(lookup)
-	t.index.remove(newIndexEntry(lookup.hash, lookup.cell))
+	t.index.removeEntry(newIndexEntry(lookup.hash, lookup.cell))
 	class := lookup.cell.getClass()
 	if last := t.cells.getLastCell(class); last != lookup.cell {
 		var moved keyRecord
 		t.readRecord(last, &moved)
 		t.snapshot.preserveRecord(last, &moved)
-		t.index.redirect(t.seed.computeHash(moved.key), last, lookup.cell)
+		t.index.replaceReference(t.seed.computeHash(moved.key), last, lookup.cell)
 		copy(t.cells.getCell(lookup.cell), moved.encoded)
 	}
 	t.cells.releaseLastCell(class)
@@ -103,7 +103,7 @@ func (t *keyTable) remove(lookup *keyLookup) {
 // retireRecord prepares a stored record for being overwritten.
 func (t *keyTable) retireRecord(lookup *keyLookup) {
 	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
-	t.updateTotals(&lookup.record, summarizeRecord(&lookup.record).negate())
+	t.updateTotals(&lookup.record, summarizeRecord(&lookup.record).negateTotals())
 }
 
 func summarizeRecord(record *keyRecord) totals {
@@ -112,20 +112,20 @@ func summarizeRecord(record *keyRecord) totals {
 
 func (t *keyTable) updateTotals(record *keyRecord, change totals) {
 	if record.isExpired(t.now) {
-		t.expired.add(change)
+		t.expired.addTotals(change)
 		return
 	}
-	t.live.add(change)
+	t.live.addTotals(change)
 	if record.expiry != noExpiry {
-		t.schedule.add(record.expiry, change)
+		t.schedule.addTotals(record.expiry, change)
 	}
 }
 
 func (t *keyTable) advanceTime(now raft.LogTime) {
 	t.now = now
 	expired := t.schedule.removeExpired(now)
-	t.live.add(expired.negate())
-	t.expired.add(expired)
+	t.live.addTotals(expired.negateTotals())
+	t.expired.addTotals(expired)
 }
 
 // needsSweep reports whether a pass over the cells is in progress or worthwhile. The ratio
@@ -135,8 +135,8 @@ func (t *keyTable) needsSweep() bool {
 	return t.expired.count > 0 && (t.isSweeping || t.expired.size*liveToExpiredRatio >= t.live.size)
 }
 
-// sweep frees expired records. A unit of budget is about the work of one random memory access.
-func (t *keyTable) sweep(budget int) {
+// sweepExpired frees expired records. A unit of budget is about the work of one random memory access.
+func (t *keyTable) sweepExpired(budget int) {
 	// The work is counted in bytes of sequential access.
 	const bytesPerUnit, inspectionCost, removalCost = 512, 64, 3 * 512
 	for remaining := budget * bytesPerUnit; remaining > 0 && t.needsSweep(); remaining -= inspectionCost {
@@ -151,7 +151,7 @@ func (t *keyTable) sweep(budget int) {
 			lookup := keyLookup{cell: t.sweepCursor}
 			if t.readRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) {
 				lookup.hash = t.seed.computeHash(lookup.record.key)
-				t.remove(&lookup)
+				t.removeRecord(&lookup)
 				remaining -= removalCost + cellSizes[class]
 			} else {
 				t.sweepCursor++
@@ -165,7 +165,7 @@ func (t *keyTable) getMemoryUsage() int64 {
 	return t.index.getMemoryUsage() + t.cells.memoryUsage + t.schedule.getMemoryUsage()
 }
 
-func (t *keyTable) free() {
-	t.index.free()
-	t.cells.free()
+func (t *keyTable) freeMemory() {
+	t.index.freeMemory()
+	t.cells.freeMemory()
 }

@@ -46,7 +46,7 @@ func (m *model) advanceTime(now raft.LogTime) {
 }
 
 func (m *model) computeDeadline(duration, unit time.Duration) raft.LogTime {
-	return m.now.Add(duration+unit-1) / raft.LogTime(unit) * raft.LogTime(unit)
+	return m.now.AddDuration(duration+unit-1) / raft.LogTime(unit) * raft.LogTime(unit)
 }
 
 func newBooleanResult(value bool) Result {
@@ -56,7 +56,7 @@ func newBooleanResult(value bool) Result {
 	return newIntegerResult(0)
 }
 
-func (m *model) execute(command *Command) Result {
+func (m *model) executeCommand(command *Command) Result {
 	key := string(command.Keys[0])
 	old, exists := m.values[key]
 	switch command.Op {
@@ -123,7 +123,7 @@ func (m *model) executeSet(command *Command) Result {
 
 func (m *model) executeExpire(command *Command) (isApplied bool) {
 	key, flags := string(command.Keys[0]), command.ExpireFlags
-	old, expiry := m.values[key], m.now.Add(command.TTL)
+	old, expiry := m.values[key], m.now.AddDuration(command.TTL)
 	if command.TTL > 0 {
 		expiry = m.computeDeadline(command.TTL, time.Millisecond)
 	}

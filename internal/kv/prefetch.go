@@ -25,7 +25,7 @@ func (l *prefetchList) addHome(index *hashIndex, hash keyHash) {
 	if index.directory == nil {
 		return
 	}
-	_, segment, home := index.locate(hash)
+	_, segment, home := index.locateHash(hash)
 	last := min(home+cacheLineSize/entrySize, len(segment)) - 1
 	l.addPair((*byte)(unsafe.Pointer(&segment[home])), (*byte)(unsafe.Pointer(&segment[last])))
 }
@@ -42,8 +42,8 @@ func (l *prefetchList) loadAll() (sum byte) {
 	return sum
 }
 
-// prefetch loads the index entries, and then the records, of at most prefetchBatchSize keys.
-func (t *keyTable) prefetch(keys [][]byte) {
+// prefetchKeys loads the index entries, and then the records, of at most prefetchBatchSize keys.
+func (t *keyTable) prefetchKeys(keys [][]byte) {
 	var addresses prefetchList
 	var hashes [prefetchBatchSize]keyHash
 	for i, key := range keys {

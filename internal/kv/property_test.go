@@ -80,14 +80,14 @@ type replicaPair struct {
 
 func (p *replicaPair) applyCommand(t *rapid.T) {
 	command := drawCommand(t)
-	expected := p.model.execute(command)
+	expected := p.model.executeCommand(command)
 	for _, state := range p.states {
 		checkResult(t, expected, applyCommand(t, state, command))
 	}
 }
 
 func (p *replicaPair) advanceTime(t *rapid.T) {
-	p.model.advanceTime(p.model.now.Add(durationGenerator.Draw(t, "elapsed")))
+	p.model.advanceTime(p.model.now.AddDuration(durationGenerator.Draw(t, "elapsed")))
 	for _, state := range p.states {
 		state.AdvanceTime(p.model.now)
 	}
@@ -169,9 +169,9 @@ func TestStateMatchesModel(t *testing.T) {
 			"maintain":  func(*rapid.T) { pair.states[0].Maintain() },
 			"read": func(t *rapid.T) {
 				key := keyGenerator.Draw(t, "key")
-				pair.states[0].Prefetch([][]byte{key})
+				pair.states[0].PrefetchKeys([][]byte{key})
 				_, expected := pair.model.values[string(key)]
-				_, actual := pair.states[0].Get(key)
+				_, actual := pair.states[0].GetValue(key)
 				checkEqual(t, "found", expected, actual)
 			},
 			"interrupt": func(t *rapid.T) {

@@ -35,8 +35,8 @@ func appendKeyRecord(buffer, key, value []byte, expiry raft.LogTime) []byte {
 	return append(append(buffer, key...), value...)
 }
 
-// decode decodes the record at the start of data, and reports whether it is valid.
-func (r *keyRecord) decode(data []byte) (isValid bool) {
+// decodeRecord decodes the record at the start of data, and reports whether it is valid.
+func (r *keyRecord) decodeRecord(data []byte) (isValid bool) {
 	keyField, keyFieldSize := binary.Uvarint(data)
 	if keyFieldSize <= 0 {
 		return false

@@ -22,8 +22,8 @@ type region struct {
 	touchedSize int
 }
 
-// grow makes the first size bytes usable. Bytes that were never written are zero.
-func (r *region) grow(size int) {
+// growMemory makes the first size bytes usable. Bytes that were never written are zero.
+func (r *region) growMemory(size int) {
 	r.touchedSize = max(r.touchedSize, size)
 	if size <= len(r.data) {
 		return
@@ -43,9 +43,9 @@ func (r *region) grow(size int) {
 	}
 }
 
-// shrink returns the memory after the first size bytes to the kernel. It keeps some slack, so
+// shrinkMemory returns the memory after the first size bytes to the kernel. It keeps some slack, so
 // that a size that oscillates causes no system calls.
-func (r *region) shrink(size int) {
+func (r *region) shrinkMemory(size int) {
 	keptSize := roundUp(size+releaseSize/2, releaseSize)
 	if !r.isMapped() || keptSize >= r.touchedSize {
 		return
@@ -55,8 +55,8 @@ func (r *region) shrink(size int) {
 	r.touchedSize = keptSize
 }
 
-// free empties the region.
-func (r *region) free() {
+// freeMemory empties the region.
+func (r *region) freeMemory() {
 	if r.isMapped() {
 		checkMemoryCall("munmap", len(r.data), unix.Munmap(r.data))
 	}

@@ -75,8 +75,8 @@ const requestBlockSize = 512 << 10
 // queueOffset counts the bytes that have ever entered the queue. Its low bits are the reference.
 type queueOffset int64
 
-// advance returns the offset of the request that follows size bytes. No request spans two blocks.
-func (o queueOffset) advance(size int) queueOffset {
+// advanceOffset returns the offset of the request that follows size bytes. No request spans two blocks.
+func (o queueOffset) advanceOffset(size int) queueOffset {
 	o += queueOffset(size)
 	if room := requestBlockSize - o%requestBlockSize; int(room) < maxRequestSize {
 		o += room
@@ -123,8 +123,8 @@ func (t *requestTable) newIndexEntry(digest requestDigest, offset queueOffset) i
 	return newIndexEntry(t.seed.computeHash(digest[:]), reference(offset&referenceMask))
 }
 
-// find returns the live request with digest.
-func (t *requestTable) find(digest requestDigest) (request, bool) {
+// findRequest returns the live request with digest.
+func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
 	for target := range t.index.findReferences(t.seed.computeHash(digest[:])) {
 		offset := t.storedStart + (queueOffset(target)-t.storedStart)&referenceMask
 		if offset < t.liveStart {
@@ -137,8 +137,8 @@ func (t *requestTable) find(digest requestDigest) (request, bool) {
 	return request{}, false
 }
 
-// add remembers r until expiry, or until the previous request expires if that is later.
-func (t *requestTable) add(r *request, expiry raft.LogTime) {
+// addRequest remembers r until expiry, or until the previous request expires if that is later.
+func (t *requestTable) addRequest(r *request, expiry raft.LogTime) {
 	if t.end-t.storedStart >= referenceMask {
 		panic(fmt.Sprintf("kv: %d bytes of request IDs exceed MaxMemoryUsage", t.end-t.storedStart))
 	}
@@ -150,13 +150,13 @@ func (t *requestTable) add(r *request, expiry raft.LogTime) {
 	}
 	block := t.getBlock(t.end)
 	if t.end < requestBlockSize {
-		block.grow(start + len(encoded))
+		block.growMemory(start + len(encoded))
 	} else {
-		block.grow(requestBlockSize)
+		block.growMemory(requestBlockSize)
 	}
 	copy(block.data[start:], encoded)
-	t.index.insert(t.newIndexEntry(r.digest, t.end))
-	t.end = t.end.advance(len(encoded))
+	t.index.insertEntry(t.newIndexEntry(r.digest, t.end))
+	t.end = t.end.advanceOffset(len(encoded))
 
 	if len(t.cohorts) == 0 || t.cohorts[len(t.cohorts)-1].expiry < expiry {
 		t.cohorts = append(t.cohorts, cohort{expiry: expiry})
@@ -165,14 +165,14 @@ func (t *requestTable) add(r *request, expiry raft.LogTime) {
 	// The odd factor makes the hash depend on the expiry time and loses none of its bits.
 	change := totals{count: 1, hash: xxhash.Sum64(encoded) * (2*uint64(last.expiry) + 1)}
 	last.end = t.end
-	last.add(change)
-	t.live.add(change)
+	last.addTotals(change)
+	t.live.addTotals(change)
 }
 
 func (t *requestTable) advanceTime(now raft.LogTime) {
 	for len(t.cohorts) > 0 && t.cohorts[0].expiry <= now {
 		t.liveStart = t.cohorts[0].end
-		t.live.add(t.cohorts[0].negate())
+		t.live.addTotals(t.cohorts[0].negateTotals())
 		t.cohorts = t.cohorts[1:]
 	}
 }
@@ -181,14 +181,14 @@ func (t *requestTable) needsSweep() bool {
 	return t.storedStart < t.liveStart && !t.snapshot.isPinned(t.storedStart)
 }
 
-// sweep frees up to count expired requests.
-func (t *requestTable) sweep(count int) {
+// sweepExpired frees up to count expired requests.
+func (t *requestTable) sweepExpired(count int) {
 	for ; count > 0 && t.needsSweep(); count-- {
 		stored, encoded := t.readAt(t.storedStart)
-		t.index.remove(t.newIndexEntry(stored.digest, t.storedStart))
-		t.storedStart = t.storedStart.advance(len(encoded))
+		t.index.removeEntry(t.newIndexEntry(stored.digest, t.storedStart))
+		t.storedStart = t.storedStart.advanceOffset(len(encoded))
 		if t.storedStart%requestBlockSize == 0 {
-			t.blocks[0].free()
+			t.blocks[0].freeMemory()
 			t.blocks = t.blocks[1:]
 		}
 	}
@@ -198,9 +198,9 @@ func (t *requestTable) getMemoryUsage() int64 {
 	return t.index.getMemoryUsage() + int64(t.end-t.storedStart)
 }
 
-func (t *requestTable) free() {
-	t.index.free()
+func (t *requestTable) freeMemory() {
+	t.index.freeMemory()
 	for i := range t.blocks {
-		t.blocks[i].free()
+		t.blocks[i].freeMemory()
 	}
 }

@@ -84,7 +84,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
 	case RecordKey:
 		var stored keyRecord
-		if !stored.decode(unread) {
+		if !stored.decodeRecord(unread) {
 			reader.Fail("key record is truncated or has a field out of range")
 		}
 		reader.ReadFixed(len(stored.encoded))
@@ -160,17 +160,17 @@ func (s *State) restoreRecord(record *Record) error {
 func (s *State) AddRecord(record *Record) error {
 	switch record.Kind {
 	case RecordKey:
-		lookup := s.keys.find(record.Key)
+		lookup := s.keys.findKey(record.Key)
 		if lookup.isStored {
 			return fmt.Errorf("%w: a key of slot %d occurs twice", wire.ErrMalformed, record.GetSlot())
 		}
-		s.keys.put(&lookup, record.Key, record.Value, record.Time)
+		s.keys.putRecord(&lookup, record.Key, record.Value, record.Time)
 	case RecordRequest:
-		if _, found := s.requests.find(record.request.digest); found && !defect.NoDeduplication {
+		if _, found := s.requests.findRequest(record.request.digest); found && !defect.NoDeduplication {
 			return fmt.Errorf("%w: a request ID of slot %d occurs twice", wire.ErrMalformed, record.GetSlot())
 		}
 		if record.Time > s.keys.now {
-			s.requests.add(&record.request, record.Time)
+			s.requests.addRequest(&record.request, record.Time)
 		}
 	}
 	return nil

@@ -165,7 +165,7 @@ func (s *requestSnapshot) appendRecords(buffer []byte, table *requestTable) []by
 		for ; len(buffer) < limit && s.next < s.cohorts[0].end; count++ {
 			_, encoded := table.readAt(s.next)
 			buffer = append(buffer, encoded...)
-			s.next = s.next.advance(len(encoded))
+			s.next = s.next.advanceOffset(len(encoded))
 		}
 		binary.LittleEndian.PutUint16(buffer[countOffset:], count)
 		if s.next == s.cohorts[0].end {

@@ -62,39 +62,39 @@ func (s *State) AdvanceTime(now raft.LogTime) {
 	}
 }
 
-// Get returns the value of key without allocating. The caller must not modify value, which is
+// GetValue returns the value of key without allocating. The caller must not modify value, which is
 // valid until the next call of Apply, Maintain or Close.
-func (s *State) Get(key []byte) (value []byte, found bool) {
-	lookup := s.keys.find(key)
+func (s *State) GetValue(key []byte) (value []byte, found bool) {
+	lookup := s.keys.findKey(key)
 	value, _ = lookup.getVisible()
 	return value, lookup.isLive
 }
 
-// Prefetch loads the cache lines that Get will need for keys, overlapping the cache misses.
+// PrefetchKeys loads the cache lines that Get will need for keys, overlapping the cache misses.
 // It is optional, and useful only for several keys.
-func (s *State) Prefetch(keys [][]byte) {
+func (s *State) PrefetchKeys(keys [][]byte) {
 	for batch := range slices.Chunk(keys, prefetchBatchSize) {
-		s.keys.prefetch(batch)
+		s.keys.prefetchKeys(batch)
 	}
 }
 
 // GetTTL returns the log time that remains until key expires, or NoTTL. Expiry times are
 // rounded up to a millisecond, so the caller rounds ttl down.
 func (s *State) GetTTL(key []byte) (ttl time.Duration, found bool) {
-	lookup := s.keys.find(key)
+	lookup := s.keys.findKey(key)
 	if _, expiry := lookup.getVisible(); expiry != noExpiry {
 		return time.Duration(expiry - s.keys.now), true
 	}
 	return NoTTL, lookup.isLive
 }
 
-// Scan visits about count keys, at most about 1,000, from cursor (0 at first), and returns the
+// ScanKeys visits about count keys, at most about 1,000, from cursor (0 at first), and returns the
 // next cursor (0 at the end), which fits an int64. A whole iteration visits every key that exists
 // throughout. key is valid only during visit, which must not change s.
 //
 // A cursor is a position in hash order, so growth does not affect it, and a fingerprint of the
 // hash seed. A State with another seed, as after a failover, begins again: keys then repeat.
-func (s *State) Scan(cursor uint64, count int, visit func(key []byte)) (next uint64) {
+func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
 	const maxCount = 1000
 	// The swapped seed keeps the fingerprint independent of every key's hash.
 	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (hashBits + 1)
@@ -103,7 +103,7 @@ func (s *State) Scan(cursor uint64, count int, visit func(key []byte)) (next uin
 		start = keyHash(cursor % (1 << hashBits))
 	}
 	var record keyRecord
-	end := s.keys.index.scan(start, min(max(count, 1), maxCount), func(cell reference) {
+	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
 		if s.keys.readRecord(cell, &record); !record.isExpired(s.keys.now) {
 			visit(record.key)
 		}
@@ -136,18 +136,18 @@ func (s *State) GetHash() uint64 { return s.keys.live.hash + s.requests.live.has
 // whether another call would free more.
 func (s *State) Maintain() (hasMore bool) {
 	const budget = 128
-	s.sweep(budget)
+	s.sweepExpired(budget)
 	return s.keys.needsSweep() || s.requests.needsSweep()
 }
 
-func (s *State) sweep(budget int) {
-	s.keys.sweep(budget)
-	s.requests.sweep(budget)
+func (s *State) sweepExpired(budget int) {
+	s.keys.sweepExpired(budget)
+	s.requests.sweepExpired(budget)
 }
 
 // Close frees the memory of s and leaves it empty. An open Snapshot may afterwards only be closed.
 func (s *State) Close() {
-	s.keys.free()
-	s.requests.free()
+	s.keys.freeMemory()
+	s.requests.freeMemory()
 	*s = *newState(s.keys.seed)
 }

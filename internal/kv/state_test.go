@@ -60,9 +60,9 @@ func TestRequestIDIsKeptForTheRetention(t *testing.T) {
 	state.AdvanceTime(start)
 	applyCommand(t, state, newSet("a", "100", 0))
 	applyCommand(t, state, newDebit("a", 10, "id"))
-	state.AdvanceTime(start.Add(time.Hour - 1))
+	state.AdvanceTime(start.AddDuration(time.Hour - 1))
 	checkResult(t, newApproval(90), applyCommand(t, state, newDebit("a", 10, "id")))
-	state.AdvanceTime(start.Add(time.Hour + time.Hour/cohortsPerRetention))
+	state.AdvanceTime(start.AddDuration(time.Hour + time.Hour/cohortsPerRetention))
 	checkResult(t, newApproval(80), applyCommand(t, state, newDebit("a", 10, "id")))
 }
 
@@ -99,7 +99,7 @@ func TestEverySizeClassSurvivesASnapshot(t *testing.T) {
 		for _, keySize := range []int{10, 11, MaxKeySize} {
 			key := (strconv.Itoa(cellSize) + strings.Repeat("k", keySize))[:keySize]
 			command := newSet(key, strings.Repeat("v", min(cellSize-12, MaxValueSize)), 0)
-			checkResult(t, expected.execute(command), applyCommand(t, state, command))
+			checkResult(t, expected.executeCommand(command), applyCommand(t, state, command))
 		}
 	}
 	chunks := takeSnapshot(state)
@@ -139,17 +139,17 @@ func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
 			if random.IntN(4) == 0 {
 				command = newDel(key)
 			}
-			checkResult(t, current.execute(command), applyCommand(t, state, command))
+			checkResult(t, current.executeCommand(command), applyCommand(t, state, command))
 		}
 	}
 	advanceTime := func(duration time.Duration) {
-		current.advanceTime(current.now.Add(duration))
+		current.advanceTime(current.now.AddDuration(duration))
 		state.AdvanceTime(current.now)
 	}
 	applyRandomWrites(3 * keyCount)
 	advanceTime(time.Hour)
 	account := newSet("account", strconv.Itoa(requestCount), 0)
-	checkResult(t, current.execute(account), applyCommand(t, state, account))
+	checkResult(t, current.executeCommand(account), applyCommand(t, state, account))
 	for number := range requestCount {
 		applyCommand(t, state, newDebit("account", 1, strconv.Itoa(number)))
 	}
@@ -202,12 +202,12 @@ func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
 		first, keysByHash[hash] = keysByHash[hash], second
 	}
 	applyCommand(t, state, newSet(first, "1", 0))
-	_, found := state.Get([]byte(second))
+	_, found := state.GetValue([]byte(second))
 	checkEqual(t, "found", false, found)
 	applyCommand(t, state, newSet(second, "2", 0))
 	checkValue(t, state, first, "1")
 	visitCount := 0
-	checkEqual(t, "cursor", 0, state.Scan(0, 1, func([]byte) { visitCount++ }))
+	checkEqual(t, "cursor", 0, state.ScanKeys(0, 1, func([]byte) { visitCount++ }))
 	checkEqual(t, "visit count", 2, visitCount)
 	applyCommand(t, state, newDel(first))
 	checkValue(t, state, second, "2")
@@ -218,7 +218,7 @@ func TestScanVisitsStableKeysOnceDuringGrowth(t *testing.T) {
 	state, visitCounts := newTestState(t, 1), map[string]int{}
 	fillState(t, state, 0, stableCount, "v", 0)
 	for cursor, next := uint64(0), stableCount; ; next += batchSize {
-		if cursor = state.Scan(cursor, 50, func(key []byte) { visitCounts[string(key)]++ }); cursor == 0 {
+		if cursor = state.ScanKeys(cursor, 50, func(key []byte) { visitCounts[string(key)]++ }); cursor == 0 {
 			break
 		}
 		checkEqual(t, "cursor fits an int64", true, cursor <= math.MaxInt64)
@@ -238,8 +238,8 @@ func TestScanMissesNoKeyAcrossAFailover(t *testing.T) {
 	fillState(t, oldLeader, 0, keyCount, "v", 0)
 	fillState(t, newLeader, 0, keyCount, "v", 0)
 	visit := func(key []byte) { visited[string(key)] = true }
-	for cursor := oldLeader.Scan(0, 1000, visit); cursor != 0; {
-		cursor = newLeader.Scan(cursor, 100, visit)
+	for cursor := oldLeader.ScanKeys(0, 1000, visit); cursor != 0; {
+		cursor = newLeader.ScanKeys(cursor, 100, visit)
 	}
 	checkEqual(t, "visited key count", keyCount, len(visited))
 }
@@ -248,7 +248,7 @@ func TestEqualSeedsGiveEqualScanOrders(t *testing.T) {
 	listKeys := func(state *State) (keys []string) {
 		defer state.Close()
 		fillState(t, state, 0, 100, "v", 0)
-		state.Scan(0, 100, func(key []byte) { keys = append(keys, string(key)) })
+		state.ScanKeys(0, 100, func(key []byte) { keys = append(keys, string(key)) })
 		return keys
 	}
 	checkEqual(t, "equal seeds agree", true, slices.Equal(listKeys(NewSeededState(1)), listKeys(NewSeededState(1))))
@@ -295,12 +295,12 @@ func TestReadsAndDebitsDoNotAllocate(t *testing.T) {
 	debit := AppendCommand(nil, newDebit(formatKey(1), 1, "0"))
 	var result Result
 	actual := testing.AllocsPerRun(100, func() {
-		state.Prefetch(keys)
+		state.PrefetchKeys(keys)
 		for _, key := range keys {
-			state.Get(key)
+			state.GetValue(key)
 			state.GetTTL(key)
 		}
-		checkNoError(t, state.Apply(debit, &result))
+		checkNoError(t, state.ApplyCommand(debit, &result))
 	})
 	checkEqual(t, "allocation count", 0, actual)
 }

@@ -79,7 +79,7 @@ func (o *Operator) getClient() *admin.Client {
 func (o *Operator) mergeCluster(other *topology.Cluster) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if merged := o.client.GetCluster().Merge(other.ListChangedLayouts()...); merged != o.client.GetCluster() {
+	if merged := o.client.GetCluster().MergeLayouts(other.ListChangedLayouts()...); merged != o.client.GetCluster() {
 		o.client = o.client.WithCluster(merged)
 		if o.options.OnChange != nil {
 			o.options.OnChange(merged)

@@ -38,7 +38,7 @@ func applySteps(t *testing.T, plan *Plan, getCount func(stepCount int) int) (clu
 			if cluster.ShardCount < 10 {
 				require.NoError(t, cluster.ValidateChange(next.layout))
 			}
-			cluster, appliedCount = cluster.Merge(next.layout), appliedCount+1
+			cluster, appliedCount = cluster.MergeLayouts(next.layout), appliedCount+1
 		}
 	}
 	return cluster, appliedCount

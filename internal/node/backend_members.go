@@ -49,4 +49,4 @@ func (b adminBackend) ReturnLeadership(ctx context.Context) error {
 	return b.runOperation(ctx, func(done func(error)) { done(b.node.balancer.returnLeadership()) })
 }
 
-func (b adminBackend) Stop() { b.node.loop.Post(b.node.beginStop) }
+func (b adminBackend) StopNode() { b.node.loop.Post(b.node.beginStop) }

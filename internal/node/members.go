@@ -79,7 +79,7 @@ func (m *members) adoptLayouts() {
 	view := m.view.Load()
 	var layouts []topology.Layout
 	for shard, revision := range view.Revisions {
-		hint := m.gossip.GetTable().Get(shard)
+		hint := m.gossip.GetTable().GetHint(shard)
 		if uint64(hint.Term) <= revision.Number {
 			continue
 		}
@@ -91,7 +91,7 @@ func (m *members) adoptLayouts() {
 		}
 		layouts = append(layouts, layout)
 	}
-	if merged := view.Merge(layouts...); merged != view {
+	if merged := view.MergeLayouts(layouts...); merged != view {
 		m.view.Store(merged)
 		m.node.server.SetCluster(merged)
 		m.applyView()

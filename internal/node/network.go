@@ -55,7 +55,7 @@ func newNetwork(node *node) *network {
 		OnDisconnected:  n.handleDisconnected,
 		Logger:          node.logger,
 	})
-	n.sendFrame = n.transport.Send
+	n.sendFrame = n.transport.SendFrame
 	if node.injector != nil {
 		n.sendFrame = node.injector.FilterOutbound(n.sendFrame)
 	}

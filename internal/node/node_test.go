@@ -94,8 +94,8 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	}
 }
 
-// execute returns the text of the reply, or of the connection's error.
-func (c *testCluster) execute(member topology.Node, arguments ...string) string {
+// executeCommand returns the text of the reply, or of the connection's error.
+func (c *testCluster) executeCommand(member topology.Node, arguments ...string) string {
 	conn := respconn.Conn{Address: member.GetClientAddress()}
 	defer conn.Close()
 	reply, err := conn.Execute(c.ctx, arguments...)
@@ -113,7 +113,7 @@ func (c *testCluster) findServingNode(candidates []topology.Node, expected strin
 	c.t.Helper()
 	index := -1
 	c.waitUntil(fmt.Sprintf("%q returns %q", arguments, expected), func() bool {
-		index = slices.IndexFunc(candidates, func(member topology.Node) bool { return c.execute(member, arguments...) == expected })
+		index = slices.IndexFunc(candidates, func(member topology.Node) bool { return c.executeCommand(member, arguments...) == expected })
 		return index >= 0
 	})
 	return candidates[index]
@@ -135,7 +135,7 @@ func TestEveryNodeRedirectsToTheLeaderOfAnotherShard(t *testing.T) {
 	c.findServingNode([]topology.Node{target}, "100", "GET", "card")
 	for _, member := range c.listOtherNodes(target) {
 		c.waitUntil("the redirect names the leader", func() bool {
-			return strings.HasSuffix(c.execute(member, "GET", "card"), " "+target.GetClientAddress())
+			return strings.HasSuffix(c.executeCommand(member, "GET", "card"), " "+target.GetClientAddress())
 		})
 	}
 
@@ -183,7 +183,7 @@ func TestCutOffLeaderServesNoStaleReadAndIntervalsDoNotOverlap(t *testing.T) {
 	require.NoError(c.t, c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{RawClock: skew, BootClock: skew, Links: []fault.LinkRule{{IsCut: true}}}))
 	others := c.listOtherNodes(oldLeader)
 	c.findServingNode(others, "OK", "SET", "card", "new")
-	if actual := c.execute(oldLeader, "GET", "card"); actual == "old" {
+	if actual := c.executeCommand(oldLeader, "GET", "card"); actual == "old" {
 		t.Error("the deposed leader returned a stale value")
 	}
 	var newIntervals []fault.ServingInterval
@@ -220,7 +220,9 @@ func TestFailedDiskEndsTheNode(t *testing.T) {
 	c := startCluster(t, 1, raft.NewDefaultTiming(), true)
 	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
 	require.NoError(c.t, c.admin.SetFaults(c.ctx, leader, fault.Settings{Disk: fault.DiskSettings{IsFailing: true}}))
-	c.waitUntil("the node has ended", func() bool { return strings.Contains(c.execute(leader, "SET", "card", "100"), "connection refused") })
+	c.waitUntil("the node has ended", func() bool {
+		return strings.Contains(c.executeCommand(leader, "SET", "card", "100"), "connection refused")
+	})
 	if actual := c.stopFunctions[leader.ID](); actual == nil || !strings.Contains(actual.Error(), "input/output error") {
 		t.Errorf("expected an I/O error, actual %v", actual)
 	}

@@ -38,11 +38,11 @@ func (n *node) beginStop() {
 	}
 	n.logger.Info("node is stopping")
 	n.stopper = &stopper{node: n, deadline: time.Now().Add(stopTimeout), activityTime: time.Now(), redirectCount: n.server.GetCounters().Redirects}
-	n.stopper.timer = n.loop.NewTimer(n.stopper.advance)
-	n.stopper.advance()
+	n.stopper.timer = n.loop.NewTimer(n.stopper.advanceStop)
+	n.stopper.advanceStop()
 }
 
-func (s *stopper) advance() {
+func (s *stopper) advanceStop() {
 	if now := time.Now(); now.After(s.deadline) || !s.isNeeded(now) {
 		s.node.loop.Stop()
 	} else {

@@ -18,7 +18,7 @@ func (c *Core) Compact(retainedSize int) {
 		index++
 	}
 	if index > log.base.Index {
-		log.compact(index)
+		log.dropEntriesUpTo(index)
 	}
 }
 
@@ -69,13 +69,13 @@ func (c *Core) DescribeApplied() SnapshotMetadata {
 // AdoptSnapshot makes a complete snapshot of this node's own state the base of the stored log.
 func (c *Core) AdoptSnapshot(snapshot SnapshotMetadata) {
 	c.log.pendingSnapshot = &snapshot
-	c.emit(EventSnapshotTaken, None)
+	c.emitEvent(EventSnapshotTaken, None)
 }
 
 // InstallSnapshot replaces the log with a complete snapshot that a leader sent. If it returns
 // true, the caller replaces its state too. It returns false if the log has reached the snapshot.
 func (c *Core) InstallSnapshot(snapshot SnapshotMetadata) bool {
-	if c.leader != nil || c.election.isCandidate || c.log.contains(snapshot.Position) {
+	if c.leader != nil || c.election.isCandidate || c.log.containsPosition(snapshot.Position) {
 		return false
 	}
 	previous := c.log
@@ -84,6 +84,6 @@ func (c *Core) InstallSnapshot(snapshot SnapshotMetadata) bool {
 	c.log.stable, c.log.writing = min(previous.stable, previous.commit), min(previous.writing, previous.commit)
 	c.log.pendingSnapshot, c.log.discardsLog = &snapshot, true
 	c.follower.isResponseDue = true
-	c.emit(EventSnapshotInstalled, None)
+	c.emitEvent(EventSnapshotInstalled, None)
 	return true
 }

@@ -90,12 +90,12 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 	return c
 }
 
-// Restore supplies what storage holds. The caller has applied the entries up to commit.
-func (c *Core) Restore(now clock.Reading, state HardState, snapshot SnapshotMetadata, entries []Entry, commit Index) {
+// RestoreState supplies what storage holds. The caller has applied the entries up to commit.
+func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot SnapshotMetadata, entries []Entry, commit Index) {
 	c.now = now
 	c.state, c.stableState = state, state
 	c.log = newLog(snapshot, c.config.Members)
-	c.log.append(entries...)
+	c.log.appendEntries(entries...)
 	c.log.markAllStable()
 	c.log.advanceCommit(commit)
 	c.log.applied = c.log.commit
@@ -104,7 +104,7 @@ func (c *Core) Restore(now clock.Reading, state HardState, snapshot SnapshotMeta
 	if state.IsRecovering {
 		// Recovery is stricter than the restart check.
 		c.restart = nil
-		c.emit(EventRecoveryStarted, None)
+		c.emitEvent(EventRecoveryStarted, None)
 	}
 }
 
@@ -121,12 +121,12 @@ func (c *Core) Step(now clock.Reading, message *Message) {
 	if !c.isLoaded {
 		return
 	}
-	c.contact.heard.add(message.From, now.Raw)
+	c.contact.heard.addNode(message.From, now.Raw)
 	if message.Type.isResponse() {
-		c.contact.responders.add(message.From, now.Raw)
+		c.contact.responders.addNode(message.From, now.Raw)
 	}
 	c.learnRelease(message.Release)
-	if _, isMember := c.log.getMembership().Find(message.From); isMember && message.Type.isResponse() && message.Term > c.state.Term {
+	if _, isMember := c.log.getMembership().FindMember(message.From); isMember && message.Type.isResponse() && message.Term > c.state.Term {
 		c.handleHigherTerm(message.Term)
 	}
 	switch message.Type {
@@ -143,7 +143,7 @@ func (c *Core) Step(now clock.Reading, message *Message) {
 	case MessageVoteResponse:
 		c.handleVoteResponse(message)
 	case MessageRelease:
-		c.send(Message{Type: MessageReleaseResponse, To: message.From, RequestTerm: message.Release.Term})
+		c.sendMessage(Message{Type: MessageReleaseResponse, To: message.From, RequestTerm: message.Release.Term})
 	case MessageProbe:
 		c.handleProbe(message)
 	case MessageProbeResponse:
@@ -223,8 +223,8 @@ func (c *Core) GetCommitted() *Entry {
 // MarkApplied reports that the caller has applied the entry that GetCommitted returned.
 func (c *Core) MarkApplied() { c.log.applied++ }
 
-// send queues a message. Every message relays the newest release that this node knows (L6).
-func (c *Core) send(message Message) {
+// sendMessage queues a message. Every message relays the newest release that this node knows (L6).
+func (c *Core) sendMessage(message Message) {
 	message.From, message.Term = c.config.ID, c.state.Term
 	if message.Release.Term == 0 && message.Type != MessageAppend && message.Type != MessageAppendResponse {
 		message.Release = c.release.newest

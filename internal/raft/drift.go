@@ -36,6 +36,6 @@ func (c *Core) measureDrift(follower *progress, response *Message) {
 	// Both clocks may be at opposite ends of the bound.
 	bound := c.config.Timing.MaxClockDrift
 	if ratio := (1 + bound) / (1 - bound); 1+meter.drift > ratio || 1+meter.drift < 1/ratio {
-		c.emit(EventDriftExceeded, follower.id)
+		c.emitEvent(EventDriftExceeded, follower.id)
 	}
 }

@@ -52,8 +52,8 @@ func (e *election) resetForTerm() {
 	e.isCandidate, e.hasYielded, e.pendingGrant.To = false, false, None
 }
 
-// cancel ends the campaign and clears the waits, because a leader exists.
-func (e *election) cancel() {
+// cancelCampaign ends the campaign and clears the waits, because a leader exists.
+func (e *election) cancelCampaign() {
 	e.isPreVoting, e.isCandidate, e.isSuccessor = false, false, false
 	e.waitUntil, e.votedUntil, e.isBlockingCandidate = 0, 0, false
 }
@@ -146,7 +146,7 @@ func (c *Core) advanceElection() clock.Instant {
 	state := &c.election
 	isVoteDurable := c.stableState.Term == c.state.Term && c.stableState.Vote == c.state.Vote
 	if state.pendingGrant.To != None && isVoteDurable {
-		c.send(state.pendingGrant)
+		c.sendMessage(state.pendingGrant)
 		state.pendingGrant.To = None
 	}
 	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
@@ -162,7 +162,7 @@ func (c *Core) advanceElection() clock.Instant {
 		state.isPreVoting = false
 	} else if !state.isPreVoting {
 		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
-		c.emit(EventPreVoteStarted, None)
+		c.emitEvent(EventPreVoteStarted, None)
 	}
 	if state.isPreVoting && c.hasQuorum(state.preVotes, since) {
 		c.becomeCandidate()
@@ -181,7 +181,7 @@ func (c *Core) becomeCandidate() {
 	c.adoptTerm(c.state.Term + 1)
 	c.castVote(c.config.ID)
 	c.election.isCandidate = true
-	c.emit(EventCampaignStarted, None)
+	c.emitEvent(EventCampaignStarted, None)
 }
 
 // sendVoteRequests does not wait for the candidate's own vote to be durable. That vote counts
@@ -193,11 +193,11 @@ func (c *Core) sendVoteRequests() {
 		if member.ID == c.config.ID || member.IsLearner {
 			continue
 		}
-		if state.isCandidate && !state.votes.contains(member.ID) && c.canSyncVote() {
-			c.send(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
+		if state.isCandidate && !state.votes.containsNode(member.ID) && c.canSyncVote() {
+			c.sendMessage(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
 		}
 		if state.isPreVoting {
-			c.send(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition()})
+			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition()})
 		}
 	}
 }
@@ -209,7 +209,7 @@ func newVoteResponse(request *Message, isGranted bool) Message {
 func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
 	isGranted := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
-	c.send(newVoteResponse(message, isGranted))
+	c.sendMessage(newVoteResponse(message, isGranted))
 	if c.countOwnVote() == 0 && message.Position.IsBefore(c.log.getLastPosition()) {
 		state.isBlockingCandidate = true
 	}
@@ -225,16 +225,16 @@ func (c *Core) handlePreVoteResponse(message *Message) {
 		return
 	}
 	if message.IsRejected {
-		c.election.preVotes.remove(message.From)
+		c.election.preVotes.removeNode(message.From)
 	} else {
-		c.election.preVotes.add(message.From, c.now.Raw)
+		c.election.preVotes.addNode(message.From, c.now.Raw)
 	}
 }
 
 func (c *Core) handleVote(message *Message) {
 	if c.isPromised() {
-		c.emit(EventVoteRefusedByPromise, message.From)
-		c.send(newVoteResponse(message, false))
+		c.emitEvent(EventVoteRefusedByPromise, message.From)
+		c.sendMessage(newVoteResponse(message, false))
 		return
 	}
 	if message.Term > c.state.Term {
@@ -242,7 +242,7 @@ func (c *Core) handleVote(message *Message) {
 	}
 	isVoteAvailable := message.Term == c.state.Term && (c.state.Vote == None || c.state.Vote == message.From)
 	if !isVoteAvailable || c.now.Raw < c.getVoteTime(message.Position) {
-		c.send(newVoteResponse(message, false))
+		c.sendMessage(newVoteResponse(message, false))
 		return
 	}
 	if c.state.Vote == None {
@@ -253,6 +253,6 @@ func (c *Core) handleVote(message *Message) {
 
 func (c *Core) handleVoteResponse(message *Message) {
 	if c.election.isCandidate && !message.IsRejected && message.RequestTerm == c.state.Term && message.Position == c.log.getLastPosition() {
-		c.election.votes.add(message.From, c.now.Raw)
+		c.election.votes.addNode(message.From, c.now.Raw)
 	}
 }

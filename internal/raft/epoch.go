@@ -69,7 +69,7 @@ func (c *Core) Fence(epoch Epoch) error {
 	}
 	c.state.IsRecovering = false
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: epoch.getFirstTerm(), Duration: c.config.Timing.ElectionTimeout}
-	c.emit(EventEpochFenced, None)
+	c.emitEvent(EventEpochFenced, None)
 	return nil
 }
 
@@ -111,6 +111,6 @@ func (c *Core) StartEpoch(now clock.Reading, snapshot SnapshotMetadata) error {
 	c.promise = promise{leader: c.config.ID, term: snapshot.Term, until: now.Raw.Add(c.state.Promise.Duration)}
 	// The snapshot supersedes whatever a rollback has lost.
 	c.restart = nil
-	c.emit(EventEpochStarted, None)
+	c.emitEvent(EventEpochStarted, None)
 	return nil
 }

@@ -43,15 +43,15 @@ type Event struct {
 // String returns the name of the event's kind.
 func (e Event) String() string { return string(e.Kind) }
 
-// Describe returns the event with its term and peer.
-func (e Event) Describe() string {
+// DescribeEvent returns the event with its term and peer.
+func (e Event) DescribeEvent() string {
 	if e.Peer == None {
 		return fmt.Sprintf("%s term=%d", e.Kind, e.Term)
 	}
 	return fmt.Sprintf("%s term=%d peer=n%d", e.Kind, e.Term, e.Peer)
 }
 
-func (c *Core) emit(kind EventKind, peer NodeID) {
+func (c *Core) emitEvent(kind EventKind, peer NodeID) {
 	if c.config.OnEvent != nil {
 		c.config.OnEvent(Event{Kind: kind, Term: c.state.Term, Peer: peer})
 	}

@@ -20,11 +20,11 @@ type followerState struct {
 func (c *Core) handleAppend(message *Message) {
 	if message.Term < c.state.Term {
 		// The response carries the higher term and acknowledges no round.
-		c.send(Message{Type: MessageAppendResponse, To: message.From, IsRejected: true})
+		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, IsRejected: true})
 		return
 	}
 	if message.Term <= c.release.newest.Term || c.leader != nil && message.Term == c.state.Term {
-		c.emit(EventLateAppendIgnored, message.From)
+		c.emitEvent(EventLateAppendIgnored, message.From)
 		return
 	}
 	if message.Term > c.state.Term {
@@ -33,11 +33,11 @@ func (c *Core) handleAppend(message *Message) {
 		}
 		c.adoptTerm(message.Term)
 	}
-	c.election.cancel()
+	c.election.cancelCampaign()
 	c.renewPromise(message.From, message.Duration)
 	state := &c.follower
 	state.leader, state.round = message.From, max(state.round, message.Round)
-	state.isRejecting = !c.log.contains(message.Position)
+	state.isRejecting = !c.log.containsPosition(message.Position)
 	if message.Match > c.log.getLastIndex() || state.isRejecting && message.Position.Index <= message.Match {
 		c.beginRecovery()
 	}
@@ -54,8 +54,8 @@ func (c *Core) handleAppend(message *Message) {
 
 func (c *Core) acceptEntries(message *Message) {
 	state := &c.follower
-	if c.log.merge(message.Entries) {
-		c.emit(EventLogTruncated, message.From)
+	if c.log.mergeEntries(message.Entries) {
+		c.emitEvent(EventLogTruncated, message.From)
 	}
 	state.received = max(state.received, message.Position.Index+Index(len(message.Entries)))
 	c.log.advanceCommit(min(message.Commit, state.received))
@@ -90,6 +90,6 @@ func (c *Core) advanceFollower() {
 	if state.isRejecting && state.hint.Index >= c.log.base.Index {
 		response.IsRejected, response.Position = true, state.hint
 	}
-	c.send(response)
+	c.sendMessage(response)
 	state.reported, state.isResponseDue, state.isRejecting = match, false, false
 }

@@ -53,7 +53,7 @@ func (l *leaderState) findProgress(id NodeID) *progress {
 
 func (c *Core) becomeLeader() {
 	timing := c.config.Timing
-	c.election.cancel()
+	c.election.cancelCampaign()
 	c.restart = nil
 	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
@@ -72,12 +72,12 @@ func (c *Core) becomeLeader() {
 	} else {
 		c.appendEntry(EntryEmpty, nil)
 	}
-	c.emit(EventElectionWon, None)
+	c.emitEvent(EventElectionWon, None)
 }
 
-// Propose appends an entry of commands, or an empty entry if data is empty, and returns its
+// ProposeEntry appends an entry of commands, or an empty entry if data is empty, and returns its
 // position. The log keeps data.
-func (c *Core) Propose(now clock.Reading, data []byte) (Position, error) {
+func (c *Core) ProposeEntry(now clock.Reading, data []byte) (Position, error) {
 	c.now = now
 	if c.leader == nil {
 		return Position{}, ErrNotLeader
@@ -104,7 +104,7 @@ func (c *Core) GetLogTime(now clock.Reading) LogTime {
 
 func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 	index := c.log.getLastIndex() + 1
-	c.log.append(Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data})
+	c.log.appendEntries(Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data})
 	return index
 }
 
@@ -121,7 +121,7 @@ func (c *Core) advanceLeader() clock.Instant {
 	if c.leader == nil {
 		return c.now.Raw
 	}
-	deadline := c.replicate()
+	deadline := c.replicateLog()
 	c.updateLease()
 	return min(deadline, state.quorumDeadline)
 }

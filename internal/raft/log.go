@@ -68,9 +68,9 @@ func (l *raftLog) getPosition(index Index) Position {
 
 func (l *raftLog) getLastPosition() Position { return l.getPosition(l.getLastIndex()) }
 
-// contains reports whether the log includes position. Compacted entries are committed, so they
+// containsPosition reports whether the log includes position. Compacted entries are committed, so they
 // match those of every leader that this node can follow.
-func (l *raftLog) contains(position Position) bool {
+func (l *raftLog) containsPosition(position Position) bool {
 	return position.Index < l.base.Index || position.Index <= l.getLastIndex() && l.getEntry(position.Index).Term == position.Term
 }
 
@@ -96,7 +96,7 @@ func (l *raftLog) getEntriesAfter(index Index, sizeLimit int) []Entry {
 	return entries[:max(count, 1)]
 }
 
-func (l *raftLog) append(entries ...Entry) {
+func (l *raftLog) appendEntries(entries ...Entry) {
 	for _, entry := range entries {
 		if expected := l.getLastIndex() + 1; entry.Index != expected {
 			panic(fmt.Sprintf("appended entry has index %d, expected %d", entry.Index, expected))
@@ -113,16 +113,16 @@ func (l *raftLog) append(entries ...Entry) {
 	}
 }
 
-// merge adds a leader's entries, which follow an entry that the log contains, and drops the
+// mergeEntries adds a leader's entries, which follow an entry that the log contains, and drops the
 // entries that conflict with them. It reports whether any entry was dropped.
-func (l *raftLog) merge(entries []Entry) (isTruncated bool) {
-	for len(entries) > 0 && l.contains(Position{entries[0].Index, entries[0].Term}) {
+func (l *raftLog) mergeEntries(entries []Entry) (isTruncated bool) {
+	for len(entries) > 0 && l.containsPosition(Position{entries[0].Index, entries[0].Term}) {
 		entries = entries[1:]
 	}
 	if isTruncated = len(entries) > 0 && entries[0].Index <= l.getLastIndex(); isTruncated {
 		l.truncateAfter(entries[0].Index - 1)
 	}
-	l.append(entries...)
+	l.appendEntries(entries...)
 	return isTruncated
 }
 
@@ -136,8 +136,8 @@ func (l *raftLog) truncateAfter(index Index) {
 	l.stable, l.writing, l.submitted = min(l.stable, index), min(l.writing, index), min(l.submitted, index)
 }
 
-// compact drops the entries up to index from memory.
-func (l *raftLog) compact(index Index) {
+// dropEntriesUpTo drops the entries up to index from memory.
+func (l *raftLog) dropEntriesUpTo(index Index) {
 	count := index - l.base.Index
 	l.base = *l.getEntry(index)
 	l.base.Data = nil

@@ -37,7 +37,7 @@ func (c *Core) ChangeMembership(now clock.Reading, next Membership) error {
 	c.updateFollowers()
 	c.updateLease()
 	c.leader.heartbeatTime = now.Raw
-	c.emit(EventMembershipChanged, None)
+	c.emitEvent(EventMembershipChanged, None)
 	return nil
 }
 
@@ -51,8 +51,8 @@ func (c *Core) validateMembership(next Membership) error {
 	}
 	changedVoterCount := 0
 	for index, member := range next {
-		previous, wasMember := current.Find(member.ID)
-		_, isDuplicate := next[:index].Find(member.ID)
+		previous, wasMember := current.FindMember(member.ID)
+		_, isDuplicate := next[:index].FindMember(member.ID)
 		switch {
 		case member.ID == None || isDuplicate:
 			return fmt.Errorf("%w: node ID %d is zero or repeated", ErrInvalidMembership, member.ID)
@@ -108,7 +108,7 @@ func (c *Core) checkMembershipReady(next Membership) error {
 func (c *Core) updateFollowers() {
 	state, membership := c.leader, c.log.getMembership()
 	state.followers = slices.DeleteFunc(state.followers, func(follower *progress) bool {
-		_, isMember := membership.Find(follower.id)
+		_, isMember := membership.FindMember(follower.id)
 		return !isMember
 	})
 	for _, member := range membership {

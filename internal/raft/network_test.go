@@ -55,7 +55,7 @@ func (n *testNetwork) readClock(node *testNode) clock.Reading {
 	return clock.Reading{Raw: clock.Instant(n.now - node.rawLoss), Boot: clock.Instant(n.now)}
 }
 
-func (n *testNetwork) printf(format string, arguments ...any) {
+func (n *testNetwork) printLine(format string, arguments ...any) {
 	fmt.Fprintf(&n.output, format+"\n", arguments...)
 }
 
@@ -66,14 +66,14 @@ func (n *testNetwork) startNode(node *testNode) {
 		ID: node.id, Members: n.members, PreferredLeader: 1, Timing: n.timing, Lock: node.lock, Seed: n.startCount,
 		OnEvent: func(event Event) {
 			if event.Kind != EventAppendRejected {
-				n.printf("%v n%d %s", n.now.Truncate(time.Millisecond), node.id, event.Describe())
+				n.printLine("%v n%d %s", n.now.Truncate(time.Millisecond), node.id, event.DescribeEvent())
 			}
 		},
 	}, node.state, n.readClock(node))
 }
 
 func (n *testNetwork) loadNode(node *testNode) {
-	node.core.Restore(n.readClock(node), node.state, SnapshotMetadata{}, slices.Clone(node.entries), 0)
+	node.core.RestoreState(n.readClock(node), node.state, SnapshotMetadata{}, slices.Clone(node.entries), 0)
 }
 
 // processNode does what a replica does after an input, and reports whether anything happened.
@@ -111,7 +111,7 @@ func (n *testNetwork) deliverMessage(message *Message) {
 		return
 	}
 	if n.isTracing {
-		n.printf("%v %v", n.now.Truncate(time.Millisecond), message)
+		n.printLine("%v %v", n.now.Truncate(time.Millisecond), message)
 	}
 	node.core.Step(n.readClock(node), message)
 }
@@ -180,5 +180,5 @@ func (n *testNetwork) printStatus(node *testNode) {
 	if core.IsCutOff() {
 		text += " cut-off"
 	}
-	n.printf("%s", text)
+	n.printLine("%s", text)
 }

@@ -18,18 +18,18 @@ func (n nodeTimes) findIndex(id NodeID) int {
 	return slices.IndexFunc(n, func(element nodeTime) bool { return element.id == id })
 }
 
-func (n nodeTimes) contains(id NodeID) bool { return n.findIndex(id) >= 0 }
+func (n nodeTimes) containsNode(id NodeID) bool { return n.findIndex(id) >= 0 }
 
-// add records id at time. Former members are evicted first, as the least recently added.
-func (n *nodeTimes) add(id NodeID, time clock.Instant) {
-	n.remove(id)
+// addNode records id at time. Former members are evicted first, as the least recently added.
+func (n *nodeTimes) addNode(id NodeID, time clock.Instant) {
+	n.removeNode(id)
 	if len(*n) == 2*MaxMemberCount {
-		n.remove((*n)[0].id)
+		n.removeNode((*n)[0].id)
 	}
 	*n = append(*n, nodeTime{id, time})
 }
 
-func (n *nodeTimes) remove(id NodeID) {
+func (n *nodeTimes) removeNode(id NodeID) {
 	if index := n.findIndex(id); index >= 0 {
 		*n = slices.Delete(*n, index, index+1)
 	}

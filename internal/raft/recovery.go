@@ -14,7 +14,7 @@ func (c *Core) beginRecovery() {
 	c.state.IsRecovering = true
 	c.restart, c.follower.recoveryIndex, c.election.pendingGrant.To = nil, 0, None
 	c.renewNonce()
-	c.emit(EventAcknowledgedEntriesLost, c.follower.leader)
+	c.emitEvent(EventAcknowledgedEntriesLost, c.follower.leader)
 }
 
 func (c *Core) finishRecovery() {
@@ -23,7 +23,7 @@ func (c *Core) finishRecovery() {
 		// The node may have voted in this term and forgotten it.
 		c.state.Vote = c.follower.leader
 	}
-	c.emit(EventRecoveryFinished, c.follower.leader)
+	c.emitEvent(EventRecoveryFinished, c.follower.leader)
 }
 
 // handleRecoveryRequest forgets what a follower acknowledged before it lost its state.
@@ -33,7 +33,7 @@ func (c *Core) handleRecoveryRequest(follower *progress, nonce uint64) {
 	follower.minRound = c.leader.round + 1
 	follower.lastResponse = c.now.Raw
 	follower.recoveryIndex = c.appendEntry(EntryEmpty, nil)
-	c.emit(EventRecoveryRequested, follower.id)
+	c.emitEvent(EventRecoveryRequested, follower.id)
 }
 
 // IsEmpty reports whether this node has never been activated and has never followed a leader.

@@ -26,7 +26,7 @@ func (c *Core) stepDown(successor NodeID, cause EventKind) {
 
 func (c *Core) beginRelease(release Release, cause EventKind) {
 	c.release.own, c.release.acknowledged, c.release.resendTime = release, nil, 0
-	c.emit(cause, release.Successor)
+	c.emitEvent(cause, release.Successor)
 	c.learnRelease(release)
 }
 
@@ -54,7 +54,7 @@ func (c *Core) learnRelease(release Release) {
 
 func (c *Core) handleReleaseResponse(message *Message) {
 	if message.RequestTerm == c.release.own.Term {
-		c.release.acknowledged.add(message.From, c.now.Raw)
+		c.release.acknowledged.addNode(message.From, c.now.Raw)
 	}
 }
 
@@ -69,12 +69,12 @@ func (c *Core) advanceRelease() clock.Instant {
 		state.resendTime = c.now.Raw.Add(c.getResendInterval())
 	}
 	for _, member := range c.log.getMembership() {
-		if member.ID == c.config.ID || state.acknowledged.contains(member.ID) {
+		if member.ID == c.config.ID || state.acknowledged.containsNode(member.ID) {
 			continue
 		}
 		deadline = state.resendTime
 		if isDue {
-			c.send(Message{Type: MessageRelease, To: member.ID, Release: state.own})
+			c.sendMessage(Message{Type: MessageRelease, To: member.ID, Release: state.own})
 		}
 	}
 	return deadline

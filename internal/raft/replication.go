@@ -57,9 +57,9 @@ func (c *Core) isResponsive(follower *progress) bool {
 	return follower.lastResponse > c.now.Raw.Add(-c.scaleTimeout(silenceDivisor))
 }
 
-// replicate sends the entries and heartbeats that are due, as one round, and returns when the
+// replicateLog sends the entries and heartbeats that are due, as one round, and returns when the
 // next are.
-func (c *Core) replicate() clock.Instant {
+func (c *Core) replicateLog() clock.Instant {
 	state := c.leader
 	// Waiting reads share a round: the next one starts when the previous one is confirmed.
 	isReadWaiting := state.requestedRound > state.heartbeatRound && state.confirmedRound >= state.heartbeatRound
@@ -130,7 +130,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		follower.isRecoveryAnnounced = true
 	}
 	follower.sent += Index(len(entries))
-	c.send(message)
+	c.sendMessage(message)
 }
 
 func (c *Core) handleAppendResponse(message *Message) {
@@ -162,7 +162,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	if message.IsRejected && message.Round >= follower.rewindRound {
 		follower.sent = max(c.log.findLastPossibleMatch(message.Position), follower.match)
 		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, state.round+1, 0
-		c.emit(EventAppendRejected, follower.id)
+		c.emitEvent(EventAppendRejected, follower.id)
 	}
 	c.measureDrift(follower, message)
 	c.updateCommit()

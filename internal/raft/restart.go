@@ -79,7 +79,7 @@ func (c *Core) endRestartCheckIfCurrent() {
 func (c *Core) handleProbe(message *Message) {
 	record := c.state.Promise
 	record.Lock = LockID{}
-	c.send(Message{
+	c.sendMessage(Message{
 		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(),
 		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSyncVote(),
 	})
@@ -113,12 +113,12 @@ func (c *Core) handleProbeResponse(message *Message) {
 		check.reachable, check.reachableTime = message.Position, c.now.Raw
 	}
 	check.recordLog(message)
-	if check.answered.contains(message.From) {
+	if check.answered.containsNode(message.From) {
 		return
 	}
-	check.answered.add(message.From, c.now.Raw)
+	check.answered.addNode(message.From, c.now.Raw)
 	if !message.IsRejected {
-		check.intact.add(message.From, c.now.Raw)
+		check.intact.addNode(message.From, c.now.Raw)
 	}
 	// A rollback also loses promises and votes. Assume the peer's promise, and that the vote of
 	// the peer's term is spent.

@@ -56,7 +56,7 @@ var nodeCommands = map[string]func(*testNetwork, *testNode){
 	"resume": func(_ *testNetwork, node *testNode) {
 		node.isPaused, node.isDiskStalled, node.isApplyStalled = false, false, false
 	},
-	"show-confirm": func(n *testNetwork, node *testNode) { n.printf("confirmed round %d", node.core.GetConfirmedRound()) },
+	"show-confirm": func(n *testNetwork, node *testNode) { n.printLine("confirmed round %d", node.core.GetConfirmedRound()) },
 }
 
 func (n *testNetwork) runCommand(name string, arguments []string) {
@@ -108,13 +108,13 @@ func (n *testNetwork) runLeaderCommand(name string, node *testNode, arguments []
 		if len(arguments) > 0 {
 			size = n.parseInteger(arguments[0])
 		}
-		_, err = node.core.Propose(now, make([]byte, size))
+		_, err = node.core.ProposeEntry(now, make([]byte, size))
 	case "transfer":
 		err = node.core.TransferLeadership(now, NodeID(n.parseInteger(arguments[0])))
 	case "request-round":
 		var round Round
 		round, err = node.core.RequestRound()
-		n.printf("requested round %d", round)
+		n.printLine("requested round %d", round)
 	case "change-membership":
 		var next Membership
 		for listIndex, list := range arguments {
@@ -127,7 +127,7 @@ func (n *testNetwork) runLeaderCommand(name string, node *testNode, arguments []
 		n.t.Fatalf("unknown command %q", name)
 	}
 	if err != nil {
-		n.printf("error: %v", err)
+		n.printLine("error: %v", err)
 	}
 }
 

@@ -77,7 +77,7 @@ func (c *Core) advanceTransfer() {
 	}
 	target := c.leader.findProgress(state.target)
 	if target == nil || !target.isCounted() || c.isBlockedByStall(target) || c.now.Raw >= state.deadline {
-		c.emit(EventTransferAbandoned, state.target)
+		c.emitEvent(EventTransferAbandoned, state.target)
 		*state = transfer{}
 		return
 	}
@@ -132,6 +132,6 @@ func (c *Core) handOverIfStalled() {
 		}
 	}
 	if syncingCount >= c.log.getMembership().CountQuorum() && c.TransferLeadership(c.now, None) == nil {
-		c.emit(EventDiskStalled, c.leader.transfer.target)
+		c.emitEvent(EventDiskStalled, c.leader.transfer.target)
 	}
 }

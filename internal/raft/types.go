@@ -24,8 +24,8 @@ type Round uint64
 // advances faster than real time.
 type LogTime int64
 
-// Add returns the log time that follows t by duration.
-func (t LogTime) Add(duration time.Duration) LogTime { return t + LogTime(duration) }
+// AddDuration returns the log time that follows t by duration.
+func (t LogTime) AddDuration(duration time.Duration) LogTime { return t + LogTime(duration) }
 
 // LockID identifies one directory lock in one kernel boot. Two processes with the same
 // non-zero LockID cannot run at the same time.
@@ -76,8 +76,8 @@ type Member struct {
 // Membership lists the members of a shard. It is immutable.
 type Membership []Member
 
-// Find returns the member with the given id.
-func (m Membership) Find(id NodeID) (Member, bool) {
+// FindMember returns the member with the given id.
+func (m Membership) FindMember(id NodeID) (Member, bool) {
 	index := slices.IndexFunc(m, func(member Member) bool { return member.ID == id })
 	if index < 0 {
 		return Member{}, false
@@ -87,7 +87,7 @@ func (m Membership) Find(id NodeID) (Member, bool) {
 
 // IsVoter reports whether id is a member that is not a learner.
 func (m Membership) IsVoter(id NodeID) bool {
-	member, found := m.Find(id)
+	member, found := m.FindMember(id)
 	return found && !member.IsLearner
 }
 

@@ -61,7 +61,7 @@ func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult 
 		return nil
 	}
 	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-		if err := state.Apply(reader.ReadBytes(), result); err != nil {
+		if err := state.ApplyCommand(reader.ReadBytes(), result); err != nil {
 			return fmt.Errorf("apply log entry %d: %w", entry.Index, err)
 		}
 		if onResult != nil {

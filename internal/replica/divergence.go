@@ -72,7 +72,7 @@ func (r *Replica) listDivergences() (divergences []Divergence) {
 	}
 	members, _ := r.core.GetMembership()
 	for _, peer := range slices.Sorted(maps.Keys(r.hashes.differences)) {
-		if _, isMember := members.Find(peer); isMember {
+		if _, isMember := members.FindMember(peer); isMember {
 			divergences = append(divergences, Divergence{Peer: peer, Index: r.hashes.differences[peer]})
 		}
 	}

@@ -52,7 +52,7 @@ func (r *Replica) IsLoaded() bool { return r.isLoaded }
 func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
 	r.state.Close()
 	r.state, r.isLoaded = state, true
-	r.core.Restore(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
+	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
 	r.snapshots.completeAdoption(contents.Snapshot.Index, r.random)
 	if r.options.OnApply != nil {
 		for i := range contents.Commit - contents.Snapshot.Index {

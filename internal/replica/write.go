@@ -75,9 +75,9 @@ type batch struct {
 	proposalTime, deadline clock.Instant
 }
 
-// Propose copies command, an output of kv.AppendCommand. It returns ErrNotLeader or
+// ProposeCommand copies command, an output of kv.AppendCommand. It returns ErrNotLeader or
 // ErrOverloaded, or later calls waiter, in the order of the proposals.
-func (r *Replica) Propose(command []byte, waiter WriteWaiter) error {
+func (r *Replica) ProposeCommand(command []byte, waiter WriteWaiter) error {
 	queue := &r.writes
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
@@ -133,7 +133,7 @@ func (r *Replica) closeBatch(now clock.Reading) {
 	closed := batch{count: queue.openCount, size: len(queue.open), proposalTime: now.Raw, deadline: queue.openTime.Add(r.options.RequestTimeout)}
 	if r.core.GetTerm() == queue.openTerm {
 		// The only error is ErrNotLeader, which the zero position records.
-		closed.position, _ = r.core.Propose(now, bytes.Clone(queue.open))
+		closed.position, _ = r.core.ProposeEntry(now, bytes.Clone(queue.open))
 	}
 	if closed.position == (raft.Position{}) {
 		closed.deadline = min(closed.deadline, now.Raw)
@@ -164,7 +164,7 @@ func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
 		return dueTime
 	}
 	// The node accepts writes, so it leads and Propose cannot fail.
-	_, _ = r.core.Propose(now, nil)
+	_, _ = r.core.ProposeEntry(now, nil)
 	r.writes.lastTime = now.Raw
 	return clock.Never
 }

@@ -34,13 +34,13 @@ type RequestParser struct {
 	discardSize      int // bytes of the current argument that remain to be discarded
 }
 
-// Parse parses the request at the start of input and appends its arguments to scratch[:0].
+// ParseRequest parses the request at the start of input and appends its arguments to scratch[:0].
 //
 // If consumed is 0 and err is nil, the request is incomplete: call again with the same bytes and more.
 // If consumed is positive and there are no arguments, those bytes held nothing to execute.
 // ErrLimit is returned once, as soon as a header shows the excess, with the bytes consumed so far;
 // later calls discard the rest of that request without buffering it.
-func (p *RequestParser) Parse(input []byte, scratch [][]byte) (arguments [][]byte, consumed int, err error) {
+func (p *RequestParser) ParseRequest(input []byte, scratch [][]byte) (arguments [][]byte, consumed int, err error) {
 	switch {
 	case len(input) == 0:
 		return nil, 0, nil

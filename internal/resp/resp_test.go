@@ -19,7 +19,7 @@ func parseStream(stream []byte, pieceSize int) (events []string, maxKeptSize int
 	for piece := range slices.Chunk(stream, pieceSize) {
 		kept = append(kept, piece...)
 		for {
-			arguments, consumed, err := parser.Parse(kept, nil)
+			arguments, consumed, err := parser.ParseRequest(kept, nil)
 			switch {
 			case errors.Is(err, ErrProtocol):
 				return append(events, "protocol"), maxKeptSize
@@ -88,11 +88,11 @@ func TestOversizedRequestsAreDiscardedUnbuffered(t *testing.T) {
 func TestIncompleteRequestIsNotRescanned(t *testing.T) {
 	stream := AppendCommand(nil, slices.Repeat([]string{"argument"}, MaxArgumentCount)...)
 	var parser RequestParser
-	if _, consumed, err := parser.Parse(stream[:len(stream)/2], nil); consumed != 0 || err != nil {
+	if _, consumed, err := parser.ParseRequest(stream[:len(stream)/2], nil); consumed != 0 || err != nil {
 		t.Fatalf("expected an incomplete request, actual %d bytes and error %v", consumed, err)
 	}
 	clear(stream[1 : len(stream)/2-32])
-	if _, consumed, err := parser.Parse(stream[:len(stream)-1], nil); consumed != 0 || err != nil {
+	if _, consumed, err := parser.ParseRequest(stream[:len(stream)-1], nil); consumed != 0 || err != nil {
 		t.Fatalf("expected an incomplete request, actual %d bytes and error %v", consumed, err)
 	}
 }
@@ -108,7 +108,7 @@ func FuzzParseRequest(f *testing.F) {
 		}
 		var parser RequestParser
 		if key, size := parser.ParseGet(stream); size > 0 {
-			arguments, consumed, err := parser.Parse(stream, nil)
+			arguments, consumed, err := parser.ParseRequest(stream, nil)
 			if err != nil || consumed != size || !bytes.EqualFold(arguments[0], []byte("get")) || !bytes.Equal(arguments[1], key) {
 				t.Fatalf("ParseGet returned %q and %d, Parse returned %q, %d and %v", key, size, arguments, consumed, err)
 			}
@@ -206,7 +206,7 @@ func TestCodecDoesNotAllocate(t *testing.T) {
 	buffer, scratch := make([]byte, 0, 256), make([][]byte, 0, 8)
 	actual := testing.AllocsPerRun(100, func() {
 		encoding := AppendBulk(AppendBulk(AppendArrayHeader(buffer, 2), "a longer argument"), "123456")
-		_, requestSize, _ := parser.Parse(encoding, scratch)
+		_, requestSize, _ := parser.ParseRequest(encoding, scratch)
 		_, replySize, _ := ParseReply(encoding)
 		if requestSize != len(encoding) || replySize != len(encoding) {
 			t.Fatalf("expected size %d, actual %d and %d", len(encoding), requestSize, replySize)

@@ -39,9 +39,9 @@ type IssueOptions struct {
 	IsRenewal bool
 }
 
-// Issue creates the missing certificates of the machines, and returns the paths that it wrote. In a new
+// IssueCertificates creates the missing certificates of the machines, and returns the paths that it wrote. In a new
 // directory it first creates the authority and DefaultUser.
-func (d Directory) Issue(options IssueOptions) (paths []string, err error) {
+func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err error) {
 	for _, machine := range options.Machines {
 		if err := checkName("machine", machine.Name); err != nil {
 			return nil, err
@@ -51,7 +51,7 @@ func (d Directory) Issue(options IssueOptions) (paths []string, err error) {
 		return nil, fmt.Errorf("security directory: %w", err)
 	}
 	err = d.runLocked(func() (err error) {
-		if paths, err = d.initialize(options.ClusterID); err != nil {
+		if paths, err = d.initializeDirectory(options.ClusterID); err != nil {
 			return err
 		}
 		signer, err := d.readSigner(options.ClusterID)
@@ -71,9 +71,9 @@ func (d Directory) Issue(options IssueOptions) (paths []string, err error) {
 	return paths, err
 }
 
-// initialize writes the authority file last, so that it resumes after an interruption, and so that it
+// initializeDirectory writes the authority file last, so that it resumes after an interruption, and so that it
 // never replaces the authority on a host that holds only a copy of the public files.
-func (d Directory) initialize(clusterID string) (paths []string, err error) {
+func (d Directory) initializeDirectory(clusterID string) (paths []string, err error) {
 	if !isMissing(d.GetAuthorityFile()) {
 		return nil, nil
 	}

@@ -87,15 +87,15 @@ func TestIssueNeverReplacesAuthority(t *testing.T) {
 	directory := securitytest.CreateDirectory(t, clusterID, "m1")
 	machines := []security.Machine{{Name: "m1", Host: securitytest.Host}, {Name: "m2", Host: "db2.test"}}
 	options := security.IssueOptions{ClusterID: clusterID, Machines: machines, Validity: time.Hour}
-	if actual, err := directory.Issue(options); err != nil || len(actual) != 1 || actual[0] != directory.GetMachineFile("m2") {
+	if actual, err := directory.IssueCertificates(options); err != nil || len(actual) != 1 || actual[0] != directory.GetMachineFile("m2") {
 		t.Errorf("expected only the file of m2, actual %v and %v", actual, err)
 	}
 	require.NoError(t, directory.AddAuthority(clusterID))
 	assert.ErrorContains(t, directory.RemoveOldAuthorities(clusterID, machines), "renew the certificates first")
-	_, err := directory.Issue(security.IssueOptions{ClusterID: "green"})
+	_, err := directory.IssueCertificates(security.IssueOptions{ClusterID: "green"})
 	assert.ErrorContains(t, err, `is the authority of cluster "blue"`)
 	require.NoError(t, os.Remove(directory.GetSignerFile()))
-	_, err = directory.Issue(options)
+	_, err = directory.IssueCertificates(options)
 	assert.ErrorContains(t, err, "only the host with the authority's key")
 }
 
@@ -106,7 +106,7 @@ func TestReloadKeepsPreviousContentOfInvalidFile(t *testing.T) {
 	valid, authority, users := readFile(t, machineFile), readFile(t, authorityFile), readFile(t, usersFile)
 	securitytest.RenewCertificates(t, directory, clusterID, -time.Hour, "m1")
 	expired := readFile(t, machineFile)
-	_, err := directory.Issue(security.IssueOptions{ClusterID: clusterID, Machines: []security.Machine{{Name: "m1", Host: "db1.test"}}, Validity: time.Hour, IsRenewal: true})
+	_, err := directory.IssueCertificates(security.IssueOptions{ClusterID: clusterID, Machines: []security.Machine{{Name: "m1", Host: "db1.test"}}, Validity: time.Hour, IsRenewal: true})
 	require.NoError(t, err)
 	otherHost := readFile(t, machineFile)
 	writeFile(t, machineFile, valid)
@@ -132,8 +132,8 @@ func TestReloadKeepsPreviousContentOfInvalidFile(t *testing.T) {
 		var log bytes.Buffer
 		logger, original := slog.New(slog.NewTextHandler(&log, nil)), readFile(t, test.path)
 		writeFile(t, test.path, test.content)
-		store.Reload(logger)
-		store.Reload(logger)
+		store.ReloadFiles(logger)
+		store.ReloadFiles(logger)
 		if actual := log.String(); strings.Count(actual, "\n") != 1 || !strings.Contains(actual, test.expected) || strings.Contains(actual, "PASTED") {
 			t.Errorf("expected one log line with %q, actual %s", test.expected, actual)
 		}
@@ -144,7 +144,7 @@ func TestReloadKeepsPreviousContentOfInvalidFile(t *testing.T) {
 		}
 		// The same content, as an editor on Windows saves it.
 		writeFile(t, test.path, append([]byte("\ufeff"), bytes.ReplaceAll(bytes.ReplaceAll(bytes.TrimPrefix(original, []byte("\ufeff")), []byte("\r"), nil), []byte("\n"), []byte("\r\n"))...))
-		if store.Reload(logger); store.GetState().Status != expectedStatus {
+		if store.ReloadFiles(logger); store.GetState().Status != expectedStatus {
 			t.Errorf("%s: expected %+v after the repair, actual %+v", test.expected, expectedStatus, store.GetState().Status)
 		}
 	}

@@ -82,9 +82,9 @@ func (s *Store) loadState(previous *State) error {
 	return err
 }
 
-// Reload loads the files if they have changed or were invalid, and reports whether the Status changed.
+// ReloadFiles loads the files if they have changed or were invalid, and reports whether the Status changed.
 // Only one goroutine may call it.
-func (s *Store) Reload(logger *slog.Logger) (hasChanged bool) {
+func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 	previous, versions := s.GetState(), s.readVersions()
 	if versions == s.versions && previous.Status.ReloadError == "" {
 		return false
@@ -123,7 +123,7 @@ func (s *Store) WatchFiles(ctx context.Context, logger *slog.Logger, onChange fu
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if s.Reload(logger) {
+			if s.ReloadFiles(logger) {
 				onChange()
 			}
 		}

@@ -111,7 +111,7 @@ func ParseUsers(data []byte) (*Users, error) {
 			return nil, fmt.Errorf("[[user]] table %d: %w", index+1, err)
 		}
 	}
-	return users, users.validate()
+	return users, users.validateUsers()
 }
 
 func (u *Users) addParsedUser(name, roleName string, hashes []string) error {
@@ -137,7 +137,7 @@ func (u *Users) addParsedUser(name, roleName string, hashes []string) error {
 	return nil
 }
 
-func (u *Users) validate() error {
+func (u *Users) validateUsers() error {
 	if len(u.byName) > MaxUserCount {
 		return fmt.Errorf("user count %d must be at most %d", len(u.byName), MaxUserCount)
 	}

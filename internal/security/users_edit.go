@@ -94,7 +94,7 @@ func (d Directory) editUsers(edit func(*Users) error) error {
 }
 
 func (d Directory) writeUsers(users *Users) error {
-	if err := users.validate(); err != nil {
+	if err := users.validateUsers(); err != nil {
 		return err
 	}
 	return durable.ReplaceFile(d.GetUsersFile(), users.Format(), privateFileMode)

@@ -33,8 +33,8 @@ var (
 	errWrongSecret      = codedError("WRONGPASS invalid username-password pair or user is disabled.")
 )
 
-// gate is the state of a secured server.
-type gate struct {
+// admissionState is the state of a secured server.
+type admissionState struct {
 	pending                         *admission.PendingSet[*connection]
 	throttle                        admission.Throttle
 	authenticationLog, handshakeLog admission.RefusalLog
@@ -56,8 +56,8 @@ type pendingState struct {
 
 // SetSecurity replaces the certificate for new connections, and the users for all of them.
 func (s *Server) SetSecurity(state *security.State) {
-	if s.gate == nil {
-		s.gate = &gate{pending: admission.NewPendingSet[*connection](MaxPendingConnections)}
+	if s.admission == nil {
+		s.admission = &admissionState{pending: admission.NewPendingSet[*connection](MaxPendingConnections)}
 	}
 	s.options.Security, s.users = state, state.Users
 }
@@ -79,7 +79,7 @@ func (c *connection) beginAuthentication() {
 		throttleTimer: loop.NewTimer(c.socket.ResumeInput),
 	}
 	c.pending.deadlineTimer.Reset(AuthenticationTimeout)
-	if evicted, hasEvicted := c.server.gate.pending.Add(c, c.socket.GetRemoteAddress().Addr()); hasEvicted {
+	if evicted, hasEvicted := c.server.admission.pending.AddConnection(c, c.socket.GetRemoteAddress().Addr()); hasEvicted {
 		evicted.closePending(fmt.Sprintf("more than %d connections have not authenticated", MaxPendingConnections))
 	}
 }
@@ -88,7 +88,7 @@ func (c *connection) endAuthentication() {
 	if c.pending != nil {
 		c.pending.deadlineTimer.Stop()
 		c.pending.throttleTimer.Stop()
-		c.server.gate.pending.Remove(c)
+		c.server.admission.pending.RemoveConnection(c)
 		c.pending = nil
 	}
 }
@@ -96,7 +96,7 @@ func (c *connection) endAuthentication() {
 func (c *connection) closePending(cause string) {
 	s := c.server
 	s.counters.RefusedConnections++
-	s.gate.handshakeLog.LogRefusal(s.options.Logger, "closing an unauthenticated connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
+	s.admission.handshakeLog.LogRefusal(s.options.Logger, "closing an unauthenticated connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
 	c.dropRequests()
 	c.socket.Close()
 }
@@ -104,7 +104,7 @@ func (c *connection) closePending(cause string) {
 func (c *connection) logHandshakeFailure(err error) {
 	if s := c.server; errors.Is(err, eventloop.ErrTLS) {
 		s.counters.RefusedConnections++
-		s.gate.handshakeLog.LogRefusal(s.options.Logger, "refused a client connection", "address", c.socket.GetRemoteAddress(), "cause", err)
+		s.admission.handshakeLog.LogRefusal(s.options.Logger, "refused a client connection", "address", c.socket.GetRemoteAddress(), "cause", err)
 	}
 }
 
@@ -125,7 +125,7 @@ func (c *connection) parsePendingRequest(input []byte) (consumed int) {
 	if c.isEnding {
 		return 0
 	}
-	if !pending.hasWaited && c.server.gate.throttle.IsThrottled(c.socket.GetRemoteAddress().Addr(), time.Now()) {
+	if !pending.hasWaited && c.server.admission.throttle.IsThrottled(c.socket.GetRemoteAddress().Addr(), time.Now()) {
 		pending.hasWaited = true
 		pending.throttleTimer.Reset(admission.ThrottleDelay)
 		c.socket.PauseInput()
@@ -163,14 +163,14 @@ func (c *connection) checkRole(command *command, name []byte) error {
 func answerAuth(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
 	switch len(arguments) {
 	case 2:
-		return resp.AppendSimpleString(output, "OK"), c.authenticate(implicitUser, arguments[1])
+		return resp.AppendSimpleString(output, "OK"), c.authenticateUser(implicitUser, arguments[1])
 	case 3:
-		return resp.AppendSimpleString(output, "OK"), c.authenticate(string(arguments[1]), arguments[2])
+		return resp.AppendSimpleString(output, "OK"), c.authenticateUser(string(arguments[1]), arguments[2])
 	}
 	return nil, errSyntax
 }
 
-func (c *connection) authenticate(user string, secret []byte) error {
+func (c *connection) authenticateUser(user string, secret []byte) error {
 	s := c.server
 	if s.users == nil {
 		return errNoAuthentication
@@ -181,14 +181,14 @@ func (c *connection) authenticate(user string, secret []byte) error {
 	if role == roleConnect {
 		address := c.socket.GetRemoteAddress()
 		s.counters.FailedAuthentications++
-		s.gate.throttle.RecordFailure(address.Addr(), time.Now())
+		s.admission.throttle.RecordFailure(address.Addr(), time.Now())
 		// Without the user name, which may be a misplaced secret.
-		s.gate.authenticationLog.LogRefusal(s.options.Logger, "client authentication failed", "address", address)
+		s.admission.authenticationLog.LogRefusal(s.options.Logger, "client authentication failed", "address", address)
 		c.isEnding = c.pending == nil // An authenticated connection is not throttled, so it gets one guess.
 		return errWrongSecret
 	}
 	if c.pending != nil {
-		if err := s.checkConnectionLimit(s.counters.ConnectedClients - s.gate.pending.CountConnections()); err != nil {
+		if err := s.checkConnectionLimit(s.counters.ConnectedClients - s.admission.pending.CountConnections()); err != nil {
 			c.isEnding = true
 			return err
 		}

@@ -38,7 +38,7 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.version, c.mode, c.name = resp.Version2, modeNormal, ""
-	if c.server.gate != nil {
+	if c.server.admission != nil {
 		c.beginAuthentication()
 	}
 	return resp.AppendSimpleString(output, "RESET"), nil
@@ -91,7 +91,7 @@ func (c *connection) applyHello(version []byte, options [][]byte) error {
 		}
 	}
 	if authArguments != nil {
-		if err := c.authenticate(string(authArguments[0]), authArguments[1]); err != nil {
+		if err := c.authenticateUser(string(authArguments[0]), authArguments[1]); err != nil {
 			return err
 		}
 	}

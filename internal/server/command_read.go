@@ -19,7 +19,7 @@ var errReplyTooLarge = fmt.Errorf("%w: the maximum reply size is %d bytes", resp
 // In the functions below, r.arguments excludes the command name.
 
 func readGet(output []byte, state *kv.State, r *request) []byte {
-	value, found := state.Get(r.arguments[0])
+	value, found := state.GetValue(r.arguments[0])
 	return appendValue(output, r.version, value, found)
 }
 
@@ -27,7 +27,7 @@ func readMGet(output []byte, state *kv.State, r *request) []byte {
 	start := len(output)
 	output = resp.AppendArrayHeader(output, len(r.arguments))
 	for _, key := range r.arguments {
-		value, found := state.Get(key)
+		value, found := state.GetValue(key)
 		if output = appendValue(output, r.version, value, found); len(output)-start > MaxReplySize {
 			return appendError(output[:start], errReplyTooLarge)
 		}
@@ -38,7 +38,7 @@ func readMGet(output []byte, state *kv.State, r *request) []byte {
 func readExists(output []byte, state *kv.State, r *request) []byte {
 	var foundCount int64
 	for _, key := range r.arguments {
-		if _, found := state.Get(key); found {
+		if _, found := state.GetValue(key); found {
 			foundCount++
 		}
 	}
@@ -46,12 +46,12 @@ func readExists(output []byte, state *kv.State, r *request) []byte {
 }
 
 func readLength(output []byte, state *kv.State, r *request) []byte {
-	value, _ := state.Get(r.arguments[0])
+	value, _ := state.GetValue(r.arguments[0])
 	return resp.AppendInteger(output, int64(len(value)))
 }
 
 func readType(output []byte, state *kv.State, r *request) []byte {
-	if _, found := state.Get(r.arguments[0]); found {
+	if _, found := state.GetValue(r.arguments[0]); found {
 		return resp.AppendSimpleString(output, "string")
 	}
 	return resp.AppendSimpleString(output, "none")

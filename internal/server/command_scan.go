@@ -77,7 +77,7 @@ func readScan(output []byte, state *kv.State, r *request) []byte {
 	}
 	cursor := options.cursor
 	for remainingCount := options.count; remainingCount > 0 && cost < maxScanCost; remainingCount -= scanStepSize {
-		if cursor = state.Scan(cursor, min(remainingCount, scanStepSize), visitKey); cursor == 0 {
+		if cursor = state.ScanKeys(cursor, min(remainingCount, scanStepSize), visitKey); cursor == 0 {
 			break
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestConnectionCommands(t *testing.T) {
-	startCommittingHarness(t).connect().runScript(fmt.Sprintf(`
+	startCommittingHarness(t).connectClient().runScript(fmt.Sprintf(`
 		ping => +PONG
 		PING x => x
 		PING x y => -ERR wrong number of arguments for 'ping' command
@@ -44,14 +44,14 @@ func TestConnectionCommands(t *testing.T) {
 }
 
 func TestUserTextCannotForgeAReply(t *testing.T) {
-	client := startHarness(t).connect()
-	client.send("x\r\n+OK", "DEBIT b \r\n:1 id", strings.Repeat("y", 1000), "PING")
+	client := startHarness(t).connectClient()
+	client.sendCommands("x\r\n+OK", "DEBIT b \r\n:1 id", strings.Repeat("y", 1000), "PING")
 	client.expectReplies(`-ERR unknown command "x\r\n+OK"`, `-ERR amount "\r\n:1" is not...`, `-ERR unknown command "`+strings.Repeat("y", 64)+`"...`, "+PONG")
 }
 
 func TestNullUsesTheVersionAtItsRequest(t *testing.T) {
-	client := startCommittingHarness(t).connect()
-	client.send("SET b 1 XX", "GET b", "HELLO 3", "SET b 1 XX", "GET b", "QUIT")
+	client := startCommittingHarness(t).connectClient()
+	client.sendCommands("SET b 1 XX", "GET b", "HELLO 3", "SET b 1 XX", "GET b", "QUIT")
 	var actual strings.Builder
 	_, err := client.socket.WriteTo(&actual)
 	checkError(t, err)
@@ -62,7 +62,7 @@ func TestNullUsesTheVersionAtItsRequest(t *testing.T) {
 
 func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 	h := startCommittingHarness(t)
-	h.connect().runScript(`
+	h.connectClient().runScript(`
 		MULTI => -ERR MULTI is not supported...
 		GET b => -ERR MULTI is not supported...
 		SET b 1 => -ERR MULTI is not supported...
@@ -80,25 +80,25 @@ func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 		DISCARD => +OK
 		GET b => nil`)
 	for _, method := range []string{"POST", "GET", "SET"} {
-		client := h.connect()
+		client := h.connectClient()
 		client.sendBytes([]byte(method + " {b} HTTP/1.1\r\nContent-Length: 9\r\n\r\nSET b 1\r\n"))
 		client.expectReplies("-ERR Protocol error: received an HTTP request...", "EOF")
 	}
-	h.connect().runScript("DBSIZE => :0")
+	h.connectClient().runScript("DBSIZE => :0")
 }
 
 func TestSlotMapFollowsHintsAndRoute(t *testing.T) {
 	h := startHarness(t)
-	client := h.connect()
-	h.call(func() { h.server.options.Hints.Publish(1, 4, 1) })
+	client := h.connectClient()
+	h.callOnLoop(func() { h.server.options.Hints.PublishLeader(1, 4, 1) })
 	client.runScript(`
 		CLUSTER KEYSLOT a => :15495
 		CLUSTER MYID => ` + h.server.self.name + `
 		GET a => -MOVED 15495 127.0.0.1:7003
 		CLUSTER SLOTS => *[*[:0 :8191 *[127.0.0.1 :7000 ...]] *[:8192 :16383 *[127.0.0.1 :7003 ...
 		CLUSTER NODES => ` + h.server.self.name + ` 127.0.0.1:7000@7006 myself,master - 0 0 1 connected 0-8191...`)
-	h.call(func() {
-		h.server.options.Hints.Publish(1, 6, 2)
+	h.callOnLoop(func() {
+		h.server.options.Hints.PublishLeader(1, 6, 2)
 		h.changeRoute(replica.Route{Leader: 2, Term: 2})
 	})
 	client.runScript(`
@@ -129,7 +129,7 @@ func TestMatchGlob(t *testing.T) {
 // newGetPipelines stores keyCount keys, and returns a connection and pipelines of depth GET requests for them.
 func newGetPipelines(h *harness, keyCount, depth int) (c *connection, pipelines [][]byte) {
 	client, c := h.connectWithHandler()
-	h.call(func() { h.replica.commitsAtOnce = true })
+	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
 	for first := 0; first < keyCount; first += depth {
 		var pipeline []byte
 		arguments := []string{"MSET"}
@@ -150,7 +150,7 @@ func TestGetDoesNotAllocate(t *testing.T) {
 	input := slices.Concat(pipelines[0], encodeCommands("GET c"))
 	var actual float64
 	var readCount uint64
-	h.call(func() {
+	h.callOnLoop(func() {
 		actual = testing.AllocsPerRun(99, func() {
 			c.HandleInput(input)
 			c.socket.Output = c.socket.Output[:0]
@@ -172,7 +172,7 @@ func BenchmarkGet(b *testing.B) {
 				c, pipelines := newGetPipelines(h, 10_000, depth)
 				b.ReportAllocs()
 				b.ResetTimer()
-				h.call(func() {
+				h.callOnLoop(func() {
 					for index := range b.N/depth + 1 {
 						if usesQueue {
 							r := c.newRequest(nil, 0)

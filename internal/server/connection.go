@@ -91,13 +91,13 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 	if !c.isPaused {
 		c.arrivalTime = time.Time{}
 	}
-	c.advance()
+	c.advanceQueue()
 	return consumed
 }
 
 // parseRequest parses and dispatches one request. It returns 0 if input holds no complete request.
 func (c *connection) parseRequest(input []byte) (consumed int) {
-	arguments, consumed, err := c.parser.Parse(input, c.server.arguments)
+	arguments, consumed, err := c.parser.ParseRequest(input, c.server.arguments)
 	if err != nil {
 		c.addError(err)
 		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
@@ -160,12 +160,12 @@ func (c *connection) popRequest() {
 	if c.nextWrite == c.queue.head {
 		c.skipNextWrite()
 	}
-	c.queue.pop()
+	c.queue.popRequest()
 }
 
-// advance does all work that is possible now. It may call into the replica, so the replica's callbacks
+// advanceQueue does all work that is possible now. It may call into the replica, so the replica's callbacks
 // use schedule instead.
-func (c *connection) advance() {
+func (c *connection) advanceQueue() {
 	if !c.isClosed {
 		c.runQueue()
 		switch {
@@ -215,7 +215,7 @@ func (c *connection) popAnswered() {
 // finishCallback ends a callback of the replica.
 func (c *connection) finishCallback() {
 	if c.queue.head != nil || c.isPaused || c.isEnding {
-		c.schedule()
+		c.scheduleAdvance()
 	}
 	c.commitOutput()
 }
@@ -231,15 +231,15 @@ func (c *connection) commitOutput() {
 	}
 }
 
-func (c *connection) schedule() {
+func (c *connection) scheduleAdvance() {
 	if !c.isScheduled {
 		c.isScheduled = true
 		c.server.scheduled = append(c.server.scheduled, c)
 	}
 }
 
-// poll makes the connection advance after a route change, or within pollInterval.
-func (c *connection) poll() {
+// schedulePoll makes the connection advance after a route change, or within pollInterval.
+func (c *connection) schedulePoll() {
 	if !c.isPolled {
 		c.isPolled = true
 		c.server.polled = append(c.server.polled, c)
@@ -258,12 +258,12 @@ func (c *connection) closeAfterReplies() {
 }
 
 // HandleDrain implements eventloop.DrainHandler.
-func (c *connection) HandleDrain() { c.schedule() }
+func (c *connection) HandleDrain() { c.scheduleAdvance() }
 
 // HandleEndOfInput implements eventloop.EndOfInputHandler.
 func (c *connection) HandleEndOfInput() {
 	c.isEnding = true
-	c.advance()
+	c.advanceQueue()
 }
 
 // HandleClose implements eventloop.Handler.

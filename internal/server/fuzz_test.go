@@ -25,7 +25,7 @@ func FuzzCommands(f *testing.F) {
 			addMinimalRequest(command.name+" "+subcommand.name, max(subcommand.arity, -subcommand.arity)-1)
 		}
 	}
-	client := startCommittingHarness(f).connect()
+	client := startCommittingHarness(f).connectClient()
 	f.Fuzz(func(t *testing.T, text string) {
 		if strings.Contains(strings.ToLower(text), "quit") {
 			t.Skip("QUIT closes the shared connection")

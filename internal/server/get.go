@@ -49,11 +49,11 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 	for requestCount := getBatchSize; requestCount == getBatchSize; {
 		requestCount = batch.parseRequests(&c.parser, input[consumed:])
 		if requestCount >= minPrefetchCount {
-			state.Prefetch(batch.keys[:requestCount])
+			state.PrefetchKeys(batch.keys[:requestCount])
 		}
 		for index, key := range batch.keys[:requestCount] {
 			// The state holds only valid keys of this shard, so only a miss needs the slot.
-			value, found := state.Get(key)
+			value, found := state.GetValue(key)
 			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) {
 				return output, consumed, readCount
 			}

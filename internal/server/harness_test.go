@@ -64,7 +64,7 @@ func (f *fakeReplica) WaitForRead(waiter replica.ReadWaiter) error {
 	return nil
 }
 
-func (f *fakeReplica) Propose(command []byte, waiter replica.WriteWaiter) (err error) {
+func (f *fakeReplica) ProposeCommand(command []byte, waiter replica.WriteWaiter) (err error) {
 	if f.route.Leader != selfID {
 		return replica.ErrNotLeader
 	}
@@ -82,7 +82,7 @@ func (f *fakeReplica) completeWrites(count int, outcome error) {
 	for _, completed := range f.proposals[:count] {
 		var result kv.Result
 		if outcome == nil {
-			if err := f.state.Apply(completed.command, &result); err != nil {
+			if err := f.state.ApplyCommand(completed.command, &result); err != nil {
 				panic(err)
 			}
 		}
@@ -128,7 +128,7 @@ func startHarness(t testing.TB, configure ...func(*Options)) *harness {
 	checkError(t, err)
 	h.address = listener.GetAddress()
 	result := make(chan error)
-	go func() { result <- h.loop.Run(h.process) }()
+	go func() { result <- h.loop.Run(h.processEvents) }()
 	t.Cleanup(func() {
 		h.loop.Stop()
 		checkError(t, <-result)
@@ -140,7 +140,7 @@ func startHarness(t testing.TB, configure ...func(*Options)) *harness {
 // startCommittingHarness returns a harness whose replica commits by itself.
 func startCommittingHarness(t testing.TB, configure ...func(*Options)) *harness {
 	h := startHarness(t, configure...)
-	h.call(func() { h.replica.commitsAtOnce = true })
+	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
 	return h
 }
 
@@ -148,7 +148,7 @@ func withRequestTimeout(timeout time.Duration) func(*Options) {
 	return func(options *Options) { options.Cluster.RequestTimeout = timeout }
 }
 
-func (h *harness) process() time.Duration {
+func (h *harness) processEvents() time.Duration {
 	if h.replica.commitsAtOnce {
 		h.replica.completeWrites(len(h.replica.proposals), nil)
 		h.replica.completeReads(len(h.replica.readWaiters), nil)
@@ -161,7 +161,7 @@ func (h *harness) process() time.Duration {
 	return h.server.Process()
 }
 
-func (h *harness) call(task func()) {
+func (h *harness) callOnLoop(task func()) {
 	h.t.Helper()
 	checkError(h.t, h.loop.Call(h.t.Context(), task))
 }
@@ -170,7 +170,7 @@ func (h *harness) call(task func()) {
 func (h *harness) waitUntil(description string, condition func() bool) {
 	h.t.Helper()
 	for deadline, isTrue := time.Now().Add(testTimeout), false; ; time.Sleep(time.Millisecond) {
-		if h.call(func() { isTrue = condition() }); isTrue {
+		if h.callOnLoop(func() { isTrue = condition() }); isTrue {
 			return
 		}
 		if time.Now().After(deadline) {
@@ -213,7 +213,7 @@ type testClient struct {
 	input  []byte
 }
 
-func (h *harness) connect() *testClient {
+func (h *harness) connectClient() *testClient {
 	h.t.Helper()
 	socket, err := net.Dial("tcp", h.address)
 	checkError(h.t, err)
@@ -225,10 +225,10 @@ func (h *harness) connect() *testClient {
 
 // connectWithHandler also returns the server's end of the connection, which it finds through one write.
 func (h *harness) connectWithHandler() (client *testClient, handler *connection) {
-	client = h.connect()
-	client.send("DEL b")
+	client = h.connectClient()
+	client.sendCommands("DEL b")
 	h.waitForProposals(1)
-	h.call(func() {
+	h.callOnLoop(func() {
 		handler = h.replica.proposals[0].waiter.(*request).connection
 		h.replica.completeWrites(1, nil)
 	})
@@ -248,7 +248,7 @@ func encodeCommands(commands ...string) (encoding []byte) {
 	return encoding
 }
 
-func (c *testClient) send(commands ...string) {
+func (c *testClient) sendCommands(commands ...string) {
 	c.t.Helper()
 	c.sendBytes(encodeCommands(commands...))
 }
@@ -333,7 +333,7 @@ func (c *testClient) runScript(script string) {
 		text, expected, _ := strings.Cut(strings.TrimSpace(line), " => ")
 		commands, expectedReplies = append(commands, text), append(expectedReplies, expected)
 	}
-	c.send(commands...)
+	c.sendCommands(commands...)
 	for index, expected := range expectedReplies {
 		if actual := c.readReply(); !matchReply(expected, actual) {
 			c.t.Errorf("%.200s: expected %q, actual %.1000q", commands[index], expected, actual)

@@ -36,7 +36,7 @@ func (c *connection) expireHeldWrite() bool {
 		return false
 	}
 	if c.getHeldTime(r, time.Now()) < c.server.options.Cluster.RequestTimeout {
-		c.poll()
+		c.schedulePoll()
 		return false
 	}
 	r.isAbandoned = true

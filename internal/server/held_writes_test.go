@@ -12,10 +12,10 @@ import (
 func holdWrites(t *testing.T, heldTime time.Duration, commands ...string) (*harness, *testClient, *connection) {
 	h := startHarness(t)
 	client, handler := h.connectWithHandler()
-	h.call(func() { h.changeRoute(replica.Route{Term: 2}) })
-	client.send(commands...)
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 2}) })
+	client.sendCommands(commands...)
 	h.waitUntil("held writes", func() bool { return handler.queue.count == len(commands) })
-	h.call(func() {
+	h.callOnLoop(func() {
 		ageRequests(handler, heldTime)
 		h.changeRoute(replica.Route{Leader: selfID, Term: 2})
 	})
@@ -31,13 +31,13 @@ func ageRequests(c *connection, age time.Duration) {
 func TestHeldWriteTimesOutFromItsArrival(t *testing.T) {
 	h, client, handler := holdWrites(t, 40*time.Minute, "SET b 1", "INCR b")
 	h.waitForProposals(2)
-	h.call(func() { ageRequests(handler, 20*time.Minute) })
+	h.callOnLoop(func() { ageRequests(handler, 20*time.Minute) })
 	client.expectReplies("-UNCERTAIN ...", "-UNCERTAIN ...")
 
 	// The late outcomes must not be taken for those of later writes.
-	client.send("INCR b")
+	client.sendCommands("INCR b")
 	h.waitForProposals(3)
-	h.call(func() { h.replica.completeWrites(3, nil) })
+	h.callOnLoop(func() { h.replica.completeWrites(3, nil) })
 	client.expectReplies(":3")
 	h.waitUntil("no proposed write", func() bool { return handler.proposedCount == 0 })
 }

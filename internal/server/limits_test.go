@@ -12,7 +12,7 @@ import (
 var largestValue = strings.Repeat("v", kv.MaxValueSize)
 
 func TestRequestLimitsLeaveTheConnectionUsable(t *testing.T) {
-	client := startCommittingHarness(t).connect()
+	client := startCommittingHarness(t).connectClient()
 	largestKey := "{b}" + strings.Repeat("k", kv.MaxKeySize-3)
 	for _, testCase := range [][2]string{
 		{"SET " + largestKey + " " + largestValue, "+OK"},
@@ -26,29 +26,29 @@ func TestRequestLimitsLeaveTheConnectionUsable(t *testing.T) {
 		{"SCAN 0 MATCH " + largestKey, "-ERR ...maximum pattern size is 256"},
 		{"DBSIZE", ":1"},
 	} {
-		client.send(testCase[0])
+		client.sendCommands(testCase[0])
 		client.expectReplies(testCase[1])
 	}
 }
 
 func TestConnectionLimit(t *testing.T) {
 	h := startHarness(t, func(options *Options) { options.MaxConnections = 1 })
-	first := h.connect()
+	first := h.connectClient()
 	first.runScript("PING => +PONG")
-	h.connect().expectReplies("-ERR max number of clients reached: the connection limit is 1", "EOF")
+	h.connectClient().expectReplies("-ERR max number of clients reached: the connection limit is 1", "EOF")
 	checkError(t, first.socket.Close())
 	h.waitUntil("no connection", func() bool { return h.server.counters.ConnectedClients == 0 })
-	h.connect().runScript("PING => +PONG")
+	h.connectClient().runScript("PING => +PONG")
 }
 
 func TestLongPipelineWaitsAtTheQueueLimit(t *testing.T) {
 	const writeCount = 3 * MaxQueuedRequests
 	h := startHarness(t)
-	client := h.connect()
+	client := h.connectClient()
 	client.sendInBackground(append(slices.Repeat([]string{"SET b 1"}, writeCount), "GET b")...)
 	for range writeCount / MaxQueuedRequests {
 		h.waitForProposals(MaxQueuedRequests)
-		h.call(func() { h.replica.completeWrites(len(h.replica.proposals), nil) })
+		h.callOnLoop(func() { h.replica.completeWrites(len(h.replica.proposals), nil) })
 		client.expectReplies(slices.Repeat([]string{"+OK"}, MaxQueuedRequests)...)
 	}
 	client.expectReplies("1")
@@ -58,10 +58,10 @@ func TestSlowReaderReceivesEveryReply(t *testing.T) {
 	const readCount = 3 * MaxUnreadReplySize / kv.MaxValueSize
 	for _, hasLease := range []bool{true, false} {
 		h := startCommittingHarness(t)
-		h.call(func() { h.replica.hasLease = hasLease })
-		client := h.connect()
+		h.callOnLoop(func() { h.replica.hasLease = hasLease })
+		client := h.connectClient()
 		client.runScript("SET b " + largestValue + " => +OK")
-		client.send(slices.Repeat([]string{"GET b"}, readCount)...)
+		client.sendCommands(slices.Repeat([]string{"GET b"}, readCount)...)
 		client.expectReplies(slices.Repeat([]string{largestValue}, readCount)...)
 		h.waitUntil("no buffer memory", func() bool { return h.server.counters.BufferBytes == 0 && len(h.server.polled) == 0 })
 	}
@@ -70,9 +70,9 @@ func TestSlowReaderReceivesEveryReply(t *testing.T) {
 func TestClientThatNeverReadsIsClosed(t *testing.T) {
 	t.Parallel()
 	h := startCommittingHarness(t)
-	client := h.connect()
+	client := h.connectClient()
 	client.runScript("SET b " + largestValue + " => +OK")
-	client.send(append(slices.Repeat([]string{"GET b"}, 1000), "DEL b")...)
+	client.sendCommands(append(slices.Repeat([]string{"GET b"}, 1000), "DEL b")...)
 	var maxBufferBytes int
 	h.waitUntil("an eviction", func() bool {
 		maxBufferBytes = max(maxBufferBytes, h.server.counters.BufferBytes)
@@ -88,12 +88,12 @@ func TestClientThatNeverReadsIsClosed(t *testing.T) {
 	if expected := "-ERR limit exceeded: unread replies exceed 16777216 bytes..."; !matchReply(expected, actual) {
 		t.Fatalf("expected %q, actual %.200q", expected, actual)
 	}
-	h.connect().runScript("EXISTS b => :1")
+	h.connectClient().runScript("EXISTS b => :1")
 }
 
 func TestBufferMemoryLimitClosesTheLargestConnection(t *testing.T) {
 	h := startCommittingHarness(t, func(options *Options) { options.MaxBufferMemory = 1 << 20 })
-	large, small := h.connect(), h.connect()
+	large, small := h.connectClient(), h.connectClient()
 	encoding := encodeCommands("SET b " + largestValue[:900<<10])
 	large.sendBytes(encoding[:800<<10])
 	h.waitUntil("a buffered request", func() bool { return h.server.counters.BufferBytes == 800<<10-untrackedBufferSize })

@@ -57,7 +57,7 @@ func (c *connection) trackMemory() {
 	}
 	c.server.counters.BufferBytes += size - c.trackedSize
 	if c.trackedSize = size; size > 0 {
-		c.poll()
+		c.schedulePoll()
 	}
 }
 
@@ -75,13 +75,13 @@ func (s *Server) evictConnections() {
 			return
 		}
 		if c.trackedSize > 0 {
-			c.evict(fmt.Sprintf("client buffer memory exceeds %d bytes on this node", limit))
+			c.evictConnection(fmt.Sprintf("client buffer memory exceeds %d bytes on this node", limit))
 		}
 	}
 }
 
-// evict frees the connection's memory. It sends an error only if no other reply is due before it.
-func (c *connection) evict(cause string) {
+// evictConnection frees the connection's memory. It sends an error only if no other reply is due before it.
+func (c *connection) evictConnection(cause string) {
 	if !c.isClosed && c.queue.head == nil && c.socket.CountUnsent() < untrackedBufferSize/2 {
 		c.closeWithLimitError(cause)
 	} else {

@@ -14,8 +14,8 @@ import (
 
 func TestGetBatchNeedsOneLeaseCheck(t *testing.T) {
 	h := startHarness(t)
-	client := h.connect()
-	client.send(slices.Repeat([]string{"GET b", "get c"}, 20)...)
+	client := h.connectClient()
+	client.sendCommands(slices.Repeat([]string{"GET b", "get c"}, 20)...)
 	client.expectReplies(slices.Repeat([]string{"nil"}, 40)...)
 	h.waitUntil("one lease check for 40 misses", func() bool {
 		return h.replica.leaseCheckCount == 1 && h.server.counters.LeaseReads == 40
@@ -24,13 +24,13 @@ func TestGetBatchNeedsOneLeaseCheck(t *testing.T) {
 
 func TestFailedLeaseCheckDiscardsTheValues(t *testing.T) {
 	h := startCommittingHarness(t)
-	client := h.connect()
+	client := h.connectClient()
 	client.runScript("SET b stale => +OK")
-	h.call(func() { h.replica.hasLease, h.replica.commitsAtOnce = false, false })
-	client.send("PING", "GET b", "GET c", "MGET b", "PING")
+	h.callOnLoop(func() { h.replica.hasLease, h.replica.commitsAtOnce = false, false })
+	client.sendCommands("PING", "GET b", "GET c", "MGET b", "PING")
 	client.expectReplies("+PONG")
 	h.waitForReadWaiters(1)
-	h.call(func() {
+	h.callOnLoop(func() {
 		h.changeRoute(replica.Route{Leader: 2, Term: 2})
 		h.replica.completeReads(1, replica.ErrNotLeader)
 	})
@@ -40,11 +40,11 @@ func TestFailedLeaseCheckDiscardsTheValues(t *testing.T) {
 func TestMixedPipelineNeedsOneCommit(t *testing.T) {
 	for _, hasLease := range []bool{true, false} {
 		h := startHarness(t)
-		h.call(func() { h.replica.hasLease = hasLease })
-		client := h.connect()
-		client.send("SET b 1", "GET b", "PING", "GET a", "INCR b", "MGET b b", "INCR b")
+		h.callOnLoop(func() { h.replica.hasLease = hasLease })
+		client := h.connectClient()
+		client.sendCommands("SET b 1", "GET b", "PING", "GET a", "INCR b", "MGET b b", "INCR b")
 		h.waitForProposals(3)
-		h.call(func() { h.replica.completeWrites(3, nil) })
+		h.callOnLoop(func() { h.replica.completeWrites(3, nil) })
 		client.expectReplies("+OK", "1", "+PONG", "-MOVED ...", ":2", "*[2 2]", ":3")
 	}
 }
@@ -56,44 +56,44 @@ func TestTentativeReadDependsOnTheNextWrite(t *testing.T) {
 		replica.ErrUncertain: {"-TRYAGAIN ...", "-UNCERTAIN ..."},
 	} {
 		h := startHarness(t)
-		client := h.connect()
-		client.send("SET b 1", "GET b", "SET b 2")
+		client := h.connectClient()
+		client.sendCommands("SET b 1", "GET b", "SET b 2")
 		h.waitForProposals(2)
-		h.call(func() {
+		h.callOnLoop(func() {
 			h.changeRoute(replica.Route{Leader: 2, Term: 2})
 			h.replica.completeWrites(1, nil)
 		})
 		client.expectReplies("+OK")
-		h.call(func() { h.replica.completeWrites(1, outcome) })
+		h.callOnLoop(func() { h.replica.completeWrites(1, outcome) })
 		client.expectReplies(expected...)
 	}
 }
 
 func TestConfirmationCoversOnlyEarlierReads(t *testing.T) {
 	h := startHarness(t)
-	h.call(func() { h.replica.hasLease = false })
-	client := h.connect()
-	client.send("GET b")
+	h.callOnLoop(func() { h.replica.hasLease = false })
+	client := h.connectClient()
+	client.sendCommands("GET b")
 	h.waitForReadWaiters(1)
-	client.send("GET c", "SET c 1")
+	client.sendCommands("GET c", "SET c 1")
 	h.waitForReadWaiters(2)
-	h.call(func() { h.replica.completeReads(1, nil) })
+	h.callOnLoop(func() { h.replica.completeReads(1, nil) })
 	client.expectReplies("nil")
 	h.waitUntil("one answered read, and no write before the second", func() bool {
 		return h.server.counters.QuorumReads == 1 && len(h.replica.proposals) == 0
 	})
-	h.call(func() { h.replica.commitsAtOnce = true })
+	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
 	client.expectReplies("nil", "+OK")
 }
 
 func TestWriteDoesNotOvertakeAWaitingRead(t *testing.T) {
 	h := startCommittingHarness(t)
-	client := h.connect()
+	client := h.connectClient()
 	client.runScript("SET b 1 => +OK")
-	h.call(func() { h.replica.hasLease, h.replica.commitsAtOnce = false, false })
-	client.send("GET b", "SET b 2")
+	h.callOnLoop(func() { h.replica.hasLease, h.replica.commitsAtOnce = false, false })
+	client.sendCommands("GET b", "SET b 2")
 	h.waitForReadWaiters(1)
-	h.call(func() { h.replica.commitsAtOnce = true })
+	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
 	client.expectReplies("1", "+OK")
 }
 
@@ -112,7 +112,7 @@ func TestRefusalContinuesOnlyWhileAPipelineIsArriving(t *testing.T) {
 		h := startHarness(t)
 		_, c := h.connectWithHandler()
 		var actual bool
-		h.call(func() {
+		h.callOnLoop(func() {
 			c.arrivalTime = time.Now()
 			endTime := c.arrivalTime.Add(time.Nanosecond)
 			c.refusal = writeRefusal{endTime: endTime, latestEndTime: endTime.Add(testCase.remainingRefusalTime)}
@@ -127,8 +127,8 @@ func TestRefusalContinuesOnlyWhileAPipelineIsArriving(t *testing.T) {
 
 func TestRefusedWriteIsNotOvertaken(t *testing.T) {
 	h := startCommittingHarness(t)
-	h.call(func() { h.replica.proposeErrors = []error{nil, replica.ErrOverloaded, replica.ErrOverloaded} })
-	client := h.connect()
+	h.callOnLoop(func() { h.replica.proposeErrors = []error{nil, replica.ErrOverloaded, replica.ErrOverloaded} })
+	client := h.connectClient()
 	client.runScript(`
 		SET b 1 => +OK
 		SET b 2 => -TRYAGAIN overloaded...
@@ -140,14 +140,14 @@ func TestRefusedWriteIsNotOvertaken(t *testing.T) {
 
 func TestWritesOfTwoTermsAreNotPipelined(t *testing.T) {
 	h := startHarness(t)
-	client := h.connect()
-	client.send("SET b 1")
+	client := h.connectClient()
+	client.sendCommands("SET b 1")
 	h.waitForProposals(1)
-	h.call(func() { h.changeRoute(replica.Route{Leader: selfID, Term: 3}) })
-	client.send("INCR b", "GET a")
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: selfID, Term: 3}) })
+	client.sendCommands("INCR b", "GET a")
 	h.waitUntil("the second write to be parsed", func() bool { return h.server.counters.Redirects == 1 })
 	h.waitForProposals(1)
-	h.call(func() {
+	h.callOnLoop(func() {
 		h.replica.completeWrites(1, replica.ErrNotLeader)
 		h.replica.commitsAtOnce = true
 	})
@@ -160,22 +160,22 @@ func TestHeldRequestsFollowTheNewLeader(t *testing.T) {
 		3:      slices.Repeat([]string{"-MOVED 3300 127.0.0.1:7002"}, 3),
 	} {
 		h := startCommittingHarness(t)
-		h.call(func() { h.changeRoute(replica.Route{Term: 1}) })
-		client := h.connect()
-		client.send("GET b", "SET b 1", "GET b")
+		h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 1}) })
+		client := h.connectClient()
+		client.sendCommands("GET b", "SET b 1", "GET b")
 		h.waitForHeldConnection()
-		h.call(func() { h.changeRoute(replica.Route{Leader: leader, Term: 2}) })
+		h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: leader, Term: 2}) })
 		client.expectReplies(expected...)
 	}
 }
 
 func TestLeaseReadsContinueDuringAHandover(t *testing.T) {
 	h := startHarness(t)
-	h.call(func() {
+	h.callOnLoop(func() {
 		h.replica.isHandingOver = true
 		h.changeRoute(replica.Route{Term: 1})
 	})
-	h.connect().runScript(`
+	h.connectClient().runScript(`
 		GET b => nil
 		EXISTS b => :0`)
 }
@@ -183,10 +183,10 @@ func TestLeaseReadsContinueDuringAHandover(t *testing.T) {
 func TestHeldRequestsTimeOut(t *testing.T) {
 	const timeout = 50 * time.Millisecond
 	h := startHarness(t, withRequestTimeout(timeout))
-	h.call(func() { h.replica.hasLease = false })
-	client, start := h.connect(), time.Now()
+	h.callOnLoop(func() { h.replica.hasLease = false })
+	client, start := h.connectClient(), time.Now()
 	client.runScript("GET b => -TRYAGAIN ...request_timeout 50ms")
-	h.call(func() { h.changeRoute(replica.Route{Term: 1}) })
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 1}) })
 	client.runScript(`
 		SET b 1 => -CLUSTERDOWN shard 0 had no leader within request_timeout 50ms
 		GET b => -CLUSTERDOWN ...
@@ -198,17 +198,17 @@ func TestHeldRequestsTimeOut(t *testing.T) {
 
 func TestCutOffNodeRedirectsAndRefusesTheMap(t *testing.T) {
 	h := startHarness(t)
-	h.call(func() { h.changeRoute(replica.Route{Term: 1, IsCutOff: true}) })
-	client, start := h.connect(), time.Now()
-	client.send("GET b")
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 1, IsCutOff: true}) })
+	client, start := h.connectClient(), time.Now()
+	client.sendCommands("GET b")
 	first := client.readReply()
-	client.send("SET b 1")
+	client.sendCommands("SET b 1")
 	actual := []string{first, client.readReply()}
 	slices.Sort(actual)
 	if expected := []string{"-MOVED 3300 127.0.0.1:7001", "-MOVED 3300 127.0.0.1:7002"}; !slices.Equal(actual, expected) || time.Since(start) < 2*guessDelay {
 		t.Fatalf("expected %q after %v, actual %q after %v", expected, 2*guessDelay, actual, time.Since(start))
 	}
-	h.call(func() { h.server.options.Hints.Publish(0, 3, 2) })
+	h.callOnLoop(func() { h.server.options.Hints.PublishLeader(0, 3, 2) })
 	client.runScript(`
 		GET b => -MOVED 3300 127.0.0.1:7002
 		GET b => -MOVED 3300 127.0.0.1:7002
@@ -228,25 +228,25 @@ func TestRepliesPrecedeTheEndOfTheConnection(t *testing.T) {
 		{"*x\r\nSET b 2\r\n", []string{"+OK", "-ERR Protocol error: ...", "EOF"}},
 	} {
 		h := startHarness(t)
-		client := h.connect()
+		client := h.connectClient()
 		client.sendBytes([]byte("SET b 1\r\n" + testCase.ending))
 		checkError(t, client.socket.CloseWrite())
 		h.waitForProposals(1)
-		h.call(func() { h.replica.completeWrites(1, nil) })
+		h.callOnLoop(func() { h.replica.completeWrites(1, nil) })
 		client.expectReplies(testCase.expected...)
 	}
 }
 
 func TestCompletionAfterDisconnectIsIgnored(t *testing.T) {
 	h := startHarness(t)
-	client := h.connect()
-	client.send("SET b 1", "GET b", "SET b 2")
+	client := h.connectClient()
+	client.sendCommands("SET b 1", "GET b", "SET b 2")
 	h.waitForProposals(2)
 	checkError(t, client.socket.SetLinger(0))
 	checkError(t, client.socket.Close())
 	h.waitUntil("no connection", func() bool { return h.server.counters.ConnectedClients == 0 })
-	h.call(func() { h.replica.completeWrites(2, nil) })
-	h.connect().runScript("GET b => 2")
+	h.callOnLoop(func() { h.replica.completeWrites(2, nil) })
+	h.connectClient().runScript("GET b => 2")
 }
 
 // injectRandomEvent changes the replica in one of the ways that its contract allows.
@@ -279,8 +279,8 @@ func TestRandomPipelinesExecuteInOrder(t *testing.T) {
 		for index := range commands {
 			commands[index] = []string{"GET b", fmt.Sprintf("SET b %d GET", index), fmt.Sprint("ECHO ", index)}[random.IntN(3)]
 		}
-		h.call(func() { h.onIteration = func() { h.injectRandomEvent(random) } })
-		client := h.connect()
+		h.callOnLoop(func() { h.onIteration = func() { h.injectRandomEvent(random) } })
+		client := h.connectClient()
 		client.sendInBackground(commands...)
 		value, checkedCount := "nil", 0
 		for index, text := range commands {

@@ -63,7 +63,7 @@ func (r *request) copyArguments(arguments [][]byte) {
 	}
 }
 
-func (r *request) release() {
+func (r *request) releaseRequest() {
 	if r.isAbandoned {
 		*r = request{isAbandoned: true}
 	} else if cap(r.data)+cap(r.reply)+cap(r.arguments)*sliceHeaderSize <= maxPooledBufferSize {
@@ -92,7 +92,7 @@ func (q *requestQueue) push(r *request) {
 	q.size += r.getSize()
 }
 
-func (q *requestQueue) pop() {
+func (q *requestQueue) popRequest() {
 	r := q.head
 	if q.head = r.next; q.head == nil {
 		q.tail = nil
@@ -101,7 +101,7 @@ func (q *requestQueue) pop() {
 	}
 	q.count--
 	q.size -= r.getSize()
-	r.release()
+	r.releaseRequest()
 }
 
 // setReply replaces the state and the reply of r, which is in the queue.

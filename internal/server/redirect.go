@@ -20,7 +20,7 @@ func (s *Server) findOtherLeader(route replica.Route) *endpoint {
 		return s.chooseFromHint(s.self.shard)
 	}
 	leaderID := route.Leader
-	if hint := s.options.Hints.GetTable().Get(s.self.shard); hint.Term > route.Term && leaderID != s.self.id {
+	if hint := s.options.Hints.GetTable().GetHint(s.self.shard); hint.Term > route.Term && leaderID != s.self.id {
 		leaderID = hint.Leader
 	}
 	if leaderID == s.self.id {
@@ -39,7 +39,7 @@ func (s *Server) chooseMaster(shard int) *endpoint {
 }
 
 func (s *Server) chooseFromHint(shard int) *endpoint {
-	hint := s.options.Hints.GetTable().Get(shard)
+	hint := s.options.Hints.GetTable().GetHint(shard)
 	return cmp.Or(s.directory.findMember(shard, hint.Leader), s.directory.shards[shard][0])
 }
 
@@ -81,7 +81,7 @@ func (c *connection) redirectOrHold() bool {
 		if isQuorumRound := !r.isWrite() && route.Leader == s.self.id && s.options.Cluster.IsQuorumRead; !isQuorumRound {
 			c.lastHoldTime = now
 		}
-		c.poll()
+		c.schedulePoll()
 		return false
 	case route.Leader == s.self.id:
 		c.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d could not confirm its leadership within request_timeout %v", s.self.shard, timeout))
@@ -103,7 +103,7 @@ func (c *connection) chooseGuess(now time.Time) *endpoint {
 func (c *connection) refuseHead(message string) {
 	if c.queue.head.isWrite() {
 		c.server.counters.RefusedWrites++
-		c.refusal.begin(time.Now())
+		c.refusal.beginRefusal(time.Now())
 	} else {
 		c.server.counters.RefusedReads++
 	}

@@ -27,7 +27,7 @@ type Replica interface {
 	GetStatus() replica.Status
 	CheckLease() bool
 	WaitForRead(waiter replica.ReadWaiter) error
-	Propose(command []byte, waiter replica.WriteWaiter) error
+	ProposeCommand(command []byte, waiter replica.WriteWaiter) error
 }
 
 // Options configures a Server.
@@ -79,8 +79,8 @@ type Server struct {
 	counters  Counters
 
 	// users and gate are nil unless the cluster is secured.
-	users *security.Users
-	gate  *gate
+	users     *security.Users
+	admission *admissionState
 
 	// mayHoldLease saves the attempt of a lease read where CheckLease is certain to fail.
 	mayHoldLease bool
@@ -119,7 +119,7 @@ func New(options Options) *Server {
 
 // Accept is the accept function of the client listener.
 func (s *Server) Accept(socket *eventloop.Conn) eventloop.Handler {
-	if s.gate == nil { // A secured server applies the limit at AUTH.
+	if s.admission == nil { // A secured server applies the limit at AUTH.
 		if err := s.checkConnectionLimit(s.counters.ConnectedClients); err != nil {
 			socket.Output = appendError(socket.Output, err)
 			return nil
@@ -128,7 +128,7 @@ func (s *Server) Accept(socket *eventloop.Conn) eventloop.Handler {
 	s.counters.ConnectedClients++
 	s.counters.AcceptedConnections++
 	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
-	if s.gate != nil {
+	if s.admission != nil {
 		socket.AcceptTLS(s.options.Security.Certificates.ClientPort, plaintextRefusal)
 		c.beginAuthentication()
 	}
@@ -143,7 +143,7 @@ func (s *Server) GetCounters() Counters { return s.counters }
 func (s *Server) HandleRouteChange() {
 	route := s.replica.GetRoute()
 	if route.Leader == s.self.id {
-		s.options.Hints.Publish(s.self.shard, route.Leader, route.Term)
+		s.options.Hints.PublishLeader(s.self.shard, route.Leader, route.Term)
 	}
 	// A leader that is handing over reports no leader, but keeps its lease until it releases it.
 	if route.Leader != raft.None {
@@ -163,7 +163,7 @@ func (s *Server) Process() time.Duration {
 		s.nextPollTime = now.Add(pollInterval)
 		for _, c := range s.polled {
 			c.isPolled = false
-			c.schedule()
+			c.scheduleAdvance()
 		}
 		clear(s.polled)
 		s.polled = s.polled[:0]
@@ -171,7 +171,7 @@ func (s *Server) Process() time.Duration {
 	s.hasReplicaInput = false
 	for _, c := range s.scheduled { // advance schedules nothing
 		c.isScheduled = false
-		c.advance()
+		c.advanceQueue()
 	}
 	clear(s.scheduled)
 	s.scheduled = s.scheduled[:0]

@@ -31,7 +31,7 @@ func (c *connection) runHeadWrite() bool {
 		return false // r was dropped from the log, and the writes behind it are about to be
 	}
 	route := s.replica.GetRoute()
-	if c.refusal.covers(r.arrivalTime) {
+	if c.refusal.coversArrival(r.arrivalTime) {
 		if s.findOtherLeader(route) != nil || route.IsCutOff {
 			return c.redirectOrHold()
 		}
@@ -84,7 +84,7 @@ func (c *connection) proposeNextWrite() error {
 	if c.isHeldTooLong(r) {
 		return errHeldTooLong
 	}
-	if err := s.replica.Propose(r.data, r); err != nil {
+	if err := s.replica.ProposeCommand(r.data, r); err != nil {
 		return err
 	}
 	s.hasReplicaInput = true
@@ -164,9 +164,11 @@ type writeRefusal struct {
 	endTime, latestEndTime time.Time
 }
 
-func (w *writeRefusal) covers(arrivalTime time.Time) bool { return arrivalTime.Before(w.endTime) }
+func (w *writeRefusal) coversArrival(arrivalTime time.Time) bool {
+	return arrivalTime.Before(w.endTime)
+}
 
-func (w *writeRefusal) begin(now time.Time) {
+func (w *writeRefusal) beginRefusal(now time.Time) {
 	w.latestEndTime = now.Add(maxRefusalDuration)
 	w.extendTo(now.Add(refusalMargin))
 }
@@ -179,7 +181,7 @@ func (w *writeRefusal) extendTo(endTime time.Time) {
 
 // extendForBacklog continues the refusal while the rest of a long pipeline arrives.
 func (w *writeRefusal) extendForBacklog(arrivalTime time.Time) {
-	if !w.covers(arrivalTime) {
+	if !w.coversArrival(arrivalTime) {
 		return
 	}
 	if endTime := time.Now().Add(refusalMargin); endTime.Before(w.latestEndTime) {

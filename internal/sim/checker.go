@@ -73,7 +73,7 @@ func (c *checker) findCommitted(index raft.Index) *committedEntry {
 func (c *cluster) checkEvent(n *node, event raft.Event) {
 	c.countPath(getEventPath(event.Kind))
 	if c.options.Trace != nil {
-		c.tracef("%v %s", n, event.Describe())
+		c.writeTrace("%v %s", n, event.DescribeEvent())
 	}
 	if c.onEvent != nil {
 		c.onEvent(n, event)

@@ -63,7 +63,7 @@ func (c *cluster) sendWrite(attempt *writeAttempt) {
 		p := attempt.node.process
 		attempt.write.attemptCount++
 		attempt.startVersion = c.getLastVersion()
-		if err := p.replica.Propose(attempt.write.encoded, attempt); err != nil {
+		if err := p.replica.ProposeCommand(attempt.write.encoded, attempt); err != nil {
 			c.finishWrite(attempt, outcome{}, err)
 			return
 		}
@@ -90,7 +90,7 @@ func (a *writeAttempt) CompleteWrite(result *kv.Result, err error) {
 }
 
 func (c *cluster) finishWrite(attempt *writeAttempt, actual outcome, err error) {
-	c.tracef("%v %v: %+v, error %v", attempt.node, attempt.write, actual, err)
+	c.writeTrace("%v %v: %+v, error %v", attempt.node, attempt.write, actual, err)
 	switch {
 	case err == nil:
 		c.countPath(pathWriteAcknowledged)
@@ -168,7 +168,7 @@ func (r *read) CompleteRead(err error) {
 func (r *read) queueReply(values modelState, err error) {
 	c := r.node.cluster
 	c.replies = append(c.replies, func() {
-		c.tracef("%v read: %q, error %v", r.node, values, err)
+		c.writeTrace("%v read: %q, error %v", r.node, values, err)
 		if err == nil {
 			c.observedVersion = max(c.observedVersion, c.checkRead(r.node, r.startVersion, values))
 		}

@@ -14,12 +14,14 @@ type oscillator struct {
 	rate        float64
 }
 
-func (o *oscillator) read(now time.Duration) clock.Instant {
+func (o *oscillator) readTime(now time.Duration) clock.Instant {
 	return o.baseReading.Add(scaleDuration(max(0, now-o.baseTime), o.rate))
 }
 
 // stopUntil replaces any stop in progress.
-func (o *oscillator) stopUntil(now, end time.Duration) { o.baseReading, o.baseTime = o.read(now), end }
+func (o *oscillator) stopUntil(now, end time.Duration) {
+	o.baseReading, o.baseTime = o.readTime(now), end
+}
 
 func (o *oscillator) setRate(now time.Duration, rate float64) {
 	o.stopUntil(now, max(now, o.baseTime))
@@ -38,7 +40,7 @@ type nodeClock struct {
 }
 
 func (c *nodeClock) Now() clock.Reading {
-	return clock.Reading{Raw: c.raw.read(*c.now), Boot: c.boot.read(*c.now)}
+	return clock.Reading{Raw: c.raw.readTime(*c.now), Boot: c.boot.readTime(*c.now)}
 }
 
 // resetOrigin gives the clocks the unrelated readings of a new boot.

@@ -163,7 +163,7 @@ func (c *cluster) findLeader() *node {
 	return leader
 }
 
-func (c *cluster) tracef(format string, arguments ...any) {
+func (c *cluster) writeTrace(format string, arguments ...any) {
 	if c.options.Trace != nil {
 		fmt.Fprintf(c.options.Trace, "%11.6f %s\n", c.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}

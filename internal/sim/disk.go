@@ -86,7 +86,7 @@ func (h storageLogHandler) Handle(_ context.Context, record slog.Record) error {
 	c := h.node.cluster
 	c.countPath(Path("storage/" + strings.ReplaceAll(record.Message, " ", "-")))
 	record.Attrs(func(attribute slog.Attr) bool {
-		c.tracef("%v %s: %v", h.node, record.Message, attribute)
+		c.writeTrace("%v %s: %v", h.node, record.Message, attribute)
 		if attribute.Key == "cause" && !h.node.isDamaged {
 			c.reportViolation(CheckDurability, "%v entered recovery although its disk was not damaged: %v", h.node, attribute.Value)
 		}

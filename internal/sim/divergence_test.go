@@ -20,7 +20,7 @@ func TestLeaderReportsADivergentFollowerUntilItIsRepaired(t *testing.T) {
 			leader := c.findLeader()
 			follower := c.nodes[int(leader.id)%len(c.nodes)]
 			applyOutsideLog := func(command kv.Command) {
-				require.NoError(t, follower.process.replica.GetState().Apply(kv.AppendCommand(nil, &command), new(kv.Result)))
+				require.NoError(t, follower.process.replica.GetState().ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
 				c.runFor(3 * c.settings.Timing.HeartbeatInterval)
 			}
 			applyOutsideLog(newSetCommand("stray", []byte("1")))

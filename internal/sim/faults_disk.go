@@ -147,7 +147,7 @@ func (i *injector) flipBit(target *node, name string, size int) {
 	if i.random.drawBool(0.7) {
 		offset = min(size-1, offset/vfs.BlockSize*vfs.BlockSize+offset%64)
 	}
-	i.tracef("%v has a flipped bit in %s at offset %d", target, name, offset)
+	i.writeTrace("%v has a flipped bit in %s at offset %d", target, name, offset)
 	target.disk.FlipBit(dataDirectory, name, 8*offset+i.random.IntN(8))
 }
 
@@ -160,10 +160,10 @@ func (i *injector) damageFile(target *node, duration time.Duration) bool {
 	case size == 0:
 		return false
 	case choice == 0:
-		i.tracef("%v loses %s", target, name)
+		i.writeTrace("%v loses %s", target, name)
 		target.disk.RemoveFile(dataDirectory, name)
 	case choice == 1:
-		i.tracef("%v loses the end of %s", target, name)
+		i.writeTrace("%v loses the end of %s", target, name)
 		target.disk.TruncateFile(dataDirectory, name, i.random.IntN(size))
 	default:
 		i.flipBit(target, name, size)

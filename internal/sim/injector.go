@@ -109,7 +109,7 @@ func (i *injector) injectFaults() {
 
 func (i *injector) injectFault(chosen fault, target *node) {
 	duration := i.drawDuration()
-	i.tracef("FAULT %s on %v for %v", chosen.name, target, duration)
+	i.writeTrace("FAULT %s on %v for %v", chosen.name, target, duration)
 	if chosen.inject(i, target, duration) {
 		i.countPath(getFaultPath(chosen))
 	}

@@ -10,7 +10,7 @@ import (
 
 // endFaults ends every fault now, except for clock drift and the damage to disks.
 func (c *cluster) endFaults() {
-	c.tracef("FAULTS END")
+	c.writeTrace("FAULTS END")
 	c.healLinks()
 	for _, n := range c.nodes {
 		n.setDiskFull(false)
@@ -38,7 +38,7 @@ func (c *cluster) disturbMinority() {
 	minority = minority[:min(len(minority), c.countTolerated())]
 	for _, n := range minority {
 		choice := c.random.IntN(6)
-		c.tracef("FAULT %s remains on %v", [...]string{"power-loss", "pause", "disk-stall", "isolation", "partial-cut", "partial-cut"}[choice], n)
+		c.writeTrace("FAULT %s remains on %v", [...]string{"power-loss", "pause", "disk-stall", "isolation", "partial-cut", "partial-cut"}[choice], n)
 		switch choice {
 		case 0:
 			n.endProcess(exitPowerLoss, never)
@@ -59,7 +59,7 @@ func (c *cluster) disturbMinority() {
 // It ends with a snapshot transfer to a node outside minority, which the majority may have to wait
 // for: its round trips grow with the data and so have no bound.
 func (c *cluster) lagAllNodes(minority []*node) {
-	c.tracef("FAULT loop-lag remains on all nodes")
+	c.writeTrace("FAULT loop-lag remains on all nodes")
 	for _, n := range c.nodes {
 		n.loopLag, n.laggingUntil = c.scaleTimeout(0.03), never
 	}

@@ -40,7 +40,7 @@ func (i *injector) proposeMembership(server *node) {
 		return
 	}
 	err := server.process.replica.ChangeMembership(next)
-	i.tracef("%v changes the membership to %v: error %v", server, next, err)
+	i.writeTrace("%v changes the membership to %v: error %v", server, next, err)
 	if err != nil {
 		return
 	}

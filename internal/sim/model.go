@@ -15,7 +15,7 @@ type modelState [len(modelKeys)]string
 
 func readModelKeys(state *kv.State) (values modelState) {
 	for index, key := range modelKeys {
-		value, _ := state.Get([]byte(key))
+		value, _ := state.GetValue([]byte(key))
 		values[index] = string(value)
 	}
 	return values

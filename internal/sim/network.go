@@ -54,7 +54,7 @@ func (n *node) Send(message *raft.Message) {
 		c.now < route.unreliableUntil && c.random.drawBool(route.lossProbability)
 	if isLost {
 		if c.options.Trace != nil {
-			c.tracef("lost %v", message)
+			c.writeTrace("lost %v", message)
 		}
 		return
 	}

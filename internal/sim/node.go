@@ -140,7 +140,7 @@ func (n *node) setClockRate(rate float64) {
 
 func (n *node) startProcess() {
 	c := n.cluster
-	c.tracef("%v starts", n)
+	c.writeTrace("%v starts", n)
 	p := &process{node: n}
 	n.hasDiskFault = n.hasDiskFault || n.isDiskFull
 	store, err := storage.Open(storage.Options{
@@ -168,7 +168,7 @@ func (n *node) startProcess() {
 // endProcess ends the process, if any, and starts the next one after downtime.
 func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 	c, p := n.cluster, n.process
-	c.tracef("%v exits: %s", n, [...]string{"kill", "reboot", "power loss"}[kind])
+	c.writeTrace("%v exits: %s", n, [...]string{"kill", "reboot", "power loss"}[kind])
 	n.process, n.startTime, n.hasDiskFault = nil, min(never, c.now+downtime), false
 	if p != nil {
 		p.interruptWrite()
@@ -195,7 +195,7 @@ func (n *node) exitOnDiskFault(err error) {
 	if !n.hasDiskFault {
 		c.reportViolation(CheckProcessFailure, "%v failed without a disk fault: %v", n, err)
 	}
-	c.tracef("%v fails: %v", n, err)
+	c.writeTrace("%v fails: %v", n, err)
 	if n.disk.IsStopped() {
 		c.countPath(pathCrashInsideDiskJob)
 	} else {
@@ -246,7 +246,7 @@ func (p *process) handleInputs() {
 			c.reportViolation(CheckProcessFailure, "%v cannot decode a message: %v", p.node, err)
 		}
 		if c.options.Trace != nil {
-			c.tracef("%v", &p.decoded)
+			c.writeTrace("%v", &p.decoded)
 		}
 		p.replica.Receive(&p.decoded)
 	}

@@ -72,7 +72,7 @@ func Run(seed uint64, options Options) Result {
 	defer c.closeNodes()
 	var result Result
 	result.Violation = c.catchViolation(func() {
-		c.tracef("%+v", c.settings)
+		c.writeTrace("%+v", c.settings)
 		c.initializeShard()
 		faults := newInjector(c)
 		faults.injectFaults()

@@ -17,11 +17,13 @@ var clusterCommands = map[string]func(*script, arguments){
 	"lease":      (*script).printLeaseholder,
 	"gap":        (*script).printLongestGap,
 	"writes":     (*script).printWriteOutcomes,
-	"reached":    func(s *script, a arguments) { s.printf("%s: %t", a.positional[0], s.paths[Path(a.positional[0])] > 0) },
+	"reached": func(s *script, a arguments) {
+		s.printLine("%s: %t", a.positional[0], s.paths[Path(a.positional[0])] > 0)
+	},
 	"converge": func(s *script, _ arguments) {
 		s.state.rules = nil
 		s.checkConvergence()
-		s.printf("all members hold the committed state")
+		s.printLine("all members hold the committed state")
 	},
 
 	"drop":      func(s *script, a arguments) { s.addRule(a, messageRule{isDropped: true}) },
@@ -98,27 +100,27 @@ func (s *script) sendIncrement() {
 
 // printWriteOutcomes covers the writes of "advance write-interval=" since the last call.
 func (s *script) printWriteOutcomes(arguments) {
-	s.printf("%d of %d writes acknowledged", s.state.acknowledgementCount, s.state.sentWriteCount)
+	s.printLine("%d of %d writes acknowledged", s.state.acknowledgementCount, s.state.sentWriteCount)
 	s.state.acknowledgementCount, s.state.sentWriteCount = 0, 0
 }
 
 func (s *script) printLongestGap(a arguments) {
 	switch gap := s.state.longestGap; {
 	case gap == 0:
-		s.printf("no gap in lease reads")
+		s.printLine("no gap in lease reads")
 	case gap <= s.parseDuration(a.options["limit"]):
-		s.printf("longest gap in lease reads: within %s", a.options["limit"])
+		s.printLine("longest gap in lease reads: within %s", a.options["limit"])
 	default:
-		s.printf("longest gap in lease reads: %v", gap)
+		s.printLine("longest gap in lease reads: %v", gap)
 	}
 	s.state.longestGap = 0
 }
 
 func (s *script) printLeaseholder(arguments) {
 	if holder := s.findLeaseholder(); holder != nil {
-		s.printf("%v holds the lease of term %d", holder, holder.process.wonTerm)
+		s.printLine("%v holds the lease of term %d", holder, holder.process.wonTerm)
 	} else {
-		s.printf("no node holds a lease")
+		s.printLine("no node holds a lease")
 	}
 }
 
@@ -130,9 +132,9 @@ func (s *script) waitForLease(a arguments) {
 		return leader != nil && leader.process.wonTerm > previousTerm && leader.process.replica.GetStatus().LeaseRemaining > 0
 	})
 	if isServing {
-		s.printf("a new leader serves within %s", a.options["within"])
+		s.printLine("a new leader serves within %s", a.options["within"])
 	} else {
-		s.printf("no new leader serves within %s", a.options["within"])
+		s.printLine("no new leader serves within %s", a.options["within"])
 	}
 }
 

@@ -49,7 +49,7 @@ var nodeCommands = map[string]func(*script, *node, arguments){
 
 func (s *script) printStatus(n *node, _ arguments) {
 	if n.process == nil {
-		s.printf("%v is down", n)
+		s.printLine("%v is down", n)
 		return
 	}
 	status := n.process.replica.GetStatus()
@@ -57,14 +57,14 @@ func (s *script) printStatus(n *node, _ arguments) {
 	if status.IsRecovering {
 		text += " recovering"
 	}
-	s.printf("%s", text)
+	s.printLine("%s", text)
 }
 
 // waitForHeartbeat runs until n has just sent appends, and makes that time the origin.
 func (s *script) waitForHeartbeat(n *node, _ arguments) {
 	previousCount := s.state.heartbeatCounts[n.id]
 	if !s.runAndMeasure(time.Second, func() bool { return s.state.heartbeatCounts[n.id] > previousCount }) {
-		s.printf("%v sends no heartbeat", n)
+		s.printLine("%v sends no heartbeat", n)
 	}
 	s.state.origin = s.now
 }
@@ -75,7 +75,7 @@ func (s *script) waitForEvent(n *node, a arguments) {
 		isFound = isFound || source == n && event.String() == a.positional[0]
 	}
 	if !s.runAndMeasure(s.scaleTimeout(2), func() bool { return isFound }) {
-		s.printf("%v reports no %s", n, a.positional[0])
+		s.printLine("%v reports no %s", n, a.positional[0])
 	}
 	s.onEvent = nil
 }
@@ -90,10 +90,10 @@ func (s *script) sendRequest(description string, a arguments, send func(printRep
 		case err != nil:
 			text = "refused"
 		}
-		s.printf("%s: %s", description, text)
+		s.printLine("%s: %s", description, text)
 	})
 	if !a.hasFlag("async") && !s.runAndMeasure(2*s.settings.RequestTimeout, func() bool { return hasReply }) {
-		s.printf("%s: no reply", description)
+		s.printLine("%s: no reply", description)
 	}
 }
 
@@ -130,7 +130,7 @@ func (s *script) debitLimit(n *node, a arguments) {
 func (s *script) callReplica(n *node, call func(*replica.Replica) error) {
 	n.postTask(func() {
 		if err := call(n.process.replica); err != nil {
-			s.printf("%v: %v", n, err)
+			s.printLine("%v: %v", n, err)
 		}
 	})
 	s.runFor(0)
@@ -173,7 +173,7 @@ func (s *script) requestVote(n *node, a arguments) {
 		if isAnswered || message.From != n.id || message.To != request.From || message.Type != request.Type+1 {
 			return s.applyRules(message, encoded)
 		}
-		s.printf("%v %v granted=%t term=%d", n, message.Type, !message.IsRejected, message.Term)
+		s.printLine("%v %v granted=%t term=%d", n, message.Type, !message.IsRejected, message.Term)
 		isAnswered = true
 		return true
 	}

@@ -125,10 +125,10 @@ func (s *script) runCommands(text string) string {
 		if words[0] == "create" {
 			s.createCluster(parsed)
 		}
-		s.tracef("SCRIPT %s", strings.TrimSpace(line))
+		s.writeTrace("SCRIPT %s", strings.TrimSpace(line))
 		if violation := s.catchViolation(func() { s.runCommand(words[0], parsed) }); violation != nil {
 			s.t.Log(violation)
-			s.printf("violation: %s", violation.Check)
+			s.printLine("violation: %s", violation.Check)
 			break
 		}
 	}
@@ -147,7 +147,9 @@ func (s *script) runCommand(name string, a arguments) {
 	}
 }
 
-func (s *script) printf(format string, values ...any) { fmt.Fprintf(&s.output, format+"\n", values...) }
+func (s *script) printLine(format string, values ...any) {
+	fmt.Fprintf(&s.output, format+"\n", values...)
+}
 
 func (s *script) createCluster(a arguments) {
 	configured := settings{

@@ -6,7 +6,7 @@ import "testing"
 func BenchmarkRestartInMemory(b *testing.B) {
 	node := newMemoryNode(b, 1)
 	node.options.SegmentSize = 16 << 10
-	node.populate()
+	node.populateStore()
 	b.ReportAllocs()
 	for b.Loop() {
 		node.memory.Crash()

@@ -28,7 +28,7 @@ func newRealNode(t *testing.T) *testNode {
 	requireNoError(t, node.restartIntact())
 	requireNoError(t, node.adoptSnapshot(5, 100))
 	node.executor.runUntilIdle()
-	t.Cleanup(node.stop)
+	t.Cleanup(node.stopNode)
 	return node
 }
 
@@ -72,11 +72,11 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 					time.Sleep(1100 * time.Millisecond)
 				}
 				if restarts {
-					node.stop()
+					node.stopNode()
 					requireNoError(t, node.restartIntact())
 				}
 				requireNoError(t, node.appendEntries(100))
-				node.stop()
+				node.stopNode()
 				node.runScript(tool.restore)
 				if actual := node.restartRecovering("restored copy"); !isEqual(expected, actual) || !node.store.GetHardState().IsRecovering {
 					t.Fatalf("expected %s from Open and Load, actual %s", describeContents(expected), describeContents(actual))
@@ -99,7 +99,7 @@ func TestRealMaintenanceCommands(t *testing.T) {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			node := newRealNode(t)
-			node.stop()
+			node.stopNode()
 			// File times advance once per kernel tick.
 			time.Sleep(20 * time.Millisecond)
 			node.runScript(script)

@@ -107,12 +107,12 @@ func TestCrashDuringRepairKeepsRecoveryAndData(t *testing.T) {
 	} {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
-				reference := newMemoryNode(t, seed).populate()
+				reference := newMemoryNode(t, seed).populateStore()
 				damageNode(reference)
 				startCount := reference.memory.CountOperations()
 				expected := reference.restartRecovering("")
 				for ordinal := 1; ordinal <= reference.memory.CountOperations()-startCount; ordinal++ {
-					node := newMemoryNode(t, seed).populate()
+					node := newMemoryNode(t, seed).populateStore()
 					damageNode(node)
 					node.memory.StopAtOperation(ordinal)
 					_, err := node.openAndLoad()
@@ -150,7 +150,7 @@ func TestFullDiskLosesNothing(t *testing.T) {
 }
 
 func TestFailedSyncIsFinal(t *testing.T) {
-	node := newMemoryNode(t, 1).populate()
+	node := newMemoryNode(t, 1).populateStore()
 	requireNoError(t, node.restartIntact())
 	node.memory.FailNextSync(syscall.EIO)
 	requireError(t, syscall.EIO, node.appendEntries(2000))

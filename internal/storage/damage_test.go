@@ -22,7 +22,7 @@ type damageFixture struct {
 }
 
 func newDamageFixture(t testing.TB) *damageFixture {
-	node := newMemoryNode(t, 1).populate()
+	node := newMemoryNode(t, 1).populateStore()
 	f := &damageFixture{testNode: node, image: node.memory.CaptureImage(testDirectory), original: node.acknowledged, originalID: node.store.GetDirectoryID()}
 	f.liveNames = append(node.listFiles(snapshotPrefix), manifestName, stampName)
 	for _, record := range node.store.manifest.Load().segments {

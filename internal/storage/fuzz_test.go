@@ -27,7 +27,7 @@ func FuzzDecodeBatch(f *testing.F) {
 }
 
 func FuzzDecodeManifest(f *testing.F) {
-	f.Add(newMemoryNode(f, 1).populate().store.manifest.Load().appendFields(nil))
+	f.Add(newMemoryNode(f, 1).populateStore().store.manifest.Load().appendFields(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected, actual manifest
 		fields := wire.NewReader(data)

@@ -161,7 +161,7 @@ func (n *testNode) restartRecovering(expectedCause string) Contents {
 	return actual
 }
 
-func (n *testNode) stop() {
+func (n *testNode) stopNode() {
 	n.executor.runUntilIdle()
 	requireNoError(n, n.store.Close())
 }
@@ -268,8 +268,8 @@ func (n *testNode) runWorkload(writeCount int) error {
 	return err
 }
 
-// populate leaves a stopped node with a snapshot and a log of several segments.
-func (n *testNode) populate() *testNode {
+// populateStore leaves a stopped node with a snapshot and a log of several segments.
+func (n *testNode) populateStore() *testNode {
 	requireNoError(n, n.restartIntact())
 	for index := range 16 {
 		requireNoError(n, n.appendEntries(100, 600*(index%3)+1))
@@ -277,7 +277,7 @@ func (n *testNode) populate() *testNode {
 			requireNoError(n, n.adoptSnapshot(6))
 		}
 	}
-	n.stop()
+	n.stopNode()
 	return n
 }
 

@@ -42,7 +42,7 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 
 func TestOpenRefusesForeignDirectory(t *testing.T) {
 	for _, identity := range []Identity{{"other", 3, 17}, {"test", 4, 17}, {"test", 3, 18}} {
-		node := newMemoryNode(t, 1).populate()
+		node := newMemoryNode(t, 1).populateStore()
 		node.options.Identity, node.options.ForceRecovery = identity, true
 		node.requireRefusal(ErrForeignDirectory)
 		node.memory.RemoveFile(testDirectory, manifestName)
@@ -63,7 +63,7 @@ func TestOpenRefusesUnrelatedFiles(t *testing.T) {
 }
 
 func TestOpenRefusesUnknownVersion(t *testing.T) {
-	node := newMemoryNode(t, 1).populate()
+	node := newMemoryNode(t, 1).populateStore()
 	node.writeHeaderFile(manifestName, wire.AppendUint(wire.AppendBytes(nil, manifestMagic), formatVersion+1))
 	node.requireRefusal(ErrUnknownVersion)
 }
@@ -78,7 +78,7 @@ func TestForceRecoveryKeepsDataAndDropsInitRecord(t *testing.T) {
 	if actual := node.store.GetInitRecord(); !slices.Equal(expectedRecord, actual) {
 		t.Fatalf("expected init record %v, actual %v", expectedRecord, actual)
 	}
-	node.stop()
+	node.stopNode()
 
 	expected := node.acknowledged
 	expected.State.IsRecovering, node.options.ForceRecovery = true, true
@@ -128,7 +128,7 @@ func TestAppendRejectsInconsistentWrite(t *testing.T) {
 		"beyond the next index": {Entries: []raft.Entry{{Index: 1000}}},
 		"is not committed":      {Snapshot: &raft.SnapshotMetadata{Position: raft.Position{Index: 20, Term: 1}}},
 	} {
-		node := newMemoryNode(t, 1).populate()
+		node := newMemoryNode(t, 1).populateStore()
 		requireNoError(t, node.restartIntact())
 		if actual := node.appendWrite(write); actual == nil || !strings.Contains(actual.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)

@@ -14,7 +14,7 @@ func issueCertificates(cluster *topology.Cluster) error {
 	if !cluster.IsSecured() {
 		return nil
 	}
-	_, err := admin.GetSecurityDirectory(cluster).Issue(security.IssueOptions{
+	_, err := admin.GetSecurityDirectory(cluster).IssueCertificates(security.IssueOptions{
 		ClusterID: cluster.ID, Machines: admin.ListCertificateSubjects(cluster), Validity: security.DefaultValidity,
 	})
 	if err != nil {

@@ -55,9 +55,9 @@ func (c *Cluster) SumRevisions() (sum uint64) {
 	return sum
 }
 
-// Merge returns the cluster with those of layouts that are newer than its own, or c itself if none is.
+// MergeLayouts returns the cluster with those of layouts that are newer than its own, or c itself if none is.
 // Each layout must have passed CheckLayout or DecodeLayout.
-func (c *Cluster) Merge(layouts ...Layout) *Cluster {
+func (c *Cluster) MergeLayouts(layouts ...Layout) *Cluster {
 	newer := map[int]Layout{}
 	for _, layout := range layouts {
 		if layout.Revision.Number > max(c.Revisions[layout.Shard].Number, newer[layout.Shard].Revision.Number) {
@@ -140,7 +140,7 @@ func (c *Cluster) checkAlone(layout Layout) error {
 	alone, shard := *c, layout.Shard
 	alone.ShardCount, alone.Machines, alone.Nodes = 1, nil, nil
 	alone.Revisions, alone.PreferredLeaders, layout.Shard = make([]Revision, 1), make([]raft.NodeID, 1), 0
-	_, err := ParseCluster(alone.Merge(layout).Format())
+	_, err := ParseCluster(alone.MergeLayouts(layout).Format())
 	if invalid, ok := errors.AsType[*valueError](err); ok {
 		// The line and the path are those of a file that nobody sees.
 		return fmt.Errorf("shard %d: %s = %#v: %s", shard, invalid.key[strings.LastIndex(invalid.key, ".")+1:], invalid.value, invalid.problem)

@@ -30,7 +30,7 @@ func TestLayoutSurvivesTheLogAndBothFiles(t *testing.T) {
 	if actual, err := DecodeLayout(1, layout.GetMembership()); err != nil || !reflect.DeepEqual(actual, layout) {
 		t.Errorf("expected %+v, actual %+v and error %v", layout, actual, err)
 	}
-	expected, directory := first.Merge(layout), t.TempDir()
+	expected, directory := first.MergeLayouts(layout), t.TempDir()
 	clusterFile, membersFile := filepath.Join(directory, "cluster.toml"), filepath.Join(directory, "members.json")
 	for _, err := range []error{os.WriteFile(clusterFile, first.Format(), 0o600), expected.UpdateClusterFile(clusterFile), expected.SaveMembersFile(membersFile)} {
 		if err != nil {
@@ -43,7 +43,7 @@ func TestLayoutSurvivesTheLogAndBothFiles(t *testing.T) {
 	if actual, err := first.MergeMembersFile(membersFile); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("expected %+v, actual %+v and error %v", expected, actual, err)
 	}
-	if actual := expected.Merge(first.GetLayout(1)); actual != expected {
+	if actual := expected.MergeLayouts(first.GetLayout(1)); actual != expected {
 		t.Errorf("expected an older layout to change nothing, actual %+v", actual)
 	}
 }
@@ -77,6 +77,6 @@ func FuzzDecodeLayout(f *testing.F) {
 		if actual, err := DecodeLayout(1, expected.GetMembership()); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("expected %+v, actual %+v and error %v", expected, actual, err)
 		}
-		cluster.Merge(expected).Format()
+		cluster.MergeLayouts(expected).Format()
 	})
 }

@@ -34,9 +34,9 @@ func (b *builder) checkMonitorPorts() {
 		port, _ := b.cluster.FindMonitorPort(node.Machine)
 		subject := fmt.Sprintf("machine %s would use port %d", node.Machine, port)
 		if owner, found := b.portOwners[endpoint{node.Host, port}]; found {
-			b.reject("monitor_port", b.cluster.MonitorPort, "%s, which node %d already uses", subject, owner)
+			b.rejectValue("monitor_port", b.cluster.MonitorPort, "%s, which node %d already uses", subject, owner)
 		} else if port > maxPort {
-			b.reject("monitor_port", b.cluster.MonitorPort, "%s, which exceeds %d", subject, maxPort)
+			b.rejectValue("monitor_port", b.cluster.MonitorPort, "%s, which exceeds %d", subject, maxPort)
 		}
 	}
 }

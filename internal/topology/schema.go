@@ -126,7 +126,7 @@ func (f *clusterFile) buildCluster() (*Cluster, error) {
 		b.addMachine(fmt.Sprintf("machine[%d].", index), Machine(machine))
 	}
 	if len(f.Shards) != f.ShardCount {
-		b.reject("shard_count", f.ShardCount, "the file has %d [[shard]] tables", len(f.Shards))
+		b.rejectValue("shard_count", f.ShardCount, "the file has %d [[shard]] tables", len(f.Shards))
 	}
 	for index := 0; index < len(f.Shards) && b.err == nil; index++ {
 		b.addShard(index, f.Shards[index])
@@ -139,7 +139,7 @@ func (f *clusterFile) buildCluster() (*Cluster, error) {
 	return &cluster, nil
 }
 
-func (b *builder) reject(key string, value any, format string, arguments ...any) {
+func (b *builder) rejectValue(key string, value any, format string, arguments ...any) {
 	if b.err == nil {
 		b.err = &valueError{key: key, value: value, problem: fmt.Sprintf(format, arguments...)}
 	}
@@ -147,14 +147,14 @@ func (b *builder) reject(key string, value any, format string, arguments ...any)
 
 func (b *builder) checkRange(key string, value, minimum, maximum int64) {
 	if value < minimum || value > maximum {
-		b.reject(key, value, "must be between %d and %d", minimum, maximum)
+		b.rejectValue(key, value, "must be between %d and %d", minimum, maximum)
 	}
 }
 
 func (b *builder) checkName(key, value string) {
 	const maxLength = 64
 	if len(value) > maxLength || !namePattern.MatchString(value) {
-		b.reject(key, value, `must be 1 to %d letters, digits, ".", "_" or "-", starting with a letter or digit`, maxLength)
+		b.rejectValue(key, value, `must be 1 to %d letters, digits, ".", "_" or "-", starting with a letter or digit`, maxLength)
 	}
 }
 
@@ -162,26 +162,26 @@ func (b *builder) parseDuration(key, value string, minimum time.Duration) time.D
 	const maximum = 365 * 24 * time.Hour
 	duration, err := time.ParseDuration(value)
 	if err != nil {
-		b.reject(key, value, `must be a duration with a unit, such as "250ms", "10s" or "1h"`)
+		b.rejectValue(key, value, `must be a duration with a unit, such as "250ms", "10s" or "1h"`)
 	} else if duration < minimum || duration > maximum {
-		b.reject(key, value, "must be between %v and %v", minimum, maximum)
+		b.rejectValue(key, value, "must be between %v and %v", minimum, maximum)
 	}
 	return duration
 }
 
 func (b *builder) addSettings(f *clusterFile) {
 	if f.FormatVersion != formatVersion {
-		b.reject("format_version", f.FormatVersion, "this program reads only version %d", formatVersion)
+		b.rejectValue("format_version", f.FormatVersion, "this program reads only version %d", formatVersion)
 	}
 	b.checkName("cluster_id", f.ClusterID)
 	b.checkRange("shard_count", int64(f.ShardCount), 1, slot.Count)
 	b.checkRange("replica_count", int64(f.ReplicaCount), 1, MaxReplicaCount)
 	b.checkRange("memory_limit_mib", f.MemoryLimitMiB, 1, MaxMemoryLimitMiB)
 	if f.ReadMode != ReadModeLease && f.ReadMode != ReadModeQuorum {
-		b.reject("read_mode", f.ReadMode, "must be %q or %q", ReadModeLease, ReadModeQuorum)
+		b.rejectValue("read_mode", f.ReadMode, "must be %q or %q", ReadModeLease, ReadModeQuorum)
 	}
 	if !pathPattern.MatchString(f.SecurityDirectory) {
-		b.reject("security_directory", f.SecurityDirectory, "must be a path of at most 1000 printable ASCII characters")
+		b.rejectValue("security_directory", f.SecurityDirectory, "must be a path of at most 1000 printable ASCII characters")
 	}
 	b.cluster = Cluster{
 		ID: f.ClusterID, ShardCount: f.ShardCount, ReplicaCount: f.ReplicaCount,
@@ -209,10 +209,10 @@ func (b *builder) addTiming(table timingTable) {
 		timing.HeartbeatInterval = b.parseDuration("timing.heartbeat_interval", *table.HeartbeatInterval, time.Millisecond)
 	}
 	if !(timing.MaxClockDrift >= 0 && timing.MaxClockDrift < 1) {
-		b.reject("timing.max_clock_drift", table.MaxClockDrift, "must be a fraction, at least 0 and less than 1")
+		b.rejectValue("timing.max_clock_drift", table.MaxClockDrift, "must be a fraction, at least 0 and less than 1")
 	}
 	if err := timing.Validate(); err != nil {
-		b.reject("timing.election_timeout", table.ElectionTimeout, "%v", err)
+		b.rejectValue("timing.election_timeout", table.ElectionTimeout, "%v", err)
 	}
 	b.cluster.Timing = timing
 }
@@ -220,10 +220,10 @@ func (b *builder) addTiming(table timingTable) {
 func (b *builder) addMachine(prefix string, machine Machine) {
 	b.checkName(prefix+"name", machine.Name)
 	if _, found := b.machines[machine.Name]; found {
-		b.reject(prefix+"name", machine.Name, "another machine has this name")
+		b.rejectValue(prefix+"name", machine.Name, "another machine has this name")
 	}
 	if address, err := netip.ParseAddr(machine.Host); err == nil && address.IsUnspecified() {
-		b.reject(prefix+"host", machine.Host, "must be an address that clients can connect to; listen_host takes a wildcard address")
+		b.rejectValue(prefix+"host", machine.Host, "must be an address that clients can connect to; listen_host takes a wildcard address")
 	}
 	b.checkHost(prefix+"host", machine.Host)
 	if machine.ListenHost != "" {
@@ -235,37 +235,37 @@ func (b *builder) addMachine(prefix string, machine Machine) {
 
 func (b *builder) checkHost(key, host string) {
 	if !IsValidHost(host) {
-		b.reject(key, host, "must be a host name or an IP address, without a port")
+		b.rejectValue(key, host, "must be a host name or an IP address, without a port")
 	}
 	if !IsLoopback(host) && !b.cluster.IsSecured() && !b.cluster.AllowInsecure {
-		b.reject(key, host, "an address other than loopback needs security_directory (the flag --tls) for TLS and authentication, or else it needs allow_insecure = true")
+		b.rejectValue(key, host, "an address other than loopback needs security_directory (the flag --tls) for TLS and authentication, or else it needs allow_insecure = true")
 	}
 }
 
 func (b *builder) addShard(shard int, table shardTable) {
 	prefix := "shard[" + strconv.Itoa(shard) + "]."
 	if table.Index != shard {
-		b.reject(prefix+"index", table.Index, "must be %d, because shards are listed in order from 0", shard)
+		b.rejectValue(prefix+"index", table.Index, "must be %d, because shards are listed in order from 0", shard)
 	}
 	b.checkRange(prefix+"last_node_id", table.LastNodeID, 0, math.MaxUint32)
 	b.cluster.Revisions = append(b.cluster.Revisions, Revision{Number: table.Revision, LastNodeID: raft.NodeID(table.LastNodeID)})
 	if len(table.Nodes) > raft.MaxMemberCount {
-		b.reject(prefix+"index", table.Index, "the shard has %d nodes, and the limit is %d", len(table.Nodes), raft.MaxMemberCount)
+		b.rejectValue(prefix+"index", table.Index, "the shard has %d nodes, and the limit is %d", len(table.Nodes), raft.MaxMemberCount)
 		return
 	}
 	if table.Revision == 0 && len(table.Nodes) != b.cluster.ReplicaCount {
-		b.reject(prefix+"index", table.Index, "the shard has %d nodes, but replica_count is %d", len(table.Nodes), b.cluster.ReplicaCount)
+		b.rejectValue(prefix+"index", table.Index, "the shard has %d nodes, but replica_count is %d", len(table.Nodes), b.cluster.ReplicaCount)
 		return
 	}
 	for replica, node := range table.Nodes {
 		nodePrefix := prefix + "nodes[" + strconv.Itoa(replica) + "]."
 		b.addNode(nodePrefix, shard, replica, node)
 		if slices.ContainsFunc(table.Nodes[:replica], func(other nodeTable) bool { return other.Machine == node.Machine }) {
-			b.reject(nodePrefix+"machine", node.Machine, "another replica of the shard is on this machine")
+			b.rejectValue(nodePrefix+"machine", node.Machine, "another replica of the shard is on this machine")
 		}
 	}
 	if !slices.ContainsFunc(table.Nodes, func(node nodeTable) bool { return node.ID == table.PreferredLeader && !node.IsLearner }) {
-		b.reject(prefix+"preferred_leader", table.PreferredLeader, "must be the id of a node of shard %d", shard)
+		b.rejectValue(prefix+"preferred_leader", table.PreferredLeader, "must be the id of a node of shard %d", shard)
 	}
 	b.cluster.PreferredLeaders = append(b.cluster.PreferredLeaders, raft.NodeID(table.PreferredLeader))
 }
@@ -273,16 +273,16 @@ func (b *builder) addShard(shard int, table shardTable) {
 func (b *builder) addNode(prefix string, shard, replica int, node nodeTable) {
 	b.checkRange(prefix+"id", node.ID, 1, math.MaxUint32)
 	if b.nodeIDs[node.ID] {
-		b.reject(prefix+"id", node.ID, "another node has this id")
+		b.rejectValue(prefix+"id", node.ID, "another node has this id")
 	}
 	b.nodeIDs[node.ID] = true
 	machine, found := b.machines[node.Machine]
 	if !found {
-		b.reject(prefix+"machine", node.Machine, "no [[machine]] table has this name")
+		b.rejectValue(prefix+"machine", node.Machine, "no [[machine]] table has this name")
 	}
 	b.checkRange(prefix+"replaces", node.Replaces, 0, math.MaxUint32)
 	if b.cluster.Revisions[shard].Number == 0 && (node.IsLearner || node.IsDrained || node.Replaces != 0) {
-		b.reject(prefix+"id", node.ID, "only leasekv member and leasekv drain may set learner, drained and replaces")
+		b.rejectValue(prefix+"id", node.ID, "only leasekv member and leasekv drain may set learner, drained and replaces")
 	}
 	b.addPort(prefix+"client_port", endpoint{machine.Host, node.ClientPort}, node.ID)
 	b.addPort(prefix+"peer_port", endpoint{machine.Host, node.PeerPort}, node.ID)
@@ -302,7 +302,7 @@ func (b *builder) addPort(key string, address endpoint, id int64) {
 		return
 	}
 	if owner, found := b.portOwners[address]; found {
-		b.reject(key, address.port, "node %d already uses this port on host %s", owner, address.host)
+		b.rejectValue(key, address.port, "node %d already uses this port on host %s", owner, address.host)
 	}
 	b.portOwners[address] = id
 }

@@ -34,7 +34,7 @@ func (c *Cluster) MergeSet(set LayoutSet) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	return c.Merge(set.Layouts...), nil
+	return c.MergeLayouts(set.Layouts...), nil
 }
 
 // MergeMembersFile merges the layouts that SaveMembersFile wrote to path, if it exists.

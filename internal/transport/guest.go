@@ -6,10 +6,10 @@ import "github.com/bellhaven-pay/leasekv/internal/raft"
 // this node has not heard of, or a node with an outdated cluster file. Refusing it could keep both
 // from ever learning the current membership. A guest is never dialed, and is forgotten once it disconnects.
 
-const maxGuestCount = 256
+const maxUnlistedCount = 256
 
-// isGuest reports whether the link exists only because its peer dialed.
-func (l *link) isGuest() bool { return l.peer.Address == "" }
+// isUnlisted reports whether the link exists only because its peer dialed.
+func (l *link) isUnlisted() bool { return l.peer.Address == "" }
 
 // findLink returns the link for an accepted connection from sender, or nil if there is no room for
 // another guest. The link of a new guest is registered when its session is established.
@@ -19,11 +19,11 @@ func (t *Transport) findLink(sender Identity) *link {
 	}
 	guestCount := 0
 	for _, existing := range t.links {
-		if existing.isGuest() {
+		if existing.isUnlisted() {
 			guestCount++
 		}
 	}
-	if guestCount >= maxGuestCount || sender.ID == raft.None || sender.ID == t.options.Identity.ID {
+	if guestCount >= maxUnlistedCount || sender.ID == raft.None || sender.ID == t.options.Identity.ID {
 		return nil
 	}
 	return newLink(t, Peer{ID: sender.ID, Shard: sender.Shard})

@@ -42,7 +42,7 @@ func (l *link) close() {
 
 // ensureConnection dials, now or after the back-off, unless a connection exists or is in progress.
 func (l *link) ensureConnection() {
-	if l.isClosed || l.isGuest() || l.isDialing || l.current != nil || l.outgoing != nil {
+	if l.isClosed || l.isUnlisted() || l.isDialing || l.current != nil || l.outgoing != nil {
 		return
 	}
 	elapsed, interval := time.Since(l.lastDialTime), l.transport.getRedialInterval()
@@ -76,8 +76,8 @@ func (l *link) handleDialResult(conn *eventloop.Conn, err error) eventloop.Handl
 	return session
 }
 
-// establish makes a session that has completed its handshake the current one, or closes it.
-func (l *link) establish(session *session) {
+// establishSession makes a session that has completed its handshake the current one, or closes it.
+func (l *link) establishSession(session *session) {
 	if l.outgoing == session {
 		l.outgoing = nil
 	}
@@ -95,11 +95,11 @@ func (l *link) establish(session *session) {
 	l.transport.options.OnConnected(l.peer.ID)
 }
 
-func (l *link) detach(session *session) {
+func (l *link) detachSession(session *session) {
 	switch session {
 	case l.current:
 		l.current = nil
-		if l.isGuest() {
+		if l.isUnlisted() {
 			delete(l.transport.links, l.peer.ID)
 		}
 		l.transport.options.OnDisconnected(l.peer.ID)

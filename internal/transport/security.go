@@ -48,7 +48,7 @@ func (t *Transport) CheckCertificates() {
 	for _, link := range slices.Collect(maps.Values(t.links)) {
 		if session := link.current; session != nil {
 			if err := t.checkCertificate(session.conn, link.peer.ID); err != nil {
-				session.abort(err)
+				session.abortSession(err)
 			}
 		}
 	}

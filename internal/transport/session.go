@@ -73,9 +73,9 @@ func (s *session) HandleInput(input []byte) (consumed int) {
 		consumed += size
 		switch {
 		case err != nil && isEstablished:
-			s.abort(err)
+			s.abortSession(err)
 		case err != nil:
-			s.refuse(s.getPeerID(), err)
+			s.refuseHandshake(s.getPeerID(), err)
 		case size == 0:
 			return consumed
 		case isEstablished:
@@ -96,7 +96,7 @@ func (s *session) handleFrame(channel Channel, payload []byte) {
 	case channel == channelRefusal:
 		s.handleRefusal(payload)
 	default:
-		s.abort(fmt.Errorf("frame on channel %d is not permitted from a node of shard %d", channel, peer.Shard))
+		s.abortSession(fmt.Errorf("frame on channel %d is not permitted from a node of shard %d", channel, peer.Shard))
 	}
 }
 
@@ -108,12 +108,12 @@ func (s *session) handleHandshake(channel Channel, payload []byte) {
 			err = s.acceptHello(remote)
 		}
 		if err != nil {
-			s.refuse(remote.sender.ID, err)
+			s.refuseHandshake(remote.sender.ID, err)
 		}
 	case channelRefusal:
 		s.handleRefusal(payload)
 	default:
-		s.refuse(s.getPeerID(), fmt.Errorf("frame on channel %d precedes the hello", channel))
+		s.refuseHandshake(s.getPeerID(), fmt.Errorf("frame on channel %d precedes the hello", channel))
 	}
 }
 
@@ -139,7 +139,7 @@ func (s *session) acceptHello(remote hello) error {
 	}
 	if s.link == nil {
 		s.link = link
-		t.unidentified.Remove(s)
+		t.unidentified.RemoveConnection(s)
 		s.sendHello()
 	}
 	if remote.sender.ID < t.options.Identity.ID {
@@ -147,17 +147,17 @@ func (s *session) acceptHello(remote hello) error {
 	}
 	s.version = version
 	s.handshakeTimer.Stop()
-	link.establish(s)
+	link.establishSession(s)
 	return nil
 }
 
-// refuse logs cause and sends it to the other side, so that both logs name it.
-func (s *session) refuse(peer raft.NodeID, cause error) {
+// refuseHandshake logs cause and sends it to the other side, so that both logs name it.
+func (s *session) refuseHandshake(peer raft.NodeID, cause error) {
 	s.transport.reportRefusal(peer, s.conn, cause)
 	text := []byte(cause.Error())
 	s.sendFrame(channelRefusal, text[:min(len(text), maxHandshakeSize)])
 	s.conn.CloseAfterFlush()
-	s.detach()
+	s.detachFromLink()
 }
 
 func (s *session) handleRefusal(text []byte) {
@@ -165,25 +165,25 @@ func (s *session) handleRefusal(text []byte) {
 	s.close()
 }
 
-func (s *session) abort(cause error) {
+func (s *session) abortSession(cause error) {
 	s.transport.options.Logger.Warn("closing peer connection", "peer", s.getPeerID(), "cause", cause)
 	s.close()
 }
 
 func (s *session) close() {
 	s.conn.Close()
-	s.detach()
+	s.detachFromLink()
 }
 
-// detach ends the session's use, which can precede the release of its socket.
-func (s *session) detach() {
+// detachFromLink ends the session's use, which can precede the release of its socket.
+func (s *session) detachFromLink() {
 	if s.isClosed {
 		return
 	}
 	s.isClosed = true
 	s.handshakeTimer.Stop()
 	if s.link != nil {
-		s.link.detach(s)
+		s.link.detachSession(s)
 	}
 }
 
@@ -192,11 +192,11 @@ func (s *session) HandleEndOfInput() { s.close() }
 
 // HandleClose implements eventloop.Handler.
 func (s *session) HandleClose(err error) {
-	s.transport.unidentified.Remove(s)
+	s.transport.unidentified.RemoveConnection(s)
 	if s.version == 0 && errors.Is(err, eventloop.ErrTLS) {
 		s.transport.reportRefusal(s.getPeerID(), s.conn, err)
 	} else if err != nil && s.link != nil && s.link.current == s {
 		s.transport.options.Logger.Info("lost peer connection", "peer", s.link.peer.ID, "error", err)
 	}
-	s.detach()
+	s.detachFromLink()
 }

@@ -101,7 +101,7 @@ func (t *Transport) AddPeer(peer Peer) {
 	if peer.ID == t.options.Identity.ID {
 		panic(fmt.Sprintf("node %d cannot be its own peer", peer.ID))
 	}
-	if existing := t.links[peer.ID]; existing != nil && (existing.peer == peer || existing.isGuest() && existing.peer.Shard == peer.Shard) {
+	if existing := t.links[peer.ID]; existing != nil && (existing.peer == peer || existing.isUnlisted() && existing.peer.Shard == peer.Shard) {
 		existing.peer = peer
 		return
 	}
@@ -117,8 +117,8 @@ func (t *Transport) RemovePeer(id raft.NodeID) {
 	}
 }
 
-// Send queues a copy of payload, or drops it. It implements FrameFunc.
-func (t *Transport) Send(peer raft.NodeID, channel Channel, payload []byte) {
+// SendFrame queues a copy of payload, or drops it. It implements FrameFunc.
+func (t *Transport) SendFrame(peer raft.NodeID, channel Channel, payload []byte) {
 	if len(payload) > MaxPayloadSize {
 		panic(fmt.Sprintf("payload of %d bytes on channel %d exceeds MaxPayloadSize %d", len(payload), channel, MaxPayloadSize))
 	}
@@ -135,7 +135,7 @@ func (t *Transport) Send(peer raft.NodeID, channel Channel, payload []byte) {
 func (t *Transport) Accept(conn *eventloop.Conn) eventloop.Handler {
 	t.startTLS(conn, "")
 	accepted := newSession(t, conn, nil)
-	if evicted, hasEvicted := t.unidentified.Add(accepted, conn.GetRemoteAddress().Addr()); hasEvicted {
+	if evicted, hasEvicted := t.unidentified.AddConnection(accepted, conn.GetRemoteAddress().Addr()); hasEvicted {
 		t.reportRefusal(raft.None, evicted.conn, fmt.Errorf("%d connections are waiting for a handshake", maxUnidentifiedCount))
 		evicted.close()
 	}

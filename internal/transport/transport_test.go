@@ -79,7 +79,7 @@ func (n *testNode) waitUntilSettled(peer raft.NodeID) {
 // expectDelivery resends text until it arrives, as the layers above the transport do.
 func expectDelivery(sender, receiver *testNode, text string) {
 	receiver.loop.WaitUntil("frame "+text+" arrives", func() bool {
-		sender.loop.Post(func() { sender.transport.Send(receiver.peer.ID, ChannelHints, []byte(text)) })
+		sender.loop.Post(func() { sender.transport.SendFrame(receiver.peer.ID, ChannelHints, []byte(text)) })
 		return slices.Contains(receiver.frames, formatFrame(sender.peer.ID, ChannelHints, []byte(text)))
 	})
 }
@@ -107,7 +107,7 @@ func TestFramesArriveInOrder(t *testing.T) {
 		for index, size := range []int{0, 1, 300_000, MaxPayloadSize, 7} {
 			payload := bytes.Repeat([]byte{'a' + byte(index)}, size)
 			expected = append(expected, formatFrame(1, ChannelRaft, payload))
-			first.transport.Send(2, ChannelRaft, payload)
+			first.transport.SendFrame(2, ChannelRaft, payload)
 		}
 	})
 	second.loop.WaitUntil("the last frames equal the sent ones", func() bool {
@@ -208,7 +208,7 @@ func TestOtherShardHasNoRaftChannel(t *testing.T) {
 	first.addPassivePeer(t, second.peer)
 	second.addPeer(first.peer)
 	expectDelivery(second, first, "hint")
-	second.loop.Execute(func() { second.transport.Send(1, ChannelRaft, []byte("vote")) })
+	second.loop.Execute(func() { second.transport.SendFrame(1, ChannelRaft, []byte("vote")) })
 	first.waitForLog("not permitted from a node of shard 1")
 	first.loop.StopAndWait()
 	if slices.Contains(first.frames, formatFrame(2, ChannelRaft, []byte("vote"))) {
@@ -244,7 +244,7 @@ func TestFullQueueDropsFrames(t *testing.T) {
 	first.loop.Execute(func() {
 		before := first.transport.GetCounters().DroppedFrames
 		for range 10 {
-			first.transport.Send(2, ChannelRaft, make([]byte, MaxQueueSize/8))
+			first.transport.SendFrame(2, ChannelRaft, make([]byte, MaxQueueSize/8))
 		}
 		actual = first.transport.GetCounters().DroppedFrames - before
 	})
@@ -282,7 +282,7 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 		_, _ = conn.Write(appendFrame(nil, channelHello, appendHello(nil, hello{versions: supportedVersions, sender: newIdentity(2), receiver: 1})))
 		node.loop.WaitUntil("the node is connected", func() bool { return node.connections == expected })
 		discardPackets(t, conn.(*net.TCPConn))
-		node.loop.Execute(func() { node.transport.Send(2, ChannelRaft, []byte("heartbeat")) })
+		node.loop.Execute(func() { node.transport.SendFrame(2, ChannelRaft, []byte("heartbeat")) })
 	}
 	node.waitForLog("connection timed out")
 }

@@ -74,12 +74,12 @@ type link struct {
 // linkTable is sorted by name.
 type linkTable []link
 
-func (t linkTable) search(name string) (int, bool) {
+func (t linkTable) searchDirectory(name string) (int, bool) {
 	return slices.BinarySearchFunc(t, name, func(entry link, name string) int { return strings.Compare(entry.name, name) })
 }
 
 func (t linkTable) findFile(operation, name string) (*memoryFile, error) {
-	index, found := t.search(name)
+	index, found := t.searchDirectory(name)
 	if !found {
 		return nil, &fs.PathError{Op: operation, Path: name, Err: fs.ErrNotExist}
 	}
@@ -92,7 +92,7 @@ func (t linkTable) applyChange(change link) linkTable {
 	if change.name == "" {
 		return t
 	}
-	index, _ := t.search(change.name)
+	index, _ := t.searchDirectory(change.name)
 	return slices.Insert(t, index, change)
 }
 

@@ -121,7 +121,7 @@ func (m *Memory) FlipBit(path, name string, bitIndex int) {
 // TruncateFile durably sets the size of an existing file.
 func (m *Memory) TruncateFile(path, name string, size int) {
 	file := m.requireFile(path, name)
-	file.resize(size)
+	file.resizeFile(size)
 	file.markModified(m.advanceTime())
 	file.syncAll()
 }

@@ -27,7 +27,7 @@ func (m *Memory) createFile() *memoryFile {
 	return &memoryFile{attributes: attributes, syncedAttributes: attributes}
 }
 
-func (f *memoryFile) resize(size int) {
+func (f *memoryFile) resizeFile(size int) {
 	if size <= len(f.data) {
 		f.data = f.data[:size]
 		return
@@ -41,7 +41,7 @@ func (f *memoryFile) markModified(now int64) {
 
 // writeSectors records no undo data beyond syncedSize, where the previous contents are zeros.
 func (f *memoryFile) writeSectors(data []byte, offset int) {
-	f.resize(max(len(f.data), offset+len(data)))
+	f.resizeFile(max(len(f.data), offset+len(data)))
 	for start := offset; start < min(offset+len(data), f.syncedSize); start += SectorSize {
 		f.undoOffsets = append(f.undoOffsets, start)
 		f.undoData = append(f.undoData, f.data[start:start+SectorSize]...)
@@ -78,7 +78,7 @@ func (f *memoryFile) dropUnsyncedSectors(random *rand.Rand) {
 		}
 	}
 	if random.Float64() < lossProbability {
-		f.resize(f.syncedSize + random.IntN((len(f.data)-f.syncedSize)/BlockSize+1)*BlockSize)
+		f.resizeFile(f.syncedSize + random.IntN((len(f.data)-f.syncedSize)/BlockSize+1)*BlockSize)
 	}
 	f.syncData()
 }

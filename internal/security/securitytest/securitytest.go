@@ -26,7 +26,7 @@ func RenewCertificates(t testing.TB, directory security.Directory, clusterID str
 	for _, name := range machineNames {
 		options.Machines = append(options.Machines, security.Machine{Name: name, Host: Host})
 	}
-	if _, err := directory.Issue(options); err != nil {
+	if _, err := directory.IssueCertificates(options); err != nil {
 		t.Fatal(err)
 	}
 }
