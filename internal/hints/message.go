@@ -2,7 +2,6 @@ package hints
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/wire"
@@ -48,7 +47,7 @@ func decodeMessage(payload []byte, shardCount int, target *message) error {
 	target.entries = target.entries[:0]
 	for range reader.ReadCount(minEntrySize) {
 		shard := int(reader.ReadBounded(uint64(shardCount - 1)))
-		leader := raft.NodeID(reader.ReadBounded(math.MaxUint32))
+		leader := raft.ReadNodeID(&reader)
 		target.entries = append(target.entries, entry{shard, Hint{leader, raft.Term(reader.ReadUint()), string(reader.ReadBytes())}})
 	}
 	if err := reader.Finish(); err != nil {

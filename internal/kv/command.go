@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -142,20 +143,20 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 		buffer = wire.AppendBytes(buffer, command.Expected)
 		buffer = wire.AppendBool(buffer, command.ReturnsPrevious)
 		buffer = wire.AppendBool(buffer, command.KeepsTTL)
-		buffer = appendInt(buffer, int64(command.TTL))
+		buffer = binary.AppendVarint(buffer, int64(command.TTL))
 	case OpMSet:
 		buffer = appendList(buffer, command.Values)
 	case OpDelIfEq:
 		buffer = wire.AppendBytes(buffer, command.Expected)
 	case OpIncrBy:
-		buffer = appendInt(buffer, command.Amount)
+		buffer = binary.AppendVarint(buffer, command.Amount)
 	case OpExpire:
 		buffer = wire.AppendUint(buffer, command.ExpireFlags)
-		buffer = appendInt(buffer, int64(command.TTL))
+		buffer = binary.AppendVarint(buffer, int64(command.TTL))
 	case OpDebit, OpCredit:
-		buffer = appendInt(buffer, command.Amount)
+		buffer = binary.AppendVarint(buffer, command.Amount)
 		buffer = wire.AppendBytes(buffer, command.RequestID)
-		buffer = appendInt(buffer, int64(command.Retention))
+		buffer = binary.AppendVarint(buffer, int64(command.Retention))
 	}
 	return buffer
 }
@@ -173,21 +174,21 @@ func DecodeCommand(data []byte, command *Command) error {
 		command.Expected = reader.ReadBytes()
 		command.ReturnsPrevious = reader.ReadBool()
 		command.KeepsTTL = reader.ReadBool()
-		command.TTL = time.Duration(readInt(&reader))
+		command.TTL = time.Duration(reader.ReadInt())
 	case OpMSet:
 		command.Values = readList(&reader, command.Values)
 	case OpDel, OpPersist:
 	case OpDelIfEq:
 		command.Expected = reader.ReadBytes()
 	case OpIncrBy:
-		command.Amount = readInt(&reader)
+		command.Amount = reader.ReadInt()
 	case OpExpire:
 		command.ExpireFlags = ExpireFlags(reader.ReadBounded(uint64(expireFlagsLimit - 1)))
-		command.TTL = time.Duration(readInt(&reader))
+		command.TTL = time.Duration(reader.ReadInt())
 	case OpDebit, OpCredit:
-		command.Amount = readInt(&reader)
+		command.Amount = reader.ReadInt()
 		command.RequestID = reader.ReadBytes()
-		command.Retention = time.Duration(readInt(&reader))
+		command.Retention = time.Duration(reader.ReadInt())
 	default:
 		reader.Fail("operation %d is not between 1 and %d", command.Op, opLimit-1)
 	}
@@ -207,14 +208,4 @@ func readList(reader *wire.Reader, items [][]byte) [][]byte {
 		items = append(items, reader.ReadBytes())
 	}
 	return items
-}
-
-// appendInt appends value as a zigzag varint.
-func appendInt(buffer []byte, value int64) []byte {
-	return wire.AppendUint(buffer, value<<1^value>>63)
-}
-
-func readInt(reader *wire.Reader) int64 {
-	encoded := reader.ReadUint()
-	return int64(encoded>>1) ^ -int64(encoded&1)
 }

@@ -21,7 +21,7 @@ const (
 // keyHash is the seeded hash of a key or a request digest. It has hashBits bits and is not 0.
 type keyHash uint32
 
-// hashSeed is a SipHash key. While it is secret, nobody can compute keys that collide.
+// hashSeed is a SipHash key. While it is secret, a client cannot compute keys that collide.
 type hashSeed [2]uint64
 
 func (s hashSeed) computeHash(data []byte) keyHash {
@@ -68,7 +68,7 @@ func (x *hashIndex) locateHash(hash keyHash) (pointer segmentPointer, segment []
 }
 
 // computeHome scales the bits of hash after its prefix to a position. The end of a segment is
-// nobody's home, and takes the overflow.
+// the home of no hash, and takes the overflow.
 func (x *hashIndex) computeHome(hash keyHash, depth uint32) int {
 	homeCount := x.segmentSize - x.segmentSize/32 - 1
 	return int(uint64(hash<<(32-hashBits+depth)) * uint64(homeCount) >> 32)

@@ -54,7 +54,7 @@ const maxRequestSize = len(requestDigest{}) + 2 + 2*binary.MaxVarintLen64
 func appendRequest(buffer []byte, r *request) []byte {
 	buffer = append(buffer, r.digest[:]...)
 	buffer = binary.LittleEndian.AppendUint16(buffer, r.slot*uint16(outcomeCount)+uint16(r.outcome))
-	return appendInt(appendInt(buffer, r.change), r.remaining)
+	return binary.AppendVarint(binary.AppendVarint(buffer, r.change), r.remaining)
 }
 
 func readRequest(reader *wire.Reader) (r request) {
@@ -64,8 +64,8 @@ func readRequest(reader *wire.Reader) (r request) {
 	}
 	packed := binary.LittleEndian.Uint16(prefix[len(r.digest):])
 	r.digest, r.slot, r.outcome = requestDigest(prefix), packed/uint16(outcomeCount), outcome(packed%uint16(outcomeCount))
-	r.change = readInt(reader)
-	r.remaining = readInt(reader)
+	r.change = reader.ReadInt()
+	r.remaining = reader.ReadInt()
 	return r
 }
 

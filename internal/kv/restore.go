@@ -175,3 +175,6 @@ func (s *State) AddRecord(record *Record) error {
 	}
 	return nil
 }
+
+// IsRestored reports whether RestoreChunk has reached the trailer of a snapshot.
+func (s *State) IsRestored() bool { return s.lastRestored == RecordTrailer }

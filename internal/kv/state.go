@@ -47,7 +47,7 @@ func NewState() *State {
 }
 
 // NewSeededState returns an empty State whose layout and scan order depend only on seed and the
-// calls made. Whoever knows seed can compute colliding keys, so outside tests it must be random.
+// calls made. A client that knows seed can compute colliding keys, so outside tests it must be random.
 func NewSeededState(seed uint64) *State { return newState(hashSeed{seed, ^seed}) }
 
 func newState(seed hashSeed) *State {

@@ -60,7 +60,7 @@ func checkQuorum(layout topology.Layout, checkVoter func(id raft.NodeID) error) 
 		}
 	}
 	voterCount := layout.CountVoters()
-	if availableCount, quorum := voterCount-len(problems), voterCount/2+1; availableCount < quorum {
+	if availableCount, quorum := voterCount-len(problems), raft.ComputeQuorum(voterCount); availableCount < quorum {
 		return fmt.Errorf("%d of %d voters would be available, and a quorum needs %d: %s", availableCount, voterCount, quorum, strings.Join(problems, "; "))
 	}
 	return nil

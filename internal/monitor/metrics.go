@@ -128,7 +128,7 @@ func (w metricWriter) writeFollowers(state *replica.Status) {
 			}
 		}
 	}
-	w.writeValue(toleratedFailures, float64(availableCount-(voterCount/2+1)))
+	w.writeValue(toleratedFailures, float64(availableCount-raft.ComputeQuorum(voterCount)))
 }
 
 func computeLag(commit, index raft.Index) uint64 { return uint64(commit - min(commit, index)) }

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"bytes"
+	"encoding/base64"
 	"math"
 	"time"
 
@@ -65,7 +66,7 @@ func AppendHardState(buffer []byte, state HardState) []byte {
 
 // ReadHardState reads a value of AppendHardState.
 func ReadHardState(reader *wire.Reader) HardState {
-	state := HardState{Term: readTerm(reader), Vote: readNodeID(reader), Promise: readPromise(reader)}
+	state := HardState{Term: readTerm(reader), Vote: ReadNodeID(reader), Promise: readPromise(reader)}
 	copy(state.Promise.Lock[:], reader.ReadFixed(len(state.Promise.Lock)))
 	state.IsRecovering = reader.ReadBool()
 	return state
@@ -100,10 +101,13 @@ func appendMembership(buffer []byte, membership Membership) []byte {
 func readMembership(reader *wire.Reader) Membership {
 	var membership Membership
 	for range reader.ReadBounded(MaxMemberCount) {
-		membership = append(membership, Member{ID: readNodeID(reader), IsLearner: reader.ReadBool(), Location: string(reader.ReadBytes())})
+		membership = append(membership, Member{ID: ReadNodeID(reader), IsLearner: reader.ReadBool(), Location: string(reader.ReadBytes())})
 	}
 	return membership
 }
+
+// EncodeMembership returns the encoding of membership that the log uses.
+func EncodeMembership(membership Membership) []byte { return appendMembership(nil, membership) }
 
 // DecodeMembership is the inverse of EncodeMembership.
 func DecodeMembership(data []byte) (Membership, error) {
@@ -111,9 +115,6 @@ func DecodeMembership(data []byte) (Membership, error) {
 	membership := readMembership(&reader)
 	return membership, reader.Finish()
 }
-
-// MaxMemberCount bounds the voters and learners of one shard.
-const MaxMemberCount = 16
 
 func appendPosition(buffer []byte, position Position) []byte {
 	return wire.AppendUint(wire.AppendUint(buffer, position.Index), position.Term)
@@ -123,7 +124,8 @@ func readPosition(reader *wire.Reader) Position {
 	return Position{Index: readIndex(reader), Term: readTerm(reader)}
 }
 
-func readNodeID(reader *wire.Reader) NodeID { return NodeID(reader.ReadBounded(math.MaxUint32)) }
+// ReadNodeID reads a NodeID that wire.AppendUint encoded.
+func ReadNodeID(reader *wire.Reader) NodeID { return NodeID(reader.ReadBounded(math.MaxUint32)) }
 
 func readPromiseDuration(reader *wire.Reader) time.Duration {
 	return time.Duration(reader.ReadBounded(uint64(maxPromiseDuration)))
@@ -141,8 +143,19 @@ func appendPromise(buffer []byte, record PromiseRecord) []byte {
 }
 
 func readPromise(reader *wire.Reader) PromiseRecord {
-	return PromiseRecord{Leader: readNodeID(reader), Term: readTerm(reader), Duration: readPromiseDuration(reader)}
+	return PromiseRecord{Leader: ReadNodeID(reader), Term: readTerm(reader), Duration: readPromiseDuration(reader)}
 }
 
-// EncodeMembership returns the encoding of membership that the log uses.
-func EncodeMembership(membership Membership) []byte { return appendMembership(nil, membership) }
+// MarshalText returns the binary encoding in base64. JSON strings would alter a binary Location.
+func (m Membership) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, EncodeMembership(m)), nil
+}
+
+// UnmarshalText parses the output of MarshalText.
+func (m *Membership) UnmarshalText(text []byte) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err == nil {
+		*m, err = DecodeMembership(data)
+	}
+	return err
+}

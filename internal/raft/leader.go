@@ -68,7 +68,7 @@ func (c *Core) becomeLeader() {
 	c.updateFollowers()
 	if c.log.getMembershipIndex() == 0 {
 		// From here on the log defines the membership, whatever the configuration says.
-		c.appendEntry(EntryMembership, appendMembership(nil, c.log.getMembership()))
+		c.appendEntry(EntryMembership, EncodeMembership(c.log.getMembership()))
 	} else {
 		c.appendEntry(EntryEmpty, nil)
 	}

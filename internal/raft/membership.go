@@ -33,7 +33,7 @@ func (c *Core) ChangeMembership(now clock.Reading, next Membership) error {
 	if err := c.checkMembershipReady(next); err != nil {
 		return err
 	}
-	c.appendEntry(EntryMembership, appendMembership(nil, next))
+	c.appendEntry(EntryMembership, EncodeMembership(next))
 	c.updateFollowers()
 	c.updateLease()
 	c.leader.heartbeatTime = now.Raw

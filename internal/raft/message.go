@@ -10,9 +10,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
-// MaxMessageSize bounds the encoding of a message.
-const MaxMessageSize = 4 << 20
-
 // MessageType says which fields of a Message are set.
 type MessageType uint8
 
@@ -156,8 +153,8 @@ func DecodeMessage(data []byte, message *Message) error {
 	reader := wire.NewReader(data)
 	*message = Message{
 		Type:       MessageType(reader.ReadBounded(uint64(messageTypeCount - 1))),
-		From:       readNodeID(&reader),
-		To:         readNodeID(&reader),
+		From:       ReadNodeID(&reader),
+		To:         ReadNodeID(&reader),
 		Term:       readTerm(&reader),
 		IsRejected: reader.ReadBool(),
 		Position:   readPosition(&reader),
@@ -182,7 +179,7 @@ func DecodeMessage(data []byte, message *Message) error {
 		message.Sequence, message.IsLast = reader.ReadBounded(math.MaxInt64), reader.ReadBool()
 		message.Chunk = bytes.Clone(reader.ReadBytes())
 	default:
-		message.Release = Release{Leader: readNodeID(&reader), Term: readTerm(&reader), Successor: readNodeID(&reader)}
+		message.Release = Release{Leader: ReadNodeID(&reader), Term: readTerm(&reader), Successor: ReadNodeID(&reader)}
 		message.RequestTerm, message.IsStalled, message.Promise = readTerm(&reader), reader.ReadBool(), readPromise(&reader)
 	}
 	if err := reader.Finish(); err != nil {

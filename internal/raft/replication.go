@@ -1,6 +1,11 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/clock"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+)
 
 const (
 	// maxAppendSize bounds the entries of one message, unless it holds a single larger entry.
@@ -88,11 +93,7 @@ func (c *Core) replicateLog() clock.Instant {
 func (c *Core) selectPromptFollowers() {
 	followers := c.leader.followers
 	// The sort is stable, so a tie keeps the current choice.
-	for i := 1; i < len(followers); i++ {
-		for j := i; j > 0 && followers[j].match > followers[j-1].match; j-- {
-			followers[j], followers[j-1] = followers[j-1], followers[j]
-		}
-	}
+	slices.SortStableFunc(followers, func(a, b *progress) int { return cmp.Compare(b.match, a.match) })
 	neededCount := c.log.getMembership().CountQuorum() - c.countOwnVote()
 	if c.getWriteDuration() > c.config.DeferInterval {
 		neededCount++

@@ -22,7 +22,8 @@ type restartCheck struct {
 
 // getRestartCheckEnd returns the instant from which the restart check restricts no vote.
 func (c *Core) getRestartCheckEnd() clock.Instant {
-	return c.restart.start.Add(c.scaleTimeout(10) * 16)
+	const tenthsOfElectionTimeout = 16
+	return c.restart.start.Add(tenthsOfElectionTimeout * c.scaleTimeout(10))
 }
 
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log

@@ -65,6 +65,9 @@ func (p Position) IsBefore(other Position) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
+// MaxMemberCount bounds the voters and learners of one shard.
+const MaxMemberCount = 16
+
 // Member is one node of a shard.
 type Member struct {
 	ID        NodeID
@@ -99,8 +102,11 @@ func (m Membership) CountQuorum() int {
 			voterCount++
 		}
 	}
-	return voterCount/2 + 1
+	return ComputeQuorum(voterCount)
 }
+
+// ComputeQuorum returns the size of the smallest majority of voterCount voters.
+func ComputeQuorum(voterCount int) int { return voterCount/2 + 1 }
 
 // SnapshotMetadata describes the last log entry that a snapshot includes. The zero value
 // stands for the empty state before the first entry.

@@ -231,7 +231,7 @@ func (r *recordReader) readHeader(magic string, expected Identity) (*wire.Reader
 	actual := Identity{
 		ClusterID: string(fields.ReadBytes()),
 		Shard:     int(fields.ReadBounded(math.MaxInt32)),
-		Node:      raft.NodeID(fields.ReadBounded(math.MaxUint32)),
+		Node:      raft.ReadNodeID(&fields),
 	}
 	if fields.Err() != nil {
 		return nil, formatDamage("%s: %v", r.name, fields.Err())

@@ -3,7 +3,6 @@ package topology
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -219,10 +218,9 @@ func DecodeLayout(shard int, membership raft.Membership) (Layout, error) {
 		if version := reader.ReadUint(); version != locationVersion {
 			reader.Fail("format version is %d, expected %d", version, locationVersion)
 		}
-		readNodeID := func() raft.NodeID { return raft.NodeID(reader.ReadBounded(math.MaxUint32)) }
-		layout.Revision, layout.PreferredLeader = Revision{Number: reader.ReadUint(), LastNodeID: readNodeID()}, readNodeID()
+		layout.Revision, layout.PreferredLeader = Revision{Number: reader.ReadUint(), LastNodeID: raft.ReadNodeID(&reader)}, raft.ReadNodeID(&reader)
 		layout.Nodes = append(layout.Nodes, Node{
-			ID: member.ID, Shard: shard, Replica: replica, IsLearner: member.IsLearner, Replaces: readNodeID(), IsDrained: reader.ReadBool(),
+			ID: member.ID, Shard: shard, Replica: replica, IsLearner: member.IsLearner, Replaces: raft.ReadNodeID(&reader), IsDrained: reader.ReadBool(),
 			Machine: string(reader.ReadBytes()), Host: string(reader.ReadBytes()), ListenHost: string(reader.ReadBytes()),
 			ClientPort: int(reader.ReadBounded(maxPort)), PeerPort: int(reader.ReadBounded(maxPort)), AdminPort: int(reader.ReadBounded(maxPort)),
 		})

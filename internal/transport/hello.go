@@ -60,8 +60,8 @@ func decodeHello(data []byte) (hello, error) {
 	h.versions = versionRange{lowest: reader.ReadUint(), highest: reader.ReadUint()}
 	h.sender.ClusterID = string(reader.ReadBytes())
 	h.sender.Shard = int(reader.ReadBounded(math.MaxInt32))
-	h.sender.ID = raft.NodeID(reader.ReadBounded(math.MaxUint32))
-	h.receiver = raft.NodeID(reader.ReadBounded(math.MaxUint32))
+	h.sender.ID = raft.ReadNodeID(&reader)
+	h.receiver = raft.ReadNodeID(&reader)
 	h.rank = rank{incarnation: reader.ReadUint(), sequence: reader.ReadUint()}
 	return h, reader.Err()
 }

@@ -72,6 +72,12 @@ func (r *Reader) ReadUint() uint64 {
 	return value
 }
 
+// ReadInt reads a value of binary.AppendVarint: a signed integer in zigzag encoding.
+func (r *Reader) ReadInt() int64 {
+	encoded := r.ReadUint()
+	return int64(encoded>>1) ^ -int64(encoded&1)
+}
+
 // ReadBounded reads an unsigned varint that must not exceed limit.
 func (r *Reader) ReadBounded(limit uint64) uint64 {
 	value := r.ReadUint()
