@@ -34,7 +34,7 @@ const (
 	slotMapRefreshInterval = time.Second
 	// idleRefreshInterval keeps an idle client's addresses current while machines are replaced.
 	idleRefreshInterval = 10 * time.Second
-	slotMapTimeout      = 5 * time.Second
+	nodeQueryTimeout    = 5 * time.Second
 )
 
 // Options configures a Client. Only Addresses is required.
@@ -42,8 +42,8 @@ type Options struct {
 	// Addresses holds host:port of one or more nodes. The others are discovered.
 	Addresses []string
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
-	// twice the cluster's election_timeout. The default is 20 s. It must be less than the cluster's
-	// request_id_retention, or a resent DEBIT or CREDIT could be applied again.
+	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
+	// cluster's request_id_retention, after which a resent DEBIT or CREDIT would be applied again.
 	RetryTimeout time.Duration
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
@@ -102,6 +102,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	table, err := c.fetchFirstTable(ctx, options.Addresses)
 	if err != nil {
 		return nil, fmt.Errorf("leasekv: no address returned a slot map: %w", err)
+	}
+	if err := c.checkRetryTimeout(ctx); err != nil {
+		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.layout.Store(c.newLayout(table))
@@ -202,39 +205,42 @@ func (l *layout) close(cause error) {
 }
 
 func (c *Client) fetchFirstTable(ctx context.Context, addresses []string) (*routing.Table, error) {
-	ctx, cancel := context.WithTimeout(ctx, slotMapTimeout)
+	return queryFirstNode(ctx, c, addresses, func(ctx context.Context, connection *respconn.Conn) (*routing.Table, error) {
+		reply, err := connection.Execute(ctx, "CLUSTER", "SLOTS")
+		if err != nil {
+			return nil, err
+		}
+		return routing.ParseTable(reply, connection.Address)
+	})
+}
+
+// queryFirstNode runs query on a new connection to each of addresses, and returns the first success.
+func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, query func(context.Context, *respconn.Conn) (T, error)) (value T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
 	defer cancel()
 	type result struct {
-		table *routing.Table
+		value T
 		err   error
 	}
 	results := make(chan result, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			table, err := c.fetchTable(ctx, address)
+			connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
+			defer connection.Close()
+			value, err := query(ctx, &connection)
 			if err != nil {
 				err = fmt.Errorf("%s: %w", address, err)
 			}
-			results <- result{table, err}
+			results <- result{value, err}
 		}()
 	}
 	var failures []error
 	for range addresses {
 		result := <-results
 		if result.err == nil {
-			return result.table, nil
+			return result.value, nil
 		}
 		failures = append(failures, result.err)
 	}
-	return nil, errors.Join(failures...)
-}
-
-func (c *Client) fetchTable(ctx context.Context, address string) (*routing.Table, error) {
-	connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
-	defer connection.Close()
-	reply, err := connection.Execute(ctx, "CLUSTER", "SLOTS")
-	if err != nil {
-		return nil, err
-	}
-	return routing.ParseTable(reply, address)
+	return value, errors.Join(failures...)
 }

@@ -61,7 +61,7 @@ func registerPlanFlags(flags *pflag.FlagSet, plan *topology.Plan) {
 	flags.IntVar(&plan.BasePort, "base-port", 0, fmt.Sprintf("first of %d ports per node (default %d)", topology.PortsPerNode, topology.DefaultBasePort))
 	flags.StringVar(&plan.Profile, "profile", "", "timing: default (10s election timeout) or fast (1s; tolerates clock pauses of only 50ms)")
 	flags.StringVar(&plan.ReadMode, "read-mode", "", "lease (default), or quorum, which needs no clock bounds")
-	flags.DurationVar(&plan.RequestIDRetention, "request-id-retention", 0, "how long DEBIT and CREDIT request IDs are remembered (default 1h)")
+	flags.DurationVar(&plan.RequestIDRetention, "request-id-retention", 0, "how long DEBIT and CREDIT request IDs are remembered, never less than 1m (default 1h)")
 	flags.DurationVar(&plan.RebalanceDelay, "rebalance-delay", 0, "how long a preferred leader must be stable before leadership returns to it (default 30s)")
 	flags.Int64Var(&plan.MemoryLimitMiB, "memory-limit-mib", 0, fmt.Sprintf("data of a shard from which writes that add data are refused (default and maximum %d)", topology.MaxMemoryLimitMiB))
 	flags.BoolVar(&plan.UsesTLS, "tls", false, "require TLS and authentication on every port")

@@ -102,6 +102,10 @@ func (n *node) start() error {
 	cluster := n.options.Cluster
 	n.logger.Info("node started", "client_address", n.self.GetClientAddress(), "read_mode", cluster.GetReadMode(),
 		"effective_lease", cluster.Timing.ComputeEffectiveLease(), "faults_enabled", n.options.EnableFaults, "tls", cluster.IsSecured())
+	if effective := cluster.ComputeEffectiveRetention(); effective != cluster.RequestIDRetention {
+		n.logger.Warn("request_id_retention is too short for retries during a failover, and was raised",
+			"configured", cluster.RequestIDRetention, "effective", effective)
+	}
 	return nil
 }
 

@@ -80,6 +80,7 @@ func (s *Server) listInfoSections() []infoSection {
 		}},
 		{"Cluster", []infoField{
 			{"cluster_enabled", 1}, {"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
+			{"request_id_retention_ms", s.options.Cluster.ComputeEffectiveRetention().Milliseconds()},
 		}},
 		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d", status.KeyCount)}}},
 	}
@@ -92,7 +93,7 @@ func (s *Server) listSettings() []infoField {
 		{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"},
 		{"cluster-enabled", "yes"}, {"databases", 1}, {"maxclients", s.options.MaxConnections},
 		{"maxmemory", cluster.MemoryLimit}, {"maxmemory-policy", "noeviction"}, {"read_mode", cluster.GetReadMode()},
-		{"request_timeout", cluster.RequestTimeout}, {"request_id_retention", cluster.RequestIDRetention},
+		{"request_timeout", cluster.RequestTimeout}, {"request_id_retention", cluster.ComputeEffectiveRetention()},
 	}
 }
 

@@ -46,7 +46,7 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 	write := &s.write
 	*write = kv.Command{
 		Keys: command.keys.appendKeys(write.Keys[:0], arguments), Values: write.Values[:0],
-		Retention: s.options.Cluster.RequestIDRetention,
+		Retention: s.options.Cluster.ComputeEffectiveRetention(),
 	}
 	keySlot, err := s.findSlot(write.Keys)
 	if err != nil {

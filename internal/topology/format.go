@@ -21,6 +21,7 @@ read_mode = %q
 request_timeout = "%v"
 
 # How long the request ID of a DEBIT or CREDIT is remembered, at least.
+# Nodes use no less than 1 minute and 4 election timeouts.
 request_id_retention = "%v"
 
 # How long a shard's preferred leader must be caught up and stable before leadership returns to it.

@@ -140,7 +140,7 @@ func (p Plan) validate() error {
 	case p.ReplicaCount < 1 || p.ReplicaCount > MaxReplicaCount:
 		return fmt.Errorf("replica count %d must be between 1 and %d", p.ReplicaCount, MaxReplicaCount)
 	case len(p.Machines) < p.ReplicaCount:
-		return fmt.Errorf("machine count %d is less than replica count %d: the replicas of a shard must be on different machines",
+		return fmt.Errorf("machine count %d is less than replica count %d: the replicas of a shard must be on different machines; add machines or lower --replicas",
 			len(p.Machines), p.ReplicaCount)
 	case p.BasePort < 1 || p.BasePort > maxPort || lastPort > maxPort:
 		return fmt.Errorf("base port %d needs the ports %d to %d, which must be between 1 and %d", p.BasePort, p.BasePort, lastPort, maxPort)

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/routing"
+)
+
+var retentionPattern = regexp.MustCompile(`(?m)^request_id_retention_ms:(\d+)`)
+
+// checkRetryTimeout fails if the client could resend a debit whose request ID the cluster has
+// forgotten. Every cluster remembers IDs for longer than the default timeout.
+func (c *Client) checkRetryTimeout(ctx context.Context) error {
+	timeout := c.options.RetryTimeout
+	if timeout <= routing.DefaultRetryTimeout {
+		return nil
+	}
+	retention, err := queryFirstNode(ctx, c, c.options.Addresses, fetchRetention)
+	if err != nil {
+		return fmt.Errorf("leasekv: no address returned request_id_retention: %w", err)
+	}
+	if retention > 0 && timeout >= retention {
+		return fmt.Errorf("%w: RetryTimeout %v must be less than the cluster's request_id_retention %v, or a debit could be applied twice",
+			ErrInvalidArgument, timeout, retention)
+	}
+	return nil
+}
+
+// fetchRetention returns 0 if the server reports no retention.
+func fetchRetention(ctx context.Context, connection *respconn.Conn) (time.Duration, error) {
+	reply, err := connection.Execute(ctx, "INFO", "cluster")
+	match := retentionPattern.FindSubmatch(reply.Bytes)
+	if match == nil {
+		return 0, err
+	}
+	return time.ParseDuration(string(match[1]) + "ms")
+}
