@@ -19,31 +19,54 @@ import (
 // nodeStartTimeout is the wait for the nodes of a cluster that was just started.
 const nodeStartTimeout = 30 * time.Second
 
+var errIncomplete = errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again")
+
 // Restore loads the backup into shards, or into all shards if that is empty, and waits until they
 // serve. All their nodes must be running and hold no data; otherwise it modifies nothing.
 //
 // It fences every shard before it loads any, so that none answers from an empty state meanwhile.
 func (b *Backup) Restore(ctx context.Context, options Options, shards []int) error {
+	shards = selectShards(options.Client.GetCluster(), shards)
+	targets, err := inspectTargets(ctx, options.Client, shards)
+	if err != nil {
+		return err
+	}
+	return b.restoreTargets(ctx, options, shards, targets)
+}
+
+// restoreTargets leaves a shard that has received a write since the inspection serving, with that write.
+func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
 	client := options.Client
-	shards = selectShards(client.GetCluster(), shards)
-	targets, err := inspectTargets(ctx, client, shards)
-	if err != nil {
-		return err
-	}
-	err = runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) (err error) {
-		target := &targets[shard]
-		if target.epoch, err = fenceMembers(ctx, client, target.members, true); err == nil {
-			_, err = queryFencedMembers(ctx, client, target.layout, target.members)
-		}
-		return err
+	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
+		return targets[shard].fenceShard(ctx, client)
 	})
-	if err == nil {
-		err = runForShards(ctx, shards, options.Concurrency, func(ctx context.Context, shard int) error {
-			return b.seedShard(ctx, options, targets[shard])
-		})
+	var emptyShards, writtenShards []int
+	for _, shard := range shards {
+		if targets[shard].isWritten {
+			writtenShards = append(writtenShards, shard)
+		} else {
+			emptyShards = append(emptyShards, shard)
+		}
 	}
+	if err == nil {
+		err = b.loadShards(ctx, options, emptyShards, targets)
+	} else {
+		err = errors.Join(err, errIncomplete)
+	}
+	if len(writtenShards) > 0 {
+		err = errors.Join(err, fmt.Errorf("shards %[1]s received writes while the restore began; they keep those writes and were not restored: "+
+			"stop the writers, empty the data directories of these shards, and restore with --shard %[1]s", formatShards(writtenShards)))
+	}
+	return err
+}
+
+func (b *Backup) loadShards(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
+	client := options.Client
+	err := runForShards(ctx, shards, options.Concurrency, func(ctx context.Context, shard int) error {
+		return b.seedShard(ctx, options, targets[shard])
+	})
 	if err != nil {
-		return errors.Join(err, errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again"))
+		return errors.Join(err, errIncomplete)
 	}
 	return runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		return waitForEpoch(ctx, client, targets[shard].layout, targets[shard].epoch)
@@ -55,6 +78,37 @@ type restoreTarget struct {
 	layout  topology.Layout
 	members []Member
 	epoch   raft.Epoch
+	// isWritten is true if a member refused the fence because a client's write had arrived.
+	isWritten bool
+}
+
+// fenceShard fences all members. If a write has reached only some of them, the fence of the others
+// has stopped the shard, so it starts another epoch from the most up-to-date log.
+func (t *restoreTarget) fenceShard(ctx context.Context, client *admin.Client) (err error) {
+	if t.epoch, err = fenceMembers(ctx, client, t.members, true); err == nil {
+		_, err = queryFencedMembers(ctx, client, t.layout, t.members)
+		return err
+	}
+	layout, members := findNewestLayout(ctx, client, t.layout.Shard)
+	if t.isWritten = findFailure(members) == nil && slices.ContainsFunc(members, hasData); !t.isWritten {
+		return err
+	}
+	plan := newRecoveryPlan(layout, members, RecoveryOptions{})
+	if !plan.IsNeeded || plan.Obstacle != nil {
+		return plan.Obstacle
+	}
+	_, err = plan.Execute(ctx, client)
+	return err
+}
+
+func hasData(member Member) bool { return member.Inventory.HasData }
+
+func formatShards(shards []int) string {
+	var numbers []string
+	for _, shard := range shards {
+		numbers = append(numbers, strconv.Itoa(shard))
+	}
+	return strings.Join(numbers, ",")
 }
 
 // inspectTargets returns targets indexed by shard, if all members of shards respond and hold no data.
@@ -84,18 +138,18 @@ func findFailure(members []Member) error {
 }
 
 func checkNoData(targets []restoreTarget, shards []int) (err error) {
-	var emptyShards []string
+	var emptyShards []int
 	for _, shard := range shards {
-		index := slices.IndexFunc(targets[shard].members, func(member Member) bool { return member.Inventory.HasData })
+		index := slices.IndexFunc(targets[shard].members, hasData)
 		if index < 0 {
-			emptyShards = append(emptyShards, strconv.Itoa(shard))
+			emptyShards = append(emptyShards, shard)
 		} else if member := targets[shard].members[index]; err == nil {
 			err = admin.AnnotateError(member.Node, fmt.Errorf("restore never overwrites data, and the node holds %d keys and %d request IDs",
 				member.Inventory.Status.KeyCount, member.Inventory.Status.RequestIDCount))
 		}
 	}
 	if err != nil && len(emptyShards) > 0 {
-		return errors.Join(err, fmt.Errorf("to restore only the shards without data, as after an interruption, add --shard %s", strings.Join(emptyShards, ",")))
+		return errors.Join(err, fmt.Errorf("to restore only the shards without data, as after an interruption, add --shard %s", formatShards(emptyShards)))
 	}
 	return err
 }
