@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds a static archive and a Debian package for each architecture, and their checksums.
 # Usage: packaging/build.sh VERSION [OUTPUT_DIRECTORY]
-# ARCHITECTURES (default "amd64 arm64") and MAINTAINER are read from the environment.
+# ARCHITECTURES (default "amd64 arm64") and MAINTAINER (default: the committer of HEAD) are read from the environment.
 set -euo pipefail
 umask 022
 
@@ -16,7 +16,7 @@ cd "$root"
 
 # A tilde sorts a prerelease before its release.
 readonly debian_version=${version/-/\~}
-readonly maintainer=${MAINTAINER:-leasekv maintainers <leasekv@example.org>}
+readonly maintainer=${MAINTAINER:-$(git log -1 --format='%cn <%ce>')}
 export SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct)}
 export CGO_ENABLED=0
 work_directory=$(mktemp -d)
