@@ -3,6 +3,7 @@ package main_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -150,4 +151,18 @@ func TestDivergenceIsReported(t *testing.T) {
 
 	wipeNodes(t, cluster, nodes[2])
 	waitUntilHealthy(t, cluster.Admin)
+}
+
+func TestRecursiveChmodOfAllNodesLosesNothing(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	location, nodes := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes
+	store := dialCluster(t, cluster.Topology)
+	writeSample(t, store)
+	requireNoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), nodes))
+	requireNoError(t, exec.Command("chmod", "-R", "g+rX", string(cluster.Directory)).Run())
+	releaseNodes(t, cluster, nodes...)
+
+	requireContains(t, requireFailure(t, "status", location), "file attributes were changed", "see leasekv recover")
+	requireContains(t, requireSuccess(t, "recover", location, "--force"), "no such write if nodes 1, 2, 3", "chmod -R")
+	requireSample(t, store)
 }

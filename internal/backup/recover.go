@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/storage"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -152,11 +153,14 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 	if memberCount := len(p.computeNextLayout().Nodes); memberCount < len(p.Members) {
 		lines = append(lines, fmt.Sprintf("The shard will have only the %d members that respond. If the others are running, they could serve stale data.", memberCount))
 	}
-	var unreachable, possibleHolders []string
+	var unreachable, possibleHolders, copies []string
 	for _, member := range p.Members {
 		if id := fmt.Sprint(member.Node.ID); !member.Node.IsLearner {
 			if member.Err != nil {
 				unreachable = append(unreachable, id)
+			}
+			if storage.IsCopyCause(member.Inventory.Status.RecoveryCause) {
+				copies = append(copies, id)
 			}
 			// A fenced node no longer knows whether it was recovering.
 			if status := member.Inventory.Status; member.Err != nil || status.IsRecovering || status.IsLogObsolete {
@@ -164,11 +168,16 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 			}
 		}
 	}
-	if len(possibleHolders) < p.layout.GetMembership().CountQuorum() {
+	quorum := p.layout.GetMembership().CountQuorum()
+	if len(possibleHolders) < quorum {
 		return append(lines, "No acknowledged write is lost: every majority includes an intact member that responds.")
 	}
 	lines = append(lines, fmt.Sprintf("MAY BE LOST: every write after index %d, with its request ID. Nodes %s are a majority and may have acknowledged such writes.",
 		seed.LastIndex, strings.Join(possibleHolders, ", ")))
+	if len(possibleHolders)-len(copies) < quorum {
+		lines = append(lines, fmt.Sprintf("There is no such write if nodes %s were healthy and only their file attributes changed, as by chown -R or chmod -R: they still hold their logs.",
+			strings.Join(copies, ", ")))
+	}
 	if len(unreachable) > 0 {
 		lines = append(lines, fmt.Sprintf("Nodes that do not respond (%s) may still hold them. Start them first if you can: afterwards their data is replaced.",
 			strings.Join(unreachable, ", ")))

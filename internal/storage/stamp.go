@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"math"
 
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
@@ -19,6 +20,9 @@ import (
 //
 // Device numbers are not part of any stamp, because they may change in a reboot.
 var errCopied = errors.New("the data directory is a restored copy, or its file attributes were changed")
+
+// IsCopyCause reports whether a cause of recovery is a restored copy or a change of file attributes.
+func IsCopyCause(cause string) bool { return strings.Contains(cause, errCopied.Error()) }
 
 type inodeStamp struct {
 	inode     uint64
