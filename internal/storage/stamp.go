@@ -3,8 +3,8 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"math"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 	"github.com/bellhaven-pay/leasekv/internal/wire"
