@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -23,9 +24,11 @@ func newConfigCommand() *cobra.Command {
 Each argument is one machine: a host name or an IP address, optionally with a name.
 The default names are m1, m2, ... Generate the file once and copy it to every machine.`,
 		Example: "  leasekv config --shards 64 --replicas 3 --tls a=10.0.0.1 b=10.0.0.2 c=db3.internal > cluster.toml",
-		Args:    cobra.MinimumNArgs(1),
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return errors.New("give at least one machine, as HOST or NAME=HOST; see leasekv config --help")
+			}
 			plan.Machines = topology.NewLocalMachines(len(arguments))
 			for index, argument := range arguments {
 				name, host, hasName := strings.Cut(argument, "=")

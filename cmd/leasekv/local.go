@@ -23,7 +23,7 @@ func newLocalCommand() *cobra.Command {
 
 A new directory is initialized. An existing one is reopened with the settings in
 DIR/cluster.toml. A line that starts with "ready" is printed once every shard holds a lease.`,
-		Example: "  leasekv local --shards 64 --replicas 5 --machines 5 --data-dir /tmp/leasekv",
+		Example: "  leasekv local --shards 64 --replicas 5 --machines 5 --data-dir /var/tmp/leasekv",
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -14,42 +15,49 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/version"
 )
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "leasekv",
-		Short:         "A sharded Raft key-value cluster with linearizable lease reads",
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Use:   "leasekv",
+		Short: "A sharded Raft key-value cluster with linearizable lease reads",
+		Example: `  leasekv demo                                 # check an installation
+  leasekv local --data-dir /var/tmp/leasekv    # then connect with redis-cli -c -p 7000`,
+		Version:           version.DescribeBuild(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: validateFlags,
 	}
-	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
-	})
-	root.AddCommand(
-		newDemoCommand(),
-		newLocalCommand(),
-		newMachineCommand(),
-		newNodeCommand(),
-		newConfigCommand(),
-		newCertsCommand(),
-		newUserCommand(),
-		newInitCommand(),
-		newStatusCommand(),
-		newTransferCommand(),
-		newDrainCommand(),
-		newRestartCommand(),
-		newMemberCommand(),
-		newBackupCommand(),
-		newRestoreCommand(),
-		newRecoverCommand(),
-		newFaultCommand(),
-		newChaosCommand(),
-		newCheckCommand(),
-		newBenchCommand(),
-		newVersionCommand(),
-	)
+	root.SetVersionTemplate("leasekv {{.Version}}\n")
+	root.SetFlagErrorFunc(describeFlagError)
+	addCommandGroup(root, "Run a cluster:", newDemoCommand(), newLocalCommand(), newConfigCommand(), newMachineCommand(), newNodeCommand(), newInitCommand())
+	addCommandGroup(root, "Operate it:", newStatusCommand(), newTransferCommand(), newDrainCommand(), newRestartCommand(), newMemberCommand(),
+		newCertsCommand(), newUserCommand())
+	addCommandGroup(root, "Protect its data:", newBackupCommand(), newRestoreCommand(), newRecoverCommand())
+	addCommandGroup(root, "Test it:", newBenchCommand(), newFaultCommand(), newChaosCommand(), newCheckCommand())
+	root.AddCommand(newVersionCommand())
 	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
+}
+
+// validateFlags anticipates cobra's own validation, whose errors do not refer to --help.
+func validateFlags(command *cobra.Command, _ []string) error {
+	if err := cmp.Or(command.ValidateRequiredFlags(), command.ValidateFlagGroups()); err != nil {
+		return describeFlagError(command, err)
+	}
+	return nil
+}
+
+func describeFlagError(command *cobra.Command, err error) error {
+	return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 }
 
 func main() {
@@ -57,7 +65,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		for line := range strings.SplitSeq(err.Error(), "\n") {
+		for line := range strings.FieldsFuncSeq(err.Error(), func(character rune) bool { return character == '\n' }) {
 			fmt.Fprintln(os.Stderr, supervisor.ErrorPrefix+line)
 		}
 		os.Exit(1)
