@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
@@ -33,8 +34,9 @@ func newDeployment(t *testing.T) *deployment {
 	return d
 }
 
-func (d *deployment) startMachine(name string) *supervisor.Process {
-	process := testcluster.StartCommand(d.t, "machine", "--config", d.clusterFile, "--name", name, "--data-dir", filepath.Join(d.directory, name))
+func (d *deployment) startMachine(name string, flags ...string) *supervisor.Process {
+	arguments := []string{"machine", "--config", d.clusterFile, "--name", name, "--data-dir", filepath.Join(d.directory, name)}
+	process := testcluster.StartCommand(d.t, append(arguments, flags...)...)
 	requireNoError(d.t, process.WaitUntilReady(testcluster.NewContext(d.t)))
 	return process
 }
@@ -98,29 +100,74 @@ func TestNodeRecoverFlagForcesRecovery(t *testing.T) {
 	}
 }
 
+func TestMachineRecoverFlagAppliesToTheFirstStartOfEachNode(t *testing.T) {
+	d := newDeployment(t)
+	processes := []*supervisor.Process{d.startMachine("a"), d.startMachine("b"), d.startMachine("c")}
+	requireSuccess(t, "init", "--config", d.clusterFile)
+	for _, process := range processes {
+		requireNoError(t, process.Stop())
+	}
+	d.startMachine("a", "--recover")
+	nodes := d.client.GetCluster().GetMachineNodes("a")
+	for _, node := range nodes {
+		requireContains(t, getStatus(t, d.client, node).Replica.RecoveryCause, "--recover")
+	}
+	d.startMachine("b")
+	d.startMachine("c")
+	waitUntilHealthy(t, d.client)
+
+	first := getStatus(t, d.client, nodes[0])
+	requireNoError(t, syscall.Kill(first.ProcessID, syscall.SIGKILL))
+	waitUntil(t, func() error {
+		if getStatus(t, d.client, nodes[0]).ProcessID == first.ProcessID {
+			return errors.New("the node has not restarted")
+		}
+		return nil
+	})
+	if expected, actual := first.Replica.DirectoryID, getStatus(t, d.client, nodes[0]).Replica.DirectoryID; actual != expected {
+		t.Errorf("expected directory ID %v, which only a recovery changes, actual %v", expected, actual)
+	}
+}
+
 func TestInvalidArgumentsNameTheCause(t *testing.T) {
 	d := newDeployment(t)
 	foreign := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(foreign, "notes.txt"), nil, 0o600))
 	location := fmt.Sprintf("--config=%s", d.clusterFile)
 	for expected, arguments := range map[string][]string{
-		"allow_insecure":          {"config", "--replicas", "1", "db1.example.com"},
-		"machine count 1":         {"config", "localhost"},
-		`--shards "0"`:            {"local", "--data-dir", t.TempDir(), "--shards", "0"},
-		`contains "notes.txt"`:    {"local", "--data-dir", foreign},
-		"is foreign":              {"machine", location, "--name", "a", "--data-dir", foreign},
-		"notes.txt":               {"node", location, "--id", "1", "--data-dir", foreign},
-		"the machines are a, b":   {"machine", location, "--name", "z", "--data-dir", t.TempDir()},
-		"no node with id 7":       {"node", location, "--id", "7", "--data-dir", t.TempDir()},
-		"--config FILE":           {"status"},
-		"shard 2 must be between": {"transfer", location, "--shard", "2"},
-		"no node of shard 1":      {"transfer", location, "--shard", "1", "--to-node", "1"},
-		"select nodes":            {"fault", "kill", location},
-		`unknown command "halt"`:  {"fault", "halt"},
+		"allow_insecure":           {"config", "--replicas", "1", "db1.example.com"},
+		"at least one machine":     {"config"},
+		"see leasekv local --help": {"local"},
+		"machine count 1":          {"config", "localhost"},
+		`--shards "0"`:             {"local", "--data-dir", t.TempDir(), "--shards", "0"},
+		`contains "notes.txt"`:     {"local", "--data-dir", foreign},
+		"is foreign":               {"machine", location, "--name", "a", "--data-dir", foreign},
+		"notes.txt":                {"node", location, "--id", "1", "--data-dir", foreign},
+		"the machines are a, b":    {"machine", location, "--name", "z", "--data-dir", t.TempDir()},
+		"no node with id 7":        {"node", location, "--id", "7", "--data-dir", t.TempDir()},
+		"--config FILE":            {"status"},
+		"shard 2 must be between":  {"transfer", location, "--shard", "2"},
+		"no node of shard 1":       {"transfer", location, "--shard", "1", "--to-node", "1"},
+		"select nodes":             {"fault", "kill", location},
+		`unknown command "halt"`:   {"fault", "halt"},
 	} {
 		requireContains(t, requireFailure(t, arguments...), expected)
 	}
 	if actual, _ := os.ReadDir(foreign); len(actual) != 1 {
 		t.Errorf("expected an unmodified foreign directory, actual %v", actual)
 	}
+}
+
+func TestNodeOfSeveralHostsRefusesTmpfs(t *testing.T) {
+	dataDirectory, err := os.MkdirTemp("/dev/shm", "leasekv-test-")
+	if err != nil {
+		t.Skipf("needs the tmpfs /dev/shm: %v", err)
+	}
+	t.Cleanup(func() { os.RemoveAll(dataDirectory) })
+	clusterFile := filepath.Join(t.TempDir(), "cluster.toml")
+	content := requireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)),
+		"--allow-insecure", "--listen-host", "127.0.0.1", "db1.invalid")
+	requireNoError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
+	// Before Linux 6.6, tmpfs refuses O_DIRECT first. Both errors name the directory.
+	requireContains(t, requireFailure(t, "node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory), dataDirectory)
 }

@@ -22,6 +22,7 @@ func newMachineCommand() *cobra.Command {
 A line that starts with "ready" is printed once each of them has loaded its data.
 A new cluster serves only after leasekv init. Nodes that leasekv member adds to this machine or
 removes from it are started and stopped, without a change of the cluster file.`,
+		Example: "  leasekv machine --config /etc/leasekv/cluster.toml --name db1 --data-dir /var/lib/leasekv",
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -38,6 +39,7 @@ removes from it are started and stopped, without a change of the cluster file.`,
 	command.Flags().StringVar(&clusterFile, "config", "", "cluster `FILE`")
 	command.Flags().StringVar(&name, "name", "", "`NAME` of this machine in the cluster file")
 	command.Flags().BoolVar(&options.IsJoining, "join", false, "this machine is not in the cluster file: wait for leasekv member to assign it nodes")
+	command.Flags().BoolVar(&options.ForcesRecovery, "recover", false, recoverUsage)
 	markFlagsRequired(command, "config", "name")
 	return command
 }

@@ -3,9 +3,12 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/monitor"
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
+
+const recoverUsage = "catch up before voting; required for the first start after the volume was rolled back to a snapshot"
 
 func newNodeCommand() *cobra.Command {
 	var (
@@ -14,8 +17,10 @@ func newNodeCommand() *cobra.Command {
 		id                       uint
 	)
 	command := &cobra.Command{
-		Use:     "node --config FILE --id ID --data-dir DIR",
-		Short:   "Run one node",
+		Use:   "node --config FILE --id ID --data-dir DIR",
+		Short: "Run one node",
+		Long: `Run one node in the foreground, for use under your own process manager, which should restart
+it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,6 +37,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			options.Cluster, options.ID, options.Logger = cluster, self.ID, newLogger(command)
+			options.NewMetricsHandler = monitor.NewNodeMetricsHandler
 			return node.Run(command.Context(), options)
 		},
 	}
@@ -41,7 +47,7 @@ func newNodeCommand() *cobra.Command {
 	flags.UintVar(&id, "id", 0, "`ID` of this node in the cluster file")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
-	flags.BoolVar(&options.ForceRecovery, "recover", false, "catch up before voting; required after the volume was rolled back to a snapshot")
+	flags.BoolVar(&options.ForceRecovery, "recover", false, recoverUsage)
 	flags.BoolVar(&options.PlacesByRole, "place-by-role", false, "use the lower two thirds of the CPUs while leading and the rest otherwise, for many nodes on one host")
 	markFlagsRequired(command, "config", "id", "data-dir")
 	return command

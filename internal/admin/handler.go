@@ -44,6 +44,9 @@ func newHandler(options Options) *handler {
 	}))
 	h.addDataRoutes()
 	h.addHealthRoutes()
+	if options.NewMetricsHandler != nil {
+		h.addRoute(security.RoleReadOnly, "GET /metrics", options.NewMetricsHandler(options.Node, h.getStatus))
+	}
 	if options.Members != nil {
 		h.addMemberRoutes()
 	}

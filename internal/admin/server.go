@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -32,8 +33,13 @@ type Options struct {
 	Security *security.Store
 	// Members may be nil.
 	Members MemberBackend
-	Logger  *slog.Logger
+	// NewMetricsHandler may be nil.
+	NewMetricsHandler MetricsHandlerFactory
+	Logger            *slog.Logger
 }
+
+// MetricsHandlerFactory returns the handler of a node's /metrics.
+type MetricsHandlerFactory func(node topology.Node, getStatus func(context.Context) (NodeStatus, error)) http.Handler
 
 // Server is a running admin server.
 type Server struct {

@@ -57,6 +57,13 @@ func TestMetricsCountTrafficAndContainNoClientData(t *testing.T) {
 	}
 }
 
+func TestNodeServesItsOwnMetricsOnItsAdminPort(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
+	node := cluster.WaitForLeader(0)
+	executeCommand(t, node, "SET", "key", "value")
+	waitForResponse(t, "http://"+node.GetAdminAddress()+"/metrics", http.StatusOK, `leasekv_keys{machine="m1",node="1",shard="0"} 1`)
+}
+
 func TestElectionsAreCountedByCause(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})

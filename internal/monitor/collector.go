@@ -1,28 +1,46 @@
 package monitor
 
 import (
+	"context"
+	"net/http"
 	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/procfs"
 
+	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/latency"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
 	"github.com/bellhaven-pay/leasekv/internal/version"
 )
 
-// collector converts the statuses of one machine's nodes to metrics. The nodes change at run time,
-// so it is an unchecked collector, which describes nothing in advance.
-type collector struct {
-	clusterID, machineName string
-	samples                *cache[[]nodeSample]
+// NewNodeMetricsHandler returns the handler of /metrics on a node's own admin port.
+func NewNodeMetricsHandler(node topology.Node, getStatus func(context.Context) (admin.NodeStatus, error)) http.Handler {
+	return newMetricsHandler(collector(func() []nodeSample { return []nodeSample{sampleNode(node, getStatus)} }))
 }
+
+func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors...)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func newMachineCollector(clusterID, machineName string) prometheus.Collector {
+	return prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, machineName, clusterID, version.GetVersion())
+	})
+}
+
+// collector converts the statuses that it returns to metrics. The nodes change at run time,
+// so it is an unchecked collector, which describes nothing in advance.
+type collector func() []nodeSample
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
-	output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, c.machineName, c.clusterID, version.GetVersion())
-	for _, sample := range c.samples.getValue() {
+	for _, sample := range c() {
 		node, status := sample.node, sample.status
 		writer := metricWriter{output, []string{node.Machine, strconv.Itoa(node.Shard), strconv.FormatUint(uint64(node.ID), 10)}}
 		writer.writeFlag(nodeUp, status != nil)

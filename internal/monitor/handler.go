@@ -11,9 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/security"
@@ -44,9 +41,7 @@ type handler struct {
 func NewHandler(options Options) http.Handler {
 	h := &handler{Options: options, routes: http.NewServeMux()}
 	h.samples.query, h.overview.query = h.queryMachine, h.queryOverview
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{clusterID: options.GetClient().GetCluster().ID, machineName: options.Machine.Name, samples: &h.samples})
-	h.routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(options.GetClient().GetCluster().ID, options.Machine.Name), collector(h.samples.getValue)))
 	h.routes.HandleFunc("GET /{$}", h.servePage)
 	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
 	h.routes.Handle("GET /page.js", http.FileServerFS(pageFiles))

@@ -44,14 +44,19 @@ type nodeSample struct {
 func queryNodes(client *admin.Client, nodes []topology.Node) []nodeSample {
 	samples := make([]nodeSample, len(nodes))
 	runStaggered(len(nodes), func(index int) {
-		ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
-		defer cancel()
-		samples[index].node = nodes[index]
-		if status, err := client.GetStatus(ctx, nodes[index]); err == nil {
-			samples[index].status = &status
-		}
+		samples[index] = sampleNode(nodes[index], func(ctx context.Context) (admin.NodeStatus, error) { return client.GetStatus(ctx, nodes[index]) })
 	})
 	return samples
+}
+
+func sampleNode(node topology.Node, getStatus func(context.Context) (admin.NodeStatus, error)) nodeSample {
+	ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
+	defer cancel()
+	status, err := getStatus(ctx)
+	if err != nil {
+		return nodeSample{node: node}
+	}
+	return nodeSample{node, &status}
 }
 
 func queryCluster(ctx context.Context, client *admin.Client) Sample {

@@ -45,6 +45,8 @@ type Options struct {
 	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
 	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).
 	PlacesByRole bool
+	// NewMetricsHandler, unless nil, adds /metrics to the admin port.
+	NewMetricsHandler admin.MetricsHandlerFactory
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -94,7 +96,7 @@ func Run(ctx context.Context, options Options) error {
 // start locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) start() error {
-	for _, step := range []func() error{n.openSecurity, n.openStorage, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.openStorage, n.checkFileSystem, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -203,14 +205,15 @@ func (n *node) startReplica() error {
 func (n *node) startAdminServer() error {
 	return retryWhileHeld(func() error {
 		adminServer, err := admin.StartServer(admin.Options{
-			ClusterID:     n.options.Cluster.ID,
-			Node:          n.self,
-			DataDirectory: n.options.DataDirectory,
-			EnableFaults:  n.options.EnableFaults,
-			Backend:       adminBackend{n},
-			Security:      n.security,
-			Members:       adminBackend{n},
-			Logger:        n.logger,
+			ClusterID:         n.options.Cluster.ID,
+			Node:              n.self,
+			DataDirectory:     n.options.DataDirectory,
+			EnableFaults:      n.options.EnableFaults,
+			Backend:           adminBackend{n},
+			Security:          n.security,
+			Members:           adminBackend{n},
+			NewMetricsHandler: n.options.NewMetricsHandler,
+			Logger:            n.logger,
 		})
 		if err == nil {
 			n.closeFunctions = append(n.closeFunctions, adminServer.Close)

@@ -93,6 +93,9 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	if s.EnableFaults {
 		command.Args = append(command.Args, "--enable-faults")
 	}
+	if s.ForcesRecovery && !s.isReady.Load() {
+		command.Args = append(command.Args, "--recover")
+	}
 	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.selectNodes(s.cluster.Load()))) {
 		command.Args = append(command.Args, "--place-by-role")
 	}

@@ -27,7 +27,9 @@ type Options struct {
 	EnableFaults bool
 	// IsJoining lets RunMachine start on a machine that has no nodes yet.
 	IsJoining bool
-	Logger    *slog.Logger
+	// ForcesRecovery starts the nodes with --recover until the supervisor is ready.
+	ForcesRecovery bool
+	Logger         *slog.Logger
 	// OnReady is called at most once, on another goroutine.
 	OnReady func(cluster *topology.Cluster)
 }
