@@ -22,9 +22,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-// peakShardCount shards carry the bench's default load. Other sizes get the same load for each shard.
-const peakShardCount = 64
-
 // chaosFlags are common to chaos and chaos observe.
 type chaosFlags struct {
 	options      chaos.Options
@@ -48,16 +45,15 @@ func (f *chaosFlags) registerFlags(flags *pflag.FlagSet) {
 
 // completeOptions applies the defaults that depend on the shard count, and validates the load.
 func (f *chaosFlags) completeOptions(command *cobra.Command, shardCount int) error {
-	load, peak, flags := &f.options.Load, bench.NewDefaultOptions(), command.Flags()
-	scale := float64(shardCount) / peakShardCount
+	load, peak, flags := &f.options.Load, bench.NewScaledOptions(shardCount), command.Flags()
 	if !flags.Changed("read-rate") {
-		load.ReadRate = peak.ReadRate * scale
+		load.ReadRate = peak.ReadRate
 	}
 	if !flags.Changed("write-rate") {
-		load.WriteRate = peak.WriteRate * scale
+		load.WriteRate = peak.WriteRate
 	}
 	if !flags.Changed("keys") {
-		load.KeyCount = int(float64(peak.KeyCount) * scale)
+		load.KeyCount = peak.KeyCount
 	}
 	if !flags.Changed("seed") {
 		f.options.Seed = rand.Uint64N(1 << 32)

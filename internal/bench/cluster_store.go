@@ -113,7 +113,7 @@ func (s *clusterStore) executeBatch(ctx context.Context, arguments [][]byte) (re
 	case result := <-outcomes:
 		return result.reply, convertClientError(result.err)
 	case <-ctx.Done():
-		return resp.Reply{}, fmt.Errorf("%s got no answer: %w", arguments[0], context.Cause(ctx))
+		return resp.Reply{}, fmt.Errorf("%s received no answer: %w", arguments[0], context.Cause(ctx))
 	}
 }
 

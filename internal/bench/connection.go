@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
@@ -30,7 +31,7 @@ type connection struct {
 	pipeline *pipeline
 	address  string
 	socket   *eventloop.Conn // nil while dialing
-	inFlight queue[request]
+	inFlight fifo.Queue[request]
 	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
 	silence time.Duration
 
@@ -67,9 +68,9 @@ func (c *connection) finishDial(socket *eventloop.Conn, err error) eventloop.Han
 }
 
 func (c *connection) offerWindow() {
-	if p := c.pipeline; !c.isAvailable && !c.isRetired && c.inFlight.count < p.window {
+	if p := c.pipeline; !c.isAvailable && !c.isRetired && c.inFlight.GetLength() < p.window {
 		c.isAvailable = true
-		p.available.push(c)
+		p.available.Push(c)
 	}
 	c.pipeline.dispatchRequests()
 }
@@ -92,7 +93,7 @@ func (c *connection) sendRequest(req *request) {
 	}
 	c.socket.Output = output
 	c.socket.MarkDirty()
-	c.inFlight.push(*req)
+	c.inFlight.Push(*req)
 }
 
 func (c *connection) appendKey(output []byte, key keyID) []byte {
@@ -110,7 +111,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 	c.silence = 0
 	for consumed < len(input) {
 		reply, size, err := resp.ParseReply(input[consumed:])
-		if err == nil && size > 0 && c.inFlight.count == 0 {
+		if err == nil && size > 0 && c.inFlight.GetLength() == 0 {
 			err = fmt.Errorf("%w: the reply %.100q arrived without a request", resp.ErrProtocol, input[consumed:consumed+size])
 		}
 		if err != nil {
@@ -121,8 +122,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			break
 		}
 		consumed += size
-		// A copy, because handling a reply may send further requests on this connection.
-		if req := *c.inFlight.pop(); reply.Kind == resp.KindError {
+		if req := c.inFlight.Pop(); reply.Kind == resp.KindError {
 			c.handleError(&req, reply.Bytes, now)
 		} else {
 			c.handleAnswer(&req, &reply, now)
@@ -172,7 +172,7 @@ func (c *connection) isSilent() bool { return c.silence >= routing.SuspicionTime
 
 // checkSilence runs every monitorInterval.
 func (c *connection) checkSilence() {
-	if c.inFlight.count == 0 && !c.isAuthenticating {
+	if c.inFlight.GetLength() == 0 && !c.isAuthenticating {
 		return
 	}
 	c.silence += monitorInterval
@@ -189,7 +189,7 @@ func (c *connection) retireConnection() {
 		c.isRetired = true
 		c.pipeline.activeCount--
 	}
-	if c.inFlight.count == 0 || c.isSilent() {
+	if c.inFlight.GetLength() == 0 || c.isSilent() {
 		c.closeConnection(errLeaderChanged)
 	}
 }
@@ -205,8 +205,8 @@ func (c *connection) closeConnection(cause error) {
 		c.socket.Close()
 	}
 	p.connections = slices.DeleteFunc(p.connections, func(other *connection) bool { return other == c })
-	for now := d.readClock(); c.inFlight.count > 0; {
-		p.retryRequest(c.inFlight.pop(), true, now)
+	for now := d.readClock(); c.inFlight.GetLength() > 0; {
+		p.retryRequest(new(c.inFlight.Pop()), true, now)
 	}
 	if !c.isRetired {
 		c.isRetired = true

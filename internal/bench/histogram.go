@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
 // Each power of two of microseconds has 64 buckets, so a percentile is at most 1.6% too high.
@@ -83,15 +85,11 @@ func (h *Histogram) packBuckets() packedHistogram {
 }
 
 func (h *Histogram) mergePacked(packed packedHistogram) {
-	readNumber := func() int64 {
-		number, size := binary.Uvarint(packed)
-		packed = packed[size:]
-		return int64(number)
-	}
-	h.maximum = max(h.maximum, time.Duration(readNumber()))
-	for index := int64(0); len(packed) > 0; {
-		index += readNumber()
-		count := readNumber()
+	reader := wire.NewReader(packed)
+	h.maximum = max(h.maximum, time.Duration(reader.ReadUint()))
+	for index := int64(0); reader.Len() > 0; {
+		index += int64(reader.ReadUint())
+		count := int64(reader.ReadUint())
 		h.buckets[index] += count
 		h.count += count
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
@@ -38,7 +39,7 @@ type loopDriver struct {
 
 	isRunning    bool
 	pendingCount int
-	deferred     queue[*pipeline]
+	deferred     fifo.Queue[*pipeline]
 	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
 	issued      []request
 	argument    []byte // scratch space for a value or request ID
@@ -179,15 +180,15 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 		req := &d.issued[index]
 		d.routes[req.shard].pipelines[req.op].submitRequest(req, now)
 	}
-	for range d.deferred.count {
-		p := *d.deferred.pop()
+	for range d.deferred.GetLength() {
+		p := d.deferred.Pop()
 		p.isDeferred = false
 		p.dispatchRequests()
 	}
 	if len(d.issued) > 0 {
 		return 0 // a sleep would begin only after the writes
 	}
-	if d.deferred.count > 0 {
+	if d.deferred.GetLength() > 0 {
 		return min(next-now, deferralDelay)
 	}
 	if next == never && d.pendingCount == 0 && now >= d.load.getEndTime() {

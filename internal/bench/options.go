@@ -127,6 +127,18 @@ func NewDefaultOptions() Options {
 	}
 }
 
+// PeakShardCount is the number of shards that carry the load of NewDefaultOptions.
+const PeakShardCount = 64
+
+// NewScaledOptions returns NewDefaultOptions with the same rates and key count for each of shardCount shards.
+func NewScaledOptions(shardCount int) Options {
+	options, scale := NewDefaultOptions(), float64(shardCount)/PeakShardCount
+	options.ReadRate *= scale
+	options.WriteRate *= scale
+	options.KeyCount = int(float64(options.KeyCount) * scale)
+	return options
+}
+
 // Validate returns an error that names each invalid value.
 func (o *Options) Validate() error {
 	var errs []error

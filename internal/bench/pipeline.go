@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
@@ -25,11 +26,11 @@ type pipeline struct {
 
 	// backlog holds requests that were never sent, oldest first. retries is sent first, and is
 	// bounded by the windows of the connections.
-	backlog, retries queue[request]
+	backlog, retries fifo.Queue[request]
 	backlogLimit     int
 
-	connections []*connection      // includes retired ones that await replies
-	available   queue[*connection] // have room in their window, or have been retired since
+	connections []*connection           // includes retired ones that await replies
+	available   fifo.Queue[*connection] // have room in their window, or have been retired since
 	window      int
 	// activeCount includes dialingCount and excludes retired connections.
 	targetCount, activeCount, dialingCount int
@@ -51,12 +52,12 @@ func newPipeline(r *route, op operation, connectionCount, backlogLimit int) *pip
 func (p *pipeline) isConnected() bool { return p.activeCount-p.dialingCount == p.targetCount }
 
 func (p *pipeline) submitRequest(req *request, now time.Duration) {
-	if p.backlog.count >= p.backlogLimit {
+	if p.backlog.GetLength() >= p.backlogLimit {
 		p.driver.failRequest(req, FailureBacklog, now)
 		return
 	}
 	p.driver.pendingCount++
-	p.backlog.push(*req)
+	p.backlog.Push(*req)
 	p.dispatchRequests()
 }
 
@@ -69,8 +70,8 @@ func (p *pipeline) dispatchRequests() {
 	for p.activeCount < p.targetCount && p.dialingCount < maxDialCount {
 		openConnection(p, leader)
 	}
-	for p.backlog.count+p.retries.count > 0 && p.available.count > 0 {
-		c := *p.available.peek()
+	for p.backlog.GetLength()+p.retries.GetLength() > 0 && p.available.GetLength() > 0 {
+		c := *p.available.Peek()
 		switch {
 		case c.isRetired:
 		case c.isSilent():
@@ -78,13 +79,13 @@ func (p *pipeline) dispatchRequests() {
 		case c.socket.CountUnsent() >= maxUnsentSize:
 			p.deferDispatch()
 			return
-		case p.retries.count > 0:
-			c.sendRequest(p.retries.pop())
+		case p.retries.GetLength() > 0:
+			c.sendRequest(new(p.retries.Pop()))
 		default:
-			c.sendRequest(p.backlog.pop())
+			c.sendRequest(new(p.backlog.Pop()))
 		}
-		if c.isRetired || c.isSilent() || c.inFlight.count == p.window {
-			p.available.pop()
+		if c.isRetired || c.isSilent() || c.inFlight.GetLength() == p.window {
+			p.available.Pop()
 			c.isAvailable = false
 		}
 	}
@@ -94,7 +95,7 @@ func (p *pipeline) dispatchRequests() {
 func (p *pipeline) deferDispatch() {
 	if !p.isDeferred {
 		p.isDeferred = true
-		p.driver.deferred.push(p)
+		p.driver.deferred.Push(p)
 	}
 }
 
@@ -109,7 +110,7 @@ func (p *pipeline) retryRequest(req *request, mayBeExecuted bool, now time.Durat
 		p.abandonRequest(req, FailureTimeout, now)
 	default:
 		d.retryCount++
-		p.retries.push(*req)
+		p.retries.Push(*req)
 		p.beginBackOff()
 	}
 }
@@ -138,16 +139,16 @@ func (p *pipeline) checkTimeouts(now time.Duration) (isSuspected bool) {
 		c.checkSilence()
 		isSuspected = isSuspected || c.isSilent() && !c.isRetired
 	}
-	for range p.retries.count {
-		if req := p.retries.pop(); p.isExpired(req, now) {
-			p.abandonRequest(req, FailureTimeout, now)
+	for range p.retries.GetLength() {
+		if req := p.retries.Pop(); p.isExpired(&req, now) {
+			p.abandonRequest(&req, FailureTimeout, now)
 		} else {
-			p.retries.push(*req)
+			p.retries.Push(req)
 		}
 	}
-	for p.backlog.count > 0 && p.isExpired(p.backlog.peek(), now) {
-		p.abandonRequest(p.backlog.pop(), FailureTimeout, now)
+	for p.backlog.GetLength() > 0 && p.isExpired(p.backlog.Peek(), now) {
+		p.abandonRequest(new(p.backlog.Pop()), FailureTimeout, now)
 	}
 	p.dispatchRequests()
-	return isSuspected || p.refusalCount > 0 && p.retries.count > 0
+	return isSuspected || p.refusalCount > 0 && p.retries.GetLength() > 0
 }

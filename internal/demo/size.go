@@ -2,6 +2,7 @@ package demo
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +16,7 @@ const (
 	replicaCount = 5
 	// A machine with fullCPUCount CPUs runs the main job: fullShardCount shards at peak load.
 	fullCPUCount   = 32
-	fullShardCount = 64
+	fullShardCount = bench.PeakShardCount
 	minShardCount  = 2
 	// memoryPerShard covers five nodes, their keys and a margin.
 	memoryPerShard = 384 << 20
@@ -49,11 +50,8 @@ func MeasureSize() (Size, error) {
 }
 
 func (s Size) getLoadOptions() bench.Options {
-	options := bench.NewDefaultOptions()
-	fraction := float64(s.ShardCount) / fullShardCount
-	options.ReadRate *= fraction
-	options.WriteRate = float64(int(options.WriteRate * fraction))
-	options.KeyCount = int(float64(options.KeyCount) * fraction)
+	options := bench.NewScaledOptions(s.ShardCount)
+	options.WriteRate = math.Floor(options.WriteRate)
 	options.ThreadCount, options.Duration = s.ThreadCount, 0
 	return options
 }
