@@ -114,17 +114,17 @@ func TestDebitsApplyOnceAcrossFailovers(t *testing.T) {
 			_, err := cluster.Admin.TransferLeadership(ctx, 0, raft.None)
 			return err
 		},
-		func(leader []topology.Node) error { return cluster.Faults.Kill(ctx, leader) },
-		cluster.Faults.Pause,
+		func(leader []topology.Node) error { return cluster.Faults.KillNodes(ctx, leader) },
+		cluster.Faults.PauseNodes,
 		func(leader []topology.Node) error {
-			return cluster.Faults.Apply(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
+			return cluster.Faults.ApplyChanges(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
 		},
 	} {
 		leader := []topology.Node{cluster.WaitForLeader(0)}
 		require.NoError(t, depose(leader))
 		expected := debitCount.Load() + 100
 		waitUntil(t, "debits resume", func() bool { return debitCount.Load() > expected })
-		require.NoError(t, cluster.Faults.Heal(ctx, leader))
+		require.NoError(t, cluster.Faults.HealNodes(ctx, leader))
 	}
 	stopCallers()
 	if actual, _, err := client.GetInteger(ctx, "card"); actual != initialBalance-debitCount.Load() {

@@ -150,7 +150,7 @@ func TestBackupOutlastsTheDeathOfItsSource(t *testing.T) {
 		source = cluster.Topology.Nodes[1]
 	}
 	ctx := testcluster.NewContext(t)
-	requireNoError(t, cluster.Faults.Apply(ctx, []topology.Node{source}, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
+	requireNoError(t, cluster.Faults.ApplyChanges(ctx, []topology.Node{source}, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
 	directory := t.TempDir()
 	process := testcluster.StartCommand(t, "backup", "--data-dir", string(cluster.Directory), "--output", directory)
 	waitUntil(t, func() error { _, err := os.Stat(filepath.Join(directory, "INCOMPLETE")); return err })

@@ -123,7 +123,9 @@ func (f *faultFlags) runAction(ctx context.Context, target faultTarget, action f
 	return action(ctx, target)
 }
 
-func healTarget(ctx context.Context, target faultTarget) error { return target.Heal(ctx, target.nodes) }
+func healTarget(ctx context.Context, target faultTarget) error {
+	return target.HealNodes(ctx, target.nodes)
+}
 
 func formatNodes(nodes []topology.Node) string {
 	const maxListedCount = 10

@@ -26,7 +26,7 @@ func (f *faultFlags) newIsolateCommand() *cobra.Command {
 	var direction fault.Direction
 	command := f.newInjectionCommand("isolate", "Cut the links between the selected nodes and all other nodes",
 		func(ctx context.Context, target faultTarget) error {
-			return target.Apply(ctx, target.nodes, injector.IsolateNodes(target.client.GetCluster(), target.nodes, direction))
+			return target.ApplyChanges(ctx, target.nodes, injector.IsolateNodes(target.client.GetCluster(), target.nodes, direction))
 		})
 	registerDirectionFlag(command, &direction)
 	return command
@@ -40,7 +40,7 @@ func (f *faultFlags) newLinkRuleCommand(name, summary string, rule *fault.LinkRu
 			return err
 		}
 		rule.Peers = injector.GetNodeIDs(nodes)
-		return target.Apply(ctx, target.nodes, injector.AddLinkRule(*rule))
+		return target.ApplyChanges(ctx, target.nodes, injector.AddLinkRule(*rule))
 	})
 	peers.registerFlags(command.Flags(), "peer-", "affect the links to")
 	registerDirectionFlag(command, &rule.Direction)
@@ -87,7 +87,7 @@ func (f *faultFlags) newClockCommand() *cobra.Command {
 		if command.Flags().Changed("freeze") {
 			changes = append(changes, injector.FreezeClock(source, isFrozen))
 		}
-		return target.Apply(ctx, target.nodes, changes...)
+		return target.ApplyChanges(ctx, target.nodes, changes...)
 	})
 	flags := command.Flags()
 	flags.StringVar((*string)(&source), "source", string(injector.BothClocks), "both, raw (CLOCK_MONOTONIC_RAW) or boot (CLOCK_BOOTTIME)")
@@ -101,7 +101,7 @@ func (f *faultFlags) newClockCommand() *cobra.Command {
 func (f *faultFlags) newLagCommand() *cobra.Command {
 	var lag time.Duration
 	command := f.newInjectionCommand("lag", "Delay every iteration of the event loop", func(ctx context.Context, target faultTarget) error {
-		return target.Apply(ctx, target.nodes, injector.LagLoop(lag))
+		return target.ApplyChanges(ctx, target.nodes, injector.LagLoop(lag))
 	})
 	command.Flags().DurationVar(&lag, "delay", 300*time.Millisecond, "delay of each iteration")
 	return command
@@ -110,7 +110,7 @@ func (f *faultFlags) newLagCommand() *cobra.Command {
 func (f *faultFlags) newDiskCommand() *cobra.Command {
 	var disk fault.DiskSettings
 	command := f.newInjectionCommand("disk", "Stall or fail the disk; replaces earlier disk faults", func(ctx context.Context, target faultTarget) error {
-		return target.Apply(ctx, target.nodes, injector.SetDiskFaults(disk))
+		return target.ApplyChanges(ctx, target.nodes, injector.SetDiskFaults(disk))
 	})
 	flags := command.Flags()
 	flags.BoolVar(&disk.IsStalled, "stall", false, "block writes and syncs")
@@ -122,13 +122,13 @@ func (f *faultFlags) newDiskCommand() *cobra.Command {
 
 func (f *faultFlags) newPauseCommand() *cobra.Command {
 	return f.newInjectionCommand("pause", "Send SIGSTOP", func(_ context.Context, target faultTarget) error {
-		return target.Pause(target.nodes)
+		return target.PauseNodes(target.nodes)
 	})
 }
 
 func (f *faultFlags) newResumeCommand() *cobra.Command {
 	return f.newMaintenanceCommand("resume", "Send SIGCONT", func(_ context.Context, target faultTarget) error {
-		return target.Resume(target.nodes)
+		return target.ResumeNodes(target.nodes)
 	})
 }
 
@@ -141,7 +141,7 @@ func (f *faultFlags) newKillCommand() *cobra.Command {
 		if f.duration != 0 {
 			return errors.New("--for needs --hold, because the supervisor otherwise restarts the nodes at once")
 		}
-		return target.Kill(ctx, target.nodes)
+		return target.KillNodes(ctx, target.nodes)
 	})
 	command.Flags().BoolVar(&isHeld, "hold", false, "postpone the restart until heal; needs the supervisor's --data-dir")
 	return command

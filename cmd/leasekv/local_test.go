@@ -22,13 +22,13 @@ func TestLocalLeavesNoProcessAndReopens(t *testing.T) {
 	requireProcessCount(t, directory, 7)
 
 	writeKey(t, cluster.Admin, 1, "before SIGTERM")
-	requireNoError(t, cluster.Faults.Pause(cluster.Topology.Nodes[5:]))
+	requireNoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))
 	requireNoError(t, cluster.Process.Stop())
 	requireProcessCount(t, directory, 0)
 
 	cluster.Reopen()
 	writeKey(t, cluster.Admin, 2, "before SIGKILL")
-	requireNoError(t, cluster.Faults.Pause(cluster.Topology.Nodes[5:]))
+	requireNoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))
 	cluster.Process.Kill()
 	waitUntil(t, func() error {
 		if actual := findProcesses(t, directory); len(actual) > 0 {
@@ -48,7 +48,7 @@ func TestLocalRestartsKilledNode(t *testing.T) {
 		writeKey(t, cluster.Admin, index, "value")
 		leader := cluster.WaitForLeader(0)
 		killedID := getStatus(t, cluster.Admin, leader).ProcessID
-		requireNoError(t, cluster.Faults.Kill(t.Context(), []topology.Node{leader}))
+		requireNoError(t, cluster.Faults.KillNodes(t.Context(), []topology.Node{leader}))
 		if actual := getStatus(t, cluster.Admin, leader).ProcessID; actual == killedID {
 			t.Fatalf("expected a new process, actual %d", actual)
 		}

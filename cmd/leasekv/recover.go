@@ -89,7 +89,7 @@ func executeRecoveryPlan(ctx context.Context, output io.Writer, client *admin.Cl
 	if plan.Obstacle != nil {
 		return plan.Obstacle
 	}
-	epoch, err := plan.Execute(ctx, client)
+	epoch, err := plan.ExecutePlan(ctx, client)
 	if err == nil {
 		fmt.Fprintf(output, "shard %d serves in epoch %d, from the log of node %d\n", plan.Shard, epoch, plan.Seed.Node.ID)
 	}

@@ -123,19 +123,19 @@ func TestDivergenceIsReported(t *testing.T) {
 	// No correct sequence of calls makes replicas differ. This one seeds an epoch with two states.
 	start := admin.EpochStart{Epoch: 5, Members: cluster.Topology.GetMembers(0)}
 	for _, node := range nodes {
-		requireNoError(t, cluster.Admin.Fence(ctx, node, replica.FenceRequest{Epoch: start.Epoch, DirectoryID: getStatus(t, cluster.Admin, node).Replica.DirectoryID}))
+		requireNoError(t, cluster.Admin.FenceEpoch(ctx, node, replica.FenceRequest{Epoch: start.Epoch, DirectoryID: getStatus(t, cluster.Admin, node).Replica.DirectoryID}))
 	}
 	// While two nodes are paused, the third cannot be elected and pass its state on.
-	requireNoError(t, cluster.Faults.Pause(nodes))
+	requireNoError(t, cluster.Faults.PauseNodes(nodes))
 	for index, name := range []string{"shard-00000.lkv", "shard-00000.lkv", "shard-00001.lkv"} {
 		file, err := os.Open(filepath.Join(fixtureBackup, name))
 		requireNoError(t, err)
 		defer file.Close()
-		requireNoError(t, cluster.Faults.Resume(nodes[index:index+1]))
+		requireNoError(t, cluster.Faults.ResumeNodes(nodes[index:index+1]))
 		requireNoError(t, cluster.Admin.ImportSnapshot(ctx, nodes[index], start, file))
-		requireNoError(t, cluster.Faults.Pause(nodes[index:index+1]))
+		requireNoError(t, cluster.Faults.PauseNodes(nodes[index:index+1]))
 	}
-	requireNoError(t, cluster.Faults.Resume(nodes))
+	requireNoError(t, cluster.Faults.ResumeNodes(nodes))
 	waitUntil(t, func() error {
 		_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[0].ID)
 		if err == nil && len(getStatus(t, cluster.Admin, nodes[0]).Replica.Divergences) == 0 {

@@ -41,7 +41,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
 			startTime := time.Now()
-			if err = source.Restore(ctx, options, shards); err == nil {
+			if err = source.RestoreShards(ctx, options, shards); err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
 			}
 			return err

@@ -20,7 +20,7 @@ type Backend interface {
 	// GetStatus sets Replica, Loop, Metrics and Counters. The server sets the other fields.
 	GetStatus(ctx context.Context) (NodeStatus, error)
 	PrepareInit(ctx context.Context, ids []storage.DirectoryID) error
-	Activate(ctx context.Context) error
+	ActivateNode(ctx context.Context) error
 	// TransferLeadership starts a transfer. If target is raft.None, the leader selects one.
 	TransferLeadership(ctx context.Context, target raft.NodeID) error
 	// GetFaults and SetFaults are called only if Options.EnableFaults is set.

@@ -45,8 +45,8 @@ func (c *Client) GetInventory(ctx context.Context, node topology.Node) (replica.
 	return inventory, err
 }
 
-// Fence durably ends the earlier epochs on node.
-func (c *Client) Fence(ctx context.Context, node topology.Node, request replica.FenceRequest) error {
+// FenceEpoch durably ends the earlier epochs on node.
+func (c *Client) FenceEpoch(ctx context.Context, node topology.Node, request replica.FenceRequest) error {
 	return c.sendCommand(ctx, node, fencePath, request)
 }
 

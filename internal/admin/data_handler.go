@@ -18,7 +18,7 @@ type DataBackend interface {
 	ConfirmIndex(ctx context.Context) (raft.Index, error)
 	RequestSnapshot(ctx context.Context, minIndex raft.Index) (raft.Index, error)
 	GetInventory(ctx context.Context) (replica.Inventory, error)
-	Fence(ctx context.Context, request replica.FenceRequest) error
+	FenceEpoch(ctx context.Context, request replica.FenceRequest) error
 	StartEpoch(ctx context.Context, start EpochStart) error
 	// ExportSnapshot writes the stored snapshot at index as a shard file.
 	ExportSnapshot(index raft.Index, output io.Writer) error
@@ -66,7 +66,9 @@ func (h *handler) addDataRoutes() {
 	}))
 	h.routes.Handle("POST "+exportPath, handleParameters(h.exportSnapshot))
 	h.routes.Handle("GET "+inventoryPath, handleQuery(func(ctx context.Context) (replica.Inventory, error) { return h.Backend.GetInventory(ctx) }))
-	h.routes.Handle("POST "+fencePath, handleCommand(func(ctx context.Context, request replica.FenceRequest) error { return h.Backend.Fence(ctx, request) }))
+	h.routes.Handle("POST "+fencePath, handleCommand(func(ctx context.Context, request replica.FenceRequest) error {
+		return h.Backend.FenceEpoch(ctx, request)
+	}))
 	h.routes.Handle("POST "+startEpochPath, handleCommand(func(ctx context.Context, start EpochStart) error { return h.Backend.StartEpoch(ctx, start) }))
 	h.routes.Handle("POST "+importPath, handleParameters(h.importSnapshot))
 }

@@ -37,7 +37,7 @@ func newHandler(options Options) *handler {
 		return h.Backend.PrepareInit(ctx, request.DirectoryIDs)
 	}))
 	h.routes.Handle("POST "+activatePath, handleCommand(func(ctx context.Context, _ emptyBody) error {
-		return h.Backend.Activate(ctx)
+		return h.Backend.ActivateNode(ctx)
 	}))
 	h.routes.Handle("POST "+transferPath, handleCommand(func(ctx context.Context, request transferRequest) error {
 		return h.Backend.TransferLeadership(ctx, request.Target)

@@ -104,7 +104,7 @@ func fenceMembers(ctx context.Context, client *admin.Client, members []Member, r
 	for _, member := range members {
 		requests[member.Node.ID] = replica.FenceRequest{Epoch: epoch, DirectoryID: member.Inventory.Status.DirectoryID, RequiresNoData: requiresNoData}
 	}
-	return epoch, admin.ForEachNode(listNodes(members), func(node topology.Node) error { return client.Fence(ctx, node, requests[node.ID]) })
+	return epoch, admin.ForEachNode(listNodes(members), func(node topology.Node) error { return client.FenceEpoch(ctx, node, requests[node.ID]) })
 }
 
 // waitForPollInterval paces a wait of about an election timeout, in which each query opens a connection to every member.

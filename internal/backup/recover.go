@@ -185,8 +185,8 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 	return lines
 }
 
-// Execute starts the new epoch, waits until the shard serves, and returns the epoch.
-func (p *RecoveryPlan) Execute(ctx context.Context, client *admin.Client) (raft.Epoch, error) {
+// ExecutePlan starts the new epoch, waits until the shard serves, and returns the epoch.
+func (p *RecoveryPlan) ExecutePlan(ctx context.Context, client *admin.Client) (raft.Epoch, error) {
 	epoch, err := p.startEpoch(ctx, client)
 	if err != nil {
 		return 0, errors.Join(err, errors.New("the members keep their logs: run recover again"))

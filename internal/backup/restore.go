@@ -21,11 +21,11 @@ const nodeStartTimeout = 30 * time.Second
 
 var errIncomplete = errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again")
 
-// Restore loads the backup into shards, or into all shards if that is empty, and waits until they
+// RestoreShards loads the backup into shards, or into all shards if that is empty, and waits until they
 // serve. All their nodes must be running and hold no data; otherwise it modifies nothing.
 //
 // It fences every shard before it loads any, so that none answers from an empty state meanwhile.
-func (b *Backup) Restore(ctx context.Context, options Options, shards []int) error {
+func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []int) error {
 	shards = selectShards(options.Client.GetCluster(), shards)
 	targets, err := inspectTargets(ctx, options.Client, shards)
 	if err != nil {
@@ -97,7 +97,7 @@ func (t *restoreTarget) fenceShard(ctx context.Context, client *admin.Client) (e
 	if !plan.IsNeeded || plan.Obstacle != nil {
 		return plan.Obstacle
 	}
-	_, err = plan.Execute(ctx, client)
+	_, err = plan.ExecutePlan(ctx, client)
 	return err
 }
 

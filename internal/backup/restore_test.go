@@ -45,7 +45,7 @@ func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 	requireSuccess(t, err)
 	// The isolated node does not get the write, so it alone accepts the fence.
 	isolated := []topology.Node{cluster.Topology.GetShardNodes(0)[2]}
-	requireSuccess(t, cluster.Faults.Apply(ctx, isolated, injector.IsolateNodes(cluster.Topology, isolated, fault.DirectionIn)))
+	requireSuccess(t, cluster.Faults.ApplyChanges(ctx, isolated, injector.IsolateNodes(cluster.Topology, isolated, fault.DirectionIn)))
 	requireSuccess(t, store.Set(ctx, keyOfShard0, []byte("written")))
 	healErrors := make(chan error, 1)
 	go func() {
@@ -54,7 +54,7 @@ func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 			if inventory.Status.Epoch == 0 {
 				return errors.Join(err, errors.New("the isolated node is not fenced"))
 			}
-			return cluster.Faults.Heal(ctx, isolated)
+			return cluster.Faults.HealNodes(ctx, isolated)
 		})
 	}()
 

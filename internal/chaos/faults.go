@@ -33,7 +33,7 @@ func markOutage(kind faultKind) faultKind {
 func changeSettings(change injector.Change) nodeAction {
 	return func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		// The node may be restarting.
-		return admin.RetryUntilSuccess(ctx, func() error { return cluster.injector.Apply(ctx, []topology.Node{node}, change) })
+		return admin.RetryUntilSuccess(ctx, func() error { return cluster.injector.ApplyChanges(ctx, []topology.Node{node}, change) })
 	}
 }
 
@@ -43,7 +43,7 @@ func applyAndConfirm(ctx context.Context, cluster *localCluster, node topology.N
 ) error {
 	before, err := cluster.admin.GetFaults(ctx, node)
 	if err == nil {
-		err = cluster.injector.Apply(ctx, []topology.Node{node}, change)
+		err = cluster.injector.ApplyChanges(ctx, []topology.Node{node}, change)
 	}
 	if err != nil {
 		return err
@@ -153,7 +153,7 @@ func failDisk() faultKind {
 			return err
 		}
 		// The process may exit before it replies.
-		applyErr := cluster.injector.Apply(ctx, []topology.Node{node}, func(settings *fault.Settings) { settings.Disk.IsFailing = true })
+		applyErr := cluster.injector.ApplyChanges(ctx, []topology.Node{node}, func(settings *fault.Settings) { settings.Disk.IsFailing = true })
 		return admin.RetryUntilSuccess(ctx, func() error {
 			if id, _ := cluster.admin.FindProcessID(node); id == failedID {
 				return errors.Join(fmt.Errorf("process %d still runs", id), applyErr)
@@ -174,7 +174,7 @@ func dropUnsyncedWrites() faultKind {
 
 func pauseProcess() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		if err := cluster.injector.Pause([]topology.Node{node}); err != nil {
+		if err := cluster.injector.PauseNodes([]topology.Node{node}); err != nil {
 			return err
 		}
 		return admin.RetryUntilSuccess(ctx, func() error {
@@ -185,7 +185,7 @@ func pauseProcess() faultKind {
 		})
 	}
 	end := func(_ context.Context, cluster *localCluster, node topology.Node) error {
-		return cluster.injector.Resume([]topology.Node{node})
+		return cluster.injector.ResumeNodes([]topology.Node{node})
 	}
 	return faultKind{description: "paused", begin: begin, end: end}
 }
@@ -200,7 +200,7 @@ func waitForProcess(ctx context.Context, cluster *localCluster, node topology.No
 // killProcess lets the supervisor restart the node at once.
 func killProcess() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		return cluster.injector.Kill(ctx, []topology.Node{node})
+		return cluster.injector.KillNodes(ctx, []topology.Node{node})
 	}
 	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess}
 }

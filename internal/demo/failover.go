@@ -43,7 +43,7 @@ func (d *demo) cutOffLeader(ctx context.Context, startTime time.Time, cutTime ti
 	d.printStep("Cutting off node %d, the leader of shard %d, from its peers; clients can still reach it", leader.ID, faultShard)
 	faults, isolated := injector.New(d.admin, d.directory), []topology.Node{leader}
 	times := &failover{cutTime: time.Since(startTime)}
-	if err := faults.Apply(ctx, isolated, injector.IsolateNodes(d.admin.GetCluster(), isolated, fault.DirectionBoth)); err != nil {
+	if err := faults.ApplyChanges(ctx, isolated, injector.IsolateNodes(d.admin.GetCluster(), isolated, fault.DirectionBoth)); err != nil {
 		return nil, fmt.Errorf("cut off node %d: %w", leader.ID, err)
 	}
 	var successor topology.Node
@@ -61,7 +61,7 @@ func (d *demo) cutOffLeader(ctx context.Context, startTime time.Time, cutTime ti
 	if err := sleepFor(ctx, settleDuration); err != nil {
 		return nil, err
 	}
-	if err := faults.Heal(ctx, isolated); err != nil {
+	if err := faults.HealNodes(ctx, isolated); err != nil {
 		return nil, fmt.Errorf("reconnect node %d: %w", leader.ID, err)
 	}
 	return times, sleepFor(ctx, settleDuration)

@@ -29,8 +29,8 @@ func New(client *admin.Client, directory supervisor.Directory) *Injector {
 // Change modifies the fault settings of one node.
 type Change func(settings *fault.Settings)
 
-// Apply reads, changes and writes the settings of each node, so that faults accumulate.
-func (i *Injector) Apply(ctx context.Context, nodes []topology.Node, changes ...Change) error {
+// ApplyChanges reads, changes and writes the settings of each node, so that faults accumulate.
+func (i *Injector) ApplyChanges(ctx context.Context, nodes []topology.Node, changes ...Change) error {
 	return admin.ForEachNode(nodes, func(node topology.Node) error { return i.applyToNode(ctx, node, changes...) })
 }
 
@@ -53,9 +53,9 @@ func (i *Injector) lockNode(node topology.Node) *sync.Mutex {
 	return lock
 }
 
-// Heal ends every fault of the nodes: it releases holds, resumes paused processes and clears the
+// HealNodes ends every fault of the nodes: it releases holds, resumes paused processes and clears the
 // settings. It retries until ctx is done, because a node may be restarting.
-func (i *Injector) Heal(ctx context.Context, nodes []topology.Node) error {
+func (i *Injector) HealNodes(ctx context.Context, nodes []topology.Node) error {
 	return admin.ForEachNode(nodes, func(node topology.Node) error {
 		if i.directory != "" {
 			if err := i.directory.ReleaseNode(node.ID); err != nil {

@@ -12,18 +12,20 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-// Pause sends SIGSTOP to the nodes.
-func (i *Injector) Pause(nodes []topology.Node) error {
+// PauseNodes sends SIGSTOP to the nodes.
+func (i *Injector) PauseNodes(nodes []topology.Node) error {
 	return admin.ForEachNode(nodes, func(node topology.Node) error { return i.signalNode(node, unix.SIGSTOP) })
 }
 
-// Resume sends SIGCONT to the nodes.
-func (i *Injector) Resume(nodes []topology.Node) error { return admin.ForEachNode(nodes, i.resumeNode) }
+// ResumeNodes sends SIGCONT to the nodes.
+func (i *Injector) ResumeNodes(nodes []topology.Node) error {
+	return admin.ForEachNode(nodes, i.resumeNode)
+}
 
 func (i *Injector) resumeNode(node topology.Node) error { return i.signalNode(node, unix.SIGCONT) }
 
-// Kill sends SIGKILL to the nodes and waits until they have exited. A supervisor restarts them.
-func (i *Injector) Kill(ctx context.Context, nodes []topology.Node) error {
+// KillNodes sends SIGKILL to the nodes and waits until they have exited. A supervisor restarts them.
+func (i *Injector) KillNodes(ctx context.Context, nodes []topology.Node) error {
 	return admin.ForEachNode(nodes, func(node topology.Node) error { return i.killNode(ctx, node) })
 }
 

@@ -76,14 +76,14 @@ func TestElectionsAreCountedByCause(t *testing.T) {
 	waitForSum(t, cluster, 1, unlimited, "elections_won_total", `cause="transfer"`)
 
 	paused := []topology.Node{cluster.WaitForLeader(0)}
-	require.NoError(t, cluster.Faults.Pause(paused))
+	require.NoError(t, cluster.Faults.PauseNodes(paused))
 	waitForSum(t, cluster, 1, unlimited, "elections_won_total", `cause="leader_timeout"`)
 }
 
 func TestCrashIsCountedAsRelease(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
-	require.NoError(t, cluster.Faults.Kill(testcluster.NewContext(t), []topology.Node{cluster.WaitForLeader(0)}))
+	require.NoError(t, cluster.Faults.KillNodes(testcluster.NewContext(t), []topology.Node{cluster.WaitForLeader(0)}))
 	waitForSum(t, cluster, 1, 1, "releases_total", `cause="crash"`)
 	waitForSum(t, cluster, 1, unlimited, "elections_won_total", `cause="release"`)
 }
@@ -94,7 +94,7 @@ func TestPausedOrDeadNodeIsDownAndItsMachineIsLiveButNotReady(t *testing.T) {
 	ctx, follower := testcluster.NewContext(t), findFollower(cluster)
 	nodes, readinessURL := []topology.Node{follower}, formatURL(cluster, follower.Machine, "/readyz")
 	for _, stopNode := range []func() error{
-		func() error { return cluster.Faults.Pause(nodes) },
+		func() error { return cluster.Faults.PauseNodes(nodes) },
 		func() error { return cluster.Faults.KillAndHold(ctx, nodes) },
 	} {
 		require.NoError(t, stopNode())
@@ -104,7 +104,7 @@ func TestPausedOrDeadNodeIsDownAndItsMachineIsLiveButNotReady(t *testing.T) {
 		executeCommand(t, cluster.WaitForLeader(0), "SET", "{b}", "1")
 		waitForSum(t, cluster, 1, unlimited, "replication_lag_entries", fmt.Sprintf(`follower="%d"`, follower.ID))
 
-		require.NoError(t, cluster.Faults.Heal(ctx, nodes))
+		require.NoError(t, cluster.Faults.HealNodes(ctx, nodes))
 		waitForResponse(t, readinessURL, http.StatusOK, "ready: 2 nodes")
 	}
 }
@@ -114,11 +114,11 @@ func TestDriftAndStalledDiskAreMeasured(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	ctx, follower := testcluster.NewContext(t), findFollower(cluster)
 	nodes := []topology.Node{follower}
-	require.NoError(t, cluster.Faults.Apply(ctx, nodes, injector.SkewClock(injector.BothClocks, 0.1)))
+	require.NoError(t, cluster.Faults.ApplyChanges(ctx, nodes, injector.SkewClock(injector.BothClocks, 0.1)))
 	waitForSum(t, cluster, 0.02, 0.11, "clock_drift_ratio", fmt.Sprintf(`follower="%d"`, follower.ID))
 	waitForSum(t, cluster, 1, unlimited, "events_total", `event="drift-exceeded"`)
 
-	require.NoError(t, cluster.Faults.Apply(ctx, nodes, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
+	require.NoError(t, cluster.Faults.ApplyChanges(ctx, nodes, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
 	executeCommand(t, cluster.WaitForLeader(0), "SET", "key", "1")
 	waitForSum(t, cluster, 1, unlimited, "sync_pending_seconds", fmt.Sprintf(`node="%d"`, follower.ID))
 }
@@ -145,7 +145,7 @@ func TestNodeWithoutLeaderIsLiveButNotReady(t *testing.T) {
 	follower := findFollower(cluster)
 	nodes, url := []topology.Node{follower}, "http://"+follower.GetAdminAddress()
 	waitForResponse(t, url+"/readyz", http.StatusOK, "ready")
-	require.NoError(t, cluster.Faults.Apply(testcluster.NewContext(t), nodes, injector.IsolateNodes(cluster.Topology, nodes, fault.DirectionBoth)))
+	require.NoError(t, cluster.Faults.ApplyChanges(testcluster.NewContext(t), nodes, injector.IsolateNodes(cluster.Topology, nodes, fault.DirectionBoth)))
 	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "not ready: no leader")
 	waitForResponse(t, url+"/livez", http.StatusOK, "live")
 }

@@ -54,8 +54,8 @@ func (b adminBackend) PrepareInit(ctx context.Context, ids []storage.DirectoryID
 	return b.runOperation(ctx, func(done func(error)) { b.node.replica.PrepareInit(ids, done) })
 }
 
-func (b adminBackend) Activate(ctx context.Context) error {
-	return b.runOperation(ctx, b.node.replica.Activate)
+func (b adminBackend) ActivateNode(ctx context.Context) error {
+	return b.runOperation(ctx, b.node.replica.ActivateNode)
 }
 
 func (b adminBackend) TransferLeadership(ctx context.Context, target raft.NodeID) error {

@@ -37,8 +37,8 @@ func (b adminBackend) GetInventory(ctx context.Context) (replica.Inventory, erro
 	return fetchResult(ctx, b, func(done func(replica.Inventory, error)) { done(b.node.replica.GetInventory()) })
 }
 
-func (b adminBackend) Fence(ctx context.Context, request replica.FenceRequest) error {
-	return b.runOperation(ctx, func(done func(error)) { b.node.replica.Fence(request, done) })
+func (b adminBackend) FenceEpoch(ctx context.Context, request replica.FenceRequest) error {
+	return b.runOperation(ctx, func(done func(error)) { b.node.replica.FenceEpoch(request, done) })
 }
 
 func (b adminBackend) StartEpoch(ctx context.Context, start admin.EpochStart) error {

@@ -47,8 +47,8 @@ func newMembers(n *node) *members {
 // getLayout returns the newest committed layout of this node's shard that it knows.
 func (m *members) getLayout() topology.Layout { return m.view.Load().GetLayout(m.node.self.Shard) }
 
-// process runs in every iteration of the loop. Memberships are immutable, so an address identifies one.
-func (m *members) process() time.Duration {
+// processChanges runs in every iteration of the loop. Memberships are immutable, so an address identifies one.
+func (m *members) processChanges() time.Duration {
 	if membership, isCommitted := m.node.replica.GetMembership(); &membership[0] != m.newest || isCommitted != m.isCommitted {
 		m.newest, m.isCommitted = &membership[0], isCommitted
 		m.handleLoggedMembership(membership)

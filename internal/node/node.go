@@ -87,15 +87,15 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	n := &node{options: options, self: self, loop: loop, logger: cmp.Or(options.Logger, slog.Default()).With("node", self.ID, "shard", self.Shard)}
-	if err = n.start(); err == nil {
+	if err = n.startComponents(); err == nil {
 		err = n.runLoop(ctx)
 	}
 	return errors.Join(err, n.close())
 }
 
-// start locks the directory and binds the ports before the replica exists, so that a node that
+// startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
-func (n *node) start() error {
+func (n *node) startComponents() error {
 	for _, step := range []func() error{n.openSecurity, n.openStorage, n.checkFileSystem, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
@@ -149,13 +149,13 @@ func (n *node) openInjector() (err error) {
 func (n *node) bindPorts() error {
 	n.members, n.balancer = newMembers(n), newBalancer(n)
 	n.network = newNetwork(n)
-	if err := n.listen("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.Accept); err != nil {
+	if err := n.listenOnPort("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.Accept); err != nil {
 		return err
 	}
-	return n.listen("client", n.self.ClientPort, eventloop.PriorityClient, func(conn *eventloop.Conn) eventloop.Handler { return n.server.Accept(conn) })
+	return n.listenOnPort("client", n.self.ClientPort, eventloop.PriorityClient, func(conn *eventloop.Conn) eventloop.Handler { return n.server.Accept(conn) })
 }
 
-func (n *node) listen(name string, port int, priority eventloop.Priority, accept func(*eventloop.Conn) eventloop.Handler) error {
+func (n *node) listenOnPort(name string, port int, priority eventloop.Priority, accept func(*eventloop.Conn) eventloop.Handler) error {
 	return retryWhileHeld(func() error {
 		if _, err := n.loop.Listen(n.self.GetListenAddress(port), priority, accept); err != nil {
 			return fmt.Errorf("%s port %d: %w", name, port, err)
@@ -236,7 +236,7 @@ func retryWhileHeld(acquire func() error) error {
 func (n *node) runLoop(ctx context.Context) error {
 	cancelStop := context.AfterFunc(ctx, func() { n.loop.Post(n.beginStop) })
 	defer cancelStop()
-	process := n.process
+	process := n.processIteration
 	if n.injector != nil {
 		process = n.injector.WrapProcess(process)
 	}
@@ -244,9 +244,9 @@ func (n *node) runLoop(ctx context.Context) error {
 	return cmp.Or(n.fatalErr, err)
 }
 
-// process runs once in each iteration of the loop, after the reads and before the writes.
-func (n *node) process() time.Duration {
-	return min(n.replica.Process(), n.members.process(), n.server.Process(), n.network.gossip.Process())
+// processIteration runs once in each iteration of the loop, after the reads and before the writes.
+func (n *node) processIteration() time.Duration {
+	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
 }
 
 func (n *node) handleRouteChange() {

@@ -56,10 +56,10 @@ func (c *Core) HasUnappliedCommands() bool {
 	return false
 }
 
-// Fence makes this node a voter of epoch, even if it was recovering. It keeps the log, but no
+// FenceEpoch makes this node a voter of epoch, even if it was recovering. It keeps the log, but no
 // longer acknowledges or elects a leader of an earlier epoch. A node is fenced at most once for
 // each epoch, so of two commands that chose the same one, only one can fence a majority.
-func (c *Core) Fence(epoch Epoch) error {
+func (c *Core) FenceEpoch(epoch Epoch) error {
 	// The term alone proves no earlier fence, since it spreads from the peers that are fenced.
 	if epoch > MaxEpoch || epoch < c.state.Term.GetEpoch() || epoch <= c.state.Promise.Term.GetEpoch() {
 		return fmt.Errorf("%w: epoch %d must exceed the node's epoch %d and be at most %d", ErrWrongEpoch, epoch, c.state.Term.GetEpoch(), MaxEpoch)

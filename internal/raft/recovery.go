@@ -41,10 +41,10 @@ func (c *Core) IsEmpty() bool {
 	return c.state.IsRecovering && c.state.Promise.Term == 0 && c.log.getLastIndex() == 0
 }
 
-// Activate makes an empty node a voter of a new shard. The caller must know that the node's
+// ActivateNode makes an empty node a voter of a new shard. The caller must know that the node's
 // directory was created for this shard's initialization. A node that is not empty is left to
 // its leader to readmit.
-func (c *Core) Activate() {
+func (c *Core) ActivateNode() {
 	if !c.IsEmpty() {
 		return
 	}

@@ -148,7 +148,7 @@ func (n *testNetwork) createCluster(arguments []string) {
 	for _, node := range n.nodes[:voterCount] {
 		n.startNode(node)
 		n.loadNode(node)
-		node.core.Activate()
+		node.core.ActivateNode()
 	}
 	n.runUntilIdle()
 	n.output.Reset()

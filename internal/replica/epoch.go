@@ -55,8 +55,8 @@ type FenceRequest struct {
 	RequiresNoData bool `json:"requires_no_data"`
 }
 
-// Fence ends the earlier epochs on this node, and calls done once that is durable.
-func (r *Replica) Fence(request FenceRequest, done func(error)) {
+// FenceEpoch ends the earlier epochs on this node, and calls done once that is durable.
+func (r *Replica) FenceEpoch(request FenceRequest, done func(error)) {
 	if err := r.applyFence(request); err != nil {
 		done(err)
 		return
@@ -74,7 +74,7 @@ func (r *Replica) applyFence(request FenceRequest) error {
 	if request.RequiresNoData && r.hasData() {
 		return ErrHasData
 	}
-	if err := r.core.Fence(request.Epoch); err != nil {
+	if err := r.core.FenceEpoch(request.Epoch); err != nil {
 		return err
 	}
 	r.endReceive()

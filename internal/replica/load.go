@@ -81,9 +81,9 @@ func (r *Replica) PrepareInit(ids []storage.DirectoryID, done func(error)) {
 	}
 }
 
-// Activate makes a prepared, empty node a voter, and calls done once that is durable. A wiped
+// ActivateNode makes a prepared, empty node a voter, and calls done once that is durable. A wiped
 // directory has a new ID and no record, so it can never be activated by a repeated request.
-func (r *Replica) Activate(done func(error)) {
+func (r *Replica) ActivateNode(done func(error)) {
 	store := r.options.Store
 	switch {
 	case !r.isLoaded:
@@ -91,7 +91,7 @@ func (r *Replica) Activate(done func(error)) {
 	case !slices.Contains(store.GetInitRecord(), store.GetDirectoryID()):
 		done(fmt.Errorf("%w: %v", ErrNotPrepared, store.GetDirectoryID()))
 	default:
-		r.core.Activate()
+		r.core.ActivateNode()
 		r.syncWaiters = append(r.syncWaiters, done)
 		r.notifySyncWaiters()
 	}

@@ -134,7 +134,7 @@ func (c *cluster) initializeShard() {
 		ids = append(ids, n.process.store.GetDirectoryID())
 	}
 	c.runOnAllNodes("prepare", func(p *process, done func(error)) { p.replica.PrepareInit(ids, done) })
-	c.runOnAllNodes("activate", func(p *process, done func(error)) { p.replica.Activate(done) })
+	c.runOnAllNodes("activate", func(p *process, done func(error)) { p.replica.ActivateNode(done) })
 }
 
 func (c *cluster) runOnAllNodes(name string, call func(p *process, done func(error))) {

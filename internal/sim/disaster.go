@@ -191,7 +191,7 @@ func (d *disaster) startEpoch(isInterrupted bool) bool {
 	}
 	for position, n := range d.reachable {
 		request := replica.FenceRequest{Epoch: epoch, DirectoryID: inventories[position].Status.DirectoryID, RequiresNoData: d.backup != nil}
-		d.requireSuccess("fence", d.callNode(n, func(target *replica.Replica, done func(error)) { target.Fence(request, done) }))
+		d.requireSuccess("fence", d.callNode(n, func(target *replica.Replica, done func(error)) { target.FenceEpoch(request, done) }))
 		if d.random.drawBool(0.1) {
 			n.endProcess(exitPowerLoss, 0)
 		}

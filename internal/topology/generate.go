@@ -105,7 +105,7 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 	if plan.Machines == nil {
 		plan.Machines = NewLocalMachines(min(plan.ReplicaCount, MaxReplicaCount))
 	}
-	if err := plan.validate(); err != nil {
+	if err := plan.validatePlan(); err != nil {
 		return nil, err
 	}
 	timing, err := FindProfile(cmp.Or(plan.Profile, ProfileDefault))
@@ -132,7 +132,7 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 	return file.buildCluster()
 }
 
-func (p Plan) validate() error {
+func (p Plan) validatePlan() error {
 	lastPort := p.BasePort + PortsPerNode*p.ShardCount*p.ReplicaCount - 1
 	switch {
 	case p.ShardCount < 1 || p.ShardCount > slot.Count:

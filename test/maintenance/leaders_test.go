@@ -51,7 +51,7 @@ func TestLeadersReturnAfterAFailover(t *testing.T) {
 	for shard := range cluster.Topology.ShardCount {
 		cluster.WaitForLeader(shard)
 	}
-	require.NoError(t, cluster.Faults.Heal(t.Context(), nodes))
+	require.NoError(t, cluster.Faults.HealNodes(t.Context(), nodes))
 	waitForLeaders(t, cluster.Admin, "map[m1:1 m2:1 m3:1]")
 }
 

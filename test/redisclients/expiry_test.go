@@ -33,7 +33,7 @@ func replaceLeader(t *testing.T, cluster *testcluster.Cluster) {
 	ctx, leader := testcluster.NewContext(t), []topology.Node{cluster.WaitForLeader(0)}
 	require.NoError(t, cluster.Faults.KillAndHold(ctx, leader))
 	cluster.WaitForLeader(0)
-	require.NoError(t, cluster.Faults.Heal(ctx, leader))
+	require.NoError(t, cluster.Faults.HealNodes(ctx, leader))
 }
 
 func restartCluster(_ *testing.T, cluster *testcluster.Cluster) {
@@ -47,7 +47,7 @@ func TestTTLContinuesAfterFailoverAndRestart(t *testing.T) {
 	leader := cluster.WaitForLeader(0)
 	for _, node := range cluster.Topology.Nodes {
 		if node.ID != leader.ID {
-			require.NoError(t, cluster.Faults.Apply(t.Context(), []topology.Node{node}, injector.StepClock(injector.BothClocks, 24*time.Hour)))
+			require.NoError(t, cluster.Faults.ApplyChanges(t.Context(), []topology.Node{node}, injector.StepClock(injector.BothClocks, 24*time.Hour)))
 		}
 	}
 	startTime, previous := time.Now(), time.Hour

@@ -17,7 +17,7 @@ func TestClientLeavesACutOffLeader(t *testing.T) {
 	client := newClusterClient(t, cluster, 3)
 	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "old")) })
 	oldLeader := []topology.Node{cluster.WaitForLeader(0)}
-	require.NoError(t, cluster.Faults.Apply(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, fault.DirectionBoth)))
+	require.NoError(t, cluster.Faults.ApplyChanges(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, fault.DirectionBoth)))
 	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "new")) })
 
 	direct := newNodeClient(t, oldLeader[0])
@@ -30,7 +30,7 @@ func TestClientLeavesACutOffLeader(t *testing.T) {
 	}
 	waitForValue(t, "-MOVED", func() string { return getErrorCode("GET", "key") })
 	waitForValue(t, "-CLUSTERDOWN", func() string { return getErrorCode("CLUSTER", "SLOTS") })
-	require.NoError(t, cluster.Faults.Heal(ctx, oldLeader))
+	require.NoError(t, cluster.Faults.HealNodes(ctx, oldLeader))
 	waitForSlotMaps(t, cluster)
 }
 
@@ -39,7 +39,7 @@ func TestRestartedMachineLearnsEveryLeader(t *testing.T) {
 	client := newClusterClient(t, cluster, 3)
 	require.NoError(t, client.Set(ctx, "key", "value", 0).Err())
 	nodes := cluster.Topology.GetMachineNodes(cluster.WaitForLeader(0).Machine)
-	require.NoError(t, cluster.Faults.Kill(ctx, nodes))
+	require.NoError(t, cluster.Faults.KillNodes(ctx, nodes))
 	waitForSlotMaps(t, cluster)
 	waitForValue(t, "value", func() string { return formatResult(client.Do(ctx, "GET", "key")) })
 	checkEqual(t, "hints were sent", true, sumCounter(t, cluster, "hint_messages_sent") > 0)

@@ -112,10 +112,10 @@ func TestFailover(t *testing.T) {
 			return cluster.Faults.KillAndHold(ctx, leader)
 		},
 		"cut off": func(ctx context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
-			return cluster.Faults.Apply(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
+			return cluster.Faults.ApplyChanges(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
 		},
 		"silent": func(_ context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
-			return cluster.Faults.Pause(leader)
+			return cluster.Faults.PauseNodes(leader)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -152,7 +152,7 @@ func runFailover(t *testing.T, libraries []library, inject leaderFault) {
 	stopLoad()
 
 	// The old leader returns, possibly with requests in its socket buffers.
-	require.NoError(t, cluster.Faults.Heal(testcluster.NewContext(t), leader))
+	require.NoError(t, cluster.Faults.HealNodes(testcluster.NewContext(t), leader))
 	for range 5 {
 		runRounds(callers)
 	}
