@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -26,7 +28,7 @@ func dialCluster(t *testing.T, cluster *topology.Cluster) *client.Client {
 		addresses = append(addresses, node.GetClientAddress())
 	}
 	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: addresses, GetCredentials: admin.GetCredentialSource(cluster)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -36,14 +38,14 @@ func dialCluster(t *testing.T, cluster *topology.Cluster) *client.Client {
 func writeSample(t *testing.T, store *client.Client) {
 	t.Helper()
 	ctx := testcluster.NewContext(t)
-	requireNoError(t, store.Set(ctx, "binary\x00\xff", []byte("\r\n\x00\xff")))
+	require.NoError(t, store.Set(ctx, "binary\x00\xff", []byte("\r\n\x00\xff")))
 	for index := range sampleAccountCount {
 		account := fmt.Sprint("account-", index)
-		requireNoError(t, store.Set(ctx, account, []byte(strconv.Itoa(100+index))))
+		require.NoError(t, store.Set(ctx, account, []byte(strconv.Itoa(100+index))))
 		_, err := store.DebitWithID(ctx, account, 30, "first")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = store.SetWithOptions(ctx, fmt.Sprint("hold-", index), []byte("held"), client.SetOptions{TTL: sampleTTL})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -72,21 +74,21 @@ func requireSample(t *testing.T, store *client.Client) {
 func createBackup(t *testing.T, cluster *testcluster.Cluster) (directory string) {
 	t.Helper()
 	directory = filepath.Join(t.TempDir(), "backup")
-	requireContains(t, requireSuccess(t, "backup", "--data-dir", string(cluster.Directory), "--output", directory), "backed up")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "backup", "--data-dir", string(cluster.Directory), "--output", directory), "backed up")
 	return directory
 }
 
 func copyDirectory(t *testing.T, source string) (destination string) {
 	t.Helper()
 	destination = filepath.Join(t.TempDir(), "copy")
-	requireNoError(t, os.CopyFS(destination, os.DirFS(source)))
+	require.NoError(t, os.CopyFS(destination, os.DirFS(source)))
 	return destination
 }
 
 // waitUntilHealthy waits until every member is a voter with the leader's state.
 func waitUntilHealthy(t *testing.T, adminClient *admin.Client) {
 	t.Helper()
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		for _, shard := range adminClient.GetClusterStatus(t.Context()).Shards {
 			if problems := shard.DescribeProblems(); problems != "" {
 				return fmt.Errorf("shard %d: %s", shard.Shard, problems)
@@ -105,9 +107,9 @@ func waitUntilHealthy(t *testing.T, adminClient *admin.Client) {
 // wipeNodes kills nodes and restarts them with empty directories.
 func wipeNodes(t *testing.T, cluster *testcluster.Cluster, nodes ...topology.Node) {
 	t.Helper()
-	requireNoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), nodes))
+	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), nodes))
 	for _, node := range nodes {
-		requireNoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(node.ID)))
+		require.NoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(node.ID)))
 	}
 	releaseNodes(t, cluster, nodes...)
 }
@@ -115,8 +117,8 @@ func wipeNodes(t *testing.T, cluster *testcluster.Cluster, nodes ...topology.Nod
 func releaseNodes(t *testing.T, cluster *testcluster.Cluster, nodes ...topology.Node) {
 	t.Helper()
 	for _, node := range nodes {
-		requireNoError(t, cluster.Directory.ReleaseNode(node.ID))
+		require.NoError(t, cluster.Directory.ReleaseNode(node.ID))
 	}
 	_, err := cluster.Admin.WaitForNodes(testcluster.NewContext(t), nodes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/client"
@@ -28,7 +29,7 @@ func startCheckedLoad(t *testing.T, cluster *testcluster.Cluster) (finish func()
 	options.KeyCount, options.ReadRate, options.WriteRate, options.WarmUp, options.Duration = 1000, 2000, 400, 0, 0
 	ctx := testcluster.NewContext(t)
 	load, err := bench.PrepareLoad(ctx, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var group errgroup.Group
 	group.Go(func() error {
 		defer load.Close()
@@ -43,7 +44,7 @@ func startCheckedLoad(t *testing.T, cluster *testcluster.Cluster) (finish func()
 		t.Helper()
 		time.Sleep(300 * time.Millisecond) // The load includes the state after the caller's last step.
 		load.Stop()
-		requireNoError(t, group.Wait())
+		require.NoError(t, group.Wait())
 	}
 }
 
@@ -91,7 +92,7 @@ func TestBackupUnderLoadAndLeaderChangesRestoresWithAnyShardCount(t *testing.T) 
 	sequences, minCounts := make([]creditSequence, 8), make([]int64, 8)
 	for index := range sequences {
 		sequences[index].key = fmt.Sprint("sequence-", index)
-		requireNoError(t, store.Set(ctx, sequences[index].key, []byte("0")))
+		require.NoError(t, store.Set(ctx, sequences[index].key, []byte("0")))
 		writers.Go(func() error { return sequences[index].sendCredits(ctx, store) })
 	}
 	// The second backup must not reuse the snapshots of the first.
@@ -105,7 +106,7 @@ func TestBackupUnderLoadAndLeaderChangesRestoresWithAnyShardCount(t *testing.T) 
 	})
 	for index := range sequences {
 		previous := sequences[index].acknowledgedCount.Load()
-		waitUntil(t, func() error {
+		testcluster.WaitUntil(t, func() error {
 			if minCounts[index] = sequences[index].acknowledgedCount.Load(); minCounts[index] == previous {
 				return fmt.Errorf("%s has no new credit", sequences[index].key)
 			}
@@ -114,17 +115,17 @@ func TestBackupUnderLoadAndLeaderChangesRestoresWithAnyShardCount(t *testing.T) 
 	}
 	directory := createBackup(t, source)
 	stopWriters()
-	requireNoError(t, writers.Wait())
+	require.NoError(t, writers.Wait())
 	finishLoad()
 	expectedKeyCount, err := store.CountKeys(t.Context())
-	requireNoError(t, err)
-	requireNoError(t, source.Process.Stop())
+	require.NoError(t, err)
+	require.NoError(t, source.Process.Stop())
 
 	for _, shardCount := range []int{1, 2, 3} {
 		t.Run(strconv.Itoa(shardCount), func(t *testing.T) {
 			target := testcluster.Start(t, testcluster.Options{ShardCount: shardCount})
-			requireContains(t, requireSuccess(t, "restore", "--data-dir", string(target.Directory), "--input", directory), "verified", "restored")
-			requireNoError(t, target.Process.Stop())
+			testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "restore", "--data-dir", string(target.Directory), "--input", directory), "verified", "restored")
+			require.NoError(t, target.Process.Stop())
 			target.Reopen()
 			restored := dialCluster(t, target.Topology)
 			if actual, err := restored.CountKeys(t.Context()); actual != expectedKeyCount {
@@ -150,15 +151,15 @@ func TestBackupOutlastsTheDeathOfItsSource(t *testing.T) {
 		source = cluster.Topology.Nodes[1]
 	}
 	ctx := testcluster.NewContext(t)
-	requireNoError(t, cluster.Faults.ApplyChanges(ctx, []topology.Node{source}, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
+	require.NoError(t, cluster.Faults.ApplyChanges(ctx, []topology.Node{source}, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
 	directory := t.TempDir()
 	process := testcluster.StartCommand(t, "backup", "--data-dir", string(cluster.Directory), "--output", directory)
-	waitUntil(t, func() error { _, err := os.Stat(filepath.Join(directory, "INCOMPLETE")); return err })
-	requireContains(t, requireFailure(t, "backup", "verify", directory), "not a complete backup")
-	requireContains(t, requireFailure(t, "backup", "--data-dir", string(cluster.Directory), "--output", directory), "in progress")
-	requireNoError(t, cluster.Faults.KillAndHold(ctx, []topology.Node{source, leader}))
-	requireNoError(t, process.WaitForExit(ctx))
-	requireContains(t, requireSuccess(t, "backup", "verify", directory), "41 keys, 20 request IDs")
+	testcluster.WaitUntil(t, func() error { _, err := os.Stat(filepath.Join(directory, "INCOMPLETE")); return err })
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "backup", "verify", directory), "not a complete backup")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "backup", "--data-dir", string(cluster.Directory), "--output", directory), "in progress")
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, []topology.Node{source, leader}))
+	require.NoError(t, process.WaitForExit(ctx))
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "backup", "verify", directory), "41 keys, 20 request IDs")
 }
 
 func TestBackupAndRestoreOverTLS(t *testing.T) {
@@ -166,21 +167,21 @@ func TestBackupAndRestoreOverTLS(t *testing.T) {
 	writeSample(t, dialCluster(t, source.Topology))
 	directory := createBackup(t, source)
 	target := testcluster.Start(t, testcluster.Options{ShardCount: 2, UsesTLS: true})
-	requireSuccess(t, "restore", "--data-dir", string(target.Directory), "--input", directory)
+	testcluster.RequireSuccess(t, "restore", "--data-dir", string(target.Directory), "--input", directory)
 	requireSample(t, dialCluster(t, target.Topology))
 }
 
 func TestFailedBackupLeavesNoFiles(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
-	requireNoError(t, cluster.Faults.KillAndHold(t.Context(), cluster.Topology.GetShardNodes(1)))
+	require.NoError(t, cluster.Faults.KillAndHold(t.Context(), cluster.Topology.GetShardNodes(1)))
 	directory := t.TempDir()
 	arguments := []string{"backup", "--data-dir", string(cluster.Directory), "--output", directory, "--timeout", "1s"}
-	requireContains(t, requireFailure(t, arguments...), "--timeout 1s expired")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, arguments...), "--timeout 1s expired")
 	if actual, _ := os.ReadDir(directory); len(actual) != 0 {
 		t.Errorf("expected an empty directory, actual %v", actual)
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "shard-00000.lkv"), nil, 0o600))
-	requireContains(t, requireFailure(t, arguments...), "must be new or empty")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "shard-00000.lkv"), nil, 0o600))
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, arguments...), "must be new or empty")
 	if actual, _ := os.ReadDir(directory); len(actual) != 1 {
 		t.Errorf("expected only the earlier file, actual %v", actual)
 	}
@@ -192,16 +193,16 @@ func TestRestoreOnSeparateMachinesVerifiesFirstAndNeverOverwrites(t *testing.T) 
 		d.startMachine(name)
 	}
 	damaged := copyDirectory(t, fixtureBackup)
-	requireNoError(t, os.Truncate(filepath.Join(damaged, "shard-00001.lkv"), 100))
-	requireContains(t, requireFailure(t, "restore", "--config", d.clusterFile, "--input", damaged), "shard-00001.lkv", "truncated")
-	requireContains(t, requireFailure(t, "status", "--config", d.clusterFile), "every node is empty")
+	require.NoError(t, os.Truncate(filepath.Join(damaged, "shard-00001.lkv"), 100))
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "restore", "--config", d.clusterFile, "--input", damaged), "shard-00001.lkv", "truncated")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", "--config", d.clusterFile), "every node is empty")
 
 	restore := []string{"restore", "--config", d.clusterFile, "--input", fixtureBackup}
-	requireSuccess(t, append(restore, "--shard", "0")...)
+	testcluster.RequireSuccess(t, append(restore, "--shard", "0")...)
 	writeKey(t, d.client, 1, "newer")
-	requireContains(t, requireFailure(t, restore...), "never overwrites", "add --shard 1")
-	requireSuccess(t, append(restore, "--shard", "1")...)
-	if output := requireFailure(t, restore...); strings.Contains(output, "--shard") {
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, restore...), "never overwrites", "add --shard 1")
+	testcluster.RequireSuccess(t, append(restore, "--shard", "1")...)
+	if output := testcluster.RequireFailure(t, restore...); strings.Contains(output, "--shard") {
 		t.Errorf("expected no shard without data, actual:\n%s", output)
 	}
 	requireKey(t, d.client, 1, "newer")

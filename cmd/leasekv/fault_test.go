@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
@@ -26,7 +27,7 @@ func TestFaultIsRefusedUnlessEnabled(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{DisableFaults: true})
 	expected := getStatus(t, cluster.Admin, cluster.Topology.Nodes[0]).ProcessID
 	for _, subcommand := range []string{"isolate", "pause", "kill", "kill --hold", "heal", "show"} {
-		requireContains(t, requireFailure(t, formatArguments(cluster, "fault "+subcommand+" --node 1")...), "--enable-faults")
+		testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, formatArguments(cluster, "fault "+subcommand+" --node 1")...), "--enable-faults")
 	}
 	if actual := getStatus(t, cluster.Admin, cluster.Topology.Nodes[0]).ProcessID; actual != expected {
 		t.Errorf("expected process %d, actual %d", expected, actual)
@@ -44,13 +45,13 @@ func TestFaultsAccumulateUntilHeal(t *testing.T) {
 		"lag --node 1 --delay 3ms",
 		"disk --node 1 --stall",
 	} {
-		requireSuccess(t, formatArguments(cluster, "fault "+subcommand)...)
+		testcluster.RequireSuccess(t, formatArguments(cluster, "fault "+subcommand)...)
 	}
-	requireContains(t, requireFailure(t, formatArguments(cluster, "fault link --node 1 --loss 5")...), "loss 5")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, formatArguments(cluster, "fault link --node 1 --loss 5")...), "loss 5")
 	requireSettings := func(expected fault.Settings) {
 		t.Helper()
 		var actual map[raft.NodeID]fault.Status
-		requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, formatArguments(cluster, "fault show --json")...)), &actual))
+		require.NoError(t, json.Unmarshal([]byte(testcluster.RequireSuccess(t, formatArguments(cluster, "fault show --json")...)), &actual))
 		if difference := cmp.Diff(expected, actual[1].Settings); difference != "" {
 			t.Fatalf("settings (-expected +actual):\n%s", difference)
 		}
@@ -66,9 +67,9 @@ func TestFaultsAccumulateUntilHeal(t *testing.T) {
 			{Direction: fault.DirectionBoth, Delay: time.Millisecond, Jitter: 2 * time.Millisecond, Loss: 0.1, Duplication: 0.2},
 		},
 	})
-	requireSuccess(t, formatArguments(cluster, "fault heal")...)
+	testcluster.RequireSuccess(t, formatArguments(cluster, "fault heal")...)
 	requireSettings(fault.Settings{})
-	requireSuccess(t, formatArguments(cluster, "fault lag --node 1 --delay 1ms --for 10ms")...)
+	testcluster.RequireSuccess(t, formatArguments(cluster, "fault lag --node 1 --delay 1ms --for 10ms")...)
 	requireSettings(fault.Settings{})
 }
 
@@ -77,7 +78,7 @@ func TestFaultsOnLeaderCauseFailover(t *testing.T) {
 	for index, subcommand := range []string{"isolate", "pause", "kill --hold"} {
 		writeKey(t, cluster.Admin, index, subcommand)
 		var oldLeader raft.NodeID
-		waitUntil(t, func() error {
+		testcluster.WaitUntil(t, func() error {
 			output, _ := testcluster.RunCommand(t, formatArguments(cluster, "fault "+subcommand+" --leader 0")...)
 			_, id, _ := strings.Cut(strings.TrimSpace(output), ": node ")
 			if _, err := fmt.Sscan(id, &oldLeader); err != nil {
@@ -85,15 +86,15 @@ func TestFaultsOnLeaderCauseFailover(t *testing.T) {
 			}
 			return nil
 		})
-		requireContains(t, requireSuccess(t, formatArguments(cluster, "fault show")...), fmt.Sprintf("\n%d ", oldLeader))
-		waitUntil(t, func() error {
+		testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, formatArguments(cluster, "fault show")...), fmt.Sprintf("\n%d ", oldLeader))
+		testcluster.WaitUntil(t, func() error {
 			if actual := cluster.WaitForLeader(0).ID; actual == oldLeader {
 				return fmt.Errorf("%s: expected another leader, actual %d", subcommand, actual)
 			}
 			return nil
 		})
 		requireKey(t, cluster.Admin, index, subcommand)
-		requireSuccess(t, formatArguments(cluster, "fault heal")...)
+		testcluster.RequireSuccess(t, formatArguments(cluster, "fault heal")...)
 	}
 }
 
@@ -101,12 +102,12 @@ func TestHeldNodeCanBeWipedAndRecovers(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	writeKey(t, cluster.Admin, 1, "value")
 	node := cluster.Topology.Nodes[2]
-	requireSuccess(t, formatArguments(cluster, "fault kill --hold --node 3")...)
+	testcluster.RequireSuccess(t, formatArguments(cluster, "fault kill --hold --node 3")...)
 	writeKey(t, cluster.Admin, 2, "value")
 	requireProcessCount(t, cluster.Directory.GetNodeDirectory(node.ID), 0)
-	requireNoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(node.ID)))
-	requireSuccess(t, formatArguments(cluster, "fault heal")...)
-	waitUntil(t, func() error {
+	require.NoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(node.ID)))
+	testcluster.RequireSuccess(t, formatArguments(cluster, "fault heal")...)
+	testcluster.WaitUntil(t, func() error {
 		if actual := getStatus(t, cluster.Admin, node).Replica; actual.IsRecovering || actual.KeyCount != 2 {
 			return fmt.Errorf("expected a recovered node with 2 keys, actual %+v", actual)
 		}
@@ -120,23 +121,23 @@ func TestTransferMovesLeadersAndStatusShowsThem(t *testing.T) {
 	requireLeaders := func(expected ...raft.NodeID) {
 		t.Helper()
 		var status admin.ClusterStatus
-		requireNoError(t, json.Unmarshal([]byte(requireSuccess(t, formatArguments(cluster, "status --json")...)), &status))
-		rows := strings.Split(requireSuccess(t, formatArguments(cluster, "status")...), "\n")
+		require.NoError(t, json.Unmarshal([]byte(testcluster.RequireSuccess(t, formatArguments(cluster, "status --json")...)), &status))
+		rows := strings.Split(testcluster.RequireSuccess(t, formatArguments(cluster, "status")...), "\n")
 		for shard, id := range expected {
 			if actual := status.Shards[shard].Leader; actual != id || strings.Fields(rows[1+shard])[1] != strconv.Itoa(int(id)) {
 				t.Fatalf("shard %d: expected leader %d, actual %d and row %q", shard, id, actual, rows[1+shard])
 			}
 		}
 	}
-	requireSuccess(t, formatArguments(cluster, "transfer --all --to-machine m3")...)
+	testcluster.RequireSuccess(t, formatArguments(cluster, "transfer --all --to-machine m3")...)
 	requireLeaders(3, 6)
-	requireContains(t, requireSuccess(t, formatArguments(cluster, "transfer --shard 1 --to-node 4")...), "shard 1: node 6 -> node 4")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, formatArguments(cluster, "transfer --shard 1 --to-node 4")...), "shard 1: node 6 -> node 4")
 	requireLeaders(3, 4)
-	requireSuccess(t, formatArguments(cluster, "transfer --all --to-preferred")...)
+	testcluster.RequireSuccess(t, formatArguments(cluster, "transfer --all --to-preferred")...)
 	requireLeaders(cluster.Topology.PreferredLeaders...)
-	requireSuccess(t, formatArguments(cluster, "transfer --shard 0")...)
+	testcluster.RequireSuccess(t, formatArguments(cluster, "transfer --shard 0")...)
 	if actual := cluster.WaitForLeader(0).ID; actual == cluster.Topology.GetPreferredLeader(0) {
 		t.Errorf("expected another leader, actual %d", actual)
 	}
-	requireContains(t, requireSuccess(t, formatArguments(cluster, "status --nodes")...), "leader", "follower")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, formatArguments(cluster, "status --nodes")...), "leader", "follower")
 }

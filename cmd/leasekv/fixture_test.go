@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -42,11 +44,11 @@ func findInFile(path, expected string) error {
 
 // startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
 func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, adminClient *admin.Client, stop func() error) {
-	cluster, err := topology.ParseCluster([]byte(requireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
+	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "127.0.0.1")))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cluster.ID, clusterFile = "fixture", filepath.Join(t.TempDir(), "cluster.toml")
-	requireNoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
+	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
 	process := testcluster.StartCommand(t, "node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory)
 	return clusterFile, admin.NewClient(cluster), process.Stop
 }
@@ -54,7 +56,7 @@ func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, a
 func TestBackupsOfAllVersionsRestore(t *testing.T) {
 	for _, fixture := range listFixtures(t) {
 		cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
-		requireSuccess(t, "restore", "--data-dir", string(cluster.Directory), "--input", filepath.Join(fixture, "backup"))
+		testcluster.RequireSuccess(t, "restore", "--data-dir", string(cluster.Directory), "--input", filepath.Join(fixture, "backup"))
 		requireSample(t, dialCluster(t, cluster.Topology))
 	}
 }
@@ -66,7 +68,7 @@ func TestDataDirectoriesOfAllVersionsOpen(t *testing.T) {
 		if !actual.IsRecovering || !strings.Contains(actual.RecoveryCause, "restored copy") || actual.SnapshotIndex == 0 || actual.LastIndex <= actual.SnapshotIndex {
 			t.Fatalf("%s: expected an undamaged copy with a snapshot and entries, actual %+v", fixture, actual)
 		}
-		requireSuccess(t, "recover", "--config", clusterFile, "--force")
+		testcluster.RequireSuccess(t, "recover", "--config", clusterFile, "--force")
 		requireSample(t, dialCluster(t, adminClient.GetCluster()))
 		requireKey(t, adminClient, 0, "after the snapshot")
 	}
@@ -77,16 +79,16 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("needs -write-fixture NAME")
 	}
 	fixture := filepath.Join(fixtureRoot, *newFixtureName)
-	requireNoError(t, errors.Join(os.MkdirAll(fixtureRoot, 0o755), os.Mkdir(fixture, 0o755)))
+	require.NoError(t, errors.Join(os.MkdirAll(fixtureRoot, 0o755), os.Mkdir(fixture, 0o755)))
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1})
 	writeSample(t, dialCluster(t, cluster.Topology))
-	requireSuccess(t, "backup", "--data-dir", string(cluster.Directory), "--output", filepath.Join(fixture, "backup"))
+	testcluster.RequireSuccess(t, "backup", "--data-dir", string(cluster.Directory), "--output", filepath.Join(fixture, "backup"))
 
 	clusterFile, adminClient, stop := startFixtureNode(t, filepath.Join(fixture, "node"))
-	requireSuccess(t, "init", "--config", clusterFile)
+	testcluster.RequireSuccess(t, "init", "--config", clusterFile)
 	writeSample(t, dialCluster(t, adminClient.GetCluster()))
 	// A backup makes the node take a snapshot.
-	requireSuccess(t, "backup", "--config", clusterFile, "--output", t.TempDir())
+	testcluster.RequireSuccess(t, "backup", "--config", clusterFile, "--output", t.TempDir())
 	writeKey(t, adminClient, 0, "after the snapshot")
-	requireNoError(t, stop())
+	require.NoError(t, stop())
 }

@@ -2,7 +2,6 @@ package main_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -10,57 +9,17 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireContains(t *testing.T, actual string, expected ...string) {
-	t.Helper()
-	for _, substring := range expected {
-		if !strings.Contains(actual, substring) {
-			t.Fatalf("expected output with %q, actual:\n%s", substring, actual)
-		}
-	}
-}
-
-// requireSuccess runs leasekv and returns its output.
-func requireSuccess(t *testing.T, arguments ...string) string {
-	t.Helper()
-	output, err := testcluster.RunCommand(t, arguments...)
-	if err != nil {
-		t.Fatalf("leasekv %q: %v", arguments, err)
-	}
-	return output
-}
-
-// requireFailure runs leasekv, expects exit status 1 and returns the output.
-func requireFailure(t *testing.T, arguments ...string) string {
-	t.Helper()
-	output, err := testcluster.RunCommand(t, arguments...)
-	if expected, actual := "exit status 1", fmt.Sprint(err); actual != expected {
-		t.Fatalf("leasekv %q: expected %s, actual %s", arguments, expected, actual)
-	}
-	return output
-}
-
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	requireNoError(t, admin.RetryUntilSuccess(testcluster.NewContext(t), check))
-}
-
 func getStatus(t *testing.T, client *admin.Client, node topology.Node) admin.NodeStatus {
 	t.Helper()
 	statuses, err := client.WaitForNodes(testcluster.NewContext(t), []topology.Node{node})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return statuses[0]
 }
 
@@ -84,7 +43,7 @@ func formatKey(index int) string { return "{b}" + strconv.Itoa(index) }
 
 func writeKey(t *testing.T, client *admin.Client, index int, value string) {
 	t.Helper()
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		_, err := sendCommand(t, client, "SET", formatKey(index), value)
 		return err
 	})
@@ -93,7 +52,7 @@ func writeKey(t *testing.T, client *admin.Client, index int, value string) {
 func requireKey(t *testing.T, client *admin.Client, index int, expected string) {
 	t.Helper()
 	var actual string
-	waitUntil(t, func() (err error) {
+	testcluster.WaitUntil(t, func() (err error) {
 		if actual, err = sendCommand(t, client, "GET", formatKey(index)); errors.Is(err, redis.Nil) {
 			t.Fatalf("key %d: expected %.20q, actual no value", index, expected)
 		}
@@ -108,7 +67,7 @@ func requireKey(t *testing.T, client *admin.Client, index int, expected string) 
 func findProcesses(t *testing.T, directory string) []string {
 	t.Helper()
 	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var ids []string
 	for _, path := range paths {
 		if commandLine, _ := os.ReadFile(path); strings.Contains(string(commandLine), directory) {

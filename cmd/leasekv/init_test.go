@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -25,11 +27,11 @@ type deployment struct {
 func newDeployment(t *testing.T) *deployment {
 	d := &deployment{t: t, directory: t.TempDir()}
 	d.clusterFile = filepath.Join(d.directory, "cluster.toml")
-	content := requireSuccess(t, "config", "--shards", "2", "--replicas", "3", "--profile", "fast",
+	content := testcluster.RequireSuccess(t, "config", "--shards", "2", "--replicas", "3", "--profile", "fast",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 6)), "a=127.0.0.1", "b=localhost", "c=127.0.0.1")
-	requireNoError(t, os.WriteFile(d.clusterFile, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(d.clusterFile, []byte(content), 0o600))
 	cluster, err := topology.LoadCluster(d.clusterFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.client = admin.NewClient(cluster)
 	return d
 }
@@ -37,7 +39,7 @@ func newDeployment(t *testing.T) *deployment {
 func (d *deployment) startMachine(name string, flags ...string) *supervisor.Process {
 	arguments := []string{"machine", "--config", d.clusterFile, "--name", name, "--data-dir", filepath.Join(d.directory, name)}
 	process := testcluster.StartCommand(d.t, append(arguments, flags...)...)
-	requireNoError(d.t, process.WaitUntilReady(testcluster.NewContext(d.t)))
+	require.NoError(d.t, process.WaitUntilReady(testcluster.NewContext(d.t)))
 	return process
 }
 
@@ -45,13 +47,13 @@ func TestInitNeedsEveryMemberAndCanBeRerun(t *testing.T) {
 	d := newDeployment(t)
 	d.startMachine("a")
 	d.startMachine("b")
-	requireContains(t, requireFailure(t, "init", "--config", d.clusterFile, "--timeout", "1s"), "needs every node", "node 3 (shard 0, machine c)")
-	requireContains(t, requireFailure(t, "status", "--config", d.clusterFile), "node 1 is empty", "node 3 is unreachable")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "init", "--config", d.clusterFile, "--timeout", "1s"), "needs every node", "node 3 (shard 0, machine c)")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", "--config", d.clusterFile), "node 1 is empty", "node 3 is unreachable")
 
 	d.startMachine("c")
-	requireContains(t, requireSuccess(t, "init", "--config", d.clusterFile), "initialized 2 shards")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "init", "--config", d.clusterFile), "initialized 2 shards")
 	writeKey(t, d.client, 1, "value")
-	requireContains(t, requireSuccess(t, "init", "--config", d.clusterFile), "2 were already initialized")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "init", "--config", d.clusterFile), "2 were already initialized")
 	requireKey(t, d.client, 1, "value")
 }
 
@@ -61,38 +63,38 @@ func TestInitResumesAfterPartialActivation(t *testing.T) {
 	d.startMachine("b")
 	d.startMachine("c")
 	statuses, err := d.client.WaitForNodes(testcluster.NewContext(t), d.client.GetCluster().Nodes)
-	requireNoError(t, err)
-	requireNoError(t, d.client.PrepareShards(t.Context(), statuses))
+	require.NoError(t, err)
+	require.NoError(t, d.client.PrepareShards(t.Context(), statuses))
 	clear(statuses[1:]) // Only node 1 is activated.
 	_, err = d.client.ActivateShards(t.Context(), statuses)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	machine.Kill()
 	d.startMachine("a")
 
-	requireContains(t, requireSuccess(t, "init", "--config", d.clusterFile), "initialized 2 shards")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "init", "--config", d.clusterFile), "initialized 2 shards")
 	writeKey(t, d.client, 1, "value")
 }
 
 func TestInitRefusesShardWithNonEmptyMember(t *testing.T) {
 	d := newDeployment(t)
 	machines := map[string]*supervisor.Process{"a": d.startMachine("a"), "b": d.startMachine("b"), "c": d.startMachine("c")}
-	requireSuccess(t, "init", "--config", d.clusterFile)
+	testcluster.RequireSuccess(t, "init", "--config", d.clusterFile)
 	writeKey(t, d.client, 1, "value")
 	for _, machine := range machines {
-		requireNoError(t, machine.Stop())
+		require.NoError(t, machine.Stop())
 	}
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(d.directory, "b")), os.RemoveAll(filepath.Join(d.directory, "c"))))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(d.directory, "b")), os.RemoveAll(filepath.Join(d.directory, "c"))))
 	for name := range machines {
 		d.startMachine(name)
 	}
-	requireContains(t, requireFailure(t, "init", "--config", d.clusterFile), "shard 0: init needs every member to be empty, but node 1 is not")
-	requireContains(t, requireFailure(t, "status", "--config", d.clusterFile), "too many nodes are empty or recovering")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "init", "--config", d.clusterFile), "shard 0: init needs every member to be empty, but node 1 is not")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", "--config", d.clusterFile), "too many nodes are empty or recovering")
 }
 
 func TestNodeRecoverFlagForcesRecovery(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	writeKey(t, cluster.Admin, 1, "value")
-	requireNoError(t, cluster.Process.Stop())
+	require.NoError(t, cluster.Process.Stop())
 	testcluster.StartCommand(t, "node", "--config", cluster.Directory.GetClusterFile(), "--id", "1",
 		"--data-dir", cluster.Directory.GetNodeDirectory(1), "--recover")
 	if actual := getStatus(t, cluster.Admin, cluster.Topology.Nodes[0]).Replica; !actual.IsRecovering {
@@ -103,22 +105,22 @@ func TestNodeRecoverFlagForcesRecovery(t *testing.T) {
 func TestMachineRecoverFlagAppliesToTheFirstStartOfEachNode(t *testing.T) {
 	d := newDeployment(t)
 	processes := []*supervisor.Process{d.startMachine("a"), d.startMachine("b"), d.startMachine("c")}
-	requireSuccess(t, "init", "--config", d.clusterFile)
+	testcluster.RequireSuccess(t, "init", "--config", d.clusterFile)
 	for _, process := range processes {
-		requireNoError(t, process.Stop())
+		require.NoError(t, process.Stop())
 	}
 	d.startMachine("a", "--recover")
 	nodes := d.client.GetCluster().GetMachineNodes("a")
 	for _, node := range nodes {
-		requireContains(t, getStatus(t, d.client, node).Replica.RecoveryCause, "--recover")
+		testcluster.RequireSubstrings(t, getStatus(t, d.client, node).Replica.RecoveryCause, "--recover")
 	}
 	d.startMachine("b")
 	d.startMachine("c")
 	waitUntilHealthy(t, d.client)
 
 	first := getStatus(t, d.client, nodes[0])
-	requireNoError(t, syscall.Kill(first.ProcessID, syscall.SIGKILL))
-	waitUntil(t, func() error {
+	require.NoError(t, syscall.Kill(first.ProcessID, syscall.SIGKILL))
+	testcluster.WaitUntil(t, func() error {
 		if getStatus(t, d.client, nodes[0]).ProcessID == first.ProcessID {
 			return errors.New("the node has not restarted")
 		}
@@ -132,7 +134,7 @@ func TestMachineRecoverFlagAppliesToTheFirstStartOfEachNode(t *testing.T) {
 func TestInvalidArgumentsNameTheCause(t *testing.T) {
 	d := newDeployment(t)
 	foreign := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(foreign, "notes.txt"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(foreign, "notes.txt"), nil, 0o600))
 	location := fmt.Sprintf("--config=%s", d.clusterFile)
 	for expected, arguments := range map[string][]string{
 		"allow_insecure":           {"config", "--replicas", "1", "db1.example.com"},
@@ -151,7 +153,7 @@ func TestInvalidArgumentsNameTheCause(t *testing.T) {
 		"select nodes":             {"fault", "kill", location},
 		`unknown command "halt"`:   {"fault", "halt"},
 	} {
-		requireContains(t, requireFailure(t, arguments...), expected)
+		testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, arguments...), expected)
 	}
 	if actual, _ := os.ReadDir(foreign); len(actual) != 1 {
 		t.Errorf("expected an unmodified foreign directory, actual %v", actual)
@@ -165,9 +167,9 @@ func TestNodeOfSeveralHostsRefusesTmpfs(t *testing.T) {
 	}
 	t.Cleanup(func() { os.RemoveAll(dataDirectory) })
 	clusterFile := filepath.Join(t.TempDir(), "cluster.toml")
-	content := requireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)),
+	content := testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)),
 		"--allow-insecure", "--listen-host", "127.0.0.1", "db1.invalid")
-	requireNoError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(clusterFile, []byte(content), 0o600))
 	// Before Linux 6.6, tmpfs refuses O_DIRECT first. Both errors name the directory.
-	requireContains(t, requireFailure(t, "node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory), dataDirectory)
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory), dataDirectory)
 }

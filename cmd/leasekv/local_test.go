@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -22,22 +23,22 @@ func TestLocalLeavesNoProcessAndReopens(t *testing.T) {
 	requireProcessCount(t, directory, 7)
 
 	writeKey(t, cluster.Admin, 1, "before SIGTERM")
-	requireNoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))
-	requireNoError(t, cluster.Process.Stop())
+	require.NoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))
+	require.NoError(t, cluster.Process.Stop())
 	requireProcessCount(t, directory, 0)
 
 	cluster.Reopen()
 	writeKey(t, cluster.Admin, 2, "before SIGKILL")
-	requireNoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))
+	require.NoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))
 	cluster.Process.Kill()
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if actual := findProcesses(t, directory); len(actual) > 0 {
 			return fmt.Errorf("expected no process, actual %v", actual)
 		}
 		return nil
 	})
 
-	requireNoError(t, testcluster.StartCommand(t, "local", "--data-dir", directory).WaitUntilReady(testcluster.NewContext(t)))
+	require.NoError(t, testcluster.StartCommand(t, "local", "--data-dir", directory).WaitUntilReady(testcluster.NewContext(t)))
 	requireKey(t, cluster.Admin, 1, "before SIGTERM")
 	requireKey(t, cluster.Admin, 2, "before SIGKILL")
 }
@@ -48,7 +49,7 @@ func TestLocalRestartsKilledNode(t *testing.T) {
 		writeKey(t, cluster.Admin, index, "value")
 		leader := cluster.WaitForLeader(0)
 		killedID := getStatus(t, cluster.Admin, leader).ProcessID
-		requireNoError(t, cluster.Faults.KillNodes(t.Context(), []topology.Node{leader}))
+		require.NoError(t, cluster.Faults.KillNodes(t.Context(), []topology.Node{leader}))
 		if actual := getStatus(t, cluster.Admin, leader).ProcessID; actual == killedID {
 			t.Fatalf("expected a new process, actual %d", actual)
 		}
@@ -62,28 +63,28 @@ func TestLocalRefusesUnusableDirectoriesAndPorts(t *testing.T) {
 	writeKey(t, cluster.Admin, 1, "value")
 	requireFailedStart := func(expected ...string) {
 		t.Helper()
-		requireContains(t, requireFailure(t, "local", "--data-dir", directory), expected...)
+		testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "local", "--data-dir", directory), expected...)
 		requireProcessCount(t, directory, 0)
 	}
 
-	requireContains(t, requireFailure(t, "local", "--data-dir", directory), directory, "locked")
-	requireContains(t, requireFailure(t, "node", "--config", cluster.Directory.GetClusterFile(),
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "local", "--data-dir", directory), directory, "locked")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "node", "--config", cluster.Directory.GetClusterFile(),
 		"--id", "1", "--data-dir", cluster.Directory.GetNodeDirectory(1)), "node-1", "locked")
-	requireNoError(t, cluster.Process.Stop())
+	require.NoError(t, cluster.Process.Stop())
 
-	requireContains(t, requireFailure(t, "local", "--data-dir", directory, "--shards", "2", "--profile", "default"),
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "local", "--data-dir", directory, "--shards", "2", "--profile", "default"),
 		"shard count 2 was requested, but the cluster has 1", "profile default")
 
 	node := cluster.Topology.Nodes[1]
 	for _, address := range []string{node.GetClientAddress(), node.GetPeerAddress(), node.GetAdminAddress()} {
 		listener, err := net.Listen("tcp", address)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireFailedStart("node 2", address, "address already in use")
 		listener.Close()
 	}
 
 	swapDirectories := func() {
-		requireNoError(t, unix.Renameat2(unix.AT_FDCWD, cluster.Directory.GetNodeDirectory(1),
+		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, cluster.Directory.GetNodeDirectory(1),
 			unix.AT_FDCWD, cluster.Directory.GetNodeDirectory(2), unix.RENAME_EXCHANGE))
 	}
 	swapDirectories()
@@ -91,11 +92,11 @@ func TestLocalRefusesUnusableDirectoriesAndPorts(t *testing.T) {
 	swapDirectories()
 
 	original := cluster.Topology.Format()
-	requireNoError(t, os.WriteFile(cluster.Directory.GetClusterFile(), append([]byte("shards = 3\n"), original...), 0o600))
+	require.NoError(t, os.WriteFile(cluster.Directory.GetClusterFile(), append([]byte("shards = 3\n"), original...), 0o600))
 	requireFailedStart("cluster.toml", "line 1", "shards = 3")
-	requireNoError(t, os.Remove(cluster.Directory.GetClusterFile()))
+	require.NoError(t, os.Remove(cluster.Directory.GetClusterFile()))
 	requireFailedStart("is foreign", "no cluster.toml")
-	requireNoError(t, os.WriteFile(cluster.Directory.GetClusterFile(), original, 0o600))
+	require.NoError(t, os.WriteFile(cluster.Directory.GetClusterFile(), original, 0o600))
 
 	cluster.Reopen()
 	requireKey(t, cluster.Admin, 1, "value")
@@ -104,28 +105,28 @@ func TestLocalRefusesUnusableDirectoriesAndPorts(t *testing.T) {
 func TestLocalResumesInterruptedInitialization(t *testing.T) {
 	directory, basePort := t.TempDir(), strconv.Itoa(testcluster.ReservePorts(t, 3))
 	listener, err := net.Listen("tcp", "127.0.0.1:"+basePort)
-	requireNoError(t, err)
-	requireContains(t, requireFailure(t, "local", "--data-dir", directory, "--shards", "1", "--replicas", "3",
+	require.NoError(t, err)
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "local", "--data-dir", directory, "--shards", "1", "--replicas", "3",
 		"--profile", "fast", "--base-port", basePort), "address already in use")
 	listener.Close()
-	requireNoError(t, testcluster.StartCommand(t, "local", "--data-dir", directory).WaitUntilReady(testcluster.NewContext(t)))
+	require.NoError(t, testcluster.StartCommand(t, "local", "--data-dir", directory).WaitUntilReady(testcluster.NewContext(t)))
 }
 
 func TestLocalNeverReinitializesWipedShard(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	writeKey(t, cluster.Admin, 1, "value")
-	requireNoError(t, cluster.Process.Stop())
+	require.NoError(t, cluster.Process.Stop())
 	for _, node := range cluster.Topology.GetShardNodes(1) {
-		requireNoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(node.ID)))
+		require.NoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(node.ID)))
 	}
 	process := testcluster.StartCommand(t, "local", "--data-dir", string(cluster.Directory))
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if output := process.GetOutput(); !strings.Contains(output, "shard 1: every node is empty") {
 			return fmt.Errorf("expected a warning about shard 1, actual %q", output)
 		}
 		return nil
 	})
-	requireContains(t, requireFailure(t, "status", "--data-dir", string(cluster.Directory)), "1 of 2 shards are not serving")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", "--data-dir", string(cluster.Directory)), "1 of 2 shards are not serving")
 	requireKey(t, cluster.Admin, 1, "value")
 }
 
@@ -136,8 +137,8 @@ func TestLocalReportsFullDiskAndLosesNothing(t *testing.T) {
 	if errors.Is(err, unix.EPERM) {
 		t.Skip("mounting a tmpfs needs CAP_SYS_ADMIN")
 	}
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
 	cluster := testcluster.Start(t, testcluster.Options{Directory: filepath.Join(mountPoint, "data"), DisableFaults: true})
 	formatValue := func(index int) string { return strconv.Itoa(index) + strings.Repeat("v", valueSize) }
 	writeKey(t, cluster.Admin, 0, formatValue(0))
@@ -156,15 +157,15 @@ func TestLocalReportsFullDiskAndLosesNothing(t *testing.T) {
 			t.Fatalf("expected a failed write, actual %d acknowledged writes", acknowledgedCount)
 		}
 	}
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if output := cluster.Process.GetOutput(); !strings.Contains(output, "no space left on device") {
 			return fmt.Errorf("expected ENOSPC in the output, actual %q", output)
 		}
 		return nil
 	})
-	requireContains(t, requireFailure(t, "local", "--data-dir", filepath.Join(mountPoint, "new")), "no space left on device")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "local", "--data-dir", filepath.Join(mountPoint, "new")), "no space left on device")
 
-	requireNoError(t, os.Remove(filler))
+	require.NoError(t, os.Remove(filler))
 	for index := range acknowledgedCount {
 		requireKey(t, cluster.Admin, index, formatValue(index))
 	}
@@ -174,11 +175,11 @@ func TestLocalReportsFullDiskAndLosesNothing(t *testing.T) {
 func TestLocalRefusesRunningCopyOfItsDirectory(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "cluster.toml"), cluster.Topology.Format(), 0o600))
-	output := requireFailure(t, "local", "--data-dir", directory)
-	requireContains(t, output, "address already in use")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "cluster.toml"), cluster.Topology.Format(), 0o600))
+	output := testcluster.RequireFailure(t, "local", "--data-dir", directory)
+	testcluster.RequireSubstrings(t, output, "address already in use")
 	if strings.HasPrefix(output, "ready") {
 		t.Errorf("expected no ready line, actual %q", output)
 	}
-	requireNoError(t, cluster.Admin.WaitUntilServing(testcluster.NewContext(t)))
+	require.NoError(t, cluster.Admin.WaitUntilServing(testcluster.NewContext(t)))
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -20,7 +22,7 @@ func addLearner(t *testing.T, cluster *testcluster.Cluster) (*admin.Client, topo
 		ClientPort: port, PeerPort: port + 1, AdminPort: port + 2,
 	}
 	next.Nodes = append(next.Nodes, learner)
-	waitUntil(t, func() error { return cluster.Admin.ChangeLayout(t.Context(), cluster.WaitForLeader(0), next) })
+	testcluster.WaitUntil(t, func() error { return cluster.Admin.ChangeLayout(t.Context(), cluster.WaitForLeader(0), next) })
 	client := cluster.Admin.WithCluster(cluster.Topology.MergeLayouts(next))
 	waitUntilHealthy(t, client)
 	return client, learner
@@ -30,7 +32,7 @@ func addLearner(t *testing.T, cluster *testcluster.Cluster) (*admin.Client, topo
 func writeClusterFile(t *testing.T, cluster *topology.Cluster) (location string) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "cluster.toml")
-	requireNoError(t, os.WriteFile(path, cluster.Format(), 0o600))
+	require.NoError(t, os.WriteFile(path, cluster.Format(), 0o600))
 	return "--config=" + path
 }
 
@@ -40,8 +42,8 @@ func TestRecoverFromALearner(t *testing.T) {
 	client, learner := addLearner(t, cluster)
 	wipeNodes(t, cluster, cluster.Topology.Nodes...)
 
-	output := requireSuccess(t, "recover", "--data-dir", string(cluster.Directory), "--force")
-	requireContains(t, output, fmt.Sprint("from the log of node ", learner.ID))
+	output := testcluster.RequireSuccess(t, "recover", "--data-dir", string(cluster.Directory), "--force")
+	testcluster.RequireSubstrings(t, output, fmt.Sprint("from the log of node ", learner.ID))
 	requireKey(t, client, 0, "kept")
 	waitUntilHealthy(t, client)
 }
@@ -51,15 +53,15 @@ func TestRecoverRefusesAShardThatStillHasALeader(t *testing.T) {
 	waitUntilHealthy(t, cluster.Admin)
 	// The command reaches one follower. The other nodes run, but not at the admin ports of its file.
 	partial, err := topology.LoadCluster(cluster.Directory.GetClusterFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reachable, closedPort := int(cluster.WaitForLeader(0).ID)%len(partial.Nodes), testcluster.ReservePorts(t, 1)
 	for index := range partial.Nodes {
 		if index != reachable {
 			partial.Nodes[index].AdminPort = closedPort + index
 		}
 	}
-	output := requireFailure(t, "recover", writeClusterFile(t, partial), "--force", "--remove-unreachable")
-	requireContains(t, output, "is still the leader")
+	output := testcluster.RequireFailure(t, "recover", writeClusterFile(t, partial), "--force", "--remove-unreachable")
+	testcluster.RequireSubstrings(t, output, "is still the leader")
 	if actual := getStatus(t, cluster.Admin, cluster.Topology.Nodes[reachable]).Replica.Epoch; actual != 0 {
 		t.Fatalf("expected epoch 0, actual %d", actual)
 	}
@@ -69,11 +71,11 @@ func TestRestoreKeepsMembersThatTheClusterFileLacks(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	client, learner := addLearner(t, cluster)
 	outdated := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(outdated, "cluster.toml"), cluster.Topology.Format(), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(outdated, "cluster.toml"), cluster.Topology.Format(), 0o600))
 
-	requireSuccess(t, "restore", "--data-dir", outdated, "--input", fixtureBackup)
+	testcluster.RequireSuccess(t, "restore", "--data-dir", outdated, "--input", fixtureBackup)
 	inventory, err := client.GetInventory(t.Context(), cluster.Topology.Nodes[0])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected, actual := int(learner.ID), len(inventory.Members); actual != expected {
 		t.Fatalf("expected %d members, actual %d", expected, actual)
 	}
@@ -85,18 +87,18 @@ func TestWipedShardStartsEmptyOnlyOnRequest(t *testing.T) {
 	location, nodes := "--data-dir="+string(cluster.Directory), cluster.Topology.GetShardNodes(0)
 	// The nodes of shard 1 keep a hint with a higher term than the first of a new shard.
 	for _, target := range []topology.Node{nodes[1], nodes[0], nodes[2]} {
-		waitUntil(t, func() error {
+		testcluster.WaitUntil(t, func() error {
 			_, err := cluster.Admin.TransferLeadership(testcluster.NewContext(t), 0, target.ID)
 			return err
 		})
 	}
 	wipeNodes(t, cluster, nodes...)
 
-	requireContains(t, requireFailure(t, "init", location), "shard 0", "has lost its data")
-	requireContains(t, requireFailure(t, "recover", location, "--force"), "--start-empty")
-	requireContains(t, requireSuccess(t, "recover", location, "--force", "--start-empty"), "starts without data", "shard 0 serves")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "init", location), "shard 0", "has lost its data")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", location, "--force"), "--start-empty")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force", "--start-empty"), "starts without data", "shard 0 serves")
 	expected := "MOVED 3300 " + cluster.WaitForLeader(0).GetClientAddress()
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if _, actual := sendCommandTo(t, cluster.Topology.GetShardNodes(1)[0], "GET", formatKey(0)); fmt.Sprint(actual) != expected {
 			return fmt.Errorf("expected %s, actual %w", expected, actual)
 		}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
@@ -21,23 +23,23 @@ func TestRecoverFromTheOnlyIntactMember(t *testing.T) {
 	store := dialCluster(t, cluster.Topology)
 	writeSample(t, store)
 	waitUntilHealthy(t, cluster.Admin)
-	requireContains(t, requireSuccess(t, "recover", location, "--force"), "no shard needs recovery")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "no shard needs recovery")
 
 	wipeNodes(t, cluster, cluster.Topology.GetShardNodes(0)[:2]...)
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if cluster.Admin.GetShardStatus(t.Context(), 0).IsServing {
 			return fmt.Errorf("shard 0 still serves")
 		}
 		return nil
 	})
-	requireContains(t, requireFailure(t, "status", location), "too many nodes are empty or recovering", "leasekv recover")
-	requireContains(t, requireFailure(t, "recover", location), "Shard 0", "intact", "log of node 3", "MAY BE LOST", "add --force")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", location), "too many nodes are empty or recovering", "leasekv recover")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", location), "Shard 0", "intact", "log of node 3", "MAY BE LOST", "add --force")
 	if actual := getStatus(t, cluster.Admin, cluster.Topology.Nodes[2]).Replica.Epoch; actual != 0 {
 		t.Fatalf("expected epoch 0 without --force, actual %d", actual)
 	}
 
 	startTime := time.Now()
-	requireContains(t, requireSuccess(t, "recover", location, "--force"), "shard 0 serves in epoch")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "shard 0 serves in epoch")
 	if expected, actual := cluster.Topology.Timing.ElectionTimeout, time.Since(startTime); actual < expected {
 		t.Errorf("expected a wait of at least %v, actual %v", expected, actual)
 	}
@@ -52,23 +54,23 @@ func TestNodeOfAnEarlierEpochRejoinsByItself(t *testing.T) {
 	writeKey(t, cluster.Admin, 0, "kept")
 	waitUntilHealthy(t, cluster.Admin)
 	_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[2].ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// Only nodes 2 and 3 get these writes. Node 2 then loses its disk, and node 3 is down.
-	requireNoError(t, cluster.Faults.KillAndHold(ctx, nodes[:1]))
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[:1]))
 	for range 20 {
 		writeKey(t, cluster.Admin, 0, "lost")
 	}
-	requireNoError(t, cluster.Faults.KillAndHold(ctx, nodes[1:]))
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[1:]))
 	releaseNodes(t, cluster, nodes[0])
-	requireContains(t, requireFailure(t, "recover", location, "--force"), "1 voters respond, and 2 must")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", location, "--force"), "1 voters respond, and 2 must")
 
-	requireNoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(nodes[1].ID)))
+	require.NoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(nodes[1].ID)))
 	releaseNodes(t, cluster, nodes[1])
-	requireContains(t, requireSuccess(t, "recover", location, "--force"), "MAY BE LOST", "do not respond (3)", "from the log of node 1")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "MAY BE LOST", "do not respond (3)", "from the log of node 1")
 	requireKey(t, cluster.Admin, 0, "kept")
 	finishLoad := startCheckedLoad(t, cluster)
 	releaseNodes(t, cluster, nodes[2])
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[2].ID)
 		return err
 	})
@@ -84,30 +86,30 @@ func TestRecoverWithoutTheLostMachines(t *testing.T) {
 	d.startMachine("a")
 	lostMachines := []*supervisor.Process{d.startMachine("b"), d.startMachine("c")}
 	location := "--config=" + d.clusterFile
-	requireSuccess(t, "init", location)
+	testcluster.RequireSuccess(t, "init", location)
 	store := dialCluster(t, d.client.GetCluster())
 	writeSample(t, store)
 	waitUntilHealthy(t, d.client)
 	for _, machine := range lostMachines {
 		machine.Kill()
 	}
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		if output, _ := testcluster.RunCommand(t, "recover", location); strings.Count(output, "unreachable (") != 4 {
 			return fmt.Errorf("expected 4 unreachable nodes, actual:\n%s", output)
 		}
 		return nil
 	})
-	requireContains(t, requireFailure(t, "recover", location, "--force"), "--remove-unreachable")
-	requireContains(t, requireSuccess(t, "recover", location, "--force", "--remove-unreachable"), "only the 1 members", "shard 0 serves", "shard 1 serves")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", location, "--force"), "--remove-unreachable")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force", "--remove-unreachable"), "only the 1 members", "shard 0 serves", "shard 1 serves")
 	requireSample(t, store)
 
 	// The removed nodes are a majority of the old epoch, but they learn of their removal.
 	oldClusterFile := filepath.Join(t.TempDir(), "cluster.toml")
-	requireNoError(t, os.WriteFile(oldClusterFile, d.client.GetCluster().Format(), 0o600))
+	require.NoError(t, os.WriteFile(oldClusterFile, d.client.GetCluster().Format(), 0o600))
 	for _, node := range d.client.GetCluster().GetShardNodes(0)[1:] {
 		dataDirectory := supervisor.Directory(filepath.Join(d.directory, node.Machine)).GetNodeDirectory(node.ID)
 		process := testcluster.StartCommand(t, "node", "--config", oldClusterFile, "--id", fmt.Sprint(node.ID), "--data-dir", dataDirectory)
-		waitUntil(t, func() error {
+		testcluster.WaitUntil(t, func() error {
 			if actual := process.GetOutput(); !strings.Contains(actual, "has been removed") {
 				return fmt.Errorf("expected a removed node, actual:\n%s", actual)
 			}
@@ -123,20 +125,20 @@ func TestDivergenceIsReported(t *testing.T) {
 	// No correct sequence of calls makes replicas differ. This one seeds an epoch with two states.
 	start := admin.EpochStart{Epoch: 5, Members: cluster.Topology.GetMembers(0)}
 	for _, node := range nodes {
-		requireNoError(t, cluster.Admin.FenceEpoch(ctx, node, replica.FenceRequest{Epoch: start.Epoch, DirectoryID: getStatus(t, cluster.Admin, node).Replica.DirectoryID}))
+		require.NoError(t, cluster.Admin.FenceEpoch(ctx, node, replica.FenceRequest{Epoch: start.Epoch, DirectoryID: getStatus(t, cluster.Admin, node).Replica.DirectoryID}))
 	}
 	// While two nodes are paused, the third cannot be elected and pass its state on.
-	requireNoError(t, cluster.Faults.PauseNodes(nodes))
+	require.NoError(t, cluster.Faults.PauseNodes(nodes))
 	for index, name := range []string{"shard-00000.lkv", "shard-00000.lkv", "shard-00001.lkv"} {
 		file, err := os.Open(filepath.Join(fixtureBackup, name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer file.Close()
-		requireNoError(t, cluster.Faults.ResumeNodes(nodes[index:index+1]))
-		requireNoError(t, cluster.Admin.ImportSnapshot(ctx, nodes[index], start, file))
-		requireNoError(t, cluster.Faults.PauseNodes(nodes[index:index+1]))
+		require.NoError(t, cluster.Faults.ResumeNodes(nodes[index:index+1]))
+		require.NoError(t, cluster.Admin.ImportSnapshot(ctx, nodes[index], start, file))
+		require.NoError(t, cluster.Faults.PauseNodes(nodes[index:index+1]))
 	}
-	requireNoError(t, cluster.Faults.ResumeNodes(nodes))
-	waitUntil(t, func() error {
+	require.NoError(t, cluster.Faults.ResumeNodes(nodes))
+	testcluster.WaitUntil(t, func() error {
 		_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[0].ID)
 		if err == nil && len(getStatus(t, cluster.Admin, nodes[0]).Replica.Divergences) == 0 {
 			return fmt.Errorf("node 1 reports no divergence")
@@ -144,8 +146,8 @@ func TestDivergenceIsReported(t *testing.T) {
 		return err
 	})
 	output, _ := testcluster.RunCommand(t, "status", location)
-	requireContains(t, output, "the state of node 3 differs from the leader's")
-	waitUntil(t, func() error {
+	testcluster.RequireSubstrings(t, output, "the state of node 3 differs from the leader's")
+	testcluster.WaitUntil(t, func() error {
 		return findInFile(cluster.Directory.GetLogFile(nodes[0].ID), "the state of a follower differs")
 	})
 
@@ -158,11 +160,11 @@ func TestRecursiveChmodOfAllNodesLosesNothing(t *testing.T) {
 	location, nodes := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes
 	store := dialCluster(t, cluster.Topology)
 	writeSample(t, store)
-	requireNoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), nodes))
-	requireNoError(t, exec.Command("chmod", "-R", "g+rX", string(cluster.Directory)).Run())
+	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), nodes))
+	require.NoError(t, exec.Command("chmod", "-R", "g+rX", string(cluster.Directory)).Run())
 	releaseNodes(t, cluster, nodes...)
 
-	requireContains(t, requireFailure(t, "status", location), "file attributes were changed", "see leasekv recover")
-	requireContains(t, requireSuccess(t, "recover", location, "--force"), "no such write if nodes 1, 2, 3", "chmod -R")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", location), "file attributes were changed", "see leasekv recover")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "no such write if nodes 1, 2, 3", "chmod -R")
 	requireSample(t, store)
 }

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -13,7 +15,7 @@ func TestStatusWatchShowsLoadAndFailuresUntilStopped(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	arguments := []string{"status", "--data-dir", string(cluster.Directory), "--watch", "--interval"}
-	requireContains(t, requireFailure(t, append(arguments, "1ms")...), "--interval 1ms must be at least 100ms")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, append(arguments, "1ms")...), "--interval 1ms must be at least 100ms")
 	watch := testcluster.StartCommand(t, append(arguments, "100ms")...)
 	matchOutput := func(expected string) error {
 		if actual := watch.GetOutput(); !regexp.MustCompile(expected).MatchString(actual) {
@@ -21,13 +23,13 @@ func TestStatusWatchShowsLoadAndFailuresUntilStopped(t *testing.T) {
 		}
 		return nil
 	}
-	waitUntil(t, func() error {
+	testcluster.WaitUntil(t, func() error {
 		writeKey(t, cluster.Admin, 0, "1")
 		return matchOutput(` [1-9]\d* +ok\n`)
 	})
-	requireNoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{cluster.Topology.Nodes[1]}))
-	waitUntil(t, func() error {
+	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{cluster.Topology.Nodes[1]}))
+	testcluster.WaitUntil(t, func() error {
 		return matchOutput(`(?s)1 of 1 shards serving, 2 of 3 nodes ready.*node 2 is unreachable`)
 	})
-	requireNoError(t, watch.Stop())
+	require.NoError(t, watch.Stop())
 }

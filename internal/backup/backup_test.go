@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/backup/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -20,13 +22,6 @@ import (
 )
 
 var allSlots = slot.GetRange(0, 1)
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func formatKey(index int) []byte { return fmt.Appendf(nil, "key-%d", index) }
 
@@ -44,12 +39,12 @@ func encodeShard(t testing.TB, keyCount int, slots slot.Range, logTime raft.LogT
 				{Op: kv.OpSet, Keys: keys, Values: [][]byte{[]byte("10")}, TTL: getLifetime(index)},
 				{Op: kv.OpDebit, Keys: keys, Amount: 3, RequestID: []byte("id"), Retention: getLifetime(index)},
 			} {
-				requireNoError(t, state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
+				require.NoError(t, state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
 			}
 		}
 	}
 	var output bytes.Buffer
-	requireNoError(t, writeState(&output, state, shardfile.Header{Index: 7, LogTime: logTime}))
+	require.NoError(t, writeState(&output, state, shardfile.Header{Index: 7, LogTime: logTime}))
 	return output.Bytes()
 }
 
@@ -61,11 +56,11 @@ func writeBackup(t testing.TB, keyCount, shardCount int) (directory string) {
 		slots := slot.GetRange(shard, shardCount)
 		data := encodeShard(t, keyCount, slots, raft.LogTime(shard*7%5)*raft.LogTime(time.Hour+123))
 		summary, err := summarizeShard(t.Context(), bytes.NewReader(data), slots)
-		requireNoError(t, errors.Join(err, os.WriteFile(getShardPath(directory, shard), data, fileMode)))
+		require.NoError(t, errors.Join(err, os.WriteFile(getShardPath(directory, shard), data, fileMode)))
 		manifest.Shards = append(manifest.Shards, summary)
 	}
 	data, err := formatManifest(manifest)
-	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, manifestName), data, fileMode)))
+	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, manifestName), data, fileMode)))
 	return directory
 }
 
@@ -80,12 +75,12 @@ func loadState(input io.Reader, state *kv.State) (shardfile.Header, error) {
 func TestReshardingKeepsEveryKeyRequestIDAndLifetime(t *testing.T) {
 	const keyCount = 300
 	source, err := OpenBackup(t.Context(), writeBackup(t, keyCount, 5))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, shardCount := range []int{1, 2, 5, 7, 64} {
 		for shard := range shardCount {
 			slots, state := slot.GetRange(shard, shardCount), kv.NewSeededState(2)
 			var header shardfile.Header
-			requireNoError(t, source.readSlots(t.Context(), slots, func(input io.Reader) (err error) {
+			require.NoError(t, source.readSlots(t.Context(), slots, func(input io.Reader) (err error) {
 				header, err = loadState(input, state)
 				return err
 			}))
@@ -114,10 +109,10 @@ func TestReshardingKeepsEveryKeyRequestIDAndLifetime(t *testing.T) {
 func TestEveryDamageToABackupIsFoundOrHarmless(t *testing.T) {
 	directory := writeBackup(t, 4, 1)
 	expected, err := OpenBackup(t.Context(), directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range []string{getShardPath(directory, 0), filepath.Join(directory, manifestName)} {
 		original, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		variants := [][]byte{append(bytes.Clone(original), 0)}
 		for offset := range original {
 			flipped := bytes.Clone(original)
@@ -125,14 +120,14 @@ func TestEveryDamageToABackupIsFoundOrHarmless(t *testing.T) {
 			variants = append(variants, flipped, original[:offset])
 		}
 		for _, variant := range variants {
-			requireNoError(t, os.WriteFile(path, variant, fileMode))
+			require.NoError(t, os.WriteFile(path, variant, fileMode))
 			// JSON has insignificant bytes, such as the last newline and the case of a field name.
 			actual, err := OpenBackup(t.Context(), directory)
 			if err == nil && (!strings.HasSuffix(path, ".json") || fmt.Sprint(actual.Manifest) != fmt.Sprint(expected.Manifest)) {
 				t.Fatalf("%s: expected an error for %q", path, variant)
 			}
 		}
-		requireNoError(t, os.WriteFile(path, original, fileMode))
+		require.NoError(t, os.WriteFile(path, original, fileMode))
 	}
 }
 
@@ -151,7 +146,7 @@ func TestInvalidBackupsNameTheCause(t *testing.T) {
 		},
 	} {
 		directory := writeBackup(t, 20, 2)
-		requireNoError(t, damage(directory))
+		require.NoError(t, damage(directory))
 		if _, actual := OpenBackup(t.Context(), directory); !strings.Contains(fmt.Sprint(actual), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
@@ -160,14 +155,14 @@ func TestInvalidBackupsNameTheCause(t *testing.T) {
 
 func TestManifestMayHaveCRLFAndAByteOrderMark(t *testing.T) {
 	data, err := os.ReadFile(filepath.Join(writeBackup(t, 4, 1), manifestName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = parseManifest([]byte("\uFEFF" + strings.ReplaceAll(string(data), "\n", "\r\n")))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func FuzzManifest(f *testing.F) {
 	data, err := os.ReadFile(filepath.Join(writeBackup(f, 4, 2), manifestName))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkManifest(t, data)
@@ -198,12 +193,12 @@ func FuzzShardFile(f *testing.F) {
 	file := encodeShard(f, 4, allSlots, 0)
 	f.Add(file)
 	reader, err := shardfile.NewReader(bytes.NewReader(file))
-	requireNoError(f, err)
-	requireNoError(f, reader.VisitChunks(func(chunk []byte) error { f.Add(bytes.Clone(chunk)); return nil }))
+	require.NoError(f, err)
+	require.NoError(f, reader.VisitChunks(func(chunk []byte) error { f.Add(bytes.Clone(chunk)); return nil }))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var framed bytes.Buffer
 		source := bytes.NewReader(data)
-		requireNoError(t, shardfile.WriteChunks(&framed, shardfile.Header{}, func() ([]byte, error) {
+		require.NoError(t, shardfile.WriteChunks(&framed, shardfile.Header{}, func() ([]byte, error) {
 			chunk := make([]byte, min(len(data), shardfile.MaxChunkSize))
 			size, err := source.Read(chunk)
 			return chunk[:size], err
@@ -221,7 +216,7 @@ func checkShardFile(t *testing.T, input []byte) {
 		return
 	}
 	reader, err := shardfile.NewReader(bytes.NewReader(input))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	state := kv.NewSeededState(1)
 	defer state.Close()
 	// Only a duplicate makes the merge fail.

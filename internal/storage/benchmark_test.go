@@ -1,6 +1,10 @@
 package storage
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 // BenchmarkRestartInMemory measures what one restart costs the simulator.
 func BenchmarkRestartInMemory(b *testing.B) {
@@ -11,6 +15,6 @@ func BenchmarkRestartInMemory(b *testing.B) {
 	for b.Loop() {
 		node.memory.Crash()
 		_, err := node.openAndLoad()
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
 
@@ -25,8 +27,8 @@ func (n *testNode) runScript(script string) {
 func newRealNode(t *testing.T) *testNode {
 	node := newNode(t, 1, vfs.OS, filepath.Join(t.TempDir(), "node"))
 	node.options.SegmentSize = 0
-	requireNoError(t, node.restartIntact())
-	requireNoError(t, node.adoptSnapshot(5, 100))
+	require.NoError(t, node.restartIntact())
+	require.NoError(t, node.adoptSnapshot(5, 100))
 	node.executor.runUntilIdle()
 	t.Cleanup(node.stopNode)
 	return node
@@ -73,9 +75,9 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 				}
 				if restarts {
 					node.stopNode()
-					requireNoError(t, node.restartIntact())
+					require.NoError(t, node.restartIntact())
 				}
-				requireNoError(t, node.appendEntries(100))
+				require.NoError(t, node.appendEntries(100))
 				node.stopNode()
 				node.runScript(tool.restore)
 				if actual := node.restartRecovering("restored copy"); !isEqual(expected, actual) || !node.store.GetHardState().IsRecovering {
@@ -106,7 +108,7 @@ func TestRealMaintenanceCommands(t *testing.T) {
 			if expectsRecovery {
 				node.restartRecovering("")
 			} else {
-				requireNoError(t, node.restartIntact())
+				require.NoError(t, node.restartIntact())
 			}
 		})
 	}
@@ -115,8 +117,8 @@ func TestRealMaintenanceCommands(t *testing.T) {
 func TestRealRestartsAreNotTakenForCopies(t *testing.T) {
 	node := newNode(t, 1, vfs.OS, filepath.Join(t.TempDir(), "node"))
 	for range 10 {
-		requireNoError(t, node.runWorkload(20))
+		require.NoError(t, node.runWorkload(20))
 		// Background jobs are abandoned, as in a kill.
-		requireNoError(t, node.store.Close())
+		require.NoError(t, node.store.Close())
 	}
 }

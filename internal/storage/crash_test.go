@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
 
@@ -32,7 +34,7 @@ func TestFaultAtEveryOperation(t *testing.T) {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				t.Parallel()
 				reference := newMemoryNode(t, seed)
-				requireNoError(t, reference.runWorkload(writeCount))
+				require.NoError(t, reference.runWorkload(writeCount))
 				for ordinal := 1; ordinal <= reference.memory.CountOperations(); ordinal++ {
 					node := newMemoryNode(t, seed)
 					injectFault(node.memory, ordinal)
@@ -43,7 +45,7 @@ func TestFaultAtEveryOperation(t *testing.T) {
 						_ = node.runWorkload(2)
 					}
 					node.endProcess()
-					requireNoError(t, node.runWorkload(3))
+					require.NoError(t, node.runWorkload(3))
 				}
 			})
 		}
@@ -53,15 +55,15 @@ func TestFaultAtEveryOperation(t *testing.T) {
 func TestRepeatedCrashesLoseNothing(t *testing.T) {
 	for seed := range uint64(40) {
 		node := newMemoryNode(t, seed)
-		requireNoError(t, node.runWorkload(1))
+		require.NoError(t, node.runWorkload(1))
 		expectedID := node.store.GetDirectoryID()
 		for range 50 {
 			node.endProcess()
 			node.memory.StopAtOperation(1 + node.random.IntN(1+node.random.IntN(120)))
-			requireError(t, vfs.ErrProcessEnded, node.runWorkload(math.MaxInt))
+			require.ErrorIs(t, node.runWorkload(math.MaxInt), vfs.ErrProcessEnded)
 		}
 		node.endProcess()
-		requireNoError(t, node.restartIntact())
+		require.NoError(t, node.restartIntact())
 		if actual := node.store.GetDirectoryID(); expectedID != actual || len(node.listFiles(damagedPrefix)) > 0 {
 			t.Fatalf("seed %d: expected ID %v and no damage, actual ID %v and files %v", seed, expectedID, actual, node.listFiles(""))
 		}
@@ -74,8 +76,8 @@ func TestEverySubsetOfTornBatch(t *testing.T) {
 	const sectorCount = 10
 	for mask := 1; mask < 1<<sectorCount-1; mask++ {
 		node := newMemoryNode(t, 1)
-		requireNoError(t, node.restartIntact())
-		requireNoError(t, node.appendEntries(10))
+		require.NoError(t, node.restartIntact())
+		require.NoError(t, node.appendEntries(10))
 		for _, keptMask := range []int{mask, ^mask} {
 			log := &node.store.log
 			payload := appendBatch(nil, &batch{entries: node.makeWrite(2, sectorCount*sectorPayloadSize-100).Entries})
@@ -88,11 +90,11 @@ func TestEverySubsetOfTornBatch(t *testing.T) {
 				}
 			}
 			node.memory.Crash()
-			requireNoError(t, node.restartIntact())
+			require.NoError(t, node.restartIntact())
 		}
-		requireNoError(t, node.appendEntries(10))
+		require.NoError(t, node.appendEntries(10))
 		node.memory.Crash()
-		requireNoError(t, node.restartIntact())
+		require.NoError(t, node.restartIntact())
 	}
 }
 
@@ -116,7 +118,7 @@ func TestCrashDuringRepairKeepsRecoveryAndData(t *testing.T) {
 					damageNode(node)
 					node.memory.StopAtOperation(ordinal)
 					_, err := node.openAndLoad()
-					requireError(t, vfs.ErrProcessEnded, err)
+					require.ErrorIs(t, err, vfs.ErrProcessEnded)
 					node.endProcess()
 					if actual := node.restartRecovering(""); !isEqual(expected, actual) {
 						t.Fatalf("operation %d: expected %s, actual %s", ordinal, describeContents(expected), describeContents(actual))
@@ -145,23 +147,23 @@ func TestFullDiskLosesNothing(t *testing.T) {
 			node.endProcess()
 		}
 		node.memory.SetCapacity(math.MaxInt64)
-		requireNoError(t, node.runWorkload(10))
+		require.NoError(t, node.runWorkload(10))
 	}
 }
 
 func TestFailedSyncIsFinal(t *testing.T) {
 	node := newMemoryNode(t, 1).populateStore()
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 	node.memory.FailNextSync(syscall.EIO)
-	requireError(t, syscall.EIO, node.appendEntries(2000))
+	require.ErrorIs(t, node.appendEntries(2000), syscall.EIO)
 	attempted, operationCount := node.attempted, node.memory.CountOperations()
-	requireError(t, syscall.EIO, node.appendEntries(10))
+	require.ErrorIs(t, node.appendEntries(10), syscall.EIO)
 	if actual := node.memory.CountOperations(); operationCount != actual {
 		t.Fatalf("expected no operation after the error, actual %d", actual-operationCount)
 	}
 	node.attempted = attempted
 	node.memory.Crash()
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 }
 
 func TestSameSeedGivesSameFiles(t *testing.T) {
@@ -170,7 +172,7 @@ func TestSameSeedGivesSameFiles(t *testing.T) {
 		node := newMemoryNode(t, 7)
 		for range 10 {
 			node.memory.StopAtOperation(60)
-			requireError(t, vfs.ErrProcessEnded, node.runWorkload(math.MaxInt))
+			require.ErrorIs(t, node.runWorkload(math.MaxInt), vfs.ErrProcessEnded)
 			node.endProcess()
 		}
 		contents[index] = node.readAllFiles()

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
@@ -53,13 +55,13 @@ func (f *damageFixture) requireRecovery(description string) Contents {
 	}
 	expectedID, expectedCause := f.store.GetDirectoryID(), f.store.GetRecoveryCause()
 	f.memory.Crash()
-	requireNoError(f, f.restartIntact())
+	require.NoError(f, f.restartIntact())
 	if id, cause := f.store.GetDirectoryID(), f.store.GetRecoveryCause(); id == f.originalID || id != expectedID || cause != expectedCause {
 		f.Fatalf("expected the new ID %v and cause %q, actual %v and %q", expectedID, expectedCause, id, cause)
 	}
-	requireNoError(f, f.appendEntries(10))
+	require.NoError(f, f.appendEntries(10))
 	f.memory.Crash()
-	requireNoError(f, f.restartIntact())
+	require.NoError(f, f.restartIntact())
 	if actual := f.store.GetRecoveryCause(); actual != "" {
 		f.Fatalf("expected no recovery cause, actual %q", actual)
 	}
@@ -172,7 +174,7 @@ func TestRandomDamageNeverLosesDataSilently(t *testing.T) {
 		node := newMemoryNode(t, seed)
 		for range 20 {
 			node.memory.StopAtOperation(40 + node.random.IntN(100))
-			requireError(t, vfs.ErrProcessEnded, node.runWorkload(1000))
+			require.ErrorIs(t, node.runWorkload(1000), vfs.ErrProcessEnded)
 			node.memory.Crash()
 			names := slices.Concat(node.listFiles("s"), node.listFiles(manifestName), node.listFiles(temporaryPrefix))
 			name := names[node.random.IntN(len(names))]
@@ -182,7 +184,7 @@ func TestRandomDamageNeverLosesDataSilently(t *testing.T) {
 				node.memory.RemoveFile(testDirectory, name)
 			}
 			actual, err := node.openAndLoad()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if !actual.State.IsRecovering && !isEqual(node.acknowledged, actual) && !isEqual(node.attempted, actual) {
 				t.Fatalf("seed %d, %s: expected recovery or %s, actual %s", seed, name, describeContents(node.acknowledged), describeContents(actual))
 			}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 	"github.com/bellhaven-pay/leasekv/internal/wire"
@@ -56,7 +58,7 @@ func FuzzDamagedFile(f *testing.F) {
 		if errors.Is(err, ErrUnknownVersion) || errors.Is(err, ErrForeignDirectory) {
 			return
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		isLastBatchTorn := actual.State.Term == fixture.original.State.Term-1
 		if !actual.State.IsRecovering && !isEqual(fixture.original, actual) && !isLastBatchTorn {
 			t.Fatalf("expected recovery or %s, actual %s", describeContents(fixture.original), describeContents(actual))
@@ -111,7 +113,7 @@ func FuzzFileWithValidChecksums(f *testing.F) {
 		if errors.Is(err, ErrUnknownVersion) || errors.Is(err, ErrForeignDirectory) {
 			return
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		isContiguous := len(expected.Entries) == 0 || expected.Entries[len(expected.Entries)-1].Index == expected.getLastIndex()
 		if !isContiguous || expected.Commit < expected.Snapshot.Index || expected.Commit > expected.getLastIndex() {
 			t.Fatalf("expected contiguous entries that include the commit index, actual %s", describeContents(expected))

@@ -2,13 +2,14 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
@@ -20,20 +21,6 @@ const (
 )
 
 var testIdentity = Identity{ClusterID: "test", Shard: 3, Node: 17}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t testing.TB, expected, actual error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("expected error %q, actual %v", expected, actual)
-	}
-}
 
 // queueExecutor runs the work and the completion of each job as separate steps, in random order.
 type queueExecutor struct {
@@ -153,7 +140,7 @@ func (n *testNode) restartIntact() error {
 func (n *testNode) restartRecovering(expectedCause string) Contents {
 	n.Helper()
 	actual, err := n.openAndLoad()
-	requireNoError(n, err)
+	require.NoError(n, err)
 	if cause := n.store.GetRecoveryCause(); !actual.State.IsRecovering || cause == "" || !strings.Contains(cause, expectedCause) {
 		n.Fatalf("expected recovery with cause %q, actual %s with cause %q", expectedCause, describeContents(actual), cause)
 	}
@@ -163,7 +150,7 @@ func (n *testNode) restartRecovering(expectedCause string) Contents {
 
 func (n *testNode) stopNode() {
 	n.executor.runUntilIdle()
-	requireNoError(n, n.store.Close())
+	require.NoError(n, n.store.Close())
 }
 
 func applyWrite(contents Contents, write *raft.Write) Contents {
@@ -270,11 +257,11 @@ func (n *testNode) runWorkload(writeCount int) error {
 
 // populateStore leaves a stopped node with a snapshot and a log of several segments.
 func (n *testNode) populateStore() *testNode {
-	requireNoError(n, n.restartIntact())
+	require.NoError(n, n.restartIntact())
 	for index := range 16 {
-		requireNoError(n, n.appendEntries(100, 600*(index%3)+1))
+		require.NoError(n, n.appendEntries(100, 600*(index%3)+1))
 		if index == 4 {
-			requireNoError(n, n.adoptSnapshot(6))
+			require.NoError(n, n.adoptSnapshot(6))
 		}
 	}
 	n.stopNode()

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 	"github.com/bellhaven-pay/leasekv/internal/wire"
@@ -18,7 +20,7 @@ func (n *testNode) requireRefusal(expected error) {
 	n.Helper()
 	expectedFiles := n.readAllFiles()
 	_, err := Open(n.options)
-	requireError(n, expected, err)
+	require.ErrorIs(n, err, expected)
 	if !bytes.Equal(expectedFiles, n.readAllFiles()) {
 		n.Fatalf("Open modified the directory before it returned %v", err)
 	}
@@ -27,16 +29,16 @@ func (n *testNode) requireRefusal(expected error) {
 // writeHeaderFile replaces the file name with a stream that holds header.
 func (n *testNode) writeHeaderFile(name string, header []byte) {
 	directory, err := n.memory.LockDirectory(testDirectory)
-	requireNoError(n, err)
+	require.NoError(n, err)
 	file, err := directory.Create(name)
-	requireNoError(n, err)
-	requireNoError(n, writeHeaderStream(file, header))
-	requireNoError(n, directory.Close())
+	require.NoError(n, err)
+	require.NoError(n, writeHeaderStream(file, header))
+	require.NoError(n, directory.Close())
 }
 
 func TestOpenRefusesLockedDirectory(t *testing.T) {
 	node := newMemoryNode(t, 1)
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 	node.requireRefusal(ErrLocked)
 }
 
@@ -70,11 +72,11 @@ func TestOpenRefusesUnknownVersion(t *testing.T) {
 
 func TestForceRecoveryKeepsDataAndDropsInitRecord(t *testing.T) {
 	node := newMemoryNode(t, 1)
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 	expectedRecord := []DirectoryID{node.store.GetDirectoryID(), {2}}
-	requireNoError(t, node.store.SaveInitRecord(expectedRecord))
+	require.NoError(t, node.store.SaveInitRecord(expectedRecord))
 	node.memory.Crash()
-	requireNoError(t, node.runWorkload(30))
+	require.NoError(t, node.runWorkload(30))
 	if actual := node.store.GetInitRecord(); !slices.Equal(expectedRecord, actual) {
 		t.Fatalf("expected init record %v, actual %v", expectedRecord, actual)
 	}
@@ -92,8 +94,8 @@ func TestForceRecoveryKeepsDataAndDropsInitRecord(t *testing.T) {
 
 func TestWriteCanStartRecovery(t *testing.T) {
 	node := newMemoryNode(t, 1)
-	requireNoError(t, node.runWorkload(1))
-	requireNoError(t, node.appendWrite(&raft.Write{State: raft.HardState{Term: 9, IsRecovering: true}}))
+	require.NoError(t, node.runWorkload(1))
+	require.NoError(t, node.appendWrite(&raft.Write{State: raft.HardState{Term: 9, IsRecovering: true}}))
 	node.memory.Crash()
 	node.restartRecovering(reportedCause)
 }
@@ -102,7 +104,7 @@ func TestLockIDChangesOnlyWithBoot(t *testing.T) {
 	node := newMemoryNode(t, 1)
 	var ids []raft.LockID
 	for _, endProcess := range []func(){node.memory.Kill, node.memory.Reboot, node.memory.Kill} {
-		requireNoError(t, node.runWorkload(1))
+		require.NoError(t, node.runWorkload(1))
 		ids = append(ids, node.store.GetLockID())
 		endProcess()
 	}
@@ -114,7 +116,7 @@ func TestLockIDChangesOnlyWithBoot(t *testing.T) {
 func TestDirectoryIDRoundTripsThroughJSON(t *testing.T) {
 	expected, actual := DirectoryID{1, 0xab}, DirectoryID{}
 	encoded, err := json.Marshal(expected)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := json.Unmarshal(encoded, &actual); err != nil || expected != actual {
 		t.Errorf("expected %v, actual %v, %v", expected, actual, err)
 	}
@@ -129,7 +131,7 @@ func TestAppendRejectsInconsistentWrite(t *testing.T) {
 		"is not committed":      {Snapshot: &raft.SnapshotMetadata{Position: raft.Position{Index: 20, Term: 1}}},
 	} {
 		node := newMemoryNode(t, 1).populateStore()
-		requireNoError(t, node.restartIntact())
+		require.NoError(t, node.restartIntact())
 		if actual := node.appendWrite(write); actual == nil || !strings.Contains(actual.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
@@ -170,7 +172,7 @@ func TestSteadyStateRecyclesSegments(t *testing.T) {
 	node := newMemoryNode(t, 1)
 	counter := &zeroCountingFS{FS: node.memory}
 	node.options.FS, node.options.SegmentSize = counter, 0
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 	if actual := node.memory.GetUsedSize(); actual > 2*initialSegmentSize {
 		t.Fatalf("expected a new node to use at most %d bytes, actual %d", 2*initialSegmentSize, actual)
 	}
@@ -182,19 +184,19 @@ func TestSteadyStateRecyclesSegments(t *testing.T) {
 			if log := &node.store.log; log.offset == log.getActive().size && !log.hasPreparedSegment() {
 				t.Fatalf("cycle %d: no segment is prepared for the rollover", cycle)
 			}
-			requireNoError(t, node.appendEntries())
+			require.NoError(t, node.appendEntries())
 			node.executor.runUntilIdle()
 			if actual := counter.zeroSize - startSize; actual > 2*transferSize {
 				t.Fatalf("expected at most %d bytes of zeros per batch, actual %d", 2*transferSize, actual)
 			}
 			if node.acknowledged.State.Term%64 == 0 {
-				requireNoError(t, node.appendEntries(10))
+				require.NoError(t, node.appendEntries(10))
 			}
 		}
 		if expected, actual := int64(batchCount*vfs.BlockSize), node.store.GetLogSize(); actual < expected || actual > expected*11/10 {
 			t.Fatalf("expected a log size near %d, actual %d", expected, actual)
 		}
-		requireNoError(t, node.adoptSnapshot(node.acknowledged.getLastIndex()))
+		require.NoError(t, node.adoptSnapshot(node.acknowledged.getLastIndex()))
 		node.executor.runUntilIdle()
 		if actual := counter.zeroSize - cycleStartSize; cycle >= 3 && actual > 0 {
 			t.Errorf("cycle %d: expected no zero-filling, actual %d bytes", cycle, actual)
@@ -205,7 +207,7 @@ func TestSteadyStateRecyclesSegments(t *testing.T) {
 	}
 	expectedLogSize, expectedSnapshotSize := node.store.GetLogSize(), node.store.GetSnapshotSize()
 	node.memory.Crash()
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 	if logSize, snapshotSize := node.store.GetLogSize(), node.store.GetSnapshotSize(); logSize != expectedLogSize || snapshotSize != expectedSnapshotSize {
 		t.Errorf("expected sizes %d and %d after a restart, actual %d and %d", expectedLogSize, expectedSnapshotSize, logSize, snapshotSize)
 	}
@@ -213,22 +215,22 @@ func TestSteadyStateRecyclesSegments(t *testing.T) {
 
 func TestSnapshotIsReadableAfterDeletion(t *testing.T) {
 	node := newMemoryNode(t, 1)
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 	writer, err := node.store.CreateSnapshot(raft.SnapshotMetadata{Position: raft.Position{Index: 4, Term: 1}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var expectedChunks [][]byte
 	for index, size := range []int{1, transferSize - 100, 0, 2 << 20, transferSize} {
 		expectedChunks = append(expectedChunks, bytes.Repeat([]byte{byte(index + 1)}, size))
-		requireNoError(t, writer.WriteChunk(expectedChunks[index]))
+		require.NoError(t, writer.WriteChunk(expectedChunks[index]))
 	}
-	requireNoError(t, writer.Commit())
+	require.NoError(t, writer.Commit())
 	reader, err := node.store.OpenSnapshot(4)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
-	requireNoError(t, node.adoptSnapshot(9))
+	require.NoError(t, node.adoptSnapshot(9))
 	node.executor.runUntilIdle()
 	_, err = node.store.OpenSnapshot(4)
-	requireError(t, fs.ErrNotExist, err)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 	var chunk []byte
 	for index, expected := range expectedChunks {
 		if chunk, err = reader.ReadChunk(chunk); err != nil || !bytes.Equal(expected, chunk) {
@@ -236,15 +238,15 @@ func TestSnapshotIsReadableAfterDeletion(t *testing.T) {
 		}
 	}
 	_, err = reader.ReadChunk(chunk)
-	requireError(t, io.EOF, err)
-	requireNoError(t, reader.Close())
+	require.ErrorIs(t, err, io.EOF)
+	require.NoError(t, reader.Close())
 }
 
 func TestFailedSnapshotLeavesNoFile(t *testing.T) {
 	node := newMemoryNode(t, 1)
-	requireNoError(t, node.restartIntact())
+	require.NoError(t, node.restartIntact())
 	writer, err := node.store.CreateSnapshot(raft.SnapshotMetadata{Position: raft.Position{Index: 4, Term: 1}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if writer.WriteChunk(make([]byte, MaxChunkSize+1)) == nil || writer.Commit() == nil {
 		t.Error("expected an oversized chunk to fail WriteChunk and Commit")
 	}

@@ -7,15 +7,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 )
 
 // newChangedLayout returns a cluster, and a layout of its shard 1 with a drained node and a learner.
 func newChangedLayout(t testing.TB) (*Cluster, Layout) {
 	cluster, err := GenerateCluster(Plan{ShardCount: 3, ReplicaCount: 3})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	layout := cluster.GetLayout(1).GetNextRevision()
 	layout.Nodes[0].IsDrained = true
 	layout.Nodes = append(layout.Nodes, Node{
@@ -33,9 +33,7 @@ func TestLayoutSurvivesTheLogAndBothFiles(t *testing.T) {
 	expected, directory := first.MergeLayouts(layout), t.TempDir()
 	clusterFile, membersFile := filepath.Join(directory, "cluster.toml"), filepath.Join(directory, "members.json")
 	for _, err := range []error{os.WriteFile(clusterFile, first.Format(), 0o600), expected.UpdateClusterFile(clusterFile), expected.SaveMembersFile(membersFile)} {
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	}
 	if actual, err := LoadCluster(clusterFile); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("expected %+v, actual %+v and error %v", expected, actual, err)

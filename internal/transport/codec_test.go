@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestNegotiateVersion(t *testing.T) {
@@ -69,9 +71,7 @@ func FuzzSession(f *testing.F) {
 			frameCount, connectionCount, disconnectionCount, linkCount = len(node.frames), node.connections, node.disconnections, len(node.transport.links)
 			node.frames, node.connections, node.disconnections = nil, 0, 0
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if connectionCount > 1 || frameCount > 0 && connectionCount == 0 || disconnectionCount != connectionCount || linkCount != 0 {
 			t.Fatalf("expected frames only within one ended session, actual %d frames, %d connections, %d disconnections and %d links",
 				frameCount, connectionCount, disconnectionCount, linkCount)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/security/securitytest"
@@ -51,9 +53,7 @@ func TestOnlyRemovalOfAuthorityClosesConnection(t *testing.T) {
 	first, second := startSecuredNode(t, 1, directory, "m1", nil), startSecuredNode(t, 2, directory, "m2", nil)
 	second.addPeer(first.peer)
 	expectDelivery(second, first, "hello")
-	if err := directory.AddAuthority("blue"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, directory.AddAuthority("blue"))
 	securitytest.RenewCertificates(t, directory, "blue", time.Hour, "m1", "m2")
 	first.loadCertificates(t, directory, "m1")
 	first.loop.Execute(func() {
@@ -61,9 +61,7 @@ func TestOnlyRemovalOfAuthorityClosesConnection(t *testing.T) {
 			t.Errorf("expected no disconnection after a renewal, actual %d", first.disconnections)
 		}
 	})
-	if err := directory.RemoveOldAuthorities("blue", nil); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, directory.RemoveOldAuthorities("blue", nil))
 	first.loadCertificates(t, directory, "m1")
 	first.waitForLog("no trusted authority signed the certificate")
 	second.waitForLog("unknown authority")

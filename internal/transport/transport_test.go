@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
@@ -56,9 +57,7 @@ func (n *testNode) addPeer(peer Peer) { n.loop.Execute(func() { n.transport.AddP
 // addPassivePeer makes the node accept peer, and dial a listener that never answers.
 func (n *testNode) addPassivePeer(t *testing.T, peer Peer) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	peer.Address = listener.Addr().String()
 	n.addPeer(peer)
@@ -168,9 +167,7 @@ func dialRaw(t *testing.T, node *testNode, h hello) net.Conn {
 
 func sendRaw(t *testing.T, node *testNode, data []byte) net.Conn {
 	conn, err := net.Dial("tcp", node.peer.Address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(looptest.Timeout))
 	if _, err := conn.Write(data); err != nil {
@@ -266,9 +263,7 @@ func TestUnlistedNodeIsAGuestUntilItDisconnects(t *testing.T) {
 // A socket filter discards every packet of the remote end, as a silent partition does.
 func TestSilentConnectionIsReplaced(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer listener.Close()
 	_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(looptest.Timeout))
 	node := startNode(t, newIdentity(1))
@@ -289,9 +284,7 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 
 func discardPackets(t *testing.T, conn *net.TCPConn) {
 	rawConn, err := conn.SyscallConn()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	_ = rawConn.Control(func(fd uintptr) {
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
