@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
@@ -169,10 +170,7 @@ func (c *Client) refreshSlotMap() {
 		} else {
 			c.requestRefresh()
 		}
-		select {
-		case <-c.ctx.Done():
-		case <-time.After(slotMapRefreshInterval):
-		}
+		clock.SleepUntilDone(c.ctx, slotMapRefreshInterval)
 	}
 }
 

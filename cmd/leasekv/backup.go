@@ -103,7 +103,3 @@ func openBackup(command *cobra.Command, directory string) (*backup.Backup, error
 	}
 	return source, err
 }
-
-func measureElapsed(startTime time.Time) time.Duration {
-	return time.Since(startTime).Round(time.Millisecond)
-}

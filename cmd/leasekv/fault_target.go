@@ -39,7 +39,7 @@ func (s *nodeSelector) selectNodes(ctx context.Context, client *admin.Client) ([
 		nodes, failures = append(nodes, machineNodes...), append(failures, err)
 	}
 	for _, shard := range s.leaderShards {
-		if err := checkShard(cluster, shard); err != nil {
+		if err := cluster.CheckShards(shard); err != nil {
 			return nil, err
 		}
 		leader, err := client.FindLeader(ctx, shard)

@@ -98,10 +98,3 @@ func findNode(cluster *topology.Cluster, id uint) (topology.Node, error) {
 	}
 	return node, nil
 }
-
-func checkShard(cluster *topology.Cluster, shard int) error {
-	if shard < 0 || shard >= cluster.ShardCount {
-		return fmt.Errorf("shard %d must be between 0 and %d", shard, cluster.ShardCount-1)
-	}
-	return nil
-}

@@ -55,7 +55,7 @@ the copies on the machines need no update.`,
 func (f *memberFlags) newNodeCommands() []*cobra.Command {
 	add := f.newPlanCommand("add --shard N MACHINE", "Give a shard one more node", cobra.ExactArgs(1),
 		func(plan *member.Plan, cluster *topology.Cluster, machines []topology.Machine) error {
-			if err := checkShard(cluster, f.shard); err != nil {
+			if err := cluster.CheckShards(f.shard); err != nil {
 				return err
 			}
 			return plan.AddNode(f.shard, machines[0])

@@ -37,7 +37,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			if err != nil {
 				return err
 			}
-			if err := checkShards(cluster, shards); err != nil {
+			if err := cluster.CheckShards(shards...); err != nil {
 				return err
 			}
 			ctx, cancel := applyTimeout(command.Context(), timeout)

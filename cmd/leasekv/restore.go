@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
-	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -31,7 +29,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			if err != nil {
 				return err
 			}
-			if err := checkShards(options.Client.GetCluster(), shards); err != nil {
+			if err := options.Client.GetCluster().CheckShards(shards...); err != nil {
 				return err
 			}
 			source, err := openBackup(command, inputDirectory)
@@ -52,13 +50,4 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 	command.Flags().IntSliceVar(&shards, "shard", nil, "restore only these shards of the running cluster (default all)")
 	markFlagsRequired(command, "input")
 	return command
-}
-
-func checkShards(cluster *topology.Cluster, shards []int) error {
-	for _, shard := range shards {
-		if err := checkShard(cluster, shard); err != nil {
-			return err
-		}
-	}
-	return nil
 }

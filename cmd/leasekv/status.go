@@ -2,10 +2,8 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,18 +50,6 @@ func newStatusCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("watch", "json")
 	command.MarkFlagsMutuallyExclusive("watch", "nodes")
 	return command
-}
-
-func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
-}
-
-func newTable(output io.Writer, header string) *tabwriter.Writer {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, header)
-	return table
 }
 
 func printShardTable(output io.Writer, status admin.ClusterStatus) error {

@@ -93,7 +93,7 @@ func (f *transferFlags) planTransfers(command *cobra.Command, cluster *topology.
 		return nil, err
 	}
 	for _, shard := range f.shards {
-		if err := checkShard(cluster, shard); err != nil {
+		if err := cluster.CheckShards(shard); err != nil {
 			return nil, err
 		}
 		if _, found := targets[shard]; !found {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,23 +52,18 @@ func joinErrors(failures []error) error {
 	return errors.Join(failures...)
 }
 
-// RetryUntilSuccess calls attempt, with an increasing delay, until it returns nil or ErrAccessDenied.
-// If ctx is done first, the error includes the last failure that ctx did not cause.
-func RetryUntilSuccess(ctx context.Context, attempt func() error) error {
-	const minDelay, maxDelay = 5 * time.Millisecond, 100 * time.Millisecond
-	var lastFailure error
-	for delay := minDelay; ; delay = min(2*delay, maxDelay) {
-		err := attempt()
-		if err == nil || errors.Is(err, ErrAccessDenied) {
-			return err
-		}
-		if lastFailure == nil || ctx.Err() == nil {
-			lastFailure = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)
-		case <-time.After(delay):
-		}
+// RunLimited calls run for each index below count, at most limit at a time. The first error cancels the
+// context of the other calls, and no further call starts.
+func RunLimited(ctx context.Context, count, limit int, run func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for index := range count {
+		group.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return run(ctx, index)
+		})
 	}
+	return group.Wait()
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A node with faults enabled listens on an abstract Unix socket, only so that the kernel can
-// report its process ID to whoever connects. Unlike a status request, that works while the
+// report its process ID to the connecting process. Unlike a status request, that works while the
 // process is paused. Unlike a PID file, it is never stale and never refers to another host.
 
 func formatProcessSocket(clusterID string, node topology.Node) string {

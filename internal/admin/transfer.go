@@ -42,7 +42,6 @@ func (c *Client) TransferLeadership(ctx context.Context, shard int, target raft.
 // the request if another node wins the election, or if the leader must have abandoned the transfer.
 func (c *Client) completeTransfer(ctx context.Context, transfer Transfer) (raft.NodeID, error) {
 	var leader topology.Node
-	var finalErr error
 	requestedNode, requestTime, requestCount := transfer.From, time.Now(), 1
 	err := RetryUntilSuccess(ctx, func() (err error) {
 		leader, err = c.FindLeader(ctx, transfer.Shard)
@@ -51,8 +50,7 @@ func (c *Client) completeTransfer(ctx context.Context, transfer Transfer) (raft.
 		}
 		if leader.ID != requestedNode || time.Since(requestTime) > 2*c.cluster.Timing.ElectionTimeout {
 			if requestCount == maxTransferRequestCount {
-				finalErr = fmt.Errorf("shard %d: %w: node %d is the leader after %d requests", transfer.Shard, ErrTransferFailed, leader.ID, requestCount)
-				return nil
+				return MarkPermanent(fmt.Errorf("shard %d: %w: node %d is the leader after %d requests", transfer.Shard, ErrTransferFailed, leader.ID, requestCount))
 			}
 			if err := c.sendCommand(ctx, leader, transferPath, transferRequest{Target: transfer.To}); err != nil {
 				return AnnotateError(leader, err)
@@ -61,7 +59,7 @@ func (c *Client) completeTransfer(ctx context.Context, transfer Transfer) (raft.
 		}
 		return fmt.Errorf("shard %d: the transfer is incomplete and node %d is the leader", transfer.Shard, leader.ID)
 	})
-	return leader.ID, errors.Join(err, finalErr)
+	return leader.ID, err
 }
 
 // TransferLeaderships runs transfers concurrently and returns those that completed.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/durable"
+	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
 
 // The modes keep the keys and values from other users.
@@ -49,7 +50,7 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 		return nil, err
 	}
 	defer marker.Close()
-	err = runForShards(ctx, listShards(cluster.ShardCount), options.Concurrency, func(ctx context.Context, shard int) (err error) {
+	err = runForShards(ctx, slot.ListShards(cluster.ShardCount), options.Concurrency, func(ctx context.Context, shard int) (err error) {
 		download := shardDownload{Options: options, shard: shard, path: getShardPath(directory, shard)}
 		if manifest.Shards[shard], err = download.copyShard(ctx); err == nil {
 			options.reportCopy()

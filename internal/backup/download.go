@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
@@ -163,10 +164,8 @@ func pollUntil(ctx context.Context, timeout time.Duration, failure string, check
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.SleepUntilDone(ctx, pollInterval) {
 			return context.Cause(ctx)
-		case <-time.After(pollInterval):
 		}
 	}
 	return fmt.Errorf("%s within %v", failure, timeout)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
@@ -70,14 +69,6 @@ func queryFencedMembers(ctx context.Context, client *admin.Client, layout topolo
 		return nil, fmt.Errorf("the members have changed from revision %d to %d", layout.Revision.Number, actual.Number)
 	}
 	return members, findFailure(members)
-}
-
-// selectShards returns shards in order and without duplicates, or all shards of cluster if it is empty.
-func selectShards(cluster *topology.Cluster, shards []int) []int {
-	if len(shards) == 0 {
-		return listShards(cluster.ShardCount)
-	}
-	return slices.Compact(slices.Sorted(slices.Values(shards)))
 }
 
 func listNodes(members []Member) (nodes []topology.Node) {

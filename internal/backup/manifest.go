@@ -49,7 +49,7 @@ type ShardSummary struct {
 	SHA256         string       `json:"sha256"`
 }
 
-// DescribeContents returns the totals of all shards, for people.
+// DescribeContents returns the totals of all shards as one line of text.
 func (m *Manifest) DescribeContents() string {
 	var total ShardSummary
 	for _, shard := range m.Shards {

@@ -10,8 +10,6 @@ import (
 	"os"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-pay/leasekv/internal/backup/shardfile"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
@@ -30,7 +28,7 @@ func OpenBackup(ctx context.Context, directory string) (*Backup, error) {
 		return nil, err
 	}
 	b := &Backup{Directory: directory, Manifest: manifest}
-	if err := runForShards(ctx, listShards(len(manifest.Shards)), runtime.GOMAXPROCS(0), b.verifyShard); err != nil {
+	if err := runForShards(ctx, slot.ListShards(len(manifest.Shards)), runtime.GOMAXPROCS(0), b.verifyShard); err != nil {
 		return nil, err
 	}
 	return b, nil
@@ -114,31 +112,4 @@ func (c *recordChecker) checkRecord(record kv.Record) error {
 		return fmt.Errorf("%w: slot %d is outside the shard's slots %d to %d", shardfile.ErrInvalid, actual, c.slots.First, c.slots.Last)
 	}
 	return nil
-}
-
-func listShards(shardCount int) []int {
-	shards := make([]int, shardCount)
-	for shard := range shards {
-		shards[shard] = shard
-	}
-	return shards
-}
-
-// runForShards calls work for at most concurrency shards at a time, and stops at the first error.
-func runForShards(ctx context.Context, shards []int, concurrency int, work func(ctx context.Context, shard int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for _, shard := range shards {
-		group.Go(func() error {
-			err := context.Cause(ctx)
-			if err == nil {
-				err = work(ctx, shard)
-			}
-			if err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
@@ -81,10 +82,8 @@ func retryBatch(ctx context.Context, call func(context.Context) error) error {
 		if err == nil || errors.Is(err, ErrNotExecuted) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.SleepUntilDone(ctx, routing.ComputeRetryDelay(failureCount)) {
 			return err
-		case <-time.After(routing.ComputeRetryDelay(failureCount)):
 		}
 	}
 }

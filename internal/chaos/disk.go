@@ -114,7 +114,7 @@ func replaceDisk(description string, change diskChange) faultKind {
 }
 
 // loseWrites commits writes on a bare majority, applies change to one member of it, and then connects
-// that member only to the nodes that lack the writes. They form a majority, but must elect nobody.
+// that member only to the nodes that lack the writes. They form a majority, but must not elect a leader.
 func loseWrites(description string, change diskChange) func(*script) {
 	return func(s *script) {
 		supporters, laggingNodes := s.splitFollowers()

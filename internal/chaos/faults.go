@@ -223,16 +223,13 @@ func keepDown() faultKind {
 func receiveLeadership() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		// The leader refuses until it has heard that the node has caught up. Accepted requests must succeed.
-		var finalErr error
-		err := admin.RetryUntilSuccess(ctx, func() error {
+		return admin.RetryUntilSuccess(ctx, func() error {
 			_, err := cluster.admin.TransferLeadership(ctx, node.Shard, node.ID)
 			if errors.Is(err, admin.ErrTransferFailed) {
-				finalErr = err
-				return nil
+				return admin.MarkPermanent(err)
 			}
 			return err
 		})
-		return errors.Join(err, finalErr)
 	}
 	return faultKind{description: "receives the leadership", begin: begin}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/slot"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -80,15 +81,9 @@ func (s *session) newScript(ctx context.Context) *script {
 	return &script{session: s, ctx: ctx, random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
 }
 
-func (s *session) listShards() []int {
-	shards := make([]int, s.cluster.ShardCount)
-	for index := range shards {
-		shards[index] = index
-	}
-	return shards
-}
+func (s *session) listShards() []int { return slot.ListShards(s.cluster.ShardCount) }
 
-// getStepTimeout is far above any promised duration: exceeding it means that the cluster is stuck.
+// getStepTimeout is far above any promised duration: exceeding it means that the cluster makes no progress.
 func (s *session) getStepTimeout() time.Duration { return s.scaleTimeout(9) + 30*time.Second }
 
 func (s *script) runStep(description string, step func(ctx context.Context) error) {
@@ -153,8 +148,7 @@ func (s *script) waitUntilHealthy(shard int) {
 		if problems := status.DescribeProblems(); problems != "" {
 			return errors.New(problems)
 		}
-		leaderIndex := slices.IndexFunc(status.Members, func(member admin.MemberStatus) bool { return member.ID == status.Leader })
-		leader := status.Members[leaderIndex].Status.Replica
+		leader := status.FindLeaderMember().Status.Replica
 		commitIndex = cmp.Or(commitIndex, leader.CommitIndex)
 		for _, member := range status.Members {
 			if replica := member.Status.Replica; replica.AppliedIndex < commitIndex || replica.Term != leader.Term || replica.Leader != status.Leader {

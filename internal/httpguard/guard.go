@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/admission"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
@@ -83,7 +84,7 @@ func (g *Guard) beginHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 }
 
 // AuthorizeRequest returns the status code and the cause of a refusal, unless the sender has the required
-// role. With security.RoleNone it accepts everybody. It sets response headers, and writes no body.
+// role. With security.RoleNone it accepts every request. It sets response headers, and writes no body.
 func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, required security.Role) (statusCode int, err error) {
 	header.Set("Connection", "close") // Otherwise further requests would extend the deadline.
 	if required == security.RoleNone {
@@ -112,12 +113,8 @@ func (g *Guard) authenticateRequest(request *http.Request) security.Role {
 		return security.RoleNone
 	}
 	address := parseRemoteAddress(request.RemoteAddr)
-	if g.isThrottled(address) {
-		select {
-		case <-time.After(admission.ThrottleDelay):
-		case <-request.Context().Done():
-			return security.RoleNone
-		}
+	if g.isThrottled(address) && !clock.SleepUntilDone(request.Context(), admission.ThrottleDelay) {
+		return security.RoleNone
 	}
 	role := g.store.GetState().Users.FindRole(user, security.HashSecret([]byte(secret)))
 	if role == security.RoleNone {

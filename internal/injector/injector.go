@@ -65,15 +65,13 @@ func (i *Injector) HealNodes(ctx context.Context, nodes []topology.Node) error {
 		if err := i.resumeNode(node); err != nil && !errors.Is(err, admin.ErrNoProcess) {
 			return err
 		}
-		var refusal error
-		err := admin.RetryUntilSuccess(ctx, func() error {
+		return admin.RetryUntilSuccess(ctx, func() error {
 			defer i.lockNode(node).Unlock()
 			err := i.client.SetFaults(ctx, node, fault.Settings{})
 			if errors.Is(err, admin.ErrFaultsDisabled) {
-				refusal, err = err, nil
+				return admin.MarkPermanent(err)
 			}
 			return err
 		})
-		return errors.Join(refusal, err)
 	})
 }

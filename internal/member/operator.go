@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -131,19 +129,9 @@ func (o *Operator) waitUntil(ctx context.Context, shard int, goal string, attemp
 	return nil
 }
 
-// runLimited calls run for each index below count, and starts no further call after an error.
+// runLimited is admin.RunLimited with the limit Options.Parallelism.
 func (o *Operator) runLimited(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(o.options.Parallelism)
-	for index := range count {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			return run(ctx, index)
-		})
-	}
-	return group.Wait()
+	return admin.RunLimited(ctx, count, o.options.Parallelism, run)
 }
 
 // ApplyPlan changes nothing if a shard that has to change has no leader, or would lose its quorum.

@@ -62,28 +62,34 @@ func (b adminBackend) TransferLeadership(ctx context.Context, target raft.NodeID
 	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.TransferLeadership(target)) })
 }
 
-// runOperation calls start on the loop, and waits for the result that it passes to done.
-func (b adminBackend) runOperation(ctx context.Context, start func(done func(error))) error {
-	result := make(chan error, 1)
-	if err := b.node.loop.Call(ctx, func() { start(func(err error) { result <- err }) }); err != nil {
-		return err
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 func (b adminBackend) GetFaults(ctx context.Context) (fault.Status, error) {
-	var status fault.Status
-	if err := b.node.loop.Call(ctx, func() { status = b.node.injector.GetStatus() }); err != nil {
-		return fault.Status{}, err
-	}
-	return status, nil
+	return fetchResult(ctx, b, func(done func(fault.Status, error)) { done(b.node.injector.GetStatus(), nil) })
 }
 
 func (b adminBackend) SetFaults(ctx context.Context, settings fault.Settings) error {
 	return b.node.injector.SetSettings(ctx, settings)
+}
+
+// fetchResult calls start on the loop, and waits for the result that it passes to done.
+func fetchResult[Result any](ctx context.Context, b adminBackend, start func(done func(Result, error))) (zero Result, err error) {
+	type outcome struct {
+		result Result
+		err    error
+	}
+	outcomes := make(chan outcome, 1)
+	if err := b.node.loop.Call(ctx, func() { start(func(result Result, err error) { outcomes <- outcome{result, err} }) }); err != nil {
+		return zero, err
+	}
+	select {
+	case received := <-outcomes:
+		return received.result, received.err
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	}
+}
+
+// runOperation is fetchResult for an operation whose only result is an error.
+func (b adminBackend) runOperation(ctx context.Context, start func(done func(error))) error {
+	_, err := fetchResult(ctx, b, func(done func(struct{}, error)) { start(func(err error) { done(struct{}{}, err) }) })
+	return err
 }

@@ -10,21 +10,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 )
 
-// fetchResult calls start on the loop, and waits for the result that it passes to done.
-func fetchResult[Result any](ctx context.Context, b adminBackend, start func(done func(Result, error))) (result Result, err error) {
-	results := make(chan Result, 1)
-	err = b.runOperation(ctx, func(done func(error)) {
-		start(func(result Result, err error) {
-			results <- result
-			done(err)
-		})
-	})
-	if err == nil {
-		result = <-results
-	}
-	return result, err
-}
-
 func (b adminBackend) ConfirmIndex(ctx context.Context) (raft.Index, error) {
 	return fetchResult(ctx, b, b.node.replica.ConfirmIndex)
 }

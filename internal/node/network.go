@@ -4,12 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/admission"
 	"github.com/bellhaven-pay/leasekv/internal/hints"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/transport"
 )
-
-const invalidFrameLogInterval = 10 * time.Second
 
 // network connects the replica and the hints to the transport, through the link faults if they
 // are enabled. It implements replica.Network.
@@ -29,8 +28,8 @@ type network struct {
 	message raft.Message
 	payload []byte
 
-	invalidFrameCount   uint64
-	invalidFrameLogTime time.Time
+	invalidFrameCount uint64
+	invalidFrameLog   admission.RefusalLog
 }
 
 func newNetwork(node *node) *network {
@@ -119,10 +118,7 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 		return
 	}
 	n.invalidFrameCount++
-	if time.Since(n.invalidFrameLogTime) >= invalidFrameLogInterval {
-		n.invalidFrameLogTime = time.Now()
-		n.node.logger.Warn("dropped an invalid frame", "peer", peer, "channel", channel, "error", err)
-	}
+	n.invalidFrameLog.LogRefusal(n.node.logger, "dropped an invalid frame", "peer", peer, "channel", channel, "error", err)
 }
 
 func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {

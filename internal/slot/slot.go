@@ -47,3 +47,12 @@ func GetRange(shard, shardCount int) Range {
 
 // FindShard returns the shard whose range contains slot.
 func FindShard(slot, shardCount int) int { return ((slot+1)*shardCount - 1) / Count }
+
+// ListShards returns the shard numbers from 0 to shardCount-1.
+func ListShards(shardCount int) []int {
+	shards := make([]int, shardCount)
+	for shard := range shards {
+		shards[shard] = shard
+	}
+	return shards
+}

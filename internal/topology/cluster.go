@@ -102,6 +102,16 @@ func (c *Cluster) FindNode(id raft.NodeID) (Node, bool) {
 	return c.Nodes[index], true
 }
 
+// CheckShards returns an error unless each of shards is the number of a shard.
+func (c *Cluster) CheckShards(shards ...int) error {
+	for _, shard := range shards {
+		if shard < 0 || shard >= c.ShardCount {
+			return fmt.Errorf("shard %d must be between 0 and %d", shard, c.ShardCount-1)
+		}
+	}
+	return nil
+}
+
 // GetShardNodes returns the nodes of shard. The caller must not modify them.
 func (c *Cluster) GetShardNodes(shard int) []Node {
 	return slices.Clip(c.Nodes[c.FindShardOffset(shard):c.FindShardOffset(shard+1)])

@@ -95,8 +95,8 @@ func (c *Cluster) recordMachine(node Node) {
 
 // CheckLayout returns an error unless layout describes a shard of c, and its preferred leader is a voter.
 func (c *Cluster) CheckLayout(layout Layout) error {
-	if layout.Shard < 0 || layout.Shard >= c.ShardCount {
-		return fmt.Errorf("shard %d must be between 0 and %d", layout.Shard, c.ShardCount-1)
+	if err := c.CheckShards(layout.Shard); err != nil {
+		return err
 	}
 	return layout.checkPreferredLeader()
 }
@@ -141,7 +141,7 @@ func (c *Cluster) checkAlone(layout Layout) error {
 	alone.Revisions, alone.PreferredLeaders, layout.Shard = make([]Revision, 1), make([]raft.NodeID, 1), 0
 	_, err := ParseCluster(alone.MergeLayouts(layout).Format())
 	if invalid, ok := errors.AsType[*valueError](err); ok {
-		// The line and the path are those of a file that nobody sees.
+		// The line and the path are those of a file that exists only in memory.
 		return fmt.Errorf("shard %d: %s = %#v: %s", shard, invalid.key[strings.LastIndex(invalid.key, ".")+1:], invalid.value, invalid.problem)
 	}
 	return err

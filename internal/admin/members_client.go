@@ -4,66 +4,19 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 const (
-	// membersPath answers GET with the layouts that have changed. With ?shard=N it answers with that
-	// shard's layout, and with ?known=N with none if N is the sum of the node's revisions.
-	membersPath   = "/v1/members"
-	rebalancePath = "/v1/rebalance"
-	stopPath      = "/v1/stop"
-
 	// discoverySampleSize is the number of nodes that DiscoverCluster asks first.
 	discoverySampleSize = 16
 	// discoveryWindow is how long DiscoverCluster waits for further responses after the first.
 	discoveryWindow = 100 * time.Millisecond
 )
-
-// MemberBackend is the part of a node that knows and changes members. Backend's rules apply.
-type MemberBackend interface {
-	// GetCluster returns the cluster with the newest committed layouts that the node knows.
-	GetCluster() *topology.Cluster
-	// ChangeLayout appends next, whose revision must follow the current one, to the leader's log.
-	ChangeLayout(ctx context.Context, next topology.Layout) error
-	// ReturnLeadership starts a transfer to the preferred leader, if that is caught up and stable.
-	ReturnLeadership(ctx context.Context) error
-	// StopNode has the effect of SIGTERM.
-	StopNode()
-}
-
-func (h *handler) addMemberRoutes() {
-	h.addRoute(security.RoleReadOnly, "GET "+membersPath, http.HandlerFunc(h.serveLayouts))
-	h.routes.Handle("POST "+membersPath, handleCommand(h.Members.ChangeLayout))
-	h.routes.Handle("POST "+rebalancePath, handleCommand(func(ctx context.Context, _ emptyBody) error { return h.Members.ReturnLeadership(ctx) }))
-	h.routes.Handle("POST "+stopPath, handleCommand(func(context.Context, emptyBody) error {
-		h.Members.StopNode()
-		return nil
-	}))
-}
-
-func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request) {
-	cluster, query := h.Members.GetCluster(), request.URL.Query()
-	var layouts []topology.Layout
-	if query.Has("shard") {
-		shard, err := strconv.Atoi(query.Get("shard"))
-		if err != nil || shard < 0 || shard >= cluster.ShardCount {
-			writeError(writer, http.StatusBadRequest, fmt.Errorf("shard %q must be between 0 and %d", query.Get("shard"), cluster.ShardCount-1))
-			return
-		}
-		layouts = append(layouts, cluster.GetLayout(shard))
-	} else if query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
-		layouts = cluster.ListChangedLayouts()
-	}
-	writeJSON(writer, http.StatusOK, cluster.NewLayoutSet(layouts))
-}
 
 // WithCluster returns a client like c for a newer version of its cluster.
 func (c *Client) WithCluster(cluster *topology.Cluster) *Client {
