@@ -37,15 +37,12 @@ func (s *GoRedisStore) Get(ctx context.Context, key string) (string, error) {
 	})
 }
 
-// Debit subtracts amount from key at most once for each requestID.
+// Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
 func (s *GoRedisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
 	reply, err := retryCall(ctx, isFinalGoRedisError, func(ctx context.Context) ([]int64, error) {
 		return s.writer.Do(ctx, "DEBIT", key, amount, requestID).Int64Slice()
 	})
-	if err != nil {
-		return Decision{}, err
-	}
-	return parseDecision(reply)
+	return parseDecision(reply, err)
 }
 
 // Close closes all connections.

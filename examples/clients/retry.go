@@ -4,6 +4,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -23,7 +24,18 @@ type Decision struct {
 	Remaining  int64
 }
 
-func parseDecision(reply []int64) (Decision, error) {
+// ErrUnknownOutcome means that a debit may have been applied. Repeating its request ID returns the outcome.
+var ErrUnknownOutcome = errors.New("outcome unknown")
+
+// parseDecision trusts only NOKEY and IDCONFLICT to mean "not applied". Any other error, such as
+// OOM, describes the last attempt alone, and an earlier one may have succeeded.
+func parseDecision(reply []int64, err error) (Decision, error) {
+	if err != nil {
+		if code, _, _ := strings.Cut(err.Error(), " "); code != "NOKEY" && code != "IDCONFLICT" {
+			err = fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+		}
+		return Decision{}, err
+	}
 	if len(reply) != 2 {
 		return Decision{}, fmt.Errorf("DEBIT returned %d integers, expected 2", len(reply))
 	}
@@ -36,7 +48,7 @@ func isRetryableReply(message string) bool {
 }
 
 // retryCall repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error,
-// or ctx ends. In the last case the outcome of a debit is unknown.
+// or ctx ends.
 func retryCall[T any](ctx context.Context, isFinal func(error) bool, attempt func(context.Context) (T, error)) (T, error) {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -47,7 +59,7 @@ func retryCall[T any](ctx context.Context, isFinal func(error) bool, attempt fun
 		}
 		select {
 		case <-ctx.Done():
-			return result, fmt.Errorf("outcome unknown: %w; last attempt: %w", ctx.Err(), err)
+			return result, fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
 		case <-time.After(retryDelay):
 		}
 	}

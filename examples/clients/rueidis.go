@@ -49,16 +49,13 @@ func (s *RueidisStore) Get(ctx context.Context, key string) (string, error) {
 	})
 }
 
-// Debit subtracts amount from key at most once for each requestID.
+// Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
 func (s *RueidisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
 	reply, err := retryCall(ctx, isFinalRueidisError, func(ctx context.Context) ([]int64, error) {
 		command := s.writer.B().Arbitrary("DEBIT").Keys(key).Args(strconv.FormatInt(amount, 10), requestID).Build()
 		return s.writer.Do(ctx, command).AsIntSlice()
 	})
-	if err != nil {
-		return Decision{}, err
-	}
-	return parseDecision(reply)
+	return parseDecision(reply, err)
 }
 
 // Close closes all connections.

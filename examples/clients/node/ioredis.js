@@ -1,6 +1,6 @@
 // @ts-check
 import { Cluster, ReplyError } from "ioredis";
-import { ATTEMPT_TIMEOUT_MS, applyTimeout, isRetryableReply, parseDecision, retryCall } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
 
 /** @type {(error: any) => boolean} */
 const isFinal = (error) => error instanceof ReplyError && !isRetryableReply(error.message);
@@ -29,7 +29,7 @@ export async function createStore(addresses) {
      * @type {(signal: AbortSignal, key: string, amount: number, requestId: string) => Promise<import("./retry.js").Decision>}
      */
     debit: (signal, key, amount, requestId) =>
-      retryCall(signal, isFinal, () => applyTimeout(writer.fcall("debit", 1, key, amount, requestId))).then(parseDecision),
+      retryCall(signal, isFinal, () => applyTimeout(writer.fcall("debit", 1, key, amount, requestId))).then(parseDecision, throwDebitError),
 
     close: () => [reader, writer].forEach((client) => client.disconnect()),
   };

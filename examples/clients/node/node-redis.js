@@ -1,6 +1,6 @@
 // @ts-check
 import { ErrorReply, createCluster } from "redis";
-import { ATTEMPT_TIMEOUT_MS, applyTimeout, isRetryableReply, parseDecision, retryCall } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
 
 /** @type {(error: any) => boolean} */
 const isFinal = (error) => error instanceof ErrorReply && !isRetryableReply(error.message);
@@ -82,7 +82,7 @@ export async function createStore(addresses) {
     get: (signal, key) => reader.sendCommand(signal, "GET", key),
 
     /** @type {(signal: AbortSignal, key: string, amount: number, requestId: string) => Promise<import("./retry.js").Decision>} */
-    debit: (signal, key, amount, requestId) => writer.sendCommand(signal, "DEBIT", key, String(amount), requestId).then(parseDecision),
+    debit: (signal, key, amount, requestId) => writer.sendCommand(signal, "DEBIT", key, String(amount), requestId).then(parseDecision, throwDebitError),
 
     close: () => [reader, writer].forEach((client) => client.close()),
   };

@@ -14,6 +14,18 @@ export const isRetryableReply = (message) => /^(MOVED|TRYAGAIN|CLUSTERDOWN|UNCER
 /** @type {(reply: any) => Decision} */
 export const parseDecision = ([approved, remaining]) => ({ isApproved: approved === 1, remaining });
 
+/** The debit may have been applied. Repeating its request ID returns the outcome. */
+export class UnknownOutcomeError extends Error {}
+
+/**
+ * Trusts only NOKEY and IDCONFLICT to mean "not applied". Any other error, such as OOM, describes
+ * the last attempt alone, and an earlier one may have succeeded.
+ * @type {(error: any) => never}
+ */
+export const throwDebitError = (error) => {
+  throw /^(NOKEY|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
+};
+
 /** @type {<T>(promise: Promise<T>) => Promise<T>} */
 export const applyTimeout = (promise) =>
   new Promise((resolve, reject) => {
@@ -22,8 +34,7 @@ export const applyTimeout = (promise) =>
   });
 
 /**
- * Repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error, or signal
- * aborts. In the last case the outcome of a debit is unknown.
+ * Repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error, or signal aborts.
  * @template T
  * @param {AbortSignal} signal
  * @param {(error: any) => boolean} isFinal
@@ -36,7 +47,7 @@ export async function retryCall(signal, isFinal, attempt) {
       return await attempt();
     } catch (error) {
       if (isFinal(error)) throw error;
-      if (signal.aborted) throw new Error(`outcome unknown; last attempt: ${error}`, { cause: error });
+      if (signal.aborted) throw new Error(`aborted; last attempt: ${error}`, { cause: error });
     }
     await sleep(RETRY_DELAY_MS);
   }

@@ -20,6 +20,10 @@ class Decision(NamedTuple):
     remaining: int
 
 
+class UnknownOutcomeError(TimeoutError):
+    """The debit may have been applied. Repeating its request ID returns the outcome."""
+
+
 def is_final_error(error: Exception) -> bool:
     is_retryable_reply = isinstance(error, (ClusterError, TryAgainError)) or str(error).startswith("UNCERTAIN ")
     return isinstance(error, ResponseError) and not is_retryable_reply
@@ -43,8 +47,14 @@ class LimitStore:
         return self._retry_command(timeout_seconds, "GET", key)
 
     def debit(self, timeout_seconds: float, key: str, amount: int, request_id: str) -> Decision:
-        """Subtracts amount at most once for each request_id. After TimeoutError the outcome is unknown."""
-        approved, remaining = self._retry_command(timeout_seconds, "DEBIT", key, amount, request_id)
+        """Subtracts amount at most once for each request_id. See UnknownOutcomeError."""
+        try:
+            approved, remaining = self._retry_command(timeout_seconds, "DEBIT", key, amount, request_id)
+        except (ResponseError, TimeoutError) as error:
+            # Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
+            if str(error).startswith(("NOKEY ", "IDCONFLICT ")):
+                raise
+            raise UnknownOutcomeError(f"outcome unknown: {error}") from error
         return Decision(approved == 1, remaining)
 
     def close(self) -> None:
@@ -59,5 +69,5 @@ class LimitStore:
                 if is_final_error(error):
                     raise
                 if time.monotonic() >= deadline:
-                    raise TimeoutError(f"outcome unknown; last attempt: {error!r}") from error
+                    raise TimeoutError(f"no result within {timeout_seconds} s; last attempt: {error!r}") from error
             time.sleep(RETRY_DELAY_SECONDS)
