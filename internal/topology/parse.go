@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -64,9 +65,27 @@ func describeDecodeError(data []byte, err error) error {
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
-		return fmt.Errorf("line %d: %#q: %w", line, getLine(data, line), err)
+		return fmt.Errorf("line %d: %#q: %s", line, getLine(data, line), describeTypeMismatch(err.Error()))
 	}
 	return err
+}
+
+var typeMismatchPattern = regexp.MustCompile(`cannot decode TOML .* of type (string|int|uint|float|bool)`)
+
+// describeTypeMismatch replaces the decoder's message if it names a field of the Go schema.
+func describeTypeMismatch(message string) string {
+	match := typeMismatchPattern.FindStringSubmatch(message)
+	switch {
+	case match == nil:
+		return message
+	case match[1] == "string":
+		return `the value must be a string in quotes; a duration also needs a unit, such as "10s"`
+	case match[1] == "bool":
+		return "the value must be true or false, without quotes"
+	case match[1] == "float":
+		return "the value must be a number, without quotes"
+	}
+	return "the value must be an integer, without quotes"
 }
 
 // getLine returns the start of the line with the given 1-based number.
