@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/routing"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -28,4 +30,24 @@ func TestDialRefusesRetryTimeoutThatOutlastsRequestIDs(t *testing.T) {
 			client.Close()
 		}
 	}
+}
+
+func TestRequestIDOutlastsARetentionThatIsTooShort(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1, Arguments: []string{"--request-id-retention", "1s"}})
+	client, ctx := dialCluster(t, cluster), testcluster.NewContext(t)
+	require.NoError(t, client.Set(ctx, "card", []byte("100")))
+	expected, err := client.DebitWithID(ctx, "card", 30, "swipe")
+	require.NoError(t, err)
+	// Keys and request IDs expire by the same log time.
+	_, err = client.SetWithOptions(ctx, "timer", nil, SetOptions{TTL: 3 * time.Second})
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, func() error {
+		if _, found, err := client.Get(ctx, "timer"); found || err != nil {
+			return errors.Join(err, errors.New("the key has not expired"))
+		}
+		return nil
+	})
+	actual, err := client.DebitWithID(ctx, "card", 30, "swipe")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

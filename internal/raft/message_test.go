@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"encoding/hex"
 	"errors"
 	"testing"
 	"time"
@@ -40,6 +41,18 @@ func TestMessageRoundTrip(t *testing.T) {
 				t.Errorf("%v cut to %d bytes: expected ErrMalformed, actual %v", expected.Type, size, err)
 			}
 		}
+	}
+}
+
+// Nodes of different releases share a shard during an upgrade, so these encodings never change.
+func TestMessagesOfProtocolVersion1KeepTheirEncoding(t *testing.T) {
+	for index, expected := range []string{
+		"000102030004028080808080808080800105038094ebdc03040202050309010464617461030902080201000161070100",
+		"010201030100000005030401f8ffffffffffffffff010000",
+		"09020103000000000102030201010203",
+		"0a0102000000000009030702010001610701000201056368756e6b",
+	} {
+		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index])))
 	}
 }
 
