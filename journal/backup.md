@@ -44,3 +44,12 @@ Polling every twentieth of the election timeout cut that to 12 s.
 
 Fencing and loading shard by shard would be simpler. But a cluster from `leasekv local` is already serving, so
 the shards not yet loaded would have answered "no such key". All shards are fenced before any is loaded.
+
+## A write that races a restore
+
+`leasekv local` serves as soon as it is ready, so a client can write between the restore's check for data and its fence.
+The members that held the write refused the fence, and one that did not accepted it. Its term then spread, no log was of
+the new epoch, and the shard stayed stopped until `recover`.
+
+Fencing the leader first would narrow the window, but leadership can move after the check. So the restore instead runs the
+recovery itself for such a shard. Every member responds and keeps its log, so nothing is lost; it costs one election timeout.

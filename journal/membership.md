@@ -54,3 +54,14 @@ travel in a second instance of the hint gossip, with the revision in place of th
 The scenario `two-changes` rests a lease on three of five nodes, adds two voters, and cuts the three from the other
 four. The dangerous schedule cannot be built, because a learner acknowledges no entry without promising. The run confirms
 it: the old leaders answered none of 579 probes after their leases, and no serving intervals overlapped.
+
+## Measurements at commit b5a1484
+
+From `leasekv chaos SCENARIO` with the default timing and the Go client, on one 32-vCPU virtual machine that was busy
+with other work, one run each. The gaps are those of the background load.
+
+| Scenario | Cluster | Load (reads/s + writes/s) | Duration | Failed requests | Longest read gap |
+|---|---|---|---|---|---|
+| `rolling-restart` | 16 x 5, 1 million keys | 100,000 + 6,250 | 20 s | 0 | 29 ms |
+| `rolling-restart` | 2 x 5, 3.1 million keys | 12,500 + 780 | 12 s | 0 | 13 ms |
+| `grow`, 5 to 10 machines | 2 x 5, 3.1 million keys | 12,500 + 780 | 5.7 s | 0 | 12 ms |

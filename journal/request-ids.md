@@ -41,3 +41,16 @@ snapshot only delays their release.
 
 The maximum is just after the index has doubled. Amounts and balances that both approach the int64 limit add up to 12
 bytes, which exceeds the budget at that point. A debit on a random key among 1.56 million took 1.9 us.
+
+## A retention shorter than the retries
+
+`request_id_retention` could be 1 s, while the Go client resends a debit for 20 s. With that setting, a debit of 30 from 100
+that was repeated after 3 s left 40. The only protection was a sentence in the manual.
+
+| Option | Outcome |
+|---|---|
+| Refuse the cluster file | Rejected: an existing cluster would no longer start |
+| The client shortens its retries to the retention | Rejected as the only measure: stock clients cannot |
+| Nodes keep IDs for at least 1 minute and 4 election timeouts | Chosen. The setting has always been a minimum, so no promise changes |
+
+A program can still raise `RetryTimeout`. Only then does `Dial` ask for the retention, and it fails if the timeout reaches it.

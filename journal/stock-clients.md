@@ -49,3 +49,22 @@ Two defects were found while making the limit reachable:
 
 A negative array length stays an error, because it shows that the stream is damaged. A test mode with `FLUSHALL` was rejected
 in favour of a proxy: a command that is not in the binary cannot be enabled by mistake.
+
+### Results at commit c6600af
+
+Six units of Valkey's Tcl suite (commit `55bbbe09`, October 2024) were run in its external cluster mode against the leader of a
+one-shard cluster, without the tests tagged as slow or as needing `DEBUG`, replication, saving or `maxmemory`. The suite
+needs `FLUSHALL`, `FUNCTION FLUSH` and `CONFIG SET`, which no leasekv node has. A proxy turned the first into `SCAN` and `DEL`,
+and acknowledged the others.
+
+| Unit | Passed | Failed on a missing command | Failed on another difference |
+|---|---|---|---|
+| `type/incr` | 14 | 18 | 0 |
+| `type/string` | 25 | 48 | 3 |
+| `expire` | 43 | 11 | 2 |
+| `scan` | 6 | 15 | 0 |
+| `keyspace` | 11 | 33 | 1 |
+| `protocol` | 12 | 5 | 2 |
+
+The eight other failures: four use `SET ... EXAT` or `PXAT`, three exceed a size limit, and one sends a negative array length.
+A test that only expects some error also passes on a missing command.

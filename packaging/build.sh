@@ -49,7 +49,7 @@ stage_common_files() {
   for shell in bash zsh fish; do
     "$work_directory/leasekv" completion "$shell" >"$1/completions/leasekv.$shell"
   done
-  cp -r README.md LICENSE docs packaging/{leasekv.service,leasekv.default,leasekv.1,prometheus} "$1"
+  cp -r README.md CHANGELOG.md LICENSE docs packaging/{leasekv.service,leasekv.default,leasekv.1,prometheus} "$1"
   rm "$1"/prometheus/*_test.yml
   print_licenses >"$1/THIRD_PARTY_LICENSES"
   chmod -R u=rwX,go=rX "$1"
@@ -67,7 +67,7 @@ stage_package_files() {
   install -Dm644 packaging/debian/lintian-overrides "$package/usr/share/lintian/overrides/leasekv"
   install -Dm644 packaging/debian/copyright "$documentation/copyright"
   install -d "$package/etc/leasekv" "$package/usr/share/man/man1"
-  cp -r "$source"/{README.md,THIRD_PARTY_LICENSES,docs,prometheus} "$documentation"
+  cp -r "$source"/{README.md,CHANGELOG.md,THIRD_PARTY_LICENSES,docs,prometheus} "$documentation"
   gzip -9n <"$source/leasekv.1" >"$package/usr/share/man/man1/leasekv.1.gz"
   printf 'leasekv (%s) unstable; urgency=medium\n\n  * Release %s.\n\n -- %s  %s\n' \
     "$debian_version" "$version" "$maintainer" "$(date -Ru -d "@$SOURCE_DATE_EPOCH")" | gzip -9n >"$documentation/changelog.gz"
