@@ -14,7 +14,7 @@ import (
 
 // DataBackend is the part of Backend that serves backup, restore and recover.
 type DataBackend interface {
-	// ConfirmIndex, RequestSnapshot, GetInventory, Fence and StartEpoch are those of replica.Replica.
+	// ConfirmIndex, RequestSnapshot, GetInventory, FenceEpoch and StartEpoch are those of replica.Replica.
 	ConfirmIndex(ctx context.Context) (raft.Index, error)
 	RequestSnapshot(ctx context.Context, minIndex raft.Index) (raft.Index, error)
 	GetInventory(ctx context.Context) (replica.Inventory, error)

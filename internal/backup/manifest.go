@@ -4,19 +4,17 @@
 package backup
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/textfile"
 )
 
 const (
@@ -76,7 +74,7 @@ func formatManifest(manifest *Manifest) (data []byte, err error) {
 }
 
 func parseManifest(data []byte) (*Manifest, error) {
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	data = textfile.TrimByteOrderMark(data)
 	// Another version may give the other fields other types.
 	var header struct {
 		FormatVersion int `json:"format_version"`
@@ -102,19 +100,11 @@ func parseManifest(data []byte) (*Manifest, error) {
 
 func loadManifest(directory string) (*Manifest, error) {
 	path := filepath.Join(directory, manifestName)
-	file, err := os.Open(path)
+	data, err := textfile.ReadFile(path, maxManifestSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a complete backup: it has no %s", directory, manifestName)
 	} else if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxManifestSize+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(data) > maxManifestSize {
-		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, maxManifestSize)
 	}
 	manifest, err := parseManifest(data)
 	if err != nil {

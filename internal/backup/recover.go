@@ -32,9 +32,12 @@ type RecoveryPlan struct {
 
 // RecoveryOptions permit the plans that need the operator's explicit consent.
 type RecoveryOptions struct {
-	// RemovesUnreachable gives the new epoch only the members that respond. The others must be down.
+	// RemovesUnreachable gives the new epoch only the members that respond, so that a shard without a
+	// reachable majority can restart. It is off because the others could serve stale data. Turn it on only if
+	// they are permanently down (journal/shard-epochs.md).
 	RemovesUnreachable bool
-	// StartsEmpty starts a shard without data if no responding member holds a log.
+	// StartsEmpty starts a shard without data if no responding member holds a log. It is off because lost
+	// keys would then read as missing. Turn it on if there is no backup (journal/bugs-found-by-review.md).
 	StartsEmpty bool
 }
 

@@ -8,10 +8,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"os"
 	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/textfile"
 )
 
 const (
@@ -72,16 +72,8 @@ func NewTLSConfig(authorities []*x509.Certificate) *tls.Config {
 
 // ReadFile returns the content of a file without its byte-order mark.
 func ReadFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
-	if len(data) > MaxFileSize {
-		return nil, fmt.Errorf("%s exceeds the limit of %d bytes", path, MaxFileSize)
-	}
-	return bytes.TrimPrefix(data, []byte("\ufeff")), err
+	data, err := textfile.ReadFile(path, MaxFileSize)
+	return textfile.TrimByteOrderMark(data), err
 }
 
 // ReadSecret returns the only word of a file.

@@ -24,7 +24,7 @@ type Options struct {
 	ShardCount int
 	// Send transmits payload to a peer. It copies payload before it returns, and may drop it.
 	Send func(peer raft.NodeID, payload []byte)
-	// DelaysPublish holds a hint from Publish for one sendInterval. A flood wakes every node, so on
+	// DelaysPublish holds a hint from PublishLeader for one sendInterval. A flood wakes every node, so on
 	// a host with many nodes it would delay the elections that other shards hold at the same time.
 	// It is off elsewhere, where it would only delay the hint (journal/failover-time.md).
 	DelaysPublish bool
@@ -87,7 +87,7 @@ func (g *Gossip) PublishLeader(shard int, leader raft.NodeID, term raft.Term) {
 	}
 }
 
-// PublishHint is Publish for a hint with Data.
+// PublishHint is PublishLeader for a hint with Data.
 func (g *Gossip) PublishHint(shard int, hint Hint) {
 	if g.table.updateHint(shard, hint) {
 		g.hasChanges = true

@@ -138,11 +138,11 @@ type Outcome string
 const (
 	// Answered operations have a result.
 	Answered Outcome = "ok"
-	// Refused operations got a retryable error or were never sent, and must have no effect.
+	// Refused operations received a retryable error or were never sent, and must have no effect.
 	Refused Outcome = "refused"
 	// Unknown operations may take effect at any time after their start, or never.
 	Unknown Outcome = "unknown"
-	// Invalid operations got a reply that their command does not permit.
+	// Invalid operations received a reply that their command does not permit.
 	Invalid Outcome = "invalid"
 )
 

@@ -29,7 +29,7 @@ func (i *Injector) KillNodes(ctx context.Context, nodes []topology.Node) error {
 	return admin.ForEachNode(nodes, func(node topology.Node) error { return i.killNode(ctx, node) })
 }
 
-// KillAndHold is Kill, but the supervisor restarts the nodes only after Heal. Until then the
+// KillAndHold is KillNodes, but the supervisor restarts the nodes only after HealNodes. Until then the
 // caller may modify their data directories.
 func (i *Injector) KillAndHold(ctx context.Context, nodes []topology.Node) error {
 	if i.directory == "" {

@@ -39,7 +39,6 @@ type cellArray struct {
 // is empty.
 type cellStore struct {
 	arrays      []cellArray // by size class, up to the largest that was used
-	cellCount   int
 	memoryUsage int64
 }
 
@@ -64,7 +63,6 @@ func (s *cellStore) allocateCell(class int) reference {
 	}
 	array.cellCount++
 	array.memory.growMemory(array.cellCount * cellSizes[class])
-	s.cellCount++
 	s.memoryUsage += int64(cellSizes[class])
 	return s.getLastCell(class)
 }
@@ -73,7 +71,6 @@ func (s *cellStore) releaseLastCell(class int) {
 	array := &s.arrays[class]
 	array.cellCount--
 	array.memory.shrinkMemory(array.cellCount * cellSizes[class])
-	s.cellCount--
 	s.memoryUsage -= int64(cellSizes[class])
 }
 

@@ -92,7 +92,7 @@ type Command struct {
 	RequestID []byte
 }
 
-// Validate returns an error if a field that the operation uses is out of range. Apply answers
+// Validate returns an error if a field that the operation uses is out of range. ApplyCommand answers
 // such a command with ResultInvalid and changes nothing.
 func (c *Command) Validate() error {
 	expectedKeyCount, expectedValueCount := 1, 0

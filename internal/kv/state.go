@@ -2,8 +2,8 @@
 // and credits.
 //
 // A State is single-threaded and reads no clock. Its results, counts and hash depend only on the
-// sequence of AdvanceTime and Apply calls. The hash seed, Maintain and snapshots affect only the
-// memory layout and the order of Scan.
+// sequence of AdvanceTime and ApplyCommand calls. The hash seed, Maintain and snapshots affect only the
+// memory layout and the order of ScanKeys.
 //
 // Keys (keys.go) and request IDs (requests.go) each have a hash index (index.go) over records in
 // memory that the garbage collector does not manage (region.go).
@@ -34,7 +34,7 @@ type State struct {
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
 	lastRestored RecordKind
 
-	// These are reused by each Apply.
+	// These are reused by each ApplyCommand.
 	command       Command
 	previousValue []byte
 }
@@ -63,14 +63,14 @@ func (s *State) AdvanceTime(now raft.LogTime) {
 }
 
 // GetValue returns the value of key without allocating. The caller must not modify value, which is
-// valid until the next call of Apply, Maintain or Close.
+// valid until the next call of ApplyCommand, Maintain or Close.
 func (s *State) GetValue(key []byte) (value []byte, found bool) {
 	lookup := s.keys.findKey(key)
 	value, _ = lookup.getVisible()
 	return value, lookup.isLive
 }
 
-// PrefetchKeys loads the cache lines that Get will need for keys, overlapping the cache misses.
+// PrefetchKeys loads the cache lines that GetValue will need for keys, overlapping the cache misses.
 // It is optional, and useful only for several keys.
 func (s *State) PrefetchKeys(keys [][]byte) {
 	for batch := range slices.Chunk(keys, prefetchBatchSize) {

@@ -17,7 +17,8 @@ import (
 type Plan struct {
 	// BasePort is the lowest port of a new node. It defaults to the lowest port in the cluster.
 	BasePort int
-	// KeepsLeaders changes a preferred leader only if it is drained or removed.
+	// KeepsLeaders changes a preferred leader only if it is drained or removed, which saves transfers. It is
+	// off because the leaders then become uneven. Turn it on if they were placed on purpose (journal/switches.md).
 	KeepsLeaders bool
 
 	cluster *topology.Cluster

@@ -39,8 +39,12 @@ type Options struct {
 	Cluster       *topology.Cluster
 	ID            raft.NodeID
 	DataDirectory string
-	EnableFaults  bool
-	// ForceRecovery makes the node catch up before it votes, whatever its directory holds.
+	// EnableFaults accepts injected faults and records the intervals of lease reads. It is off because an
+	// injected clock fault can cause stale reads. Turn it on only in tests (journal/fault-signals.md).
+	EnableFaults bool
+	// ForceRecovery makes the node catch up before it votes, whatever its directory holds. It is off
+	// because a majority that recovers at once stops its shard. Turn it on after a rollback of the volume at
+	// block level, which the node cannot distinguish from a crash (journal/copy-detection.md).
 	ForceRecovery bool
 	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
 	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).

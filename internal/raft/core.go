@@ -69,7 +69,7 @@ type Core struct {
 }
 
 // New returns the core of a node that has just locked its directory and found state there.
-// Until Restore, it only releases the promises of a crashed predecessor (L6).
+// Until RestoreState, it only releases the promises of a crashed predecessor (L6).
 func New(config Config, state HardState, now clock.Reading) *Core {
 	c := &Core{
 		config:      config,

@@ -25,7 +25,7 @@ import (
 type Directory string
 
 const (
-	// DefaultUser is the user that Issue creates, and that commands use unless UserVariable is set.
+	// DefaultUser is the user that IssueCertificates creates, and that commands use unless UserVariable is set.
 	DefaultUser = "admin"
 	// UserVariable and SecretFileVariable name the environment variables that select an operator's identity.
 	UserVariable       = "LEASEKV_USER"

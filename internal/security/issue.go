@@ -30,7 +30,7 @@ const (
 
 var machineKeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 
-// IssueOptions describes the certificates that Issue creates.
+// IssueOptions describes the certificates that IssueCertificates creates.
 type IssueOptions struct {
 	ClusterID string
 	Machines  []Machine

@@ -41,7 +41,7 @@ type fakeReplica struct {
 	leaseCheckCount int
 	// commitsAtOnce completes all proposals and reads in every iteration.
 	commitsAtOnce bool
-	// proposeErrors are returned by the next calls of Propose.
+	// proposeErrors are returned by the next calls of ProposeCommand.
 	proposeErrors []error
 	proposals     []proposal
 	readWaiters   []replica.ReadWaiter

@@ -46,7 +46,7 @@ func (p *process) Run(work func() error, done func(error)) {
 
 // WriteDurably implements storage.Executor.
 func (p *process) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
-	// Nobody is left to receive the error of a write that the end of the process interrupts.
+	// No caller remains to receive the error of a write that the end of the process interrupts.
 	p.writeWithoutSync = func() { _ = file.WriteAt(data, offset) }
 	p.Run(func() error {
 		p.writeWithoutSync = nil

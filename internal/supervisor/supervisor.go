@@ -25,7 +25,8 @@ type Options struct {
 	Executable   string
 	Directory    Directory
 	EnableFaults bool
-	// IsJoining lets RunMachine start on a machine that has no nodes yet.
+	// IsJoining lets RunMachine start on a machine that has no nodes yet. It is off so that a misspelled
+	// machine name is an error. Turn it on for a machine that leasekv member will fill (journal/switches.md).
 	IsJoining bool
 	// ForcesRecovery starts the nodes with --recover until the supervisor is ready.
 	ForcesRecovery bool

@@ -18,19 +18,27 @@ import (
 
 // Cluster is the validated content of a cluster file. It is immutable once it is shared.
 type Cluster struct {
-	ID                 string
-	ShardCount         int
-	ReplicaCount       int
-	Timing             raft.Timing
+	ID           string
+	ShardCount   int
+	ReplicaCount int
+	Timing       raft.Timing
+	// IsQuorumRead confirms each read with a majority, so that reads need no clock bounds. It is off because
+	// it multiplies the read p99 by about five. Turn it on where a clock can stop for longer than
+	// max_clock_pause (journal/switches.md).
 	IsQuorumRead       bool
 	RequestTimeout     time.Duration
 	RequestIDRetention time.Duration
 	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
 	RebalanceDelay time.Duration
 	// MemoryLimit is the size of a shard's data, in bytes, from which writes that add data are refused.
-	MemoryLimit   int64
+	MemoryLimit int64
+	// AllowInsecure permits addresses other than loopback without certificates. It is off because every host
+	// that reaches a port can then read and write all data. Turn it on only in a network of trusted hosts
+	// (journal/switches.md).
 	AllowInsecure bool
-	// SecurityDirectory is the value of security_directory, or empty if TLS is off.
+	// SecurityDirectory is the value of security_directory, or empty if TLS is off. It adds encryption and
+	// authentication to every port. It is off because a loopback cluster should start without certificates,
+	// and any other address requires it (journal/tls-on-the-event-loop.md).
 	SecurityDirectory string
 	// BaseDirectory contains the cluster file. It is set only if SecurityDirectory is.
 	BaseDirectory string

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -13,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/textfile"
 )
 
 // MaxFileSize bounds a cluster file, in bytes.
@@ -20,12 +19,7 @@ const MaxFileSize = 16 << 20
 
 // LoadCluster reads and validates the cluster file at path.
 func LoadCluster(path string) (*Cluster, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("cluster file: %w", err)
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	data, err := textfile.ReadFile(path, MaxFileSize)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
 	}
@@ -44,7 +38,7 @@ func ParseCluster(data []byte) (*Cluster, error) {
 	if len(data) > MaxFileSize {
 		return nil, fmt.Errorf("size exceeds the limit of %d bytes", MaxFileSize)
 	}
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	data = textfile.TrimByteOrderMark(data)
 	file := newClusterFile(raft.NewDefaultTiming())
 	file.Timing.HeartbeatInterval = nil // Its default depends on election_timeout.
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file); err != nil {

@@ -34,18 +34,18 @@ func TestDialerRefusesCertificateOfAnotherMachine(t *testing.T) {
 	}
 }
 
-func TestGuestIsDisconnectedOnceItsMachineIsKnownToDiffer(t *testing.T) {
+func TestUnlistedPeerIsDisconnectedOnceItsMachineIsKnownToDiffer(t *testing.T) {
 	directory, machines := securitytest.CreateDirectory(t, "blue", "m1", "m3"), map[raft.NodeID]string{}
-	host, guest := startSecuredNode(t, 1, directory, "m1", machines), startSecuredNode(t, 2, directory, "m3", nil)
-	guest.addPeer(host.peer)
-	expectDelivery(guest, host, "hello")
+	host, unlisted := startSecuredNode(t, 1, directory, "m1", machines), startSecuredNode(t, 2, directory, "m3", nil)
+	unlisted.addPeer(host.peer)
+	expectDelivery(unlisted, host, "hello")
 	host.loop.Execute(func() {
 		machines[2] = "m2"
 		if host.transport.CheckCertificates(); host.disconnections != 1 {
 			t.Errorf("expected 1 disconnection, actual %d", host.disconnections)
 		}
 	})
-	guest.waitForLog("refused by the peer: node 2: the certificate belongs to machine")
+	unlisted.waitForLog("refused by the peer: node 2: the certificate belongs to machine")
 }
 
 func TestOnlyRemovalOfAuthorityClosesConnection(t *testing.T) {

@@ -32,7 +32,7 @@ type Identity struct {
 	ID        raft.NodeID
 }
 
-// Peer is a node to stay connected to. It need not list this node: see guest.go.
+// Peer is a node to stay connected to. It need not list this node: see unlisted.go.
 type Peer struct {
 	ID      raft.NodeID
 	Shard   int

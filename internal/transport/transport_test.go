@@ -251,13 +251,13 @@ func TestFullQueueDropsFrames(t *testing.T) {
 	expectDelivery(first, second, "after the overflow")
 }
 
-func TestUnlistedNodeIsAGuestUntilItDisconnects(t *testing.T) {
-	host, guest := startNode(t, newIdentity(1)), startNode(t, newIdentity(2))
-	guest.addPeer(host.peer)
-	expectDelivery(guest, host, "from the guest")
-	expectDelivery(host, guest, "to the guest")
-	guest.loop.Execute(func() { guest.transport.RemovePeer(1) })
-	host.loop.WaitUntil("the guest is forgotten", func() bool { return host.transport.GetCounters().PeerCount == 0 })
+func TestUnlistedPeerIsLinkedUntilItDisconnects(t *testing.T) {
+	host, unlisted := startNode(t, newIdentity(1)), startNode(t, newIdentity(2))
+	unlisted.addPeer(host.peer)
+	expectDelivery(unlisted, host, "from the unlisted peer")
+	expectDelivery(host, unlisted, "to the unlisted peer")
+	unlisted.loop.Execute(func() { unlisted.transport.RemovePeer(1) })
+	host.loop.WaitUntil("the unlisted peer is forgotten", func() bool { return host.transport.GetCounters().PeerCount == 0 })
 }
 
 // A socket filter discards every packet of the remote end, as a silent partition does.

@@ -12,3 +12,6 @@ func (r *Replica) ListSuccessors() []raft.NodeID { return r.core.ListSuccessors(
 
 // IsLeader reports whether this node leads, also while it takes over or hands over.
 func (r *Replica) IsLeader() bool { return r.core.IsLeader() }
+
+// GetElectionCause returns the cause of the campaign that Options.OnEvent is reporting.
+func (r *Replica) GetElectionCause() raft.ElectionCause { return r.core.GetElectionCause() }
