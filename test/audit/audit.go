@@ -35,6 +35,7 @@ type audit struct {
 	requestCount   atomic.Int64
 	clients        errgroup.Group
 	probeCancels   map[nodeID]context.CancelFunc
+	nodeMachines   map[nodeID]string
 	loadSpan       span
 	backupSpan     span
 }
@@ -43,12 +44,15 @@ type audit struct {
 func runAudit(ctx context.Context, o options, logf func(string, ...any)) (*report, error) {
 	a := &audit{
 		options: o, timing: profiles[o.profile], report: newReport(), random: rand.New(rand.NewPCG(o.seed, 0)),
-		probeCancels: map[nodeID]context.CancelFunc{},
+		probeCancels: map[nodeID]context.CancelFunc{}, nodeMachines: map[nodeID]string{},
 		logf: func(format string, arguments ...any) {
 			logf("[%.3fs] %s", getInstant().Seconds(), fmt.Sprintf(format, arguments...))
 		},
 	}
 	a.report.isPartial = o.scenario != ""
+	if o.readMode == quorumReadMode {
+		a.effectiveLease = 0
+	}
 	err := o.validate()
 	if err == nil {
 		a.directory, err = os.MkdirTemp(o.tempDirectory, "leasekv-audit-")
@@ -56,7 +60,6 @@ func runAudit(ctx context.Context, o options, logf func(string, ...any)) (*repor
 	if err != nil {
 		return a.report, err
 	}
-	a.records = createRecords(o.shardCount)
 	if err = a.recordRun(ctx); err == nil && !a.report.isPartial {
 		a.logf("restoring the backup")
 		err = a.restoreBackup(ctx)
@@ -69,30 +72,44 @@ func runAudit(ctx context.Context, o options, logf func(string, ...any)) (*repor
 	return a.report, errors.Join(err, a.visitRecords(func(r *shardRecord) error { return r.writeFile(a.directory) }))
 }
 
-// recordRun starts the cluster, runs the load and the faults, and reads the final state.
+// startCluster starts a local cluster, with the defect if there is one.
+func (a *audit) startCluster(ctx context.Context) (err error) {
+	a.cluster, err = createCluster(ctx, a.options, filepath.Join(a.directory, "cluster"), a.shardCount)
+	if err != nil || a.defect == "" {
+		return err
+	}
+	// Some defects prevent the initialization, so the defect is planted by a restart.
+	a.cluster.stopSupervisor()
+	return a.cluster.startSupervisor(ctx, []string{"LEASEKV_DEFECT=" + a.defect})
+}
+
+// recordRun starts or opens the cluster, runs the load and the faults, and reads the final state.
 func (a *audit) recordRun(ctx context.Context) (err error) {
 	if a.binary == "" {
 		if a.binary, err = buildBinary(ctx, a.directory, a.defect != ""); err != nil {
 			return err
 		}
 	}
-	if a.cluster, err = createCluster(ctx, a.options, filepath.Join(a.directory, "cluster"), a.shardCount); err != nil {
-		return err
+	if a.isExternal() {
+		a.cluster, err = openCluster(a.binary, a.configPath)
+	} else if err = a.startCluster(ctx); err == nil {
+		defer a.cluster.stopSupervisor()
 	}
-	defer a.cluster.stopSupervisor()
-	if a.defect != "" {
-		// Some defects prevent the initialization, so the defect is planted by a restart.
-		a.cluster.stopSupervisor()
-		if err := a.cluster.startSupervisor(ctx, []string{"LEASEKV_DEFECT=" + a.defect}); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	if a.shards, err = a.cluster.waitUntilHealthy(ctx); err != nil {
 		return err
 	}
+	a.shardCount, a.records = len(a.shards), createRecords(a.shards)
 	a.reader, a.writer = a.cluster.newClusterClient(a.shards), a.cluster.newClusterClient(a.shards)
 	defer a.reader.Close()
 	defer a.writer.Close()
+	if a.isExternal() {
+		if keyCount, err := a.reader.DBSize(ctx).Result(); err != nil || keyCount > 0 {
+			return errors.Join(fmt.Errorf("-config %s must name an empty cluster; DBSIZE returned %d", a.configPath, keyCount), err)
+		}
+	}
 	if err := a.visitRecords(func(r *shardRecord) error { return a.createAccounts(ctx, r) }); err != nil {
 		return err
 	}
@@ -106,23 +123,46 @@ func (a *audit) recordRun(ctx context.Context) (err error) {
 func (a *audit) runLoadAndFaults(ctx context.Context) error {
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	a.loadSpan.start = getInstant()
-	for i := range a.shardCount * workerCount {
-		record := a.records[i/workerCount]
-		a.clients.Go(func() error { a.runReader(loadCtx, record, a.newWorker(2*i+1, a.readRate)); return nil })
-		a.clients.Go(func() error { return a.runWriter(ctx, loadCtx, record, a.newWorker(2*i+2, a.writeRate)) })
+	for _, record := range a.records {
+		a.startClients(ctx, loadCtx, record)
 	}
-	err := a.runScenarios(loadCtx)
-	if err == nil && !a.report.isPartial {
+	var err error
+	if a.isExternal() {
+		err = a.runExternalOperations(loadCtx)
+	} else if err = a.runScenarios(loadCtx); err == nil && !a.report.isPartial {
 		err = a.runOperations(loadCtx)
 	}
 	a.loadSpan.end = getInstant()
-	if err != nil {
+	if a.isExternal() {
+		err = errors.Join(err, a.applyFaultLog())
+	} else if err != nil {
 		// Without this, the writers could not resolve their last requests.
 		err = errors.Join(err, a.runCommand(ctx, "fault", "heal"))
 	}
 	stopLoad()
 	return errors.Join(err, a.clients.Wait())
 }
+
+// startClients starts the clients of one shard. They stop with loadCtx, and finish their writes within ctx.
+func (a *audit) startClients(ctx, loadCtx context.Context, record *shardRecord) {
+	startClient := func(run func(*rand.Rand)) {
+		random := a.forkRandom()
+		a.clients.Go(func() error { run(random); return nil })
+	}
+	for range workerCount {
+		startClient(func(random *rand.Rand) { a.runReader(loadCtx, record, a.newWorker(random, a.readRate)) })
+		writer := a.newWorker(a.forkRandom(), a.writeRate)
+		a.clients.Go(func() error { return a.runWriter(ctx, loadCtx, record, writer) })
+	}
+	startClient(func(random *rand.Rand) { a.runSequences(ctx, loadCtx, record, random) })
+	startClient(func(random *rand.Rand) { a.runAtomicWriter(loadCtx, record, random) })
+	startClient(func(*rand.Rand) { a.runAtomicReader(loadCtx, record) })
+	startClient(func(random *rand.Rand) { a.runExpiries(loadCtx, record, random) })
+	startClient(func(random *rand.Rand) { a.runScans(loadCtx, record, random) })
+}
+
+// forkRandom returns a generator for another goroutine.
+func (a *audit) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(a.seed, a.random.Uint64())) }
 
 // runScenarios runs rounds in which each shard gets one scenario, until the duration has passed and all have run.
 func (a *audit) runScenarios(ctx context.Context) error {
@@ -194,14 +234,17 @@ func (a *audit) refreshStatus(ctx context.Context) error {
 	a.shards = shards
 	isMember := map[nodeID]bool{}
 	for _, shard := range shards {
+		record := a.records[shard.Shard]
+		record.updateLocked(func() { record.members = shard.Members })
 		for _, member := range shard.Members {
+			a.nodeMachines[member.ID] = member.Machine
 			if divergences := member.Status.Replica.Divergences; len(divergences) > 0 {
 				a.report.addViolation(promiseMaintenance, "shard %d: replicas differ: %s", shard.Shard, divergences)
 			}
 			if isMember[member.ID] = true; a.probeCancels[member.ID] == nil {
 				probeCtx, cancel := context.WithCancel(ctx)
 				a.probeCancels[member.ID] = cancel
-				a.clients.Go(func() error { return a.runProbe(probeCtx, a.records[shard.Shard], member) })
+				a.clients.Go(func() error { return a.runProbe(probeCtx, record, member) })
 			}
 		}
 	}

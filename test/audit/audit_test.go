@@ -4,10 +4,9 @@ import "testing"
 
 // getShortOptions gives P5 a limit of 20 s, because a test may share two cores with many others.
 func getShortOptions(t *testing.T) options {
-	return options{
-		tempDirectory: t.TempDir(), profile: "fast", shardCount: 3, readRate: 1500, writeRate: 300, seed: 1,
-		resumeTimeoutCount: 20,
-	}
+	o := defaultOptions
+	o.tempDirectory, o.shardCount, o.readRate, o.writeRate, o.duration, o.resumeTimeoutCount = t.TempDir(), 3, 1500, 300, 0, 20
+	return o
 }
 
 func TestShortAuditPasses(t *testing.T) {

@@ -157,11 +157,12 @@ func checkExclusions(record *shardRecord, result *report) {
 			}
 		}
 		// Only a period in which a cut-off leader was seen to answer shows that the probes reach it.
-		if len(excludedReads) > 0 || e.promise == promiseRecovery {
+		// Without a lease, no answer is expected.
+		if len(excludedReads) > 0 || e.leaseAllowance == 0 {
 			result.addEvidence(e.promise, 1)
-		}
-		if len(excludedReads) > 0 && firstOtherAnswer != never {
-			result.addEvidence(promiseSingleLease, 1)
+			if firstOtherAnswer != never && e.promise == promiseRefusal {
+				result.addEvidence(promiseSingleLease, 1)
+			}
 		}
 	}
 }

@@ -52,9 +52,34 @@ func TestChecksReportEachViolation(t *testing.T) {
 		checkAccounts(record, result)
 		checkExclusions(record, result)
 		checkResumption(record, span{0, 100}, 40, result)
-		actual := slices.DeleteFunc(slices.Clone(allPromises), func(p promise) bool { return result.verdicts[p].violationCount == 0 })
-		if !slices.Equal(test.expected, actual) {
-			t.Errorf("%s: expected violations of %q, actual\n%v", name, test.expected, result)
-		}
+		assertViolations(t, name, test.expected, result)
+	}
+}
+
+func assertViolations(t *testing.T, name string, expected []promise, result *report) {
+	t.Helper()
+	actual := slices.DeleteFunc(slices.Clone(allPromises), func(p promise) bool { return result.verdicts[p].violationCount == 0 })
+	if !slices.Equal(expected, actual) {
+		t.Errorf("%s: expected violations of %q, actual\n%v", name, expected, result)
+	}
+}
+
+func TestKeyspaceChecksReportEachViolation(t *testing.T) {
+	equalValues, returnedKeys := slices.Repeat([]any{"1"}, atomicKeyCount), map[any]bool{"a": true}
+	for name, test := range map[string]struct {
+		check    func(*report)
+		expected []promise
+	}{
+		"equal values":         {func(r *report) { checkAtomicity(equalValues, r) }, nil},
+		"partial DEL":          {func(r *report) { checkAtomicity(slices.Concat(equalValues[1:], []any{nil}), r) }, []promise{promiseAtomicity}},
+		"late expiry":          {func(r *report) { checkExpiry("a", 10, 11, r) }, nil},
+		"early expiry":         {func(r *report) { checkExpiry("a", 10, 9, r) }, []promise{promiseExpiry}},
+		"complete scan":        {func(r *report) { checkScan(returnedKeys, []string{"a"}, []string{"b"}, r) }, nil},
+		"omitted key":          {func(r *report) { checkScan(returnedKeys, []string{"a", "b"}, nil, r) }, []promise{promiseScan}},
+		"key after its expiry": {func(r *report) { checkScan(returnedKeys, nil, []string{"a"}, r) }, []promise{promiseExpiry}},
+	} {
+		result := newReport()
+		test.check(result)
+		assertViolations(t, name, test.expected, result)
 	}
 }

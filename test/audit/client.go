@@ -19,6 +19,8 @@ const (
 	retryInterval  = 100 * time.Millisecond
 )
 
+const connectionErrorClass = "connection error"
+
 func init() { logging.Disable() }
 
 func (c *cluster) newClusterClient(shards []shardStatus) *redis.ClusterClient {
@@ -27,7 +29,7 @@ func (c *cluster) newClusterClient(shards []shardStatus) *redis.ClusterClient {
 		addresses = append(addresses, member.Address)
 	}
 	return redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: addresses, TLSConfig: c.tlsConfig, Username: "admin", Password: c.secret,
+		Addrs: addresses, TLSConfig: c.tlsConfig, Username: c.user, Password: c.secret,
 		DialTimeout: attemptTimeout, DialerRetries: 1, ReadTimeout: attemptTimeout,
 		ContextTimeoutEnabled: true, ClusterStateReloadInterval: time.Second,
 	})
@@ -36,7 +38,7 @@ func (c *cluster) newClusterClient(shards []shardStatus) *redis.ClusterClient {
 // getNodeOptions configures a client that sends each request once, to one node.
 func (c *cluster) getNodeOptions(address string) *redis.Options {
 	return &redis.Options{
-		Addr: address, TLSConfig: c.tlsConfig, Username: "admin", Password: c.secret, MaxRetries: -1,
+		Addr: address, TLSConfig: c.tlsConfig, Username: c.user, Password: c.secret, MaxRetries: -1,
 		DialTimeout: attemptTimeout, DialerRetries: 1, ReadTimeout: attemptTimeout, ContextTimeoutEnabled: true,
 	}
 }
@@ -45,7 +47,7 @@ func (c *cluster) getNodeOptions(address string) *redis.Options {
 func classifyError(err error, isWrite bool) (class string, isRetryable bool) {
 	reply, isReply := errors.AsType[redis.Error](err)
 	if !isReply {
-		return "connection error", true
+		return connectionErrorClass, true
 	}
 	class, _, _ = strings.Cut(reply.Error(), " ")
 	return class, slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, class) || isWrite && class == "UNCERTAIN"
@@ -79,7 +81,7 @@ func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, reque
 		var lastErr error
 		for i, reply := range sendPipeline(ctx, client, requests) {
 			if err := reply.Err(); err != nil {
-				if class, isRetryable := classifyError(err, reply.Name() != "get"); isRetryable {
+				if class, isRetryable := classifyError(err, !slices.Contains([]string{"get", "mget", "ttl"}, reply.Name())); isRetryable {
 					a.report.countError("resent after " + class)
 					retryIndexes, retryRequests, lastErr = append(retryIndexes, pendingIndexes[i]), append(retryRequests, requests[i]), err
 					continue

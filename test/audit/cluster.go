@@ -22,6 +22,7 @@ import (
 
 const (
 	replicaCount = 5
+	adminUser    = "admin"
 	// settleTimeout bounds each wait for a healthy cluster. It is not the limit of a promise.
 	settleTimeout = 90 * time.Second
 )
@@ -57,13 +58,15 @@ func (s shardStatus) isHealthy() bool {
 	})
 }
 
-// cluster is one leasekv local process with TLS and faults enabled.
+// cluster is one leasekv local process with TLS and faults enabled, or an external cluster without a supervisor.
 type cluster struct {
 	binary, directory string
 	supervisor        *exec.Cmd
 	exited            chan struct{}
 	tlsConfig         *tls.Config
-	secret            string
+	user, secret      string
+	// locationFlags tell a leasekv command where the cluster is.
+	locationFlags []string
 }
 
 func buildBinary(ctx context.Context, directory string, hasDefects bool) (string, error) {
@@ -98,12 +101,15 @@ search:
 }
 
 func createCluster(ctx context.Context, o options, directory string, shardCount int) (*cluster, error) {
-	basePort, err := findBasePort(4*replicaCount*shardCount + 16)
-	if err != nil {
-		return nil, err
+	basePort := o.basePort
+	var err error
+	if basePort == 0 {
+		if basePort, err = findBasePort(4*replicaCount*shardCount + 16); err != nil {
+			return nil, err
+		}
 	}
-	c := &cluster{binary: o.binary, directory: directory}
-	err = c.startSupervisor(ctx, nil, "--tls", "--profile", o.profile,
+	c := &cluster{binary: o.binary, directory: directory, user: adminUser, locationFlags: []string{"--data-dir", directory}}
+	err = c.startSupervisor(ctx, nil, "--tls", "--profile", o.profile, "--read-mode", o.readMode,
 		"--shards", strconv.Itoa(shardCount), "--base-port", strconv.Itoa(basePort))
 	if err != nil {
 		return nil, err
@@ -153,7 +159,7 @@ func (c *cluster) stopSupervisor() {
 
 func (c *cluster) loadCredentials() error {
 	authority, authorityErr := os.ReadFile(filepath.Join(c.directory, "security", "ca.pem"))
-	secret, secretErr := os.ReadFile(filepath.Join(c.directory, "security", "admin.secret"))
+	secret, secretErr := os.ReadFile(filepath.Join(c.directory, "security", c.user+".secret"))
 	c.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
 	c.tlsConfig.RootCAs.AppendCertsFromPEM(authority)
 	c.secret = strings.TrimSpace(string(secret))
@@ -162,7 +168,8 @@ func (c *cluster) loadCredentials() error {
 
 // runCommand runs a leasekv command on this cluster, and returns its standard output, also on an error.
 func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, c.binary, slices.Concat(arguments, []string{"--data-dir", c.directory})...)
+	command := exec.CommandContext(ctx, c.binary, slices.Concat(arguments, c.locationFlags)...)
+	command.Env = append(os.Environ(), "LEASEKV_USER="+c.user)
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput
 	output, err := command.Output()

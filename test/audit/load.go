@@ -19,10 +19,11 @@ const (
 	receiptTTLSeconds = 86400
 )
 
-func createRecords(shardCount int) []*shardRecord {
+func createRecords(shards []shardStatus) []*shardRecord {
+	shardCount := len(shards)
 	records := make([]*shardRecord, shardCount)
 	for i := range records {
-		records[i] = &shardRecord{index: i}
+		records[i] = &shardRecord{index: i, members: shards[i].Members}
 	}
 	for number, missingCount := 0, shardCount*accountsPerShard; missingCount > 0; number++ {
 		key := "account:" + strconv.Itoa(number)
@@ -52,8 +53,7 @@ type worker struct {
 	ticker    *time.Ticker
 }
 
-func (a *audit) newWorker(stream, rate int) *worker {
-	random := rand.New(rand.NewPCG(a.seed, uint64(stream)))
+func (a *audit) newWorker(random *rand.Rand, rate int) *worker {
 	return &worker{
 		random: random, accounts: rand.NewZipf(random, 1.2, 1, accountsPerShard-1), ticker: time.NewTicker(batchInterval),
 		batchSize: float64(rate) * batchInterval.Seconds() / float64(a.shardCount*workerCount),

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -30,16 +31,38 @@ func (t timing) scaleTimeout(factor float64) time.Duration {
 	return time.Duration(factor * float64(t.electionTimeout))
 }
 
+// getDriftedLease returns the effective lease of a leader with the slowest permitted clock, in real time.
+func (t timing) getDriftedLease() time.Duration {
+	return time.Duration(float64(t.effectiveLease) / (1 - maxClockDrift))
+}
+
+const leaseReadMode, quorumReadMode = "lease", "quorum"
+
 type options struct {
-	binary, tempDirectory, profile, scenario, defect string
-	shardCount, readRate, writeRate                  int
-	duration                                         time.Duration
-	seed                                             uint64
+	binary, tempDirectory, profile, readMode, scenario, defect string
+	configPath, faultLogPath                                   string
+	oldMachine, newMachine, listenHost                         string
+	shardCount, basePort, readRate, writeRate                  int
+	duration                                                   time.Duration
+	seed                                                       uint64
 	// resumeTimeoutCount is the limit of P5, in election timeouts.
 	resumeTimeoutCount float64
 }
 
+var defaultOptions = options{
+	profile: "fast", readMode: leaseReadMode, oldMachine: "m2", newMachine: "m6=127.0.0.1",
+	shardCount: 4, readRate: 25000, writeRate: 1600, duration: 20 * time.Second, seed: 1, resumeTimeoutCount: 2,
+}
+
+func (o options) isExternal() bool { return o.configPath != "" }
+
 func (o options) validate() error {
+	if o.readMode != leaseReadMode && o.readMode != quorumReadMode {
+		return fmt.Errorf("-read-mode %q must be lease or quorum", o.readMode)
+	}
+	if o.isExternal() != (o.faultLogPath != "") || o.isExternal() && o.scenario+o.defect != "" {
+		return errors.New("-config and -fault-log require each other, and exclude -scenario and -defect")
+	}
 	if _, isKnown := profiles[o.profile]; !isKnown {
 		return fmt.Errorf("-profile %q must be default or fast", o.profile)
 	}
@@ -56,17 +79,24 @@ func (o options) validate() error {
 }
 
 func main() {
-	o := options{resumeTimeoutCount: 2}
+	o := defaultOptions
 	flag.StringVar(&o.binary, "binary", "", "leasekv binary (default: built from this module)")
 	flag.StringVar(&o.tempDirectory, "temp-dir", "", "parent of the run's directory (default $TMPDIR)")
-	flag.StringVar(&o.profile, "profile", "fast", "timing profile: default or fast")
+	flag.StringVar(&o.profile, "profile", o.profile, "timing profile: default or fast")
 	flag.StringVar(&o.scenario, "scenario", "", "run only this shard scenario, and no cluster operation")
 	flag.StringVar(&o.defect, "defect", "", "build with the tag defects, and plant this defect")
-	flag.IntVar(&o.shardCount, "shards", 4, "number of shards, each with 5 nodes")
-	flag.IntVar(&o.readRate, "read-rate", 25000, "reads per second")
-	flag.IntVar(&o.writeRate, "write-rate", 1600, "debits per second")
-	flag.DurationVar(&o.duration, "duration", 20*time.Second, "minimum duration of the shard scenarios")
-	flag.Uint64Var(&o.seed, "seed", 1, "seed of the load and of the choice of nodes")
+	flag.IntVar(&o.shardCount, "shards", o.shardCount, "number of shards, each with 5 nodes")
+	flag.IntVar(&o.readRate, "read-rate", o.readRate, "reads per second")
+	flag.IntVar(&o.writeRate, "write-rate", o.writeRate, "debits per second")
+	flag.DurationVar(&o.duration, "duration", o.duration, "minimum duration of the shard scenarios; with -config, of the load")
+	flag.Uint64Var(&o.seed, "seed", o.seed, "seed of the load and of the choice of nodes")
+	flag.StringVar(&o.readMode, "read-mode", o.readMode, "read mode of the cluster: lease or quorum")
+	flag.IntVar(&o.basePort, "base-port", 0, "lowest port of the clusters that the audit starts (default: a free range)")
+	flag.StringVar(&o.configPath, "config", "", "audit the running, empty cluster of this cluster file, and inject no fault")
+	flag.StringVar(&o.faultLogPath, "fault-log", "", "with -config: file that lists the periods of the faults; read after the load")
+	flag.StringVar(&o.oldMachine, "move-from", o.oldMachine, "machine to replace")
+	flag.StringVar(&o.newMachine, "move-to", o.newMachine, "NAME=HOST of its replacement")
+	flag.StringVar(&o.listenHost, "listen-host", "", "address that the replacement binds (default: its HOST)")
 	flag.Parse()
 
 	log.SetFlags(log.Ltime | log.Lmicroseconds)

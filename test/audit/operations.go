@@ -5,50 +5,30 @@ import (
 	"errors"
 	"path/filepath"
 	"time"
-
-	"github.com/redis/go-redis/v9"
 )
 
 // runOperations runs the steps that involve the whole cluster, one after another.
 func (a *audit) runOperations(ctx context.Context) error {
-	for _, run := range []func(*group){checkAccess, cutMachine, takeBackup, replaceMachine, restartAll, cutPower} {
-		g := a.newGroup(ctx, a.shards)
-		run(g)
-		g.waitForDebits()
-		if g.err != nil {
-			return g.err
-		}
-		if err := a.refreshStatus(ctx); err != nil {
+	for _, run := range []func(*group){checkAccess, checkRoles, cutMachine, takeBackup, replaceMachine, drainMachine, restartAll, cutPower} {
+		if err := a.runOperation(ctx, run); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (a *audit) runOperation(ctx context.Context, run func(*group)) error {
+	g := a.newGroup(ctx, a.shards)
+	run(g)
+	if g.waitForDebits(); g.err != nil {
+		return g.err
+	}
+	return a.refreshStatus(ctx)
+}
+
 func (g *group) runStep(arguments ...string) {
 	if g.err == nil {
 		g.err = g.runCommand(g.ctx, arguments...)
-	}
-}
-
-// checkAccess expects that no node of shard 0 returns a value without TLS or without the secret.
-func checkAccess(g *group) {
-	for _, member := range g.shards[0].Members {
-		for description, weaken := range map[string]func(*redis.Options){
-			"TLS":              func(o *redis.Options) { o.TLSConfig = nil },
-			"a secret":         func(o *redis.Options) { o.Username, o.Password = "", "" },
-			"the right secret": func(o *redis.Options) { o.Password = "wrong" },
-		} {
-			nodeOptions := g.cluster.getNodeOptions(member.Address)
-			weaken(nodeOptions)
-			client := redis.NewClient(nodeOptions)
-			err := client.Get(g.ctx, g.records[0].keys[0]).Err()
-			client.Close()
-			g.report.addEvidence(promiseAccess, 1)
-			if class, _ := classifyError(err, false); err == nil || class == "MOVED" {
-				g.report.addViolation(promiseAccess, "node %d executed a GET without %s", member.ID, description)
-			}
-		}
 	}
 }
 
@@ -68,7 +48,11 @@ func cutMachine(g *group) {
 }
 
 // runDuringCrash runs a command, and kills the nodes of machine shortly after its start.
+// With -config, it only runs the command.
 func (g *group) runDuringCrash(machine string, delay time.Duration, arguments ...string) error {
+	if g.isExternal() {
+		return g.runCommand(g.ctx, arguments...)
+	}
 	result := make(chan error)
 	go func() { result <- g.runCommand(g.ctx, arguments...) }()
 	sleepFor(g.ctx, delay)
@@ -85,9 +69,12 @@ func takeBackup(g *group) {
 	g.err = errors.Join(g.err, err)
 }
 
-// replaceMachine moves all nodes of m2 to a new machine. As documented, an interrupted move is run again.
+// replaceMachine moves all nodes of one machine to a new one. As documented, an interrupted move is run again.
 func replaceMachine(g *group) {
-	move := []string{"member", "move", "--from", "m2", "m6=127.0.0.1", "--parallel", "32", "--timeout", settleTimeout.String()}
+	move := []string{"member", "move", "--from", g.oldMachine, g.newMachine, "--parallel", "32", "--timeout", settleTimeout.String()}
+	if g.listenHost != "" {
+		move = append(move, "--listen-host", g.listenHost)
+	}
 	if err := g.runDuringCrash("m4", 500*time.Millisecond, move...); err != nil {
 		g.logf("repeating the interrupted move: %v", err)
 		g.waitForDebits()
@@ -97,8 +84,20 @@ func replaceMachine(g *group) {
 		g.err = g.refreshStatus(g.ctx)
 	}
 	g.checkMembers(func(shard shardStatus, member memberStatus) bool {
-		return member.Machine != "m2" && len(shard.Members) == replicaCount
-	}, "expected 5 members, none on m2")
+		return member.Machine != g.oldMachine && len(shard.Members) == replicaCount
+	}, "expected 5 members, none on "+g.oldMachine)
+}
+
+// drainMachine drains the machine that leads shard 0.
+func drainMachine(g *group) {
+	machine := g.nodeMachines[g.shards[0].Leader]
+	if g.runStep("drain", machine, "--timeout", settleTimeout.String()); g.err == nil {
+		g.err = g.refreshStatus(g.ctx)
+	}
+	g.checkMembers(func(shard shardStatus, member memberStatus) bool {
+		return member.Machine != machine || member.ID != shard.Leader
+	}, "expected no leader on the drained machine "+machine)
+	g.runStep("drain", machine, "--undo", "--timeout", settleTimeout.String())
 }
 
 func restartAll(g *group) {

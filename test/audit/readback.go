@@ -83,7 +83,13 @@ func (a *audit) readFinalState(ctx context.Context, record *shardRecord) error {
 	record.finalRead = finalRead
 	return errors.Join(
 		a.readReceipts(ctx, a.reader, record, finalRead.span, promiseDurability),
-		a.repeatDebits(ctx, a.writer, record, record.debits, promiseSingleDebit))
+		a.repeatDebits(ctx, a.writer, record, record.debits, promiseSingleDebit),
+		a.readSequences(ctx, a.writer, record.sequences, func(s *sequence) promise {
+			if s.refusedCount > 0 {
+				return promiseRefusedWrite
+			}
+			return promiseDurability
+		}))
 }
 
 // restoreBackup restores into a new cluster with another number of shards, and reads everything back.
@@ -112,7 +118,11 @@ func (a *audit) restoreBackup(ctx context.Context) error {
 		included := slices.DeleteFunc(slices.Clone(record.debits), func(d debit) bool {
 			return d.version > restored.observations[d.account].version
 		})
+		earlierSequences := slices.DeleteFunc(slices.Clone(record.sequences), func(s *sequence) bool {
+			return s.isUncertain || s.end > a.backupSpan.start
+		})
 		return errors.Join(
+			a.readSequences(ctx, client, earlierSequences, func(*sequence) promise { return promiseBackup }),
 			a.readReceipts(ctx, client, record, a.backupSpan, promiseBackup),
 			a.repeatDebits(ctx, client, record, included, promiseBackup))
 	})

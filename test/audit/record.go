@@ -75,6 +75,9 @@ type shardRecord struct {
 	debits      []debit
 	repetitions []repetition
 	receipts    []receipt
+	expiredKeys []string
+	sequences   []*sequence
+	members     []memberStatus
 	exclusions  []exclusion
 	// outages are the periods without a connected majority, which P5 does not count.
 	outages []span

@@ -18,15 +18,21 @@ const (
 	promiseResumption   promise = "P5 reads resume"
 	promiseRecovery     promise = "P6 a bad disk catches up first"
 	promiseSingleDebit  promise = "P7 a debit is applied once"
+	promiseCommands     promise = "commands reply as documented"
+	promiseRefusedWrite promise = "a refused write is never executed"
+	promiseAtomicity    promise = "a command on several keys is atomic"
+	promiseExpiry       promise = "a key never expires early, or returns"
+	promiseScan         promise = "SCAN returns every key"
 	promiseBackup       promise = "a backup is complete and consistent"
 	promiseMaintenance  promise = "maintenance completes, and replicas agree"
-	promiseAccess       promise = "data needs TLS and a secret"
+	promiseAccess       promise = "data needs TLS, a secret and a role"
 	maxExamplesPerCheck         = 5
 )
 
 var allPromises = []promise{
 	promiseDurability, promiseFreshness, promiseSingleLease, promiseRefusal, promiseResumption,
-	promiseRecovery, promiseSingleDebit, promiseBackup, promiseMaintenance, promiseAccess,
+	promiseRecovery, promiseSingleDebit, promiseCommands, promiseRefusedWrite, promiseAtomicity,
+	promiseExpiry, promiseScan, promiseBackup, promiseMaintenance, promiseAccess,
 }
 
 type verdict struct {

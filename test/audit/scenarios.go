@@ -42,6 +42,7 @@ var scenarios = []scenario{
 	{"cut-majority", cutMajority},
 	{"bit-flip", func(g *group) { loseDisk(g, flipBit) }},
 	{"crash-loop", crashRepeatedly},
+	{"recover", recoverFromMinority},
 }
 
 func selectScenarios(name string) []scenario {
@@ -84,18 +85,24 @@ func pauseLeader(g *group) {
 }
 
 // skewClocks stretches the leader's lease and shortens the promises, up to the documented bounds.
+// Quorum reads have no such bounds, so there the leader's clocks stand still throughout.
 func skewClocks(g *group) {
 	g.injectFault(leaderRole, "clock", fmt.Sprint("--skew=", -maxClockDrift))
 	g.injectFault(roles{1, 2, 3, 4}, "clock", fmt.Sprint("--skew=", maxClockDrift))
 	g.injectFault(leaderRole, "isolate")
 	start := getInstant()
-	if g.clockFreeze > 0 {
+	if g.readMode == quorumReadMode {
+		g.injectFault(leaderRole, "clock", "--freeze")
+	} else if g.clockFreeze > 0 {
 		g.injectFault(leaderRole, "clock", "--freeze")
 		sleepFor(g.ctx, start+g.clockFreeze-getInstant())
 		g.injectFault(leaderRole, "clock", "--freeze=false")
 		g.logf("clocks were frozen for at most %v", getInstant()-start)
 	}
-	allowance := getInstant() - start + time.Duration(float64(g.effectiveLease)/(1-maxClockDrift))
+	allowance := g.getDriftedLease()
+	if g.readMode != quorumReadMode {
+		allowance += getInstant() - start
+	}
 	g.sleepTimeouts(1.4)
 	g.recordExclusion(leaderRole, start, allowance, promiseRefusal)
 }
@@ -145,6 +152,27 @@ func loseDisk(g *group, damageDirectory func(string) error) {
 		}
 	}
 	g.recordExclusion(roles{2, 3, 4}, start, 0, promiseRecovery)
+	g.endOutage(outageStart)
+}
+
+// recoverFromMinority wipes three followers. The former leader holds every acknowledged write and the other
+// survivor does not, so the shard must stop, and leasekv recover must continue the right log and lose nothing.
+func recoverFromMinority(g *group) {
+	outageStart := getInstant()
+	g.injectFault(roles{1}, "isolate")
+	g.waitForDebits()
+	g.injectFault(roles{2, 3, 4}, "kill", "--hold")
+	start := getInstant()
+	g.modifyDirectories(roles{2, 3, 4}, os.RemoveAll)
+	g.injectFault(roles{2, 3, 4}, "heal")
+	g.sleepTimeouts(1.2)
+	g.recordExclusion(allRoles, start, g.effectiveLease, promiseRecovery)
+	arguments := []string{"recover", "--force", "--timeout", settleTimeout.String()}
+	for record := range g.nodes {
+		arguments = append(arguments, "--shard", strconv.Itoa(record.index))
+	}
+	g.injectFault(roles{1}, "heal")
+	g.runStep(arguments...)
 	g.endOutage(outageStart)
 }
 
