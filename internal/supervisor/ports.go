@@ -6,6 +6,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+)
+
+const (
+	// blockSize ports share one lock.
+	blockSize = 64
+	// Linux's default of ip_local_port_range.
+	defaultFirstEphemeralPort, defaultLastEphemeralPort = 32768, 60999
 )
 
 // PortRange is a range of loopback ports that were free when it was reserved.
@@ -14,11 +22,12 @@ type PortRange struct {
 	locks    []io.Closer
 }
 
-// ReservePorts finds count consecutive free ports below Linux's default ephemeral range, from
-// which no outgoing connection takes its port. Until Release, no other caller on this host
-// receives them, also while a node that uses them is down.
+// ReservePorts finds count consecutive free ports outside the host's ephemeral range, so that no
+// outgoing connection takes one. Until Release, no other caller on this host receives them, also
+// while a node that uses them is down.
 func ReservePorts(count int) (*PortRange, error) {
-	const firstPort, endPort, blockSize, attemptCount = 16384, 32768, 64, 200
+	const attemptCount = 200
+	firstPort, endPort := selectPortRange(readEphemeralRange())
 	// A machine that joins takes a further monitor port, and its nodes skip the ports kept for those.
 	const spareCount = 80
 	blockCount := (count + spareCount + blockSize - 1) / blockSize
@@ -26,7 +35,7 @@ func ReservePorts(count int) (*PortRange, error) {
 	err := errors.New("the range is too small")
 	for attempt := 0; attempt < attemptCount && choiceCount > 0; attempt++ {
 		ports := &PortRange{BasePort: firstPort + blockSize*rand.IntN(choiceCount)}
-		if err = ports.lockAndProbe(blockCount*blockSize, blockSize); err == nil {
+		if err = ports.lockAndProbe(blockCount * blockSize); err == nil {
 			return ports, nil
 		}
 		ports.Release()
@@ -34,8 +43,31 @@ func ReservePorts(count int) (*PortRange, error) {
 	return nil, fmt.Errorf("no %d consecutive free ports between %d and %d: %w", count, firstPort, endPort, err)
 }
 
+// readEphemeralRange returns the ports of outgoing connections, or the default if /proc does not show them.
+func readEphemeralRange() (firstPort, lastPort int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &firstPort, &lastPort); err != nil {
+		return defaultFirstEphemeralPort, defaultLastEphemeralPort
+	}
+	return firstPort, lastPort
+}
+
+// selectPortRange prefers the upper half of the ports below the ephemeral range, and then the ports
+// above it. If neither has minCount ports, a collision with an outgoing connection is unavoidable.
+func selectPortRange(firstEphemeralPort, lastEphemeralPort int) (firstPort, endPort int) {
+	const minCount, portCount = 2048, 1 << 16
+	endPort = min(firstEphemeralPort, defaultFirstEphemeralPort) / (2 * blockSize) * (2 * blockSize)
+	if endPort/2 >= minCount {
+		return endPort / 2, endPort
+	}
+	if firstPort = (lastEphemeralPort/blockSize + 1) * blockSize; portCount-firstPort >= minCount {
+		return firstPort, portCount
+	}
+	return defaultFirstEphemeralPort / 2, defaultFirstEphemeralPort
+}
+
 // lockAndProbe uses one abstract Unix socket as the lock of each block of ports.
-func (r *PortRange) lockAndProbe(count, blockSize int) error {
+func (r *PortRange) lockAndProbe(count int) error {
 	for port := r.BasePort; port < r.BasePort+count; port++ {
 		if port%blockSize == 0 {
 			lock, err := net.Listen("unix", fmt.Sprintf("@leasekv-ports/%d", port))
