@@ -49,7 +49,7 @@ func listFailoverEvents(electionTimeout time.Duration) []failoverEvent {
 			return s.listShards()
 		}},
 		{name: "outage-ends", target: 2 * electionTimeout, isTimedFromOutageEnd: true, shardSteps: func(s *script) {
-			s.holdFault(1+0.7*s.random.Float64(), markOutage(isolateNodes()), s.cluster.GetShardNodes(s.shard)...)
+			s.holdFault(0.8+0.9*s.random.Float64(), markOutage(isolateNodes()), s.cluster.GetShardNodes(s.shard)...)
 		}},
 		{name: "all-restart", target: 2 * electionTimeout, clusterSteps: func(s *script) []int {
 			killAll(s)
