@@ -82,7 +82,7 @@ func newChaosCommand() *cobra.Command {
 		Short: "Run a cluster under load and faults, and check the promises",
 		Long: `Start a cluster on this host for each scenario, inject its faults under load, record what
 clients see, and check the promises P1 to P7. The name "all" selects every standard scenario.`,
-		Example: "  leasekv chaos list\n  leasekv chaos f3-machine --profile fast\n  leasekv chaos random --shards 64 --duration 30m",
+		Example: "  leasekv chaos list\n  leasekv chaos f3-machine --profile fast\n  leasekv chaos random --shards 64 --duration 30m\n  leasekv chaos soak --shards 64 --duration 60m",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    f.runScenarios,
 	}
@@ -95,7 +95,8 @@ clients see, and check the promises P1 to P7. The name "all" selects every stand
 	flags.BoolVar(&options.UsesTLS, "tls", false, "require TLS and authentication on every port")
 	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")
 	flags.StringArrayVar(&options.Environment, "node-env", nil, "`NAME=VALUE` for the nodes' environment, applied after initialization")
-	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the scenario random")
+	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the scenarios random and soak")
+	flags.DurationVar(&options.RequestIDRetention, "request-id-retention", 0, "how long request IDs are remembered, at least 2m (default 1h; for soak, 1/12 of --duration)")
 	flags.IntVar(&options.TrialCount, "trials", 20, "trials of each event of the scenario failover")
 	flags.StringSliceVar(&options.Events, "events", nil, "events of the scenario failover (default all): "+strings.Join(chaos.ListFailoverEvents(), ", "))
 	command.AddCommand(newChaosListCommand(), newChaosObserveCommand())
@@ -125,7 +126,7 @@ func (f *chaosFlags) selectScenarios(names []string) (scenarios []chaos.Scenario
 func (f *chaosFlags) runScenarios(command *cobra.Command, names []string) error {
 	scenarios, err := f.selectScenarios(names)
 	if err == nil {
-		err = f.options.ValidateScenarioOptions()
+		err = f.options.ValidateScenarioOptions(scenarios)
 	}
 	if err == nil {
 		err = f.completeOptions(command, f.options.ShardCount)

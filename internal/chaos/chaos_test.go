@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,37 @@ func TestFailoverMeasuresTheGapOfAPausedLeader(t *testing.T) {
 	}
 }
 
+func TestSoakSamplesEveryGroupAndSparesTheReferenceShards(t *testing.T) {
+	options := newTestOptions(t)
+	options.ShardCount, options.ReplicaCount, options.Duration = 3, 3, 3*time.Second
+	report := runAndCheck(t, "soak", options)
+	checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P7, history.Validity)
+	if actual := report.Run.Soak.RequestIDRetention; actual != minRequestIDRetention {
+		t.Errorf("expected request_id_retention %v, actual %v", minRequestIDRetention, actual)
+	}
+	faultCounts := map[int]int{}
+	for _, fault := range report.Run.Faults {
+		for _, shard := range fault.Shards {
+			faultCounts[shard]++
+		}
+	}
+	if faultCounts[0] != 0 || faultCounts[1] == 0 || faultCounts[2] == 0 {
+		t.Errorf("expected faults on shards 1 and 2 only, actual counts %v", faultCounts)
+	}
+	for _, group := range report.Run.Soak.Groups {
+		for _, process := range group.Processes {
+			first, last := process.Samples[0], process.Samples[len(process.Samples)-1]
+			isNode := group.ReadP99 != nil
+			if !group.HasRestarts && (last.ProcessID != first.ProcessID || last.MemorySize == 0 || last.DescriptorCount == 0 || isNode && last.DiskSize == 0) {
+				t.Errorf("%s: expected one process that uses each resource, actual %+v and then %+v", process.Name, first, last)
+			}
+		}
+	}
+	if group := report.Run.Soak.Groups[noFaults]; slices.Max(group.ReadP99) == 0 || slices.Max(group.WriteP99) == 0 {
+		t.Errorf("expected latencies, actual %v and %v", group.ReadP99, group.WriteP99)
+	}
+}
+
 func TestInterruptedScenarioIsInconclusive(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -137,11 +169,13 @@ func TestObserveAndCheckCommands(t *testing.T) {
 func TestChaosCommandRejectsBadInput(t *testing.T) {
 	directory := t.TempDir()
 	for expected, arguments := range map[string][]string{
-		`no scenario is named "f9"`: {"chaos", "f9"},
-		"replica count 4":           {"chaos", "cut-leader", "--replicas", "4"},
-		`event "flood"`:             {"chaos", "failover", "--events", "flood"},
-		`profile "slow"`:            {"chaos", "cut-leader", "--profile", "slow"},
-		"run.json":                  {"check", directory},
+		`no scenario is named "f9"`:        {"chaos", "f9"},
+		"replica count 4":                  {"chaos", "cut-leader", "--replicas", "4"},
+		`event "flood"`:                    {"chaos", "failover", "--events", "flood"},
+		`profile "slow"`:                   {"chaos", "cut-leader", "--profile", "slow"},
+		"at least 3 for the scenario soak": {"chaos", "soak", "--shards", "2"},
+		"retention 30s must be at least":   {"chaos", "random", "--request-id-retention", "30s"},
+		"run.json":                         {"check", directory},
 	} {
 		if actual, err := testcluster.RunCommand(t, arguments...); err == nil || !strings.Contains(actual, expected) {
 			t.Errorf("%q: expected an error with %q, actual %q and error %v", arguments, expected, actual, err)

@@ -97,7 +97,7 @@ func (c *localCluster) startSupervisor(environment []string) (err error) {
 	command := exec.Command(options.Executable, "local", "--enable-faults", "--tls="+strconv.FormatBool(options.UsesTLS), "--data-dir", string(c.directory),
 		"--shards", strconv.Itoa(options.ShardCount), "--replicas", strconv.Itoa(options.ReplicaCount), "--base-port", strconv.Itoa(c.ports.BasePort),
 		"--profile", cmp.Or(options.Profile, topology.ProfileDefault), "--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease),
-		"--rebalance-delay", c.rebalanceDelay.String())
+		"--rebalance-delay", c.rebalanceDelay.String(), "--request-id-retention", cmp.Or(options.RequestIDRetention, topology.DefaultRequestIDRetention).String())
 	command.Env = append(os.Environ(), environment...)
 	if err := affinity.ConfineProcess(&c.allowedCPUs); err != nil { // the supervisor inherits them
 		return err

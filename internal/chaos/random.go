@@ -14,12 +14,10 @@ import (
 // runRandomSchedule alternates between independent scripts on the shards and one fault of a whole
 // machine or cluster. The seed determines the choices; their timing depends on the cluster.
 func runRandomSchedule(ctx context.Context, s *session) error {
-	var shardSteps []func(*script)
+	shardSteps := listRandomShardSteps()
 	clusterSteps := []func(*script){disturbMachine, disturbMachine, disturbMachine, wipeMachine}
 	for _, scenario := range listStandardScenarios() {
-		if scenario.shardSteps != nil {
-			shardSteps = append(shardSteps, scenario.shardSteps, mixFaults)
-		} else {
+		if scenario.clusterSteps != nil {
 			clusterSteps = append(clusterSteps, scenario.clusterSteps)
 		}
 	}
@@ -33,6 +31,16 @@ func runRandomSchedule(ctx context.Context, s *session) error {
 		}
 	}
 	return nil
+}
+
+// listRandomShardSteps returns the scripts of the standard scenarios, and mixFaults equally often.
+func listRandomShardSteps() (steps []func(*script)) {
+	for _, scenario := range listStandardScenarios() {
+		if scenario.shardSteps != nil {
+			steps = append(steps, scenario.shardSteps, mixFaults)
+		}
+	}
+	return steps
 }
 
 func pickRandom[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }

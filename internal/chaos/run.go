@@ -26,7 +26,7 @@ type Options struct {
 	Seed            uint64
 	// Load configures the background load. Its addresses, duration, seed and warm-up are replaced.
 	Load bench.Options
-	// Duration applies to the random schedule and to Observe.
+	// Duration applies to the random schedule, to the soak and to Observe.
 	Duration time.Duration
 	// TrialCount applies to the failover measurement.
 	TrialCount int
@@ -44,11 +44,14 @@ type Options struct {
 	ShardCount, ReplicaCount int
 	Profile, ReadMode        string
 	UsesTLS                  bool
+	RequestIDRetention       time.Duration // 0 selects the default of the scenario
 }
 
-// ValidateScenarioOptions checks the fields that RunScenario needs and Observe does not.
-func (o *Options) ValidateScenarioOptions() error {
+// ValidateScenarioOptions checks the fields that RunScenario needs for scenarios and Observe does not.
+func (o *Options) ValidateScenarioOptions(scenarios []Scenario) error {
 	switch {
+	case o.ShardCount < int(shardGroupCount) && slices.ContainsFunc(scenarios, func(scenario Scenario) bool { return scenario.isSoak }):
+		return fmt.Errorf("shard count %d must be at least %d for the scenario soak", o.ShardCount, shardGroupCount)
 	case o.ShardCount < 1 || o.TrialCount < 1 || o.Duration <= 0:
 		return fmt.Errorf("shard count %d, trial count %d and duration %v must be positive", o.ShardCount, o.TrialCount, o.Duration)
 	case o.ReplicaCount < 3 || o.ReplicaCount%2 == 0:
@@ -58,6 +61,9 @@ func (o *Options) ValidateScenarioOptions() error {
 		if !slices.Contains(ListFailoverEvents(), event) {
 			return fmt.Errorf("event %q must be one of %v", event, ListFailoverEvents())
 		}
+	}
+	if o.RequestIDRetention != 0 && o.RequestIDRetention < minRequestIDRetention {
+		return fmt.Errorf("request ID retention %v must be at least %v, so that no repeated debit outlives its ID", o.RequestIDRetention, minRequestIDRetention)
 	}
 	_, err := topology.GenerateCluster(topology.Plan{ShardCount: o.ShardCount, ReplicaCount: o.ReplicaCount, Profile: o.Profile, ReadMode: o.ReadMode})
 	return err
@@ -81,6 +87,9 @@ type session struct {
 // RunScenario starts a cluster, runs scenario on it under load, and writes the history. Ending ctx
 // cuts the scenario short, which the history records as an error, and the final reads still follow.
 func RunScenario(ctx context.Context, scenario Scenario, options Options) (err error) {
+	if scenario.isSoak && options.RequestIDRetention == 0 {
+		options.RequestIDRetention = max(options.Duration/soakRetentionCount, minRequestIDRetention)
+	}
 	local, err := startLocalCluster(ctx, &options, scenario.rebalanceDelay)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
@@ -205,6 +214,9 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	stopWorkload()
 	s.workload.readFinalValues(checkContext)
 	loadDone.Wait()
+	if s.run.Soak != nil {
+		s.recordSoakLatencies(s.run.Soak)
+	}
 	if s.isPlanned {
 		s.expectNoOutage()
 	}

@@ -19,6 +19,9 @@ type Scenario struct {
 	// isIdle stops all writes, because Raft's log comparison otherwise hides most election defects.
 	isIdle            bool
 	needsClientDriver bool
+	// keepsProcesses means that shardSteps restarts no node.
+	keepsProcesses bool
+	isSoak         bool
 	// isPlanned means that no request may fail. rebalanceDelay 0 keeps leaders where they are.
 	isPlanned      bool
 	rebalanceDelay time.Duration
@@ -42,6 +45,7 @@ func ListScenarios() []Scenario {
 	}
 	return append(scenarios,
 		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule},
+		Scenario{Name: "soak", Description: "random faults on part of the shards for --duration; memory, disk use, descriptors and p99 must level off", schedule: runSoak, isSoak: true},
 		Scenario{Name: "failover", Description: "measures the read gap of each kind of failover, --trials times", schedule: measureFailovers, needsClientDriver: true},
 		Scenario{Name: "unbounded-freeze", Description: "stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with lease reads", shardSteps: exceedClockBound},
 	)
@@ -59,12 +63,12 @@ func FindScenario(name string) (Scenario, error) {
 
 func listStandardScenarios() []Scenario {
 	return []Scenario{
-		{Name: "f1-lag", Description: "the leader's loop lags 300 ms, then acknowledgements are reordered; no election", shardSteps: lagLeader},
-		{Name: "f1-election", Description: "the leader is cut off while every loop lags 0.03 E", shardSteps: electUnderLag},
-		{Name: "f2-pause", Description: "worst drift; the leader, then all followers, pause for 0.2 E; no election", shardSteps: pauseBriefly},
-		{Name: "f2-pause-cut", Description: "worst drift; the leader is cut off and paused for 0.2 E", shardSteps: cutWithDrift(false, true)},
-		{Name: "f2-freeze-cut", Description: "worst drift; the leader is cut off and its clocks freeze for max_clock_pause", shardSteps: cutWithDrift(true, false)},
-		{Name: "f2-both", Description: "worst drift; the leader is cut off, frozen and paused", shardSteps: cutWithDrift(true, true)},
+		{Name: "f1-lag", Description: "the leader's loop lags 300 ms, then acknowledgements are reordered; no election", shardSteps: lagLeader, keepsProcesses: true},
+		{Name: "f1-election", Description: "the leader is cut off while every loop lags 0.03 E", shardSteps: electUnderLag, keepsProcesses: true},
+		{Name: "f2-pause", Description: "worst drift; the leader, then all followers, pause for 0.2 E; no election", shardSteps: pauseBriefly, keepsProcesses: true},
+		{Name: "f2-pause-cut", Description: "worst drift; the leader is cut off and paused for 0.2 E", shardSteps: cutWithDrift(false, true), keepsProcesses: true},
+		{Name: "f2-freeze-cut", Description: "worst drift; the leader is cut off and its clocks freeze for max_clock_pause", shardSteps: cutWithDrift(true, false), keepsProcesses: true},
+		{Name: "f2-both", Description: "worst drift; the leader is cut off, frozen and paused", shardSteps: cutWithDrift(true, true), keepsProcesses: true},
 		{Name: "f3-machine", Description: "one machine receives every lease and is cut off", clusterSteps: cutLeadingMachine},
 		{Name: "f3-restart", Description: "idle; a supporter of the lease restarts on the other side of a partition", shardSteps: restartSupporter, isIdle: true},
 		{Name: "f3-high-term", Description: "a follower returns with a much higher term; one election", shardSteps: returnWithHighTerm},
@@ -72,16 +76,16 @@ func listStandardScenarios() []Scenario {
 		{Name: "kill-minority", Description: "the leader and a follower (of five) lose power and stay down", shardSteps: killMinority},
 		{Name: "kill-all", Description: "every node loses power at once, twice", clusterSteps: killAllTwice},
 		{Name: "full-restart", Description: "the supervisor and all nodes stop and start again", clusterSteps: restartCluster},
-		{Name: "cut-leader", Description: "the leader is cut off from its peers, but not from clients", shardSteps: cutLeader},
-		{Name: "pause-leader", Description: "the leader is paused until it is deposed, and resumes cut off", shardSteps: pauseUntilDeposed},
-		{Name: "late-acks", Description: "acknowledgements arrive 0.5 E late, and then the leader's sends are cut", shardSteps: delayAcknowledgements},
-		{Name: "transfer", Description: "transfers, with the old leader hearing late and then cut off", shardSteps: transferAndCut},
-		{Name: "partial-cut", Description: "idle; a minority loses only its links to the leader; no election", shardSteps: cutMinorityFromLeader, isIdle: true},
-		{Name: "one-way-cut", Description: "the leader can send but hears nobody", shardSteps: cutInbound},
+		{Name: "cut-leader", Description: "the leader is cut off from its peers, but not from clients", shardSteps: cutLeader, keepsProcesses: true},
+		{Name: "pause-leader", Description: "the leader is paused until it is deposed, and resumes cut off", shardSteps: pauseUntilDeposed, keepsProcesses: true},
+		{Name: "late-acks", Description: "acknowledgements arrive 0.5 E late, and then the leader's sends are cut", shardSteps: delayAcknowledgements, keepsProcesses: true},
+		{Name: "transfer", Description: "transfers, with the old leader hearing late and then cut off", shardSteps: transferAndCut, keepsProcesses: true},
+		{Name: "partial-cut", Description: "idle; a minority loses only its links to the leader; no election", shardSteps: cutMinorityFromLeader, isIdle: true, keepsProcesses: true},
+		{Name: "one-way-cut", Description: "the leader can send but hears nobody", shardSteps: cutInbound, keepsProcesses: true},
 		{Name: "one-follower", Description: "the leader reaches only one follower (none, of three)", shardSteps: cutLeaderFromMajority},
-		{Name: "clock-suspend", Description: "a cut-off leader's raw clock stops, as in a suspend", shardSteps: suspendLeader},
-		{Name: "clock-slew", Description: "the leader is cut off while boot clocks are slewed by 8.3%", shardSteps: slewClocks},
-		{Name: "disk-stall", Description: "disks stall: a follower's, the leader's briefly, and the leader's until it hands over", shardSteps: stallDisks},
+		{Name: "clock-suspend", Description: "a cut-off leader's raw clock stops, as in a suspend", shardSteps: suspendLeader, keepsProcesses: true},
+		{Name: "clock-slew", Description: "the leader is cut off while boot clocks are slewed by 8.3%", shardSteps: slewClocks, keepsProcesses: true},
+		{Name: "disk-stall", Description: "disks stall: a follower's, the leader's briefly, and the leader's until it hands over", shardSteps: stallDisks, keepsProcesses: true},
 		{Name: "disk-failure", Description: "a sync fails on a member of a bare majority, and then on the leader", shardSteps: failDisks},
 		{Name: "interrupted-catch-up", Description: "a wiped follower loses power repeatedly while it catches up, and then leads", shardSteps: interruptCatchUp},
 		{Name: "p6-wipe", Description: "a holder of a write returns empty while the other holders are cut off", shardSteps: loseWrites("wiped", wipeDirectory)},

@@ -27,6 +27,8 @@ type script struct {
 	random *rand.Rand
 	err    error
 	active []*activeFault
+	// targetNodes are those that a fault of a machine or of all nodes affects.
+	targetNodes []topology.Node
 
 	// For a script of one shard: the leader when the script began, its term, and the others in random order.
 	shard     int
@@ -78,7 +80,7 @@ func (s *session) runOnCluster(ctx context.Context, steps func(*script)) error {
 }
 
 func (s *session) newScript(ctx context.Context) *script {
-	return &script{session: s, ctx: ctx, random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
+	return &script{session: s, ctx: ctx, random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), targetNodes: s.cluster.Nodes}
 }
 
 func (s *session) listShards() []int { return slot.ListShards(s.cluster.ShardCount) }

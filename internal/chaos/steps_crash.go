@@ -38,12 +38,12 @@ func killMinority(s *script) {
 
 // killAll pauses the nodes first, so that none outlives the others to replicate what it holds.
 func killAll(s *script) {
-	dropping := s.beginFault(dropUnsyncedWrites(), s.cluster.Nodes...)
+	dropping := s.beginFault(dropUnsyncedWrites(), s.targetNodes...)
 	s.sleepFor(200 * time.Millisecond)
 	pause := markOutage(pauseProcess())
 	pause.end = nil
-	paused := s.beginFault(pause, s.cluster.Nodes...)
-	down := s.beginFault(markOutage(keepDown()), s.cluster.Nodes...)
+	paused := s.beginFault(pause, s.targetNodes...)
+	down := s.beginFault(markOutage(keepDown()), s.targetNodes...)
 	s.endFault(paused)
 	s.endFault(down)
 	s.endFault(dropping)

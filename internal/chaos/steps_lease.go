@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/fault"
@@ -158,5 +159,6 @@ func cutLeadingMachine(s *script) {
 }
 
 func (s *script) pickMachine() []topology.Node {
-	return s.cluster.GetMachineNodes(s.cluster.Machines[s.random.IntN(len(s.cluster.Machines))].Name)
+	machine := pickRandom(s.random, s.cluster.Machines).Name
+	return slices.DeleteFunc(slices.Clone(s.targetNodes), func(node topology.Node) bool { return node.Machine != machine })
 }

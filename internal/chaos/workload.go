@@ -31,6 +31,10 @@ const (
 	// recentDebitCount debits of each shard are candidates for a repetition.
 	recentDebitCount = 64
 	finalReadTimeout = 2 * time.Minute
+	// minRequestIDRetention keeps every attempt of a debit within the retention of its ID. A debit is
+	// repeated within a quarter of the retention, that repetition again within half of it, and the
+	// remaining quarter exceeds the 20 s for which either load retries a write.
+	minRequestIDRetention = 2 * time.Minute
 )
 
 // workload runs concurrent readers and writers on a few keys of each shard, and records every operation.
@@ -134,6 +138,10 @@ func (w *shardWorkload) drawOperation(random *rand.Rand) (operation history.Oper
 	if w.areWritesPaused.Load() {
 		percentile %= 40
 	}
+	now := w.session.readClock()
+	for len(w.recentDebits) > 0 && now-w.recentDebits[0].Start > w.session.cluster.RequestIDRetention/4 {
+		w.recentDebits = w.recentDebits[1:]
+	}
 	switch {
 	case percentile < 20:
 		operation = history.Operation{Command: history.Get, Key: register}
@@ -149,6 +157,7 @@ func (w *shardWorkload) drawOperation(random *rand.Rand) (operation history.Oper
 		operation = w.recentDebits[random.IntN(len(w.recentDebits))]
 	default:
 		operation = history.Operation{Command: history.Debit, Key: account, Argument: 1 + random.Int64N(maxDebitAmount), RequestID: strconv.FormatInt(sequence, 10)}
+		operation.Start = now
 		w.recentDebits = append(w.recentDebits[max(0, len(w.recentDebits)+1-recentDebitCount):], operation)
 	}
 	return operation, w.generation
@@ -253,16 +262,14 @@ func (w *workload) readFinalValues(ctx context.Context) {
 
 func (w *shardWorkload) readFinalShardValues(ctx context.Context) {
 	executeUntilAnswered := func(operation history.Operation) {
-		for ctx.Err() == nil {
+		for ctx.Err() == nil && (operation.Command != history.Debit || w.session.readClock()-operation.Start < w.session.cluster.RequestIDRetention/2) {
 			if outcome := w.executeOperation(ctx, operation).Outcome; outcome == history.Answered || outcome == history.Invalid {
 				return
 			}
 		}
 	}
 	for _, debit := range w.finalDebits {
-		if w.session.readClock()-debit.Start < w.session.cluster.RequestIDRetention/2 {
-			executeUntilAnswered(debit)
-		}
+		executeUntilAnswered(debit)
 	}
 	for generation := range w.generation + 1 {
 		register, account := w.formatKeys(generation)

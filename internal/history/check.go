@@ -59,6 +59,7 @@ func Check(ctx context.Context, directory string, timeout time.Duration) (*Repor
 	}
 	report.checkLoad()
 	report.checkScenario()
+	report.checkSoak()
 	report.summarizeEvidence()
 	return report, nil
 }

@@ -127,6 +127,8 @@ func parseRun(data []byte) (*Run, error) {
 		return nil, fmt.Errorf("an expectation names a promise other than %s and %s", P6, Expectations)
 	case slices.ContainsFunc(run.Failovers, func(row FailoverRow) bool { return len(row.Gaps) == 0 }):
 		return nil, errors.New("a failover row has no trials")
+	case run.Soak != nil && !run.Soak.isConsistent():
+		return nil, errors.New("each series of the soak must have interval_count elements, and interval_ns must be positive")
 	}
 	return run, nil
 }

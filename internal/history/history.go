@@ -34,6 +34,7 @@ type Run struct {
 	// Load is the result of the background load, which checks all of its keys while it runs.
 	Load      *bench.Result `json:"load"`
 	Failovers []FailoverRow `json:"failovers,omitempty"`
+	Soak      *Soak         `json:"soak,omitempty"`
 }
 
 // Shard describes one shard.

@@ -15,7 +15,7 @@ import (
 // Promise names one check.
 type Promise string
 
-// The promises, and two conditions on the test itself.
+// The promises, and the conditions on the test itself.
 const (
 	P1 Promise = "P1"
 	P2 Promise = "P2"
@@ -28,6 +28,8 @@ const (
 	Validity Promise = "test"
 	// Expectations requires the scenario's own assertions.
 	Expectations Promise = "scenario"
+	// SteadyState requires that the resource use and the latency of a soak level off.
+	SteadyState Promise = "soak"
 )
 
 var promiseTitles = []Verdict{
@@ -100,6 +102,7 @@ type Report struct {
 	Run        *Run
 	Verdicts   []Verdict
 	LongestGap Gap
+	Trends     []Trend // of a soak
 
 	mutex  sync.Mutex
 	totals tally
@@ -182,20 +185,24 @@ func (r *Report) WriteText(output io.Writer) error {
 			fmt.Fprintf(table, "  %s\n", replaceControlCharacters(finding.String()))
 		}
 	}
-	if len(r.Run.Failovers) > 0 {
+	for _, rows := range r.FormatTables() {
 		fmt.Fprintln(table)
-	}
-	for _, cells := range r.FormatFailovers() {
-		fmt.Fprintln(table, strings.Join(cells, "\t"))
+		for _, cells := range rows {
+			fmt.Fprintln(table, strings.Join(cells, "\t"))
+		}
 	}
 	return table.Flush()
 }
 
-// FormatFailovers returns the cells of the failover table, header first, or nil.
-func (r *Report) FormatFailovers() [][]string {
-	if len(r.Run.Failovers) == 0 {
-		return nil
+// FormatTables returns the cells of the scenario's own tables, each with its header first.
+func (r *Report) FormatTables() [][][]string {
+	if len(r.Run.Failovers) > 0 {
+		return [][][]string{r.formatFailovers()}
 	}
+	return r.formatSoak()
+}
+
+func (r *Report) formatFailovers() [][]string {
 	rows := [][]string{{"event", "trials", "median gap", "worst gap", "target", "result", "failed requests", "p99 of other shards"}}
 	for _, row := range r.Run.Failovers {
 		result := "MISSED"
