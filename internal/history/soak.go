@@ -146,11 +146,11 @@ func (g *ProcessGroup) listTrends(intervalCount int) (trends []Trend) {
 }
 
 // findWorstTrend finds a leak in one process, such as a leader, that the mean of the group hides.
-// It compares maxima, because disk use falls at each snapshot and the role of a node can change.
+// It compares minima, because a fault or a term as leader raises the use temporarily.
 func (g *ProcessGroup) findWorstTrend(name string, resource resource, intervalCount int) (worst Trend) {
 	for index, process := range g.Processes {
 		series := resource.computeMeans([]Process{process}, intervalCount)
-		trend := newTrend(fmt.Sprintf("%s, worst process (%s)", name, process.Name), series, slices.Max, maxNoisyGrowth, resource.tolerance)
+		trend := newTrend(fmt.Sprintf("%s, worst process (%s)", name, process.Name), series, slices.Min, maxNoisyGrowth, resource.tolerance)
 		if index == 0 || trend.Last/trend.Limit > worst.Last/worst.Limit {
 			worst = trend
 		}
