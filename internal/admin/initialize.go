@@ -10,9 +10,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-// Initialization has two steps. Prepare records the directory IDs of all members of a shard on
-// each member, and requires all of them to be empty. Activate turns a prepared member into a
-// voter. A wiped directory has a new ID and no record, so Activate alone never revives it.
+// Initialization has two steps. PrepareInit records the directory IDs of all members of a shard on
+// each member, and requires all of them to be empty. ActivateNode turns a prepared member into a
+// voter. A wiped directory has a new ID and no record, so ActivateNode alone never revives it.
 
 // ErrNotEmpty means that a shard has both members with data and empty members that were not
 // prepared with them.

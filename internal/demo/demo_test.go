@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,20 +76,12 @@ func TestDemoCleansUpAfterSignal(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			process, parentDirectory := startDemo(t, "10m")
-			waitUntil := func(condition func() bool) {
-				t.Helper()
-				for ctx := testcluster.NewContext(t); !condition(); time.Sleep(20 * time.Millisecond) {
-					if ctx.Err() != nil {
-						t.Fatalf("timeout with the remains %q and the output:\n%s", findLeftoverResources(parentDirectory), process.GetOutput())
-					}
-				}
-			}
-			waitUntil(func() bool { return strings.Contains(process.GetOutput(), "Sending") })
+			testcluster.WaitForOutput(t, process, "Sending")
 			if actual := findLeftoverResources(parentDirectory); len(actual) < 11 {
 				t.Fatalf("expected a directory and 10 nodes, actual %q", actual)
 			}
 			require.NoError(t, syscall.Kill(process.GetProcessID(), signal))
-			waitUntil(func() bool { return len(findLeftoverResources(parentDirectory)) == 0 })
+			testcluster.WaitForValue(t, "", func() string { return strings.Join(findLeftoverResources(parentDirectory), " ") })
 		})
 	}
 }

@@ -141,9 +141,7 @@ func (d *disaster) destroyMajority() {
 	voters, quorum := d.listVoters(), d.members.CountQuorum()
 	d.reachable = voters[d.random.IntN(len(voters)-quorum+1):]
 	d.healLinks()
-	d.cutLinks(d.scaleTimeout(drawElement(d.random, 0.01, 0.5, 1.1, 3)), func(from, to *node) bool {
-		return !slices.Contains(d.reachable, from) || !slices.Contains(d.reachable, to)
-	})
+	d.cutLinks(d.scaleTimeout(drawElement(d.random, 0.01, 0.5, 1.1, 3)), d.involvesUnreachableNode)
 	intactCount := d.random.IntN(quorum)
 	if d.backup != nil {
 		intactCount = 0
@@ -164,10 +162,12 @@ func (d *disaster) destroyMajority() {
 	}
 	if d.backup != nil {
 		// A leader that reached the empty nodes would give them data, and the restore would be refused.
-		d.cutLinks(never, func(from, to *node) bool {
-			return !slices.Contains(d.reachable, from) || !slices.Contains(d.reachable, to)
-		})
+		d.cutLinks(never, d.involvesUnreachableNode)
 	}
+}
+
+func (d *disaster) involvesUnreachableNode(from, to *node) bool {
+	return !slices.Contains(d.reachable, from) || !slices.Contains(d.reachable, to)
 }
 
 func (d *disaster) fetchInventories() (inventories []replica.Inventory) {

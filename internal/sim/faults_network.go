@@ -8,7 +8,7 @@ import (
 )
 
 func (i *injector) isolateNode(target *node, duration time.Duration) bool {
-	i.cutLinks(duration, func(from, to *node) bool { return from == target || to == target })
+	i.partitionSide([]*node{target}, duration)
 	if i.random.drawBool(0.5) {
 		i.scheduleTask(duration, func() { i.reportConnections(target) })
 	}
@@ -23,7 +23,7 @@ func (i *injector) cutOneDirection(target *node, duration time.Duration) bool {
 
 func (i *injector) partitionNodes(target *node, duration time.Duration) bool {
 	side := append(drawPermutation(i.random, i.nodes)[:i.random.IntN(len(i.nodes)/2+1)], target)
-	i.cutLinks(duration, func(from, to *node) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	i.partitionSide(side, duration)
 	return true
 }
 
@@ -78,14 +78,11 @@ func (i *injector) switchMajority(_ *node, duration time.Duration) bool {
 	}
 	followers := slices.DeleteFunc(drawPermutation(i.random, i.nodes), func(n *node) bool { return n == leader })
 	minoritySize := (len(i.nodes) - 1) / 2
-	partition := func(side []*node, duration time.Duration) {
-		i.cutLinks(duration, func(from, to *node) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
-	}
 	duration = drawElement(i.random, duration, i.scaleTimeout(1.05))
-	partition(followers[:minoritySize], duration)
+	i.partitionSide(followers[:minoritySize], duration)
 	i.scheduleWrites(drawElement(i.random, 0, 3), duration)
 	i.runFor(duration)
-	partition(followers[:minoritySize+1], i.scaleTimeout(1.5))
+	i.partitionSide(followers[:minoritySize+1], i.scaleTimeout(1.5))
 	inject := drawElement(i.random, (*injector).killProcess, (*injector).cutPower, (*injector).wipeDisk, (*injector).restoreCopy, (*injector).damageFile)
 	inject(i, followers[minoritySize], i.settings.DiskLatency)
 	i.scheduleWrites(2, i.scaleTimeout(1.3))

@@ -140,7 +140,7 @@ func (i *injector) stretchLease(_ *node, duration time.Duration) bool {
 		})
 	}
 	i.runFor(timing.HeartbeatInterval)
-	i.cutLinks(i.scaleTimeout(1.3), func(from, to *node) bool { return from == leader || to == leader })
+	i.partitionSide([]*node{leader}, i.scaleTimeout(1.3))
 	i.freezeClock(leader, never)
 	i.scheduleWrites(drawElement(i.random, 0, 4), i.scaleTimeout(1.2))
 	i.runFor(i.scaleTimeout(drawElement(i.random, 0.9, 1.1)))

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -98,6 +99,11 @@ func (c *cluster) cutLinks(duration time.Duration, isCut func(from, to *node) bo
 			route.cutUntil = max(route.cutUntil, c.now+duration)
 		}
 	})
+}
+
+// partitionSide cuts the links between side and the other nodes.
+func (c *cluster) partitionSide(side []*node, duration time.Duration) {
+	c.cutLinks(duration, func(from, to *node) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
 }
 
 // healLinks ends every link fault. The delayed messages all arrive now.

@@ -1,11 +1,14 @@
 package testcluster
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
 )
 
 // RequireSuccess runs leasekv with arguments, requires exit status 0, and returns the output.
@@ -36,4 +39,26 @@ func RequireSubstrings(t testing.TB, actual string, expected ...string) {
 func WaitUntil(t testing.TB, check func() error) {
 	t.Helper()
 	require.NoError(t, admin.RetryUntilSuccess(NewContext(t), check))
+}
+
+// WaitForValue waits until getValue returns expected.
+func WaitForValue(t testing.TB, expected string, getValue func() string) {
+	t.Helper()
+	WaitUntil(t, func() error {
+		if actual := getValue(); actual != expected {
+			return fmt.Errorf("expected %q, actual %q", expected, actual)
+		}
+		return nil
+	})
+}
+
+// WaitForOutput waits until the output of process contains expected.
+func WaitForOutput(t testing.TB, process *supervisor.Process, expected string) {
+	t.Helper()
+	WaitUntil(t, func() error {
+		if actual := process.GetOutput(); !strings.Contains(actual, expected) {
+			return fmt.Errorf("expected %q in the output, actual %q", expected, actual)
+		}
+		return nil
+	})
 }

@@ -46,7 +46,7 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 		move := []string{"member", "move", "--config", operatorFile, basePort, "--from", source, name + "=127.0.0.1"}
 		// The new machine does not run yet, so the command is killed while it has only added learners.
 		interrupted := testcluster.StartCommand(t, move...)
-		waitForOutput(t, interrupted, "add learner")
+		testcluster.WaitForOutput(t, interrupted, "add learner")
 		interrupted.Kill()
 		machines[name] = startMachine(t, firstFile, name, "--join")
 		testcluster.RequireSuccess(t, move...)
@@ -129,7 +129,7 @@ func TestCancelEndsAChangeWhoseMachineNeverStarts(t *testing.T) {
 	clusterFile, _ := startMachines(t, 1, false)
 	replace := []string{"member", "replace", "--config", clusterFile, "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "--node=2"}
 	waiting := testcluster.StartCommand(t, append(replace, "absent=127.0.0.1")...)
-	waitForOutput(t, waiting, "add learner 4")
+	testcluster.WaitForOutput(t, waiting, "add learner 4")
 	expectRefusal(t, "is already replacing node 2", append(replace, "other=127.0.0.1")...)
 	testcluster.RequireSuccess(t, "member", "cancel", "--config", clusterFile)
 	if err := waiting.WaitForExit(testcluster.NewContext(t)); err == nil || !strings.Contains(waiting.GetOutput(), "another command has changed the shard") {
@@ -138,16 +138,6 @@ func TestCancelEndsAChangeWhoseMachineNeverStarts(t *testing.T) {
 	if actual := loadCluster(t, clusterFile).Nodes; len(actual) != 3 || actual[1].ID != 2 {
 		t.Errorf("expected the first three nodes, actual %v", actual)
 	}
-}
-
-func waitForOutput(t *testing.T, process *supervisor.Process, expected string) {
-	t.Helper()
-	waitUntil(t, func(context.Context) error {
-		if actual := process.GetOutput(); !strings.Contains(actual, expected) {
-			return fmt.Errorf("expected %q in the output, actual %q", expected, actual)
-		}
-		return nil
-	})
 }
 
 func TestMachineJoinsASecuredCluster(t *testing.T) {

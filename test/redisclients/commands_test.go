@@ -164,7 +164,7 @@ func TestKeysExpireOnAnIdleShard(t *testing.T) {
 	const ttl = 300 * time.Millisecond
 	start := time.Now()
 	require.NoError(t, client.Set(ctx, "short", "v", ttl).Err())
-	waitForValue(t, "nil", func() string { return formatResult(client.Do(ctx, "GET", "short")) })
+	testcluster.WaitForValue(t, "nil", func() string { return formatResult(client.Do(ctx, "GET", "short")) })
 	if elapsed := time.Since(start); elapsed < ttl {
 		t.Errorf("expected the key to exist for %v, actual %v", ttl, elapsed)
 	}

@@ -16,7 +16,7 @@ import (
 // runOnLeader returns the reply of the present leader of shard 0, and retries errors.
 func runOnLeader(t *testing.T, cluster *testcluster.Cluster, arguments ...any) (command *redis.Cmd) {
 	t.Helper()
-	waitForValue(t, "no error", func() string {
+	testcluster.WaitForValue(t, "no error", func() string {
 		client := newNodeClient(t, cluster.WaitForLeader(0))
 		defer client.Close()
 		if command = client.Do(t.Context(), arguments...); command.Err() != nil {
@@ -24,6 +24,7 @@ func runOnLeader(t *testing.T, cluster *testcluster.Cluster, arguments ...any) (
 		}
 		return "no error"
 	})
+
 	return command
 }
 
@@ -65,7 +66,7 @@ func TestTTLContinuesAfterFailoverAndRestart(t *testing.T) {
 	for index, disrupt := range []func(*testing.T, *testcluster.Cluster){replaceLeader, restartCluster} {
 		const shortTTL = 2 * time.Second
 		runOnLeader(t, cluster, "SET", "expired", "value", "PX", 200)
-		waitForValue(t, "0", func() string { return formatResult(runOnLeader(t, cluster, "EXISTS", "expired")) })
+		testcluster.WaitForValue(t, "0", func() string { return formatResult(runOnLeader(t, cluster, "EXISTS", "expired")) })
 		setTime := time.Now()
 		runOnLeader(t, cluster, "SET", "short", "value", "PX", shortTTL.Milliseconds())
 		checkTTL("an expiry")
@@ -73,7 +74,7 @@ func TestTTLContinuesAfterFailoverAndRestart(t *testing.T) {
 		disrupt(t, cluster)
 		checkTTL(fmt.Sprint("disruption ", index))
 		checkEqual(t, "EXISTS of an expired key", "0", formatResult(runOnLeader(t, cluster, "EXISTS", "expired")))
-		waitForValue(t, "0", func() string { return formatResult(runOnLeader(t, cluster, "EXISTS", "short")) })
+		testcluster.WaitForValue(t, "0", func() string { return formatResult(runOnLeader(t, cluster, "EXISTS", "short")) })
 		if actual := time.Since(setTime); actual < shortTTL {
 			t.Errorf("expected the key to last at least %v, actual %v", shortTTL, actual)
 		}
@@ -90,7 +91,7 @@ func TestScanSpansFailoverAndRestart(t *testing.T) {
 	}
 	runOnLeader(t, cluster, arguments...)
 	runOnLeader(t, cluster, "SET", "expired", "value", "PX", 1)
-	waitForValue(t, fmt.Sprint(keyCount), func() string { return formatResult(runOnLeader(t, cluster, "DBSIZE")) })
+	testcluster.WaitForValue(t, fmt.Sprint(keyCount), func() string { return formatResult(runOnLeader(t, cluster, "DBSIZE")) })
 
 	disruptions := map[int]func(*testing.T, *testcluster.Cluster){2: replaceLeader, 4: restartCluster}
 	for cursor, pageIndex := any("0"), 0; pageIndex == 0 || cursor != "0"; pageIndex++ {

@@ -15,10 +15,10 @@ import (
 func TestClientLeavesACutOffLeader(t *testing.T) {
 	cluster, ctx := testcluster.Start(t, testcluster.Options{}), testcluster.NewContext(t)
 	client := newClusterClient(t, cluster, 3)
-	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "old")) })
+	testcluster.WaitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "old")) })
 	oldLeader := []topology.Node{cluster.WaitForLeader(0)}
 	require.NoError(t, cluster.Faults.ApplyChanges(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, fault.DirectionBoth)))
-	waitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "new")) })
+	testcluster.WaitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "new")) })
 
 	direct := newNodeClient(t, oldLeader[0])
 	getErrorCode := func(arguments ...any) string {
@@ -28,8 +28,8 @@ func TestClientLeavesACutOffLeader(t *testing.T) {
 		}
 		return code
 	}
-	waitForValue(t, "-MOVED", func() string { return getErrorCode("GET", "key") })
-	waitForValue(t, "-CLUSTERDOWN", func() string { return getErrorCode("CLUSTER", "SLOTS") })
+	testcluster.WaitForValue(t, "-MOVED", func() string { return getErrorCode("GET", "key") })
+	testcluster.WaitForValue(t, "-CLUSTERDOWN", func() string { return getErrorCode("CLUSTER", "SLOTS") })
 	require.NoError(t, cluster.Faults.HealNodes(ctx, oldLeader))
 	waitForSlotMaps(t, cluster)
 }
@@ -41,6 +41,6 @@ func TestRestartedMachineLearnsEveryLeader(t *testing.T) {
 	nodes := cluster.Topology.GetMachineNodes(cluster.WaitForLeader(0).Machine)
 	require.NoError(t, cluster.Faults.KillNodes(ctx, nodes))
 	waitForSlotMaps(t, cluster)
-	waitForValue(t, "value", func() string { return formatResult(client.Do(ctx, "GET", "key")) })
+	testcluster.WaitForValue(t, "value", func() string { return formatResult(client.Do(ctx, "GET", "key")) })
 	checkEqual(t, "hints were sent", true, sumCounter(t, cluster, "hint_messages_sent") > 0)
 }

@@ -126,7 +126,7 @@ func TestLeadershipTransfersFailNoRequest(t *testing.T) {
 			// go-redis follows three redirects, so one request must not span several transfers.
 			for worker := range workerCount {
 				firstRound := roundCounts[worker].Load()
-				waitForValue(t, "true", func() string { return fmt.Sprint(t.Failed() || roundCounts[worker].Load() > firstRound) })
+				testcluster.WaitForValue(t, "true", func() string { return fmt.Sprint(t.Failed() || roundCounts[worker].Load() > firstRound) })
 			}
 			_, err := cluster.Admin.TransferLeadership(ctx, transferIndex%shardCount, raft.None)
 			require.NoError(t, err)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -56,7 +55,7 @@ func waitForSlotMaps(t *testing.T, cluster *testcluster.Cluster) {
 	}
 	for _, node := range cluster.Topology.Nodes {
 		client := newNodeClient(t, node)
-		waitForValue(t, fmt.Sprint(expected), func() string {
+		testcluster.WaitForValue(t, fmt.Sprint(expected), func() string {
 			shards, err := client.ClusterShards(t.Context()).Result()
 			if err != nil {
 				return err.Error()
@@ -67,17 +66,7 @@ func waitForSlotMaps(t *testing.T, cluster *testcluster.Cluster) {
 			}
 			return fmt.Sprint(masters)
 		})
-	}
-}
 
-func waitForValue(t *testing.T, expected string, getValue func() string) {
-	t.Helper()
-	deadline := time.Now().Add(testcluster.Timeout)
-	for actual := getValue(); actual != expected; actual = getValue() {
-		if time.Now().After(deadline) {
-			t.Fatalf("expected %s within %v, actual %s", expected, testcluster.Timeout, actual)
-		}
-		time.Sleep(10 * time.Millisecond)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock/clocktest"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 )
 
@@ -58,13 +59,10 @@ func (l *Loop) Execute(task func()) {
 // WaitUntil evaluates condition on the loop until it is true, and fails the test after Timeout.
 func (l *Loop) WaitUntil(description string, condition func() bool) {
 	l.t.Helper()
-	for deadline := time.Now().Add(Timeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		var isTrue bool
-		if l.Execute(func() { isTrue = condition() }); isTrue {
-			return
-		}
-	}
-	l.t.Fatalf("timeout of %v waiting until %s", Timeout, description)
+	clocktest.WaitUntil(l.t, Timeout, description, func() (isTrue bool) {
+		l.Execute(func() { isTrue = condition() })
+		return isTrue
+	})
 }
 
 // ListenOnFreePort listens on loopback and returns the address.
