@@ -16,6 +16,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/bench/benchtest"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/injector"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -25,26 +26,13 @@ import (
 // startCheckedLoad runs the bench until the returned function is called, which checks every answer.
 func startCheckedLoad(t *testing.T, cluster *testcluster.Cluster) (finish func()) {
 	options := bench.NewDefaultOptions()
-	options.Addresses, options.Seed, options.ThreadCount = cluster.GetAddresses(), 1, 1
-	options.KeyCount, options.ReadRate, options.WriteRate, options.WarmUp, options.Duration = 1000, 2000, 400, 0, 0
-	ctx := testcluster.NewContext(t)
-	load, err := bench.PrepareLoad(ctx, options)
-	require.NoError(t, err)
-	var group errgroup.Group
-	group.Go(func() error {
-		defer load.Close()
-		result, err := load.Run(ctx)
-		if err != nil {
-			return err
-		}
-		return result.Check(false)
-	})
-	load.WaitForStart()
+	options.Addresses = cluster.GetAddresses()
+	options.KeyCount, options.ReadRate, options.WriteRate = 1000, 2000, 400
+	finishLoad := benchtest.StartLoad(testcluster.NewContext(t), t, options)
 	return func() {
 		t.Helper()
 		time.Sleep(300 * time.Millisecond) // The load includes the state after the caller's last step.
-		load.Stop()
-		require.NoError(t, group.Wait())
+		finishLoad()
 	}
 }
 

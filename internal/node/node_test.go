@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/clock/clocktest"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -86,12 +87,7 @@ func (c *testCluster) startNode(member topology.Node) {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for !condition() {
-		if c.ctx.Err() != nil {
-			c.t.Fatalf("timeout waiting until %s", description)
-		}
-		time.Sleep(5 * time.Millisecond)
-	}
+	clocktest.WaitUntil(c.t, testcluster.Timeout, description, condition)
 }
 
 // executeCommand returns the text of the reply, or of the connection's error.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/bench/benchtest"
 	"github.com/bellhaven-pay/leasekv/internal/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -39,28 +40,9 @@ func waitUntil(t *testing.T, attempt func(ctx context.Context) error) {
 func startLoad(t *testing.T, cluster *topology.Cluster) (finish func()) {
 	t.Helper()
 	options := bench.NewDefaultOptions()
-	options.Addresses, options.Driver, options.Seed = []string{cluster.Nodes[0].GetClientAddress()}, bench.DriverClient, 1
+	options.Addresses, options.Driver = []string{cluster.Nodes[0].GetClientAddress()}, bench.DriverClient
 	options.ReadRate, options.WriteRate, options.KeyCount, options.ValueSize = 1000, 500, 2000, 32
-	options.ThreadCount, options.Duration, options.WarmUp = 1, 0, 0
-	load, err := bench.PrepareLoad(t.Context(), options)
-	require.NoError(t, err)
-	var result *bench.Result
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		defer load.Close()
-		result, err = load.Run(t.Context())
-	}()
-	load.WaitForStart()
-	return func() {
-		t.Helper()
-		load.Stop()
-		<-done
-		require.NoError(t, err)
-		if err := result.Check(false); err != nil {
-			t.Fatalf("%v; the first error: %s", err, result.FirstError)
-		}
-	}
+	return benchtest.StartLoad(t.Context(), t, options)
 }
 
 // countLeaders formats the number of serving leaders of each machine.

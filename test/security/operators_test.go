@@ -16,6 +16,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/bench/benchtest"
 	"github.com/bellhaven-pay/leasekv/internal/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
@@ -81,26 +82,14 @@ func TestRotationFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
 	ctx := testcluster.NewContext(t)
-	var loads []*bench.Load
-	results := make(chan error)
+	var finishFunctions []func()
 	for index, driver := range []bench.Driver{bench.DriverLoop, bench.DriverClient} {
 		options := bench.NewDefaultOptions()
-		options.Addresses, options.Driver, options.KeyPrefix, options.Seed, options.ThreadCount = c.GetAddresses(), driver, "load"+strconv.Itoa(index)+":", 1, 1
-		options.KeyCount, options.ReadRate, options.WriteRate, options.WarmUp, options.Duration = 500, 2000, 200, 0, 0
+		options.Addresses, options.Driver, options.KeyPrefix = c.GetAddresses(), driver, "load"+strconv.Itoa(index)+":"
+		options.KeyCount, options.ReadRate, options.WriteRate = 500, 2000, 200
 		// The application receives a new secret only after the nodes have loaded it.
 		options.GetCredentials = credentials.NewFileSource(c.files.GetAuthorityFile(), "writer", c.deploySecret("writer"))
-		load, err := bench.PrepareLoad(ctx, options)
-		require.NoError(t, err)
-		defer load.Close()
-		loads = append(loads, load)
-		go func() {
-			result, err := load.Run(ctx)
-			if err == nil {
-				err = result.Check(false)
-			}
-			results <- err
-		}()
-		load.WaitForStart()
+		finishFunctions = append(finishFunctions, benchtest.StartLoad(ctx, t, options))
 	}
 	node := c.Topology.Nodes[0]
 	before, err := c.Admin.GetSecurityStatus(ctx, node)
@@ -125,9 +114,8 @@ func TestRotationFailsNoRequest(t *testing.T) {
 		return nil
 	})
 	c.openSession(node, "reader").expectReplies("PING", "PONG")
-	for _, load := range loads {
-		load.Stop()
-		require.NoError(t, <-results)
+	for _, finish := range finishFunctions {
+		finish()
 	}
 }
 
