@@ -18,6 +18,40 @@ With E = 10 s, ten scenarios in sequence need about three minutes. They run on d
 | `wiped-node-votes` | P1, P2 and P7 failed, but P6 passed: the wrongly elected leader could not serve | P6 also counts the elections won |
 | `lease-from-ack` | P3 and P4 failed, but P2 passed: all writers were still waiting at the old leader | A probe debits at each new leader |
 
+## The other commands, and "never executed"
+
+The first version sent only `DEBIT`, `GET` and `SET ... EX`, and resent every write. It could not see a refused write
+that executes, because the resend hides it, and the cluster client of go-redis resends by itself.
+
+A sequence has one client, three keys and one attempt for each command, so a sequential model suffices. An uncertain
+write makes the state a set. Continuing after one was rejected: it may commit at any later time, and a later write can
+overwrite the trace of a refused one. A sequence therefore ends there, and is read back after the load and from the
+restored backup. The model was written from docs/commands.md, and agreed with the product on its first run.
+
+Each change below was built with `go build -overlay` and audited on 4 shards with the fast profile.
+
+| Change to the product | Scenario | Violated |
+|---|---|---|
+| A decline is not remembered | `cut-leader` | P1 (at the read-back), 2 times |
+| A repeated ID with another amount returns the first reply | `cut-leader` | Commands, 6 |
+| `IFEQ` only tests for existence | `cut-leader` | Commands, 2; P1, 1 |
+| `MSET` sometimes stops after 9 keys | `cut-leader` | Atomicity, 229 |
+| A write that times out in the log gets `MOVED` instead of `UNCERTAIN` | All | Refused writes, 5 |
+| Log time runs 5% fast | All | Expiry, 69 of 94 keys |
+| A new leader continues the old leader's `SCAN` cursor | `cut-leader` | `SCAN`, 139 |
+| `FCALL` needs only the role `read-only` | All | Access, 1; P1, 2; P2, 7 |
+| `recover` selects the oldest log | `recover` | P1, P2, P7, refused writes, expiry, `SCAN` |
+| `read_mode = "quorum"` uses the lease | `skew-clocks` | P2, P3, P4, thousands each |
+
+Two first attempts passed. With only `cut-leader`, the fast log time went unnoticed, probably because nearly every TTL spans a
+failover, in which log time stops. And the quorum mode is tested in two places, so removing one changed nothing.
+
+## Separate machines
+
+The audit cannot know how a site cuts links or power, so it injects nothing there. P1, P2 and P7 need no knowledge of
+the faults. P3 to P6 need their periods, which the injector appends to a file with the clock of the audit's host. No
+clock of a server is involved, so unlike the intervals of `leasekv chaos`, this checks P3 across hosts.
+
 ## Review of fault tests that had been changed
 
 | Change | Finding | Now |

@@ -93,7 +93,7 @@ func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, reque
 			return nil
 		}
 		if time.Now().After(deadline) || !sleepFor(ctx, retryInterval) {
-			return fmt.Errorf("%v has no final reply: %w", requests[0], lastErr)
+			return fmt.Errorf("%.100v has no final reply: %w", fmt.Sprint(requests[0]), lastErr)
 		}
 	}
 }

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -189,7 +193,7 @@ func (a *audit) writeBatch(ctx context.Context, record *shardRecord, random *ran
 		if i == len(debits) && reply.Val() == "OK" {
 			record.receipts = append(record.receipts, receipt{period, receiptKey})
 		} else if version, err := parseDebit(reply); err != nil {
-			a.report.addViolation(promiseDurability, "at %v: unexpected reply %v", period.end, reply)
+			a.report.addViolation(promiseDurability, "at %v: unexpected reply %.200v", period.end, reply)
 		} else if i < len(accounts) {
 			debits[i].span, debits[i].version = period, version
 			record.debits = append(record.debits, debits[i])
@@ -199,4 +203,11 @@ func (a *audit) writeBatch(ctx context.Context, record *shardRecord, random *ran
 	})
 }
 
-func getReceiptValue(key string) string { return "\x00\r\n\xff" + key }
+// getReceiptValue derives a binary value from key. Each further factor of 3 in its size is half as frequent,
+// so that a few values span many log blocks, messages and snapshot chunks: 1 in 2,048 has about 700 KB.
+func getReceiptValue(key string) string {
+	const maxSizeExponent = 11
+	size := 4 * int(math.Pow(3, float64(min(bits.TrailingZeros32(crc32.ChecksumIEEE([]byte(key))), maxSizeExponent))))
+	pattern := "\x00\r\n\xff" + key
+	return strings.Repeat(pattern, 1+size/len(pattern))
+}

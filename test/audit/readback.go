@@ -64,7 +64,7 @@ func (a *audit) readReceipts(ctx context.Context, client redis.Cmdable, record *
 			}
 			isExpected := isPresent && r.start < period.end || isAbsent && r.end > period.start
 			if !isExpected {
-				a.report.addViolation(p, "written during %v, state of %v: unexpected %q", r.span, period, reply)
+				a.report.addViolation(p, "written during %v, state of %v: unexpected %.200q", r.span, period, reply)
 			}
 		})
 		if err != nil {
