@@ -11,6 +11,8 @@ import (
 const (
 	// maxRetainedBufferSize bounds the buffers that are kept between batches.
 	maxRetainedBufferSize = 2 << 20
+	// batchSizeWeightDivisor gives the weight of the newest batch in averageBatchSize.
+	batchSizeWeightDivisor = 8
 	// reportedCause applies when a Write, not this package, sets IsRecovering.
 	reportedCause = "the node holds less than it acknowledged to its leader"
 )
@@ -160,13 +162,14 @@ func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 	size := int64(len(w.blocks))
 	w.offset += size
 	w.nextBatch++
+	w.averageBatchSize += (size - w.averageBatchSize) / batchSizeWeightDivisor
 	w.state, w.lastIndex = synced.state, synced.lastIndex
 	if synced.recoveryCause != w.store.GetRecoveryCause() {
 		w.store.setRecoveryCause(synced.recoveryCause)
 	}
 	if synced.adopted.position.Index > w.snapshot.Index {
 		w.snapshot = synced.adopted.position
-		w.store.logSize.Store(0)
+		w.previousLogSize = w.store.logSize.Swap(0)
 		w.store.snapshotSize.Store(synced.adopted.size)
 		w.removeFiles(w.store.snapshots.dropFilesBefore(w.snapshot.Index))
 	}

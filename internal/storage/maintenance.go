@@ -1,11 +1,17 @@
 package storage
 
 import (
+	"math/bits"
 	"slices"
 )
 
-// maxSpareCount bounds the obsolete segments that are kept for recycling.
-const maxSpareCount = 32
+const (
+	// maxSpareCount bounds the obsolete segments that are kept for recycling.
+	maxSpareCount = 32
+	// A segment holds this fraction of the stored data, or this many average batches if that is more.
+	segmentSizeDivisor = 8
+	minBatchCount      = 32
+)
 
 // maintenance is the state of the log's background work, which runs one job at a time: it unlists
 // obsolete segments, and keeps one blank segment prepared after the active one.
@@ -13,9 +19,13 @@ type maintenance struct {
 	isJobRunning bool
 	// obsoleteCount is the number of leading segments that hold nothing beyond the snapshot.
 	obsoleteCount int
-	// spareNames are unlisted full-size segments, oldest first.
-	spareNames   []string
+	// spares are unlisted segments, oldest first.
+	spares       []segmentRecord
 	nextSequence uint64
+	// averageBatchSize is a moving average of the disk bytes of a batch.
+	averageBatchSize int64
+	// previousLogSize is the disk bytes of log between the last two snapshots.
+	previousLogSize int64
 	// unfinished is the segment being prepared, of which filledSize bytes are written. A running
 	// job owns its fields.
 	unfinished *segment
@@ -87,36 +97,56 @@ func (w *logWriter) unlistObsoleteSegments() {
 			recordProgress(m)
 		})
 	}, func() {
-		var surplusNames []string
 		for _, obsolete := range w.segments[:count] {
-			if obsolete.size == w.store.options.SegmentSize && len(w.spareNames) < maxSpareCount {
-				w.spareNames = append(w.spareNames, obsolete.getName())
-			} else {
-				surplusNames = append(surplusNames, obsolete.getName())
-			}
+			w.spares = append(w.spares, obsolete.segmentRecord)
 		}
 		w.segments = slices.Delete(w.segments, 0, count)
 		w.activeIndex -= count
 		w.obsoleteCount -= count
-		w.removeFiles(surplusNames)
+		w.removeSurplusSpares()
 	})
+}
+
+// computeSegmentSize returns the size for the next segment, normally a power of two. Load
+// verifies the blank part of up to two segments, so they are small in relation to the data. Each
+// costs four syncs, so they are large in relation to a batch (journal/slow-load-after-full-restart.md).
+func (w *logWriter) computeSegmentSize() int64 {
+	dataSize := max(w.store.GetSnapshotSize(), w.store.GetLogSize(), w.previousLogSize)
+	size := max(dataSize/segmentSizeDivisor, minBatchCount*w.averageBatchSize, 2*initialSegmentSize)
+	return min(1<<(bits.Len64(uint64(size))-1), 2*w.getActive().size, w.store.options.SegmentSize)
+}
+
+// removeSurplusSpares keeps the spares that have the current segment size, or up to twice that.
+func (w *logWriter) removeSurplusSpares() {
+	size, kept := w.computeSegmentSize(), w.spares[:0]
+	var surplusNames []string
+	for _, spare := range w.spares {
+		if size <= spare.size && spare.size <= min(2*size, w.store.options.SegmentSize) && len(kept) < maxSpareCount {
+			kept = append(kept, spare)
+		} else {
+			surplusNames = append(surplusNames, spare.getName())
+		}
+	}
+	w.spares = kept
+	w.removeFiles(surplusNames)
 }
 
 // prepareSegment takes the next step toward a blank segment. It recycles a spare if there is one.
 // Otherwise it fills a new file with zeros in step with the use of the active segment, and finishes
 // at two thirds of it: nodes under equal load would otherwise saturate a shared disk all at once.
 func (w *logWriter) prepareSegment() {
-	active := w.getActive()
-	size := min(2*active.size, w.store.options.SegmentSize)
+	active, size := w.getActive(), w.computeSegmentSize()
 	targetSize := int64(1.5 * float64(w.offset) / float64(active.size) * float64(size))
+	requiredSize := size / 2
 	if w.pending.isWaiting {
-		size = max(size, firstBatchOffset+getFramedSize(len(w.payload)))
+		requiredSize = max(requiredSize, firstBatchOffset+getFramedSize(len(w.payload)))
+		size = max(size, requiredSize)
 		targetSize = size
 	}
 	switch {
-	case w.unfinished == nil && len(w.spareNames) > 0 && size <= w.store.options.SegmentSize:
-		spareName := w.spareNames[0]
-		w.spareNames = w.spareNames[1:]
+	case w.unfinished == nil && len(w.spares) > 0 && w.spares[0].size >= requiredSize:
+		spareName := w.spares[0].getName()
+		w.spares = w.spares[1:]
 		next := w.beginSegment()
 		w.listSegment(func() (err error) {
 			if err := w.store.directory.Rename(spareName, next.getName()); err != nil {

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// DefaultSegmentSize lasts about 25 s at 80 single-block batches a second.
+	// DefaultSegmentSize is the size of the segments of a large or quickly growing log.
 	DefaultSegmentSize = 8 << 20
-	// initialSegmentSize keeps a new node cheap. Each later segment doubles, up to SegmentSize.
+	// initialSegmentSize keeps a new node cheap. computeSegmentSize gives the later sizes.
 	initialSegmentSize = 256 << 10
 	// firstBatchOffset follows the header block.
 	firstBatchOffset = vfs.BlockSize

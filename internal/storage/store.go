@@ -89,7 +89,7 @@ type Options struct {
 	ForceRecovery bool
 	// Random is the source of directory and segment IDs. nil selects crypto/rand.
 	Random io.Reader
-	// SegmentSize is the size of a full-grown log segment: a multiple of vfs.BlockSize, at least
+	// SegmentSize is the size up to which log segments grow: a multiple of vfs.BlockSize, at least
 	// two blocks. 0 selects DefaultSegmentSize.
 	SegmentSize int64
 	// Logger may be nil.
