@@ -46,7 +46,7 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
 	r.state.Close()
 	r.state, r.isLoaded = state, true
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
-	r.snapshots.completeAdoption(contents.Snapshot.Index, r.random)
+	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)
 	if r.options.OnApply != nil {
 		for i := range contents.Commit - contents.Snapshot.Index {
 			r.options.OnApply(&contents.Entries[i])

@@ -29,7 +29,7 @@ var (
 
 // Defaults of the tuning fields of Options.
 const (
-	defaultSnapshotLogSize   = 32 << 20
+	defaultSnapshotLogSize   = 2 << 20
 	defaultRetainedLogSize   = 2 << 20
 	defaultSnapshotChunkSize = 256 << 10
 	defaultMaxBatchInterval  = 16 * time.Millisecond
@@ -67,7 +67,8 @@ type Options struct {
 
 	// The fields of this group have defaults.
 	//
-	// SnapshotLogSize is the least size of the stored log at which a snapshot is taken.
+	// SnapshotLogSize is the least size of the stored log at which a snapshot is taken, before the
+	// random factor of isSnapshotDue.
 	SnapshotLogSize int64
 	// RetainedLogSize is the size of the applied entries kept in memory for followers.
 	RetainedLogSize   int
@@ -252,7 +253,7 @@ func (r *Replica) completeWrite(err error) {
 	r.core.CompleteWrite()
 	r.updateAverage(&r.writes.syncLatency, r.options.Clock.Now().Raw.Sub(r.writes.syncStart))
 	if r.write.Snapshot != nil {
-		r.snapshots.completeAdoption(r.write.Snapshot.Index, r.random)
+		r.snapshots.completeAdoption(r.write.Snapshot.Index, r.now, r.random)
 	}
 	r.write = raft.Write{}
 	r.notifySyncWaiters()

@@ -2,10 +2,19 @@ package replica
 
 import (
 	"math/rand/v2"
+	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/storage"
+)
+
+const (
+	// A snapshot has fixed costs, so within minSnapshotInterval of the previous one the least log
+	// size is frequentSnapshotFactor times Options.SnapshotLogSize.
+	minSnapshotInterval    = time.Second
+	frequentSnapshotFactor = 16
 )
 
 // snapshotter takes this node's own snapshots.
@@ -15,6 +24,7 @@ type snapshotter struct {
 	adoptedIndex, newestIndex raft.Index
 	// thresholdFactor is drawn for each snapshot, so that nodes take theirs at different times.
 	thresholdFactor float64
+	adoptionTime    clock.Instant
 	// isRequested is true if a follower or a backup needs a newer snapshot than the adopted one.
 	isRequested bool
 	current     *snapshotTask
@@ -56,8 +66,8 @@ func (f *snapshotFile) abort() {
 	}
 }
 
-func (s *snapshotter) completeAdoption(index raft.Index, random *rand.Rand) {
-	s.adoptedIndex, s.newestIndex = index, max(s.newestIndex, index)
+func (s *snapshotter) completeAdoption(index raft.Index, now clock.Instant, random *rand.Rand) {
+	s.adoptedIndex, s.newestIndex, s.adoptionTime = index, max(s.newestIndex, index), now
 	s.thresholdFactor, s.isRequested = 1+random.Float64()/2, false
 }
 
@@ -68,7 +78,11 @@ func (r *Replica) isSnapshotDue() bool {
 	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex || r.receiver.current != nil {
 		return false
 	}
-	threshold := float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * state.thresholdFactor
+	minLogSize := r.options.SnapshotLogSize
+	if r.now.Sub(state.adoptionTime) < minSnapshotInterval {
+		minLogSize *= frequentSnapshotFactor
+	}
+	threshold := float64(max(minLogSize, store.GetSnapshotSize())) * state.thresholdFactor
 	return state.isRequested || float64(store.GetLogSize()) >= threshold
 }
 
