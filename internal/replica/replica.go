@@ -278,11 +278,12 @@ func (r *Replica) advanceBackground() clock.Instant {
 	if r.now < r.stepTime {
 		return min(deadline, r.stepTime)
 	}
-	if hasSnapshotStep, hasMaintenance := r.advanceSnapshot(), r.state.Maintain(); hasSnapshotStep || hasMaintenance {
+	snapshotTime := r.advanceSnapshot()
+	if r.state.Maintain() || snapshotTime <= r.now {
 		r.stepTime = r.now.Add(backgroundStepInterval)
 		return min(deadline, r.stepTime)
 	}
-	return deadline
+	return min(deadline, snapshotTime)
 }
 
 func (r *Replica) reportEvent(event raft.Event) {

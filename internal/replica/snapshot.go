@@ -15,6 +15,12 @@ const (
 	// size is frequentSnapshotFactor times Options.SnapshotLogSize.
 	minSnapshotInterval    = time.Second
 	frequentSnapshotFactor = 16
+
+	// A snapshot that nothing waits for writes snapshotPaceFactor bytes for each byte of log, and
+	// minSnapshotRate bytes a second besides. So it takes a bounded share of a disk that many nodes
+	// use, and the log grows by a bounded fraction meanwhile (journal/snapshot-pacing.md).
+	snapshotPaceFactor = 4
+	minSnapshotRate    = 256 << 10
 )
 
 // snapshotter takes this node's own snapshots.
@@ -38,6 +44,12 @@ type snapshotTask struct {
 	file     snapshotFile
 	// onDurable runs once the file is complete.
 	onDurable func()
+
+	// isPaced is false if something waits for the snapshot. The pace counts from startTime and
+	// startLogSize.
+	isPaced                   bool
+	startTime                 clock.Instant
+	startLogSize, writtenSize int64
 }
 
 // snapshotFile writes a snapshot chunk by chunk. Its methods block.
@@ -88,13 +100,25 @@ func (r *Replica) isSnapshotDue() bool {
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
 func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
-	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), onDurable: onDurable}
+	task := &snapshotTask{
+		metadata: metadata, source: r.state.BeginSnapshot(), onDurable: onDurable,
+		startTime: r.now, startLogSize: r.options.Store.GetLogSize(),
+	}
 	task.cleanUp = task.file.abort
 	r.snapshots.current = task
 }
 
-// advanceSnapshot encodes the next few records, and reports whether it could encode more at once.
-func (r *Replica) advanceSnapshot() (hasMore bool) {
+// getChunkTime returns when task may begin its next chunk if the log does not grow until then.
+func (r *Replica) getChunkTime(task *snapshotTask) clock.Instant {
+	excessSize := task.writtenSize - snapshotPaceFactor*(r.options.Store.GetLogSize()-task.startLogSize)
+	if !task.isPaced || r.snapshots.isRequested || excessSize <= 0 {
+		return beginning
+	}
+	return task.startTime.Add(time.Duration(excessSize) * (time.Second / minSnapshotRate))
+}
+
+// advanceSnapshot encodes the next few records, and returns when it can encode more.
+func (r *Replica) advanceSnapshot() clock.Instant {
 	state := &r.snapshots
 	if state.current == nil && r.isSnapshotDue() {
 		metadata := r.core.DescribeApplied()
@@ -102,25 +126,30 @@ func (r *Replica) advanceSnapshot() (hasMore bool) {
 			state.newestIndex = metadata.Index
 			r.core.AdoptSnapshot(metadata)
 		})
+		state.current.isPaced = true
 	}
 	task := state.current
 	if task == nil || task.isBusy {
-		return false
+		return clock.Never
+	}
+	if chunkTime := r.getChunkTime(task); r.now < chunkTime {
+		return chunkTime
 	}
 	var isLast bool
 	if task.chunk, isLast = task.source.AppendChunk(task.chunk); !isLast && len(task.chunk) < r.options.SnapshotChunkSize {
-		return true
+		return r.now
 	}
 	r.runStep(&task.job, func() error {
 		return task.file.writeChunk(r.options.Store, task.metadata, task.chunk, isLast)
 	}, func(err error) {
+		task.writtenSize += int64(len(task.chunk))
 		task.chunk = task.chunk[:0]
 		if !r.checkFailure(err) && isLast {
 			r.endSnapshot()
 			task.onDurable()
 		}
 	})
-	return false
+	return clock.Never
 }
 
 // endSnapshot ends the snapshot in progress, complete or not.
