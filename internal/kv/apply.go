@@ -86,6 +86,9 @@ func (s *State) executeSet(command *Command) Result {
 
 func (s *State) executeMSet(command *Command) Result {
 	for i, key := range command.Keys {
+		if i%prefetchBatchSize == 0 {
+			s.keys.prefetchKeys(command.Keys[i:min(i+prefetchBatchSize, len(command.Keys))])
+		}
 		lookup := s.keys.findKey(key)
 		s.keys.putRecord(&lookup, key, command.Values[i], noExpiry)
 	}
