@@ -38,7 +38,7 @@ func FuzzRestoreChunk(f *testing.F) {
 	applyCommand(f, source, newDebit("a", 1, "id"))
 	f.Add(slices.Concat(takeSnapshot(source)...))
 	f.Fuzz(func(t *testing.T, chunk []byte) {
-		if state := newTestState(t, 1); state.RestoreChunk(chunk) == nil {
+		if state := newTestState(t, 1); state.RestoreChunk(chunk) == nil && state.CheckRestored() == nil {
 			checkSnapshotRoundTrip(t, state)
 		}
 	})

@@ -3,7 +3,6 @@ package kv
 import (
 	"fmt"
 	"iter"
-	"unsafe"
 
 	"github.com/dchest/siphash"
 )
@@ -58,6 +57,11 @@ type hashIndex struct {
 	segmentSize int
 	// entryCounts holds the number of entries in each segment.
 	entryCounts []uint16
+
+	// While isDeferring, inserted entries are only appended to deferred (index_build.go).
+	isDeferring   bool
+	deferred      region
+	deferredCount int
 }
 
 // locateHash returns the segment of hash and the home position of hash in it.
@@ -104,6 +108,10 @@ func (x *hashIndex) findReferences(hash keyHash) iter.Seq[reference] {
 }
 
 func (x *hashIndex) insertEntry(entry indexEntry) {
+	if x.isDeferring {
+		x.appendDeferredEntry(entry)
+		return
+	}
 	if x.directory == nil {
 		x.directory, x.entryCounts, x.segmentSize = []segmentPointer{{}}, []uint16{0}, minSegmentSize
 		x.growMemory()
@@ -113,6 +121,9 @@ func (x *hashIndex) insertEntry(entry indexEntry) {
 	}
 }
 
+// computeEntryLimit returns a load that keeps runs short, and an entry below 20 bytes just after a split.
+func computeEntryLimit(segmentSize int) int { return segmentSize * 27 / 32 }
+
 // tryInsert returns false if the segment of entry is full.
 func (x *hashIndex) tryInsert(entry indexEntry) bool {
 	pointer, segment, home := x.locateHash(entry.getHash())
@@ -121,8 +132,7 @@ func (x *hashIndex) tryInsert(entry indexEntry) bool {
 	for segment[end] != 0 {
 		end++
 	}
-	// A load of at most 27/32 keeps runs short, and an entry below 20 bytes just after a split.
-	if end == len(segment)-1 || int(x.entryCounts[pointer.number]) >= len(segment)*27/32 {
+	if end == len(segment)-1 || int(x.entryCounts[pointer.number]) >= computeEntryLimit(len(segment)) {
 		return false
 	}
 	copy(segment[position+1:end+1], segment[position:end])
@@ -175,7 +185,7 @@ func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
 
 func (x *hashIndex) growMemory() {
 	x.memory.growMemory(int(x.getMemoryUsage()))
-	x.entries = unsafe.Slice((*indexEntry)(unsafe.Pointer(&x.memory.data[0])), len(x.memory.data)/entrySize)
+	x.entries = viewEntries(&x.memory)
 }
 
 // findEntry returns the position of entry, which must exist.
@@ -240,5 +250,6 @@ func (x *hashIndex) getMemoryUsage() int64 {
 
 func (x *hashIndex) freeMemory() {
 	x.memory.freeMemory()
+	x.deferred.freeMemory()
 	*x = hashIndex{}
 }

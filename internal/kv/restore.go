@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -104,39 +105,10 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 	return 1
 }
 
-// RestoreChunk adds the next chunk of a snapshot to a new State. With the last chunk it verifies
-// the state hash. After an error, s must be closed.
+// RestoreChunk adds the next chunk of a snapshot to a new State. With the last chunk it builds the
+// indexes and verifies the state hash. Until then, and after an error, s answers no lookup.
 func (s *State) RestoreChunk(chunk []byte) error {
-	batch := make([]Record, 0, prefetchBatchSize)
-	err := DecodeSnapshotChunk(chunk, func(record Record) error {
-		if batch = append(batch, record); len(batch) < prefetchBatchSize {
-			return nil
-		}
-		batch = batch[:0]
-		return s.restoreBatch(batch[:prefetchBatchSize])
-	})
-	if err != nil {
-		return err
-	}
-	return s.restoreBatch(batch)
-}
-
-func (s *State) restoreBatch(records []Record) error {
-	var addresses prefetchList
-	for i := range records {
-		if record := &records[i]; record.Kind == RecordRequest {
-			addresses.addHome(&s.requests.index, s.requests.seed.computeHash(record.request.digest[:]))
-		} else {
-			addresses.addHome(&s.keys.index, s.keys.seed.computeHash(record.Key))
-		}
-	}
-	addresses.loadAll()
-	for i := range records {
-		if err := s.restoreRecord(&records[i]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return DecodeSnapshotChunk(chunk, func(record Record) error { return s.restoreRecord(&record) })
 }
 
 func (s *State) restoreRecord(record *Record) error {
@@ -145,13 +117,44 @@ func (s *State) restoreRecord(record *Record) error {
 		return fmt.Errorf("%w: snapshot record of kind %d follows kind %d", wire.ErrMalformed, record.Kind, previous)
 	}
 	s.lastRestored = record.Kind
-	if record.Kind == RecordHeader {
+	switch record.Kind {
+	case RecordHeader:
 		s.AdvanceTime(record.Time)
-	}
-	if record.Kind == RecordTrailer && record.hash != s.GetHash() {
-		return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
+		s.keys.index.deferEntries()
+		s.requests.index.deferEntries()
+	case RecordTrailer:
+		if record.hash != s.GetHash() {
+			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
+		}
+		return s.buildIndexes()
 	}
 	return s.AddRecord(record)
+}
+
+func (s *State) buildIndexes() error {
+	var first, second keyRecord
+	found := s.keys.index.buildSegments(func(firstCell, secondCell reference) bool {
+		s.keys.readRecord(firstCell, &first)
+		s.keys.readRecord(secondCell, &second)
+		return bytes.Equal(first.key, second.key)
+	})
+	if found {
+		return describeDuplicate("key", slot.ComputeSlot(first.key))
+	}
+	var stored request
+	found = s.requests.index.buildSegments(func(firstOffset, secondOffset reference) bool {
+		stored, _ = s.requests.readAt(queueOffset(firstOffset))
+		other, _ := s.requests.readAt(queueOffset(secondOffset))
+		return stored.digest == other.digest && !defect.NoDeduplication
+	})
+	if found {
+		return describeDuplicate("request ID", int(stored.slot))
+	}
+	return nil
+}
+
+func describeDuplicate(itemName string, hashSlot int) error {
+	return fmt.Errorf("%w: a %s of slot %d occurs twice", wire.ErrMalformed, itemName, hashSlot)
 }
 
 // AddRecord adds a decoded key or request, which may come from the snapshot of another shard,
@@ -162,12 +165,12 @@ func (s *State) AddRecord(record *Record) error {
 	case RecordKey:
 		lookup := s.keys.findKey(record.Key)
 		if lookup.isStored {
-			return fmt.Errorf("%w: a key of slot %d occurs twice", wire.ErrMalformed, record.GetSlot())
+			return describeDuplicate("key", record.GetSlot())
 		}
 		s.keys.putRecord(&lookup, record.Key, record.Value, record.Time)
 	case RecordRequest:
 		if _, found := s.requests.findRequest(record.request.digest); found && !defect.NoDeduplication {
-			return fmt.Errorf("%w: a request ID of slot %d occurs twice", wire.ErrMalformed, record.GetSlot())
+			return describeDuplicate("request ID", record.GetSlot())
 		}
 		if record.Time > s.keys.now {
 			s.requests.addRequest(&record.request, record.Time)
@@ -176,5 +179,10 @@ func (s *State) AddRecord(record *Record) error {
 	return nil
 }
 
-// IsRestored reports whether RestoreChunk has reached the trailer of a snapshot.
-func (s *State) IsRestored() bool { return s.lastRestored == RecordTrailer }
+// CheckRestored returns an error unless RestoreChunk has reached the trailer of a snapshot.
+func (s *State) CheckRestored() error {
+	if s.lastRestored != RecordTrailer {
+		return fmt.Errorf("%w: the snapshot ends before its trailer", wire.ErrMalformed)
+	}
+	return nil
+}

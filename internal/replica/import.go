@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
@@ -46,8 +45,8 @@ func (i *Import) AddChunk(chunk []byte) error {
 
 // Commit makes the snapshot durable. It fails unless all chunks were added.
 func (i *Import) Commit() error {
-	if !i.state.IsRestored() {
-		return errors.New("the snapshot ends before its trailer")
+	if err := i.state.CheckRestored(); err != nil {
+		return err
 	}
 	err := i.file.writeChunk(i.store, i.metadata, nil, true)
 	i.isComplete = err == nil

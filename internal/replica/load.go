@@ -21,6 +21,8 @@ func (r *Replica) load() {
 		if contents.Snapshot.Index == 0 {
 			// Close drops the chunks of a snapshot that proved to be damaged.
 			state.Close()
+		} else if err := state.CheckRestored(); err != nil {
+			return err
 		}
 		var result kv.Result
 		for i := range contents.Commit - contents.Snapshot.Index {

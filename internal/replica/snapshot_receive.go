@@ -63,10 +63,11 @@ func (r *Replica) storeChunk(task *receiveTask, message *raft.Message, response 
 	metadata, chunk, isLast := message.Snapshot, message.Chunk, message.IsLast
 	var restoreErr error
 	r.runStep(&task.job, func() error {
-		if len(chunk) > 0 {
-			if restoreErr = task.state.RestoreChunk(chunk); restoreErr != nil {
-				return nil //nolint:nilerr // An invalid chunk ends the transfer, not the node.
-			}
+		if restoreErr = task.state.RestoreChunk(chunk); restoreErr == nil && isLast {
+			restoreErr = task.state.CheckRestored()
+		}
+		if restoreErr != nil {
+			return nil //nolint:nilerr // An invalid chunk ends the transfer, not the node.
 		}
 		return task.file.writeChunk(r.options.Store, metadata, chunk, isLast)
 	}, func(err error) {
