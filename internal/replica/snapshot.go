@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// maxThresholdFactor bounds snapshotter.thresholdFactor, which is at least 1.
+	maxThresholdFactor = 1.5
 	// A snapshot has fixed costs, so within minSnapshotInterval of the previous one the least log
 	// size is frequentSnapshotFactor times Options.SnapshotLogSize.
 	minSnapshotInterval    = time.Second
@@ -80,7 +82,7 @@ func (f *snapshotFile) abort() {
 
 func (s *snapshotter) completeAdoption(index raft.Index, now clock.Instant, random *rand.Rand) {
 	s.adoptedIndex, s.newestIndex, s.adoptionTime = index, max(s.newestIndex, index), now
-	s.thresholdFactor, s.isRequested = 1+random.Float64()/2, false
+	s.thresholdFactor, s.isRequested = 1+random.Float64()*(maxThresholdFactor-1), false
 }
 
 // isSnapshotDue waits until the log is as large as the last snapshot, so that snapshots at most
@@ -100,12 +102,17 @@ func (r *Replica) isSnapshotDue() bool {
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
 func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
-	task := &snapshotTask{
-		metadata: metadata, source: r.state.BeginSnapshot(), onDurable: onDurable,
-		startTime: r.now, startLogSize: r.options.Store.GetLogSize(),
-	}
+	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), onDurable: onDurable}
 	task.cleanUp = task.file.abort
 	r.snapshots.current = task
+}
+
+// startPacing counts a log beyond the highest threshold as growth, so that restarts, each of which
+// abandons a snapshot, cannot postpone compaction without limit.
+func (r *Replica) startPacing(task *snapshotTask) {
+	store := r.options.Store
+	maxThreshold := int64(float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * maxThresholdFactor)
+	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(store.GetLogSize(), maxThreshold)
 }
 
 // getChunkTime returns when task may begin its next chunk if the log does not grow until then.
@@ -126,7 +133,7 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 			state.newestIndex = metadata.Index
 			r.core.AdoptSnapshot(metadata)
 		})
-		state.current.isPaced = true
+		r.startPacing(state.current)
 	}
 	task := state.current
 	if task == nil || task.isBusy {

@@ -254,3 +254,16 @@ func TestFailedSnapshotLeavesNoFile(t *testing.T) {
 		t.Errorf("expected no snapshot file, actual %v", actual)
 	}
 }
+
+// TestBlankLogSpaceIsSmall bounds the bytes that Load reads beyond the batches.
+func TestBlankLogSpaceIsSmall(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	node.options.SegmentSize = 0
+	require.NoError(t, node.restartIntact())
+	for range 4096 {
+		require.NoError(t, node.appendEntries())
+		node.executor.runUntilIdle()
+		logSize := node.store.GetLogSize()
+		require.LessOrEqual(t, node.memory.GetUsedSize()-logSize, max(logSize/3, 5*initialSegmentSize))
+	}
+}
