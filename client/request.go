@@ -70,11 +70,11 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 	}
 	*r = request{data: r.data[:0]}
 	switch string(arguments[0]) {
-	case "GET", "MGET", "EXISTS", "TTL", "PTTL":
+	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL":
 		r.class = classRead
 	case "DEBIT", "CREDIT":
 		r.class, r.requestIDSize = classDeduplicatedWrite, len(arguments[len(arguments)-1])
-	case "SET", "MSET", "DEL", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST":
+	case "SET", "SETNX", "SETEX", "PSETEX", "MSET", "DEL", "UNLINK", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST":
 		r.class = classPlainWrite
 	default:
 		return nil, newArgumentError("%.32q is not the upper-case name of a command with a key", string(arguments[0]))
