@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"iter"
 	"strconv"
 	"time"
 )
@@ -57,40 +56,6 @@ func (c *Client) GetTTL(ctx context.Context, key string) (ttl time.Duration, fou
 		return NoExpiry, true, nil
 	default:
 		return time.Duration(milliseconds) * time.Millisecond, true, nil
-	}
-}
-
-// CountKeys returns the number of keys (DBSIZE). It reads one shard after another.
-func (c *Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
-	for _, shard := range c.layout.Load().shards {
-		count, err := getInteger(readShard(ctx, shard, "DBSIZE"))
-		if err != nil {
-			return 0, err
-		}
-		keyCount += count
-	}
-	return keyCount, nil
-}
-
-// ScanKeys iterates over the keys that match a glob pattern (SCAN), one shard after another.
-// A key may appear more than once. An error ends the iteration.
-func (c *Client) ScanKeys(ctx context.Context, pattern string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		for _, shard := range c.layout.Load().shards {
-			for cursor, isDone := "0", false; !isDone; isDone = cursor == "0" {
-				reply, err := readShard(ctx, shard, "SCAN", cursor, "MATCH", pattern, "COUNT", "256")
-				if err != nil {
-					yield("", err)
-					return
-				}
-				cursor = string(reply.PopElement().Bytes)
-				for keys := reply.PopElement(); keys.Count > 0; {
-					if !yield(string(keys.PopElement().Bytes), nil) {
-						return
-					}
-				}
-			}
-		}
 	}
 }
 

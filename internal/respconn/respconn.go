@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 )
@@ -21,6 +22,10 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return (&net.Dialer{}).DialContext(ctx, "tcp", address)
 }
 
+// largeBufferPool holds *[]byte above maxRetainedBufferSize, so that an idle connection keeps none
+// and a busy one does not grow a new one for each large reply.
+var largeBufferPool sync.Pool
+
 // Reader splits a stream into replies. The zero value is ready for use.
 type Reader struct {
 	buffer   []byte
@@ -32,12 +37,14 @@ type Reader struct {
 // They are valid until the next call. Replies may accompany an error, which ends the stream.
 func (r *Reader) ReadReplies(source io.Reader) ([]resp.Reply, error) {
 	if remainder := r.buffer[r.consumed:]; len(remainder) == 0 && cap(r.buffer) > maxRetainedBufferSize {
+		released := r.buffer[:0]
+		largeBufferPool.Put(&released)
 		r.buffer = nil
 	} else if r.consumed > 0 {
 		r.buffer = append(r.buffer[:0], remainder...)
 	}
 	if len(r.buffer) == cap(r.buffer) {
-		r.buffer = slices.Grow(r.buffer, max(initialBufferSize, len(r.buffer)))
+		r.growBuffer()
 	}
 	size, readErr := source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 	r.buffer, r.consumed, r.replies = r.buffer[:len(r.buffer)+size], 0, r.replies[:0]
@@ -52,6 +59,16 @@ func (r *Reader) ReadReplies(source io.Reader) ([]resp.Reply, error) {
 		r.replies = append(r.replies, reply)
 		r.consumed += consumed
 	}
+}
+
+func (r *Reader) growBuffer() {
+	if 2*len(r.buffer) > maxRetainedBufferSize {
+		if pooled, isFound := largeBufferPool.Get().(*[]byte); isFound && cap(*pooled) > len(r.buffer) {
+			r.buffer = append(*pooled, r.buffer...)
+			return
+		}
+	}
+	r.buffer = slices.Grow(r.buffer, max(initialBufferSize, len(r.buffer)))
 }
 
 // Conn executes one command at a time. It connects on first use and after each error.
