@@ -29,7 +29,6 @@ func watchStatus(ctx context.Context, output io.Writer, client *admin.Client, in
 	}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	client = client.WithKeepAlive()
 	var watcher monitor.Watcher
 	for {
 		overview := watcher.QueryOverview(ctx, client)

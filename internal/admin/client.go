@@ -19,31 +19,29 @@ import (
 // queryTimeout bounds a GET request, so that a paused node delays a status report only briefly.
 const queryTimeout = 2 * time.Second
 
-// Client calls the admin servers of one cluster. It is safe for concurrent use, and holds no
-// connection between calls, unless it comes from WithKeepAlive.
+// Client calls the admin servers of one cluster. It is safe for concurrent use.
 type Client struct {
 	cluster *topology.Cluster
-	http    *http.Client
+	// pooled keeps its connections, because a TLS handshake costs far more than a status
+	// (journal/command-times.md). It is only for idempotent requests, which net/http repeats if a kept
+	// connection turns out to be broken. unpooled opens a connection for each request.
+	pooled, unpooled *http.Client
 	// getCredentials is nil unless the cluster is secured.
 	getCredentials credentials.Source
 }
 
 // NewClient returns a client for cluster. On a secured cluster it acts as the operator: see GetCredentialSource.
 func NewClient(cluster *topology.Cluster) *Client {
-	return &Client{cluster: cluster, getCredentials: GetCredentialSource(cluster), http: &http.Client{
-		Transport:     &http.Transport{DisableKeepAlives: true, DialTLSContext: dialTLS},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Timeout:       writeTimeout,
-	}}
+	return &Client{
+		cluster: cluster, getCredentials: GetCredentialSource(cluster),
+		pooled:   newHTTPClient(&http.Transport{DialTLSContext: dialTLS, MaxIdleConnsPerHost: 1, IdleConnTimeout: idleTimeout - readTimeout}),
+		unpooled: newHTTPClient(&http.Transport{DialTLSContext: dialTLS, DisableKeepAlives: true}),
+	}
 }
 
-// WithKeepAlive returns a client like c for periodic queries. It keeps one connection to each node,
-// because a TLS handshake costs the node far more than a status (journal/monitoring.md).
-func (c *Client) WithKeepAlive() *Client {
-	client, httpClient := *c, *c.http
-	httpClient.Transport = &http.Transport{DialTLSContext: dialTLS, MaxIdleConnsPerHost: 1, IdleConnTimeout: idleTimeout - readTimeout}
-	client.http = &httpClient
-	return &client
+// newHTTPClient sets no timeout: the context of each request has one.
+func newHTTPClient(transport *http.Transport) *http.Client {
+	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // GetCluster returns the cluster that the client calls.
@@ -68,26 +66,32 @@ func (c *Client) SetFaults(ctx context.Context, node topology.Node, settings fau
 	return c.sendCommand(ctx, node, faultsPath, settings)
 }
 
-func (c *Client) sendQuery(ctx context.Context, node topology.Node, path string, response any) error {
+func (c *Client) sendQuery(ctx context.Context, node topology.Node, path string, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	return c.sendRequest(ctx, node, http.MethodGet, path, nil, response)
-}
-
-func (c *Client) sendCommand(ctx context.Context, node topology.Node, path string, request any) error {
-	body, err := json.Marshal(request)
+	request, err := c.newRequest(ctx, node, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
-	return c.sendRequest(ctx, node, http.MethodPost, path, body, &emptyBody{})
+	return fetchResult(c.pooled, node, request, result)
 }
 
-func (c *Client) sendRequest(ctx context.Context, node topology.Node, method, path string, body []byte, result any) error {
-	request, err := c.newRequest(ctx, node, method, path, bytes.NewReader(body))
+func (c *Client) sendCommand(ctx context.Context, node topology.Node, path string, parameters any) error {
+	body, err := json.Marshal(parameters)
 	if err != nil {
 		return err
 	}
-	return executeRequest(c.http, node, request, func(body io.Reader) error { return decodeResponse(node, body, result) })
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	request, err := c.newRequest(ctx, node, http.MethodPost, path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	return fetchResult(c.unpooled, node, request, &emptyBody{})
+}
+
+func fetchResult(client *http.Client, node topology.Node, request *http.Request, result any) error {
+	return executeRequest(client, node, request, func(body io.Reader) error { return decodeResponse(node, body, result) })
 }
 
 func (c *Client) newRequest(ctx context.Context, node topology.Node, method, path string, body io.Reader) (*http.Request, error) {

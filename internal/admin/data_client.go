@@ -28,9 +28,30 @@ func (c *Client) RequestSnapshot(ctx context.Context, node topology.Node, minInd
 }
 
 func (c *Client) fetchIndex(ctx context.Context, node topology.Node, path string, parameters indexBody) (raft.Index, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	request, err := c.newDataRequest(ctx, node, path, parameters, nil)
+	if err != nil {
+		return 0, err
+	}
+	request.Header["Idempotency-Key"] = nil // net/http then regards the POST as idempotent, and sends no such header.
 	var result indexBody
-	err := c.sendStream(ctx, node, path, parameters, nil, queryTimeout, func(body io.Reader) error { return decodeResponse(node, body, &result) })
+	err = fetchResult(c.pooled, node, request, &result)
 	return result.Index, err
+}
+
+func (c *Client) newDataRequest(ctx context.Context, node topology.Node, path string, parameters any, input io.Reader) (*http.Request, error) {
+	encoded, err := json.Marshal(parameters)
+	if err != nil {
+		return nil, err
+	}
+	request, err := c.newRequest(ctx, node, http.MethodPost, path, input)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", dataContentType)
+	request.Header.Set(parametersHeader, string(encoded))
+	return request, nil
 }
 
 // ExportSnapshot passes the stored snapshot of node at index to consume, as a shard file.
@@ -65,10 +86,6 @@ func (c *Client) ImportSnapshot(ctx context.Context, node topology.Node, start E
 func (c *Client) sendStream(ctx context.Context, node topology.Node, path string, parameters any, input io.Reader,
 	idleTimeout time.Duration, consume func(io.Reader) error,
 ) error {
-	encoded, err := json.Marshal(parameters)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no progress on %s for %v", node.GetAdminAddress(), idleTimeout)) })
@@ -77,13 +94,9 @@ func (c *Client) sendStream(ctx context.Context, node topology.Node, path string
 	if input != nil {
 		input = &observedReader{input, resetTimer}
 	}
-	request, err := c.newRequest(ctx, node, http.MethodPost, path, input)
+	request, err := c.newDataRequest(ctx, node, path, parameters, input)
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Content-Type", dataContentType)
-	request.Header.Set(parametersHeader, string(encoded))
-	unlimited := *c.http
-	unlimited.Timeout = 0
-	return executeRequest(&unlimited, node, request, func(body io.Reader) error { return consume(&observedReader{body, resetTimer}) })
+	return executeRequest(c.unpooled, node, request, func(body io.Reader) error { return consume(&observedReader{body, resetTimer}) })
 }

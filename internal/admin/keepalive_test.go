@@ -1,38 +1,66 @@
 package admin
 
 import (
-	"log/slog"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-func TestOnlyKeepAliveClientReusesItsConnection(t *testing.T) {
-	const requestCount = 20
-	var connectionCount atomic.Int32
-	node := topology.Node{ID: 1, Host: "127.0.0.1"}
-	server := httptest.NewUnstartedServer(newHandler(Options{ClusterID: "test", Node: node, Backend: &transferBackend{}, Logger: slog.Default()}))
+// countingServer answers every request with an empty object, or closes its connection once if dropsNext is set.
+type countingServer struct {
+	node                          topology.Node
+	connectionCount, requestCount atomic.Int32
+	dropsNext                     atomic.Bool
+}
+
+func startCountingServer(t *testing.T) *countingServer {
+	s := &countingServer{}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if s.requestCount.Add(1); s.dropsNext.Swap(false) {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = io.WriteString(writer, "{}") // The client reports a failure.
+	}))
 	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		if state == http.StateNew {
-			connectionCount.Add(1)
+			s.connectionCount.Add(1)
 		}
 	}
 	server.Start()
-	defer server.Close()
-	node.AdminPort = server.Listener.Addr().(*net.TCPAddr).Port
-	client := NewClient(&topology.Cluster{ID: "test"})
-	for expected, client := range map[int32]*Client{requestCount: client, 1: client.WithKeepAlive()} {
-		for range requestCount {
-			if _, err := client.GetStatus(t.Context(), node); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if actual := connectionCount.Swap(0); actual != expected {
-			t.Errorf("expected %d connections, actual %d", expected, actual)
-		}
+	t.Cleanup(server.Close)
+	s.node = topology.Node{ID: 1, Host: "127.0.0.1", AdminPort: server.Listener.Addr().(*net.TCPAddr).Port}
+	return s
+}
+
+func TestPollsShareOneConnection(t *testing.T) {
+	server, client := startCountingServer(t), NewClient(&topology.Cluster{ID: "test"})
+	for range 10 {
+		_, err := client.GetStatus(t.Context(), server.node)
+		require.NoError(t, err)
+		_, err = client.RequestSnapshot(t.Context(), server.node, 1)
+		require.NoError(t, err)
 	}
+	require.EqualValues(t, 1, server.connectionCount.Load())
+}
+
+func TestOnlyIdempotentRequestsAreRepeatedAfterABrokenConnection(t *testing.T) {
+	server, client := startCountingServer(t), NewClient(&topology.Cluster{ID: "test"})
+	_, err := client.GetStatus(t.Context(), server.node)
+	require.NoError(t, err)
+
+	server.dropsNext.Store(true)
+	_, err = client.RequestSnapshot(t.Context(), server.node, 1)
+	require.NoError(t, err)
+
+	server.requestCount.Store(0)
+	server.dropsNext.Store(true)
+	require.Error(t, client.StopNode(t.Context(), server.node))
+	require.EqualValues(t, 1, server.requestCount.Load())
 }

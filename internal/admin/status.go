@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
@@ -57,7 +58,10 @@ func (c *Client) GetShardStatus(ctx context.Context, shard int) ShardStatus {
 	return c.queryShard(ctx, shard, func(*NodeStatus) bool { return false })
 }
 
-// queryShard cancels the remaining queries once isSufficient accepts a status.
+// cancellationDelay lets the responsive members answer, because a cancelled query closes its connection.
+const cancellationDelay = 20 * time.Millisecond
+
+// queryShard cancels the remaining queries cancellationDelay after isSufficient has accepted a status.
 func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*NodeStatus) bool) ShardStatus {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -69,7 +73,7 @@ func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*N
 		if status, err := c.GetStatus(ctx, node); err != nil {
 			member.Error = err.Error()
 		} else if member.Status = &status; isSufficient(&status) {
-			cancel()
+			time.AfterFunc(cancellationDelay, cancel)
 		}
 		return nil
 	})
@@ -164,7 +168,7 @@ func (s ShardStatus) DescribeProblems() string {
 	switch {
 	case s.IsServing:
 	case emptyCount == len(s.Members):
-		return "every node is empty: the shard is not initialized, or has lost its data"
+		return "every node is empty: run leasekv init for a new cluster, or leasekv restore if the shard has lost its data"
 	case 2*recoveringCount >= len(s.Members):
 		problems = slices.Insert(problems, 0, "too many nodes are empty or recovering to form a majority: see leasekv recover")
 	case 2*obsoleteCount > len(s.Members):

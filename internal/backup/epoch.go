@@ -98,7 +98,7 @@ func fenceMembers(ctx context.Context, client *admin.Client, members []Member, r
 	return epoch, admin.ForEachNode(listNodes(members), func(node topology.Node) error { return client.FenceEpoch(ctx, node, requests[node.ID]) })
 }
 
-// waitForPollInterval paces a wait of about an election timeout, in which each query opens a connection to every member.
+// waitForPollInterval paces a wait of about an election timeout, in which every member of every shard is queried.
 func waitForPollInterval(ctx context.Context, client *admin.Client) {
 	const pollsPerElectionTimeout = 20
 	clock.SleepUntilDone(ctx, client.GetCluster().Timing.ElectionTimeout/pollsPerElectionTimeout)

@@ -17,6 +17,8 @@ import (
 const (
 	membersFileName    = "members.json"
 	memberPollInterval = 500 * time.Millisecond
+	// pollsPerSelection is the number of polls that go to the same two nodes, and reuse their connections.
+	pollsPerSelection = 10
 	// removalDelay is the time for which a removed node still redirects its clients.
 	removalDelay = 2 * time.Second
 )
@@ -54,13 +56,17 @@ func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
 // nodes and all nodes, so it also works while it has none, or only nodes that are cut off.
 func (s *nodeSet) followMembers(ctx context.Context) {
 	var lastWarningTime time.Time
-	for asksOwnNode := true; ctx.Err() == nil; asksOwnNode = !asksOwnNode {
+	selector := rand.Int()
+	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
 		current := s.cluster.Load()
 		client, nodes := s.client.WithCluster(current), s.selectNodes(current)
-		if !asksOwnNode || len(nodes) == 0 {
+		if pollIndex%2 == 1 || len(nodes) == 0 {
 			nodes = current.Nodes
 		}
-		next, err := client.FetchCluster(ctx, nodes[rand.IntN(len(nodes))])
+		next, err := client.FetchCluster(ctx, nodes[selector%len(nodes)])
+		if err != nil || pollIndex%pollsPerSelection == 0 {
+			selector = rand.Int()
+		}
 		if err != nil && len(s.stopFunctions) == 0 {
 			next, err = client.DiscoverCluster(ctx)
 		} else if err != nil {

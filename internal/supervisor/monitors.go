@@ -28,10 +28,9 @@ func (s *supervisor) startMonitors(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		client := s.client.WithKeepAlive()
 		server, err := admin.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
 			Machine:   topology.Machine{Name: node.Machine, Host: node.Host},
-			GetClient: func() *admin.Client { return client.WithCluster(s.cluster.Load()) },
+			GetClient: func() *admin.Client { return s.client.WithCluster(s.cluster.Load()) },
 			Guard:     guard,
 			Logger:    s.Logger,
 		}), guard, s.Logger)
