@@ -197,14 +197,14 @@ func raiseTerm() faultKind {
 			return err
 		}
 		defer func() { err = errors.Join(err, store.Close()) }()
-		contents, err := store.Load(func([]byte) error { return nil })
+		contents, err := store.LoadContents(func([]byte) error { return nil })
 		if err != nil {
 			return err
 		}
 		state := contents.State
 		state.Term, state.Vote = state.Term+termIncrease, node.ID
 		err = errors.New("the write did not complete")
-		store.Append(&raft.Write{State: state, Commit: contents.Commit}, func(result error) { err = result })
+		store.AppendWrite(&raft.Write{State: state, Commit: contents.Commit}, func(result error) { err = result })
 		executor.runCallbacks()
 		return err
 	}

@@ -119,8 +119,8 @@ func (g *Gossip) findOrAddLink(peer raft.NodeID) *link {
 	return added
 }
 
-// Receive handles a payload from peer. A malformed payload changes nothing.
-func (g *Gossip) Receive(peer raft.NodeID, payload []byte) error {
+// ReceiveMessage handles a payload from peer. A malformed payload changes nothing.
+func (g *Gossip) ReceiveMessage(peer raft.NodeID, payload []byte) error {
 	if err := decodeMessage(payload, g.options.ShardCount, &g.message); err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (n *network) runStep() (isIdle bool) {
 	n.packets = nil
 	for _, delivered := range packets {
 		if receiver := n.nodes[delivered.to]; receiver != nil {
-			require.NoError(n.t, receiver.Receive(delivered.from, delivered.payload))
+			require.NoError(n.t, receiver.ReceiveMessage(delivered.from, delivered.payload))
 		}
 	}
 	isIdle = true
@@ -205,7 +205,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add([]byte{formatVersion + 1, 0, 0})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		gossip := NewGossip(Options{ShardCount: 4, Send: func(raft.NodeID, []byte) {}})
-		if err := gossip.Receive(1, payload); err != nil && gossip.GetTable().GetVersion() != 0 {
+		if err := gossip.ReceiveMessage(1, payload); err != nil && gossip.GetTable().GetVersion() != 0 {
 			t.Fatalf("expected no change after error %v, actual table %v", err, gossip.table.hints)
 		}
 		gossip.Process()

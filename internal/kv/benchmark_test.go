@@ -138,7 +138,7 @@ func BenchmarkMassExpirySteps(b *testing.B) {
 		b.StartTimer()
 		timer.timeStep(func() { state.AdvanceTime(raft.LogTime(time.Hour)) })
 		for hasMore := true; hasMore; {
-			timer.timeStep(func() { hasMore = state.Maintain() })
+			timer.timeStep(func() { hasMore = state.RunMaintenance() })
 		}
 	}
 	timer.reportPercentiles(b)

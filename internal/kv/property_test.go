@@ -166,7 +166,7 @@ func TestStateMatchesModel(t *testing.T) {
 			"applyMany": func(t *rapid.T) { pair.applyCommand(t); pair.applyCommand(t); pair.applyCommand(t) },
 			"advance":   pair.advanceTime,
 			"snapshot":  pair.stepSnapshot,
-			"maintain":  func(*rapid.T) { pair.states[0].Maintain() },
+			"maintain":  func(*rapid.T) { pair.states[0].RunMaintenance() },
 			"read": func(t *rapid.T) {
 				key := keyGenerator.Draw(t, "key")
 				pair.states[0].PrefetchKeys([][]byte{key})

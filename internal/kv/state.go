@@ -132,9 +132,9 @@ func (s *State) GetNextExpiry() (raft.LogTime, bool) {
 // GetHash returns a checksum of the keys, values, request IDs and expiry times, in constant time.
 func (s *State) GetHash() uint64 { return s.keys.live.hash + s.requests.live.hash }
 
-// Maintain frees some expired keys and request IDs, in some tens of microseconds, and reports
+// RunMaintenance frees some expired keys and request IDs, in some tens of microseconds, and reports
 // whether another call would free more.
-func (s *State) Maintain() (hasMore bool) {
+func (s *State) RunMaintenance() (hasMore bool) {
 	const budget = 128
 	s.sweepExpired(budget)
 	return s.keys.needsSweep() || s.requests.needsSweep()

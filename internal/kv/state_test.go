@@ -23,7 +23,7 @@ func newTestState(t testing.TB, seed uint64) *State {
 }
 
 func finishMaintenance(state *State) {
-	for state.Maintain() {
+	for state.RunMaintenance() {
 	}
 }
 

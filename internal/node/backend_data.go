@@ -59,7 +59,7 @@ func (b adminBackend) ImportSnapshot(ctx context.Context, start admin.EpochStart
 	if err := reader.VisitChunks(source.AddChunk); err != nil {
 		return err
 	}
-	if err := source.Commit(); err != nil {
+	if err := source.CommitSnapshot(); err != nil {
 		return err
 	}
 	// The loop must have finished with source before it is closed.

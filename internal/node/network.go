@@ -110,9 +110,9 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 	case transport.ChannelRaft:
 		err = n.receiveMessage(peer, payload)
 	case transport.ChannelLayouts:
-		err = n.node.members.gossip.Receive(peer, payload)
+		err = n.node.members.gossip.ReceiveMessage(peer, payload)
 	default:
-		err = n.gossip.Receive(peer, payload)
+		err = n.gossip.ReceiveMessage(peer, payload)
 	}
 	if err == nil {
 		return
@@ -130,7 +130,7 @@ func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
 	}
 	n.hasHeardLeader = n.hasHeardLeader || n.message.Type == raft.MessageAppend
 	if !n.node.members.isRemoved {
-		n.node.replica.Receive(&n.message)
+		n.node.replica.ReceiveMessage(&n.message)
 	}
 	return nil
 }

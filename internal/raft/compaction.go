@@ -4,9 +4,9 @@ package raft
 // for a follower that is catching up.
 const catchUpRetentionFactor = 16
 
-// Compact drops applied entries from memory until about retainedSize bytes remain. The caller
+// CompactLog drops applied entries from memory until about retainedSize bytes remain. The caller
 // must have sent the messages of the last TakeMessages.
-func (c *Core) Compact(retainedSize int) {
+func (c *Core) CompactLog(retainedSize int) {
 	log := &c.log
 	limit := min(log.applied, log.submitted)
 	index := log.base.Index

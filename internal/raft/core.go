@@ -108,8 +108,8 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 	}
 }
 
-// Step handles a message. The caller must read now after the message arrived.
-func (c *Core) Step(now clock.Reading, message *Message) {
+// HandleMessage handles a message. The caller must read now after the message arrived.
+func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	c.now = now
 	if message.To != c.config.ID || message.From == c.config.ID || message.From == None {
 		return
@@ -155,10 +155,10 @@ func (c *Core) Step(now clock.Reading, message *Message) {
 	}
 }
 
-// Advance runs the timers and produces the messages that are due. It returns the instant, on
+// AdvanceTimers runs the timers and produces the messages that are due. It returns the instant, on
 // the raw clock, by which it must be called again. The caller must read now before the call,
 // because the lease runs from that reading (L2).
-func (c *Core) Advance(now clock.Reading) clock.Instant {
+func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 	c.now = now
 	deadline := clock.Never
 	if c.isLoaded {

@@ -89,7 +89,7 @@ func (n *testNetwork) processNode(node *testNode) (isActive bool) {
 	for !node.isApplyStalled && core.GetCommitted() != nil {
 		core.MarkApplied()
 	}
-	deadline := core.Advance(now)
+	deadline := core.AdvanceTimers(now)
 	node.deadline = n.now + min(deadline.Sub(now.Raw), time.Hour)
 	for _, message := range core.TakeMessages() {
 		var decoded Message
@@ -113,7 +113,7 @@ func (n *testNetwork) deliverMessage(message *Message) {
 	if n.isTracing {
 		n.printLine("%v %v", n.now.Truncate(time.Millisecond), message)
 	}
-	node.core.Step(n.readClock(node), message)
+	node.core.HandleMessage(n.readClock(node), message)
 }
 
 // runUntilIdle runs all nodes without advancing time.

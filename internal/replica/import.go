@@ -43,8 +43,8 @@ func (i *Import) AddChunk(chunk []byte) error {
 	return i.file.writeChunk(i.store, i.metadata, chunk, false)
 }
 
-// Commit makes the snapshot durable. It fails unless all chunks were added.
-func (i *Import) Commit() error {
+// CommitSnapshot makes the snapshot durable. It fails unless all chunks were added.
+func (i *Import) CommitSnapshot() error {
 	if err := i.state.CheckRestored(); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (i *Import) Commit() error {
 
 // Close frees what the replica has not taken over.
 func (i *Import) Close() {
-	i.file.abort()
+	i.file.abortFile()
 	i.state.Close()
 }
 

@@ -10,12 +10,12 @@ import (
 // ErrLoading is the refusal of an operation that needs the stored state.
 var ErrLoading = errors.New("the node is still loading its data")
 
-// load rebuilds the state machine from storage, away from the event loop.
-func (r *Replica) load() {
+// loadState rebuilds the state machine from storage, away from the event loop.
+func (r *Replica) loadState() {
 	state := r.newState()
 	var contents storage.Contents
 	r.options.Executor.Run(func() (err error) {
-		if contents, err = r.options.Store.Load(state.RestoreChunk); err != nil {
+		if contents, err = r.options.Store.LoadContents(state.RestoreChunk); err != nil {
 			return err
 		}
 		if contents.Snapshot.Index == 0 {
@@ -29,7 +29,7 @@ func (r *Replica) load() {
 			if err := applyEntry(state, &contents.Entries[i], &result, nil); err != nil {
 				return err
 			}
-			state.Maintain()
+			state.RunMaintenance()
 		}
 		return nil
 	}, func(err error) {

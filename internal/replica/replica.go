@@ -140,7 +140,7 @@ func New(options Options) *Replica {
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing,
 		Lock: options.Store.GetLockID(), Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
 	}, options.Store.GetHardState(), options.Clock.Now())
-	r.load()
+	r.loadState()
 	return r
 }
 
@@ -156,12 +156,12 @@ func (r *Replica) Close() {
 // the caller must not keep it across iterations of the event loop.
 func (r *Replica) GetState() *kv.State { return r.state }
 
-// Receive handles a message from a peer.
-func (r *Replica) Receive(message *raft.Message) {
+// ReceiveMessage handles a message from a peer.
+func (r *Replica) ReceiveMessage(message *raft.Message) {
 	if r.hasFailed {
 		return
 	}
-	r.core.Step(r.options.Clock.Now(), message)
+	r.core.HandleMessage(r.options.Clock.Now(), message)
 	switch message.Type {
 	case raft.MessageAppendResponse:
 		r.compareHash(message)
@@ -209,13 +209,13 @@ func (r *Replica) Process() time.Duration {
 		now = r.options.Clock.Now()
 	}
 	deadline := min(r.proposeBatch(now), r.proposeTick(now))
-	deadline = min(deadline, r.core.Advance(now))
+	deadline = min(deadline, r.core.AdvanceTimers(now))
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages); i++ {
 		r.attachHash(&messages[i])
 		r.options.Network.Send(&messages[i])
 	}
 	r.submitWrite(now)
-	r.core.Compact(r.options.RetainedLogSize)
+	r.core.CompactLog(r.options.RetainedLogSize)
 	deadline = min(deadline, r.advanceBackground(), r.getRequestDeadline())
 	if r.hasUnfinishedWork() {
 		return 0
@@ -242,7 +242,7 @@ func (r *Replica) hasUnfinishedWork() bool {
 func (r *Replica) submitWrite(now clock.Reading) {
 	if write, found := r.core.TakeWrite(now); found {
 		r.write, r.writes.syncStart = write, now.Raw
-		r.options.Store.Append(&r.write, r.onWritten)
+		r.options.Store.AppendWrite(&r.write, r.onWritten)
 	}
 }
 
@@ -279,7 +279,7 @@ func (r *Replica) advanceBackground() clock.Instant {
 		return min(deadline, r.stepTime)
 	}
 	snapshotTime := r.advanceSnapshot()
-	if r.state.Maintain() || snapshotTime <= r.now {
+	if r.state.RunMaintenance() || snapshotTime <= r.now {
 		r.stepTime = r.now.Add(backgroundStepInterval)
 		return min(deadline, r.stepTime)
 	}

@@ -71,12 +71,12 @@ func (f *snapshotFile) writeChunk(store *storage.Store, metadata raft.SnapshotMe
 	if err != nil || !isLast {
 		return err
 	}
-	return f.writer.Commit()
+	return f.writer.CommitSnapshot()
 }
 
-func (f *snapshotFile) abort() {
+func (f *snapshotFile) abortFile() {
 	if f.writer != nil {
-		f.writer.Abort()
+		f.writer.AbortSnapshot()
 	}
 }
 
@@ -103,7 +103,7 @@ func (r *Replica) isSnapshotDue() bool {
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
 func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
 	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), onDurable: onDurable}
-	task.cleanUp = task.file.abort
+	task.cleanUp = task.file.abortFile
 	r.snapshots.current = task
 }
 

@@ -53,7 +53,7 @@ func (r *Replica) beginReceive(message *raft.Message) {
 	r.endSnapshot()
 	task := &receiveTask{state: r.newState()}
 	task.cleanUp = func() {
-		task.file.abort()
+		task.file.abortFile()
 		task.state.Close()
 	}
 	r.receiver = snapshotReceiver{term: message.Term, number: message.Nonce, current: task}

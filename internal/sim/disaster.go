@@ -259,7 +259,7 @@ func (d *disaster) loadSeed(seed *node, epoch raft.Epoch) error {
 	for _, chunk := range d.backup.chunks {
 		err = errors.Join(err, source.AddChunk(chunk))
 	}
-	if err := errors.Join(err, source.Commit()); err != nil {
+	if err := errors.Join(err, source.CommitSnapshot()); err != nil {
 		return err
 	}
 	d.countPath(pathBackupRestored)

@@ -248,6 +248,6 @@ func (p *process) handleInputs() {
 		if c.options.Trace != nil {
 			c.writeTrace("%v", &p.decoded)
 		}
-		p.replica.Receive(&p.decoded)
+		p.replica.ReceiveMessage(&p.decoded)
 	}
 }

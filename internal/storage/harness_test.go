@@ -97,7 +97,7 @@ func (n *testNode) openAndLoad() (Contents, error) {
 	}
 	n.store = store
 	var restored [][]byte
-	contents, err := store.Load(func(chunk []byte) error {
+	contents, err := store.LoadContents(func(chunk []byte) error {
 		restored = append(restored, bytes.Clone(chunk))
 		return nil
 	})
@@ -168,7 +168,7 @@ func applyWrite(contents Contents, write *raft.Write) Contents {
 func (n *testNode) appendWrite(write *raft.Write) (err error) {
 	n.attempted = applyWrite(n.acknowledged, write)
 	isDone := false
-	n.store.Append(write, func(writeErr error) { isDone, err = true, writeErr })
+	n.store.AppendWrite(write, func(writeErr error) { isDone, err = true, writeErr })
 	if isDone {
 		n.Fatal("done ran inside Append")
 	}
@@ -207,11 +207,11 @@ func (n *testNode) commitSnapshot(position raft.Position) (*raft.SnapshotMetadat
 	}
 	for _, chunk := range makeSnapshotChunks(position.Index) {
 		if err := writer.WriteChunk(chunk); err != nil {
-			writer.Abort()
+			writer.AbortSnapshot()
 			return nil, err
 		}
 	}
-	return &metadata, writer.Commit()
+	return &metadata, writer.CommitSnapshot()
 }
 
 // adoptSnapshot compacts the log up to index, or replaces it if index lies beyond it.

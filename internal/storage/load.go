@@ -20,20 +20,20 @@ type Contents struct {
 
 func (c *Contents) getLastIndex() raft.Index { return c.Snapshot.Index + raft.Index(len(c.Entries)) }
 
-// Load verifies and returns everything that is stored, and passes the chunks of the snapshot to
+// LoadContents verifies and returns everything that is stored, and passes the chunks of the snapshot to
 // restoreChunk; a chunk is valid only during that call. It blocks. Call it once, before Append.
 //
 // Damage sets State.IsRecovering. If the snapshot proves damaged after some chunks were delivered,
 // Contents.Snapshot is zero and the caller drops what it restored.
-func (s *Store) Load(restoreChunk func(chunk []byte) error) (contents Contents, err error) {
+func (s *Store) LoadContents(restoreChunk func(chunk []byte) error) (contents Contents, err error) {
 	err = s.runUnlessClosed(func() error {
-		contents, err = s.loadContents(restoreChunk)
+		contents, err = s.readContents(restoreChunk)
 		return err
 	})
 	return contents, err
 }
 
-func (s *Store) loadContents(restoreChunk func(chunk []byte) error) (Contents, error) {
+func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, error) {
 	m := s.manifest.Load()
 	names, err := s.directory.List()
 	if err != nil {
@@ -166,7 +166,7 @@ func (s *Store) finishLoad(names []string, contents *Contents) error {
 		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
 	})
 	if err == nil {
-		s.log.start(s, contents)
+		s.log.startWriter(s, contents)
 	}
 	return err
 }

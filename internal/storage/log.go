@@ -57,17 +57,17 @@ type pendingBatch struct {
 	maxIndex raft.Index
 }
 
-func (w *logWriter) start(store *Store, contents *Contents) {
+func (w *logWriter) startWriter(store *Store, contents *Contents) {
 	w.store, w.onWritten = store, w.finishBatch
 	w.state, w.snapshot, w.lastIndex = contents.State, contents.Snapshot.Position, contents.getLastIndex()
 }
 
-// Append makes write durable, atomically, and then calls done on the event loop. It encodes write
+// AppendWrite makes write durable, atomically, and then calls done on the event loop. It encodes write
 // before it returns and never blocks. The next Append may start once done has been called.
 //
 // A snapshot counts once a Write that names it is durable; older files are then deleted or recycled
 // in the background. Any error, also from that work, is final: the caller must end the process.
-func (s *Store) Append(write *raft.Write, done func(error)) {
+func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 	w := &s.log
 	if w.store == nil || w.pending.done != nil {
 		panic("storage: Append was called before Load returned or before the previous Append completed")

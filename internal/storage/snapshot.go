@@ -95,9 +95,9 @@ func (w *SnapshotWriter) WriteChunk(chunk []byte) error {
 	return w.runStep(func() error { return w.records.writeRecord(chunk) })
 }
 
-// Commit makes the snapshot durable, so that a Write may name it, and ends the writer.
-func (w *SnapshotWriter) Commit() error {
-	defer w.Abort()
+// CommitSnapshot makes the snapshot durable, so that a Write may name it, and ends the writer.
+func (w *SnapshotWriter) CommitSnapshot() error {
+	defer w.AbortSnapshot()
 	return w.runStep(func() error {
 		if err := w.records.finishStream(); err != nil {
 			return err
@@ -111,8 +111,8 @@ func (w *SnapshotWriter) Commit() error {
 	})
 }
 
-// Abort deletes an uncommitted snapshot and ends the writer. A second call does nothing.
-func (w *SnapshotWriter) Abort() {
+// AbortSnapshot deletes an uncommitted snapshot and ends the writer. A second call does nothing.
+func (w *SnapshotWriter) AbortSnapshot() {
 	if w.records.file == nil {
 		return
 	}

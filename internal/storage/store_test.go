@@ -223,7 +223,7 @@ func TestSnapshotIsReadableAfterDeletion(t *testing.T) {
 		expectedChunks = append(expectedChunks, bytes.Repeat([]byte{byte(index + 1)}, size))
 		require.NoError(t, writer.WriteChunk(expectedChunks[index]))
 	}
-	require.NoError(t, writer.Commit())
+	require.NoError(t, writer.CommitSnapshot())
 	reader, err := node.store.OpenSnapshot(4)
 	require.NoError(t, err)
 
@@ -247,7 +247,7 @@ func TestFailedSnapshotLeavesNoFile(t *testing.T) {
 	require.NoError(t, node.restartIntact())
 	writer, err := node.store.CreateSnapshot(raft.SnapshotMetadata{Position: raft.Position{Index: 4, Term: 1}})
 	require.NoError(t, err)
-	if writer.WriteChunk(make([]byte, MaxChunkSize+1)) == nil || writer.Commit() == nil {
+	if writer.WriteChunk(make([]byte, MaxChunkSize+1)) == nil || writer.CommitSnapshot() == nil {
 		t.Error("expected an oversized chunk to fail WriteChunk and Commit")
 	}
 	if actual := append(node.listFiles(temporaryPrefix), node.listFiles(snapshotPrefix)...); len(actual) > 0 {
