@@ -118,7 +118,7 @@ func (c *connection) readReplies(socket net.Conn) error {
 		completions = c.matchReplies(replies, completions[:0])
 		c.shard.unlockAndDeliver()
 		for index := range completions {
-			completions[index].deliver()
+			completions[index].deliverResult()
 		}
 		clear(completions)
 		if err != nil {

@@ -110,7 +110,7 @@ type completion struct {
 	err     error
 }
 
-func (c *completion) deliver() {
+func (c *completion) deliverResult() {
 	request := c.request
 	handler := request.handler
 	if request.isPooled && cap(request.data) <= maxPooledSize {
@@ -130,7 +130,7 @@ func (c *Client) Submit(handler Handler, arguments ...[]byte) error {
 		return err
 	}
 	request.handler, request.isPooled = handler, true
-	return c.selectShard(key).submit(request)
+	return c.selectShard(key).submitRequest(request)
 }
 
 func (c *Client) selectShard(key []byte) *shard {
@@ -161,7 +161,7 @@ func (c *Client) Execute(ctx context.Context, arguments ...string) (Reply, error
 	if err != nil {
 		return Reply{}, err
 	}
-	return call.run(ctx, c.selectShard(key))
+	return call.runCall(ctx, c.selectShard(key))
 }
 
 // readShard runs a read command that has no key.
@@ -171,21 +171,21 @@ func readShard(ctx context.Context, shard *shard, arguments ...string) (Reply, e
 	if len(call.request.data) > resp.MaxRequestSize {
 		return Reply{}, newArgumentError("the request has %d bytes, the maximum request size is %d", len(call.request.data), resp.MaxRequestSize)
 	}
-	return call.run(ctx, shard)
+	return call.runCall(ctx, shard)
 }
 
-func (c *call) run(ctx context.Context, shard *shard) (Reply, error) {
+func (c *call) runCall(ctx context.Context, shard *shard) (Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return Reply{}, notExecutedError{err}
 	}
 	c.request.handler = c
-	if err := shard.submit(&c.request); err != nil {
+	if err := shard.submitRequest(&c.request); err != nil {
 		return Reply{}, err
 	}
 	select {
 	case <-c.done:
 	case <-ctx.Done():
-		if err := shard.cancel(&c.request, ctx.Err()); err != nil {
+		if err := shard.cancelRequest(&c.request, ctx.Err()); err != nil {
 			return Reply{}, err // a queue still refers to c, so it is not reused
 		}
 		<-c.done

@@ -71,7 +71,7 @@ func newShard(client *Client, description routing.Shard) *shard {
 
 func (s *shard) getPipelines() [2]*pipeline { return [2]*pipeline{&s.reads, &s.writes} }
 
-func (s *shard) submit(request *request) error {
+func (s *shard) submitRequest(request *request) error {
 	options, pipeline := &s.client.options, &s.writes
 	if request.class == classRead {
 		pipeline = &s.reads
@@ -92,8 +92,8 @@ func (s *shard) submit(request *request) error {
 	return nil
 }
 
-// cancel ends request and returns its error, or nil if its result is already being delivered.
-func (s *shard) cancel(request *request, cause error) error {
+// cancelRequest ends request and returns its error, or nil if its result is already being delivered.
+func (s *shard) cancelRequest(request *request, cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if request.isFinished {
@@ -154,7 +154,7 @@ func (s *shard) unlockAndDeliver() {
 	s.failures = nil
 	s.mutex.Unlock()
 	for index := range failures {
-		failures[index].deliver()
+		failures[index].deliverResult()
 	}
 }
 
