@@ -215,9 +215,10 @@ func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool 
 		}
 	}
 	// A large directory takes long to load.
-	target.stallDiskFor(drawElement(i.random, 0, duration))
+	loadDuration := drawElement(i.random, 0, duration)
+	target.stallDiskFor(loadDuration)
 	minIndex := i.getCommitIndex()
-	if !i.pollUntil(duration+i.scaleTimeout(4), func() bool { return i.hasCaughtUp(target, minIndex) }) {
+	if !i.pollUntil(loadDuration+i.scaleTimeout(4), func() bool { return i.hasCaughtUp(target, minIndex) }) {
 		i.reportViolation(CheckLiveness, "%v has not caught up after a rollback:%s", target, i.describeNodes())
 	}
 	i.endFaults()
