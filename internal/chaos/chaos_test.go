@@ -95,6 +95,31 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 			checkStatus(t, runAndCheck(t, test.scenario, options), history.Violated, test.expected)
 		})
 	}
+	t.Run("wiped-node-votes", func(t *testing.T) {
+		// The shard never serves again, so the run ends once the P6 expectation is recorded, and reads little back.
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		scenario, err := FindScenario("p6-wipe")
+		require.NoError(t, err)
+		steps := scenario.shardSteps
+		scenario.shardSteps = func(s *script) {
+			go func() {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					s.updateRun(func(run *history.Run) {
+						if len(run.Expectations) > 0 {
+							cancel()
+						}
+					})
+				}
+			}()
+			steps(s)
+		}
+		options := newTestOptions(t)
+		options.Executable, options.Environment = executable, []string{"LEASEKV_DEFECT=wiped-node-votes"}
+		options.Load.WriteRate, options.Load.ReadTimeout, options.finalReadTimeout = 0, time.Second, time.Second
+		require.NoError(t, RunScenario(ctx, scenario, options))
+		checkStatus(t, checkHistory(t, options), history.Violated, history.P6)
+	})
 }
 
 func TestFailoverMeasuresTheGapOfAPausedLeader(t *testing.T) {

@@ -35,6 +35,8 @@ type Options struct {
 	Logger *slog.Logger
 	// OnStart, if set, is called once the load runs and faults may begin.
 	OnStart func()
+	// finalReadTimeout replaces defaultFinalReadTimeout in a test whose shard never serves again.
+	finalReadTimeout time.Duration
 
 	// The remaining fields describe the cluster that RunScenario starts.
 

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -29,8 +30,8 @@ const (
 	initialBalance = 1000
 	maxDebitAmount = 9
 	// recentDebitCount debits of each shard are candidates for a repetition.
-	recentDebitCount = 64
-	finalReadTimeout = 2 * time.Minute
+	recentDebitCount        = 64
+	defaultFinalReadTimeout = 2 * time.Minute
 	// minRequestIDRetention keeps every attempt of a debit within the retention of its ID. A debit is
 	// repeated within a quarter of the retention, that repetition again within half of it, and the
 	// remaining quarter exceeds the 20 s for which either load retries a write.
@@ -251,7 +252,7 @@ func decodeReply(operation *history.Operation, reply resp.Reply) {
 
 // readFinalValues repeats old debits and then reads every key that the run has used.
 func (w *workload) readFinalValues(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(w.session.options.finalReadTimeout, defaultFinalReadTimeout))
 	defer cancel()
 	var goroutines sync.WaitGroup
 	for _, shard := range w.shards {
