@@ -16,9 +16,6 @@ const (
 	MaxKeptInputSize = 64 << 20
 	// closeTimeout bounds the time from CloseAfterFlush to the release of the socket.
 	closeTimeout = 5 * time.Second
-	// maxIdleBufferSize is the capacity that a connection keeps however long it is unused.
-	maxIdleBufferSize = 1 << 10
-	trimInterval      = time.Second
 )
 
 // ErrInputLimit is the cause of a close when a handler leaves MaxKeptInputSize bytes unconsumed.
@@ -73,6 +70,8 @@ type Conn struct {
 	tls           *tlsLayer // nil for a plain connection
 	keptInput     []byte
 	sentSize      int    // the prefix of Output that is already in the socket, or encrypted
+	sendQueueSize int    // an upper bound of the bytes that the socket has not transmitted
+	spareSize     int    // the share of Loop.spareSize
 	interest      uint32 // the events enabled in the epoll set
 	readIteration uint64 // one more than the number of the last iteration that read
 	state         connState
@@ -146,10 +145,17 @@ func (c *Conn) CloseAfterFlush() {
 		return
 	}
 	c.state, c.isPaused, c.keptInput = stateFlushing, false, nil
-	c.closeTimer = c.loop.NewTimer(c.Close)
+	c.closeTimer = c.loop.NewTimer(c.closeAfterTimeout)
 	c.closeTimer.Reset(closeTimeout)
 	c.updateInterest()
 	c.MarkDirty()
+}
+
+func (c *Conn) closeAfterTimeout() {
+	if c.state == stateFlushing {
+		c.Abort() // The output is incomplete anyway.
+	}
+	c.Close()
 }
 
 // Close closes the connection at the end of the iteration and discards Output. It is idempotent.
@@ -230,7 +236,7 @@ func (c *Conn) readInput() {
 
 func (c *Conn) acceptInput(input []byte) {
 	if len(c.keptInput) > 0 {
-		c.keptInput = append(c.keptInput, input...)
+		c.keptInput = appendWithDoubling(c.keptInput, input)
 		input = c.keptInput
 	}
 	c.presentInput(input)
@@ -310,6 +316,7 @@ func (c *Conn) sendOutput() (isBlocked bool, err error) {
 		size, errno := sendBytes(c.fd, c.Output[c.sentSize:])
 		if errno == 0 {
 			c.sentSize += size
+			c.sendQueueSize += size
 		} else if !isRetryable(errno) {
 			return false, errno
 		}
@@ -330,7 +337,7 @@ func (c *Conn) releaseSocket() {
 	if c.isInHandshake() {
 		close(c.tls.handshake.aborted)
 	}
-	c.Output, c.sentSize, c.keptInput = nil, 0, nil
+	c.freeBuffers()
 	if c.handler != nil {
 		c.handler.HandleClose(c.closeCause)
 	}

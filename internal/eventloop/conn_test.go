@@ -225,6 +225,27 @@ func TestIdleConnectionReleasesLargeBuffer(t *testing.T) {
 	}
 }
 
+func TestActiveConnectionsShareALimitOnSpareCapacity(t *testing.T) {
+	const connectionCount, bufferSize, maxSpareSize = 32, 8 << 20, 64 << 20
+	loop := looptest.Start(t)
+	server := startServer(loop, eventloop.PriorityClient, func(conn *eventloop.Conn, input []byte) int {
+		conn.Output = make([]byte, 0, bufferSize) // As after a large reply.
+		return echoInput(conn, input)
+	})
+	for range connectionCount {
+		client := dialServer(t, server.address)
+		writeText(t, client, "x")
+		expectText(t, client, "x")
+	}
+	var actual int
+	loop.Execute(func() {
+		for _, handler := range server.handlers {
+			actual += cap(handler.conn.Output)
+		}
+	})
+	require.LessOrEqual(t, actual, maxSpareSize+connectionCount<<10)
+}
+
 func TestSteadyStateDoesNotAllocate(t *testing.T) {
 	for name, pause := range map[string]time.Duration{"busy": 0, "parked": 2 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {

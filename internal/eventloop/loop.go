@@ -65,6 +65,7 @@ type Loop struct {
 	readBuffer []byte // shared by all connections
 	// clientReadSize bounds one read of a client connection in this iteration.
 	clientReadSize int
+	isLagging      bool
 	// plaintextBuffer is shared by the TLS connections, and allocated for the first.
 	plaintextBuffer []byte
 	// handshakeSlots are semaphores of capacity 1.
@@ -79,6 +80,8 @@ type Loop struct {
 	// largeConns hold buffers above maxIdleBufferSize, which trimTimer frees once they are unused.
 	largeConns []*Conn
 	trimTimer  *Timer
+	// spareSize is the sum of getSpareSize over the buffers of all client connections.
+	spareSize int
 	// hasPendingWork makes the next iteration start without a wait.
 	hasPendingWork bool
 
@@ -130,7 +133,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 		startTime := readMonotonic()
 		dueTime := max(now, min(startTime, deadline))
 		l.clientReadSize = minClientReadSize
-		if lag >= slowIterationDuration {
+		if l.isLagging = lag >= slowIterationDuration; l.isLagging {
 			l.clientReadSize = max(minClientReadSize, peerReadSize/max(l.countClientEvents(l.events[:eventCount]), 1))
 		}
 		l.dispatchEvents(l.events[:eventCount])
@@ -148,6 +151,10 @@ func (l *Loop) Run(process func() time.Duration) error {
 	}
 	return nil
 }
+
+// IsLagging reports whether the previous iteration took 50 ms or more. A handler that limits its work in
+// one iteration must then raise the limit, or it falls ever further behind a pipelining client.
+func (l *Loop) IsLagging() bool { return l.isLagging }
 
 func (l *Loop) countClientEvents(events []unix.EpollEvent) (count int) {
 	for _, event := range events {

@@ -65,6 +65,13 @@ func sendBytes(fd int, buffer []byte) (int, unix.Errno) {
 	return int(count), errno
 }
 
+// readSendQueueSize returns 0 after an error.
+func readSendQueueSize(fd int) int {
+	var size int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&size)))
+	return int(size)
+}
+
 func closeDescriptor(fd int) { _, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0) }
 
 func shutDownOutput(fd int) {

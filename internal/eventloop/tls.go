@@ -148,6 +148,7 @@ func (c *Conn) sendEncrypted() (isBlocked bool, err error) {
 		} else if errno != 0 {
 			return false, errno
 		}
+		c.sendQueueSize += size
 		if t.output = t.output[:copy(t.output, t.output[size:])]; len(t.output) > 0 {
 			return true, nil
 		}

@@ -57,17 +57,9 @@ type pendingState struct {
 // SetSecurity replaces the certificate for new connections, and the users for all of them.
 func (s *Server) SetSecurity(state *security.State) {
 	if s.admission == nil {
-		s.admission = &admissionState{pending: admission.NewPendingSet[*connection](MaxPendingConnections)}
+		s.admission = &admissionState{pending: admission.NewPendingSet[*connection](s.pendingLimit)}
 	}
 	s.options.Security, s.users = state, state.Users
-}
-
-func (s *Server) checkConnectionLimit(otherCount int) error {
-	if otherCount < s.options.MaxConnections {
-		return nil
-	}
-	s.counters.RefusedConnections++
-	return fmt.Errorf("max number of clients reached: the connection limit is %d", s.options.MaxConnections)
 }
 
 // beginAuthentication removes the connection's role, and starts its deadline.
@@ -80,7 +72,7 @@ func (c *connection) beginAuthentication() {
 	}
 	c.pending.deadlineTimer.Reset(AuthenticationTimeout)
 	if evicted, hasEvicted := c.server.admission.pending.AddConnection(c, c.socket.GetRemoteAddress().Addr()); hasEvicted {
-		evicted.closePending(fmt.Sprintf("more than %d connections have not authenticated", MaxPendingConnections))
+		evicted.closePending(fmt.Sprintf("more than %d connections have not authenticated", c.server.pendingLimit))
 	}
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
@@ -12,6 +13,11 @@ import (
 const (
 	seconds      = time.Second
 	milliseconds = time.Millisecond
+)
+
+const (
+	largeReplySize  = 256 << 10
+	maxBulkOverhead = len("$1048576\r\n\r\n")
 )
 
 var errReplyTooLarge = fmt.Errorf("%w: the maximum reply size is %d bytes", resp.ErrLimit, MaxReplySize)
@@ -26,13 +32,30 @@ func readGet(output []byte, state *kv.State, r *request) []byte {
 func readMGet(output []byte, state *kv.State, r *request) []byte {
 	start := len(output)
 	output = resp.AppendArrayHeader(output, len(r.arguments))
-	for _, key := range r.arguments {
+	isMeasured := false
+	for index, key := range r.arguments {
 		value, found := state.GetValue(key)
+		// A second lookup costs less than the growth of a large reply, or copying values that are then discarded.
+		if size := len(output) - start; !isMeasured && size+len(value) > largeReplySize {
+			remainingSize := sumValueSizes(state, r.arguments[index:])
+			if size+remainingSize > MaxReplySize {
+				return appendError(output[:start], errReplyTooLarge)
+			}
+			output, isMeasured = slices.Grow(output, remainingSize+(len(r.arguments)-index)*maxBulkOverhead), true
+		}
 		if output = appendValue(output, r.version, value, found); len(output)-start > MaxReplySize {
 			return appendError(output[:start], errReplyTooLarge)
 		}
 	}
 	return output
+}
+
+func sumValueSizes(state *kv.State, keys [][]byte) (totalSize int) {
+	for _, key := range keys {
+		value, _ := state.GetValue(key)
+		totalSize += len(value)
+	}
+	return totalSize
 }
 
 func readExists(output []byte, state *kv.State, r *request) []byte {

@@ -181,6 +181,7 @@ func BenchmarkGet(b *testing.B) {
 						}
 						c.HandleInput(pipelines[index%len(pipelines)])
 						c.socket.Output = c.socket.Output[:0]
+						h.server.iteration++
 					}
 				})
 			})

@@ -26,13 +26,19 @@ type connection struct {
 	login   login
 	pending *pendingState
 
-	isPaused, isScheduled, isPolled bool
+	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
 	isEnding bool
 	// isClosed is set when no more replies are produced.
 	isClosed bool
 	// isEvicted is set when the loop is about to free the connection's buffers.
 	isEvicted bool
+
+	// quota is the cost that the connection may still incur in the iteration quotaIteration.
+	quota          int
+	quotaIteration uint64
+	// lastResumeTime is when its last suspension ended.
+	lastResumeTime time.Time
 
 	keptInputSize, trackedSize int
 	// arrivalTime is when the input being parsed arrived. It is zero until needed, and is kept during a pause.
@@ -112,11 +118,11 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 func (c *connection) makeRoom() bool {
 	if c.isFull() {
 		c.runQueue()
-		if c.isFull() {
-			c.isPaused = true
-			c.socket.PauseInput()
-			return false
-		}
+	}
+	if c.isFull() || c.suspendIfOverQuota() {
+		c.isPaused = true
+		c.socket.PauseInput()
+		return false
 	}
 	return true
 }
@@ -141,6 +147,7 @@ func (c *connection) newRequest(command *command, keySlot int) *request {
 
 // addReply answers the request being parsed, after the requests before it.
 func (c *connection) addReply(reply []byte) {
+	c.spendQuota(len(reply))
 	if c.queue.head == nil {
 		c.socket.Output = append(c.socket.Output, reply...)
 		return
@@ -152,6 +159,7 @@ func (c *connection) addReply(reply []byte) {
 
 func (c *connection) addError(err error) {
 	c.server.counters.InvalidRequests++
+	c.spendQuota(errorCost)
 	c.addReply(appendError(nil, err))
 }
 
@@ -173,7 +181,7 @@ func (c *connection) advanceQueue() {
 			c.closeAfterReplies()
 		case c.isOutputFull():
 			c.checkUnreadReplies()
-		case c.isPaused && !c.isFull():
+		case c.isPaused && !c.isFull() && !c.isSuspended:
 			c.isPaused = false
 			c.socket.ResumeInput()
 		}
@@ -202,7 +210,7 @@ func (c *connection) runHead() bool {
 	case r.isWrite():
 		return c.runHeadWrite()
 	}
-	return c.runHeadReads()
+	return !c.suspendIfOverQuota() && c.runHeadReads()
 }
 
 func (c *connection) popAnswered() {

@@ -32,6 +32,7 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	if command.answer == nil {
 		return c.queueDataCommand(command, arguments)
 	}
+	c.spendQuota(command.cost)
 	reply, err := command.answer(c, c.server.reply[:0], arguments)
 	if err == nil {
 		c.server.reply = reply

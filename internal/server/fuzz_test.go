@@ -12,6 +12,7 @@ func FuzzCommands(f *testing.F) {
 		"SET b 1 IFEQ 2 GET PX 5", "SET b 1 NX EX 1\nSET b 2 XX KEEPTTL\nPTTL b", "SCAN 0 MATCH *[^a-\\ COUNT 5 TYPE string",
 		"FCALL debit 1 b 1 id", "EXPIRE b 1 NX GT", "HELLO 3 AUTH user secret SETNAME name\nGET c", "MULTI\nINCR b\nEXEC",
 		"CLIENT TRACKING ON OPTIN\nCLIENT CACHING YES\nGET b", "INFO server raft",
+		"SET b 1\nGET b\nMGET b {b}1\nDEL b", "EXPIRE b 9000000000 XX LT", "SETEX b 9223372036854775807 1", "MULTI\nDISCARD", "SELECT 0",
 	} {
 		f.Add(seed)
 	}

@@ -36,6 +36,7 @@ func (c *connection) serveGets(input []byte) (consumed int) {
 	if readCount == 0 || !c.server.checkLease(readCount) {
 		return 0
 	}
+	c.spendQuota(len(output) - len(c.socket.Output))
 	c.socket.Output = output
 	return consumed
 }
@@ -45,7 +46,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 	s, batch := c.server, &c.server.getBatch
 	state := s.replica.GetState()
 	output = c.socket.Output
-	maxOutputSize := len(output) - c.socket.CountUnsent() + s.getUnreadReplyLimit()
+	maxOutputSize := len(output) + min(s.getUnreadReplyLimit()-c.socket.CountUnsent(), c.getQuota())
 	for requestCount := getBatchSize; requestCount == getBatchSize; {
 		requestCount = batch.parseRequests(&c.parser, input[consumed:])
 		if requestCount >= minPrefetchCount {

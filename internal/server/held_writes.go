@@ -16,9 +16,10 @@ const commitTimeDivisor = 10
 
 var errHeldTooLong = errors.New("the write waited too long for a leader to commit within request_timeout")
 
-// getHeldTime returns the age of r, without the time in which the client did not read its replies.
+// getHeldTime returns the age of r, without the time in which the client did not read its replies
+// or was suspended.
 func (c *connection) getHeldTime(r *request, now time.Time) time.Duration {
-	return min(now.Sub(r.arrivalTime), now.Sub(c.lastBlockedTime))
+	return min(now.Sub(r.arrivalTime), now.Sub(c.lastBlockedTime), now.Sub(c.lastResumeTime))
 }
 
 func (c *connection) wasHeld(r *request) bool { return !r.arrivalTime.After(c.lastHoldTime) }

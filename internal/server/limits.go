@@ -4,10 +4,10 @@ import "time"
 
 // Limits of a node. The limits on one request are in the packages resp and kv.
 const (
-	// DefaultMaxConnections bounds the client connections of a node.
+	// DefaultMaxConnections bounds the client connections of a node, if its descriptor limit permits.
 	DefaultMaxConnections = 20_000
 	// DefaultMaxBufferMemory bounds the incomplete requests, queued requests and unsent replies of all
-	// connections together, beyond untrackedBufferSize for each.
+	// connections together, including those in the kernel, beyond untrackedBufferSize for each.
 	DefaultMaxBufferMemory = 256 << 20
 	// MaxQueuedRequests and MaxQueuedSize bound the unanswered requests of one connection, which include
 	// its writes in flight. At either limit the node stops reading from the connection.
@@ -30,4 +30,6 @@ const (
 	maxOrderedReplySize = 4 * MaxUnreadReplySize
 	// pollInterval is the period at which connections are checked for timeouts and sent output.
 	pollInterval = 10 * time.Millisecond
+	// maxRefreshCount bounds the connections whose buffer memory is measured in one such period.
+	maxRefreshCount = 256
 )

@@ -5,11 +5,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 )
 
 var largestValue = strings.Repeat("v", kv.MaxValueSize)
+
+// startWithLargestValue returns a committing harness in which the key "b" holds largestValue.
+func startWithLargestValue(t *testing.T, configure ...func(*Options)) (*harness, *testClient, *connection) {
+	h := startHarness(t, configure...)
+	client, handler := h.connectWithHandler()
+	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
+	client.runScript("SET b " + largestValue + " => +OK")
+	return h, client, handler
+}
 
 func TestRequestLimitsLeaveTheConnectionUsable(t *testing.T) {
 	client := startCommittingHarness(t).connectClient()
@@ -63,19 +74,19 @@ func TestSlowReaderReceivesEveryReply(t *testing.T) {
 		client.runScript("SET b " + largestValue + " => +OK")
 		client.sendCommands(slices.Repeat([]string{"GET b"}, readCount)...)
 		client.expectReplies(slices.Repeat([]string{largestValue}, readCount)...)
-		h.waitUntil("no buffer memory", func() bool { return h.server.counters.BufferBytes == 0 && len(h.server.polled) == 0 })
+		h.waitUntil("no buffer memory", func() bool {
+			return h.server.counters.BufferBytes == 0 && len(h.server.polled)+h.server.tracked.GetLength() == 0
+		})
 	}
 }
 
 func TestClientThatNeverReadsIsClosed(t *testing.T) {
 	t.Parallel()
-	h := startCommittingHarness(t)
-	client := h.connectClient()
-	client.runScript("SET b " + largestValue + " => +OK")
+	h, client, handler := startWithLargestValue(t)
 	client.sendCommands(append(slices.Repeat([]string{"GET b"}, 1000), "DEL b")...)
 	var maxBufferBytes int
 	h.waitUntil("an eviction", func() bool {
-		maxBufferBytes = max(maxBufferBytes, h.server.counters.BufferBytes)
+		maxBufferBytes = max(maxBufferBytes, h.server.counters.BufferBytes-handler.socket.MeasureSendQueue())
 		return h.server.counters.EvictedConnections == 1
 	})
 	if limit := MaxUnreadReplySize + 2*kv.MaxValueSize; maxBufferBytes > limit {
@@ -101,4 +112,29 @@ func TestBufferMemoryLimitClosesTheLargestConnection(t *testing.T) {
 	large.expectReplies("-ERR limit exceeded: client buffer memory exceeds 1048576 bytes...", "EOF")
 	small.sendBytes(encoding[300<<10:])
 	small.expectReplies("+OK")
+}
+
+func TestRepliesInTheKernelCountAsBufferMemory(t *testing.T) {
+	const valueSize, maxBufferMemory = 64 << 10, 256 << 10
+	h := startCommittingHarness(t, func(options *Options) { options.MaxBufferMemory = maxBufferMemory })
+	client := h.connectClient()
+	require.NoError(t, client.socket.SetReadBuffer(valueSize))
+	client.runScript("SET b " + largestValue[:valueSize] + " => +OK")
+	// One reply at a time fits into the send queue, so the process holds none of them.
+	var counters Counters
+	for readCount := uint64(1); counters.EvictedConnections == 0; readCount++ {
+		require.Less(t, readCount*valueSize, uint64(3*maxBufferMemory), "unread bytes without an eviction")
+		client.sendCommands("GET b")
+		h.waitUntil("a read", func() bool {
+			counters = h.server.counters
+			return counters.LeaseReads == readCount
+		})
+	}
+}
+
+func TestConnectionLimitsLeaveDescriptorsForTheNode(t *testing.T) {
+	for descriptorLimit, expected := range map[int][2]int{1024: {256, 256}, 20_000: {17_952, 1024}, 22_048: {20_000, 1024}, 1 << 20: {20_000, 1024}} {
+		admittedLimit, pendingLimit := computeConnectionLimits(descriptorLimit)
+		require.Equal(t, expected, [2]int{admittedLimit, pendingLimit}, "descriptorLimit %d", descriptorLimit)
+	}
 }

@@ -26,6 +26,7 @@ func (c *connection) isOutputFull() bool {
 // checkUnreadReplies closes a connection that is at its limit of unread replies and has stopped reading.
 // No write is in flight then, so the error says correctly that the later requests were not executed.
 func (c *connection) checkUnreadReplies() {
+	c.schedulePoll() // The loop sends output without notice.
 	now := time.Now()
 	unsentSize := c.socket.CountUnsent()
 	if unsentSize != c.lastUnsentSize || now.Sub(c.lastBlockedTime) > UnreadReplyTimeout/2 {
@@ -45,28 +46,43 @@ func (c *connection) closeWithLimitError(cause string) {
 
 func (c *connection) logEviction(cause string) {
 	c.server.counters.EvictedConnections++
-	c.server.options.Logger.Warn("closing a client connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
+	c.server.evictionLog.LogRefusal(c.server.options.Logger, "closing a client connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
 }
 
-// trackMemory updates the connection's share of Counters.BufferBytes. A connection with a share is polled,
-// because the loop sends its output without notice.
+// trackMemory updates the connection's share of Counters.BufferBytes. The share can shrink without
+// notice, so a connection that has one is queued for refreshTrackedMemory.
 func (c *connection) trackMemory() {
-	size := c.keptInputSize + c.queue.size + c.queue.count*requestOverhead + c.socket.CountUnsent()
+	size := c.keptInputSize + c.queue.size + c.queue.count*requestOverhead + c.socket.CountUnsent() + c.socket.MeasureSendQueue()
 	if size -= untrackedBufferSize; size < 0 || c.isEvicted {
 		size = 0
 	}
 	c.server.counters.BufferBytes += size - c.trackedSize
-	if c.trackedSize = size; size > 0 {
-		c.schedulePoll()
+	if c.trackedSize = size; size > 0 && !c.isTracked {
+		c.isTracked = true
+		c.server.tracked.Push(c)
 	}
+}
+
+// refreshTrackedMemory updates the shares of the next connections in rotation.
+func (s *Server) refreshTrackedMemory() {
+	for range min(s.tracked.GetLength(), maxRefreshCount) {
+		s.refreshNextShare()
+	}
+}
+
+func (s *Server) refreshNextShare() *connection {
+	c := s.tracked.Pop()
+	c.isTracked = false
+	c.trackMemory()
+	return c
 }
 
 // evictConnections closes the connections with the most buffer memory until an eighth of the limit is
 // free, which keeps the sort rare.
 func (s *Server) evictConnections() {
-	candidates := slices.Concat(s.polled, s.scheduled)
-	for _, c := range candidates {
-		c.trackMemory()
+	candidates := make([]*connection, s.tracked.GetLength())
+	for index := range candidates {
+		candidates[index] = s.refreshNextShare()
 	}
 	slices.SortFunc(candidates, func(left, right *connection) int { return cmp.Compare(right.trackedSize, left.trackedSize) })
 	limit := s.options.MaxBufferMemory
@@ -82,12 +98,12 @@ func (s *Server) evictConnections() {
 
 // evictConnection frees the connection's memory. It sends an error only if no other reply is due before it.
 func (c *connection) evictConnection(cause string) {
-	if !c.isClosed && c.queue.head == nil && c.socket.CountUnsent() < untrackedBufferSize/2 {
+	if !c.isClosed && c.queue.head == nil && c.socket.CountUnsent()+c.socket.MeasureSendQueue() < untrackedBufferSize/2 {
 		c.closeWithLimitError(cause)
 	} else {
 		c.logEviction(cause)
 		c.dropRequests()
-		c.socket.Close()
+		c.socket.Abort()
 	}
 	c.isEvicted = true
 	c.trackMemory()

@@ -279,6 +279,9 @@ func TestRandomPipelinesExecuteInOrder(t *testing.T) {
 		for index := range commands {
 			commands[index] = []string{"GET b", fmt.Sprintf("SET b %d GET", index), fmt.Sprint("ECHO ", index)}[random.IntN(3)]
 		}
+		for range seed * 20 { // Each SCAN suspends the connection.
+			commands[random.IntN(len(commands))] = "scan 0 match none"
+		}
 		h.callOnLoop(func() { h.onIteration = func() { h.injectRandomEvent(random) } })
 		client := h.connectClient()
 		client.sendInBackground(commands...)
@@ -286,6 +289,8 @@ func TestRandomPipelinesExecuteInOrder(t *testing.T) {
 		for index, text := range commands {
 			expected, actual := value, client.readReply()
 			switch {
+			case text[0] == 's':
+				expected = "*[0 *[]]"
 			case text[0] == 'E':
 				expected = fmt.Sprint(index)
 			case text[0] == 'S' && strings.HasPrefix(actual, "-UNCERTAIN "), text[0] == 'G' && strings.HasPrefix(actual, "-TRYAGAIN "):

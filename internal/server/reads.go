@@ -18,7 +18,7 @@ func (s *Server) checkLease(readCount int) bool {
 // runHeadReads handles a read at the head of the queue, and reports whether it was answered.
 func (c *connection) runHeadReads() bool {
 	s := c.server
-	if c.serveLeaseReads(s.getUnreadReplyLimit()) || c.redirectOrHold() {
+	if c.serveLeaseReads(s.getUnreadReplyLimit(), c.getQuota()) || c.redirectOrHold() {
 		return true
 	}
 	// A wait covers only the reads that arrived before it. If it is refused, polling repeats it.
@@ -31,11 +31,11 @@ func (c *connection) runHeadReads() bool {
 }
 
 // serveLeaseReads answers the reads at the head of the queue under one lease check, and reports whether it did.
-func (c *connection) serveLeaseReads(maxUnsentSize int) bool {
+func (c *connection) serveLeaseReads(maxUnsentSize, maxCost int) bool {
 	if !c.server.mayHoldLease {
 		return false
 	}
-	output, end, readCount := c.appendQueuedReads(math.MaxUint64, maxUnsentSize)
+	output, end, readCount := c.appendQueuedReads(math.MaxUint64, maxUnsentSize, maxCost)
 	if readCount == 0 || !c.server.checkLease(readCount) {
 		return false
 	}
@@ -44,22 +44,25 @@ func (c *connection) serveLeaseReads(maxUnsentSize int) bool {
 }
 
 // appendQueuedReads returns the connection's output extended by the replies from the head of the queue up
-// to end, without storing it. It stops at a write, after lastSequence, or at maxUnsentSize.
+// to end, without storing it. It stops at a write, after lastSequence, or at maxUnsentSize or maxCost.
 //
 // A read in stateQueued never follows the execution of a later write of its connection, because the
 // completion of a write settles the reads before it.
-func (c *connection) appendQueuedReads(lastSequence uint64, maxUnsentSize int) (output []byte, end *request, readCount int) {
+func (c *connection) appendQueuedReads(lastSequence uint64, maxUnsentSize, maxCost int) (output []byte, end *request, readCount int) {
 	state := c.server.replica.GetState()
 	output = c.socket.Output
 	maxOutputSize := len(output) - c.socket.CountUnsent() + maxUnsentSize
+	requestCost := 0
 	for end = c.queue.head; end != nil; end = end.next {
 		switch {
 		case end.state == stateAnswered:
 			output = append(output, end.reply...)
-		case end.state != stateQueued || end.isWrite() || end.sequence > lastSequence || len(output) >= maxOutputSize:
+		case end.state != stateQueued || end.isWrite() || end.sequence > lastSequence,
+			len(output) >= maxOutputSize || requestCost+len(output)-len(c.socket.Output) >= maxCost:
 			return output, end, readCount
 		default:
 			output = end.command.read(output, state, end)
+			requestCost += end.getCost()
 			readCount++
 		}
 	}
@@ -67,10 +70,13 @@ func (c *connection) appendQueuedReads(lastSequence uint64, maxUnsentSize int) (
 }
 
 func (c *connection) acceptReads(output []byte, end *request) {
+	cost := len(output) - len(c.socket.Output)
 	c.socket.Output = output
 	for c.queue.head != end {
+		cost += c.queue.head.getCost()
 		c.popRequest()
 	}
+	c.spendQuota(cost)
 }
 
 // CompleteRead implements replica.ReadWaiter. After an error the reads stay queued: they are redirected
@@ -83,7 +89,7 @@ func (c *connection) CompleteRead(err error) {
 		return
 	}
 	if err == nil {
-		output, end, readCount := c.appendQueuedReads(lastSequence, s.getUnreadReplyLimit())
+		output, end, readCount := c.appendQueuedReads(lastSequence, s.getUnreadReplyLimit(), c.getQuota())
 		s.counters.QuorumReads += uint64(readCount)
 		c.acceptReads(output, end)
 	}
@@ -98,10 +104,10 @@ func (c *connection) CompleteRead(err error) {
 // leader had been elected when they arrived, so the present state includes all writes acknowledged by then.
 func (c *connection) serveReadsAfterWrite() {
 	if c.proposedCount == 0 {
-		c.serveLeaseReads(c.server.getUnreadReplyLimit())
+		c.serveLeaseReads(c.server.getUnreadReplyLimit(), c.getQuota())
 		return
 	}
-	if c.serveLeaseReads(maxOrderedReplySize) {
+	if c.serveLeaseReads(maxOrderedReplySize, math.MaxInt) {
 		return
 	}
 	state := c.server.replica.GetState()

@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/admission"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 	"github.com/bellhaven-pay/leasekv/internal/hints"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -82,6 +84,10 @@ type Server struct {
 	users     *security.Users
 	admission *admissionState
 
+	pendingLimit int
+	refused      *admission.PendingSet[*eventloop.Conn]
+	evictionLog  admission.RefusalLog
+
 	// mayHoldLease saves the attempt of a lease read where CheckLease is certain to fail.
 	mayHoldLease bool
 	isRemoved    bool
@@ -92,6 +98,10 @@ type Server struct {
 	scheduled, polled []*connection
 	nextPollTime      time.Time
 	hasReplicaInput   bool
+	// suspended connections wait for a new quota, and tracked ones have a share of Counters.BufferBytes.
+	suspended, tracked fifo.Queue[*connection]
+	// iteration numbers the calls of Process.
+	iteration uint64
 
 	// Scratch space, valid while one request is parsed.
 	arguments [][]byte
@@ -103,9 +113,12 @@ type Server struct {
 // New returns a Server without connections.
 func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	admittedLimit, pendingLimit := computeConnectionLimits(readDescriptorLimit())
+	options.MaxConnections = cmp.Or(options.MaxConnections, admittedLimit)
 	options.MaxBufferMemory = cmp.Or(options.MaxBufferMemory, DefaultMaxBufferMemory)
 	s := &Server{options: options, replica: options.Replica, directory: newDirectory(options.Cluster), startTime: time.Now()}
+	s.pendingLimit, s.refused = pendingLimit, admission.NewPendingSet[*eventloop.Conn](pendingLimit)
+	s.iteration = 1 // A new connection has no quota for it yet.
 	if s.self = s.directory.findNode(options.ID); s.self == nil {
 		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
 	}
@@ -121,8 +134,7 @@ func New(options Options) *Server {
 func (s *Server) Accept(socket *eventloop.Conn) eventloop.Handler {
 	if s.admission == nil { // A secured server applies the limit at AUTH.
 		if err := s.checkConnectionLimit(s.counters.ConnectedClients); err != nil {
-			socket.Output = appendError(socket.Output, err)
-			return nil
+			return s.refuseConnection(socket, err)
 		}
 	}
 	s.counters.ConnectedClients++
@@ -155,7 +167,8 @@ func (s *Server) HandleRouteChange() {
 // Process continues the connections that were waiting. Call it after the replica's Process; it returns
 // the longest permitted sleep.
 func (s *Server) Process() time.Duration {
-	if len(s.scheduled) == 0 && len(s.polled) == 0 {
+	s.iteration++
+	if len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength() == 0 {
 		return eventloop.Forever
 	}
 	now := time.Now()
@@ -167,7 +180,9 @@ func (s *Server) Process() time.Duration {
 		}
 		clear(s.polled)
 		s.polled = s.polled[:0]
+		s.refreshTrackedMemory()
 	}
+	s.resumeConnections(now)
 	s.hasReplicaInput = false
 	for _, c := range s.scheduled { // advance schedules nothing
 		c.isScheduled = false
@@ -176,9 +191,9 @@ func (s *Server) Process() time.Duration {
 	clear(s.scheduled)
 	s.scheduled = s.scheduled[:0]
 	switch {
-	case s.hasReplicaInput:
+	case s.hasReplicaInput || s.suspended.GetLength() > 0:
 		return 0
-	case len(s.polled) > 0:
+	case len(s.polled)+s.tracked.GetLength() > 0:
 		return s.nextPollTime.Sub(now)
 	}
 	return eventloop.Forever

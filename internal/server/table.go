@@ -36,6 +36,8 @@ type command struct {
 	arity int
 	role  role
 	keys  keyPositions
+	// cost is what a read or an answer takes of a connection's quota, apart from its bytes.
+	cost int
 
 	// answer appends the reply to a command that does not use the state machine.
 	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
@@ -65,7 +67,7 @@ func init() {
 		{name: "type", arity: 2, role: roleRead, keys: singleKey, read: readType},
 		{name: "ttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(seconds)},
 		{name: "pttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(milliseconds)},
-		{name: "scan", arity: -2, role: roleRead, read: readScan},
+		{name: "scan", arity: -2, role: roleRead, cost: scanCost, read: readScan},
 		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount},
 
 		{name: "set", arity: -3, role: roleWrite, keys: singleKey, parseWrite: parseSet},
@@ -99,7 +101,7 @@ func init() {
 		{name: "multi", arity: 1, answer: answerMulti},
 		{name: "exec", arity: 1, answer: answerExec},
 		{name: "discard", arity: 1, answer: answerDiscard},
-		{name: "info", arity: -1, role: roleRead, answer: answerInfo},
+		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo},
 		{name: "client", arity: -2, subcommands: []command{
 			{name: "id", arity: 2, answer: answerClientID},
 			{name: "getname", arity: 2, answer: answerGetName},
@@ -122,7 +124,7 @@ func init() {
 			{name: "myid", arity: 2, role: roleRead, answer: answerNodeName},
 		}},
 		{name: "config", arity: -2, role: roleAdmin, subcommands: []command{
-			{name: "get", arity: -3, role: roleAdmin, answer: answerConfigGet},
+			{name: "get", arity: -3, role: roleAdmin, cost: formattingCost, answer: answerConfigGet},
 		}},
 	}
 	for index := range commands {

@@ -71,7 +71,8 @@ func (c *connection) proposePipelinedWrites() {
 	if c.nextWrite == nil || c.proposedCount == 0 || c.isOutputFull() || c.server.replica.GetRoute().Term != c.proposalTerm {
 		return
 	}
-	for c.nextWrite != nil && c.proposeNextWrite() == nil {
+	state := c.server.replica.GetState()
+	for c.nextWrite != nil && !followsCostlyReads(c.nextWrite, state) && c.proposeNextWrite() == nil {
 	}
 }
 
