@@ -153,10 +153,10 @@ func (n *node) openInjector() (err error) {
 func (n *node) bindPorts() error {
 	n.members, n.balancer = newMembers(n), newBalancer(n)
 	n.network = newNetwork(n)
-	if err := n.listenOnPort("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.Accept); err != nil {
+	if err := n.listenOnPort("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.AcceptConnection); err != nil {
 		return err
 	}
-	return n.listenOnPort("client", n.self.ClientPort, eventloop.PriorityClient, func(conn *eventloop.Conn) eventloop.Handler { return n.server.Accept(conn) })
+	return n.listenOnPort("client", n.self.ClientPort, eventloop.PriorityClient, func(conn *eventloop.Conn) eventloop.Handler { return n.server.AcceptConnection(conn) })
 }
 
 func (n *node) listenOnPort(name string, port int, priority eventloop.Priority, accept func(*eventloop.Conn) eventloop.Handler) error {

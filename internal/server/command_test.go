@@ -177,7 +177,7 @@ func BenchmarkGet(b *testing.B) {
 						if usesQueue {
 							r := c.newRequest(nil, 0)
 							r.state = stateAnswered
-							c.queue.push(r)
+							c.queue.pushRequest(r)
 						}
 						c.HandleInput(pipelines[index%len(pipelines)])
 						c.socket.Output = c.socket.Output[:0]

@@ -109,7 +109,7 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
 	} else if len(arguments) > 0 {
 		c.server.arguments = arguments
-		c.dispatch(arguments)
+		c.dispatchRequest(arguments)
 	}
 	return consumed
 }
@@ -154,7 +154,7 @@ func (c *connection) addReply(reply []byte) {
 	}
 	r := c.newRequest(nil, 0)
 	r.state, r.reply = stateAnswered, append(r.reply, reply...)
-	c.queue.push(r)
+	c.queue.pushRequest(r)
 }
 
 func (c *connection) addError(err error) {

@@ -8,8 +8,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
 
-// dispatch answers or queues one request. arguments is valid only during the call.
-func (c *connection) dispatch(arguments [][]byte) {
+// dispatchRequest answers or queues one request. arguments is valid only during the call.
+func (c *connection) dispatchRequest(arguments [][]byte) {
 	if err := c.runCommand(arguments); err != nil {
 		c.addError(err)
 	}
@@ -75,7 +75,7 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 	} else if c.nextWrite == nil {
 		c.nextWrite = r
 	}
-	c.queue.push(r)
+	c.queue.pushRequest(r)
 	return nil
 }
 

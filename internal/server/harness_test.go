@@ -124,7 +124,7 @@ func startHarness(t testing.TB, configure ...func(*Options)) *harness {
 	h.server = New(options)
 	h.loop, err = eventloop.New()
 	checkError(t, err)
-	listener, err := h.loop.Listen("127.0.0.1:0", eventloop.PriorityClient, h.server.Accept)
+	listener, err := h.loop.Listen("127.0.0.1:0", eventloop.PriorityClient, h.server.AcceptConnection)
 	checkError(t, err)
 	h.address = listener.GetAddress()
 	result := make(chan error)

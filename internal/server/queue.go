@@ -79,7 +79,7 @@ type requestQueue struct {
 	lastSequence uint64
 }
 
-func (q *requestQueue) push(r *request) {
+func (q *requestQueue) pushRequest(r *request) {
 	q.lastSequence++
 	r.sequence, r.previous = q.lastSequence, q.tail
 	if q.tail == nil {

@@ -130,8 +130,8 @@ func New(options Options) *Server {
 	return s
 }
 
-// Accept is the accept function of the client listener.
-func (s *Server) Accept(socket *eventloop.Conn) eventloop.Handler {
+// AcceptConnection is the accept function of the client listener.
+func (s *Server) AcceptConnection(socket *eventloop.Conn) eventloop.Handler {
 	if s.admission == nil { // A secured server applies the limit at AUTH.
 		if err := s.checkConnectionLimit(s.counters.ConnectedClients); err != nil {
 			return s.refuseConnection(socket, err)

@@ -131,8 +131,8 @@ func (t *Transport) SendFrame(peer raft.NodeID, channel Channel, payload []byte)
 	link.current.sendFrame(channel, payload)
 }
 
-// Accept takes over a connection of the peer listener.
-func (t *Transport) Accept(conn *eventloop.Conn) eventloop.Handler {
+// AcceptConnection takes over a connection of the peer listener.
+func (t *Transport) AcceptConnection(conn *eventloop.Conn) eventloop.Handler {
 	t.startTLS(conn, "")
 	accepted := newSession(t, conn, nil)
 	if evicted, hasEvicted := t.unidentified.AddConnection(accepted, conn.GetRemoteAddress().Addr()); hasEvicted {

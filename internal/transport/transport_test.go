@@ -44,7 +44,7 @@ func startNode(t testing.TB, identity Identity) *testNode {
 		OnConnected:    func(raft.NodeID) { n.connections++ },
 		OnDisconnected: func(raft.NodeID) { n.disconnections++ },
 	})
-	n.peer = Peer{ID: identity.ID, Shard: identity.Shard, Address: n.loop.ListenOnFreePort(eventloop.PriorityPeer, n.transport.Accept)}
+	n.peer = Peer{ID: identity.ID, Shard: identity.Shard, Address: n.loop.ListenOnFreePort(eventloop.PriorityPeer, n.transport.AcceptConnection)}
 	return n
 }
 
