@@ -6,7 +6,8 @@
 directory or a socket for each input, executed 1.7 to 2.2 million inputs; the others 8 to 38 million.
 
 ```sh
-timeout --foreground -s INT 610 go test ./internal/resp -run '^$' -fuzz '^FuzzParseRequest$'
+go test -c -fuzz . ./internal/resp
+timeout --foreground -s INT 610 ./resp.test -test.run '^$' -test.fuzz '^FuzzParseRequest$' -test.fuzzcachedir /tmp/fuzz
 ```
 
 The review before the run found these gaps:
@@ -38,7 +39,7 @@ it, because the caller then compares with the parent. All 28 runs ended that way
 
 | Defect | Evidence | Fix |
 |---|---|---|
-| The buffer limit counted bytes, and a connection in use kept its largest buffer | 2,000 clients that send or read one 1 MiB value and then `PING`: the leader ran out of memory in 8 of 12 runs | Buffers that are less than half full may total 64 MiB (`eventloop/buffers.go`) |
+| The buffer limit counted bytes, and a connection in use kept its largest buffer | 2,000 clients that send or read one 1 MiB value and then `PING`: 8 of 12 runs failed, and the logs show the leader out of memory | Buffers that are less than half full may total 64 MiB (`eventloop/buffers.go`) |
 | The kernel's send queues did not count | 2,000 clients that never read: 1.1 to 1.7 GiB in sockets | `SIOCOUTQNSD` after each 16 KiB of output; an eviction resets the connection |
 | The connection limit ignored `RLIMIT_NOFILE` | 700 connections against 600 descriptors: the node exited, unable to create a segment | The limit leaves 2,048 descriptors; refused connections are bounded too |
 | Only the input of an iteration was bounded, not its cost | The pipelines below | A quota for each connection (`server/quota.go`) |
