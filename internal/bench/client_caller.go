@@ -2,10 +2,12 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
 // The limits of one shard hold the busiest shard's requests for 20 s at peak load.
@@ -27,7 +29,8 @@ type clientCaller struct {
 	clients [operationCount]*client.Client
 }
 
-func dialClientCaller(ctx context.Context, options *Options) (c *clientCaller, err error) {
+// dialClientCaller also opens the read connections, so that no read gap includes a dial.
+func dialClientCaller(ctx context.Context, options *Options, table *routing.Table) (c *clientCaller, err error) {
 	dialClient := func(timeout time.Duration) (*client.Client, error) {
 		return client.Dial(ctx, client.Options{
 			Addresses: options.Addresses, RetryTimeout: timeout, MaxPendingCount: maxClientPendingCount, MaxPendingSize: maxClientPendingSize,
@@ -37,6 +40,15 @@ func dialClientCaller(ctx context.Context, options *Options) (c *clientCaller, e
 	reader, err := dialClient(options.ReadTimeout)
 	if err != nil {
 		return nil, err
+	}
+	for index, shard := range table.Shards {
+		if options.Shard != AllShards && options.Shard != index {
+			continue
+		}
+		if _, err := reader.CountExisting(ctx, shard.ProbeKey); err != nil {
+			reader.Close()
+			return nil, fmt.Errorf("connect to shard %d: %w", index, err)
+		}
 	}
 	writer := reader
 	if options.WriteTimeout != options.ReadTimeout {

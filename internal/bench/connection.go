@@ -32,6 +32,8 @@ type connection struct {
 	address  string
 	socket   *eventloop.Conn // nil while dialing
 	inFlight fifo.Queue[request]
+	// sendTimes has one element for each write in inFlight.
+	sendTimes fifo.Queue[time.Duration]
 	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
 	silence time.Duration
 
@@ -94,6 +96,9 @@ func (c *connection) sendRequest(req *request) {
 	c.socket.Output = output
 	c.socket.MarkDirty()
 	c.inFlight.Push(*req)
+	if req.op == opWrite {
+		c.sendTimes.Push(d.load.getTime())
+	}
 }
 
 func (c *connection) appendKey(output []byte, key keyID) []byte {
@@ -122,8 +127,12 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			break
 		}
 		consumed += size
-		if req := c.inFlight.Pop(); reply.Kind == resp.KindError {
-			c.handleError(&req, reply.Bytes, now)
+		req, sendTime := c.inFlight.Pop(), time.Duration(0)
+		if req.op == opWrite {
+			sendTime = c.sendTimes.Pop()
+		}
+		if reply.Kind == resp.KindError {
+			c.handleError(&req, reply.Bytes, sendTime, now)
 		} else {
 			c.handleAnswer(&req, &reply, now)
 		}
@@ -143,10 +152,13 @@ func (c *connection) handleAnswer(req *request, reply *resp.Reply, now time.Dura
 	}
 }
 
-func (c *connection) handleError(req *request, text []byte, now time.Duration) {
+func (c *connection) handleError(req *request, text []byte, sendTime, now time.Duration) {
 	d, p := c.driver, c.pipeline
 	switch class := routing.ClassifyError(text); {
 	case class != routing.Final:
+		if class == routing.Refused && req.op == opWrite {
+			d.writeRefusals.Record(now - sendTime)
+		}
 		p.retryRequest(req, class == routing.Uncertain, now)
 		if _, isUsable := p.route.locator.GetLeader(); class == routing.Moved && isUsable && !c.isRetired {
 			redirect, _ := routing.ParseMoved(text, c.address)

@@ -95,7 +95,7 @@ func (l *Load) createDrivers(ctx context.Context) (err error) {
 	case l.options.Store != nil:
 		shared = &storeCaller{l.options.Store, make(chan struct{}, maxStoreCallCount)}
 	default:
-		if shared, err = dialClientCaller(ctx, &l.options); err != nil {
+		if shared, err = dialClientCaller(ctx, &l.options, l.cluster.table); err != nil {
 			return err
 		}
 	}

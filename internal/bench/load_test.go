@@ -160,6 +160,28 @@ func TestOneShardWithoutPipelining(t *testing.T) {
 	}
 }
 
+func TestPipelineDepthBoundsUnansweredRequests(t *testing.T) {
+	t.Parallel()
+	mock := startMockCluster(t, 1, true, nil)
+	options := newTestOptions(mock, DriverLoop)
+	options.ConnectionCount, options.PipelineDepth = 2, 3
+	options.BurstSize, options.BurstInterval = 100, options.Duration/2
+	runCleanLoad(t, options)
+	mock.inspectState(func() { require.Equal(t, options.PipelineDepth, mock.maxPipelineDepth) })
+}
+
+func TestRefusedWriteIsTimedAndRetried(t *testing.T) {
+	t.Parallel()
+	const refusalDelay = 30 * time.Millisecond
+	mock := startMockCluster(t, 1, true, interceptOnce("DEBIT", 5, func(*mockCluster, mockRequest) []byte {
+		time.Sleep(refusalDelay)
+		return []byte("-TRYAGAIN overloaded\r\n")
+	}))
+	refusals := runCleanLoad(t, newTestOptions(mock, DriverLoop)).WriteRefusals
+	require.EqualValues(t, 1, refusals.Count)
+	require.GreaterOrEqual(t, refusals.P50, refusalDelay)
+}
+
 // A generator that waited for replies would send one slow request here, and report a low median.
 func TestSilentLeaderDelaysEveryDueRequest(t *testing.T) {
 	runWithEachDriver(t, "load", func(t *testing.T, driver Driver) {

@@ -90,8 +90,9 @@ type Options struct {
 
 	ThreadCount int `json:"thread_count"`
 	// ConnectionCount 0 selects one pipelined read and one pipelined write connection per shard.
-	// Any other value opens that many connections, with one request at a time on each.
+	// Any other value opens that many connections, with at most PipelineDepth unanswered requests on each.
 	ConnectionCount int `json:"connection_count"`
+	PipelineDepth   int `json:"pipeline_depth"`
 
 	// SeriesInterval is the resolution of the Timeline.
 	SeriesInterval time.Duration `json:"series_interval_ns"`
@@ -122,6 +123,7 @@ func NewDefaultOptions() Options {
 		HotFraction:       0.05,
 		Seed:              rand.Uint64N(1 << 53), // exact in a JSON number
 		ThreadCount:       min(8, max(1, runtime.GOMAXPROCS(0)/2)),
+		PipelineDepth:     1,
 		SeriesInterval:    time.Second,
 		MinGap:            10 * time.Millisecond,
 	}
@@ -171,6 +173,8 @@ func (o *Options) Validate() error {
 	require(o.ThreadCount >= 1 && o.ThreadCount <= maxThreadCount, "threads", o.ThreadCount, "from 1 to %d", maxThreadCount)
 	require(o.ConnectionCount >= 0 && o.ConnectionCount <= maxConnectionCount, "connections", o.ConnectionCount, "from 0 to %d", maxConnectionCount)
 	require(o.ConnectionCount == 0 || o.Driver == DriverLoop, "connections", o.ConnectionCount, "0 with driver %q", o.Driver)
+	require(o.PipelineDepth >= 1 && o.PipelineDepth <= pipelinedWindow, "pipeline-depth", o.PipelineDepth, "from 1 to %d", pipelinedWindow)
+	require(o.PipelineDepth <= 1 || o.ConnectionCount != 0, "pipeline-depth", o.PipelineDepth, "1 unless connections is set")
 	require(o.SeriesInterval >= time.Millisecond, "series-interval", o.SeriesInterval, "at least 1ms")
 	require(o.MinGap > 0, "min-gap", o.MinGap, "positive")
 	return errors.Join(errs...)

@@ -41,7 +41,7 @@ type pipeline struct {
 }
 
 func newPipeline(r *route, op operation, connectionCount, backlogLimit int) *pipeline {
-	p := &pipeline{driver: r.driver, route: r, op: op, targetCount: connectionCount, backlogLimit: backlogLimit, window: 1}
+	p := &pipeline{driver: r.driver, route: r, op: op, targetCount: connectionCount, backlogLimit: backlogLimit, window: r.driver.options.PipelineDepth}
 	if r.driver.options.ConnectionCount == 0 {
 		p.window = pipelinedWindow
 	}

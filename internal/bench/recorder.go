@@ -61,6 +61,7 @@ type recorder struct {
 
 	totals            [operationCount]Statistics // after the warm-up
 	lag               Histogram                  // after the warm-up
+	writeRefusals     Histogram                  // from the send of an attempt to its refusal
 	failureCounts     map[FailureCause]int64
 	firstError        string
 	answerCount       int64

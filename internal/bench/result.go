@@ -44,6 +44,8 @@ type Result struct {
 	FailureCounts map[FailureCause]int64 `json:"failures"`
 	FirstError    string                 `json:"first_error,omitempty"`
 	RetryCount    int64                  `json:"retries"` // DriverLoop only
+	// WriteRefusals times each write attempt that got a retryable refusal, from its send. DriverLoop only.
+	WriteRefusals Summary `json:"write_refusals"`
 	// UnknownWriteCount failed writes may or may not have been applied.
 	UnknownWriteCount int64 `json:"unknown_writes"`
 
@@ -94,6 +96,7 @@ func (l *Load) collectResult() *Result {
 	}
 	var totals [operationCount]Statistics
 	var lag Histogram
+	var refusals Statistics
 	for _, w := range l.workers {
 		w.flushIntervals()
 		for op := range totals {
@@ -101,6 +104,7 @@ func (l *Load) collectResult() *Result {
 			totals[op].FailedCount += w.totals[op].FailedCount
 		}
 		lag.Merge(&w.lag)
+		refusals.Latency.Merge(&w.writeRefusals)
 		for cause, count := range w.failureCounts {
 			result.FailureCounts[cause] += count
 		}
@@ -116,7 +120,7 @@ func (l *Load) collectResult() *Result {
 		result.ShardReads = append(result.ShardReads, reads.Summarize(result.Duration))
 	}
 	result.Reads, result.Writes = totals[opRead].Summarize(result.Duration), totals[opWrite].Summarize(result.Duration)
-	result.Lag = lag.GetPercentiles()
+	result.Lag, result.WriteRefusals = lag.GetPercentiles(), refusals.Summarize(l.getEndTime())
 	result.Series, result.Gaps = l.timeline.GetSeries(nil), l.timeline.GetGaps(nil)
 	return result
 }

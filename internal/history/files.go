@@ -55,6 +55,8 @@ func NewRecorder(directory string, shardCount int) (*Recorder, error) {
 		}
 		writer := &shardWriter{file: file, buffer: bufio.NewWriterSize(file, 64<<10)}
 		writer.compressor, _ = gzip.NewWriterLevel(writer.buffer, gzip.BestSpeed) // the level is valid
+		// The first write allocates the compressor's tables, which must not delay the measured load.
+		_, writer.err = writer.compressor.Write(nil)
 		recorder.writers = append(recorder.writers, writer)
 	}
 	return recorder, nil

@@ -87,6 +87,10 @@ func WriteChecks(output io.Writer, result *bench.Result) {
 	if result.RetryCount > 0 {
 		fmt.Fprintf(output, "retries:   %s\n", FormatCount(result.RetryCount))
 	}
+	if refusals := result.WriteRefusals; refusals.Count > 0 {
+		fmt.Fprintf(output, "refusals:  %s write attempts; from the send, p50 %s, p99 %s, max %s\n",
+			FormatCount(refusals.Count), FormatLatency(refusals.P50), FormatLatency(refusals.P99), FormatLatency(refusals.Max))
+	}
 	if result.CountFailures() > 0 {
 		fmt.Fprintf(output, "failures:  %s; %s writes have an unknown outcome\n", formatCounts(result.FailureCounts), FormatCount(result.UnknownWriteCount))
 		if result.FirstError != "" {
