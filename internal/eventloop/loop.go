@@ -111,10 +111,12 @@ func New() (*Loop, error) {
 		l.handshakeSlots[priority] = make(chan struct{}, 1)
 	}
 	l.trimTimer = l.NewTimer(l.trimBuffers)
-	// An edge-triggered eventfd reports every write, so it never has to be read.
-	if err := l.registerDescriptor(wakeFD, unix.EPOLLIN|unix.EPOLLET, source{priority: priorityWatch, handleEvent: func(uint32) {}}); err != nil {
-		l.Close()
-		return nil, err
+	// An edge-triggered eventfd or timerfd reports every write or expiry, so it never has to be read.
+	for _, fd := range []int{wakeFD, poller.timerFD} {
+		if err := l.registerDescriptor(fd, unix.EPOLLIN|unix.EPOLLET, source{priority: priorityWatch, handleEvent: func(uint32) {}}); err != nil {
+			l.Close()
+			return nil, err
+		}
 	}
 	return l, nil
 }

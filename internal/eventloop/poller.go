@@ -17,6 +17,11 @@ const (
 	busyWaitCount = 32
 	// maxBlockDuration bounds a raw wait, so that a loop without events returns to the idle mode.
 	maxBlockDuration = 10 * time.Millisecond
+	// A timeout passed to epoll_pwait2 starts and cancels a kernel timer in every wait. From
+	// minTimerFDTimeout on, several waits are likely to share the deadline, so they share the timerfd.
+	minTimerFDTimeout = 500 * time.Microsecond
+	// timerSlack is the delay by which the timerfd may miss a deadline. It is the kernel's default for epoll.
+	timerSlack = 50 * time.Microsecond
 )
 
 // poller waits for events in one of two ways (journal/event-loop-wait.md has the measurements).
@@ -27,8 +32,10 @@ const (
 // and no ordinary system call, the monitor thread stays asleep.
 type poller struct {
 	epollFD int
-	timerFD int
-	// parkFD is an epoll set of epollFD and timerFD, and is itself in the runtime's poller. While
+	// timerFD must be in the set of epollFD, edge-triggered. It does not expire before timerDeadline.
+	timerFD       int
+	timerDeadline time.Duration
+	// parkFD is an epoll set of epollFD, and is itself in the runtime's poller. While
 	// the loop is busy, epollFD is disabled in it, so that events wake no second thread.
 	parkFD   int
 	parkFile *os.File
@@ -45,7 +52,6 @@ type poller struct {
 	// pollParkedFunc so that a wait does not allocate.
 	pollParkedFunc func(uintptr) bool
 	events         []unix.EpollEvent
-	deadline       time.Duration
 	eventCount     int
 	err            error
 }
@@ -74,9 +80,7 @@ func (p *poller) openDescriptors() (err error) {
 	nonblockErr := unix.SetNonblock(p.parkFD, true)
 	p.parkFile = os.NewFile(uintptr(p.parkFD), "epoll")
 	p.parkConn, err = p.parkFile.SyscallConn()
-	return errors.Join(nonblockErr, err,
-		controlEpoll(p.parkFD, unix.EPOLL_CTL_ADD, p.epollFD, unix.EPOLLIN),
-		controlEpoll(p.parkFD, unix.EPOLL_CTL_ADD, p.timerFD, unix.EPOLLIN))
+	return errors.Join(nonblockErr, err, controlEpoll(p.parkFD, unix.EPOLL_CTL_ADD, p.epollFD, unix.EPOLLIN))
 }
 
 func (p *poller) close() {
@@ -95,24 +99,39 @@ func (p *poller) waitForEvents(events []unix.EpollEvent, now, deadline time.Dura
 		return 0, err
 	}
 	timeout := max(deadline-now, 0)
-	if p.isBusy || timeout == 0 {
-		return waitEpoll(p.epollFD, events, min(timeout, maxBlockDuration))
+	if p.isBusy {
+		timeout = min(timeout, maxBlockDuration)
 	}
-	if err := setTimerFD(p.timerFD, timeout); err != nil {
+	if timeout == 0 || p.isBusy && timeout < minTimerFDTimeout {
+		return waitEpoll(p.epollFD, events, timeout)
+	}
+	if err := p.armTimer(now, timeout); err != nil {
 		return 0, err
 	}
-	p.events, p.deadline = events, deadline
+	if p.isBusy {
+		return waitEpoll(p.epollFD, events, Forever)
+	}
+	p.events = events
 	if err := p.parkConn.Read(p.pollParkedFunc); err != nil {
 		return 0, fmt.Errorf("park in the runtime's poller: %w", err)
 	}
 	return p.eventCount, p.err
 }
 
+// armTimer makes timerFD expire within timeout. A busy loop keeps an earlier expiry, which costs it one more iteration.
+func (p *poller) armTimer(now, timeout time.Duration) error {
+	if p.isBusy && now < p.timerDeadline && p.timerDeadline <= now+timeout+timerSlack {
+		return nil
+	}
+	p.timerDeadline = now + timeout
+	return setTimerFD(p.timerFD, timeout)
+}
+
 // pollParked reports whether the wait is over. The runtime calls it before it parks the
 // goroutine and after each wake-up.
 func (p *poller) pollParked(uintptr) bool {
 	p.eventCount, p.err = waitEpoll(p.epollFD, p.events, 0)
-	if p.eventCount > 0 || p.err != nil || readMonotonic() >= p.deadline {
+	if p.eventCount > 0 || p.err != nil {
 		return true
 	}
 	p.hasParkedInWindow = true

@@ -20,11 +20,14 @@ func readMonotonic() time.Duration { return time.Since(processStart) }
 func wakeRuntimeMonitor() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 // waitEpoll returns no event and no error if a signal interrupts it, so that the runtime can
-// preempt the caller.
+// preempt the caller. The timeout may be Forever.
 func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (int, error) {
-	timespec := unix.NsecToTimespec(int64(timeout))
+	timespec := new(unix.NsecToTimespec(int64(timeout)))
+	if timeout == Forever {
+		timespec = nil
+	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(epollFD), uintptr(unsafe.Pointer(&events[0])),
-		uintptr(len(events)), uintptr(unsafe.Pointer(&timespec)), 0, 0)
+		uintptr(len(events)), uintptr(unsafe.Pointer(timespec)), 0, 0)
 	switch errno {
 	case 0:
 		return int(count), nil
