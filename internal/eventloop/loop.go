@@ -84,6 +84,8 @@ type Loop struct {
 	spareSize int
 	// hasPendingWork makes the next iteration start without a wait.
 	hasPendingWork bool
+	// canSkipProcess is nil unless SkipProcessWhile has set it.
+	canSkipProcess func() bool
 
 	hasTasks     atomic.Bool
 	isStopping   atomic.Bool
@@ -138,15 +140,22 @@ func (l *Loop) Run(process func() time.Duration) error {
 		if l.isLagging = lag >= slowIterationDuration; l.isLagging {
 			l.clientReadSize = max(minClientReadSize, peerReadSize/max(l.countClientEvents(l.events[:eventCount]), 1))
 		}
-		l.dispatchEvents(l.events[:eventCount])
+		isClientOnly := l.dispatchEvents(l.events[:eventCount]) && startTime < deadline
 		l.runTimers(startTime)
-		sleep := process()
+		isSkipped := isClientOnly && l.canSkipProcess != nil && l.canSkipProcess()
+		var sleep time.Duration
+		if !isSkipped {
+			sleep = process()
+		}
 		l.flushConns()
 
 		now = readMonotonic()
 		lag = now - dueTime
 		l.meter.recordLag(now, lag)
-		deadline = min(now+min(max(sleep, 0), maxSleep), l.timers.getNextDeadline())
+		if !isSkipped {
+			deadline = now + min(max(sleep, 0), maxSleep)
+		}
+		deadline = min(deadline, l.timers.getNextDeadline())
 		if l.hasPendingWork {
 			l.hasPendingWork, deadline = false, now
 		}
@@ -158,6 +167,10 @@ func (l *Loop) Run(process func() time.Duration) error {
 // one iteration must then raise the limit, or it falls ever further behind a pipelining client.
 func (l *Loop) IsLagging() bool { return l.isLagging }
 
+// SkipProcessWhile lets an iteration omit the process function if it has handled only client
+// events, the last sleep has not ended, and isIdle reports that the handlers left no work.
+func (l *Loop) SkipProcessWhile(isIdle func() bool) { l.canSkipProcess = isIdle }
+
 func (l *Loop) countClientEvents(events []unix.EpollEvent) (count int) {
 	for _, event := range events {
 		if l.sources[event.Fd].priority == PriorityClient {
@@ -167,7 +180,9 @@ func (l *Loop) countClientEvents(events []unix.EpollEvent) (count int) {
 	return count
 }
 
-func (l *Loop) dispatchEvents(events []unix.EpollEvent) {
+// dispatchEvents reports whether it has handled client events and nothing else.
+func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
+	isClientOnly = len(events) > 0 && len(events) < maxEventCount && l.countClientEvents(events) == len(events)
 	if len(events) == maxEventCount {
 		// The kernel may hold peer events behind a backlog of client events.
 		for _, conn := range l.peerConns {
@@ -176,9 +191,13 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) {
 	}
 	l.dispatchPriority(events, PriorityPeer)
 	l.dispatchPriority(events, priorityWatch)
-	l.runTasks()
+	if l.hasTasks.Load() {
+		isClientOnly = false
+		l.runTasks()
+	}
 	l.dispatchPriority(events, PriorityClient)
 	l.presentResumedInput()
+	return isClientOnly
 }
 
 func (l *Loop) dispatchPriority(events []unix.EpollEvent, priority Priority) {
@@ -190,9 +209,6 @@ func (l *Loop) dispatchPriority(events []unix.EpollEvent, priority Priority) {
 }
 
 func (l *Loop) runTasks() {
-	if !l.hasTasks.Load() {
-		return
-	}
 	l.mutex.Lock()
 	l.tasks, l.runningTasks = l.runningTasks[:0], l.tasks
 	l.hasTasks.Store(false)

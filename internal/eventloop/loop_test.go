@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -212,4 +213,39 @@ func reserveRefusingAddress(t *testing.T) string {
 	bound, err := unix.Getsockname(fd)
 	require.NoError(t, err)
 	return (&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: bound.(*unix.SockaddrInet4).Port}).String()
+}
+
+func TestIdleClientIterationSkipsProcessUntilItsDeadline(t *testing.T) {
+	const requestCount = 200
+	processCount, isIdle, sleep := 0, true, eventloop.Forever
+	loop := looptest.StartWithProcess(t, func() time.Duration {
+		processCount++
+		return sleep
+	})
+	loop.Execute(func() { loop.SkipProcessWhile(func() bool { return isIdle }) })
+	var observedCount atomic.Int64
+	observeAndEcho := func(conn *eventloop.Conn, input []byte) int {
+		observedCount.Store(int64(processCount))
+		return echoInput(conn, input)
+	}
+	client := dialServer(t, startServer(loop, eventloop.PriorityClient, observeAndEcho).address)
+	peer := dialServer(t, startServer(loop, eventloop.PriorityPeer, observeAndEcho).address)
+	// countCalls returns the number of process calls between the first and the last of its requests.
+	countCalls := func(conn net.Conn, count int) int64 {
+		var first int64
+		for index := range count + 1 {
+			writeText(t, conn, "x")
+			expectText(t, conn, "x")
+			if index == 0 {
+				first = observedCount.Load()
+			}
+		}
+		return observedCount.Load() - first
+	}
+	require.GreaterOrEqual(t, countCalls(peer, requestCount), int64(requestCount))
+	require.Less(t, countCalls(client, requestCount), int64(requestCount))
+	loop.Execute(func() { isIdle = false })
+	require.GreaterOrEqual(t, countCalls(client, requestCount), int64(requestCount))
+	loop.Execute(func() { isIdle, sleep = true, 0 })
+	require.GreaterOrEqual(t, countCalls(client, requestCount), int64(requestCount))
 }

@@ -132,6 +132,9 @@ func (i *Injector) WrapProcess(process func() time.Duration) func() time.Duratio
 	}
 }
 
+// IsLagging reports whether WrapProcess delays each iteration.
+func (i *Injector) IsLagging() bool { return i.settings.LoopLag > 0 }
+
 // RecordLeaseRead records that a lease check of term passed on the last reading of GetClock.
 // The clock must not be read between that check and this call.
 func (i *Injector) RecordLeaseRead(term raft.Term) {

@@ -244,6 +244,8 @@ func (n *node) runLoop(ctx context.Context) error {
 	if n.injector != nil {
 		process = n.injector.WrapProcess(process)
 	}
+	// Most iterations of a leader answer only lease reads, which change nothing that process acts on.
+	n.loop.SkipProcessWhile(func() bool { return (n.injector == nil || !n.injector.IsLagging()) && n.server.FinishIdleIteration() })
 	err := n.loop.Run(process)
 	return cmp.Or(n.fatalErr, err)
 }

@@ -164,11 +164,26 @@ func (s *Server) HandleRouteChange() {
 	s.nextPollTime = time.Time{}
 }
 
+func (s *Server) hasWaitingConnections() bool {
+	return len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength() > 0
+}
+
+// FinishIdleIteration takes the place of Process, and returns true, if the requests of this iteration have
+// left no work for it or for the replica.
+func (s *Server) FinishIdleIteration() bool {
+	if s.hasReplicaInput || s.hasWaitingConnections() {
+		return false
+	}
+	s.iteration++
+	return true
+}
+
 // Process continues the connections that were waiting. Call it after the replica's Process; it returns
 // the longest permitted sleep.
 func (s *Server) Process() time.Duration {
 	s.iteration++
-	if len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength() == 0 {
+	s.hasReplicaInput = false
+	if !s.hasWaitingConnections() {
 		return eventloop.Forever
 	}
 	now := time.Now()
@@ -183,7 +198,6 @@ func (s *Server) Process() time.Duration {
 		s.refreshTrackedMemory()
 	}
 	s.resumeConnections(now)
-	s.hasReplicaInput = false
 	for _, c := range s.scheduled { // advance schedules nothing
 		c.isScheduled = false
 		c.advanceQueue()
