@@ -7,7 +7,12 @@ import signal
 import subprocess
 import threading
 import time
+import tomllib
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -88,6 +93,16 @@ class Cluster:
         command = [self.server_program, "status", "--json", "--data-dir", str(self.data_directory)]
         return json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
 
+    def get_node_status(self, shard: int, replica: int) -> dict[str, Any]:
+        """Queries one node's admin port, which costs far less than get_status."""
+        with urllib.request.urlopen(f"http://127.0.0.1:{self.admin_ports[shard * REPLICA_COUNT + replica]}/v1/status") as response:
+            return json.load(response)
+
+    @cached_property
+    def admin_ports(self) -> list[int]:
+        shards = tomllib.loads((self.data_directory / "cluster.toml").read_text())["shard"]
+        return [node["admin_port"] for shard in shards for node in shard["nodes"]]
+
     def replace_with_empty_nodes(self, nodes: list[dict[str, Any]]) -> None:
         """Kills nodes and moves their directories away while the supervisor is paused."""
         assert self.process is not None
@@ -105,6 +120,17 @@ def format_cpus(start_fraction: float, end_fraction: float) -> str:
     cpu_count = os.cpu_count() or 1
     first = int(cpu_count * start_fraction)
     return f"{first}-{max(first, int(cpu_count * end_fraction) - 1)}"
+
+
+@contextmanager
+def use_follower_cpus() -> Iterator[None]:
+    """Keeps this thread and its new children off the CPUs of the generator and the leaders."""
+    allowed = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, allowed[len(allowed) * 3 // 4 :])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, allowed)
 
 
 def read_process_file(path: Path) -> str:

@@ -7,11 +7,15 @@ A step is "NAME" or "NAME: flags of leasekv bench". These names are special:
   memory    table memory of the nodes
   restart   kills all nodes, and times the next start until every shard serves
   wipe      a load during which the nodes of one machine are killed and return empty
+  transfer  a load during which a quarter of the shards hand over, once a second
+  kill      a load during which a quarter of the leaders are killed, every two seconds
   <number>  a load of that many reads a second, and a sixteenth as many writes
 """
 
 import argparse
 import json
+import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -19,15 +23,17 @@ import tempfile
 import time
 from collections.abc import Callable
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from cluster import SYSTEMS, Cluster, UsageSampler, compute_cores, compute_stolen_cores, format_cpus, read_usage
+from cluster import REPLICA_COUNT, SYSTEMS, Cluster, UsageSampler, compute_cores, compute_stolen_cores, format_cpus, read_usage, use_follower_cpus
 
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 IDLE_SECONDS = 5
 WIPE_DELAY_SECONDS = 4
 WIPED_MACHINE = "m1"
+ROUND_COUNT = 4
 Result = dict[str, Any]
 
 
@@ -43,7 +49,9 @@ def run_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None
     with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as log:
         with subprocess.Popen(command, stdout=output, stderr=log) as bench:
             if inject_fault is not None:
-                inject_fault()
+                wait_for_debits(cluster, bench)
+                with use_follower_cpus():
+                    inject_fault()
         sampler.stop_event.set()
         output.seek(0)
         log.seek(0)
@@ -52,6 +60,17 @@ def run_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None
         raise RuntimeError(f"the bench exited with status {bench.returncode}: {log_text[-300:]}")
     result = json.loads(text)
     return result, summarize_load(result, sampler)
+
+
+def wait_for_debits(cluster: Cluster, bench: subprocess.Popen[bytes]) -> None:
+    """The first debit marks the end of the preload. Querying one node does not disturb the load."""
+
+    def count_request_ids() -> int:
+        return int(cluster.get_node_status(0, 0)["replica"]["request_id_count"])
+
+    previous_count = count_request_ids()
+    while count_request_ids() == previous_count and bench.poll() is None:
+        time.sleep(0.2)
 
 
 def summarize_load(result: Result, sampler: UsageSampler) -> str:
@@ -68,6 +87,8 @@ def summarize_load(result: Result, sampler: UsageSampler) -> str:
         parts.append(f"cores {compute_cores(samples[0], samples[-1]):.1f}")
         parts.append(f"steal {compute_stolen_cores(samples[0], samples[-1]):.1f}")
         parts.append(f"rss {max(sample.max_resident_bytes for sample in samples) >> 20}M")
+    if (refusals := result["write_refusals"])["count"]:
+        parts.append(f"{refusals['count']} refusals {format_milliseconds(refusals['p50_ns'], refusals['p99_ns'])}")
     if result["failures"]:
         parts.append(f"FAILED {reads['failed']} reads, {writes['failed']} writes")
     if result["violation_counts"]:
@@ -132,14 +153,8 @@ def measure_wipe(cluster: Cluster, flags: list[str]) -> str:
     wiped_ids = {node["id"] for node in nodes}
     catch_up_seconds = 0.0
 
-    def count_request_ids() -> int:
-        return sum(node["request_id_count"] for node in list_nodes(cluster, WIPED_MACHINE))
-
     def inject_fault() -> None:
         nonlocal catch_up_seconds
-        previous_count = count_request_ids()
-        while count_request_ids() == previous_count:  # the first debit marks the end of the preload
-            time.sleep(1)
         time.sleep(WIPE_DELAY_SECONDS)
         start_time = time.monotonic()
         cluster.replace_with_empty_nodes(nodes)
@@ -155,12 +170,58 @@ def measure_wipe(cluster: Cluster, flags: list[str]) -> str:
     )
 
 
+def measure_leader_changes(cluster: Cluster, flags: list[str], change_leaders: Callable[[Cluster, list[int]], None], period: float) -> str:
+    """Unlike leasekv chaos, this keeps the checker's traffic and the fault injection off the generator's CPUs."""
+    shards = list(range(max(1, cluster.shard_count // 4)))
+    change_times: list[float] = []
+
+    def inject_fault() -> None:
+        time.sleep(2)
+        for _ in range(ROUND_COUNT):
+            change_times.append(time.time())
+            change_leaders(cluster, shards)
+            time.sleep(max(0, change_times[-1] + period - time.time()))
+
+    result, summary = run_load(cluster, [*flags, "--warm-up", "2s", "--duration", f"{ROUND_COUNT * period + 0.5}s"], inject_fault)
+    origin = datetime.fromisoformat(result["start_time"]).timestamp()
+
+    def find_longest_gap(shard: int, change_time: float) -> int:
+        gaps = [gap for gap in result["gaps"] if gap["shard"] == shard and 0 <= origin + gap["end_ns"] / 1e9 - change_time < period]
+        return max((gap["end_ns"] - gap["start_ns"] for gap in gaps), default=0)
+
+    longest = [find_longest_gap(shard, change_time) for shard in shards for change_time in change_times]
+    p99s = [reads["p99_ns"] for reads in result["shard_reads"][len(shards) :]]
+    return (
+        f"{len(longest)} gaps, median/worst {format_milliseconds(statistics.median(longest), max(longest))}; "
+        f"other shards' read p99 {format_milliseconds(statistics.median(p99s), max(p99s))}; all: {summary}"
+    )
+
+
+def transfer_leaders(cluster: Cluster, shards: list[int]) -> None:
+    command = [cluster.server_program, "transfer", "--data-dir", str(cluster.data_directory), "--shard", ",".join(map(str, shards))]
+    subprocess.run(command, capture_output=True, check=True)
+
+
+def kill_leaders(cluster: Cluster, shards: list[int]) -> None:
+    nodes = [cluster.get_node_status(shard, replica) for shard in shards for replica in range(REPLICA_COUNT)]
+    for node in nodes:
+        if node["replica"]["role"] == "leader":
+            os.kill(node["process_id"], signal.SIGKILL)
+
+
 def run_step(cluster: Cluster, step: str, common_flags: list[str]) -> str:
     name, _, flag_text = step.partition(":")
     flags = common_flags + flag_text.split()
     if name.isdigit():
         flags += ["--read-rate", name, "--write-rate", str(int(name) // 16)]
-    special_steps = {"idle": measure_idle, "memory": measure_memory, "restart": measure_restart, "wipe": measure_wipe}
+    special_steps: dict[str, Callable[[Cluster, list[str]], str]] = {
+        "idle": measure_idle,
+        "memory": measure_memory,
+        "restart": measure_restart,
+        "wipe": measure_wipe,
+        "transfer": partial(measure_leader_changes, change_leaders=transfer_leaders, period=1),
+        "kill": partial(measure_leader_changes, change_leaders=kill_leaders, period=2),
+    }
     return f"{name}: {special_steps.get(name, measure_load)(cluster, flags)}"
 
 
