@@ -55,9 +55,8 @@ func (l *Load) createLoopDrivers(ctx context.Context) error {
 	if err := l.cluster.discoverCluster(ctx); err != nil { // leaders may have moved during the preload
 		return err
 	}
-	if processorCount := len(l.workers) + spareProcessorCount; runtime.GOMAXPROCS(0) < processorCount {
-		runtime.GOMAXPROCS(processorCount)
-	}
+	// Setting even the same value stops the runtime from lowering it to the number of allowed CPUs.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(l.workers)+spareProcessorCount))
 	connections := apportioner{total: l.options.ConnectionCount}
 	var drivers []*loopDriver
 	for index, w := range l.workers {

@@ -32,6 +32,8 @@ const (
 	// recentDebitCount debits of each shard are candidates for a repetition.
 	recentDebitCount        = 64
 	defaultFinalReadTimeout = 2 * time.Minute
+	// shardStartInterval spreads the dials of all workers and probes, which would cause a read gap on every shard.
+	shardStartInterval = 5 * time.Millisecond
 	// minRequestIDRetention keeps every attempt of a debit within the retention of its ID. A debit is
 	// repeated within a quarter of the retention, that repetition again within half of it, and the
 	// remaining quarter exceeds the 20 s for which either load retries a write.
@@ -102,6 +104,7 @@ func (w *workload) startClients(ctx context.Context) (stop func()) {
 		for _, node := range w.session.cluster.GetShardNodes(shard.shard) {
 			w.startProbe(node)
 		}
+		time.Sleep(shardStartInterval)
 	}
 	return func() {
 		cancel()
