@@ -6,10 +6,21 @@ cd "$(dirname "$0")/.."
 declare -r short_flags="--flags=--keys 2000000 --duration 4s --warm-up 1s --read-timeout 3s --write-timeout 3s"
 declare -ra workload_steps=(
 	"connections: --connections 10000 --read-rate 200000 --write-rate 12500"
+	"connections-peak: --connections 10000"
 	"mix: --read-rate 200000 --write-rate 200000"
 	"bursts: --burst-size 50000 --burst-interval 2s"
 	"4KiB: --value-size 4096 --keys 100000 --key-prefix large: --write-rate 5000"
 )
+# The read rates of the comparison bracket the highest rate at which each system holds 2 ms.
+declare -rA compared_rates=(
+	[leasekv]="100000 400000 1200000 2000000 3000000 4000000 5000000 6000000"
+	[valkey-everysec]="100000 400000 500000 600000 700000 800000 1000000 1200000 2000000"
+	[leasekv-quorum]="100000 400000 1200000 4000000"
+	[valkey-always]="100000 400000 1200000"
+	[etcd]="4000 12000 40000"
+)
+# Each shard has 8 write connections, whose windows together exceed its limit of uncommitted writes.
+declare -r deep_pipeline_flags="--pipeline-depth 4096 --write-timeout 1s"
 
 measure_system() { benchmarks/measure.py "$@"; }
 
@@ -30,8 +41,21 @@ main)
 	;;
 tls) measure_system leasekv-tls 400000 400000 400000 "$@" ;;
 one-shard) measure_system leasekv "--flags=--shard 3 --keys 1562500 --duration 15s" 400000 400000 400000 "$@" ;;
-overload) measure_system leasekv "$short_flags" 400000 8000000 16000000 "write-overload: --write-rate 4000000" 400000 "$@" ;;
-compare) measure_system "$@" "$short_flags" 100000 400000 1200000 4000000 "${workload_steps[@]}" ;;
+overload)
+	measure_system leasekv "$short_flags" 400000 8000000 16000000 "writes: --write-rate 3000000 --connections 1024 $deep_pipeline_flags" \
+		"one-shard: --shard 3 --keys 31250 --key-prefix other: --read-rate 6250 --write-rate 1000000 --connections 16 $deep_pipeline_flags" 400000 "$@"
+	;;
+compare)
+	declare -r system=${1:?compare needs one of: ${!compared_rates[*]}}
+	read -ra steps <<<"${compared_rates[$system]}"
+	flags=$short_flags
+	case $system in
+	leasekv | valkey-everysec) steps+=("${workload_steps[@]}") ;;
+	etcd) flags="--flags=--keys 100000 --duration 4s --warm-up 1s" ;;
+	esac
+	measure_system "$flags" "${@:2}" "$system" "${steps[@]}"
+	;;
+leader-changes) measure_system leasekv "--flags=--keys 10000000 --duration 8s" 400000 transfer kill "$@" ;;
 sweep) measure_system "$short_flags" "$@" ;;
 scale)
 	declare -ri shard_count=$1
@@ -39,7 +63,7 @@ scale)
 	;;
 failover) bin/leasekv chaos failover --shards 64 --trials 20 "$@" ;;
 *)
-	echo "usage: $0 build | build-peers | main | tls | one-shard | overload | compare SYSTEM | sweep SYSTEM RATE... | scale SHARD_COUNT | failover" >&2
+	echo "usage: $0 build | build-peers | main | tls | one-shard | overload | compare SYSTEM | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover" >&2
 	exit 2
 	;;
 esac
