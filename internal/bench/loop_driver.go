@@ -27,6 +27,9 @@ const (
 	connectTimeout         = 30 * time.Second
 	// spareProcessorCount lets probes and progress reports run while every loop holds a processor.
 	spareProcessorCount = 2
+	// From minRawWaitRate requests a second for each loop, none is idle enough to park. Below it all must
+	// park, because a mixture adds up to 20 ms of lag (journal/bench-driver.md).
+	minRawWaitRate = 10_000
 )
 
 // loopDriver sends one worker's requests from an event loop. Except where noted, its methods and
@@ -85,6 +88,9 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 	loop, err := eventloop.New()
 	if err != nil {
 		return nil, err
+	}
+	if (w.options.ReadRate+w.options.WriteRate)/float64(len(w.load.workers)) < minRawWaitRate {
+		loop.DisableRawWait()
 	}
 	d := &loopDriver{
 		worker: w, loop: loop, routes: make([]*route, len(table.Shards)),

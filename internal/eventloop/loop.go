@@ -167,6 +167,10 @@ func (l *Loop) Run(process func() time.Duration) error {
 // one iteration must then raise the limit, or it falls ever further behind a pipelining client.
 func (l *Loop) IsLagging() bool { return l.isLagging }
 
+// DisableRawWait makes the loop always park in the runtime's poller. While one loop of a process is in a
+// raw wait, the runtime may notice the events of a parked one only every 20 ms. Call it before Run.
+func (l *Loop) DisableRawWait() { l.poller.canBlock = false }
+
 // SkipProcessWhile lets an iteration omit the process function if it has handled only client
 // events, the last sleep has not ended, and isIdle reports that the handlers left no work.
 func (l *Loop) SkipProcessWhile(isIdle func() bool) { l.canSkipProcess = isIdle }
