@@ -28,7 +28,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import REPLICA_COUNT, Cluster, compute_cores, read_usage
+from cluster import REPLICA_COUNT, Cluster, compute_cores, format_cpus, read_usage
 from measure import PROGRAM_DIRECTORY, list_nodes, run_load
 
 IDLE_SECONDS = 5
@@ -40,6 +40,7 @@ class Experiment:
     cluster: Cluster
     key_count: int
     load_seconds: int
+    backup_cpus: str
 
     @property
     def backup_directory(self) -> Path:
@@ -49,27 +50,27 @@ class Experiment:
     def uses_tls(self) -> bool:
         return self.cluster.system == "leasekv-tls"
 
-    def run_program(self, arguments: str, expected_status: int = 0) -> tuple[str, str]:
+    def run_program(self, arguments: str, cpus: str | None = None) -> tuple[str, str]:
         """Returns the output, and the wall and CPU time as text."""
         with tempfile.TemporaryFile("w+") as output:
             start_time = time.monotonic()
-            command = [self.cluster.server_program, *arguments.split()]
+            command = [*(["taskset", "-c", cpus] if cpus else []), self.cluster.server_program, *arguments.split()]
             process = subprocess.Popen(command, stdout=output, stderr=output, cwd=self.cluster.work_directory)
             _, status, usage = os.wait4(process.pid, 0)
             wall_seconds, process.returncode = time.monotonic() - start_time, os.waitstatus_to_exitcode(status)
             output.seek(0)
             text = output.read()
-        if process.returncode != expected_status:
-            raise RuntimeError(f"leasekv {arguments}: expected status {expected_status}, actual {process.returncode}: {text[-600:]}")
+        if process.returncode != 0:
+            raise RuntimeError(f"leasekv {arguments}: expected status 0, actual {process.returncode}: {text[-600:]}")
         return text, f"{wall_seconds:.2f}/{usage.ru_utime + usage.ru_stime:.2f}"
 
-    def time_program(self, name: str, arguments: str, expected_status: int = 0) -> str:
-        output, times = self.run_program(f"{name} {arguments}", expected_status)
+    def time_program(self, name: str, arguments: str) -> str:
+        output, times = self.run_program(f"{name} {arguments}")
         print(f"{name}: {times}", flush=True)
         return output
 
-    def time_operation(self, name: str, arguments: str = "", expected_status: int = 0) -> None:
-        self.time_program(name, f"{arguments} --data-dir {self.cluster.data_directory}", expected_status)
+    def time_operation(self, name: str, arguments: str = "") -> None:
+        self.time_program(name, f"{arguments} --data-dir {self.cluster.data_directory}")
 
     def load_keys(self) -> None:
         run_load(self.cluster, ["--keys", str(self.key_count), "--duration", "1s", "--warm-up", "0s"])
@@ -115,7 +116,8 @@ def measure_backup_under_load(experiment: Experiment) -> None:
     def repeat_backup() -> list[str]:
         times = []
         while not stop_event.is_set():
-            times.append(experiment.run_program(f"backup --data-dir {cluster.data_directory} --output repeated-backup")[1])
+            arguments = f"backup --data-dir {cluster.data_directory} --output repeated-backup"
+            times.append(experiment.run_program(arguments, experiment.backup_cpus)[1])
             shutil.rmtree(cluster.work_directory / "repeated-backup")
         return times
 
@@ -197,6 +199,7 @@ def main() -> None:
     parser.add_argument("--shards", type=int, default=64)
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--load-seconds", type=int, default=10, help="duration of each load of backup-load")
+    parser.add_argument("--backup-cpus", default=format_cpus(0.75, 1), help="CPUs of the backups of backup-load; default: the followers'")
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="the leasekv program to time")
     arguments = parser.parse_args()
@@ -205,7 +208,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="leasekv-cli-") as directory:
         system = "leasekv-tls" if arguments.tls else "leasekv"
         cluster = Cluster(system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
-        experiment = Experiment(cluster, arguments.keys, arguments.load_seconds)
+        experiment = Experiment(cluster, arguments.keys, arguments.load_seconds, arguments.backup_cpus)
         try:
             print(f"local: {cluster.start_servers():.2f}", flush=True)
             experiment.load_keys()
