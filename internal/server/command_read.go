@@ -34,6 +34,7 @@ func readMGet(output []byte, state *kv.State, r *request) []byte {
 	output = resp.AppendArrayHeader(output, len(r.arguments))
 	isMeasured := false
 	for index, key := range r.arguments {
+		prefetchBatch(state, r.arguments, index)
 		value, found := state.GetValue(key)
 		// A second lookup costs less than the growth of a large reply, or copying values that are then discarded.
 		if size := len(output) - start; !isMeasured && size+len(value) > largeReplySize {
@@ -50,6 +51,13 @@ func readMGet(output []byte, state *kv.State, r *request) []byte {
 	return output
 }
 
+// prefetchBatch overlaps the cache misses of the next keys, if index is the first of a batch.
+func prefetchBatch(state *kv.State, keys [][]byte, index int) {
+	if index%getBatchSize == 0 && len(keys)-index >= minPrefetchCount {
+		state.PrefetchKeys(keys[index:min(index+getBatchSize, len(keys))])
+	}
+}
+
 func sumValueSizes(state *kv.State, keys [][]byte) (totalSize int) {
 	for _, key := range keys {
 		value, _ := state.GetValue(key)
@@ -60,7 +68,8 @@ func sumValueSizes(state *kv.State, keys [][]byte) (totalSize int) {
 
 func readExists(output []byte, state *kv.State, r *request) []byte {
 	var foundCount int64
-	for _, key := range r.arguments {
+	for index, key := range r.arguments {
+		prefetchBatch(state, r.arguments, index)
 		if _, found := state.GetValue(key); found {
 			foundCount++
 		}

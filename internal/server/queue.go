@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -53,6 +54,11 @@ func (r *request) getSize() int {
 }
 
 func (r *request) copyArguments(arguments [][]byte) {
+	totalSize := 0
+	for _, argument := range arguments {
+		totalSize += len(argument)
+	}
+	r.data, r.arguments = slices.Grow(r.data, totalSize), slices.Grow(r.arguments, len(arguments))
 	for _, argument := range arguments {
 		r.data = append(r.data, argument...)
 	}
