@@ -44,3 +44,17 @@ The delays apply only on a shared host. We first blamed disk saturation, but a l
 - Directly after a preload of 100 million keys, on a host with a wait of 550 s in 122 s, transfers took 407/1,872 ms, with single
   syncs of over 600 ms. Killed leaders, measured next, took 207/491 ms. Snapshots are the likely cause; pacing them was not tried.
 - Confining the chaos process to CPUs 0-7 was tried once, on a host too noisy to tell anything.
+
+## Data size and the exit of a killed leader
+
+The kernel frees a process's memory after its AIO context and before it closes its files, which releases the directory lock. We timed a
+small program from `SIGKILL` to the close of its pipe, seven times each, on a busy machine (indicative only). Median in ms:
+
+| Resident memory | 10 MiB | 100 MiB | 1,000 MiB |
+|---|---|---|---|
+| Without an AIO context | 3 | 23 | 224 |
+| With one | 78 | 93 | 300 |
+
+So 100 million keys in 64 shards add about 20 ms, half of the difference between 166 and 209 ms, and **a node of more than about
+600 MiB misses the target of 300 ms**. Nothing was changed. Huge pages would free faster, but [stall writes](key-table.md). Releasing the lock
+before the exit has ended would let a write in flight outlive it. Collapsing settled memory into huge pages from another thread was not tried.

@@ -60,6 +60,14 @@ Two guesses were wrong. Huge pages looked like a free gain, until the maximum wa
 the first touch of 2 MiB, and touching the next page from another thread was not tried. Page faults looked like a
 third of a restore, but batching them saved nothing, and that third shrank once the same memory was used again.
 
+## Building the index of a snapshot
+
+Inserting the records of a snapshot one by one missed the cache for each, and split every segment once for each doubling. A restore now
+collects the entries in an array (8 bytes each, freed afterwards), distributes them over the final number of segments, and sorts one
+segment at a time within the cache. That replaced the prefetch of the table above. `BenchmarkRestore` went from 436 and 459 ms to 312 and
+270 ms, alternated on a busy machine; [the restart of 320 nodes](slow-load-after-full-restart.md) gained 0.2 s of 2.5.
+Duplicates are now found at the trailer, so a load and a transfer verify that they reached it.
+
 ## Limits
 
 The index never shrinks: its memory is reused, not returned. Values above 64 bytes waste up to a fifth of their
