@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
 )
 
 func checkError(t *testing.T, actual error, expected ...error) {
@@ -157,6 +161,36 @@ func TestRequestsFollowANewLeader(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadsTakeOverTheProbeSocket(t *testing.T) {
+	nodes := startMockCluster(t, 1, 2)[0]
+	var lastReader atomic.Pointer[recordingSocket]
+	client := dialMock(t, nodes[0], Options{DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := respconn.DialTCP(ctx, address)
+		return &recordingSocket{Conn: socket, lastReader: &lastReader}, err
+	}})
+	checkGet(t, client, "before")
+	electLeader(nodes[1], nodes[0])
+	checkGet(t, client, "after")
+	require.True(t, lastReader.Load().hasProbed.Load(), "the last GET used a socket that sent no probe")
+}
+
+// recordingSocket notes whether it has sent a probe, and stores itself in lastReader when it sends a GET.
+type recordingSocket struct {
+	net.Conn
+	hasProbed  atomic.Bool
+	lastReader *atomic.Pointer[recordingSocket]
+}
+
+func (s *recordingSocket) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte("EXISTS")) {
+		s.hasProbed.Store(true)
+	}
+	if bytes.Contains(data, []byte("GET")) {
+		s.lastReader.Store(s)
+	}
+	return s.Conn.Write(data)
 }
 
 func TestStalledWriteDelaysNoRead(t *testing.T) {

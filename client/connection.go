@@ -42,14 +42,17 @@ type connection struct {
 	isClosed    bool
 }
 
-// openConnection requires the mutex.
-func openConnection(shard *shard, pipeline *pipeline, address string) *connection {
+// openConnection requires the mutex. It dials address if socket is nil.
+func openConnection(shard *shard, pipeline *pipeline, address string, socket net.Conn) *connection {
 	ctx, cancel := context.WithCancel(shard.ctx)
 	c := &connection{shard: shard, pipeline: pipeline, address: address, closeSocket: cancel}
 	c.canWrite.L = &shard.mutex
 	shard.connections = append(shard.connections, c)
 	shard.client.goroutines.Go(func() {
-		socket, err := shard.client.options.DialConnection(ctx, address)
+		var err error
+		if socket == nil {
+			socket, err = shard.client.options.DialConnection(ctx, address)
+		}
 		if err == nil {
 			context.AfterFunc(ctx, func() { socket.Close() })
 			shard.client.goroutines.Go(func() { c.writeRequests(socket) })

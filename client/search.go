@@ -92,18 +92,22 @@ func (s *shard) probeMember(ctx context.Context, connection *respconn.Conn) {
 	s.mutex.Lock()
 	defer s.unlockAndDeliver()
 	if s.locator.EndProbe(connection.Address, reply.Kind == resp.KindInteger, redirect) {
-		s.adoptLeader(connection.Address)
+		s.adoptLeader(connection)
 		s.client.requestRefresh()
 	}
 	s.signalSearch()
 }
 
-// adoptLeader requires the mutex.
-func (s *shard) adoptLeader(leader string) {
+// adoptLeader requires the mutex. The waiting reads take over the socket of the probe that the leader has
+// answered, which saves them a dial and any TLS handshake.
+func (s *shard) adoptLeader(probe *respconn.Conn) {
 	for _, connection := range slices.Backward(s.connections) {
-		if connection.address != leader {
+		if connection.address != probe.Address {
 			connection.retireConnection()
 		}
+	}
+	if s.reads.connection == nil && s.closeCause == nil {
+		s.reads.connection = openConnection(s, &s.reads, probe.Address, probe.DetachSocket())
 	}
 	for _, pipeline := range s.getPipelines() {
 		s.dispatchRequests(pipeline)

@@ -171,7 +171,7 @@ func (s *shard) dispatchRequests(pipeline *pipeline) {
 	case pipeline.connection != nil:
 		pipeline.connection.canWrite.Signal()
 	case !pipeline.isBackingOff:
-		pipeline.connection = openConnection(s, pipeline, leader)
+		pipeline.connection = openConnection(s, pipeline, leader, nil)
 	}
 }
 

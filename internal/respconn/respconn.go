@@ -120,6 +120,12 @@ func (c *Conn) Connect(ctx context.Context) error {
 	return err
 }
 
+// DetachSocket hands the open socket, or nil, to the caller. The next Execute dials again.
+func (c *Conn) DetachSocket() (socket net.Conn) {
+	socket, c.socket = c.socket, nil
+	return socket
+}
+
 // Close closes the connection if it is open.
 func (c *Conn) Close() {
 	if c.socket != nil {
