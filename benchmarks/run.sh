@@ -19,7 +19,7 @@ declare -rA compared_rates=(
 	[valkey-always]="100000 400000 1200000"
 	[etcd]="4000 12000 40000"
 )
-# Each shard has 8 write connections, whose windows together exceed its limit of uncommitted writes.
+# The windows of the write connections of a shard together exceed its limit of uncommitted writes.
 declare -r deep_pipeline_flags="--pipeline-depth 4096 --write-timeout 1s"
 
 measure_system() { benchmarks/measure.py "$@"; }
@@ -37,13 +37,14 @@ build-peers)
 	go build -C peers -o ../bin/etcd go.etcd.io/etcd/server/v3
 	;;
 main)
-	measure_system leasekv "--flags=--keys 100000000" 400000 4000000 400000 4000000 400000 4000000 memory "wipe: --duration 30s" restart "$@"
+	measure_system leasekv "--flags=--keys 100000000" 400000 4000000 400000 4000000 400000 4000000 memory \
+		"transfer: --driver client" "kill: --driver client" "wipe: --duration 30s" restart "$@"
 	;;
 tls) measure_system leasekv-tls 400000 400000 400000 "$@" ;;
 one-shard) measure_system leasekv "--flags=--shard 3 --keys 1562500 --duration 15s" 400000 400000 400000 "$@" ;;
 overload)
 	measure_system leasekv "$short_flags" 400000 8000000 16000000 "writes: --write-rate 3000000 --connections 1024 $deep_pipeline_flags" \
-		"one-shard: --shard 3 --keys 31250 --key-prefix other: --read-rate 6250 --write-rate 1000000 --connections 16 $deep_pipeline_flags" 400000 "$@"
+		"one-shard: --shard 3 --keys 31250 --key-prefix other: --read-rate 6250 --write-rate 1000000 --connections 64 $deep_pipeline_flags" 400000 "$@"
 	;;
 compare)
 	declare -r system=${1:?compare needs one of: ${!compared_rates[*]}}

@@ -37,3 +37,25 @@ report warns about such a run.
 
 The first variant never recovered once a backlog had formed. It remains for etcd, whose client only blocks. A pacer sleeps in a system
 call and keeps its processor meanwhile, so one pacer for each CPU starves the client's readers.
+
+## Three delays that the generator caused itself
+
+- **No spare processor.** The driver raised `GOMAXPROCS` only if it was too low. After `--cpus 0-7` it still read 32, and the runtime
+  lowered it to 8 a second later. A leader probe, which is a goroutine, then ran only when a loop was preempted: a trace showed steps of
+  20 ms. Transfers had gaps of 57-62 ms at the median; with the value always set, 16-23 ms.
+- **Mixed wait modes.** At 4,000 reads/s on four threads, lag p99 was 20 ms and read p99 39 ms. Some loops parked while others were in a
+  raw wait, and only the monitor thread then polled for the parked ones. Below 10,000 requests/s for each loop, all now park: read p99 1.8 ms.
+- **Gaps at the start.** The Go client dialed at its first request, and `chaos` started 576 clients and 64 compressors at time 0. Read
+  p99 of the first half second was 86-170 ms. With the reads connected and those starts spread out, it is 8-11 ms.
+
+## 10,000 connections at peak
+
+Read p99 was 238 ms, and 22 ms at three quarters of peak. Without pipelining each request costs a send and a receive of its own, and
+on loopback the sender also runs the receiver's TCP stack and wakes it. In a profile the generator's 8 CPUs were never idle, with 19% in
+those wake-ups and TCP in most of the rest, while the leaders' CPUs were 16% idle. So the generator saturates first, but the nodes are close behind.
+
+## Timing refusals
+
+One connection has at most 4,096 requests in flight and a shard admits 16,384 writes, so the default load never saw a refusal: its
+writes timed out in the generator's backlog. Eight write connections to one shard were not enough either, because the node reads only
+as fast as it works. `--pipeline-depth` with 32 write connections provokes them.

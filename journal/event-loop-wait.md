@@ -103,3 +103,25 @@ about 70 KiB in that time on one pipelined connection, so its backlog grew for a
 fixed size would let one heavy client delay the others in every iteration. So the size grows only after an iteration
 of 50 ms or more, and the ready connections then share 256 KiB. In `leasekv chaos f1-lag --shards 2`, one run each on
 a busy machine, read p99 fell from 8.7 s to 2.3 s and p50 from 639 ms to 471 ms.
+
+## Two savings in each wake-up
+
+The nodes used 14.2 cores at peak, against a target of 14. On the leaders' CPUs, 16% of the samples were in our process, spread
+thinly: the largest functions of the Raft core were those that a lease read does not need, run on a cold cache.
+
+- **One timer for many waits.** Each `epoll_pwait2` with a timeout starts and cancels a kernel timer. A busy loop now arms its
+  `timerfd` only when the deadline moves earlier, and waits without a timeout.
+- **No replica pass after lease reads.** An iteration with only client events, before its deadline, omits the process function
+  if the server has proposed nothing. That is what an idle loop would have done by sleeping. The lease check still reads the clock.
+
+Node cores at peak, alternating runs of 4 s. Steal, in parentheses, lowers the count, because late requests share wake-ups.
+
+| Variant | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Neither | 12.1 (6.5) | 13.4 (1.4) | 13.3 (2.5) |
+| The timer | 12.4 (3.9) | 13.1 (0.6) | 13.4 (0.5) |
+| Both | 11.6 (6.4) | 12.7 (0.9) | 13.0 (0.7) |
+
+At equal steal (13.9 at 0.9 before), the timer saves about 0.6 cores and the omitted pass 0.4. Read p99 followed the generator's lag
+in every variant. Rejected, in runs with a steal below 1: always parking used 14.8 cores, which settles the question above in favour of
+the raw wait; 13 leader CPUs instead of 16 used 13.1, but ten times peak needs them. Turning preemption signals off showed no gain through the noise.

@@ -33,17 +33,39 @@ of about 21 s. It disturbs the worst case badly, so the rows are comparable only
 
 The delays apply only on a shared host. We first blamed disk saturation, but a longer batch interval alone fixed neither worst case.
 
+## The chaos process was most of the rest
+
+Transfers still took 34/63 ms, and the other shards' read p99 rose from 3 ms to 7-17 ms. With a log line at the new leader's first
+service, a transfer splits into 2 ms until the campaign, 6 until it is won, 5 until it serves, and 11-15 in the client. The chaos
+process uses 7.5 of its 8 CPUs, so each network hop of the client queues, and one garbage collection (35 ms of marking) delays every shard.
+
+`benchmarks/run.sh leader-changes` injects the same faults beside a plain `leasekv bench`. Three runs, 64 gaps each, 2 million keys:
+
+| | Gap, median/worst | Other shards' read p99 | Generator's lag p99 |
+|---|---|---|---|
+| No fault | | 1.68; 0.87; 1.12 | 1.25; 0.53; 0.79 |
+| 16 transfers each second | 23/57; 19/58; 16/45 | 2.40; 1.75; 1.36 | 1.74; 1.38; 1.12 |
+| 16 leaders killed every 2 s | 168/221; 154/223; 142/215 | 2.78; 3.14; 1.78 | 1.98; 2.24; 1.26 |
+| The same, restarting on the followers' CPUs | 171/245; 174/234; 177/233 | 2.86; 1.94; 1.38 | 2.02; 1.41; 0.92 |
+
+The other shards' p99 stays within 0.2-0.9 ms of the generator's lag, against 0.3-0.4 without a fault.
+
+| Change | Result | Kept |
+|---|---|---|
+| The client's reads take over the probe's socket | Median gap in chaos 30, 26, 30 ms before; 22, 27, 23 after. The worst cases, 54-71, did not improve | Yes |
+| A collection before each round of chaos | Moves the harness's own pause out of the measured intervals | Yes |
+| A restarted node moves to the followers' CPUs before it parses the cluster file | The last row: at most 0.1 ms above the lag gained, and up to 35 ms of gap lost | No |
+| A time slice of 200 us for leaders | Other shards' p99 was 0.4 ms above the lag, as without it | No |
+
 ## What remains
 
-- The final run, with 10 million keys, the shorter batch interval that was [chosen](write-batching.md) and a wait of 111 s in 219 s,
-  gave 34/63 ms for transfers and 166/272 ms for killed leaders. So the transfer's worst case still misses its target.
+- A transfer needs two syncs in series on the shared disk, so its worst case follows the disk's: one election took 58 ms.
 - About 95 ms pass before the release. Most of it is the kernel's teardown of the AIO context, which also keeps a write in flight
   from outliving the directory lock, so we left it.
 - A deferred follower may rank first and cannot win, which costs 25 ms for each. Skipping its turn on seeing its older log was
   rejected without being built: two campaigns could then split the vote, which costs a second.
 - Directly after a preload of 100 million keys, on a host with a wait of 550 s in 122 s, transfers took 407/1,872 ms, with single
   syncs of over 600 ms. Killed leaders, measured next, took 207/491 ms. Snapshots are the likely cause; pacing them was not tried.
-- Confining the chaos process to CPUs 0-7 was tried once, on a host too noisy to tell anything.
 
 ## Data size and the exit of a killed leader
 

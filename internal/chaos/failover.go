@@ -3,10 +3,12 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/bench"
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/history"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -103,8 +105,11 @@ func measureFailovers(ctx context.Context, s *session) error {
 }
 
 func (s *session) measureRound(ctx context.Context, event *failoverEvent, row *history.FailoverRow, unaffected *bench.Histogram) (err error) {
-	// A round covers whole intervals of the timeline.
+	// A collection of this process's history buffers delays its load by 10 ms or more, so one precedes
+	// the round. A round covers whole intervals of the timeline.
 	interval := s.getLoadOptions().SeriesInterval
+	runtime.GC()
+	clock.SleepUntilDone(ctx, (s.readClock()+interval*3/2).Truncate(interval)-s.readClock())
 	start := s.readClock().Truncate(interval)
 	var shards []int
 	if event.shardSteps != nil {
