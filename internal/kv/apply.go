@@ -24,7 +24,7 @@ func (s *State) ApplyCommand(encoded []byte, result *Result) error {
 	if err := DecodeCommand(encoded, &s.command); err != nil {
 		return fmt.Errorf("decode command of %d bytes: %w", len(encoded), err)
 	}
-	// Each command frees more than it adds, so memory stays bounded however rarely Maintain runs.
+	// Each command frees more than it adds, so memory stays bounded however rarely RunMaintenance runs.
 	const sweepBudgetPerKey = 8
 	s.sweepExpired(sweepBudgetPerKey * len(s.command.Keys))
 	*result = s.executeCommand(&s.command)

@@ -2,7 +2,7 @@
 // and credits.
 //
 // A State is single-threaded and reads no clock. Its results, counts and hash depend only on the
-// sequence of AdvanceTime and ApplyCommand calls. The hash seed, Maintain and snapshots affect only the
+// sequence of AdvanceTime and ApplyCommand calls. The hash seed, RunMaintenance and snapshots affect only the
 // memory layout and the order of ScanKeys.
 //
 // Keys (keys.go) and request IDs (requests.go) each have a hash index (index.go) over records in
@@ -63,7 +63,7 @@ func (s *State) AdvanceTime(now raft.LogTime) {
 }
 
 // GetValue returns the value of key without allocating. The caller must not modify value, which is
-// valid until the next call of ApplyCommand, Maintain or Close.
+// valid until the next call of ApplyCommand, RunMaintenance or Close.
 func (s *State) GetValue(key []byte) (value []byte, found bool) {
 	lookup := s.keys.findKey(key)
 	value, _ = lookup.getVisible()

@@ -3,7 +3,7 @@
 // L1-L9 to which the comments refer.
 //
 // The core has no I/O, goroutine, clock or global randomness. Its caller passes in messages,
-// proposals and clock readings, then calls Advance, and carries out what TakeMessages,
+// proposals and clock readings, then calls AdvanceTimers, and carries out what TakeMessages,
 // TakeWrite and GetCommitted return. The core holds back each message until the state that the
 // message vouches for is durable, so the caller may send and write in any order.
 package raft

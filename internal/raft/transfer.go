@@ -84,7 +84,7 @@ func (c *Core) advanceTransfer() {
 	if !state.isDraining {
 		if target.match >= state.catchUpIndex && target.round >= state.firstRound {
 			state.isDraining, state.deadline = true, c.now.Raw.Add(c.scaleTimeout(drainTimeoutDivisor))
-			// The response calls Advance again, after the caller has proposed its last batch.
+			// The response calls AdvanceTimers again, after the caller has proposed its last batch.
 			target.needsHeartbeat = true
 		}
 		return

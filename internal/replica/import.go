@@ -62,7 +62,7 @@ func (i *Import) Close() {
 // FinishImport starts the epoch with a committed import, and leaves it the old state to free.
 func (r *Replica) FinishImport(source *Import) error {
 	if !source.isComplete {
-		panic("replica: FinishImport was called before Import.Commit succeeded")
+		panic("replica: FinishImport was called before Import.CommitSnapshot succeeded")
 	}
 	if err := r.installEpoch(source.metadata); err != nil {
 		return err

@@ -233,7 +233,7 @@ func (r *Replica) completeRequests() bool {
 	return r.updateRoute() || waiterCount > 0
 }
 
-// hasUnfinishedWork reports whether Advance has changed something that completeRequests acts on.
+// hasUnfinishedWork reports whether AdvanceTimers has changed something that completeRequests acts on.
 func (r *Replica) hasUnfinishedWork() bool {
 	return r.core.GetCommitted() != nil || r.isReadDecided() || r.route != r.computeRoute() ||
 		r.writes.openCount > 0 && !r.core.IsLeader()

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 )
@@ -54,7 +56,7 @@ func TestNullUsesTheVersionAtItsRequest(t *testing.T) {
 	client.sendCommands("SET b 1 XX", "GET b", "HELLO 3", "SET b 1 XX", "GET b", "QUIT")
 	var actual strings.Builder
 	_, err := client.socket.WriteTo(&actual)
-	checkError(t, err)
+	require.NoError(t, err)
 	if expected := "$-1\r\n$-1\r\n%7\r\n..._\r\n_\r\n+OK\r\n"; !matchReply(expected, actual.String()) {
 		t.Fatalf("expected %q, actual %q", expected, actual.String())
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/hints"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
@@ -111,7 +113,7 @@ type harness struct {
 
 func startHarness(t testing.TB, configure ...func(*Options)) *harness {
 	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 2, ReplicaCount: 3})
-	checkError(t, err)
+	require.NoError(t, err)
 	cluster.RequestTimeout = time.Hour
 	h := &harness{t: t, replica: &fakeReplica{state: kv.NewSeededState(1), route: replica.Route{Leader: selfID, Term: 1}, hasLease: true}}
 	options := Options{
@@ -123,15 +125,15 @@ func startHarness(t testing.TB, configure ...func(*Options)) *harness {
 	}
 	h.server = New(options)
 	h.loop, err = eventloop.New()
-	checkError(t, err)
+	require.NoError(t, err)
 	listener, err := h.loop.Listen("127.0.0.1:0", eventloop.PriorityClient, h.server.AcceptConnection)
-	checkError(t, err)
+	require.NoError(t, err)
 	h.address = listener.GetAddress()
 	result := make(chan error)
 	go func() { result <- h.loop.Run(h.processEvents) }()
 	t.Cleanup(func() {
 		h.loop.Stop()
-		checkError(t, <-result)
+		require.NoError(t, <-result)
 		h.replica.state.Close()
 	})
 	return h
@@ -163,7 +165,7 @@ func (h *harness) processEvents() time.Duration {
 
 func (h *harness) callOnLoop(task func()) {
 	h.t.Helper()
-	checkError(h.t, h.loop.Call(h.t.Context(), task))
+	require.NoError(h.t, h.loop.Call(h.t.Context(), task))
 }
 
 // waitUntil evaluates condition on the loop.
@@ -200,13 +202,6 @@ func (h *harness) changeRoute(route replica.Route) {
 	h.server.HandleRouteChange()
 }
 
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 type testClient struct {
 	t      testing.TB
 	socket *net.TCPConn
@@ -216,7 +211,7 @@ type testClient struct {
 func (h *harness) connectClient() *testClient {
 	h.t.Helper()
 	socket, err := net.Dial("tcp", h.address)
-	checkError(h.t, err)
+	require.NoError(h.t, err)
 	h.t.Cleanup(func() { socket.Close() })
 	client := &testClient{t: h.t, socket: socket.(*net.TCPConn)}
 	client.resetDeadline()
@@ -237,7 +232,7 @@ func (h *harness) connectWithHandler() (client *testClient, handler *connection)
 }
 
 func (c *testClient) resetDeadline() {
-	checkError(c.t, c.socket.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(c.t, c.socket.SetDeadline(time.Now().Add(testTimeout)))
 }
 
 // encodeCommands encodes commands whose arguments are separated by single spaces.
@@ -256,7 +251,7 @@ func (c *testClient) sendCommands(commands ...string) {
 func (c *testClient) sendBytes(data []byte) {
 	c.t.Helper()
 	_, err := c.socket.Write(data)
-	checkError(c.t, err)
+	require.NoError(c.t, err)
 }
 
 // sendInBackground is for pipelines that exceed the socket buffers. A failure shows as missing replies.
@@ -269,7 +264,7 @@ func (c *testClient) readReply() string {
 	c.t.Helper()
 	for {
 		reply, size, err := resp.ParseReply(c.input)
-		checkError(c.t, err)
+		require.NoError(c.t, err)
 		if size > 0 {
 			c.input = c.input[size:]
 			return formatReply(reply)
@@ -279,7 +274,7 @@ func (c *testClient) readReply() string {
 		if errors.Is(err, io.EOF) {
 			return "EOF"
 		}
-		checkError(c.t, err)
+		require.NoError(c.t, err)
 		c.input = c.input[:len(c.input)+size]
 	}
 }

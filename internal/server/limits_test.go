@@ -47,7 +47,7 @@ func TestConnectionLimit(t *testing.T) {
 	first := h.connectClient()
 	first.runScript("PING => +PONG")
 	h.connectClient().expectReplies("-ERR max number of clients reached: the connection limit is 1", "EOF")
-	checkError(t, first.socket.Close())
+	require.NoError(t, first.socket.Close())
 	h.waitUntil("no connection", func() bool { return h.server.counters.ConnectedClients == 0 })
 	h.connectClient().runScript("PING => +PONG")
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 )
@@ -230,7 +232,7 @@ func TestRepliesPrecedeTheEndOfTheConnection(t *testing.T) {
 		h := startHarness(t)
 		client := h.connectClient()
 		client.sendBytes([]byte("SET b 1\r\n" + testCase.ending))
-		checkError(t, client.socket.CloseWrite())
+		require.NoError(t, client.socket.CloseWrite())
 		h.waitForProposals(1)
 		h.callOnLoop(func() { h.replica.completeWrites(1, nil) })
 		client.expectReplies(testCase.expected...)
@@ -242,8 +244,8 @@ func TestCompletionAfterDisconnectIsIgnored(t *testing.T) {
 	client := h.connectClient()
 	client.sendCommands("SET b 1", "GET b", "SET b 2")
 	h.waitForProposals(2)
-	checkError(t, client.socket.SetLinger(0))
-	checkError(t, client.socket.Close())
+	require.NoError(t, client.socket.SetLinger(0))
+	require.NoError(t, client.socket.Close())
 	h.waitUntil("no connection", func() bool { return h.server.counters.ConnectedClients == 0 })
 	h.callOnLoop(func() { h.replica.completeWrites(2, nil) })
 	h.connectClient().runScript("GET b => 2")

@@ -21,7 +21,7 @@ type Contents struct {
 func (c *Contents) getLastIndex() raft.Index { return c.Snapshot.Index + raft.Index(len(c.Entries)) }
 
 // LoadContents verifies and returns everything that is stored, and passes the chunks of the snapshot to
-// restoreChunk; a chunk is valid only during that call. It blocks. Call it once, before Append.
+// restoreChunk; a chunk is valid only during that call. It blocks. Call it once, before AppendWrite.
 //
 // Damage sets State.IsRecovering. If the snapshot proves damaged after some chunks were delivered,
 // Contents.Snapshot is zero and the caller drops what it restored.

@@ -42,7 +42,7 @@ type logWriter struct {
 	maintenance
 }
 
-// pendingBatch is the batch between Append and its completion.
+// pendingBatch is the batch between AppendWrite and its completion.
 type pendingBatch struct {
 	// done is nil if there is none.
 	done func(error)
@@ -63,14 +63,14 @@ func (w *logWriter) startWriter(store *Store, contents *Contents) {
 }
 
 // AppendWrite makes write durable, atomically, and then calls done on the event loop. It encodes write
-// before it returns and never blocks. The next Append may start once done has been called.
+// before it returns and never blocks. The next AppendWrite may start once done has been called.
 //
 // A snapshot counts once a Write that names it is durable; older files are then deleted or recycled
 // in the background. Any error, also from that work, is final: the caller must end the process.
 func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 	w := &s.log
 	if w.store == nil || w.pending.done != nil {
-		panic("storage: Append was called before Load returned or before the previous Append completed")
+		panic("storage: AppendWrite was called before LoadContents returned or before the previous AppendWrite completed")
 	}
 	if w.err == nil {
 		w.err = s.wrapError(w.encodeBatch(write))

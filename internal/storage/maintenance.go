@@ -107,7 +107,7 @@ func (w *logWriter) unlistObsoleteSegments() {
 	})
 }
 
-// computeSegmentSize returns the size for the next segment, normally a power of two. Load
+// computeSegmentSize returns the size for the next segment, normally a power of two. LoadContents
 // verifies the blank part of up to two segments, so they are small in relation to the data. Each
 // costs four syncs, so they are large in relation to a batch (journal/slow-load-after-full-restart.md).
 func (w *logWriter) computeSegmentSize() int64 {

@@ -17,7 +17,7 @@ type manifest struct {
 	ownStamp    inodeStamp
 	directoryID DirectoryID
 	initRecord  []DirectoryID
-	// repairCause is not empty from the detection of a problem until Load has rebuilt the log.
+	// repairCause is not empty from the detection of a problem until LoadContents has rebuilt the log.
 	repairCause string
 	// setsAsideUnlisted is true from a repair until the files that it replaced are set aside.
 	setsAsideUnlisted bool

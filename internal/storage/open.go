@@ -160,7 +160,7 @@ func (s *Store) inspectHeader(name string, m *manifest) error {
 	return err
 }
 
-// requireRepair durably records that the node is recovering and that Load must rebuild the log.
+// requireRepair durably records that the node is recovering and that LoadContents must rebuild the log.
 func (s *Store) requireRepair(cause string) error {
 	var id DirectoryID
 	if _, err := io.ReadFull(s.options.Random, id[:]); err != nil {

@@ -60,11 +60,11 @@ type SnapshotWriter struct {
 	position      raft.Position
 	temporaryName string
 	records       recordWriter
-	// err is the first error. It keeps Commit from publishing an incomplete file.
+	// err is the first error. It keeps CommitSnapshot from publishing an incomplete file.
 	err error
 }
 
-// CreateSnapshot starts a snapshot in a temporary file. It blocks. Call it after Load.
+// CreateSnapshot starts a snapshot in a temporary file. It blocks. Call it after LoadContents.
 func (s *Store) CreateSnapshot(metadata raft.SnapshotMetadata) (*SnapshotWriter, error) {
 	w := &SnapshotWriter{
 		store:         s,
@@ -116,7 +116,7 @@ func (w *SnapshotWriter) AbortSnapshot() {
 	if w.records.file == nil {
 		return
 	}
-	// After an error here, the next Load deletes the file.
+	// After an error here, the next LoadContents deletes the file.
 	_ = w.records.file.Close()
 	if w.temporaryName != "" {
 		_ = w.store.runUnlessClosed(func() error { return w.store.directory.Remove(w.temporaryName) })

@@ -96,13 +96,13 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Store is an open data directory. After Open, call Load once, and then Append.
+// Store is an open data directory. After Open, call LoadContents once, and then AppendWrite.
 type Store struct {
 	options   Options
 	directory vfs.Directory
 	openState raft.HardState
 	snapshots snapshotCatalog
-	// log belongs to Load, and afterwards to the event loop.
+	// log belongs to LoadContents, and afterwards to the event loop.
 	log logWriter
 
 	// manifest points to an immutable copy of the file. manifestMutex serializes its updates and
@@ -119,7 +119,7 @@ type Store struct {
 	isClosed   bool
 }
 
-// GetHardState returns the newest state that Open found. Load verifies it, and its result prevails.
+// GetHardState returns the newest state that Open found. LoadContents verifies it, and its result prevails.
 func (s *Store) GetHardState() raft.HardState { return s.openState }
 
 // GetLockID returns a hash of the kernel boot ID and the device and inode of the locked directory.
@@ -129,7 +129,7 @@ func (s *Store) GetLockID() raft.LockID {
 	return raft.LockID(hash[:len(raft.LockID{})])
 }
 
-// GetDirectoryID returns the current ID. Load replaces it if it finds damage.
+// GetDirectoryID returns the current ID. LoadContents replaces it if it finds damage.
 func (s *Store) GetDirectoryID() DirectoryID { return s.manifest.Load().directoryID }
 
 // GetRecoveryCause returns why the node is recovering, or "" if it is not.

@@ -255,7 +255,7 @@ func TestFailedSnapshotLeavesNoFile(t *testing.T) {
 	}
 }
 
-// TestBlankLogSpaceIsSmall bounds the bytes that Load reads beyond the batches.
+// TestBlankLogSpaceIsSmall bounds the bytes that LoadContents reads beyond the batches.
 func TestBlankLogSpaceIsSmall(t *testing.T) {
 	node := newMemoryNode(t, 1)
 	node.options.SegmentSize = 0

@@ -9,14 +9,13 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/require"
 )
 
 func generateCluster(t testing.TB, plan Plan) *Cluster {
 	t.Helper()
 	cluster, err := GenerateCluster(plan)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return cluster
 }
 
@@ -44,9 +43,7 @@ func TestParseReversesFormat(t *testing.T) {
 func TestAddedMachineMovesNoNode(t *testing.T) {
 	expected := generateCluster(t, Plan{ShardCount: 8, ReplicaCount: 3})
 	actual, err := ParseCluster(append(expected.Format(), "[[machine]]\nname = \"m4\"\nhost = \"127.0.0.1\"\n"...))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if difference := cmp.Diff(expected.Nodes, actual.Nodes); difference != "" {
 		t.Errorf("nodes (-expected +actual):\n%s", difference)
 	}
@@ -140,9 +137,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		actual, err := ParseCluster(expected.Format())
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if difference := cmp.Diff(expected, actual); difference != "" {
 			t.Errorf("cluster (-expected +actual):\n%s", difference)
 		}

@@ -84,7 +84,7 @@ type Transport struct {
 	refusalLogTimes map[raft.NodeID]time.Time
 }
 
-// New returns a Transport without peers. Pass its Accept method to Loop.Listen.
+// New returns a Transport without peers. Pass its AcceptConnection method to Loop.Listen.
 func New(options Options) *Transport {
 	return &Transport{
 		options:         options,

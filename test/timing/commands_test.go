@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
@@ -99,9 +100,7 @@ func startLoadedShard(b *testing.B) *fixture {
 
 func BenchmarkSmallCommands(b *testing.B) {
 	f := startLoadedShard(b)
-	if err := f.leasekv.Set(b.Context(), "k", []byte("1000000000")); err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, f.leasekv.Set(b.Context(), "k", []byte("1000000000")))
 	f.measureWithBothClients(b, parseCases("GET k", "MGET k k", "EXISTS k", "STRLEN k", "TYPE k", "TTL k", "PTTL k",
 		"INCR k", "INCRBY k 2", "DECR k", "DECRBY k 2", "DEBIT k 1 REQUEST_ID", "CREDIT k 1 REQUEST_ID",
 		"EXPIRE k 900", "PEXPIRE k 900000", "PERSIST k",
@@ -139,9 +138,7 @@ func BenchmarkLargeCommands(b *testing.B) {
 	for _, size := range []int{100 << 10, kv.MaxValueSize} {
 		key := fmt.Sprint(size>>10, "KiB")
 		set := []string{"SET", key, strings.Repeat("v", size)}
-		if err := f.executeWithLeasekv(b.Context(), set); err != nil {
-			b.Fatal(err)
-		}
+		require.NoError(b, f.executeWithLeasekv(b.Context(), set))
 		f.measureWithBothClients(b, []commandCase{
 			{name: "GET " + key, arguments: []string{"GET", key}},
 			{name: "MGET 15x" + key, arguments: append([]string{"MGET"}, slices.Repeat([]string{key}, 15)...)},
@@ -154,9 +151,7 @@ func BenchmarkLargeCommands(b *testing.B) {
 func BenchmarkPipelines(b *testing.B) {
 	const commandCount = 1000
 	f := startLoadedShard(b)
-	if err := f.leasekv.Set(b.Context(), "100KiB", make([]byte, 100<<10)); err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, f.leasekv.Set(b.Context(), "100KiB", make([]byte, 100<<10)))
 	node := f.connectToLeader(b)
 	cases := parseCases("EXISTS k", "GET 100KiB", "SET s 1", "SCAN 0 MATCH *none* COUNT 1000", "INFO", "COMMAND")
 	for _, c := range append(cases, buildWideCases(100)[:3]...) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/client"
@@ -71,9 +72,7 @@ func (f *fixture) loadKeys(b *testing.B, keyCount int) {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, group.Wait())
 }
 
 func buildMSet(firstIndex, keyCount int) []string {
@@ -99,21 +98,15 @@ func (f *fixture) measureCalls(b *testing.B, prepare, call func() error) {
 	for b.Loop() {
 		if prepare != nil {
 			isPreparing.Store(true)
-			if err := prepare(); err != nil {
-				b.Fatal(err)
-			}
+			require.NoError(b, prepare())
 			isPreparing.Store(false)
 		}
 		startTime := time.Now()
-		if err := call(); err != nil {
-			b.Fatal(err)
-		}
+		require.NoError(b, call())
 		callTimes = append(callTimes, time.Since(startTime))
 	}
 	stopProbe()
-	if err := probe.Wait(); err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, probe.Wait())
 	slices.Sort(callTimes)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(callTimes[len(callTimes)/2].Seconds()*1e3, "median-ms")
