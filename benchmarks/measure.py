@@ -186,7 +186,7 @@ def measure_leader_changes(cluster: Cluster, flags: list[str], change_leaders: C
     origin = datetime.fromisoformat(result["start_time"]).timestamp()
 
     def find_longest_gap(shard: int, change_time: float) -> int:
-        gaps = [gap for gap in result["gaps"] if gap["shard"] == shard and 0 <= origin + gap["end_ns"] / 1e9 - change_time < period]
+        gaps = [gap for gap in result["gaps"] or [] if gap["shard"] == shard and 0 <= origin + gap["end_ns"] / 1e9 - change_time < period]
         return max((gap["end_ns"] - gap["start_ns"] for gap in gaps), default=0)
 
     longest = [find_longest_gap(shard, change_time) for shard in shards for change_time in change_times]

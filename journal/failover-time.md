@@ -54,7 +54,7 @@ The other shards' p99 stays within 0.2-0.9 ms of the generator's lag, against 0.
 |---|---|---|
 | The client's reads take over the probe's socket | Median gap in chaos 30, 26, 30 ms before; 22, 27, 23 after. The worst cases, 54-71, did not improve | Yes |
 | A collection before each round of chaos | Moves the harness's own pause out of the measured intervals | Yes |
-| A restarted node moves to the followers' CPUs before it parses the cluster file | The last row: at most 0.1 ms above the lag gained, and up to 35 ms of gap lost | No |
+| A restarted node moves to the followers' CPUs before it parses the cluster file | The last row: 0-0.4 ms less above the lag, but gaps up to 35 ms longer | No |
 | A time slice of 200 us for leaders | Other shards' p99 was 0.4 ms above the lag, as without it | No |
 
 ## What remains
