@@ -34,7 +34,7 @@ func (l *layout) registerFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&l.basePort, "base-port", 7000, "first port; each node takes two")
 }
 
-func (l layout) validate() error {
+func (l layout) validateLayout() error {
 	if l.shardCount < 1 || l.shardCount > slot.Count || l.replicaCount < 1 || l.replicaCount > maxReplicaCount {
 		return fmt.Errorf("--shards %d must be from 1 to %d and --replicas %d from 1 to %d", l.shardCount, slot.Count, l.replicaCount, maxReplicaCount)
 	}
@@ -74,7 +74,7 @@ func (c *cluster) runServers(ctx context.Context, system system, output io.Write
 	if err == nil {
 		program, err = filepath.Abs(program)
 	}
-	if err := errors.Join(err, c.validate()); err != nil {
+	if err := errors.Join(err, c.validateLayout()); err != nil {
 		return err
 	}
 	if err := c.checkPorts(); err != nil {

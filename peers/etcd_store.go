@@ -26,7 +26,7 @@ type etcdStore struct {
 }
 
 func connectEtcd(ctx context.Context, shape layout, hasCounters bool) (*etcdStore, error) {
-	if err := shape.validate(); err != nil {
+	if err := shape.validateLayout(); err != nil {
 		return nil, err
 	}
 	s := &etcdStore{hasCounters: hasCounters, readers: make([]*clientv3.Client, shape.shardCount), writers: make([]*clientv3.Client, shape.shardCount)}

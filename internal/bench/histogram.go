@@ -40,9 +40,6 @@ func (h *Histogram) Merge(other *Histogram) {
 	h.maximum = max(h.maximum, other.maximum)
 }
 
-// GetCount returns the number of latencies.
-func (h *Histogram) GetCount() int64 { return h.count }
-
 // GetPercentile returns an upper bound of the lowest percent of the latencies, or 0 if there are none.
 func (h *Histogram) GetPercentile(percent float64) time.Duration {
 	remaining := max(int64(math.Ceil(float64(h.count)*percent/100)), 1)

@@ -33,6 +33,8 @@ type batch struct {
 	names  [][]byte
 	values [][]byte
 	buffer []byte
+	// nameStorage holds the bytes of names. Its length is the most keys in a batch.
+	nameStorage []keyName
 }
 
 // visitBatches calls visit concurrently for batches of the keys that isSelected accepts, and adds
@@ -46,31 +48,38 @@ func (l *Load) visitBatches(ctx context.Context, isSelected func(keyID) bool, vi
 	group, ctx := errgroup.WithContext(ctx)
 	for range min(batchCount, maxBatchCount) {
 		group.Go(func() error {
-			var current batch
-			names := make([]keyName, keyLimit)
+			current := batch{nameStorage: make([]keyName, keyLimit)}
 			for column := int(nextColumn.Add(1) - 1); column < len(l.keys.slots); column = int(nextColumn.Add(1) - 1) {
-				for row, rowCount := 0, l.keys.countRows(column); row < rowCount; {
-					current.keys, current.names = current.keys[:0], current.names[:0]
-					firstRow := row
-					for ; row < rowCount && len(current.keys) < keyLimit; row++ {
-						if key := l.keys.getKey(column, row); isSelected(key) {
-							name := &names[len(current.keys)]
-							l.keys.formatName(name, key)
-							current.keys, current.names = append(current.keys, key), append(current.names, name[:])
-						}
-					}
-					if len(current.keys) > 0 {
-						if err := visit(ctx, &current); err != nil {
-							return fmt.Errorf("shard %d: %w", l.keys.shards[column], err)
-						}
-					}
-					l.visitedKeyCount.Add(int64(row - firstRow))
+				if err := l.visitColumn(ctx, column, &current, isSelected, visit); err != nil {
+					return fmt.Errorf("shard %d: %w", l.keys.shards[column], err)
 				}
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// visitColumn is visitBatches for the keys of one slot. It reuses current for each batch.
+func (l *Load) visitColumn(ctx context.Context, column int, current *batch, isSelected func(keyID) bool, visit func(context.Context, *batch) error) error {
+	for row, rowCount := 0, l.keys.countRows(column); row < rowCount; {
+		current.keys, current.names = current.keys[:0], current.names[:0]
+		firstRow := row
+		for ; row < rowCount && len(current.keys) < len(current.nameStorage); row++ {
+			if key := l.keys.getKey(column, row); isSelected(key) {
+				name := &current.nameStorage[len(current.keys)]
+				l.keys.formatName(name, key)
+				current.keys, current.names = append(current.keys, key), append(current.names, name[:])
+			}
+		}
+		if len(current.keys) > 0 {
+			if err := visit(ctx, current); err != nil {
+				return err
+			}
+		}
+		l.visitedKeyCount.Add(int64(row - firstRow))
+	}
+	return nil
 }
 
 // retryBatch repeats call, with a back-off, until it succeeds, is refused permanently or batchTimeout has passed.

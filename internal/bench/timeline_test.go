@@ -42,7 +42,7 @@ func TestTimelineSelectsShardsAndTimes(t *testing.T) {
 	addRead(1, 3*time.Second, 5, 0)
 	reads, writes := timeline.GetStatistics([]int{0, 1}, time.Second, 3*time.Second)
 	expected := Summary{Count: 2, FailedCount: 1, Rate: 0.5, Percentiles: Percentiles{3, 3, 3, 3}}
-	if actual := reads.Summarize(2 * time.Second); actual != expected || writes.Latency.GetCount() != 0 {
+	if actual := reads.Summarize(2 * time.Second); actual != expected || writes.Latency.count != 0 {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
 	var actualCounts []int64

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bufio"
-	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -13,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"unique"
+
+	"github.com/bellhaven-pay/leasekv/internal/textfile"
 )
 
 const (
@@ -112,7 +113,7 @@ func readRun(directory string) (*Run, error) {
 
 func parseRun(data []byte) (*Run, error) {
 	run := &Run{}
-	if err := json.Unmarshal(trimByteOrderMark(data), run); err != nil {
+	if err := json.Unmarshal(textfile.TrimByteOrderMark(data), run); err != nil {
 		return nil, err
 	}
 	isUnknownShard := func(shard int) bool { return shard < 0 || shard >= len(run.Shards) }
@@ -158,7 +159,7 @@ func parseOperations(source io.Reader, expectedCount int) ([]Operation, error) {
 	lines := bufio.NewScanner(source)
 	for len(operations) <= expectedCount && lines.Scan() {
 		var operation Operation
-		err := json.Unmarshal(trimByteOrderMark(lines.Bytes()), &operation)
+		err := json.Unmarshal(textfile.TrimByteOrderMark(lines.Bytes()), &operation)
 		if err == nil {
 			err = operation.validateFields()
 		}
@@ -188,5 +189,3 @@ func (o *Operation) validateFields() error {
 	}
 	return nil
 }
-
-func trimByteOrderMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\xef\xbb\xbf")) }

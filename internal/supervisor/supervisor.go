@@ -28,7 +28,7 @@ type Options struct {
 	// IsJoining lets RunMachine start on a machine that has no nodes yet. It is off so that a misspelled
 	// machine name is an error. Turn it on for a machine that leasekv member will fill (journal/switches.md).
 	IsJoining bool
-	// ForcesRecovery starts the nodes with --recover until the supervisor is ready.
+	// ForcesRecovery starts the nodes with --recover until the supervisor is ready. See node.Options.ForceRecovery.
 	ForcesRecovery bool
 	Logger         *slog.Logger
 	// OnReady is called at most once, on another goroutine.

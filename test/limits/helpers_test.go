@@ -55,7 +55,7 @@ func startCluster(t testing.TB, usesTLS bool, descriptorLimit int) *cappedCluste
 		c.credentials.TLS.ServerName = c.leader.Host
 	}
 	c.control = c.newConn()
-	c.execute("MSET", "{k}small", "1", "{k}large", largestValue)
+	c.executeCommand("MSET", "{k}small", "1", "{k}large", largestValue)
 	describeLeader := func() string {
 		return fmt.Sprint("process ", c.readInfo("process_id"), " in term ", c.readInfo("term"))
 	}
@@ -110,7 +110,7 @@ func (c *cappedCluster) newConn() *respconn.Conn {
 	return &respconn.Conn{Dial: func(ctx context.Context, _ string) (net.Conn, error) { return c.dialClient(context.WithoutCancel(ctx)) }}
 }
 
-func (c *cappedCluster) execute(arguments ...string) string {
+func (c *cappedCluster) executeCommand(arguments ...string) string {
 	c.t.Helper()
 	// The test's context has ended when its cleanup runs.
 	ctx, cancel := context.WithTimeout(context.Background(), testcluster.Timeout)
@@ -122,7 +122,9 @@ func (c *cappedCluster) execute(arguments ...string) string {
 	return string(reply.Bytes)
 }
 
-func (c *cappedCluster) readInfo(name string) int { return findInteger(c.t, c.execute("INFO"), name) }
+func (c *cappedCluster) readInfo(name string) int {
+	return findInteger(c.t, c.executeCommand("INFO"), name)
+}
 
 // findInteger returns the integer in the line "name: integer" of text.
 func findInteger(t testing.TB, text, name string) (value int) {

@@ -104,6 +104,6 @@ func checkConnectionLimit(t *testing.T, c *cappedCluster) {
 	}
 	assert.ErrorContains(t, err, fmt.Sprint("the connection limit is ", c.readInfo("maxclients")))
 	for range 24 {
-		c.execute("SET", "{k}large", largestValue)
+		c.executeCommand("SET", "{k}large", largestValue)
 	}
 }

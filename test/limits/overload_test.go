@@ -153,7 +153,7 @@ func measureOverload(b *testing.B, c *cappedCluster, current overload) {
 		for offset := range 250 {
 			arguments = append(arguments, fmt.Sprint("{k}", index, "-", offset), "1")
 		}
-		c.execute(arguments...)
+		c.executeCommand(arguments...)
 	}
 	processID := c.readInfo("process_id")
 	var clients sync.WaitGroup
@@ -185,7 +185,7 @@ func measureReads(c *cappedCluster) (latencies []time.Duration) {
 	for intended := time.Duration(0); intended < overloadDuration; {
 		time.Sleep(intended - time.Since(start))
 		intended = max(intended, time.Since(start)) // The lateness of this process's timer is not the node's.
-		if actual := c.execute("GET", "{k}small"); actual != "1" {
+		if actual := c.executeCommand("GET", "{k}small"); actual != "1" {
 			c.t.Fatalf(`expected "1", actual %q`, actual)
 		}
 		for end := time.Since(start); intended < end; intended += probeInterval {
