@@ -52,6 +52,12 @@ The audit cannot know how a site cuts links or power, so it injects nothing ther
 the faults. P3 to P6 need their periods, which the injector appends to a file with the clock of the audit's host. No
 clock of a server is involved, so unlike the intervals of `leasekv chaos`, this checks P3 across hosts.
 
+The first run there (commit 9db6a84) asked for only 100,000 reads/s, because the bench had saturated the tunnels near
+50,000. It passed, with 88,141 reads/s and 4,847 debits/s answered over 420 s. The caution was unnecessary: the audit sends
+a pipeline every 20 ms, so a higher rate adds bytes but few packets. A trial of 120 s at peak, with one partition and one
+power loss, had 387,851 reads/s and 22,422 debits/s answered, with the tunnel's process at 54% of a core. It had no
+violation, and exited with 1 as it should, because nothing in it tested P6.
+
 ## Review of fault tests that had been changed
 
 | Change | Finding | Now |

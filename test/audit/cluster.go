@@ -82,12 +82,13 @@ func buildBinary(ctx context.Context, directory string, hasDefects bool) (string
 	return binary, nil
 }
 
-// findBasePort returns the first of portCount free loopback ports below 16384, from which
-// the other tests and leasekv demo take theirs.
+// findBasePort returns the first of portCount free loopback ports. They lie below the default of
+// leasekv local, and below those of the other tests and leasekv demo, which depend on the ephemeral range.
 func findBasePort(portCount int) (int, error) {
+	const firstPort, endPort = 1024, 7000
 search:
 	for range 100 {
-		basePort := 10000 + rand.IntN(16384-10000-portCount)
+		basePort := firstPort + rand.IntN(endPort-firstPort-portCount)
 		for port := basePort; port < basePort+portCount; port++ {
 			listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
 			if err != nil {
