@@ -102,6 +102,10 @@ func computeMedian(values []float64) float64 {
 	return slices.Sorted(slices.Values(values))[len(values)/2]
 }
 
+func computeLowerQuartile(values []float64) float64 {
+	return slices.Sorted(slices.Values(values))[len(values)/4]
+}
+
 func convertToMilliseconds(durations []time.Duration) (milliseconds []float64) {
 	for _, duration := range durations {
 		milliseconds = append(milliseconds, 1000*duration.Seconds())
@@ -146,11 +150,12 @@ func (g *ProcessGroup) listTrends(intervalCount int) (trends []Trend) {
 }
 
 // findWorstTrend finds a leak in one process, such as a leader, that the mean of the group hides.
-// It compares minima, because a fault or a term as leader raises the use temporarily.
+// It compares lower quartiles, because a fault or a term as leader raises the use temporarily, and
+// the replacement of a snapshot can lower one sample.
 func (g *ProcessGroup) findWorstTrend(name string, resource resource, intervalCount int) (worst Trend) {
 	for index, process := range g.Processes {
 		series := resource.computeMeans([]Process{process}, intervalCount)
-		trend := newTrend(fmt.Sprintf("%s, worst process (%s)", name, process.Name), series, slices.Min, maxNoisyGrowth, resource.tolerance)
+		trend := newTrend(fmt.Sprintf("%s, worst process (%s)", name, process.Name), series, computeLowerQuartile, maxNoisyGrowth, resource.tolerance)
 		if index == 0 || trend.Last/trend.Limit > worst.Last/worst.Limit {
 			worst = trend
 		}

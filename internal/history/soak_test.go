@@ -45,6 +45,7 @@ func TestSoakFailsOnEachKindOfGrowth(t *testing.T) {
 		"level":                   {false, func(*ProcessGroup, int) {}, Passed},
 		"one slow interval":       {false, func(group *ProcessGroup, _ int) { group.ReadP99[55] = time.Second }, Passed},
 		"one peak of memory":      {false, func(group *ProcessGroup, _ int) { group.Processes[0].Samples[55].MemorySize = 100 * mebibyte }, Passed},
+		"one low disk sample":     {false, func(group *ProcessGroup, _ int) { group.Processes[0].Samples[25].DiskSize = mebibyte }, Passed},
 		"memory of all":           {false, changeProcesses(20, func(usage *ResourceUsage, interval int64) { usage.MemorySize += interval * mebibyte / 4 }), Violated},
 		"memory of one":           {false, changeProcesses(1, func(usage *ResourceUsage, interval int64) { usage.MemorySize += 2 * interval * mebibyte }), Violated},
 		"disk":                    {false, changeProcesses(20, func(usage *ResourceUsage, interval int64) { usage.DiskSize += interval * mebibyte }), Violated},
