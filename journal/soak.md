@@ -1,0 +1,44 @@
+# Finding leaks under random faults
+
+## Problem
+
+`chaos random` restarts every node within minutes, and the supervisor too, so no leak could accumulate. Its p99 is that of
+the outages: 20 s, the load's timeout. With the default retention of 1 h, the table of request IDs grows for a whole run.
+
+## Choices
+
+- **A separate scenario with three groups of shards**, so that `random` keeps all its faults. Reporting by process age was
+  rejected: no process would have been old. The group without restarts exists because elections and reconnections can leak.
+- **The last third against the middle third.** A constant leak shows at a third of its total. In an hour, the limit for a
+  group's memory corresponds to about 7 MiB for each node; a slower leak passes, and shows only in the printed change.
+- **The retention is at least 2 min**, and the sampled workload repeats a debit only within a quarter of it. Before, the
+  final repetition was timed from the latest attempt, which a short retention would have turned into a false P7 violation.
+
+## Wrong guesses
+
+| Statistic of a single process | False alarm |
+|---|---|
+| Maximum | Under faults, one node went from 20 to 40 MiB and another from 37 to 50 descriptors; their minima showed no such rise. |
+| Minimum | One disk sample of 10 MiB among samples of 21 MiB, probably taken while a snapshot was replaced. |
+
+The lower quartile ignores both, and a leak raises it as much as it raises the other two.
+
+## Runs
+
+All ran at peak load for each shard, on a host that other work kept busy, so their latencies say nothing about the system.
+All but the last two rows predate the smaller log segments, with which a node's disk use settles at 21 MiB instead of 71.
+
+| Run | Faults | Memory of nodes without restarts, last against middle third | Verdict |
+|---|---|---|---|
+| 2 x 3, `bench`, keys that expire within 31 s, `SCAN` and scrapes, 20 min | None | 25-36 MiB from minute 4 on | Level, by inspection |
+| 4 x 5, 18 min | 295 | +1.3%, +2.3% | Passed |
+| 4 x 5, TLS, E = 1 s, 20 min | 2,264 | +1.0%, +0.9% | Passed |
+| 4 x 5, TLS, 40 min | 569 | +0.6%, +0.7% | Resources level; read p99 rose from 0.97 to 1.52 ms |
+| 8 x 5, 24 min | 583 | 0.0%, +0.6% | Resources level; read p99 rose from 1.20 to 2.46 ms |
+| 64 x 5, 150 s | 383 | +4.4%, +5.3% | Failed, as it should: the logs were still growing |
+
+The two runs whose p99 rose were concurrent, and it rose in the same minutes at different process ages, which points to the
+host. P1 to P7 passed in every soak. The supervisor's resident memory rises by 1.5 MiB in its first 20 minutes and then stays;
+its live heap stayed at 2 MB through 746 restarts of nodes. No leak was found.
+
+The 165 s at 64 x 5 left 44 MB of history, which took 3 s to check.
