@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 )
 
 // requestIDPlaceholder, as the last argument, is replaced by a new request ID in each call.
@@ -245,7 +246,7 @@ func BenchmarkWholeCluster(b *testing.B) {
 }
 
 // BenchmarkMassExpiry gives all keys of a shard nearly the same expiry time. A call lasts from that time
-// until the node has freed nine tenths of its memory.
+// until the node has freed half of its memory; the index, about a third, does not shrink.
 func BenchmarkMassExpiry(b *testing.B) {
 	const batchSize = 20_000
 	f := startFixture(b, 1)
@@ -278,11 +279,11 @@ func BenchmarkMassExpiry(b *testing.B) {
 		return err
 	}
 	f.measureCalls(b, prepare, func() error {
-		for {
-			if size, err := getMemoryUsage(); err != nil || size < loadedSize/10 {
+		for deadline := time.Now().Add(testcluster.Timeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+			if size, err := getMemoryUsage(); err != nil || size < loadedSize/2 {
 				return err
 			}
-			time.Sleep(5 * time.Millisecond)
 		}
+		return fmt.Errorf("half of %d bytes was not freed within %v", loadedSize, testcluster.Timeout)
 	})
 }
