@@ -3,6 +3,8 @@ package node
 import (
 	"os"
 	"runtime"
+
+	"golang.org/x/sys/unix"
 )
 
 // processorCount is one processor for the event loop, and one for disk jobs, the admin server and
@@ -14,5 +16,21 @@ const processorCount = 2
 func ConfigureRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(processorCount)
+	}
+	go growDescriptorTable()
+}
+
+// descriptorTableSize exceeds the default connection limit. It takes 256 KiB of kernel memory.
+const descriptorTableSize = 1 << 15
+
+// growDescriptorTable makes Linux enlarge the table now. Each doubling waits 10 to 20 ms for an RCU grace
+// period, which would otherwise stall the event loop in accept. A failure only leaves that cost in place.
+func growDescriptorTable() {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, descriptorTableSize))-1); err == nil {
+		unix.Close(duplicate)
 	}
 }
