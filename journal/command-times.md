@@ -1,0 +1,77 @@
+# Timing every command
+
+docs/command-times.md has the results. The comparisons here alternated two commits three times on an otherwise idle
+32-vCPU machine, unless they say "busy machine". Such figures only guided the work.
+
+## Measuring the effect on other clients
+
+A command's own time does not show how long it holds the event loop, so each benchmark reads on a second connection.
+That reader is a closed loop, in which a stall of 100 ms is one sample among thousands. Each sample is therefore weighted
+by its duration. The weakness: in a run of 250 ms any stall of 2.5 ms is the p99, and the idle machine has those.
+
+## Pipelines held the loop
+
+One read of 32 KiB holds hundreds of commands, and all ran at once. The quotas in fuzzing-and-limits.md are the fix.
+Other reads' p99 in ms, d4142d6 against 42cb802:
+
+| 1,000 x | Before | After |
+|---|---|---|
+| `SCAN COUNT 1000` | 120, 120, 160 | 4.2, 3.8, 4.3 |
+| `INFO` | 31, 32, 44 | 4.1, 5.4, 5.2 |
+| `GET` of 100 KiB | 280, 220, 130 | 110, 97, 120 |
+| `MGET` of 100 keys | 6.4, 11, 6.5 | 11, 11, 12 |
+
+The last two are open. For large `GET`s the likely cause is the output buffer: it is one slice, and grows to 16 MiB by
+reallocation when the client reads more slowly than the node writes. A list of fixed blocks would avoid that. Not tried.
+
+In a wide `MGET`, cache misses in the index were 38% of the node's profile. Prefetching 16 keys at a time gave 2.8 and
+3.0 against 2.2 and 2.2 ms at 1.56 million keys (busy machine). At 156,250 keys the idle machine shows no gain beyond its noise.
+
+## The descriptor table stalled accept
+
+On a node that received 4,500 connections one by one, connections 43, 107, 235, 491, 1,003, 2,027 and 4,075 each waited
+9 to 21 ms (busy machine, two runs). Those are the doublings of the descriptor table, for which Linux waits for an RCU grace
+period in a process with several threads. The node now grows the table once, at its start, on another goroutine.
+
+The lead was a figure of 36 to 47 ms for other reads beside the first concurrent `CountKeys`, in five of five runs. That
+figure itself is unexplained. It may be the same wait in the benchmark's process, where 32 dials then occupy all 32
+processors. It did not recur on the busy machine.
+
+## The Go client
+
+| 64 shards, 10 million keys | Before (ms) | After | Change |
+|---|---|---|---|
+| `CountKeys` | 13.8, 13.2, 11.4 | 1.6, 1.9, 1.6 | 32 shards at a time |
+| `ScanKeys` without a match | 10,700, 9,680, 9,010 | 310, 344, 320 | The same, and `COUNT 1000` for 256; not measured separately |
+| `MGET` of 15 x 1 MiB, one shard | 186, 59, 68 | 20, 51, 42 | A pool of large read buffers, and the node sizes its reply first |
+
+go-redis needs 6.5 ms for that `MGET`. Our client still copies the whole reply into a new allocation.
+
+## A TLS handshake for each poll
+
+Only the monitor kept its admin connections. Now every idempotent request does, including the POST with which a backup polls
+for its snapshot every 25 ms. Other requests get a new connection, because net/http does not repeat them if a kept one turns
+out to be broken. `FindLeader` cancelled the followers' queries as soon as the leader had answered, which closes their
+connections; it now gives them 20 ms. Medians in seconds, d4142d6 against 13beae1, 64 x 5 nodes with TLS:
+
+| Command | CPU before | After | Wall before | After |
+|---|---|---|---|---|
+| `restart --all` | 38.7 | 11.6 | 13.7 | 12.7 |
+| `restore` | 19.2 | 7.2 | 13.2 | 13.0 |
+| `drain` | 6.3 | 2.5 | 1.44 | 0.90 |
+| `backup` | 4.0 | 2.9 | 1.12 | 1.07 |
+
+A wrong guess: that the supervisor's two handshakes a second explain the idle cost of TLS. It now polls the same two nodes
+ten times in a row, and an idle `leasekv local` went from 0.27, 0.31 and 0.27 cores to 0.29, 0.28 and 0.24. Without TLS it uses
+0.17. The rest was not profiled; the candidates are encrypted heartbeats and each node's check of its security files.
+
+## Reads during a backup
+
+The first runs gave a read p99 of 4 to 5 ms against 0.7, but the generator's own lag accounted for nearly all of it: the backup
+command ran on the generator's CPUs. On the followers' CPUs it gives 0.8 to 0.9 ms. Making the command lower its own priority
+to `SCHED_IDLE` was rejected without a trial: on a saturated host it would starve, and its copies time out after 5 s.
+
+## Mass expiry
+
+The benchmark first waited until nine tenths of the memory were free, and never ended: the index does not shrink. It now
+waits for half. On the busy machine that took 8 s for 1.56 million keys, with other reads at a p99 of 0.4 ms.
