@@ -20,7 +20,7 @@ We sampled `/sys/block/vda/stat` every 4 s during that load (0461715, one run):
 - This virtual disk has phases in which it takes only about 500 MB/s. We do not know why; they began after 24 and 34 GB in two runs.
 - Every node reached its first threshold, 32 to 48 MiB, late in the load, and then wrote as fast as the disk allowed. That is 10 GB or more
   at once, and it outlasted the load. If a slow phase does too, log writes queue behind it. In this run the phase ended first and the
-  write p99 was 27 ms, so **the 2.6 s were not reproduced**, and the last step is an inference.
+  write p99 was 27 ms. In two of the three runs below it did not, and the miss was reproduced.
 
 ## Options
 
@@ -34,6 +34,23 @@ We sampled `/sys/block/vda/stat` every 4 s during that load (0461715, one run):
 
 A snapshot that a follower, a backup or a new epoch waits for is not paced. A log beyond the highest threshold counts as growth, because
 each restart abandons the snapshot in progress (`TestRestartsDoNotPreventCompaction`).
+
+## Result
+
+`benchmarks/measure.py leasekv "--flags=--keys 100000000 --duration 8s --warm-up 1s" 400000 restart`, three alternating runs on an
+otherwise idle 32-vCPU machine. *After* includes the [changes for loading](slow-load-after-full-restart.md); pacing was not timed alone.
+
+| | Before (b696f67) | After (a015b57) |
+|---|---|---|
+| Read p99 directly after the bulk load, ms | 0.60, 50, 11 | 0.67, 0.50, 0.54 |
+| Write p99, ms | 56, 1,393, 2,359 | 25, 24, 24 |
+| Node cores | 14.3, 15.5, 15.9 | 13.9, 13.6, 13.7 |
+| Full restart, s | 13.7, 14.7, 13.9 | 13.2, 10.9, 11.8 |
+| Leader changes, bulk load included | 0, 0, 0 | **38, 0, 22** |
+
+The leader changes are a cost that was found late and not investigated. No request of the measured load failed, and no answer was wrong. Those
+two runs had a mean write time of 80 ms or more during the bulk load. A guess: a batch then waits for the preparation of a segment, which
+small segments leave less time for, and the leader hands over as if its disk had stalled. Preparing two segments ahead was not tried.
 
 ## Disk use
 
