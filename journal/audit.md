@@ -58,6 +58,12 @@ a pipeline every 20 ms, so a higher rate adds bytes but few packets. A trial of 
 power loss, had 387,851 reads/s and 22,422 debits/s answered, with the tunnel's process at 54% of a core. It had no
 violation, and exited with 1 as it should, because nothing in it tested P6.
 
+The run in docs/audit.md therefore uses the peak rates. Its power losses were also moved: in the first run, those meant for
+the backup and the replacement came about a second after each had ended.
+
+On one 32-vCPU machine that was busy with other work, 64 x 5 nodes at peak passed in 3 minutes, with 47 million reads and
+2.2 million debits. That was before the audit had large values. No run of the extended audit found a defect in the product.
+
 ## Review of fault tests that had been changed
 
 | Change | Finding | Now |
