@@ -8,7 +8,7 @@ A step is "NAME" or "NAME: flags of leasekv bench". These names are special:
   restart   kills all nodes, and times the next start until every shard serves
   wipe      a load during which the nodes of one machine are killed and return empty
   transfer  a load during which a quarter of the shards hand over, once a second
-  kill      a load during which a quarter of the leaders are killed, every two seconds
+  kill      a load during which a quarter of the leaders are killed, every six seconds
   <number>  a load of that many reads a second, and a sixteenth as many writes
 """
 
@@ -186,7 +186,8 @@ def measure_leader_changes(cluster: Cluster, flags: list[str], change_leaders: C
     origin = datetime.fromisoformat(result["start_time"]).timestamp()
 
     def find_longest_gap(shard: int, change_time: float) -> int:
-        gaps = [gap for gap in result["gaps"] or [] if gap["shard"] == shard and 0 <= origin + gap["end_ns"] / 1e9 - change_time < period]
+        start_ns, end_ns = (change_time - origin) * 1e9, (change_time + period - origin) * 1e9
+        gaps = [gap for gap in result["gaps"] or [] if gap["shard"] == shard and gap["end_ns"] >= start_ns and gap["start_ns"] < end_ns]
         return max((gap["end_ns"] - gap["start_ns"] for gap in gaps), default=0)
 
     longest = [find_longest_gap(shard, change_time) for shard in shards for change_time in change_times]
@@ -220,7 +221,7 @@ def run_step(cluster: Cluster, step: str, common_flags: list[str]) -> str:
         "restart": measure_restart,
         "wipe": measure_wipe,
         "transfer": partial(measure_leader_changes, change_leaders=transfer_leaders, period=1),
-        "kill": partial(measure_leader_changes, change_leaders=kill_leaders, period=2),
+        "kill": partial(measure_leader_changes, change_leaders=kill_leaders, period=6),
     }
     return f"{name}: {special_steps.get(name, measure_load)(cluster, flags)}"
 
