@@ -30,9 +30,10 @@ in a run of 61 s). The cause was not profiled; a handshake for each status poll 
 
 | Method | Bugs | Record |
 |---|---|---|
-| Simulator | 17 in Raft and the replica. The 7 that lost writes or gave wrong answers all needed an undeclared rollback at block level | bugs-found-by-the-simulator.md |
+| Simulator | 18 in Raft and the replica. The 7 that lost writes or gave wrong answers all needed an undeclared rollback at block level | bugs-found-by-the-simulator.md, split-vote-after-a-long-wait.md |
 | Formal model | None | lease-model.md |
 | Chaos tests | Slow loading after a full restart; a transfer that waited for its timeout; a lagging loop that fell behind its clients | slow-load-after-full-restart.md, transfer-won-by-another-node.md, event-loop-wait.md |
 | Reading the code | 6, in operator commands and the Go client | bugs-found-by-review.md |
+| Limit tests | 4 in the accounting of clients' memory, descriptors and time | fuzzing-and-limits.md |
 | Independent audit | None | audit.md |
 | Separate machines | None | This file |

@@ -48,9 +48,17 @@ otherwise idle 32-vCPU machine. *After* includes the [changes for loading](slow-
 | Full restart, s | 13.7, 14.7, 13.9 | 13.2, 10.9, 11.8 |
 | Leader changes, bulk load included | 0, 0, 0 | **38, 0, 22** |
 
-The leader changes are a cost that was found late and not investigated. No request of the measured load failed, and no answer was wrong. Those
-two runs had a mean write time of 80 ms or more during the bulk load. A guess: a batch then waits for the preparation of a segment, which
-small segments leave less time for, and the leader hands over as if its disk had stalled. Preparing two segments ahead was not tried.
+The leader changes are a cost. No request of the measured load failed, and no answer was wrong. Those two runs had a mean write time
+of 80 ms or more during the bulk load.
+
+We then timed each batch and each preparation of a segment during the same load, at ad9efc0. On a fast disk, one batch took over 2 s.
+Beside four `dd` writers, with a mean write time of 22 to 49 ms, 41 did, and none caused a leader change. A sample of 25 had waited 1.7 to 3.2 s
+for the next segment, and 0.1 to 0.6 s for their own write. The wait was mostly the four syncs that list a segment, not its zeros. They begin at two
+thirds of the active segment, so smaller segments leave them less time. A slower disk would take the wait to the 4 s at which a leader hands
+over (L8); we did not see that step itself.
+
+Not fixed. Larger segments during a bulk load would bring back the blank space that slowed a restart. Preparing a second segment
+once a batch has had to wait is untried.
 
 ## Disk use
 

@@ -16,6 +16,8 @@ const (
 	resendDivisor = 200
 	// backoffDivisor gives the shortest wait after standing or voting; the longest is twice that.
 	backoffDivisor = 10
+	// headStartDivisor gives the time for which a better candidate may campaign first.
+	headStartDivisor = 20
 	// preVoteLifetimeDivisor gives the time for which a granted pre-vote counts, and for which any
 	// response shows that a peer is reachable.
 	preVoteLifetimeDivisor = 2
@@ -43,6 +45,9 @@ type election struct {
 	isBlockingCandidate bool
 	// hasYielded is true once this node has deferred to a better candidate in this term.
 	hasYielded bool
+	// rivalUntil is the time up to which a better rank with an equal log counts as asking for pre-votes.
+	// headStartEnd ends its head start, and is 0 if this node has given none in this term.
+	rivalUntil, headStartEnd clock.Instant
 	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
 	pendingGrant Message
 }
@@ -50,6 +55,7 @@ type election struct {
 func (e *election) resetForTerm() {
 	e.preVotes, e.votes, e.resendTime = e.preVotes[:0], e.votes[:0], 0
 	e.isCandidate, e.hasYielded, e.pendingGrant.To = false, false, None
+	e.rivalUntil, e.headStartEnd = 0, 0
 }
 
 // cancelCampaign ends the campaign and clears the waits, because a leader exists.
@@ -164,7 +170,7 @@ func (c *Core) advanceElection() clock.Instant {
 		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
 		c.emitEvent(EventPreVoteStarted, None)
 	}
-	if state.isPreVoting && c.hasQuorum(state.preVotes, since) {
+	if state.isPreVoting && c.hasQuorum(state.preVotes, since) && !c.giveHeadStart() {
 		c.becomeCandidate()
 		deadline = state.waitUntil
 	}
@@ -175,6 +181,18 @@ func (c *Core) advanceElection() clock.Instant {
 		c.sendVoteRequests()
 	}
 	return state.resendTime
+}
+
+// giveHeadStart reports whether this node, which has a quorum of pre-votes, must still wait for a
+// better candidate. A voter that both have been waiting for answers them at the same time, long
+// after the yield, and they would split the vote. The rival may be unable to win, so this node
+// waits only once in a term.
+func (c *Core) giveHeadStart() bool {
+	state := &c.election
+	if state.headStartEnd == 0 && c.now.Raw < state.rivalUntil {
+		state.headStartEnd = c.now.Raw.Add(c.scaleTimeout(headStartDivisor))
+	}
+	return c.now.Raw < state.headStartEnd
 }
 
 func (c *Core) becomeCandidate() {
@@ -214,7 +232,14 @@ func (c *Core) handlePreVote(message *Message) {
 		state.isBlockingCandidate = true
 	}
 	isBetter := c.log.getLastPosition().IsBefore(message.Position) || c.computePriority(message.From) < c.computePriority(c.config.ID)
-	if isGranted && isBetter && !state.hasYielded {
+	if !isGranted || !isBetter {
+		return
+	}
+	// A newer log that still has not won probably cannot, and P5 has no time to wait for it.
+	if message.Position == c.log.getLastPosition() {
+		state.rivalUntil = c.now.Raw.Add(c.scaleTimeout(headStartDivisor))
+	}
+	if !state.hasYielded {
 		state.hasYielded = true
 		c.postponeCampaign()
 	}
