@@ -40,3 +40,10 @@ grows tenfold and the nodes go from 14.2 cores to 18.8. A profile of the leaders
 | Full restart | | 16-19 s | Restoring 320 tables takes [6 s](key-table.md) of 24 cores; the rest, not profiled, includes reading the files and replaying the logs |
 
 The one design that would remove most wake-ups is fewer processes: 16 shards serve the same peak with 7.8 cores.
+
+## After the savings in each wake-up
+
+[Two savings](event-loop-wait.md#two-savings-in-each-wake-up) brought the nodes to 13.3 cores at peak. At ten times peak the read p99 was
+2.43, 2.08 and 1.57 ms at a steal of 0.7, 0.4 and 0; the earlier runs had 2.59, 1.44 and 1.31 at 1.0, 0 and 0. The two commits were not
+alternated, so a regression of up to 0.2 ms is not excluded. A first attempt met a host with a steal of 5 to 19; the second began with a
+short load and was to be abandoned if its steal exceeded 1.5. Both are in the performance page.
