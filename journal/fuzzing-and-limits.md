@@ -3,7 +3,8 @@
 ## Fuzzing
 
 28 targets ran for 610 s each, on 2 cores of a virtual machine each. None failed. The slowest, which open a whole data
-directory or a socket for each input, executed 1.7 to 2.2 million inputs; the others 8 to 38 million.
+directory or a socket for each input, executed 1.7 to 2.2 million inputs; the others 8 to 38 million. A second run at ad9efc0, of all 29
+targets for 610 s each and three to an 8-core machine, found nothing either.
 
 ```sh
 go test -c -fuzz . ./internal/resp
