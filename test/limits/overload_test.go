@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 )
 
@@ -68,7 +69,7 @@ func sendSlowly(first []byte, next string) clientFunc {
 		if err == nil {
 			_, err = socket.Write(first)
 		}
-		for err == nil && sleepUnlessDone(ctx, time.Second) {
+		for err == nil && clock.SleepUntilDone(ctx, time.Second) {
 			_, err = io.WriteString(socket, next)
 		}
 		return err
@@ -87,9 +88,9 @@ func pingAfter(arguments ...string) clientFunc {
 		go func() { _, _ = io.Copy(io.Discard, socket) }()
 		mutex.Lock()
 		_, err = socket.Write(request)
-		sleepUnlessDone(ctx, time.Millisecond)
+		clock.SleepUntilDone(ctx, time.Millisecond)
 		mutex.Unlock()
-		for err == nil && sleepUnlessDone(ctx, 500*time.Millisecond) {
+		for err == nil && clock.SleepUntilDone(ctx, 500*time.Millisecond) {
 			_, err = io.WriteString(socket, "PING\r\n")
 		}
 		return err
@@ -126,15 +127,6 @@ func staySilent(getPort func(*cappedCluster) int) clientFunc {
 	}
 }
 
-func sleepUnlessDone(ctx context.Context, duration time.Duration) (hasSlept bool) {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // BenchmarkOverload reports the read latency of one client, and the leader's memory, while other clients
 // misbehave. It fails if a read fails, or the leader restarts or changes. Run it with -benchtime 1x.
 func BenchmarkOverload(b *testing.B) {
@@ -163,7 +155,7 @@ func measureOverload(b *testing.B, c *cappedCluster, current overload) {
 	for index := range current.connectionCount {
 		clients.Go(func() {
 			// The clients connect during the first half of the run.
-			for delay := overloadDuration / 2 * time.Duration(index) / time.Duration(current.connectionCount); sleepUnlessDone(ctx, delay); delay = time.Second {
+			for delay := overloadDuration / 2 * time.Duration(index) / time.Duration(current.connectionCount); clock.SleepUntilDone(ctx, delay); delay = time.Second {
 				connectionCtx, closeConnection := context.WithCancel(ctx)
 				_ = current.run(connectionCtx, c) // A refusal is expected.
 				closeConnection()
