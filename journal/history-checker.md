@@ -27,6 +27,7 @@ must not grow with a 30-minute run at peak load.
 | The same in `full-restart` | Uncovered answers before and after the outage counted as one sequence. | A silence of E/2 ends a sequence. |
 | With `wiped-node-votes`, no probe was answered | The leader that the wiped node elected could not count it in a quorum, so the shard stopped and served nothing. | P6 also checks that the nodes without the writes enter no new term. |
 | With `wiped-node-votes`, the cluster did not start | Empty nodes held an election before `init`. | Defects are planted after initialization. |
+| A read gap of about 350 ms from time 0 with 64 shards; with enough shards it would violate P5 | The shards' clients started 5 ms apart, after time 0. A leader's probe also waited a follower's interval, E/10, after its first answer. | All clients dial before time 0 and start together, and a first answer ends the probe's wait. The checker is unchanged: counting each shard from its own start would have excused a real gap. |
 | A transfer was refused in a random schedule | Probably the leader had not yet heard that the target had caught up. | The fault is repeated until it takes effect. |
 
 A clock freeze between two admin requests could overshoot `max_clock_pause` (50 ms in the fast profile) and so leave the

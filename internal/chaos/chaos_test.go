@@ -67,6 +67,15 @@ func TestScenariosKeepThePromises(t *testing.T) {
 	}
 }
 
+// Dialing the shards takes longer than P5 allows for a read gap, as it does with 512 shards and the fast profile.
+func TestDialingTheShardsIsNoReadGap(t *testing.T) {
+	options := newTestOptions(t)
+	options.ShardCount, options.ReplicaCount, options.shardDialInterval = 2, 3, 2500*time.Millisecond
+	report := runAndCheck(t, "transfer", options)
+	require.Greater(t, options.shardDialInterval, 2*report.Run.ElectionTimeout)
+	checkStatus(t, report, history.Passed, history.P5, history.Validity)
+}
+
 func TestUnboundedFreezeBreaksLeaseReadsButNotQuorumReads(t *testing.T) {
 	checkStatus(t, runAndCheck(t, "unbounded-freeze", newTestOptions(t)), history.Violated, history.P2, history.P3, history.P4)
 

@@ -31,15 +31,19 @@ type prober struct {
 	node topology.Node
 	// leaderDeadline is the time until which the node counts as a current or deposed leader.
 	leaderDeadline atomic.Int64
+	// becameLeader ends a follower's probe interval early, which would otherwise count as a read gap.
+	becameLeader chan struct{}
 }
 
-func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node) {
-	p := &prober{shardWorkload: w, node: node}
+// probeNode calls waitForStart after each dial, before it reads the session's clock.
+func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, waitForStart func()) {
+	p := &prober{shardWorkload: w, node: node, becameLeader: make(chan struct{}, 1)}
 	dial := respconn.NewSecureDialer(respconn.DialTCP, admin.GetCredentialSource(w.session.cluster))
 	for ctx.Err() == nil {
 		dialContext, cancel := context.WithTimeout(ctx, routing.ReadTimeout)
 		socket, err := dial(dialContext, node.GetClientAddress())
 		cancel()
+		waitForStart()
 		if err == nil {
 			p.probeConnection(ctx, socket)
 		}
@@ -76,7 +80,20 @@ func (p *prober) sendProbes(ctx context.Context, socket net.Conn, pending chan<-
 		if _, err := socket.Write(resp.AppendCommand(nil, "GET", operation.Key)); err != nil {
 			return
 		}
-		clock.SleepUntilDone(ctx, p.getInterval())
+		select {
+		case <-time.After(p.getInterval()):
+		case <-p.becameLeader:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *prober) extendLeaderDeadline(now time.Duration) {
+	if previous := p.leaderDeadline.Swap(int64(now + p.session.scaleTimeout(leaderProbeTimeouts))); time.Duration(previous) <= now {
+		select {
+		case p.becameLeader <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -94,7 +111,7 @@ func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operatio
 			operation.End = max(now, operation.Start)
 			decodeReply(&operation, reply)
 			if operation.Outcome == history.Answered {
-				p.leaderDeadline.Store(int64(now + p.session.scaleTimeout(leaderProbeTimeouts)))
+				p.extendLeaderDeadline(now)
 			}
 			p.recorder.Record(p.shard, operation)
 		}

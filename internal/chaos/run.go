@@ -37,6 +37,8 @@ type Options struct {
 	OnStart func()
 	// finalReadTimeout replaces defaultFinalReadTimeout in a test whose shard never serves again.
 	finalReadTimeout time.Duration
+	// shardDialInterval replaces defaultShardDialInterval in a test with few shards.
+	shardDialInterval time.Duration
 
 	// The remaining fields describe the cluster that RunScenario starts.
 
@@ -192,6 +194,7 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 	defer s.workload.client.Close()
 
 	checkContext := context.WithoutCancel(ctx)
+	startWorkload, stopWorkload := s.workload.connectClients(checkContext)
 	var loadDone sync.WaitGroup
 	loadDone.Go(func() {
 		result, err := s.load.Run(checkContext)
@@ -199,7 +202,7 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 		s.recordError(err)
 	})
 	s.startTime = s.load.WaitForStart()
-	stopWorkload := s.workload.startClients(checkContext)
+	startWorkload()
 
 	// Traffic before and after the faults gives the checks their reference values.
 	margin := max(time.Second, s.scaleTimeout(0.2))

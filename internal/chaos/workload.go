@@ -32,8 +32,8 @@ const (
 	// recentDebitCount debits of each shard are candidates for a repetition.
 	recentDebitCount        = 64
 	defaultFinalReadTimeout = 2 * time.Minute
-	// shardStartInterval spreads the dials of all workers and probes, which would cause a read gap on every shard.
-	shardStartInterval = 5 * time.Millisecond
+	// defaultShardDialInterval spreads the dials of all workers and probes.
+	defaultShardDialInterval = 5 * time.Millisecond
 	// minRequestIDRetention keeps every attempt of a debit within the retention of its ID. A debit is
 	// repeated within a quarter of the retention, that repetition again within half of it, and the
 	// remaining quarter exceeds the 20 s for which either load retries a write.
@@ -47,7 +47,7 @@ type workload struct {
 	client          *client.Client
 	shards          []*shardWorkload
 	areWritesPaused atomic.Bool
-	// startProbe is set by start.
+	// startProbe is set by connectClients.
 	startProbe func(node topology.Node)
 }
 
@@ -91,24 +91,48 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 	return w, nil
 }
 
-// startClients runs the workers and probes until stop is called.
-func (w *workload) startClients(ctx context.Context) (stop func()) {
+// connectClients opens the connections of all workers and probes, which record nothing until start is
+// called and run until stop is called. It precedes time 0, from which the read gaps of every shard count.
+func (w *workload) connectClients(ctx context.Context) (start, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	var goroutines sync.WaitGroup
-	w.startProbe = func(node topology.Node) { goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node) }) }
+	var goroutines, dials sync.WaitGroup
+	started := make(chan struct{})
+	w.startProbe = func(node topology.Node) {
+		dials.Add(1)
+		waitForStart := sync.OnceFunc(func() {
+			dials.Done()
+			<-started
+		})
+		goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node, waitForStart) })
+	}
 	for _, shard := range w.shards {
+		if shard.shard > 0 {
+			time.Sleep(cmp.Or(w.session.options.shardDialInterval, defaultShardDialInterval))
+		}
+		dials.Go(func() { shard.openConnections(ctx) })
 		for worker := range workersPerShard {
 			random := rand.New(rand.NewPCG(w.session.options.Seed, uint64(1+shard.shard*workersPerShard+worker)))
-			goroutines.Go(func() { shard.runWorker(ctx, random) })
+			goroutines.Go(func() {
+				<-started
+				shard.runWorker(ctx, random)
+			})
 		}
 		for _, node := range w.session.cluster.GetShardNodes(shard.shard) {
 			w.startProbe(node)
 		}
-		time.Sleep(shardStartInterval)
 	}
-	return func() {
+	dials.Wait()
+	return func() { close(started) }, func() {
 		cancel()
 		goroutines.Wait()
+	}
+}
+
+// openConnections makes the client dial its read and write connections, with a key that is not sampled.
+// After a failure the client dials again for the first recorded operation, whose delay is checked.
+func (w *shardWorkload) openConnections(ctx context.Context) {
+	for _, command := range []string{"GET", "DEL"} {
+		_, _ = w.client.Execute(ctx, command, w.keyPrefix)
 	}
 }
 
