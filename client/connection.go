@@ -121,7 +121,11 @@ func (c *connection) readReplies(socket net.Conn) error {
 		completions = c.matchReplies(replies, completions[:0])
 		c.shard.unlockAndDeliver()
 		for index := range completions {
-			completions[index].deliverResult()
+			current := &completions[index]
+			if _, isCall := current.request.handler.(*call); isCall {
+				current.reply.Bytes = reader.TakeBytes(current.reply.Bytes)
+			}
+			current.deliverResult()
 		}
 		clear(completions)
 		if err != nil {

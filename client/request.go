@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -148,8 +147,8 @@ type call struct {
 
 var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
 
+// HandleReply keeps reply.Bytes, which readReplies takes out of its buffer for a call.
 func (c *call) HandleReply(reply Reply, err error) {
-	reply.Bytes = bytes.Clone(reply.Bytes)
 	c.reply, c.err = reply, err
 	c.done <- struct{}{}
 }

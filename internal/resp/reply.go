@@ -57,6 +57,29 @@ func ParseReply(input []byte) (reply Reply, consumed int, err error) {
 	return reply, consumed, nil
 }
 
+// EstimateReplySize predicts the size of the incomplete reply in input. It is exact for a string, and
+// assumes that the elements of an array have the mean size of those whose size is known.
+func EstimateReplySize(input []byte) int {
+	// maxExtrapolation bounds the memory that one large element among many small ones wastes.
+	const maxExtrapolation = 16
+	header, knownSize, _ := parseElement(input)
+	knownCount := 0
+	for ; knownCount < header.Count; knownCount++ {
+		_, size, _ := ParseReply(input[knownSize:])
+		if size == 0 {
+			break
+		}
+		knownSize += size
+	}
+	if line, _, isFound := bytes.Cut(input[knownSize:], []byte("\r\n")); isFound && bytes.HasPrefix(line, []byte("$")) {
+		if length, isValid := ParseInteger(line[1:]); isValid && length >= 0 && length <= MaxReplySize {
+			knownSize, knownCount = knownSize+len(line)+int(length)+2*len("\r\n"), knownCount+1
+		}
+	}
+	factor := min(float64(max(header.Count, 1))/float64(max(knownCount, 1)), maxExtrapolation)
+	return min(int(factor*float64(knownSize)), MaxReplySize)
+}
+
 // PopElement removes and returns the first element of an array or map.
 // It returns the zero Reply if no element remains.
 func (r *Reply) PopElement() Reply {

@@ -216,3 +216,22 @@ func TestCodecDoesNotAllocate(t *testing.T) {
 		t.Fatalf("expected 0 allocations, actual %v", actual)
 	}
 }
+
+func TestEstimateReplySize(t *testing.T) {
+	for input, expected := range map[string]int{
+		"":                             0,
+		"$100":                         0,
+		"$100\r\nab":                   108,
+		"$-7\r\n":                      0,
+		"*4\r\n$100\r\nab":             4 * 112,
+		"*4\r\n:1\r\n$100\r\nab":       2 * 116,
+		"*4\r\n:1\r\n:2":               4 * 8,
+		"*999\r\n$100\r\nab":           16 * 114,
+		"*999\r\n$60000000\r\n":        MaxReplySize,
+		"$9223372036854775807\r\nabcd": 0,
+	} {
+		if actual := EstimateReplySize([]byte(input)); actual != expected {
+			t.Errorf("%q: expected %d, actual %d", input, expected, actual)
+		}
+	}
+}

@@ -3,6 +3,7 @@
 package respconn
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -31,12 +32,17 @@ type Reader struct {
 	buffer   []byte
 	consumed int
 	replies  []resp.Reply
+	// isTaken means that TakeBytes has given buffer to its caller.
+	isTaken bool
 }
 
 // ReadReplies reads from source once and returns the replies that this completed, possibly none.
 // They are valid until the next call. Replies may accompany an error, which ends the stream.
 func (r *Reader) ReadReplies(source io.Reader) ([]resp.Reply, error) {
-	if remainder := r.buffer[r.consumed:]; len(remainder) == 0 && cap(r.buffer) > maxRetainedBufferSize {
+	clear(r.replies) // they would keep a released buffer reachable
+	if remainder := r.buffer[r.consumed:]; r.isTaken {
+		r.buffer, r.isTaken = append(make([]byte, 0, initialBufferSize), remainder...), false
+	} else if len(remainder) == 0 && cap(r.buffer) > maxRetainedBufferSize {
 		released := r.buffer[:0]
 		largeBufferPool.Put(&released)
 		r.buffer = nil
@@ -61,14 +67,27 @@ func (r *Reader) ReadReplies(source io.Reader) ([]resp.Reply, error) {
 	}
 }
 
+// TakeBytes returns data, which is the Bytes of a reply of the last ReadReplies, in memory that the
+// caller owns. A reply that fills most of a large buffer receives that buffer instead of a copy.
+func (r *Reader) TakeBytes(data []byte) []byte {
+	if cap(r.buffer) <= maxRetainedBufferSize || len(data) <= cap(r.buffer)/2 {
+		return bytes.Clone(data)
+	}
+	r.isTaken = true
+	return slices.Clip(data)
+}
+
+// growBuffer makes room for the whole incomplete reply at once, if its size is predictable.
 func (r *Reader) growBuffer() {
-	if 2*len(r.buffer) > maxRetainedBufferSize {
-		if pooled, isFound := largeBufferPool.Get().(*[]byte); isFound && cap(*pooled) > len(r.buffer) {
+	size := max(resp.EstimateReplySize(r.buffer), len(r.buffer)+max(initialBufferSize, len(r.buffer)/2))
+	if size > maxRetainedBufferSize {
+		if pooled, isFound := largeBufferPool.Get().(*[]byte); isFound && cap(*pooled) >= size {
 			r.buffer = append(*pooled, r.buffer...)
 			return
 		}
 	}
-	r.buffer = slices.Grow(r.buffer, max(initialBufferSize, len(r.buffer)))
+	// Unlike slices.Grow, make can be preempted while it clears, so it does not delay a garbage collection.
+	r.buffer = append(make([]byte, 0, size), r.buffer...)
 }
 
 // Conn executes one command at a time. It connects on first use and after each error.
