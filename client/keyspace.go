@@ -41,15 +41,15 @@ func (c *Client) ScanKeys(ctx context.Context, pattern string) iter.Seq2[string,
 	return func(yield func(string, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		pages := make(chan Reply)
+		pages := make(chan []string)
 		var err error // valid once pages is closed
 		go func() {
 			defer close(pages)
 			err = c.visitShards(ctx, func(ctx context.Context, shard *shard) error { return scanShard(ctx, shard, pattern, pages) })
 		}()
 		for keys := range pages {
-			for keys.Count > 0 {
-				if !yield(string(keys.PopElement().Bytes), nil) {
+			for _, key := range keys {
+				if !yield(key, nil) {
 					return
 				}
 			}
@@ -60,16 +60,21 @@ func (c *Client) ScanKeys(ctx context.Context, pattern string) iter.Seq2[string,
 	}
 }
 
-// scanShard sends the array of keys of each SCAN reply to pages.
-func scanShard(ctx context.Context, shard *shard, pattern string, pages chan<- Reply) error {
+// scanShard sends the keys of each SCAN reply to pages. It decodes them, since one goroutine consumes all shards.
+func scanShard(ctx context.Context, shard *shard, pattern string, pages chan<- []string) error {
 	for cursor, isDone := "0", false; !isDone; isDone = cursor == "0" {
 		reply, err := readShard(ctx, shard, "SCAN", cursor, "MATCH", pattern, "COUNT", "1000")
 		if err != nil {
 			return err
 		}
 		cursor = string(reply.PopElement().Bytes)
+		elements := reply.PopElement()
+		keys := make([]string, elements.Count)
+		for index := range keys {
+			keys[index] = string(elements.PopElement().Bytes)
+		}
 		select {
-		case pages <- reply.PopElement():
+		case pages <- keys:
 		case <-ctx.Done():
 			return notExecutedError{ctx.Err()}
 		}
