@@ -65,6 +65,27 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	}
 }
 
+func TestLargeRequestIsResentIntactAmongOthers(t *testing.T) {
+	node := startMockCluster(t, 1, 1)[0][0]
+	attemptCount := 0
+	node.setScript(func(arguments []string) string {
+		if attemptCount++; arguments[0] == "GET" && attemptCount%5 == 0 {
+			return "-TRYAGAIN overloaded\r\n"
+		}
+		return answerAsLeader(arguments)
+	})
+	client := dialMock(t, node, Options{})
+	var callers sync.WaitGroup
+	for caller, size := range []int{1, 2 * maxBatchSize, maxRetainedBatchSize - 32, maxRetainedBatchSize, 1 << 20} {
+		callers.Go(func() {
+			for index := range 8 {
+				checkGet(t, client, strings.Repeat(string(rune('0'+8*caller+index)), size))
+			}
+		})
+	}
+	callers.Wait()
+}
+
 func TestPlainWriteIsResentOnlyAfterARefusal(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstResult   string

@@ -21,6 +21,8 @@ const (
 	maxInFlightCount = 4096
 	// maxBatchSize is the size in bytes at which a write takes no further requests.
 	maxBatchSize = 64 << 10
+	// maxRetainedBatchSize is the largest batch buffer that is reused.
+	maxRetainedBatchSize = 4 * maxBatchSize
 )
 
 var errLeaderChanged = errors.New("another node became the leader")
@@ -74,7 +76,7 @@ func (c *connection) writeRequests(socket net.Conn) {
 		if _, err := socket.Write(batch); err != nil {
 			return // the reader takes the replies that did arrive, and then fails or times out
 		}
-		if cap(batch) > 4*maxBatchSize {
+		if cap(batch) > maxRetainedBatchSize {
 			batch = nil
 		}
 	}
@@ -97,6 +99,9 @@ func (c *connection) waitForBatch(batch []byte) []byte {
 			}
 			request.isInFlight = true
 			c.inFlight.Push(request)
+			if len(batch) == 0 && len(request.data) > maxRetainedBatchSize {
+				return request.data // too large for the writer or a pool to reuse, so nothing modifies it
+			}
 			batch = append(batch, request.data...)
 		}
 		if len(batch) > 0 {

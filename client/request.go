@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,6 +79,7 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 	default:
 		return nil, newArgumentError("%.32q is not the upper-case name of a command with a key", string(arguments[0]))
 	}
+	r.data = slices.Grow(r.data, estimateRequestSize(arguments))
 	r.data = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(r.data, len(arguments)), arguments[0]), arguments[1])
 	key = getLastArgument(r.data, len(arguments[1]))
 	for _, argument := range arguments[2:] {
@@ -87,6 +89,16 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 		return nil, newArgumentError("the request has %d bytes, the maximum request size is %d", len(r.data), resp.MaxRequestSize)
 	}
 	return key, nil
+}
+
+// estimateRequestSize is an upper bound for a valid request, so that encoding it allocates at most once.
+func estimateRequestSize[T resp.Text](arguments []T) int {
+	const maxFramingSize = len("$12345678\r\n\r\n")
+	size := maxFramingSize
+	for _, argument := range arguments {
+		size += maxFramingSize + len(argument)
+	}
+	return size
 }
 
 func getLastArgument(data []byte, size int) []byte {
