@@ -111,9 +111,10 @@ func BenchmarkSmallCommands(b *testing.B) {
 		deletions[index].preparation = []string{"SET", "s", "1"}
 	}
 	f.measureWithBothClients(b, deletions)
-	f.measureWithGoRedis(b, f.connectToLeader(b), parseCases("FCALL debit 1 k 1 REQUEST_ID", "DBSIZE", "SCAN 0",
-		"HELLO 3", "PING", "ECHO a", "SELECT 0", "READONLY", "READWRITE", "INFO", "COMMAND", "COMMAND COUNT", "CONFIG GET *",
-		"CLIENT ID", "CLIENT INFO", "CLIENT SETNAME a", "CLIENT GETNAME", "CLUSTER INFO", "CLUSTER KEYSLOT k", "CLUSTER MYID"))
+	f.measureWithGoRedis(b, f.connectToLeader(b), parseCases("FCALL debit 1 k 1 REQUEST_ID", "FCALL credit 1 k 1 REQUEST_ID", "DBSIZE", "SCAN 0",
+		"HELLO 3", "PING", "ECHO a", "SELECT 0", "READONLY", "READWRITE", "INFO", "COMMAND", "COMMAND COUNT", "COMMAND INFO get", "CONFIG GET *",
+		"CLIENT ID", "CLIENT INFO", "CLIENT SETNAME a", "CLIENT GETNAME", "CLIENT SETINFO LIB-NAME a", "CLIENT TRACKING OFF",
+		"CLUSTER INFO", "CLUSTER KEYSLOT k", "CLUSTER MYID"))
 }
 
 func buildWideCases(keyCount int) []commandCase {

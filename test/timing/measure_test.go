@@ -6,7 +6,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"net"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -18,7 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -34,16 +36,23 @@ type fixture struct {
 	goRedis *redis.ClusterClient
 	// leaderAddress is that of shard 0.
 	leaderAddress string
+	// getCredentials is nil without TLS. goRedis does not use it.
+	getCredentials credentials.Source
 }
 
 func startFixture(b *testing.B, shardCount int) *fixture {
-	options := testcluster.Options{ShardCount: shardCount, ReplicaCount: 5, Profile: topology.ProfileDefault, DisableFaults: true}
+	return startFixtureWithOptions(b, testcluster.Options{ShardCount: shardCount})
+}
+
+func startFixtureWithOptions(b *testing.B, options testcluster.Options) *fixture {
+	options.ReplicaCount, options.Profile, options.DisableFaults = 5, topology.ProfileDefault, true
 	if *basePort != 0 {
 		options.Arguments = []string{"--base-port", strconv.Itoa(*basePort)}
 	}
-	f := &fixture{leaderAddress: testcluster.Start(b, options).WaitForLeader(0).GetClientAddress()}
+	cluster := testcluster.Start(b, options)
+	f := &fixture{leaderAddress: cluster.WaitForLeader(0).GetClientAddress(), getCredentials: admin.GetCredentialSource(cluster.Topology)}
 	var err error
-	if f.leasekv, err = client.Dial(b.Context(), client.Options{Addresses: []string{f.leaderAddress}}); err != nil {
+	if f.leasekv, err = client.Dial(b.Context(), client.Options{Addresses: []string{f.leaderAddress}, GetCredentials: f.getCredentials}); err != nil {
 		b.Fatal(err)
 	}
 	f.goRedis = redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{f.leaderAddress}})
@@ -52,6 +61,10 @@ func startFixture(b *testing.B, shardCount int) *fixture {
 		f.goRedis.Close()
 	})
 	return f
+}
+
+func (f *fixture) getDialer() respconn.DialFunc {
+	return respconn.NewSecureDialer(respconn.DialTCP, f.getCredentials)
 }
 
 // slotKeyCount is the number of consecutive indexes for which formatKey returns keys of one slot.
@@ -92,7 +105,7 @@ func (f *fixture) measureCalls(b *testing.B, prepare, call func() error) {
 	var isPreparing atomic.Bool
 	var probeTimes, callTimes []time.Duration
 	probe.Go(func() (err error) {
-		probeTimes, err = probeReads(ctx, f.leaderAddress, f.findProbeKey(), &isPreparing)
+		probeTimes, err = f.probeReads(ctx, f.findProbeKey(), &isPreparing)
 		return err
 	})
 	for b.Loop() {
@@ -123,8 +136,8 @@ func (f *fixture) findProbeKey() string {
 }
 
 // probeReads reads a missing key, one request at a time, and returns the latencies once ctx is done.
-func probeReads(ctx context.Context, address, key string, isPreparing *atomic.Bool) ([]time.Duration, error) {
-	connection, err := net.Dial("tcp", address)
+func (f *fixture) probeReads(ctx context.Context, key string, isPreparing *atomic.Bool) ([]time.Duration, error) {
+	connection, err := f.getDialer()(context.WithoutCancel(ctx), f.leaderAddress)
 	if err != nil {
 		return nil, err
 	}
