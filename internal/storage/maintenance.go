@@ -3,6 +3,8 @@ package storage
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
 
 const (
@@ -185,7 +187,9 @@ func (w *logWriter) planFill(end int64) func() error {
 }
 
 // listSegment calls provideFile, which completes the blocks of the unfinished segment, and then
-// adds the segment to the log.
+// adds the segment to the log. The segment, its name and the temporary manifest must be durable before
+// the manifest is renamed, but in no order. Their syncs run concurrently, so that listing takes less
+// time than a bulk load needs for the last third of the active segment (journal/segment-listing.md).
 func (w *logWriter) listSegment(provideFile func() error) {
 	next, recordProgress := w.unfinished, w.captureProgress()
 	w.runJob(func() error {
@@ -199,10 +203,10 @@ func (w *logWriter) listSegment(provideFile func() error) {
 		if next.segmentRecord, err = w.store.finishSegment(next.file, next.sequence, id); err != nil {
 			return err
 		}
-		return w.store.updateManifest(func(m *manifest) {
+		return w.store.replaceManifest(func(m *manifest) {
 			m.segments = append(m.segments, next.segmentRecord)
 			recordProgress(m)
-		})
+		}, func(temporary vfs.File) error { return w.store.directory.Sync(next.file, temporary) })
 	}, func() {
 		w.segments, w.unfinished, w.filledSize = append(w.segments, next), nil, 0
 	})

@@ -104,6 +104,12 @@ func (s *Store) readManifest() (*manifest, vfs.Attributes, error) {
 
 // updateManifest applies modify to a copy of the manifest and replaces the file atomically.
 func (s *Store) updateManifest(modify func(*manifest)) error {
+	return s.replaceManifest(modify, vfs.File.Sync)
+}
+
+// replaceManifest is updateManifest with syncFile in place of the sync of the temporary file. A
+// start never reads that file, so what it lists has to be durable only when syncFile returns.
+func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary vfs.File) error) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	updated := *s.manifest.Load()
@@ -119,6 +125,9 @@ func (s *Store) updateManifest(modify func(*manifest)) error {
 	if err == nil {
 		updated.ownStamp = getInodeStamp(attributes)
 		err = writeHeaderStream(file, updated.appendFields(appendFileHeader(nil, manifestMagic, s.options.Identity)))
+	}
+	if err == nil {
+		err = syncFile(file)
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err

@@ -96,18 +96,15 @@ func (w *recordWriter) flushBuffer() error {
 	return err
 }
 
-// finishStream writes the end marker and syncs the file.
+// finishStream writes the end marker. The caller syncs the file.
 func (w *recordWriter) finishStream() error {
 	if err := w.writeFrame(endMarker, nil); err != nil {
 		return err
 	}
-	if err := w.flushBuffer(); err != nil {
-		return err
-	}
-	return w.file.Sync()
+	return w.flushBuffer()
 }
 
-// writeHeaderStream durably writes a stream that has only a header record.
+// writeHeaderStream writes a stream that has only a header record. The caller syncs the file.
 func writeHeaderStream(file vfs.File, header []byte) error {
 	writer := recordWriter{file: file}
 	if err := writer.writeRecord(header); err != nil {

@@ -67,6 +67,8 @@ func (s *Store) createFirstSegment(sequence, batchNumber uint64, payload []byte)
 	if err := writeZeros(file, end, end+spareSize); err != nil {
 		return err
 	}
-	first.segmentRecord, err = s.finishSegment(file, sequence, id)
-	return err
+	if first.segmentRecord, err = s.finishSegment(file, sequence, id); err != nil {
+		return err
+	}
+	return s.directory.Sync(file)
 }

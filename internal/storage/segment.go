@@ -52,8 +52,8 @@ func (s *Store) generateSegmentID() (uint64, error) {
 	return binary.LittleEndian.Uint64(id[:]), err
 }
 
-// finishSegment writes the header, which sets the change and modification times alike, and makes
-// the file and its name durable. It returns the record to list in the manifest.
+// finishSegment writes the header, which sets the change and modification times alike, and returns
+// the record to list in the manifest. The caller syncs the file and the directory.
 func (s *Store) finishSegment(file vfs.File, sequence, id uint64) (segmentRecord, error) {
 	header := appendFileHeader(nil, segmentMagic, s.options.Identity)
 	header = wire.AppendUint(wire.AppendUint(header, sequence), id)
@@ -64,7 +64,7 @@ func (s *Store) finishSegment(file vfs.File, sequence, id uint64) (segmentRecord
 	if err != nil {
 		return segmentRecord{}, err
 	}
-	return segmentRecord{sequence, id, attributes.Size, getInodeStamp(attributes)}, s.directory.Sync()
+	return segmentRecord{sequence, id, attributes.Size, getInodeStamp(attributes)}, nil
 }
 
 // readSegmentHeader describes a segment from its own file, without the manifest.

@@ -102,6 +102,9 @@ func (w *SnapshotWriter) CommitSnapshot() error {
 		if err := w.records.finishStream(); err != nil {
 			return err
 		}
+		if err := w.records.file.Sync(); err != nil {
+			return err
+		}
 		if err := w.store.renameDurably(w.temporaryName, formatSnapshotName(w.position.Index)); err != nil {
 			return err
 		}

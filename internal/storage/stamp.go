@@ -58,6 +58,9 @@ func (s *Store) createStampFile() (int64, error) {
 	if err := writeHeaderStream(file, appendFileHeader(nil, stampMagic, s.options.Identity)); err != nil {
 		return 0, err
 	}
+	if err := file.Sync(); err != nil {
+		return 0, err
+	}
 	attributes, err := file.Stat()
 	return attributes.ChangeTime, err
 }

@@ -33,6 +33,7 @@ func (n *testNode) writeHeaderFile(name string, header []byte) {
 	file, err := directory.Create(name)
 	require.NoError(n, err)
 	require.NoError(n, writeHeaderStream(file, header))
+	require.NoError(n, file.Sync())
 	require.NoError(n, directory.Close())
 }
 

@@ -212,7 +212,13 @@ func (h *directoryHandle) relinkFile(operation, oldName, newName string) error {
 	return nil
 }
 
-func (h *directoryHandle) Sync() error {
+// Sync needs only one order, because Crash can also keep whatever is not yet synced.
+func (h *directoryHandle) Sync(files ...File) error {
+	for _, file := range files {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
 	if err := h.beginOperation(true); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/durable"
@@ -119,7 +120,14 @@ func (d *osDirectory) Rename(oldName, newName string) error { return d.root.Rena
 
 func (d *osDirectory) Remove(name string) error { return d.root.Remove(name) }
 
-func (d *osDirectory) Sync() error { return d.lock.Sync() }
+func (d *osDirectory) Sync(files ...File) error {
+	var group errgroup.Group
+	for _, file := range files {
+		group.Go(file.Sync)
+	}
+	err := d.lock.Sync()
+	return errors.Join(err, group.Wait())
+}
 
 // Close unlocks explicitly, because a child between fork and exec shares the descriptor.
 func (d *osDirectory) Close() error {

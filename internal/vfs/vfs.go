@@ -41,7 +41,9 @@ type Directory interface {
 	Rename(oldName, newName string) error
 	// Remove deletes a name. Open files stay readable.
 	Remove(name string) error
-	Sync() error
+	// Sync makes the changes of the directory durable, and calls File.Sync for each of files. The
+	// syncs may run concurrently, so a power loss during the call may keep any of them.
+	Sync(files ...File) error
 	Close() error
 }
 

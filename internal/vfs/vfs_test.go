@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -123,4 +125,29 @@ func TestFullDiskAllowsOnlyOverwrites(t *testing.T) {
 	require.ErrorIs(t, file.WriteAt(makeBlock(2), BlockSize), syscall.ENOSPC)
 	_, err := directory.Create("b")
 	require.ErrorIs(t, err, syscall.ENOSPC)
+}
+
+// scriptedFile runs onSync in place of its Sync.
+type scriptedFile struct {
+	File
+	onSync func() error
+}
+
+func (f scriptedFile) Sync() error { return f.onSync() }
+
+// TestDirectorySyncsFilesConcurrently deadlocks, which synctest reports, if the syncs run in series.
+func TestDirectorySyncsFilesConcurrently(t *testing.T) {
+	directory, file := createSyncedFile(t, OS, t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		rendezvous := make(chan struct{})
+		first := scriptedFile{onSync: func() error { rendezvous <- struct{}{}; return nil }}
+		last := scriptedFile{onSync: func() error {
+			<-rendezvous
+			time.Sleep(time.Second)
+			return syscall.EIO
+		}}
+		require.ErrorIs(t, directory.Sync(first, file, last), syscall.EIO)
+	})
+	require.NoError(t, errors.Join(directory.Sync(file), file.Close(), directory.Close()))
+	require.ErrorIs(t, directory.Sync(), fs.ErrClosed)
 }

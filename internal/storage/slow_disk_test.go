@@ -1,0 +1,127 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/vfs"
+)
+
+// A sync also writes metadata, so it takes longer than a batch, whose blocks already exist.
+const (
+	slowBatchDuration = 300 * time.Millisecond
+	slowSyncDuration  = 2 * slowBatchDuration
+)
+
+// slowDisk is a file system and an Executor in simulated time. Only batches and syncs take time.
+type slowDisk struct {
+	vfs.FS
+	vfs.Directory
+	now time.Duration
+	// jobDuration accumulates the delays of the job that is running.
+	jobDuration time.Duration
+	completions []timedCompletion
+}
+
+type timedCompletion struct {
+	time time.Duration
+	run  func()
+}
+
+type slowFile struct {
+	vfs.File
+	disk *slowDisk
+}
+
+func (d *slowDisk) LockDirectory(path string) (_ vfs.Directory, err error) {
+	d.Directory, err = d.FS.LockDirectory(path)
+	return d, err
+}
+
+func (d *slowDisk) Create(name string) (vfs.File, error) {
+	file, err := d.Directory.Create(name)
+	return slowFile{file, d}, err
+}
+
+func (d *slowDisk) Open(name string) (vfs.File, error) {
+	file, err := d.Directory.Open(name)
+	return slowFile{file, d}, err
+}
+
+// Sync takes the time of one sync, because vfs.OS runs those of files concurrently with it.
+func (d *slowDisk) Sync(files ...vfs.File) error {
+	endDuration := d.jobDuration + slowSyncDuration
+	err := d.Directory.Sync(files...)
+	d.jobDuration = endDuration
+	return err
+}
+
+func (f slowFile) Sync() error {
+	f.disk.jobDuration += slowSyncDuration
+	return f.File.Sync()
+}
+
+func (d *slowDisk) Run(work func() error, done func(error)) {
+	d.jobDuration = 0
+	err := work()
+	d.completions = append(d.completions, timedCompletion{d.now + d.jobDuration, func() { done(err) }})
+}
+
+func (d *slowDisk) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
+	d.Run(func() error {
+		d.jobDuration = slowBatchDuration
+		return file.WriteDurably(data, offset)
+	}, done)
+}
+
+func (d *slowDisk) runNextCompletion() {
+	slices.SortStableFunc(d.completions, func(a, b timedCompletion) int { return cmp.Compare(a.time, b.time) })
+	next := d.completions[0]
+	d.now, d.completions = next.time, d.completions[1:]
+	next.run()
+}
+
+// measureSegmentWaits appends one batch for each of entrySizes to a new node, without a pause.
+// It returns the time for which each one waited for a segment.
+func measureSegmentWaits(t *testing.T, entrySizes []int) []time.Duration {
+	node := newMemoryNode(t, 1)
+	disk := &slowDisk{FS: node.memory}
+	node.options.FS, node.options.Executor, node.options.SegmentSize = disk, disk, 0
+	require.NoError(t, node.restartIntact())
+	waits := make([]time.Duration, len(entrySizes))
+	for index, entrySize := range entrySizes {
+		write, startTime, isDone := node.makeWrite(node.acknowledged.getLastIndex()+1, entrySize), disk.now, false
+		node.store.AppendWrite(write, func(err error) {
+			require.NoError(t, err)
+			node.acknowledged, isDone = applyWrite(node.acknowledged, write), true
+		})
+		for !isDone {
+			disk.runNextCompletion()
+		}
+		waits[index] = disk.now - startTime - slowBatchDuration
+	}
+	node.memory.Crash()
+	node.attempted = node.acknowledged
+	require.NoError(t, node.restartIntact())
+	return waits
+}
+
+// TestBulkLoadOnSlowDiskWaitsOnlyWhileSegmentsGrow uses batches of which a grown segment holds 20.
+func TestBulkLoadOnSlowDiskWaitsOnlyWhileSegmentsGrow(t *testing.T) {
+	const batchCount, growthBatchCount, entrySize = 200, 20, 92 << 10
+	waits := measureSegmentWaits(t, slices.Repeat([]int{entrySize}, batchCount))
+	require.Zero(t, slices.Max(waits[growthBatchCount:]), "waits of the batches: %v", waits)
+}
+
+// TestBatchWaitsForAtMostTwoSyncs uses batches of which the first segments hold only a few, so that
+// a listing starts only when a batch already waits for it. The small entry keeps the first segment
+// from becoming obsolete: a listing also waits for the two syncs of an unlisting that is in progress.
+func TestBatchWaitsForAtMostTwoSyncs(t *testing.T) {
+	const batchCount, entrySize = 60, initialSegmentSize
+	waits := measureSegmentWaits(t, append([]int{1}, slices.Repeat([]int{entrySize}, batchCount)...))
+	require.Equal(t, 2*slowSyncDuration, slices.Max(waits), "waits of the batches: %v", waits)
+}
