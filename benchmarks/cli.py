@@ -4,31 +4,37 @@
 The groups run in the order given:
 
   idle         cores that the nodes and the supervisor use without load
-  queries      the commands that modify nothing, and those that only edit files
+  queries      the commands that modify nothing
+  security     with --tls: user and certs, including the replacement of the authority
   leaders      transfer and drain
-  restart      restart --all
+  restart      restart of one machine and of all
   backup-load  latency at peak load without a backup, and with one backup after another
   backup       backup and backup verify
+  observe      chaos observe for 2 s, with the check of its history
+  faults       local on the loaded directory, now with --enable-faults; every fault; node
   recover      recover, after three machines have lost their data
-  members      member add, remove, replace, grow and move
+  members      member add, remove, replace, cancel, resume, grow and move
   restore      config, certs, init and restore of a second cluster; needs backup, and stops the first cluster
-  check        check, on the history of one chaos scenario
+  check        chaos, check and demo, which start their own clusters; stops the first cluster
 """
 
 import argparse
 import contextlib
 import os
 import shutil
+import signal
+import ssl
 import subprocess
 import tempfile
 import threading
 import time
+import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import REPLICA_COUNT, Cluster, compute_cores, format_cpus, read_usage
+from cluster import READY_TIMEOUT_SECONDS, REPLICA_COUNT, Cluster, compute_cores, format_cpus, read_usage
 from measure import PROGRAM_DIRECTORY, list_nodes, run_load
 
 IDLE_SECONDS = 5
@@ -72,8 +78,23 @@ class Experiment:
     def time_operation(self, name: str, arguments: str = "") -> None:
         self.time_program(name, f"{arguments} --data-dir {self.cluster.data_directory}")
 
+    def try_operation(self, arguments: str) -> bool:
+        """Returns whether the exit status was 0."""
+        command = [self.cluster.server_program, *arguments.split(), "--data-dir", str(self.cluster.data_directory)]
+        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
     def load_keys(self) -> None:
+        start_time = time.monotonic()
         run_load(self.cluster, ["--keys", str(self.key_count), "--duration", "1s", "--warm-up", "0s"])
+        print(f"bench --duration 1s: {time.monotonic() - start_time:.2f}", flush=True)
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + READY_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"expected within {READY_TIMEOUT_SECONDS} s that {description}")
+        time.sleep(0.01)
 
 
 def measure_idle(experiment: Experiment) -> None:
@@ -85,15 +106,24 @@ def measure_idle(experiment: Experiment) -> None:
 
 
 def measure_queries(experiment: Experiment) -> None:
-    experiment.time_program("version", "")
-    for name in ("status", "member list", "recover"):
+    for name in ("version", "help", "chaos list", *(f"completion {shell}" for shell in ("bash", "fish", "powershell", "zsh"))):
+        experiment.time_program(name, "")
+    for name in ("status", "status --nodes", "status --json", "member list", "recover"):
         experiment.time_operation(name)
-    if experiment.uses_tls:
-        experiment.time_operation("certs status")
-        experiment.time_operation("user add", "payments read-write")
-        experiment.time_operation("user list")
-        experiment.time_operation("user rotate", "payments")
-        experiment.time_operation("user remove", "payments")
+
+
+def measure_security(experiment: Experiment) -> None:
+    if not experiment.uses_tls:
+        return
+    experiment.time_operation("certs status")
+    experiment.time_operation("user add", "payments read-write")
+    experiment.time_operation("user list")
+    experiment.time_operation("user set-role", "payments read-only")
+    for name in ("user rotate", "user revoke-previous", "user remove"):
+        experiment.time_operation(name, "payments")
+    for name in ("certs add-authority", "certs --renew", "certs remove-old-authorities"):
+        experiment.time_operation(name)
+        wait_until(f"the nodes load the files of {name}", lambda: experiment.try_operation("certs status"))
 
 
 def measure_leaders(experiment: Experiment) -> None:
@@ -105,6 +135,7 @@ def measure_leaders(experiment: Experiment) -> None:
 
 
 def measure_restart(experiment: Experiment) -> None:
+    experiment.time_operation("restart m2")
     experiment.time_operation("restart --all")
 
 
@@ -135,21 +166,80 @@ def measure_backup(experiment: Experiment) -> None:
     experiment.time_program("backup verify", str(experiment.backup_directory))
 
 
+def measure_observe(experiment: Experiment) -> None:
+    experiment.time_operation("chaos observe", "--duration 2s --keys 100000 --key-prefix other: --output histories")
+
+
+def measure_faults(experiment: Experiment) -> None:
+    cluster = experiment.cluster
+    cluster.stop_servers()
+    print(f"local, reopened: {cluster.start_servers('--enable-faults'):.2f}", flush=True)
+    faults = {"clock": "--skew 0.001", "cut": "--peer-machine m2", "disk": "--drop-unsynced", "isolate": "", "lag": "--delay 1ms", "link": "--delay 1ms"}
+    for name, flags in faults.items():
+        experiment.time_operation(f"fault {name}", f"--machine m1 {flags}")
+    for name in ("fault show", "fault heal"):
+        experiment.time_operation(name)
+    for name in ("fault pause", "fault resume"):
+        experiment.time_operation(name, "--machine m1")
+    node_directory = list_nodes(cluster, "m1")[0]["data_dir"]
+    experiment.time_operation("fault kill", "--machine m1 --hold")
+    measure_node_start(experiment, node_directory)
+    experiment.run_program(f"fault heal --data-dir {cluster.data_directory}")
+    wait_until("all nodes answer", lambda: len(list_nodes(cluster)) == cluster.shard_count * REPLICA_COUNT)
+
+
+def measure_node_start(experiment: Experiment, node_directory: str) -> None:
+    """Runs node 1, which the supervisor must hold, until /readyz succeeds."""
+    cluster = experiment.cluster
+    context = ssl.create_default_context(cafile=cluster.data_directory / "security" / "ca.pem") if experiment.uses_tls else None
+    url = f"{'https' if context else 'http'}://127.0.0.1:{cluster.admin_ports[0]}/readyz"
+
+    def check_readiness() -> bool:
+        with contextlib.suppress(OSError), urllib.request.urlopen(url, context=context):
+            return True
+        return False
+
+    command = [cluster.server_program, "node", "--config", str(cluster.data_directory / "cluster.toml"), "--id", "1", "--data-dir", node_directory]
+    start_time = time.monotonic()
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        try:
+            wait_until("node 1 is ready", check_readiness)
+            print(f"node: {time.monotonic() - start_time:.2f}", flush=True)
+        finally:
+            process.terminate()
+
+
 def measure_recover(experiment: Experiment) -> None:
     cluster = experiment.cluster
     node_count = len(list_nodes(cluster))
     cluster.replace_with_empty_nodes([node for machine in MACHINES[:3] for node in list_nodes(cluster, machine)])
-    while len(list_nodes(cluster)) < node_count:
-        time.sleep(0.5)
+    wait_until("all nodes answer", lambda: len(list_nodes(cluster)) >= node_count)
     for directory in cluster.work_directory.glob("wiped-*"):
         shutil.rmtree(directory)
     experiment.time_operation("recover --force")
+
+
+def leave_learner(experiment: Experiment) -> None:
+    """Lets member add time out, while the paused supervisor cannot start the new node."""
+    supervisor = experiment.cluster.process
+    assert supervisor is not None
+    supervisor.send_signal(signal.SIGSTOP)
+    try:
+        is_complete = experiment.try_operation("member add --shard 2 m6 --timeout 1s")
+        member_count = len(experiment.cluster.get_status()["shards"][2]["members"])
+        if is_complete or member_count != REPLICA_COUNT + 1:
+            raise RuntimeError(f"member add: expected a timeout and {REPLICA_COUNT + 1} members, actual {is_complete=} and {member_count=}")
+    finally:
+        supervisor.send_signal(signal.SIGCONT)
 
 
 def measure_members(experiment: Experiment) -> None:
     experiment.time_operation("member replace", "--node 1 m6=127.0.0.1")
     experiment.time_operation("member add", "--shard 1 m6")
     experiment.time_operation("member remove", f"--node {REPLICA_COUNT + 1}")
+    for name in ("member cancel", "member resume"):
+        leave_learner(experiment)
+        experiment.time_operation(name)
     experiment.time_operation("member move", "--from m2 m7=127.0.0.1")
     experiment.time_operation("member grow", "m8=127.0.0.1")
 
@@ -174,17 +264,22 @@ def measure_restore(experiment: Experiment) -> None:
 
 
 def measure_check(experiment: Experiment) -> None:
-    experiment.run_program("chaos random --profile fast --duration 10s --output histories")
-    experiment.time_program("check", str(next((experiment.cluster.work_directory / "histories").iterdir())))
+    experiment.cluster.stop_servers()
+    experiment.time_program("chaos f3-machine", "--profile fast --output histories")
+    experiment.time_program("check", "histories/f3-machine")
+    experiment.time_program("demo", "")
 
 
 GROUPS: dict[str, Callable[[Experiment], None]] = {
     "idle": measure_idle,
     "queries": measure_queries,
+    "security": measure_security,
     "leaders": measure_leaders,
     "restart": measure_restart,
     "backup-load": measure_backup_under_load,
     "backup": measure_backup,
+    "observe": measure_observe,
+    "faults": measure_faults,
     "recover": measure_recover,
     "members": measure_members,
     "restore": measure_restore,

@@ -62,11 +62,11 @@ class Cluster:
         security_flags = ["--security-dir", str(self.data_directory / "security")] if self.system == "leasekv-tls" else []
         return [self.get_program("leasekv"), "bench", "--address", f"127.0.0.1:{self.base_port}", *security_flags]
 
-    def start_servers(self) -> float:
+    def start_servers(self, *flags: str) -> float:
         """Returns the seconds until the line that starts with "ready"."""
         log_path, start_time = self.work_directory / "server.log", time.monotonic()
         with log_path.open("wb") as log:
-            self.process = subprocess.Popen(self.get_server_command(), stdout=log, stderr=log)
+            self.process = subprocess.Popen([*self.get_server_command(), *flags], stdout=log, stderr=log)
         while b"\nready" not in b"\n" + log_path.read_bytes():
             if self.process.poll() is not None or time.monotonic() - start_time > READY_TIMEOUT_SECONDS:
                 raise RuntimeError(f"{self.system} did not become ready: {log_path.read_text()[-500:]}")
