@@ -5,6 +5,7 @@ A step is "NAME" or "NAME: flags of leasekv bench". These names are special:
 
   idle      CPU use and hint traffic without load
   memory    table memory of the nodes
+  preload   a load that reports the creation of its keys separately
   restart   kills all nodes, and times the next start until every shard serves
   wipe      a load during which the nodes of one machine are killed and return empty
   transfer  a load during which a quarter of the shards hand over, once a second
@@ -103,17 +104,35 @@ def list_nodes(cluster: Cluster, machine: str | None = None) -> list[Result]:
     return [member["status"] | member["status"]["replica"] for member in members if "status" in member and machine in (None, member["machine"])]
 
 
-def sum_terms(cluster: Cluster) -> int:
-    return sum(node["term"] for node in list_nodes(cluster) if node["role"] == "leader")
+def sum_over_shards(cluster: Cluster, name: str) -> int:
+    """Sums each shard's highest value of a status field, so that a shard without a leader counts too."""
+    shards = cluster.get_status()["shards"]
+    return sum(max(member["status"]["replica"][name] for member in shard["members"] if "status" in member) for shard in shards)
 
 
 def measure_load(cluster: Cluster, flags: list[str]) -> str:
     if not cluster.system.startswith("leasekv"):
         return run_load(cluster, flags)[1]
-    previous_term_sum = sum_terms(cluster)
-    summary = run_load(cluster, flags)[1]
-    election_count = sum_terms(cluster) - previous_term_sum
-    return summary + (f" ELECTIONS {election_count}" if election_count else "")
+    previous_term_sum, previous_id_count = sum_over_shards(cluster, "term"), sum_over_shards(cluster, "request_id_count")
+    result, summary = run_load(cluster, flags)
+    if result["failures"]:
+        load_seconds = (result["options"]["warm_up_ns"] + result["duration_ns"]) / 1e9
+        summary += f" applied {(sum_over_shards(cluster, 'request_id_count') - previous_id_count) / load_seconds:.0f} debits/s"
+    return summary + format_elections(sum_over_shards(cluster, "term") - previous_term_sum)
+
+
+def format_elections(election_count: int) -> str:
+    return f" ELECTIONS {election_count}" if election_count else ""
+
+
+def measure_preload(cluster: Cluster, flags: list[str]) -> str:
+    """Reads the terms during the warm-up, which separates the elections of the preload from those of the load."""
+    term_sums = [sum_over_shards(cluster, "term")]
+    result, summary = run_load(cluster, flags, lambda: term_sums.append(sum_over_shards(cluster, "term")))
+    return (
+        f"{result['preloaded_keys']} keys in {result['preload_duration_ns'] / 1e9:.0f} s with {term_sums[1] - term_sums[0]} elections; "
+        f"{summary}{format_elections(sum_over_shards(cluster, 'term') - term_sums[1])}"
+    )
 
 
 def measure_idle(cluster: Cluster, _: list[str]) -> str:
@@ -210,7 +229,7 @@ def kill_leaders(cluster: Cluster, shards: list[int]) -> None:
             os.kill(node["process_id"], signal.SIGKILL)
 
 
-def run_step(cluster: Cluster, step: str, common_flags: list[str]) -> str:
+def run_step(cluster: Cluster, step: str, common_flags: list[str], override_flags: list[str]) -> str:
     name, _, flag_text = step.partition(":")
     flags = common_flags + flag_text.split()
     if name.isdigit():
@@ -218,12 +237,13 @@ def run_step(cluster: Cluster, step: str, common_flags: list[str]) -> str:
     special_steps: dict[str, Callable[[Cluster, list[str]], str]] = {
         "idle": measure_idle,
         "memory": measure_memory,
+        "preload": measure_preload,
         "restart": measure_restart,
         "wipe": measure_wipe,
         "transfer": partial(measure_leader_changes, change_leaders=transfer_leaders, period=1),
         "kill": partial(measure_leader_changes, change_leaders=kill_leaders, period=6),
     }
-    return f"{name}: {special_steps.get(name, measure_load)(cluster, flags)}"
+    return f"{name}: {special_steps.get(name, measure_load)(cluster, flags + override_flags)}"
 
 
 def main() -> int:
@@ -231,6 +251,8 @@ def main() -> int:
     parser.add_argument("system", choices=SYSTEMS)
     parser.add_argument("steps", nargs="+", metavar="step")
     parser.add_argument("--flags", default="", help='flags of every load, such as --flags="--keys 1000000"')
+    parser.add_argument("--override", default="", help='flags that replace those of the steps, such as --override="--duration 2s"')
+    parser.add_argument("--rounds", type=int, default=1, help="number of passes over the steps")
     parser.add_argument("--shards", type=int, default=64)
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
@@ -240,8 +262,8 @@ def main() -> int:
         cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
         try:
             print(f"{cluster.system}, {cluster.shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
-            for step in arguments.steps:
-                line = run_step(cluster, step, arguments.flags.split())
+            for step in arguments.steps * arguments.rounds:
+                line = run_step(cluster, step, arguments.flags.split(), arguments.override.split())
                 is_correct = is_correct and "VIOLATIONS" not in line and "INCOMPLETE" not in line
                 print(line, flush=True)
         finally:

@@ -1,28 +1,44 @@
 #!/usr/bin/env bash
 # Runs one experiment of docs/performance.md. Further arguments go to measure.py or leasekv chaos.
+# A load lasts 60 s unless its step has a --duration, and each experiment runs it three times.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -r short_flags="--flags=--keys 2000000 --duration 4s --warm-up 1s --read-timeout 3s --write-timeout 3s"
-declare -ra workload_steps=(
-	"connections: --connections 10000 --read-rate 200000 --write-rate 12500"
-	"connections-peak: --connections 10000"
-	"mix: --read-rate 200000 --write-rate 200000"
-	"bursts: --burst-size 50000 --burst-interval 2s"
-	"4KiB: --value-size 4096 --keys 100000 --key-prefix large: --write-rate 5000"
-)
-# The read rates of the comparison bracket the highest rate at which each system holds 2 ms.
-declare -rA compared_rates=(
-	[leasekv]="100000 400000 1200000 2000000 3000000 4000000 5000000 6000000"
-	[valkey-everysec]="100000 400000 500000 600000 700000 800000 1000000 1200000 2000000"
-	[leasekv-quorum]="100000 400000 1200000 4000000"
-	[valkey-always]="100000 400000 1200000"
-	[etcd]="4000 12000 40000"
-)
+declare -ri run_count=3
+declare -r small_flags="--flags=--keys 2000000 --warm-up 1s --read-timeout 3s --write-timeout 3s"
+declare -r large_flags="--flags=--keys 100000000"
+# For the points that decide no target.
+declare -r short="--duration 5s"
 # The windows of the write connections of a shard together exceed its limit of uncommitted writes.
-declare -r deep_pipeline_flags="--pipeline-depth 4096 --write-timeout 1s"
+declare -r write_flood_flags="--connections 1024 --pipeline-depth 4096 --write-timeout 1s"
 
 measure_system() { benchmarks/measure.py "$@"; }
+
+# Runs the steps in rotation on one cluster. The arguments are measure.py's.
+measure_repeatedly() { measure_system --rounds "$run_count" "$@"; }
+
+# One run of the comparison. The read rates of 60 s lie just below the highest at which each system holds 2 ms.
+compare_system() {
+	local -a rates
+	case $1 in
+	leasekv) rates=({100000,400000,1200000,4000000}": $short" 6000000 8000000 "10000000: $short") ;;
+	valkey-everysec) rates=({100000,400000}": $short" 600000 800000 {1000000,1200000,2000000}": $short") ;;
+	*) print_usage ;;
+	esac
+	measure_system "$small_flags" "${@:2}" "$1" "${rates[@]}" \
+		"mix: --read-rate 200000 --write-rate 200000" \
+		"bursts: --burst-size 50000 --burst-interval 2s" \
+		"4KiB: --value-size 4096 --keys 100000 --key-prefix large: --write-rate 5000" \
+		"connections-200k: --connections 10000 --read-rate 200000 --write-rate 12500 $short" \
+		"connections-300k: --connections 10000 --read-rate 300000 --write-rate 18750" \
+		"connections-400k: --connections 10000"
+}
+
+print_usage() {
+	echo "usage: $0 build | build-peers | touch-memory | main | recovery | tls | one-shard | quorum | client | overload | saturation" \
+		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover" >&2
+	exit 2
+}
 
 declare -r experiment=${1:-}
 shift || true
@@ -36,35 +52,36 @@ build-peers)
 	go build -C peers -o ../bin/ .
 	go build -C peers -o ../bin/etcd go.etcd.io/etcd/server/v3
 	;;
+touch-memory) benchmarks/touch_memory.py ;;
 main)
-	measure_system leasekv "--flags=--keys 100000000" 400000 4000000 400000 4000000 400000 4000000 memory \
-		"transfer: --driver client" "kill: --driver client" "wipe: --duration 30s" restart "$@"
+	measure_system "$large_flags" "$@" leasekv preload 4000000 400000 4000000 400000 4000000 memory \
+		"transfer: --driver client" "kill: --driver client" restart
 	;;
-tls) measure_system leasekv-tls 400000 400000 400000 "$@" ;;
-one-shard) measure_system leasekv "--flags=--shard 3 --keys 1562500 --duration 15s" 400000 400000 400000 "$@" ;;
+recovery) measure_system "$large_flags" "$@" leasekv "preload: $short" wipe restart wipe restart wipe restart ;;
+tls) measure_repeatedly "$@" leasekv-tls 400000 ;;
+one-shard) measure_repeatedly "--flags=--shard 3 --keys 1562500" "$@" leasekv 400000 ;;
+quorum) measure_repeatedly "$small_flags" "$@" leasekv-quorum "100000: $short" 400000 {1200000,4000000}": $short" ;;
+client) measure_repeatedly "$small_flags" "$@" leasekv "client: --driver client --duration 10s" ;;
 overload)
-	measure_system leasekv "$short_flags" 400000 8000000 16000000 "writes: --write-rate 3000000 --connections 1024 $deep_pipeline_flags" \
-		"one-shard: --shard 3 --keys 31250 --key-prefix other: --read-rate 6250 --write-rate 1000000 --connections 64 $deep_pipeline_flags" 400000 "$@"
+	# Each run has a cluster of its own, because the nodes keep every request ID for an hour.
+	for _ in $(seq "$run_count"); do
+		measure_system "$small_flags" "$@" leasekv "writes: --write-rate 4000000 $write_flood_flags" "400000: --duration 10s"
+	done
+	;;
+saturation)
+	measure_system "$small_flags $short" "$@" leasekv "writes-1M: --write-rate 1000000 $write_flood_flags" "writes-2M: --write-rate 2000000 $write_flood_flags" 16000000 \
+		"one-shard: --shard 3 --keys 31250 --key-prefix other: --read-rate 6250 --write-rate 1000000 $write_flood_flags --connections 64" 400000
 	;;
 compare)
-	declare -r system=${1:?compare needs one of: ${!compared_rates[*]}}
-	read -ra steps <<<"${compared_rates[$system]}"
-	flags=$short_flags
-	case $system in
-	leasekv | valkey-everysec) steps+=("${workload_steps[@]}") ;;
-	etcd) flags="--flags=--keys 100000 --duration 4s --warm-up 1s" ;;
-	esac
-	measure_system "$flags" "${@:2}" "$system" "${steps[@]}"
+	for _ in $(seq "$run_count"); do
+		compare_system leasekv "$@"
+		compare_system valkey-everysec "$@"
+	done
 	;;
+compare-once) compare_system "${1:-}" "${@:2}" ;;
 leader-changes) measure_system leasekv "--flags=--keys 10000000 --duration 8s" 400000 transfer kill "$@" ;;
-sweep) measure_system "$short_flags" "$@" ;;
-scale)
-	declare -ri shard_count=$1
-	measure_system leasekv "$short_flags" --shards "$shard_count" idle 400000 4000000
-	;;
+sweep) measure_repeatedly "$small_flags --duration 4s" "$@" ;;
+scale) measure_repeatedly "$small_flags $short" --shards "${1:?scale needs a shard count}" "${@:2}" leasekv idle 400000 4000000 ;;
 failover) bin/leasekv chaos failover --shards 64 --trials 20 "$@" ;;
-*)
-	echo "usage: $0 build | build-peers | main | tls | one-shard | overload | compare SYSTEM | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover" >&2
-	exit 2
-	;;
+*) print_usage ;;
 esac

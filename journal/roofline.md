@@ -47,3 +47,23 @@ The one design that would remove most wake-ups is fewer processes: 16 shards ser
 2.43, 2.08 and 1.57 ms at a steal of 0.7, 0.4 and 0; the earlier runs had 2.59, 1.44 and 1.31 at 1.0, 0 and 0. The two commits were not
 alternated, so a regression of up to 0.2 ms is not excluded. A first attempt met a host with a steal of 5 to 19; the second began with a
 short load and was to be abandoned if its steal exceeded 1.5. Both are in the performance page.
+
+## No regression at ten times peak
+
+We then alternated 1c77f46 and 52c4995 on one host: `benchmarks/measure.py leasekv "--flags=--keys 100000000 --duration 40s" 4000000`,
+each run on a new cluster, directly after its bulk load. The rows are in the order of the runs; latencies are in ms.
+
+| Commit | Read p99 | Generator's lag p99 | Write p99 | Node cores | Steal |
+|---|---|---|---|---|---|
+| 1c77f46 | 2.94 | 1.86 | 27 | 17.4 | 1.3 |
+| 52c4995 | 1.98 | 1.23 | 94 | 18.0 | 0.4 |
+| 1c77f46 | 41 | 1.47 | 7,012 | 18.1 | 0.2 |
+| 52c4995 | 1.52 | 0.95 | 24 | 18.1 | 0.1 |
+| 1c77f46 | 1.36 | 0.80 | 39 | 18.9 | 0.1 |
+| 52c4995 | 1.46 | 0.90 | 51 | 17.9 | 0.1 |
+
+The ranges overlap, and the p99 follows the steal, not the commit. The third run resembles the stalls that
+[snapshot pacing](snapshot-pacing.md) later removed. The fourth had 6 elections, its bulk load included.
+
+The steal falls from run to run, as it did in both earlier series. We had blamed the host's other tenants, but much of it is the
+host allocating the guest's memory on first use. `benchmarks/run.sh touch-memory` now pays that cost before the runs.
