@@ -80,3 +80,24 @@ small program from `SIGKILL` to the close of its pipe, seven times each, on a bu
 So 100 million keys in 64 shards add about 20 ms, half of the difference between 166 and 209 ms, and **a node of more than about
 600 MiB misses the target of 300 ms**. Nothing was changed. Huge pages would free faster, but [stall writes](key-table.md). Releasing the lock
 before the exit has ended would let a write in flight outlive it. Collapsing settled memory into huge pages from another thread was not tried.
+
+## Leaders killed faster than they load
+
+With 100 million keys on a noisy host, killing each shard's leader every 2 s once delayed reads by 8 s. We guessed that the earlier leaders
+were still loading. To test that, we ran one shard of 1.56 million keys at its share of the peak, with a sleep before each large read of a
+file. Every 2 s, four times, we killed the leader if there was one, and we polled each node's role. One run each, on a busy machine:
+
+| Sleep, ms | From a kill until that node has loaded, s | Most nodes loading at once | Read gaps, s |
+|---|---|---|---|
+| 0 | 0.9-1.0 | 1 | 0.15, 0.18, 0.14, 0.17 |
+| 8 | 2.8-3.0 | 2 | 0.14, 0.20, 0.17, 0.15 |
+| 20 | 5.3-5.6 | 3 | 0.14, 0.16, **5.48** |
+| 32 | 7.8-8.1 | 3 | 0.13, 0.19, **8.14** |
+| 20, with a kill every 6 s | 5.3-6.3 | 2 | 0.17, 0.14, 0.15, 0.17 |
+
+The mechanism is confirmed: once loading takes more than two periods, the third kill leaves no majority. No read failed within its timeout of 30 s, and no
+answer was wrong. We did not have the logs of the original run, which would need loads of about 8 s.
+
+The gap is longer than we expected. In the fourth row a majority was loaded again 3.8 s after the third kill, and four nodes after 6.0 s, but
+the election came only when the last had loaded. A restarted node votes once all voters have answered its restart check, or E after it has loaded,
+and a loading node does not answer. Nothing was changed: that check protects against a volume that was rolled back, and the wait is within P5.

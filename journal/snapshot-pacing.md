@@ -57,8 +57,8 @@ for the next segment, and 0.1 to 0.6 s for their own write. The wait was mostly 
 thirds of the active segment, so smaller segments leave them less time. A slower disk would take the wait to the 4 s at which a leader hands
 over (L8); we did not see that step itself.
 
-Not fixed. Larger segments during a bulk load would bring back the blank space that slowed a restart. Preparing a second segment
-once a batch has had to wait is untried.
+Larger segments during a bulk load would bring back the blank space that slowed a restart. [Concurrent syncs](segment-listing.md)
+later shortened the wait by about a third.
 
 ## Disk use
 
