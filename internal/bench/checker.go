@@ -77,7 +77,7 @@ type checker struct {
 // newChecker maps the states outside the Go heap: 1.6 GB for 100 million keys would otherwise
 // allow as much garbage again.
 func newChecker(keys *keyspace, valueSize int, getTime func() time.Duration) (*checker, error) {
-	stateCount := len(keys.slots) * int(keys.rowCount)
+	stateCount := len(keys.columns) * int(keys.rowCount)
 	size := stateCount * int(unsafe.Sizeof(keyState{}))
 	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {

@@ -22,12 +22,12 @@ func TestKeysAreDistinctAndInTheirSlots(t *testing.T) {
 	options := NewDefaultOptions()
 	options.KeyCount = 3*slot.Count + 5
 	keys, names, rowCount := newTestKeyspace(t, &options, 64), map[keyName]bool{}, 0
-	for column, expected := range keys.slots {
+	for column, expected := range keys.columns {
 		for row := range keys.countRows(column) {
 			var name keyName
 			keys.formatName(&name, keys.getKey(column, row))
-			if actual := slot.ComputeSlot(name[:]); actual != expected || slices.Contains(name[:], 0) {
-				t.Fatalf("key %q: expected text in slot %d, actual slot %d", name, expected, actual)
+			if actual := slot.ComputeSlot(name[:]); actual != int(expected.slot) || slices.Contains(name[:], 0) {
+				t.Fatalf("key %q: expected text in slot %d, actual slot %d", name, expected.slot, actual)
 			}
 			names[name] = true
 			rowCount++
@@ -50,7 +50,7 @@ func TestThreadsTogetherDrawZipfWithHotKeys(t *testing.T) {
 		threadSampler := distribution.newSampler(hasShard, random)
 		for range int(drawCount * assigned.weight) {
 			key := threadSampler.drawKey(random)
-			if !hasShard(keys.getShard(key)) || int(uint32(key)%keys.rowCount) >= keys.countRows(keys.getColumn(key)) {
+			if !hasShard(keys.getShard(key)) || int(uint32(key)%keys.rowCount) >= keys.countRows(int(uint32(key)/keys.rowCount)) {
 				t.Fatalf("expected an existing key of shards %v, actual %d", assigned.shards, key)
 			}
 			counts[key]++

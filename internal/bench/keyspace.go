@@ -15,24 +15,30 @@ const (
 	keySize       = 16
 	keyPrefixSize = 6
 	keyRowSize    = 6
+	keyDigitBits  = 5
 	keySuffixSize = 3
 	keyAlphabet   = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz-_"
 )
 
-// keyID is column*rowCount + row. A column is an index into keyspace.slots.
+// keyID is column*rowCount + row. A column is an index into keyspace.columns.
 type keyID uint32
 
 type keyName [keySize]byte
+
+// location is small, because every request loads a random one.
+type location struct{ slot, shard uint16 }
 
 // keyspace names the keys of a load and assigns them to slots, row by row.
 type keyspace struct {
 	keyCount   int
 	rowCount   uint32
-	shardCount int   // of the cluster, including shards without keys
-	slots      []int // by column
-	shards     []int // by column
+	shardCount int // of the cluster, including shards without keys
+	columns    []location
 	template   keyName
-	suffixes   *[slot.Count][keySuffixSize]byte
+	// The slot of a name without its suffix is the XOR of templateSlot and one element of digitSlots for each digit.
+	templateSlot uint16
+	digitSlots   [keyRowSize][1 << keyDigitBits]uint16
+	suffixes     *[slot.Count][keySuffixSize]byte
 }
 
 // getSuffixes returns, for each slot, a suffix whose own CRC is that slot. The CRC is linear and
@@ -53,18 +59,26 @@ func newKeyspace(options *Options, findShard func(slot int) int) (*keyspace, err
 		slotIndex := int(bits.Reverse16(index) >> 2)
 		shard := findShard(slotIndex)
 		k.shardCount = max(k.shardCount, shard+1)
-		if len(k.slots) < k.keyCount && (options.Shard == AllShards || options.Shard == shard) {
-			k.slots, k.shards = append(k.slots, slotIndex), append(k.shards, shard)
+		if len(k.columns) < k.keyCount && (options.Shard == AllShards || options.Shard == shard) {
+			k.columns = append(k.columns, location{uint16(slotIndex), uint16(shard)})
 		}
 	}
-	if len(k.slots) == 0 {
+	if len(k.columns) == 0 {
 		return nil, fmt.Errorf("%w: shard %d must be below the shard count %d", ErrInvalidOptions, options.Shard, k.shardCount)
 	}
-	k.rowCount = uint32((k.keyCount + len(k.slots) - 1) / len(k.slots))
+	k.rowCount = uint32((k.keyCount + len(k.columns) - 1) / len(k.columns))
 	copy(k.template[:], options.KeyPrefix)
 	k.template[keyPrefixSize] = 'c'
 	if options.ValueSize > 0 {
 		k.template[keyPrefixSize] = 'v'
+	}
+	k.templateSlot = uint16(slot.ComputeSlot(k.template[:]))
+	for index := range k.digitSlots {
+		for digit := range k.digitSlots[index] {
+			var name keyName
+			name[keyPrefixSize+keyRowSize-index] = keyAlphabet[digit]
+			k.digitSlots[index][digit] = uint16(slot.ComputeSlot(name[:]))
+		}
 	}
 	return k, nil
 }
@@ -75,26 +89,33 @@ func (k *keyspace) getKey(column, row int) keyID {
 
 // getKeyByIndex returns the key at index, which is below keyCount.
 func (k *keyspace) getKeyByIndex(index int) keyID {
-	return k.getKey(index%len(k.slots), index/len(k.slots))
+	return k.getKey(index%len(k.columns), index/len(k.columns))
 }
 
-func (k *keyspace) getColumn(key keyID) int { return int(uint32(key) / k.rowCount) }
+func (k *keyspace) locateKey(key keyID) (column location, row uint32) {
+	return k.columns[uint32(key)/k.rowCount], uint32(key) % k.rowCount
+}
 
-func (k *keyspace) getShard(key keyID) int { return k.shards[k.getColumn(key)] }
+func (k *keyspace) getShard(key keyID) int {
+	column, _ := k.locateKey(key)
+	return int(column.shard)
+}
 
 // countRows returns the number of keys in column. The last row may be incomplete.
 func (k *keyspace) countRows(column int) int {
-	return (k.keyCount - column + len(k.slots) - 1) / len(k.slots)
+	return (k.keyCount - column + len(k.columns) - 1) / len(k.columns)
 }
 
 // formatName writes the name of key to name.
 func (k *keyspace) formatName(name *keyName, key keyID) {
 	*name = k.template
-	row := uint32(key) % k.rowCount
-	for index := keyPrefixSize + keyRowSize; index > keyPrefixSize; index-- {
-		name[index] = keyAlphabet[row&31]
-		row >>= 5
+	column, row := k.locateKey(key)
+	suffixSlot := column.slot ^ k.templateSlot
+	for index := range keyRowSize {
+		digit := row % (1 << keyDigitBits)
+		name[keyPrefixSize+keyRowSize-index] = keyAlphabet[digit]
+		suffixSlot ^= k.digitSlots[index][digit]
+		row >>= keyDigitBits
 	}
-	suffix := &k.suffixes[slot.ComputeSlot(name[:])^k.slots[k.getColumn(key)]]
-	copy(name[keySize-keySuffixSize:], suffix[:])
+	copy(name[keySize-keySuffixSize:], k.suffixes[suffixSlot][:])
 }

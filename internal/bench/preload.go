@@ -49,9 +49,9 @@ func (l *Load) visitBatches(ctx context.Context, isSelected func(keyID) bool, vi
 	for range min(batchCount, maxBatchCount) {
 		group.Go(func() error {
 			current := batch{nameStorage: make([]keyName, keyLimit)}
-			for column := int(nextColumn.Add(1) - 1); column < len(l.keys.slots); column = int(nextColumn.Add(1) - 1) {
+			for column := int(nextColumn.Add(1) - 1); column < len(l.keys.columns); column = int(nextColumn.Add(1) - 1) {
 				if err := l.visitColumn(ctx, column, &current, isSelected, visit); err != nil {
-					return fmt.Errorf("shard %d: %w", l.keys.shards[column], err)
+					return fmt.Errorf("shard %d: %w", l.keys.columns[column].shard, err)
 				}
 			}
 			return nil

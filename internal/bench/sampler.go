@@ -65,8 +65,8 @@ func (p *popularity) getShardWeights() []float64 {
 	for rank, key := range p.exactKeys {
 		weights[p.keys.getShard(key)] += p.ranges[rank].weight
 	}
-	for column, shard := range p.keys.shards {
-		weights[shard] += p.tailWeight * float64(p.keys.countRows(column)) / float64(p.keys.keyCount)
+	for column, location := range p.keys.columns {
+		weights[location.shard] += p.tailWeight * float64(p.keys.countRows(column)) / float64(p.keys.keyCount)
 	}
 	return weights
 }
@@ -89,8 +89,8 @@ type choice struct {
 
 func (p *popularity) newSampler(hasShard func(shard int) bool, random *rand.Rand) *sampler {
 	s := &sampler{keys: p.keys}
-	for column, shard := range p.keys.shards {
-		if hasShard(shard) {
+	for column, location := range p.keys.columns {
+		if hasShard(int(location.shard)) {
 			s.columns = append(s.columns, column)
 			s.keyCount += p.keys.countRows(column)
 		}

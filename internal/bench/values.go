@@ -35,7 +35,8 @@ var padding = func() []byte {
 // getInitialBalance depends on the slot and the row alone, as the name does, so loads with
 // different key counts agree on it.
 func (k *keyspace) getInitialBalance(key keyID) int64 {
-	hash := (uint64(uint32(key)%k.rowCount)<<16 | uint64(k.slots[k.getColumn(key)])) * 0x9e3779b97f4a7c15
+	column, row := k.locateKey(key)
+	hash := (uint64(row)<<16 | uint64(column.slot)) * 0x9e3779b97f4a7c15
 	return minInitialBalance + int64(hash>>(64-balanceRangeBits))
 }
 
