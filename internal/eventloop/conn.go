@@ -220,6 +220,9 @@ func (c *Conn) readInput() {
 		buffer = buffer[:c.loop.clientReadSize]
 	}
 	size, errno := receiveBytes(c.fd, buffer)
+	if size == len(buffer) {
+		c.loop.hasPendingWork = true // The socket probably holds more.
+	}
 	switch {
 	case isRetryable(errno):
 	case errno != 0:

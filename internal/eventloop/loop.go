@@ -85,7 +85,8 @@ type Loop struct {
 	// hasPendingWork makes the next iteration start without a wait.
 	hasPendingWork bool
 	// canSkipProcess is nil unless SkipProcessWhile has set it.
-	canSkipProcess func() bool
+	canSkipProcess   func() bool
+	coalescingPeriod time.Duration
 
 	hasTasks     atomic.Bool
 	isStopping   atomic.Bool
@@ -159,6 +160,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 		if l.hasPendingWork {
 			l.hasPendingWork, deadline = false, now
 		}
+		now = l.coalesceEvents(l.events[:eventCount], startTime, now, deadline)
 	}
 	return nil
 }

@@ -21,8 +21,12 @@ func openSocket(address netip.AddrPort) (int, unix.Sockaddr, error) {
 	if err != nil {
 		return -1, nil, err
 	}
-	if err := errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)); err != nil {
+	err = errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
+	if host.IsLoopback() {
+		// Advice only. Loopback has no congestion, and Reno costs the least CPU time (journal/wake-up-coalescing.md).
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
+	if err != nil {
 		closeDescriptor(fd)
 		return -1, nil, err
 	}

@@ -37,6 +37,12 @@ func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (in
 	return 0, fmt.Errorf("epoll_pwait2 (requires Linux 5.11): %w", errno)
 }
 
+// sleepRaw returns early if a signal interrupts it.
+func sleepRaw(duration time.Duration) {
+	timespec := unix.NsecToTimespec(int64(duration))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+}
+
 func controlEpoll(epollFD, operation, fd int, events uint32) error {
 	if err := unix.EpollCtl(epollFD, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)}); err != nil {
 		return fmt.Errorf("epoll_ctl operation %d on descriptor %d: %w", operation, fd, err)

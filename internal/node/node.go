@@ -69,7 +69,10 @@ type node struct {
 	network  *network
 	replica  *replica.Replica
 	server   *server.Server
-	placer   *placer // nil without PlacesByRole
+
+	// placer and coalescer are nil without PlacesByRole.
+	placer    *placer
+	coalescer *coalescer
 
 	members  *members
 	balancer *balancer
@@ -252,6 +255,12 @@ func (n *node) runLoop(ctx context.Context) error {
 
 // processIteration runs once in each iteration of the loop, after the reads and before the writes.
 func (n *node) processIteration() time.Duration {
+	if n.coalescer != nil {
+		if err := n.coalescer.updatePeriod(time.Now(), n.server.GetCounters()); err != nil {
+			n.logger.Warn("wake-ups will not be coalesced", "error", err)
+			n.coalescer = nil
+		}
+	}
 	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
 }
 

@@ -44,6 +44,7 @@ func (n *node) startPlacer() (err error) {
 	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(p.allCPUs)
 	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
 	n.placer = p
+	n.coalescer = &coalescer{minRunnableCount: p.allCPUs.Count() / 2, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
 	n.loop.NewTimer(func() {
 		if !n.network.hasHeardLeader && !n.replica.IsLoaded() {
 			p.scheduleMove(&p.allCPUs)
