@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/httpguard"
@@ -32,11 +31,12 @@ func StartHTTPServer(address string, handler http.Handler, guard *httpguard.Guar
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderSize,
-		ConnState:      new(connectionLimiter).limitConnections,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	if guard != nil {
 		listener = guard.SecureServer(server, listener)
+	} else {
+		limitConnections(server)
 	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -44,19 +44,6 @@ func StartHTTPServer(address string, handler http.Handler, guard *httpguard.Guar
 		}
 	}()
 	return server, nil
-}
-
-type connectionLimiter struct{ connectionCount atomic.Int32 }
-
-func (l *connectionLimiter) limitConnections(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if l.connectionCount.Add(1) > maxConnectionCount {
-			connection.Close()
-		}
-	case http.StateClosed:
-		l.connectionCount.Add(-1)
-	}
 }
 
 // CheckHost prevents DNS rebinding, with which a browser would regard the request of a foreign page
