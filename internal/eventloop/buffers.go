@@ -51,9 +51,7 @@ func (c *Conn) trackBuffers() {
 		}
 		c.isInLargeConns = true
 		c.loop.largeConns = append(c.loop.largeConns, c)
-		if !c.loop.trimTimer.IsScheduled() {
-			c.loop.trimTimer.Reset(trimInterval)
-		}
+		c.loop.scheduleTrim()
 	}
 	if c.updateSpareSize(); c.spareSize > 0 && c.loop.spareSize > maxSpareSize {
 		c.shrinkBuffers()
@@ -95,9 +93,16 @@ func (c *Conn) freeBuffers() {
 	c.updateSpareSize()
 }
 
+func (l *Loop) scheduleTrim() {
+	if !l.trimTimer.IsScheduled() {
+		l.trimTimer.Reset(trimInterval)
+	}
+}
+
 // trimBuffers shrinks the buffers of the connections that were unused for trimInterval. Near
 // maxSpareSize it shrinks all, so that the capacity goes to the connections that still need it.
 func (l *Loop) trimBuffers() {
+	l.preparedBuffer = nil
 	isNearLimit := l.spareSize > maxSpareSize/2
 	l.largeConns = slices.DeleteFunc(l.largeConns, func(c *Conn) bool {
 		if !c.wasUsedSinceTrimmed || isNearLimit && c.spareSize > 0 {

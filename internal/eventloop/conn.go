@@ -77,10 +77,13 @@ type Conn struct {
 	state         connState
 	closeCause    error
 	closeTimer    *Timer
+	bulkWriteTime time.Duration // of the last bulk write that sent anything
 
-	isDirty, isWriteBlocked             bool
-	isPaused, isResumed, hasEndedInput  bool
-	isInLargeConns, wasUsedSinceTrimmed bool
+	isDirty, isWriteBlocked                    bool
+	isPaused, isResumed, hasEndedInput         bool
+	hasBulkOutput                              bool
+	usesBudgets, isBulkReader, isInputDeferred bool
+	isInLargeConns, wasUsedSinceTrimmed        bool
 }
 
 // addConn takes the ownership of fd, also if it fails.
@@ -109,7 +112,7 @@ func (c *Conn) GetLoop() *Loop { return c.loop }
 // GetRemoteAddress returns the address of the remote side.
 func (c *Conn) GetRemoteAddress() netip.AddrPort { return c.remoteAddress }
 
-// MarkDirty schedules one write of Output for the end of the iteration.
+// MarkDirty schedules a write of Output. It starts at the end of the iteration, unless it is bulk work.
 func (c *Conn) MarkDirty() {
 	if !c.isDirty && !c.isWriteBlocked && c.state <= stateFlushing {
 		c.isDirty = true
@@ -179,6 +182,8 @@ func (c *Conn) handleEvent(events uint32) {
 	}
 	switch {
 	case events == unix.EPOLLOUT:
+	case c.canRead() && c.isBulkReader:
+		c.readOrDeferInput()
 	case c.canRead():
 		c.readInput()
 	case events&(unix.EPOLLERR|unix.EPOLLHUP) != 0:
@@ -188,7 +193,9 @@ func (c *Conn) handleEvent(events uint32) {
 	}
 }
 
-func (c *Conn) canRead() bool { return !c.isPaused && !c.hasEndedInput && !c.isHandshakeRunning() }
+func (c *Conn) canRead() bool {
+	return !c.isPaused && !c.isInputDeferred && !c.hasEndedInput && !c.isHandshakeRunning()
+}
 
 func (c *Conn) updateInterest() {
 	var interest uint32
@@ -235,6 +242,7 @@ func (c *Conn) readInput() {
 	default:
 		c.acceptInput(buffer[:size])
 	}
+	c.isBulkReader = max(size, len(c.keptInput)) >= BulkSize && c.usesBudgets
 }
 
 func (c *Conn) acceptInput(input []byte) {
@@ -275,28 +283,45 @@ func (c *Conn) handleEndOfInput() {
 	}
 }
 
-func (c *Conn) writeOutput() {
+// sendResult is the reason why a write has ended.
+type sendResult uint8
+
+const (
+	sendFinished sendResult = iota
+	// sendBlocked means that the socket is full.
+	sendBlocked
+	// sendLimited means that Output exceeds the size that the caller allowed.
+	sendLimited
+)
+
+// writeOutput sends up to maxSize bytes of Output. With TLS it rounds maxSize up to encryptionChunkSize.
+func (c *Conn) writeOutput(maxSize int) sendResult {
 	c.isDirty = false
 	if c.state > stateFlushing {
-		return
+		return sendFinished
 	}
 	hadOutput := c.CountUnsent() > 0 || c.hasTLSSession() && len(c.tls.output) > 0
-	isBlocked, err := c.sendOutput()
+	result, err := c.sendOutput(maxSize)
 	if err != nil {
 		c.closeWithCause(fmt.Errorf("write: %w", err))
-		return
+		return sendFinished
 	}
-	// Compacting only when half is sent keeps the cost of the copies linear.
-	if c.sentSize >= c.CountUnsent() {
+	// Compacting only when half is sent keeps the cost of the copies linear. Output that is still
+	// draining would be copied in vain, so it waits until four fifths are sent.
+	if c.sentSize >= c.CountUnsent() && (result != sendLimited || c.sentSize >= 4*c.CountUnsent()) {
 		c.Output, c.sentSize = c.Output[:copy(c.Output, c.Output[c.sentSize:])], 0
 	}
 	c.trackBuffers()
-	c.isWriteBlocked = isBlocked
+	if c.hasBulkOutput && result == sendFinished {
+		c.hasBulkOutput = false
+		c.offerOutputBuffer()
+	}
+	c.isWriteBlocked = result == sendBlocked
 	if c.isWriteBlocked || c.interest&unix.EPOLLOUT != 0 {
 		c.updateInterest()
 	}
 	switch {
-	case c.isWriteBlocked || c.state == stateClosed:
+	case result != sendFinished || c.state == stateClosed:
 	case c.state == stateFlushing && c.hasEndedInput:
 		c.Close()
 	case c.state == stateFlushing:
@@ -308,29 +333,37 @@ func (c *Conn) writeOutput() {
 			handler.HandleDrain()
 		}
 	}
+	return result
 }
 
-// sendOutput reports whether the socket is full.
-func (c *Conn) sendOutput() (isBlocked bool, err error) {
+func (c *Conn) sendOutput(maxSize int) (sendResult, error) {
 	if c.tls != nil {
-		return c.sendEncrypted()
+		return c.sendEncrypted(maxSize)
 	}
-	if c.CountUnsent() > 0 {
-		size, errno := sendBytes(c.fd, c.Output[c.sentSize:])
-		if errno == 0 {
-			c.sentSize += size
-			c.sendQueueSize += size
-		} else if !isRetryable(errno) {
-			return false, errno
-		}
+	if c.CountUnsent() == 0 {
+		return sendFinished, nil
 	}
-	return c.CountUnsent() > 0, nil
+	size, errno := sendBytes(c.fd, c.Output[c.sentSize:][:min(c.CountUnsent(), maxSize)])
+	if isRetryable(errno) {
+		return sendBlocked, nil
+	} else if errno != 0 {
+		return sendFinished, errno
+	}
+	c.sentSize += size
+	c.sendQueueSize += size
+	switch {
+	case c.CountUnsent() == 0:
+		return sendFinished, nil
+	case size == maxSize:
+		return sendLimited, nil
+	}
+	return sendBlocked, nil
 }
 
 // releaseSocket frees the socket of a closed connection and notifies its handler.
 func (c *Conn) releaseSocket() {
 	c.loop.unregisterDescriptor(c.fd)
-	closeDescriptor(c.fd)
+	c.closeOrDeferDescriptor()
 	if c.closeTimer != nil {
 		c.closeTimer.Stop()
 	}

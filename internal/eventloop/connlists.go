@@ -25,9 +25,11 @@ func (l *Loop) presentResumedInput() {
 
 // flushConns ends an iteration. Whatever a handler does here is completed by the next one.
 func (l *Loop) flushConns() {
-	drainConns(&l.dirtyConns[PriorityPeer], (*Conn).writeOutput)
-	drainConns(&l.dirtyConns[PriorityClient], (*Conn).writeOutput)
-	if len(l.closedConns) > 0 || len(l.resumedConns) > 0 {
+	drainConns(&l.dirtyConns[PriorityPeer], (*Conn).writeOrDeferOutput)
+	drainConns(&l.dirtyConns[PriorityClient], (*Conn).writeOrDeferOutput)
+	l.writeDeferredOutput()
+	l.closeDeferredDescriptor()
+	if len(l.closedConns) > 0 || len(l.resumedConns) > 0 || l.hasDeferredWork() {
 		l.hasPendingWork = true
 	}
 	drainConns(&l.closedConns, (*Conn).releaseSocket)

@@ -130,6 +130,7 @@ func (s *Listener) acceptConn() error {
 	if err != nil {
 		return err
 	}
+	conn.usesBudgets = s.priority == PriorityClient
 	conn.setHandler(s.accept(conn))
 	return nil
 }

@@ -2,7 +2,8 @@
 // non-blocking system calls.
 //
 // One iteration handles, in this order: peer events, watched descriptors, posted tasks, client
-// events, timers, the process function of Run, and one write for each connection with output.
+// events, timers, the process function of Run, and one write for each connection with output. Large
+// transfers of clients are spread over several iterations.
 // Post, Call and Stop are safe on any goroutine. Everything else must be called on the loop's
 // goroutine, or before Run.
 package eventloop
@@ -18,6 +19,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/fifo"
 )
 
 // Priority orders the events of one iteration.
@@ -73,6 +76,14 @@ type Loop struct {
 	timers         timerHeap
 	meter          lagMeter
 
+	budgets         budgets
+	deferredReaders fifo.Queue[deferredReader]
+	deferredWriters fifo.Queue[*Conn]
+	// deferredCloses are descriptors that are no longer in the epoll set.
+	deferredCloses fifo.Queue[int]
+	// inputDelay is 0 except during a deferred read.
+	inputDelay time.Duration
+
 	peerConns    []*Conn
 	dirtyConns   [priorityCount][]*Conn
 	resumedConns []*Conn
@@ -80,6 +91,11 @@ type Loop struct {
 	// largeConns hold buffers above maxIdleBufferSize, which trimTimer frees once they are unused.
 	largeConns []*Conn
 	trimTimer  *Timer
+	// drainedConns are the last connections that have sent all of their bulk output.
+	drainedConns [4]*Conn
+	// preparedBuffer is empty, and its pages are mapped. It is nil unless ReserveOutput has requested it.
+	preparedBuffer    []byte
+	isPreparingBuffer bool
 	// spareSize is the sum of getSpareSize over the buffers of all client connections.
 	spareSize int
 	// hasPendingWork makes the next iteration start without a wait.
@@ -137,6 +153,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 		}
 		startTime := readMonotonic()
 		dueTime := max(now, min(startTime, deadline))
+		l.budgets.refillBudgets(lag)
 		l.clientReadSize = minClientReadSize
 		if l.isLagging = lag >= slowIterationDuration; l.isLagging {
 			l.clientReadSize = max(minClientReadSize, peerReadSize/max(l.countClientEvents(l.events[:eventCount]), 1))
@@ -202,6 +219,7 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
 		l.runTasks()
 	}
 	l.dispatchPriority(events, PriorityClient)
+	l.readDeferredInput()
 	l.presentResumedInput()
 	return isClientOnly
 }
@@ -275,6 +293,9 @@ func (l *Loop) Close() {
 		if source.release != nil {
 			source.release()
 		}
+	}
+	for l.deferredCloses.GetLength() > 0 {
+		closeDescriptor(l.deferredCloses.Pop())
 	}
 	closeDescriptor(l.wakeFD)
 	l.wakeFD, l.tasks = -1, nil

@@ -127,30 +127,33 @@ func (c *Conn) decryptInput(ciphertext []byte) {
 	}
 }
 
-// sendEncrypted sends until Output is empty or the socket is full, and reports the latter.
-func (c *Conn) sendEncrypted() (isBlocked bool, err error) {
+// sendEncrypted sends until Output is empty, the socket is full or maxSize bytes of Output are sent.
+func (c *Conn) sendEncrypted(maxSize int) (sendResult, error) {
 	t := c.tls
 	if t.handshake != nil && t.handshake.isRunning {
-		return false, nil
+		return sendFinished, nil
 	}
-	for {
+	for startOffset := c.sentSize; ; {
 		if t.handshake == nil && !t.hasClosedWrite && len(t.output) < encryptionChunkSize {
 			if err := c.encryptChunk(); err != nil {
-				return false, err
+				return sendFinished, err
 			}
 		}
 		if len(t.output) == 0 {
-			return false, nil
+			return sendFinished, nil
 		}
 		size, errno := sendBytes(c.fd, t.output)
 		if isRetryable(errno) {
-			return true, nil
+			return sendBlocked, nil
 		} else if errno != 0 {
-			return false, errno
+			return sendFinished, errno
 		}
 		c.sendQueueSize += size
 		if t.output = t.output[:copy(t.output, t.output[size:])]; len(t.output) > 0 {
-			return true, nil
+			return sendBlocked, nil
+		}
+		if c.sentSize-startOffset >= maxSize && c.CountUnsent() > 0 {
+			return sendLimited, nil
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 
 var errReplyTooLarge = fmt.Errorf("%w: the maximum reply size is %d bytes", resp.ErrLimit, MaxReplySize)
 
-// In the functions below, r.arguments excludes the command name.
+// In the functions below, r.arguments excludes the command name. A read that appends nothing has been deferred.
 
 func readGet(output []byte, state *kv.State, r *request) []byte {
 	value, found := state.GetValue(r.arguments[0])
@@ -42,7 +42,11 @@ func readMGet(output []byte, state *kv.State, r *request) []byte {
 			if size+remainingSize > MaxReplySize {
 				return appendError(output[:start], errReplyTooLarge)
 			}
-			output, isMeasured = slices.Grow(output, remainingSize+(len(r.arguments)-index)*maxBulkOverhead), true
+			remainingSize += (len(r.arguments) - index) * maxBulkOverhead
+			if r.deferForBuffer(output[:start], size+remainingSize) {
+				return output[:start]
+			}
+			output, isMeasured = slices.Grow(output, remainingSize), true
 		}
 		if output = appendValue(output, r.version, value, found); len(output)-start > MaxReplySize {
 			return appendError(output[:start], errReplyTooLarge)

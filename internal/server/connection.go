@@ -37,6 +37,7 @@ type connection struct {
 	// quota is the cost that the connection may still incur in the iteration quotaIteration.
 	quota          int
 	quotaIteration uint64
+	hasFullQuota   bool
 	// lastResumeTime is when its last suspension ended.
 	lastResumeTime time.Time
 
@@ -120,11 +121,15 @@ func (c *connection) makeRoom() bool {
 		c.runQueue()
 	}
 	if c.isFull() || c.suspendIfOverQuota() {
-		c.isPaused = true
-		c.socket.PauseInput()
+		c.pauseInput()
 		return false
 	}
 	return true
+}
+
+func (c *connection) pauseInput() {
+	c.isPaused = true
+	c.socket.PauseInput()
 }
 
 func (c *connection) isFull() bool {
@@ -133,7 +138,7 @@ func (c *connection) isFull() bool {
 
 func (c *connection) getArrivalTime() time.Time {
 	if c.arrivalTime.IsZero() {
-		c.arrivalTime = time.Now()
+		c.arrivalTime = time.Now().Add(-c.socket.GetInputDelay())
 	}
 	return c.arrivalTime
 }
@@ -180,6 +185,7 @@ func (c *connection) advanceQueue() {
 		case c.isEnding && c.queue.head == nil:
 			c.closeAfterReplies()
 		case c.isOutputFull():
+			c.pauseInput() // The loop calls HandleDrain only during a pause.
 			c.checkUnreadReplies()
 		case c.isPaused && !c.isFull() && !c.isSuspended:
 			c.isPaused = false

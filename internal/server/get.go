@@ -55,7 +55,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 		for index, key := range batch.keys[:requestCount] {
 			// The state holds only valid keys of this shard, so only a miss needs the slot.
 			value, found := state.GetValue(key)
-			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) {
+			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || c.deferBulkRead(len(value)) {
 				return output, consumed, readCount
 			}
 			output = appendValue(output, c.version, value, found)

@@ -19,8 +19,10 @@ func (s *Server) getUnreadReplyLimit() int {
 	return MaxUnreadReplySize
 }
 
+// isOutputFull reports whether the connection must wait for its output. Only a client that has stopped reading
+// reaches the limit of unread replies: it may be sending its whole pipeline first.
 func (c *connection) isOutputFull() bool {
-	return c.socket.CountUnsent() >= c.server.getUnreadReplyLimit()
+	return c.socket.CountUnsent() >= c.server.getUnreadReplyLimit() || c.socket.IsOutputDraining()
 }
 
 // checkUnreadReplies closes a connection that is at its limit of unread replies and has stopped reading.
@@ -33,7 +35,7 @@ func (c *connection) checkUnreadReplies() {
 		c.lastUnsentSize, c.lastDrainTime = unsentSize, now
 	}
 	c.lastBlockedTime = now
-	if now.Sub(c.lastDrainTime) >= UnreadReplyTimeout && c.proposedCount == 0 {
+	if now.Sub(c.lastDrainTime) >= UnreadReplyTimeout && c.proposedCount == 0 && !c.socket.IsOutputDraining() {
 		c.closeWithLimitError(fmt.Sprintf("unread replies exceed %d bytes, and none was read for %v", c.server.getUnreadReplyLimit(), UnreadReplyTimeout))
 	}
 }

@@ -38,6 +38,8 @@ type request struct {
 	data      []byte
 	arguments [][]byte
 	reply     []byte
+	// replySize is 0 unless the read has been deferred for an output buffer of that size.
+	replySize int
 }
 
 const (

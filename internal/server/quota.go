@@ -3,16 +3,22 @@ package server
 import (
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 )
 
 // The loop bounds the input of a connection in one iteration, but a short request can cost much more than
 // its size. So each connection also has a quota of work. One that has spent it and has more to do is
-// suspended. Suspended connections resume one in each iteration, so however many there are, they delay
-// the requests of the others by one quota. The unit of cost is the time to copy one byte of a reply.
+// suspended. The unit of cost is the time to copy one byte of a reply.
+//
+// Bulk work is also charged to the loop's handler budget, which all connections share. Suspended connections
+// resume in FIFO order while it lasts. While one is suspended or the budget is spent, the others
+// have a reduced quota and start no bulk read. So however many connections do bulk work, they delay a small
+// request by one quota or one reply.
 
 const (
-	quotaSize = 256 << 10
+	quotaSize        = eventloop.BudgetSize
+	reducedQuotaSize = eventloop.BulkSize
 	// laggingQuotaFactor multiplies the quota, and the connections that resume, while the loop lags.
 	laggingQuotaFactor = 8
 	// The costs below are added to the size of a reply.
@@ -35,12 +41,36 @@ func (c *connection) getQuota() int {
 		return 0
 	}
 	if c.quotaIteration != c.server.iteration {
-		c.quotaIteration, c.quota = c.server.iteration, quotaSize*c.getQuotaFactor()
+		c.grantQuota(c.server.suspended.GetLength() == 0 && c.socket.GetLoop().HasHandlerBudget())
 	}
 	return c.quota
 }
 
-func (c *connection) spendQuota(cost int) { c.quota = c.getQuota() - cost }
+func (c *connection) grantQuota(isFull bool) {
+	size := reducedQuotaSize
+	if isFull {
+		size = quotaSize
+	}
+	c.quotaIteration, c.quota, c.hasFullQuota = c.server.iteration, size*c.getQuotaFactor(), isFull
+}
+
+// spendQuota charges the budget only under a full quota. Otherwise the deficit would have no bound, and
+// suspended connections could starve.
+func (c *connection) spendQuota(cost int) {
+	if c.quota = c.getQuota() - cost; cost >= eventloop.BulkSize && c.hasFullQuota {
+		c.socket.GetLoop().SpendHandlerBudget(cost)
+	}
+}
+
+// deferBulkRead reports whether a read of this cost must wait for a full quota, and if so ends the reduced one.
+// The caller has called getQuota in this iteration.
+func (c *connection) deferBulkRead(cost int) bool {
+	if cost < eventloop.BulkSize || c.hasFullQuota {
+		return false
+	}
+	c.quota = 0
+	return true
+}
 
 // suspendIfOverQuota is called before more work, and reports whether that work must wait.
 func (c *connection) suspendIfOverQuota() bool {
@@ -51,15 +81,48 @@ func (c *connection) suspendIfOverQuota() bool {
 	return c.isSuspended
 }
 
-// resumeConnections schedules the connections that have been suspended the longest.
+// resumeConnections advances the connections that have been suspended the longest. One that has kept input spends
+// its quota only in the next iteration, so the budget cannot limit the number of those.
 func (s *Server) resumeConnections(now time.Time) {
-	for resumedCount := 0; s.suspended.GetLength() > 0 && resumedCount < (*s.suspended.Peek()).getQuotaFactor(); {
-		if c := s.suspended.Pop(); !c.isClosed {
-			c.isSuspended, c.lastResumeTime = false, now
-			c.scheduleAdvance()
-			resumedCount++
+	for keptInputCount := 0; s.suspended.GetLength() > 0; {
+		c := *s.suspended.Peek()
+		loop := c.socket.GetLoop()
+		if keptInputCount >= c.getQuotaFactor() || !loop.HasHandlerBudget() {
+			return
+		}
+		if s.suspended.Pop(); c.isClosed {
+			continue
+		}
+		loop.SpendHandlerBudget(eventloop.BulkSize)
+		if c.resumeWithFullQuota(now); c.keptInputSize > 0 {
+			keptInputCount++
 		}
 	}
+}
+
+// resumeWithFullQuota suspends the connection again if its output buffer is not ready.
+func (c *connection) resumeWithFullQuota(now time.Time) {
+	outputSize := quotaSize + kv.MaxValueSize
+	if c.queue.head != nil {
+		outputSize = max(outputSize, c.queue.head.replySize)
+	}
+	if !c.isOutputFull() && !c.socket.ReserveOutput(outputSize) {
+		c.server.suspended.Push(c)
+		return
+	}
+	c.isSuspended, c.lastResumeTime = false, now
+	c.grantQuota(true)
+	c.advanceQueue()
+}
+
+// deferForBuffer reports whether a read must wait until the output has room for replySize bytes, and if so ends
+// the quota. A read waits at most once, and not between two writes in flight.
+func (r *request) deferForBuffer(output []byte, replySize int) bool {
+	if replySize <= max(cap(output)-len(output), eventloop.MaxInlineBufferSize) || r.replySize > 0 || r.connection.proposedCount > 0 {
+		return false
+	}
+	r.replySize, r.connection.quota = replySize, 0
+	return true
 }
 
 // getCost returns the cost of a queued request without that of its reply.
@@ -70,13 +133,18 @@ func (r *request) getCost() int {
 	return r.command.cost + len(r.arguments)*sliceHeaderSize
 }
 
-// followsCostlyReads reports whether the reads between write and the write before it would exceed a quota,
-// judging by the present values. Reads between two writes in flight cannot be suspended.
+// measureCost returns the cost of a queued read, judging by the present values.
+func (r *request) measureCost(state *kv.State) int {
+	return r.getCost() + sumValueSizes(state, r.arguments)
+}
+
+// followsCostlyReads reports whether the reads between write and the write before it would exceed a quota.
+// Reads between two writes in flight cannot be suspended.
 func followsCostlyReads(write *request, state *kv.State) bool {
 	cost := 0
 	for r := write.previous; r != nil && !r.isWrite() && cost < quotaSize; r = r.previous {
 		if r.state == stateQueued {
-			cost += r.getCost() + sumValueSizes(state, r.arguments)
+			cost += r.measureCost(state)
 		}
 	}
 	return cost >= quotaSize

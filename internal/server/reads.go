@@ -18,7 +18,13 @@ func (s *Server) checkLease(readCount int) bool {
 // runHeadReads handles a read at the head of the queue, and reports whether it was answered.
 func (c *connection) runHeadReads() bool {
 	s := c.server
-	if c.serveLeaseReads(s.getUnreadReplyLimit(), c.getQuota()) || c.redirectOrHold() {
+	if c.serveLeaseReads(s.getUnreadReplyLimit(), c.getQuota()) {
+		return true
+	}
+	if c.suspendIfOverQuota() { // The read was deferred.
+		return false
+	}
+	if c.redirectOrHold() {
 		return true
 	}
 	// A wait covers only the reads that arrived before it. If it is refused, polling repeats it.
@@ -35,7 +41,7 @@ func (c *connection) serveLeaseReads(maxUnsentSize, maxCost int) bool {
 	if !c.server.mayHoldLease {
 		return false
 	}
-	output, end, readCount := c.appendQueuedReads(math.MaxUint64, maxUnsentSize, maxCost)
+	output, end, readCount := c.appendQueuedReads(math.MaxUint64, maxUnsentSize, maxCost, !c.hasFullQuota && c.proposedCount == 0)
 	if readCount == 0 || !c.server.checkLease(readCount) {
 		return false
 	}
@@ -44,11 +50,12 @@ func (c *connection) serveLeaseReads(maxUnsentSize, maxCost int) bool {
 }
 
 // appendQueuedReads returns the connection's output extended by the replies from the head of the queue up
-// to end, without storing it. It stops at a write, after lastSequence, or at maxUnsentSize or maxCost.
+// to end, without storing it. It stops at a write, after lastSequence, at maxUnsentSize or maxCost,
+// or at a bulk read if defersBulkReads is set. A held read is exempt, because a suspension would restart its timeout.
 //
 // A read in stateQueued never follows the execution of a later write of its connection, because the
 // completion of a write settles the reads before it.
-func (c *connection) appendQueuedReads(lastSequence uint64, maxUnsentSize, maxCost int) (output []byte, end *request, readCount int) {
+func (c *connection) appendQueuedReads(lastSequence uint64, maxUnsentSize, maxCost int, defersBulkReads bool) (output []byte, end *request, readCount int) {
 	state := c.server.replica.GetState()
 	output = c.socket.Output
 	maxOutputSize := len(output) - c.socket.CountUnsent() + maxUnsentSize
@@ -58,10 +65,14 @@ func (c *connection) appendQueuedReads(lastSequence uint64, maxUnsentSize, maxCo
 		case end.state == stateAnswered:
 			output = append(output, end.reply...)
 		case end.state != stateQueued || end.isWrite() || end.sequence > lastSequence,
-			len(output) >= maxOutputSize || requestCost+len(output)-len(c.socket.Output) >= maxCost:
+			len(output) >= maxOutputSize || requestCost+len(output)-len(c.socket.Output) >= maxCost,
+			defersBulkReads && !c.wasHeld(end) && c.deferBulkRead(end.measureCost(state)):
 			return output, end, readCount
 		default:
-			output = end.command.read(output, state, end)
+			size := len(output)
+			if output = end.command.read(output, state, end); len(output) == size {
+				return output, end, readCount
+			}
 			requestCost += end.getCost()
 			readCount++
 		}
@@ -89,7 +100,8 @@ func (c *connection) CompleteRead(err error) {
 		return
 	}
 	if err == nil {
-		output, end, readCount := c.appendQueuedReads(lastSequence, s.getUnreadReplyLimit(), c.getQuota())
+		// A deferred read would need another round, and could be deferred again.
+		output, end, readCount := c.appendQueuedReads(lastSequence, s.getUnreadReplyLimit(), c.getQuota(), false)
 		s.counters.QuorumReads += uint64(readCount)
 		c.acceptReads(output, end)
 	}

@@ -45,6 +45,7 @@ func listOverloads() []overload {
 		{"slow-senders", 5000, sendSlowly(largeSet[:8<<10], "v")},
 		{"partial-requests", 2000, sendSlowly(largeSet[:len(largeSet)-100], "v")},
 		{"unread-replies", 2000, sendSlowly(bytes.Repeat(encodeCommand("GET {k}large"), 1000), "")},
+		{"few-unread-replies", 4, sendSlowly(bytes.Repeat(encodeCommand("GET {k}large"), 1000), "")},
 		{"ping-after-large-reply", 2000, pingAfter("GET", "{k}large")},
 		{"ping-after-large-request", 2000, pingAfter("DELIFEQ", "{k}small", largestValue)},
 		{"oversized-requests", 4, sendPipeline("SET {k}other " + strings.Repeat(largestValue, 64))},
