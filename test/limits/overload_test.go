@@ -163,19 +163,20 @@ func measureOverload(b *testing.B, c *cappedCluster, current overload) {
 			}
 		})
 	}
-	latencies := measureReads(c)
+	latencies, probeCount := measureReads(c)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(float64(c.readInfo("lease_reads")-probeCount)/overloadDuration.Seconds(), "other-reads/s")
 	b.ReportMetric(float64(findInteger(b, readFile(b, fmt.Sprintf("/proc/%d/status", processID)), "VmHWM")>>10), "peak-rss-MiB")
 	b.ReportMetric(float64(sumSocketQueues(b, c.leader.ClientPort)>>20), "socket-MiB")
 }
 
 // measureReads returns sorted latencies from the intended send times. A late reply delays the next read
 // to the next intended time, and counts for each read that it has displaced.
-func measureReads(c *cappedCluster) (latencies []time.Duration) {
+func measureReads(c *cappedCluster) (latencies []time.Duration, readCount int) {
 	start := time.Now()
-	for intended := time.Duration(0); intended < overloadDuration; {
+	for intended := time.Duration(0); intended < overloadDuration; readCount++ {
 		time.Sleep(intended - time.Since(start))
 		intended = max(intended, time.Since(start)) // The lateness of this process's timer is not the node's.
 		if actual := c.executeCommand("GET", "{k}small"); actual != "1" {
@@ -186,7 +187,7 @@ func measureReads(c *cappedCluster) (latencies []time.Duration) {
 		}
 	}
 	slices.Sort(latencies)
-	return latencies
+	return latencies, readCount
 }
 
 // sumSocketQueues returns the bytes that the kernel holds for the connections that port has accepted.
