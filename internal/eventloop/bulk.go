@@ -94,8 +94,11 @@ func (c *Conn) writeOrDeferOutput() {
 }
 
 // IsOutputDraining reports whether bulk output waits for the budget, or for a remote side that has read within
-// stallTimeout. More output would then only make the buffer grow.
-func (c *Conn) IsOutputDraining() bool { return c.hasBulkOutput && !c.isOutputStalled() }
+// stallTimeout. More output would then only make the buffer grow. It is false in a lagging loop, where a wait
+// for the drain would cost the connection several slow iterations.
+func (c *Conn) IsOutputDraining() bool {
+	return c.hasBulkOutput && !c.loop.isLagging && !c.isOutputStalled()
+}
 
 func (c *Conn) isOutputStalled() bool {
 	return c.isWriteBlocked && readMonotonic()-c.bulkWriteTime >= stallTimeout

@@ -188,6 +188,9 @@ func TestOutputIsDrainingUntilItIsSentOrStalled(t *testing.T) {
 	conn := l.appendOutput(0, 32<<20)
 	l.budgets.output = -BudgetSize
 	l.runIteration()
+	l.isLagging = true
+	require.False(t, conn.IsOutputDraining())
+	l.isLagging = false
 	require.True(t, conn.IsOutputDraining())
 	l.runUntil("a stall", func() bool { return !conn.IsOutputDraining() })
 	require.True(t, conn.isWriteBlocked)
@@ -221,6 +224,9 @@ func TestLargeOutputBufferIsPreparedOffTheLoopAndThenReused(t *testing.T) {
 	first, second := l.handlers[0].conn, l.handlers[1].conn
 	first.Output = append(first.Output, "kept"...)
 	require.True(t, first.ReserveOutput(BudgetSize))
+	l.isLagging = true
+	require.True(t, first.ReserveOutput(size))
+	l.isLagging = false
 	require.False(t, first.ReserveOutput(size))
 	l.runUntil("a prepared buffer", func() bool { return first.ReserveOutput(size) })
 	require.Equal(t, "kept", string(first.Output))

@@ -12,12 +12,13 @@ import (
 const MaxInlineBufferSize = 2 << 20
 
 // ReserveOutput reports whether size bytes can be appended to Output without a long allocation. If not, it starts
-// preparing a buffer, and the caller repeats the call in a later iteration.
+// preparing a buffer, and the caller repeats the call in a later iteration. It is true in a lagging loop,
+// where that iteration would take longer than the allocation.
 func (c *Conn) ReserveOutput(size int) bool {
 	l := c.loop
 	c.borrowOutputBuffer()
 	requiredSize := len(c.Output) + size
-	if requiredSize <= max(cap(c.Output), MaxInlineBufferSize) {
+	if requiredSize <= max(cap(c.Output), MaxInlineBufferSize) || l.isLagging {
 		return true
 	}
 	if cap(l.preparedBuffer) < requiredSize {

@@ -123,3 +123,17 @@ func TestLargestMGetWaitsForItsBuffer(t *testing.T) {
 		client.expectReplies("nil", expected, ":1", "nil")
 	}
 }
+
+func TestLaggingLoopGrantsFullQuotasBesideSuspendedConnections(t *testing.T) {
+	h, _, handler := startWithLargestValue(t)
+	var hasFullQuota bool
+	h.callOnLoop(func() {
+		time.Sleep(100 * time.Millisecond)
+		h.loop.Post(func() {
+			h.server.suspended.Push(&connection{socket: handler.socket, isClosed: true})
+			handler.getQuota()
+			hasFullQuota = handler.hasFullQuota
+		})
+	})
+	h.waitUntil("a full quota", func() bool { return hasFullQuota })
+}

@@ -41,7 +41,9 @@ func (c *connection) getQuota() int {
 		return 0
 	}
 	if c.quotaIteration != c.server.iteration {
-		c.grantQuota(c.server.suspended.GetLength() == 0 && c.socket.GetLoop().HasHandlerBudget())
+		// In a lagging loop a suspension costs two slow iterations, so only the budget decides.
+		loop := c.socket.GetLoop()
+		c.grantQuota(loop.HasHandlerBudget() && (c.server.suspended.GetLength() == 0 || loop.IsLagging()))
 	}
 	return c.quota
 }
