@@ -45,7 +45,24 @@ processors. It did not recur on the busy machine.
 | `ScanKeys` without a match | 10,700, 9,680, 9,010 | 310, 344, 320 | The same, and `COUNT 1000` for 256; not measured separately |
 | `MGET` of 15 x 1 MiB, one shard | 186, 59, 68 | 20, 51, 42 | A pool of large read buffers, and the node sizes its reply first |
 
-go-redis needs 6.5 ms for that `MGET`. Our client still copies the whole reply into a new allocation.
+go-redis needed 6.5 ms for that `MGET`. A profile showed 46 MB allocated for each reply of 15 MiB. The read buffer doubled up to
+that size (22% of the samples), often despite the pool, and the reply was then cloned (15%). The collector spent another 25% in
+`suspendG`, presumably waiting for those copies, which cannot be preempted. Three changes followed, each for different rows:
+
+- The reader predicts the reply's size from the first element's header, and a call keeps a buffer that its reply fills by more than half.
+- `ScanKeys` decodes each page on its shard's goroutine instead of the consumer's. That allocates 575 MB instead of 410 for 10 million keys.
+- A request is encoded into a buffer of its final size, and one above 256 KiB is written without a copy. This halves the allocation of a
+  large `SET` but gains no measurable time. `Set` also converts its value to a string, which the benchmark does not include.
+
+| Milliseconds | 52c4995 | 3cca19e | go-redis beside 3cca19e |
+|---|---|---|---|
+| `MGET` of 15 x 1 MiB | 24, 26, 61 | 10, 8.4, 7.6 | 11, 11, 7.6 |
+| `GET` of 1 MiB | 1.6, 1.3, 1.3 | 0.83, 0.74, 0.75 | 0.74, 0.82, 0.75 |
+| `ScanKeys`, 64 shards, 10 million keys | 1,333, 1,318, 1,327 | 840, 687, 681 | 693, 469, 410 |
+| `SET` of 1 MiB | 8.3, 9.7, 9.6 | 9.2, 9.9, 8.6 | 8.2, 8.8, 7.7 |
+
+Other reads beside our `MGET` did not improve: their p99 was 62, 17 and 32 ms before and 69, 21 and 68 after, against 12 to 21 beside
+go-redis. In a run of 500 ms that is the one longest stall. Whether it occurs in the node or in the benchmark's process is not known.
 
 ## A TLS handshake for each poll
 
