@@ -137,3 +137,24 @@ func TestLaggingLoopGrantsFullQuotasBesideSuspendedConnections(t *testing.T) {
 	})
 	h.waitUntil("a full quota", func() bool { return hasFullQuota })
 }
+
+func TestRefusalOutlastsAPauseThatOverlapsIt(t *testing.T) {
+	h, _, handler := startWithLargestValue(t)
+	pauseTime := time.Now().Add(-time.Hour)
+	for _, testCase := range []struct {
+		endOffset, latestEndOffset time.Duration
+		expected                   bool
+	}{{time.Second, time.Second, true}, {-time.Second, time.Second, false}, {time.Second, -time.Second, false}} {
+		var actual bool
+		h.callOnLoop(func() {
+			resumeTime := time.Now()
+			handler.pauseInput()
+			handler.pauseTime = pauseTime
+			handler.pauseInput() // Each poll repeats it.
+			handler.refusal = writeRefusal{endTime: pauseTime.Add(testCase.endOffset), latestEndTime: pauseTime.Add(testCase.latestEndOffset)}
+			handler.advanceQueue()
+			actual = handler.refusal.coversArrival(resumeTime)
+		})
+		require.Equal(t, testCase.expected, actual, "%+v", testCase)
+	}
+}

@@ -44,6 +44,8 @@ type connection struct {
 	keptInputSize, trackedSize int
 	// arrivalTime is when the input being parsed arrived. It is zero until needed, and is kept during a pause.
 	arrivalTime time.Time
+	// pauseTime is when the last pause of the input began.
+	pauseTime time.Time
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.
 	lastBlockedTime time.Time
 	// lastHoldTime is when the queue last had to wait for a leader or a lease.
@@ -128,8 +130,16 @@ func (c *connection) makeRoom() bool {
 }
 
 func (c *connection) pauseInput() {
-	c.isPaused = true
-	c.socket.PauseInput()
+	if !c.isPaused {
+		c.isPaused, c.pauseTime = true, time.Now()
+		c.socket.PauseInput()
+	}
+}
+
+func (c *connection) resumeInput() {
+	c.isPaused = false
+	c.refusal.extendForPause(c.pauseTime)
+	c.socket.ResumeInput()
 }
 
 func (c *connection) isFull() bool {
@@ -188,8 +198,7 @@ func (c *connection) advanceQueue() {
 			c.pauseInput() // The loop calls HandleDrain only during a pause.
 			c.checkUnreadReplies()
 		case c.isPaused && !c.isFull() && !c.isSuspended:
-			c.isPaused = false
-			c.socket.ResumeInput()
+			c.resumeInput()
 		}
 	}
 	c.commitOutput()

@@ -189,3 +189,11 @@ func (w *writeRefusal) extendForBacklog(arrivalTime time.Time) {
 		w.extendTo(endTime)
 	}
 }
+
+// extendForPause continues the refusal at the end of a pause of the input that overlapped it. Writes that
+// arrived in time are still in the socket.
+func (w *writeRefusal) extendForPause(pauseTime time.Time) {
+	if w.coversArrival(pauseTime) && pauseTime.Before(w.latestEndTime) {
+		w.extendTo(time.Now().Add(refusalMargin))
+	}
+}
