@@ -83,8 +83,7 @@ and about 10% more for a queued pipeline (337-369 ns against 310-326).
 
 ### What remains
 
-- One request is never split, so a 15 MiB reply is copied in one step. Thousands of clients that each move 1 MiB saturate the
-  loop: the profiles show `memmove` and the socket calls.
+- Clients that move megabytes saturated the loop. bulk-work.md has the causes and the fix.
 - A burst of thousands of new connections costs 12 to 21 ms at p99. The cause was not found. The probe shares its process with
   those clients, so part of it may be the measurement.
 - Receive queues in the kernel are not counted: 4 fast senders held up to 55 MiB.
