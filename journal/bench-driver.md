@@ -53,6 +53,7 @@ call and keeps its processor meanwhile, so one pacer for each CPU starves the cl
 Read p99 was 238 ms, and 22 ms at three quarters of peak. Without pipelining each request costs a send and a receive of its own, and
 on loopback the sender also runs the receiver's TCP stack and wakes it. In a profile the generator's 8 CPUs were never idle, with 19% in
 those wake-ups and TCP in most of the rest, while the leaders' CPUs were 16% idle. So the generator saturates first, but the nodes are close behind.
+[Sharing the leaders' wake-ups](wake-up-coalescing.md) removed that saturation.
 
 ## Timing refusals
 

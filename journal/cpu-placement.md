@@ -24,7 +24,7 @@ Single runs of 5 s, 2 million keys, generator on CPUs 0-7, before the [batch int
 Priorities looked like the portable answer, and all three were worse than a partition. Leaders use 10.6 cores on 12 CPUs and
 11.8 on 16; followers use 2.9. We spend that core on the p99.
 
-Sleeping after each busy iteration, so that requests share a wake-up, did not pay either:
+Sleeping after each busy iteration, so that requests share a wake-up, did not pay at peak either ([it does under heavier load](wake-up-coalescing.md)):
 
 | Sleep | None | 100 us | 200 us | 400 us |
 |---|---|---|---|---|
