@@ -37,6 +37,7 @@ only shifted the race by the 100 ms of the load. The trace showed cause 3, and a
 | 13 | 596267, 1411560, 1484337, 1583575 | A new leader reached a bare majority, one of which had a stalled disk. Rounds were acknowledged, so it stayed, but its first entry never committed, although the other nodes formed a working majority. | Until that commit, a leader steps down after E in which no voter synced an entry or a snapshot chunk. |
 | 14 | 2886660, 3591725 | The restart check waited the extra 0.1 E of fix 3 for a peer with a newer log, whose stalled disk kept it from campaigning. With lag on every node and one failed election, reads resumed just after 2 E. Found in 2 of 2,000,000 seeds. | The answer to a probe says whether the disk is stalled, and such a peer earns no extra wait. The margin stays thin: those seeds now resume at 1.95 E and 1.93 E. |
 | 15 | 2947933 | Two candidates each needed the vote of one lagging node. It answered both pre-votes in one iteration, so they stood at the same instant, five times in a row. Only non-candidates yielded to a better rank. Found in 1 of 3,000,000 seeds. | A candidate yields its next pre-vote too, once a term. It still counts the votes of its current term. |
+| 16 | 7020598 | A lagging follower handled a rewound append and the heartbeat behind it in one iteration, and answered with the heartbeat's higher hint. The leader rewound to the same position in every round, and the majority needed that follower. Found in 1 of 1,000,000 seeds, after 7,000,000 without it. | Within a term, a follower's hint does not rise until an append connects. Keeping the lowest hint only until the response would not do: a late heartbeat undid it too. |
 
 The script for crashes during snapshots found two delays of up to four heartbeat intervals each. A finished
 transfer lingered when the follower needed a newer snapshot next, and a new connection did not resend the

@@ -10,9 +10,11 @@ type followerState struct {
 	// reported is the Match of the last response.
 	reported      Index
 	isResponseDue bool
-	// isRejecting is true if the last append did not connect to the log; hint then says where it might.
+	// isRejecting is true if the last append did not connect to the log.
 	isRejecting bool
-	hint        Position
+	// hint is the last entry that may match the leader's log. hasHint lasts until an append connects.
+	hint    Position
+	hasHint bool
 	// recoveryIndex, unless 0, ends recovery once it is durable.
 	recoveryIndex Index
 }
@@ -45,11 +47,22 @@ func (c *Core) handleAppend(message *Message) {
 		state.recoveryIndex = message.RecoveryIndex
 	}
 	if state.isRejecting {
-		state.hint = c.log.getPosition(max(c.log.findLastPossibleMatch(message.Position), c.log.base.Index))
+		c.lowerHint(message.Position)
 		state.isResponseDue = true
 		return
 	}
+	state.hasHint = false
 	c.acceptEntries(message)
+}
+
+// lowerHint records that the log lacks position. The hint must not rise: heartbeats have a higher position
+// than the rewound append before them, and would undo the leader's search (journal/bugs-found-by-the-simulator.md).
+func (c *Core) lowerHint(position Position) {
+	state, index := &c.follower, c.log.findLastPossibleMatch(position)
+	if state.hasHint {
+		index = min(index, state.hint.Index)
+	}
+	state.hint, state.hasHint = c.log.getPosition(max(index, c.log.base.Index)), true
 }
 
 func (c *Core) acceptEntries(message *Message) {
