@@ -54,10 +54,10 @@ connection is idle never ends for an auto-pipelining client. Closing the connect
 into "unknown" and makes most clients resend silently. `MOVED` has no margin: a follower that redirects a write can be the
 leader a few milliseconds later, and would then fail a request during a transfer.
 
-The margin is timed from the node's read of the socket. In a test that sends `W2` 4 ms after `W1` and ten reads of 1 MiB, `W2` executed in
-31 of 99 runs on a busy machine, and in 1 of 120 once a refusal also outlasted a pause of the input. A stall of the whole loop still
-ends it early. Covering that too was considered and not built: after a stall, a node cannot tell the original `W2` from a resent `W1`,
-and refusing a resent `W1` just before the refusal ends lets a resent `W2` overtake it. Each reply is true either way.
+The margin was timed from the node's read of the socket. In a test that sends `W2` 4 ms after `W1` and ten reads of 1 MiB, `W2` executed in
+31 of 99 runs on a busy machine, and in 1 of 120 once a refusal also outlasted a pause of the input. A slow iteration still ended it early,
+every time. A write now counts as having arrived as early as the loop's lag allows: 0 of 100 runs. A lagging node may thus refuse
+a resent `W1` once more. A pause of the process while it waits for events is not seen, unless a deadline passes meanwhile.
 
 With go-redis on one shard of five nodes (four readers, four writers, 30 transfers), no request failed. The slowest request
 around a transfer took 2.2 ms for reads (median; worst 3.6 ms) and 5.8 ms for writes (worst 11.2 ms).

@@ -69,6 +69,7 @@ type Loop struct {
 	// clientReadSize bounds one read of a client connection in this iteration.
 	clientReadSize int
 	isLagging      bool
+	stallStartTime time.Duration
 	// plaintextBuffer is shared by the TLS connections, and allocated for the first.
 	plaintextBuffer []byte
 	// handshakeSlots are semaphores of capacity 1.
@@ -153,6 +154,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 		}
 		startTime := readMonotonic()
 		dueTime := max(now, min(startTime, deadline))
+		l.stallStartTime = dueTime - lag
 		l.budgets.refillBudgets(lag)
 		l.clientReadSize = minClientReadSize
 		if l.isLagging = lag >= slowIterationDuration; l.isLagging {
@@ -185,6 +187,10 @@ func (l *Loop) Run(process func() time.Duration) error {
 // IsLagging reports whether the previous iteration took 50 ms or more. A handler that limits its work in
 // one iteration must then raise the limit, or it falls ever further behind a pipelining client.
 func (l *Loop) IsLagging() bool { return l.isLagging }
+
+// GetStallDuration returns the lag of the previous iteration plus that of this one so far. Input that is
+// read now may have waited for that long.
+func (l *Loop) GetStallDuration() time.Duration { return readMonotonic() - l.stallStartTime }
 
 // DisableRawWait makes the loop always park in the runtime's poller. While one loop of a process is in a
 // raw wait, the runtime may notice the events of a parked one only every 20 ms. Call it before Run.

@@ -44,6 +44,8 @@ type connection struct {
 	keptInputSize, trackedSize int
 	// arrivalTime is when the input being parsed arrived. It is zero until needed, and is kept during a pause.
 	arrivalTime time.Time
+	// stallDuration is how long that input may have waited for the loop before arrivalTime.
+	stallDuration time.Duration
 	// pauseTime is when the last pause of the input began.
 	pauseTime time.Time
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.
@@ -95,7 +97,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 	}
 	c.keptInputSize = len(input) - consumed
 	if c.keptInputSize > 0 || len(input) >= backlogInputSize {
-		c.refusal.extendForBacklog(c.getArrivalTime())
+		c.refusal.extendForBacklog(c.getEarliestArrivalTime())
 	}
 	if !c.isPaused {
 		c.arrivalTime = time.Time{}
@@ -148,15 +150,21 @@ func (c *connection) isFull() bool {
 
 func (c *connection) getArrivalTime() time.Time {
 	if c.arrivalTime.IsZero() {
-		c.arrivalTime = time.Now().Add(-c.socket.GetInputDelay())
+		c.arrivalTime, c.stallDuration = time.Now().Add(-c.socket.GetInputDelay()), c.socket.GetLoop().GetStallDuration()
 	}
 	return c.arrivalTime
+}
+
+func (c *connection) getEarliestArrivalTime() time.Time {
+	arrivalTime := c.getArrivalTime()
+	return arrivalTime.Add(-c.stallDuration)
 }
 
 // newRequest returns a request to be filled in and pushed.
 func (c *connection) newRequest(command *command, keySlot int) *request {
 	r := requestPool.Get().(*request)
 	r.connection, r.command, r.version, r.slot, r.arrivalTime = c, command, c.version, keySlot, c.getArrivalTime()
+	r.stallDuration = c.stallDuration
 	return r
 }
 

@@ -34,6 +34,8 @@ type request struct {
 	slot        int
 	sequence    uint64
 	arrivalTime time.Time
+	// stallDuration is how long the request may have waited for the loop before arrivalTime.
+	stallDuration time.Duration
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
 	data      []byte
 	arguments [][]byte

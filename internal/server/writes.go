@@ -31,7 +31,7 @@ func (c *connection) runHeadWrite() bool {
 		return false // r was dropped from the log, and the writes behind it are about to be
 	}
 	route := s.replica.GetRoute()
-	if c.refusal.coversArrival(r.arrivalTime) {
+	if c.refusal.coversArrival(r.arrivalTime.Add(-r.stallDuration)) {
 		if s.findOtherLeader(route) != nil || route.IsCutOff {
 			return c.redirectOrHold()
 		}
