@@ -221,7 +221,17 @@ func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool 
 	if !i.pollUntil(loadDuration+i.scaleTimeout(4), func() bool { return i.hasCaughtUp(target, minIndex) }) {
 		i.reportViolation(CheckLiveness, "%v has not caught up after a rollback:%s", target, i.describeNodes())
 	}
+	leader := i.findLeader()
+	isRemoved := target != leader &&
+		!slices.ContainsFunc(leader.process.replica.GetStatus().Peers, func(peer raft.PeerStatus) bool { return peer.ID == target.id })
 	i.endFaults()
+	if isRemoved {
+		// A removed node never regains its log, so the members must catch up in its place: those that lag could
+		// form a majority of an old membership with it. If they take longer, the faults resume all the same.
+		i.pollUntil(i.scaleTimeout(4), func() bool {
+			return !slices.ContainsFunc(i.nodes, func(n *node) bool { return !i.hasCaughtUp(n, minIndex) })
+		})
+	}
 	return true
 }
 
