@@ -58,8 +58,12 @@ a pipeline every 20 ms, so a higher rate adds bytes but few packets. A trial of 
 power loss, had 387,851 reads/s and 22,422 debits/s answered, with the tunnel's process at 54% of a core. It had no
 violation, and exited with 1 as it should, because nothing in it tested P6.
 
-The run in docs/audit.md therefore uses the peak rates. Its power losses were also moved: in the first run, those meant for
-the backup and the replacement came about a second after each had ended.
+The second run (commit f074ada) therefore used the peak rates, and passed with 329,000 reads/s and 18,100 debits/s answered over 300 s.
+Its power losses were also moved: in the first run, those meant for the backup and the replacement came about a second after each had ended.
+
+At commit 1b7021c, a trial of 40 s at twice the peak rates, with the operations but no fault, had 757,000 reads/s and 43,400 debits/s
+answered. The servers were about 60% busy and their tunnels' process used 64 to 72% of a core. That leaves little for the loss of two machines, so the
+run in docs/audit.md uses these rates. Higher ones were not tried.
 
 On one 32-vCPU machine that was busy with other work, 64 x 5 nodes at peak passed in 3 minutes, with 47 million reads and
 2.2 million debits. That was before the audit had large values. No run of the extended audit found a defect in the product.

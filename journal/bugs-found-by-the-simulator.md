@@ -51,8 +51,11 @@ chunk in flight.
 - **Rollback of a removed node** (8669603, 1 of 2,000,000 seeds). Five voters shrank to three while one of those lagged, and a removed node was
   rolled back to before the change. The simulator counted it as caught up, because no leader replicates to it, and resumed the faults. After a
   power loss of all nodes and the loss of the next leader, the restart checks timed out. The lagging voter and both removed nodes, a majority of the old
-  membership, then elected a log without committed entries. That is the documented limit: no holder caught the node up within 1.5 E. The faults now
-  wait for the members instead. A real node also stops its Raft traffic once a peer tells it of its removal, which the simulator does not model.
+  membership, then elected a log without committed entries. No holder caught the node up within 1.5 E. The documents had promised
+  more: a holder answered throughout, another was elected after 1.0 E, and a removed node was to win no vote whatever its disk held. They were narrowed,
+  and the faults now wait for the members. A real node also stops its Raft traffic once it learns of its removal, which the simulator does not model.
+  By the code, that makes the case rarer but does not exclude it: after a power loss of all nodes, a peer announces a membership only once it knows it to be
+  committed, and a supervisor saves the layouts only twice a second.
   Never voting while a peer with a newer log answers would close the case, and stop a shard whenever that peer cannot be elected.
 - **Lag on every node during a snapshot transfer** (6287, 70801, 113458). After the 1.5 E of a restart check,
   an election and one round trip per chunk do not fit into 2 E when each event loop iteration takes 0.03 E.

@@ -4,7 +4,8 @@
 
 28 targets ran for 610 s each, on 2 cores of a virtual machine each. None failed. The slowest, which open a whole data
 directory or a socket for each input, executed 1.7 to 2.2 million inputs; the others 8 to 38 million. A second run at ad9efc0, of all 29
-targets for 610 s each and three to an 8-core machine, found nothing either.
+targets for 610 s each and three to an 8-core machine, found nothing either. Nor did a third at 1b7021c, of 10 targets for 610 s each: `FuzzParseRequest`,
+`FuzzParseReply`, `FuzzParseInteger`, `FuzzCommands`, `FuzzSession`, `FuzzDecodeBatch`, `FuzzDecodeValue`, `FuzzDecodeManifest`, `FuzzDamagedFile` and `FuzzFileWithValidChecksums`.
 
 ```sh
 go test -c -fuzz . ./internal/resp

@@ -35,5 +35,17 @@ The nodes then used 14.1 to 14.7 cores, against a target of 14. Later runs, on a
 ## Choice
 
 A deferral of 100 ms, and the last row. A larger multiple of the commit latency would also multiply a network round trip; the
-local sync time is large only on a busy disk. That reasoning was not measured on separate machines. The gain is about 0.6 cores
+local sync time is large only on a busy disk. The gain is about 0.6 cores
 for 2 to 3 ms of write latency, and runs of 60 s with 100 million keys still use 14.2 cores. A lone writer never waits.
+
+## On separate machines
+
+There the commit latency is mostly the round trip, since a sync took 0.5 ms, so `commitLatencyFactor` sets the interval. One pair of runs on 5 servers at
+25,000 reads/s suggested that a factor of 1 would meet the write target of 10 ms. Six alternating runs of each did not confirm it:
+
+| Factor | Write p99, ms: median (range) | As a multiple of the `PING` p99 |
+|---|---|---|
+| 3 | 17 (15 to 30) | 2.8 |
+| 1 | 17 (14 to 51) | 2.2 |
+
+The factor stays at 3.
