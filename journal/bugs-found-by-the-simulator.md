@@ -57,6 +57,14 @@ chunk in flight.
   By the code, that makes the case rarer but does not exclude it: after a power loss of all nodes, a peer announces a membership only once it knows it to be
   committed, and a supervisor saves the layouts only twice a second.
   Never voting while a peer with a newer log answers would close the case, and stop a shard whenever that peer cannot be elected.
+- **An attempt to close that case** restarted the 1.5 E and 1.6 E of the restart check with each append from a leader, while the node's log was behind the
+  best answer. Seed 8669603 and the tests passed. Two kinds of script refuted it:
+  1. It violated P5. A node restarts and learns of the leader's uncommitted entry, and the leader then reaches only that node. Its heartbeats extend the wait
+     until it steps down, so a connected majority had no leader after 2 E. Extending only the 1.6 E failed likewise if the leader still answered the node's probes.
+     Both scripts are in `regressions.txt`.
+  2. It did not close the case. If the lagging voter never restarts, it has no restart check. The holders answered the removed, rolled-back node for 2 E, and then a
+     partition left it with the lagging voter and the other removed node: two leases overlapped, with and without the change. Real nodes would have learned
+     of their removal in that time, by the code.
 - **Lag on every node during a snapshot transfer** (6287, 70801, 113458). After the 1.5 E of a restart check,
   an election and one round trip per chunk do not fit into 2 E when each event loop iteration takes 0.03 E.
   Transfer time grows with the data, so no bound can include it. The lag stays for elections and log

@@ -18,6 +18,12 @@ of over a second occurred in every phase, with or without a fault, so it could n
 docs/guarantees.md uses 20,000 reads/s, and its gaps match the protocol: 3.2 s when a cut-off leader serves out its
 lease, and one election timeout otherwise. Scaling was measured with as many load machines as servers.
 
+## Earlier operation times
+
+At commits ad6a07a and 1bef306, with 100 million keys, against 1b7021c: `restart --all` 57 and 54 s, `member move` 43 and 37 s, `member grow` 74 and 66 s,
+`backup` 14 and 20 s, `restore` 33 and 29 s, `recover` 61 and 46 s. The longest read gap was 1 and 0.34 s. These are single runs on different
+machines, so the cause of the slower backup is unknown.
+
 ## Bugs
 
 None in the product. One surprise: after `member grow`, a bench that was given `db1:7000` could not start, because
@@ -30,7 +36,7 @@ in a run of 61 s). The cause was not profiled; a handshake for each status poll 
 
 | Method | Bugs | Record |
 |---|---|---|
-| Simulator | 18 in Raft and the replica. The 7 that lost writes or gave wrong answers all needed an undeclared rollback at block level | bugs-found-by-the-simulator.md, split-vote-after-a-long-wait.md |
+| Simulator | 19 in Raft and the replica. The 7 that lost writes or gave wrong answers all needed an undeclared rollback at block level | bugs-found-by-the-simulator.md, split-vote-after-a-long-wait.md |
 | Formal model | None | lease-model.md |
 | Chaos tests | Slow loading after a full restart; a transfer that waited for its timeout; a lagging loop that fell behind its clients | slow-load-after-full-restart.md, transfer-won-by-another-node.md, event-loop-wait.md |
 | Reading the code | 6, in operator commands and the Go client | bugs-found-by-review.md |
