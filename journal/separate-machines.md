@@ -18,6 +18,17 @@ of over a second occurred in every phase, with or without a fault, so it could n
 docs/guarantees.md uses 20,000 reads/s, and its gaps match the protocol: 3.2 s when a cut-off leader serves out its
 lease, and one election timeout otherwise. Scaling was measured with as many load machines as servers.
 
+## Scaling
+
+The first measurement (commit e6b9dcb, one run a point) timed `PING` in a closed loop on one connection. That hides queueing and sees one leader, so
+the bench's read p99 was up to 27 ms above it. Since the script is an open loop over all leaders, the two agree until the tunnels saturate.
+
+At the highest rate the script needs longer to find the leaders than the load lasts. It delayed the following runs, until the servers were stopped
+during the third and its requests timed out. Those runs were discarded, and repeated without the script.
+
+The p99 of a sync was at most 5 ms at the lowest rate and with saturated tunnels, but in some runs at 20,000 reads/s a server between 10 and 25 ms. There the disk
+may add to the write p99; the two were not separated.
+
 ## Earlier operation times
 
 At commits ad6a07a and 1bef306, with 100 million keys, against 1b7021c: `restart --all` 57 and 54 s, `member move` 43 and 37 s, `member grow` 74 and 66 s,
