@@ -42,3 +42,12 @@ host. P1 to P7 passed in every soak. The supervisor's resident memory rises by 1
 its live heap stayed at 2 MB through 746 restarts of nodes. No leak was found.
 
 The 165 s at 64 x 5 left 44 MB of history, which took 3 s to check.
+
+## The full hour
+
+64 x 5 at peak load on an otherwise idle 32-vCPU machine, commit 1b7021c, seed 1811104739: passed, with the figures of docs/guarantees.md.
+The host withheld at most 0.12 vCPUs in any minute. The read p99 of the group without faults rose by 16% between the last two thirds, within its
+limit of 50%; its highest minute of every three stayed between 3.2 and 5.5 ms from the start. That supports the host as the cause of the two rises above.
+
+The group without restarts still gained 2.4% of memory, 0.75 MiB a node, and one node 5 MiB. The mean grew more slowly than in the first third, but an hour
+cannot exclude a leak of that size. Earlier, `chaos random --shards 64 --duration 30m --seed 2` passed at ad9efc0, with 5,627 faults and 794 million answers.
