@@ -92,3 +92,21 @@ to `SCHED_IDLE` was rejected without a trial: on a saturated host it would starv
 
 The benchmark first waited until nine tenths of the memory were free, and never ended: the index does not shrink. It now
 waits for half. On the busy machine that took 8 s for 1.56 million keys, with other reads at a p99 of 0.4 ms.
+
+## Earlier runs during a backup
+
+At 42cb802 unless stated; each load lasted 4 to 8 s. In the second row the backup delayed the generator, whose own lag had a p99 of 3.4 to 4.7 ms.
+
+| Keys | CPUs of `leasekv backup` | Read p99 alone | With backups | Write p99 alone | With backups |
+|---|---|---|---|---|---|
+| 10 million | The followers' | 0.65, 0.58 | **0.78, 0.91** | 26, 24 | 29, 36 |
+| 10 million, TLS, commit 13beae1 | All (`--backup-cpus 0-31`), also the generator's | 1.87, 0.68, 0.69 | 5.3, 3.9, 4.1 | 26, 24, 25 | 34, 30, 29 |
+| 100 million; the host withheld 4 to 6 vCPUs | The followers' | 2.4 | 3.9 | 30 | 57 |
+
+## At 1b7021c
+
+A pipeline of 1,000 `GET`s of 100 KiB fell from 315 to 60 ms, and other reads beside it from 110 to 12 ms. Several times rose: a `PING` from about 0.08 to
+0.17 ms, a `SCAN` of one shard from 936 to 1,675 ms, and the operations on 100 million keys by about 30%. These runs were hours apart and not alternated,
+so the host and the code are not separated. An [alternated closed loop](wake-up-coalescing.md#cost) on one shard showed no such rise.
+Likewise `chaos rolling-restart --shards 64` went from 43 s and a longest gap of 31 ms at 68f37b0 to 55 s and 155 ms, and `grow` from 24 s and 133 ms
+to 41 s and 238 ms, one run each.
