@@ -7,7 +7,7 @@ from html import escape
 from pathlib import Path
 
 LEFT, RIGHT, TOP, BOTTOM = 70, 640, 20, 380
-RATE_RANGE, LATENCY_RANGE = (3e3, 6e6), (0.3, 5e3)
+RATE_RANGE, LATENCY_RANGE = (3e3, 1e7), (0.3, 5e3)
 COLORS = ("#0072b2", "#56b4e9", "#777777", "#d55e00", "#e69f00", "#009e73")
 TARGET_MILLISECONDS = 2
 

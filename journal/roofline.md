@@ -67,3 +67,25 @@ The ranges overlap, and the p99 follows the steal, not the commit. The third run
 
 The steal falls from run to run, as it did in both earlier series. We had blamed the host's other tenants, but much of it is the
 host allocating the guest's memory on first use. `benchmarks/run.sh touch-memory` now pays that cost before the runs.
+
+## Runs of 60 s
+
+Measuring every target for 3 x 60 s, at 2bbb2ba and 1b7021c, showed what runs of 4 s had hidden.
+
+- Write overload caused 3 elections and failed reads in two runs of three; 4 s had caused none. We kept no node logs. A hand-over
+  on a slow disk (L8) is our guess, but it does not explain reads that wait 3 s.
+- A restart takes 10 to 12 s with up to 5 million request IDs, and 22.6 and 23.7 s with 52 million. 68f37b0 took 19.1 s with as many, in one
+  run on another host. We have neither alternated the commits nor profiled the difference.
+- Loads that meet the conditions for [shared wake-ups](wake-up-coalescing.md) with time to spare got slower. Read p99 in ms, before and after, on
+  different hosts: one shard 0.98 and 1.31; 16 shards 0.44 and 0.86; 4 KiB values 0.56 and 0.83; 10,000 connections at half of peak 0.56 and 0.94.
+  The sleep is the likely cause, and was not isolated.
+
+## Figures of 68f37b0 that were not measured again
+
+| Condition | Read p99 in ms, median (worst) |
+|---|---|
+| Steal of 5 to 19, 100 million keys | 21 (38) at peak; 385 (20,185, with timeouts) at ten times peak. A restart took 33 s |
+| A noisy host, peak on one shard | 4.2 (4.8) |
+| Steal of 1 to 5.6, peak, 2 million keys | 3.58 (3.65) for leasekv, 5.63 (6.08) for Valkey |
+
+25,000 writes/s of 4 KiB, which is 500 MB/s of log on one disk, failed at commit 12f5f92.
