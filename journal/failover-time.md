@@ -101,3 +101,25 @@ answer was wrong. We did not have the logs of the original run, which would need
 The gap is longer than we expected. In the fourth row a majority was loaded again 3.8 s after the third kill, and four nodes after 6.0 s, but
 the election came only when the last had loaded. A restarted node votes once all voters have answered its restart check, or E after it has loaded,
 and a loading node does not answer. Nothing was changed: that check protects against a volume that was rolled back, and the wait is within P5.
+
+## The table before 1b7021c
+
+At 68f37b0 unless stated. With the fast profile, a restart of all nodes then took 2.85 (3.30) s.
+
+`benchmarks/run.sh failover`, run in parts with `--events`; 10 million keys, E = 10 s. In the first nine rows 16 shards fail at once, and
+the steal was about 1.2.
+
+| Event | Trials | Median | Worst | Target | Read p99 of other shards |
+|---|---|---|---|---|---|
+| Leadership transfer | 32 | 29 ms | 85 ms, **missed** | 50 ms | 9.3 |
+| Leader killed and restarted | 32 | 176 ms | 304 ms, **missed** | 300 ms | 15 |
+| A node with a high term returns | 32 | 30 ms | 58 ms | 100 ms | 23 |
+| Follower killed | 32 | 15 ms | 22 ms | No gap, taken as 50 ms | 6.5 |
+| Follower paused | 32 | None | 19 ms | The same | 5.4 |
+| Follower cut off | 32 | None | None | The same | 3.1 |
+| Replication paused for 2 s | 32 | None | None | The same | 2.6 |
+| Leader paused | 32 | 10.04 s | 10.12 s | 10.5 s | 8.3 |
+| An outage ends | 32 | 31 ms | 91 ms | 20 s | 3.3 |
+| Leader's machine cut off | 20 | 3.20 s | 3.29 s | 10.5 s | 2.8 |
+| Machine with all 64 leases cut off; commit cc1d2ab | 20 | 3.28 s | 3.43 s | 10.5 s | |
+| All nodes killed and restarted; commit cc1d2ab | 20 | 5.88 s | 6.94 s | 20 s | |
