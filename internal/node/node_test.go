@@ -126,6 +126,12 @@ func TestEveryNodeRedirectsToTheLeaderOfAnotherShard(t *testing.T) {
 	// A leader other than the preferred one can only be known from hints.
 	members := c.topology.GetShardNodes(leader.Shard)
 	target := members[(leader.Replica+1)%len(members)]
+	c.waitUntil("the leader knows that the target has synced its log", func() bool {
+		status, err := c.admin.GetStatus(c.ctx, leader)
+		return err == nil && slices.ContainsFunc(status.Replica.Peers, func(peer raft.PeerStatus) bool {
+			return peer.ID == target.ID && !peer.IsRecovering && peer.MatchIndex == status.Replica.LastIndex
+		})
+	})
 	_, err := c.admin.TransferLeadership(c.ctx, leader.Shard, target.ID)
 	require.NoError(c.t, err)
 	c.findServingNode([]topology.Node{target}, "100", "GET", "card")
