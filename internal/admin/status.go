@@ -158,6 +158,8 @@ func (s ShardStatus) DescribeProblems() string {
 		case status.Replica.IsLogObsolete:
 			obsoleteCount++
 			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))
+		case !s.IsServing && status.Replica.LastIndex < status.Replica.KnownCommitIndex:
+			problems = append(problems, fmt.Sprintf("node %d votes only for a log with the committed index %d", member.ID, status.Replica.KnownCommitIndex))
 		}
 	}
 	if leader := s.FindLeaderMember(); leader != nil {

@@ -78,7 +78,7 @@ func newRecoveryPlan(layout topology.Layout, members []Member, options RecoveryO
 	quorum, reachable := layout.GetMembership().CountQuorum(), plan.listReachable()
 	voters := slices.DeleteFunc(slices.Clone(reachable), func(member Member) bool { return member.Node.IsLearner })
 	intact := slices.DeleteFunc(slices.Clone(voters), func(member Member) bool { return member.Inventory.Status.IsRecovering })
-	plan.IsNeeded = len(intact) < quorum || !canElectLeader(voters)
+	plan.IsNeeded = len(intact) < quorum || !canElectLeader(voters) || awaitsLostEntries(intact, quorum)
 	loading := slices.IndexFunc(members, func(member Member) bool { return member.Err != nil && member.Err.Error() == replica.ErrLoading.Error() })
 	switch {
 	case !plan.IsNeeded:
@@ -122,6 +122,21 @@ func canElectLeader(voters []Member) bool {
 	})
 }
 
+// awaitsLostEntries reports whether the intact voters have no leader, and fewer than quorum would vote
+// for their best log, because the others know of a committed entry that it lacks.
+func awaitsLostEntries(intact []Member, quorum int) bool {
+	best, voteCount := selectSeed(intact), 0
+	for _, voter := range intact {
+		if voter.Inventory.Status.Leader != raft.None {
+			return false
+		}
+		if !best.Inventory.GetLastPosition().IsBefore(voter.Inventory.KnownCommit) {
+			voteCount++
+		}
+	}
+	return voteCount < quorum
+}
+
 func (p *RecoveryPlan) listReachable() []Member {
 	return slices.DeleteFunc(slices.Clone(p.Members), func(member Member) bool { return member.Err != nil })
 }
@@ -157,7 +172,11 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 		lines = append(lines, fmt.Sprintf("The shard will have only the %d members that respond. If the others are running, they could serve stale data.", memberCount))
 	}
 	var unreachable, possibleHolders, copies []string
+	lostIndex := raft.Index(0)
 	for _, member := range p.Members {
+		if known := member.Inventory.KnownCommit; p.Seed.Inventory.GetLastPosition().IsBefore(known) {
+			lostIndex = max(lostIndex, known.Index)
+		}
 		if id := fmt.Sprint(member.Node.ID); !member.Node.IsLearner {
 			if member.Err != nil {
 				unreachable = append(unreachable, id)
@@ -172,12 +191,14 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 		}
 	}
 	quorum := p.layout.GetMembership().CountQuorum()
-	if len(possibleHolders) < quorum {
+	reason := fmt.Sprintf("Nodes %s are a majority and may have acknowledged such writes.", strings.Join(possibleHolders, ", "))
+	if lostIndex > 0 {
+		reason = fmt.Sprintf("Index %d was committed, and no member that responds holds that entry.", lostIndex)
+	} else if len(possibleHolders) < quorum {
 		return append(lines, "No acknowledged write is lost: every majority includes an intact member that responds.")
 	}
-	lines = append(lines, fmt.Sprintf("MAY BE LOST: every write after index %d, with its request ID. Nodes %s are a majority and may have acknowledged such writes.",
-		seed.LastIndex, strings.Join(possibleHolders, ", ")))
-	if len(possibleHolders)-len(copies) < quorum {
+	lines = append(lines, fmt.Sprintf("MAY BE LOST: every write after index %d, with its request ID. %s", seed.LastIndex, reason))
+	if lostIndex == 0 && len(possibleHolders)-len(copies) < quorum {
 		lines = append(lines, fmt.Sprintf("There is no such write if nodes %s were healthy and only their file attributes changed, as by chown -R or chmod -R: they still hold their logs.",
 			strings.Join(copies, ", ")))
 	}

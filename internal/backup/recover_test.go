@@ -22,11 +22,18 @@ func TestRecoveryPlans(t *testing.T) {
 	fenced.Inventory.Status.Epoch, fenced.Inventory.Status.IsLogObsolete = 9, true
 	learner := intact
 	learner.Node.IsLearner = true
+	awaiting := intact
+	awaiting.Inventory.KnownCommit = raft.Position{Index: 11, Term: 2}
+	following := awaiting
+	following.Inventory.Status.Leader = 1
 	for _, test := range []struct {
 		members  []Member
 		expected string
 	}{
 		{[]Member{intact, intact, unreachable}, "not needed"},
+		{[]Member{intact, awaiting, empty}, "MAY BE LOST: every write after index 10, with its request ID. Index 11 was committed"},
+		{[]Member{newMember(2, 11, false), awaiting, empty}, "not needed"},
+		{[]Member{intact, following, empty}, "not needed"},
 		{[]Member{intact, empty, empty}, "log of node 1 up to index 10"},
 		{[]Member{intact, newMember(1, 30, true), newMember(2, 11, true)}, "log of node 3 up to index 11"},
 		{[]Member{intact, empty, unreachable}, "MAY BE LOST: every write after index 10"},

@@ -55,20 +55,37 @@ func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
 	return entries
 }
 
+// The flags of an encoded HardState.
+const (
+	flagRecovering = 1 << iota
+	flagKnownCommit
+)
+
 // AppendHardState appends the encoding of state.
 func AppendHardState(buffer []byte, state HardState) []byte {
 	buffer = wire.AppendUint(buffer, state.Term)
 	buffer = wire.AppendUint(buffer, state.Vote)
 	buffer = appendPromise(buffer, state.Promise)
 	buffer = append(buffer, state.Promise.Lock[:]...)
-	return wire.AppendBool(buffer, state.IsRecovering)
+	flags := 0
+	if state.IsRecovering {
+		flags = flagRecovering
+	}
+	if state.KnownCommit == (Position{}) {
+		return wire.AppendUint(buffer, flags)
+	}
+	return appendPosition(wire.AppendUint(buffer, flags|flagKnownCommit), state.KnownCommit)
 }
 
 // ReadHardState reads a value of AppendHardState.
 func ReadHardState(reader *wire.Reader) HardState {
 	state := HardState{Term: readTerm(reader), Vote: ReadNodeID(reader), Promise: readPromise(reader)}
 	copy(state.Promise.Lock[:], reader.ReadFixed(len(state.Promise.Lock)))
-	state.IsRecovering = reader.ReadBool()
+	flags := reader.ReadBounded(flagRecovering | flagKnownCommit)
+	state.IsRecovering = flags&flagRecovering != 0
+	if flags&flagKnownCommit != 0 {
+		state.KnownCommit = readPosition(reader)
+	}
 	return state
 }
 

@@ -10,6 +10,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
+// ProtocolVersion selects the encoding of messages. Nodes of different releases share a shard during an upgrade.
+type ProtocolVersion uint64
+
+// The versions that this build speaks. Version 1 lacks Message.Committed.
+const (
+	OldestProtocolVersion ProtocolVersion = 1
+	NewestProtocolVersion ProtocolVersion = 2
+)
+
 // MessageType says which fields of a Message are set.
 type MessageType uint8
 
@@ -100,6 +109,8 @@ type Message struct {
 	Promise PromiseRecord
 	// IsStalled says, in a ProbeResponse, that the sender's disk keeps it from campaigning.
 	IsStalled bool
+	// Committed is, in a ProbeResponse, the newest entry that the sender knows to be committed.
+	Committed Position
 
 	// Snapshot describes the snapshot of which Chunk is number Sequence, from 0.
 	Snapshot SnapshotMetadata
@@ -109,7 +120,7 @@ type Message struct {
 }
 
 // AppendMessage appends the encoding of message.
-func AppendMessage(buffer []byte, message *Message) []byte {
+func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []byte {
 	buffer = wire.AppendUint(buffer, message.Type)
 	buffer = wire.AppendUint(buffer, message.From)
 	buffer = wire.AppendUint(buffer, message.To)
@@ -143,13 +154,21 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 		buffer = wire.AppendUint(buffer, message.Release.Successor)
 		buffer = wire.AppendUint(buffer, message.RequestTerm)
 		buffer = wire.AppendBool(buffer, message.IsStalled)
-		return appendPromise(buffer, message.Promise)
+		buffer = appendPromise(buffer, message.Promise)
+		if message.hasCommitted(version) {
+			buffer = appendPosition(buffer, message.Committed)
+		}
+		return buffer
 	}
+}
+
+func (m *Message) hasCommitted(version ProtocolVersion) bool {
+	return m.Type == MessageProbeResponse && version > 1
 }
 
 // DecodeMessage decodes data into message, whose Entries slice it reuses. The result does not
 // alias data.
-func DecodeMessage(data []byte, message *Message) error {
+func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error {
 	reader := wire.NewReader(data)
 	*message = Message{
 		Type:       MessageType(reader.ReadBounded(uint64(messageTypeCount - 1))),
@@ -181,6 +200,9 @@ func DecodeMessage(data []byte, message *Message) error {
 	default:
 		message.Release = Release{Leader: ReadNodeID(&reader), Term: readTerm(&reader), Successor: ReadNodeID(&reader)}
 		message.RequestTerm, message.IsStalled, message.Promise = readTerm(&reader), reader.ReadBool(), readPromise(&reader)
+		if message.hasCommitted(version) {
+			message.Committed = readPosition(&reader)
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("peer message: %w", err)
@@ -201,6 +223,7 @@ func (m *Message) String() string {
 	appendIf(len(m.Entries) > 0, " entries=%d", len(m.Entries))
 	appendIf(m.Type == MessageAppend, " commit=%d", m.Commit)
 	appendIf(m.Type == MessageAppendResponse, " match=%d", m.Match)
+	appendIf(m.Committed != Position{}, " committed=%d/%d", m.Committed.Index, m.Committed.Term)
 	appendIf(m.RecoveryIndex != 0, " recovery-index=%d", m.RecoveryIndex)
 	appendIf(m.Release.Term != 0, " release=n%d/%d", m.Release.Leader, m.Release.Term)
 	appendIf(m.Type == MessageSnapshot, " snapshot=%d chunk=%d", m.Snapshot.Index, m.Sequence)

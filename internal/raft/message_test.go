@@ -24,20 +24,20 @@ var sampleMessages = []Message{
 		},
 	},
 	{Type: MessageAppendResponse, From: 2, To: 1, Term: 3, IsRejected: true, Round: 5, Match: 3, Received: 4, IsRecovering: true, SenderTime: -8},
-	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, IsStalled: true, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}},
+	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, IsStalled: true, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}, Committed: Position{5, 2}},
 	{Type: MessageSnapshot, From: 1, To: 2, Snapshot: SnapshotMetadata{Position{9, 3}, 7, sampleMembership}, Sequence: 2, Chunk: []byte("chunk"), IsLast: true},
 }
 
 func TestMessageRoundTrip(t *testing.T) {
 	for _, expected := range sampleMessages {
-		encoded := AppendMessage(nil, &expected)
+		encoded := AppendMessage(nil, &expected, NewestProtocolVersion)
 		var actual Message
-		require.NoError(t, DecodeMessage(encoded, &actual))
+		require.NoError(t, DecodeMessage(encoded, &actual, NewestProtocolVersion))
 		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
 			t.Errorf("%v (-expected +actual):\n%s", expected.Type, difference)
 		}
 		for size := range encoded {
-			if err := DecodeMessage(encoded[:size], &actual); !errors.Is(err, wire.ErrMalformed) {
+			if err := DecodeMessage(encoded[:size], &actual, NewestProtocolVersion); !errors.Is(err, wire.ErrMalformed) {
 				t.Errorf("%v cut to %d bytes: expected ErrMalformed, actual %v", expected.Type, size, err)
 			}
 		}
@@ -52,20 +52,29 @@ func TestMessagesOfProtocolVersion1KeepTheirEncoding(t *testing.T) {
 		"09020103000000000102030201010203",
 		"0a0102000000000009030702010001610701000201056368756e6b",
 	} {
-		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index])))
+		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index], 1)))
 	}
+}
+
+func TestProtocolVersion2AddsTheCommittedEntry(t *testing.T) {
+	expected := sampleMessages[2]
+	require.Equal(t, "090201030000000001020302010102030502", hex.EncodeToString(AppendMessage(nil, &expected, 2)))
+	var actual Message
+	require.NoError(t, DecodeMessage(AppendMessage(nil, &expected, 1), &actual, 1))
+	expected.Committed = Position{}
+	require.Equal(t, expected, actual)
 }
 
 func FuzzDecodeMessage(f *testing.F) {
 	for _, message := range sampleMessages {
-		f.Add(AppendMessage(nil, &message))
+		f.Add(AppendMessage(nil, &message, NewestProtocolVersion))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected, actual Message
-		if DecodeMessage(data, &expected) != nil {
+		if DecodeMessage(data, &expected, NewestProtocolVersion) != nil {
 			return
 		}
-		require.NoError(t, DecodeMessage(AppendMessage(nil, &expected), &actual))
+		require.NoError(t, DecodeMessage(AppendMessage(nil, &expected, NewestProtocolVersion), &actual, NewestProtocolVersion))
 		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
 			t.Fatalf("(-expected +actual):\n%s", difference)
 		}

@@ -93,7 +93,7 @@ func (n *testNetwork) processNode(node *testNode) (isActive bool) {
 	node.deadline = n.now + min(deadline.Sub(now.Raw), time.Hour)
 	for _, message := range core.TakeMessages() {
 		var decoded Message
-		if err := DecodeMessage(AppendMessage(nil, &message), &decoded); err != nil {
+		if err := DecodeMessage(AppendMessage(nil, &message, NewestProtocolVersion), &decoded, NewestProtocolVersion); err != nil {
 			n.t.Fatalf("decode %v: %v", &message, err)
 		}
 		n.queue = append(n.queue, decoded)

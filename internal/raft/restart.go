@@ -83,7 +83,23 @@ func (c *Core) handleProbe(message *Message) {
 	c.sendMessage(Message{
 		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(),
 		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSyncVote(),
+		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),
 	})
+}
+
+func pickNewer(a, b Position) Position {
+	if a.IsBefore(b) {
+		return b
+	}
+	return a
+}
+
+// recordCommit durably rules out votes for logs without the committed entry at position. Unlike
+// the timeouts of the check, this delays no election: such a log can win only through a rollback.
+func (c *Core) recordCommit(position Position) {
+	if c.log.getLastPosition().IsBefore(position) {
+		c.state.KnownCommit = pickNewer(c.state.KnownCommit, position)
+	}
 }
 
 // recordLog keeps the log of each peer's first answer, unless a later answer shows that the peer
@@ -113,6 +129,7 @@ func (c *Core) handleProbeResponse(message *Message) {
 	if !message.IsRejected && !message.IsStalled && (isOutdated || !message.Position.IsBefore(check.reachable)) {
 		check.reachable, check.reachableTime = message.Position, c.now.Raw
 	}
+	c.recordCommit(message.Committed)
 	check.recordLog(message)
 	if check.answered.containsNode(message.From) {
 		return

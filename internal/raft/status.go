@@ -22,6 +22,7 @@ type Status struct {
 	Term                                 Term
 	IsRecovering                         bool
 	LastIndex, CommitIndex, AppliedIndex Index
+	KnownCommit                          Position
 }
 
 // PeerStatus is a leader's view of one follower.
@@ -48,7 +49,7 @@ func (c *Core) GetStatus() Status {
 	}
 	return Status{
 		Role: role, Term: c.state.Term, IsRecovering: c.state.IsRecovering,
-		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied,
+		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied, KnownCommit: c.state.KnownCommit,
 	}
 }
 

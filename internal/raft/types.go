@@ -133,6 +133,8 @@ type HardState struct {
 	Promise PromiseRecord
 	// IsRecovering is true while the node may have lost entries, votes or promises.
 	IsRecovering bool
+	// KnownCommit is the newest committed entry that a peer has reported while this node's log lacked it.
+	KnownCommit Position
 }
 
 // Write is one batch for stable storage, to be made durable atomically.

@@ -16,6 +16,8 @@ type Inventory struct {
 	Status Status `json:"status"`
 	// LastTerm is the term of the entry at Status.LastIndex.
 	LastTerm raft.Term `json:"last_term"`
+	// KnownCommit is the entry at Status.KnownCommitIndex.
+	KnownCommit raft.Position `json:"known_commit"`
 	// LogTime is that of the last applied entry.
 	LogTime raft.LogTime    `json:"log_time_ns"`
 	Members raft.Membership `json:"members"`
@@ -36,7 +38,7 @@ func (r *Replica) GetInventory() (Inventory, error) {
 	members, _ := r.core.GetMembership()
 	return Inventory{
 		Status: r.GetStatus(), LastTerm: r.core.GetLastPosition().Term, LogTime: r.core.DescribeApplied().Time,
-		Members: members, HasData: r.hasData(),
+		Members: members, HasData: r.hasData(), KnownCommit: r.core.GetStatus().KnownCommit,
 	}, nil
 }
 

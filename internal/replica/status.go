@@ -29,6 +29,8 @@ type Status struct {
 	CommitIndex   raft.Index `json:"commit_index"`
 	AppliedIndex  raft.Index `json:"applied_index"`
 	SnapshotIndex raft.Index `json:"snapshot_index"`
+	// KnownCommitIndex is a committed index that a peer has reported. The node votes for no log without that entry.
+	KnownCommitIndex raft.Index `json:"known_commit_index,omitempty"`
 	// LeaseRemaining is positive only if the node can serve reads now, in either read mode.
 	LeaseRemaining time.Duration `json:"lease_remaining_ns"`
 
@@ -48,8 +50,8 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		ID: r.options.ID, Role: core.Role, Term: core.Term, Leader: r.core.GetLeader(), IsRecovering: core.IsRecovering,
 		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex,
-		LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
-		KeyCount:       r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
+		KnownCommitIndex: core.KnownCommit.Index, LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
+		KeyCount: r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 	}

@@ -222,15 +222,12 @@ func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool 
 		i.reportViolation(CheckLiveness, "%v has not caught up after a rollback:%s", target, i.describeNodes())
 	}
 	leader := i.findLeader()
-	isRemoved := target != leader &&
-		!slices.ContainsFunc(leader.process.replica.GetStatus().Peers, func(peer raft.PeerStatus) bool { return peer.ID == target.id })
+	isRemoved := target != leader && findPeer(leader, target) == nil
 	i.endFaults()
 	if isRemoved {
-		// A removed node never regains its log, so the members must catch up in its place: those that lag could
-		// form a majority of an old membership with it. If they take longer, the faults resume all the same.
-		i.pollUntil(i.scaleTimeout(4), func() bool {
-			return !slices.ContainsFunc(i.nodes, func(n *node) bool { return !i.hasCaughtUp(n, minIndex) })
-		})
+		// No leader catches up a removed node. The holders stay reachable until it can have asked them.
+		i.pollUntil(i.scaleTimeout(4), target.isLoaded)
+		i.runFor(i.scaleTimeout(0.1))
 	}
 	return true
 }
@@ -246,10 +243,16 @@ func (c *cluster) hasCaughtUp(n *node, minIndex raft.Index) bool {
 	if status.LeaseRemaining == 0 || status.AppliedIndex < max(minIndex, status.LastIndex) {
 		return false
 	}
-	index := slices.IndexFunc(status.Peers, func(peer raft.PeerStatus) bool { return peer.ID == n.id })
-	if index < 0 {
-		return true
-	}
-	return n.isLoaded() && status.Peers[index].MatchIndex == status.LastIndex && !status.Peers[index].IsRecovering &&
+	peer := findPeer(leader, n)
+	return peer == nil || n.isLoaded() && peer.MatchIndex == status.LastIndex && !peer.IsRecovering &&
 		n.process.replica.GetStatus().AppliedIndex == status.LastIndex
+}
+
+// findPeer returns the leader's view of n, or nil if n is not its follower.
+func findPeer(leader, n *node) *raft.PeerStatus {
+	peers := leader.process.replica.GetStatus().Peers
+	if index := slices.IndexFunc(peers, func(peer raft.PeerStatus) bool { return peer.ID == n.id }); index >= 0 {
+		return &peers[index]
+	}
+	return nil
 }

@@ -45,7 +45,7 @@ type unreliability struct {
 // Send implements replica.Network.
 func (n *node) Send(message *raft.Message) {
 	c := n.cluster
-	c.buffer = raft.AppendMessage(c.buffer[:0], message)
+	c.buffer = raft.AppendMessage(c.buffer[:0], message, raft.NewestProtocolVersion)
 	c.fingerprint = (c.fingerprint+uint64(c.now))*0x9e3779b97f4a7c15 ^ xxhash.Sum64(c.buffer)
 	if message.Type == raft.MessageSnapshot && message.Sequence > 1 {
 		c.countPath(pathSnapshotOfSeveralChunks)

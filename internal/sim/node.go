@@ -242,7 +242,7 @@ func (p *process) handleInputs() {
 			next.run()
 			continue
 		}
-		if err := raft.DecodeMessage(next.message, &p.decoded); err != nil {
+		if err := raft.DecodeMessage(next.message, &p.decoded, raft.NewestProtocolVersion); err != nil {
 			c.reportViolation(CheckProcessFailure, "%v cannot decode a message: %v", p.node, err)
 		}
 		if c.options.Trace != nil {

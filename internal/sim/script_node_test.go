@@ -160,7 +160,7 @@ func (s *script) changeMembership(n *node, a arguments) {
 
 func (n *node) receiveMessage(message raft.Message) {
 	message.To = n.id
-	n.postInput(input{message: raft.AppendMessage(nil, &message)})
+	n.postInput(input{message: raft.AppendMessage(nil, &message, raft.NewestProtocolVersion)})
 }
 
 // requestVote delivers to n a pre-vote and a vote request for the next term, from a candidate

@@ -188,6 +188,9 @@ func (n *testNode) makeWrite(firstIndex raft.Index, sizes ...int) *raft.Write {
 		State:  raft.HardState{Term: term, Vote: 2, Promise: raft.PromiseRecord{Leader: 2, Term: term, Duration: 1e9}},
 		Commit: max(n.acknowledged.Commit, firstIndex-1),
 	}
+	if term%2 == 0 {
+		write.State.KnownCommit = raft.Position{Index: firstIndex, Term: term}
+	}
 	for offset, size := range sizes {
 		data := bytes.Repeat([]byte{byte(n.random.IntN(255))}, size)
 		write.Entries = append(write.Entries, raft.Entry{Index: firstIndex + raft.Index(offset), Term: term, Type: raft.EntryCommands, Data: data})

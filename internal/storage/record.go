@@ -25,8 +25,9 @@ const (
 	recordHeaderSize = 8
 	endMarker        = math.MaxUint32
 	// MaxChunkSize bounds a snapshot chunk, as it does any record.
-	MaxChunkSize  = 16 << 20
-	formatVersion = 1
+	MaxChunkSize = 16 << 20
+	// Files of version 1 are read alike: they only lack the known commit of the hard state.
+	oldestFormatVersion, formatVersion = 1, 2
 	// transferSize bounds one read or write, so that a log write never queues behind a long one.
 	transferSize = 256 << 10
 )
@@ -222,8 +223,8 @@ func (r *recordReader) readHeader(magic string, expected Identity) (*wire.Reader
 	if string(fields.ReadBytes()) != magic {
 		return nil, formatDamage("%s does not start with %q", r.name, magic)
 	}
-	if version := fields.ReadUint(); version != formatVersion {
-		return nil, fmt.Errorf("%w: %s has version %d, and this build reads version %d", ErrUnknownVersion, r.name, version, formatVersion)
+	if version := fields.ReadUint(); version < oldestFormatVersion || version > formatVersion {
+		return nil, fmt.Errorf("%w: %s has version %d, and this build reads versions %d to %d", ErrUnknownVersion, r.name, version, oldestFormatVersion, formatVersion)
 	}
 	actual := Identity{
 		ClusterID: string(fields.ReadBytes()),

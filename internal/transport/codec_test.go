@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 )
 
 func TestNegotiateVersion(t *testing.T) {
 	for _, test := range []struct {
 		local, remote versionRange
-		expected      uint64
+		expected      raft.ProtocolVersion
 	}{
 		{versionRange{1, 3}, versionRange{2, 5}, 3},
 		{versionRange{1, 3}, versionRange{1, 1}, 1},

@@ -12,9 +12,9 @@ const helloMagic = "leasekv"
 
 // supportedVersions are the versions of the peer protocol that this build speaks. A connection
 // uses the highest version that both nodes support.
-var supportedVersions = versionRange{lowest: 1, highest: 1}
+var supportedVersions = versionRange{lowest: raft.OldestProtocolVersion, highest: raft.NewestProtocolVersion}
 
-type versionRange struct{ lowest, highest uint64 }
+type versionRange struct{ lowest, highest raft.ProtocolVersion }
 
 // rank orders the connections between two nodes. Both use the rank in the hello of the node with
 // the lower ID, so they agree on the connection to keep. A connection is closed only in favour of
@@ -57,7 +57,7 @@ func decodeHello(data []byte) (hello, error) {
 		reader.Fail("hello does not start with %q", helloMagic)
 	}
 	var h hello
-	h.versions = versionRange{lowest: reader.ReadUint(), highest: reader.ReadUint()}
+	h.versions = versionRange{lowest: raft.ProtocolVersion(reader.ReadUint()), highest: raft.ProtocolVersion(reader.ReadUint())}
 	h.sender.ClusterID = string(reader.ReadBytes())
 	h.sender.Shard = int(reader.ReadBounded(math.MaxInt32))
 	h.sender.ID = raft.ReadNodeID(&reader)
@@ -67,7 +67,7 @@ func decodeHello(data []byte) (hello, error) {
 }
 
 // negotiateVersion returns the highest version in both ranges.
-func negotiateVersion(local, remote versionRange) (uint64, error) {
+func negotiateVersion(local, remote versionRange) (raft.ProtocolVersion, error) {
 	version := min(local.highest, remote.highest)
 	if version < max(local.lowest, remote.lowest) {
 		return 0, fmt.Errorf("protocol versions %d to %d do not overlap the supported %d to %d", remote.lowest, remote.highest, local.lowest, local.highest)

@@ -24,7 +24,7 @@ type session struct {
 	// link is nil for an accepted connection until its hello is verified.
 	link           *link
 	rank           rank
-	version        uint64 // the negotiated protocol version, or 0 during the handshake
+	version        raft.ProtocolVersion // the negotiated version, or 0 during the handshake
 	isClosed       bool
 	handshakeTimer *eventloop.Timer
 }

@@ -117,6 +117,14 @@ func (t *Transport) RemovePeer(id raft.NodeID) {
 	}
 }
 
+// GetVersion returns the protocol version of the connection to the peer, or the newest if there is none.
+func (t *Transport) GetVersion(peer raft.NodeID) raft.ProtocolVersion {
+	if link := t.links[peer]; link != nil && link.current != nil {
+		return link.current.version
+	}
+	return supportedVersions.highest
+}
+
 // SendFrame queues a copy of payload, or drops it. It implements FrameFunc.
 func (t *Transport) SendFrame(peer raft.NodeID, channel Channel, payload []byte) {
 	if len(payload) > MaxPayloadSize {
