@@ -16,6 +16,9 @@ const (
 	keyExpiryGranularity = time.Millisecond
 	// cohortsPerRetention divides the retention into the granularity of request expiry times.
 	cohortsPerRetention = 1024
+	// sweepBudgetPerKey makes each command free more than it adds, so memory stays bounded however
+	// rarely RunMaintenance runs.
+	sweepBudgetPerKey = 8
 )
 
 // ApplyCommand executes a value of AppendCommand at the current log time. It returns an error, and
@@ -24,8 +27,6 @@ func (s *State) ApplyCommand(encoded []byte, result *Result) error {
 	if err := DecodeCommand(encoded, &s.command); err != nil {
 		return fmt.Errorf("decode command of %d bytes: %w", len(encoded), err)
 	}
-	// Each command frees more than it adds, so memory stays bounded however rarely RunMaintenance runs.
-	const sweepBudgetPerKey = 8
 	s.sweepExpired(sweepBudgetPerKey * len(s.command.Keys))
 	*result = s.executeCommand(&s.command)
 	return nil
@@ -51,7 +52,9 @@ func (s *State) executeCommand(command *Command) Result {
 	case OpPersist:
 		return s.executePersist(command)
 	default:
-		return s.executeRequest(command)
+		var prepared preparedRequest
+		s.prepareRequest(command, &prepared)
+		return s.executeRequest(&prepared)
 	}
 }
 
@@ -184,28 +187,44 @@ func (s *State) executePersist(command *Command) Result {
 	return newIntegerResult(1)
 }
 
-// executeRequest executes a debit or a credit, unless its request ID is remembered.
-func (s *State) executeRequest(command *Command) Result {
+// preparedRequest is the part of a debit or credit that does not depend on the stored data.
+type preparedRequest struct {
+	key     []byte
+	keyHash keyHash
+	digest  requestDigest
+	// change is the amount, negated for a debit.
+	change    int64
+	retention time.Duration
+}
+
+func (s *State) prepareRequest(command *Command, prepared *preparedRequest) {
 	key := command.Keys[0]
-	current := request{digest: computeRequestDigest(key, command.RequestID), change: command.Amount}
+	prepared.key, prepared.keyHash = key, s.keys.seed.computeHash(key)
+	prepared.digest = computeRequestDigest(key, command.RequestID)
+	prepared.change, prepared.retention = command.Amount, command.Retention
 	if command.Op == OpDebit {
-		current.change = -command.Amount
+		prepared.change = -command.Amount
 	}
-	if first, found := s.requests.findRequest(current.digest); found && !defect.NoDeduplication {
-		if first.change != current.change {
+}
+
+// executeRequest executes a debit or a credit, unless its request ID is remembered.
+func (s *State) executeRequest(prepared *preparedRequest) Result {
+	if first, found := s.requests.findRequest(prepared.digest); found && !defect.NoDeduplication {
+		if first.change != prepared.change {
 			return Result{Kind: ResultIDConflict}
 		}
 		return first.getResult()
 	}
-	current.slot = uint16(slot.ComputeSlot(key))
-	current.outcome, current.remaining = s.changeBalance(key, current.change)
-	granularity := max(1, command.Retention/cohortsPerRetention)
-	s.requests.addRequest(&current, computeExpiry(s.keys.now, command.Retention, granularity))
+	current := request{digest: prepared.digest, slot: uint16(slot.ComputeSlot(prepared.key)), change: prepared.change}
+	current.outcome, current.remaining = s.changeBalance(prepared)
+	granularity := max(1, prepared.retention/cohortsPerRetention)
+	s.requests.addRequest(&current, computeExpiry(s.keys.now, prepared.retention, granularity))
 	return current.getResult()
 }
 
-func (s *State) changeBalance(key []byte, change int64) (result outcome, remaining int64) {
-	lookup := s.keys.findKey(key)
+func (s *State) changeBalance(prepared *preparedRequest) (result outcome, remaining int64) {
+	key, change := prepared.key, prepared.change
+	lookup := s.keys.findHashedKey(key, prepared.keyHash)
 	if !lookup.isLive {
 		return outcomeNoKey, 0
 	}
@@ -238,7 +257,7 @@ func (r *request) getResult() Result {
 // request ID is remembered. Applying it now would add no data.
 func (s *State) IsDuplicateRequest(encoded []byte) bool {
 	var command Command
-	if DecodeCommand(encoded, &command) != nil || command.Op != OpDebit && command.Op != OpCredit || command.Validate() != nil {
+	if DecodeCommand(encoded, &command) != nil || !command.isValidRequest() {
 		return false
 	}
 	_, found := s.requests.findRequest(computeRequestDigest(command.Keys[0], command.RequestID))

@@ -69,8 +69,53 @@ func BenchmarkDebit(b *testing.B) {
 	}
 }
 
-func BenchmarkRestore(b *testing.B) {
+// shardRequestCount is one shard's part of the request IDs of an hour at 25,000 debits a second.
+const shardRequestCount = 1_406_250
+
+// newDebitBatches returns shardRequestCount debits of random keys, in batches of batchSize.
+func newDebitBatches(batchSize int) (batches [][]byte) {
+	random, command := rand.New(rand.NewPCG(1, 2)), newDebit(formatKey(0), 1, "")
+	for number := range shardRequestCount {
+		if number%batchSize == 0 {
+			batches = append(batches, nil)
+		}
+		fillRandomKey(command.Keys[0], random)
+		command.RequestID = strconv.AppendInt(command.RequestID[:0], int64(number), 10)
+		batches[len(batches)-1] = appendBatchCommand(batches[len(batches)-1], command)
+	}
+	return batches
+}
+
+func applyBatches(b *testing.B, state *State, batches [][]byte) {
+	var result Result
+	for _, batch := range batches {
+		checkNoError(b, state.ApplyBatch(batch, &result, nil))
+	}
+	checkEqual(b, "request ID count", shardRequestCount, state.CountRequestIDs())
+}
+
+// BenchmarkReplay uses the sizes of log entries at peak load and at ten times that.
+func BenchmarkReplay(b *testing.B) {
 	chunks := takeSnapshot(newFullState(b, 0))
+	for _, batchSize := range []int{6, 60} {
+		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
+			batches := newDebitBatches(batchSize)
+			for b.Loop() {
+				b.StopTimer()
+				state := restoreState(b, 2, chunks)
+				b.StartTimer()
+				applyBatches(b, state, batches)
+				state.Close()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*shardRequestCount), "ns/debit")
+		})
+	}
+}
+
+func BenchmarkRestore(b *testing.B) {
+	state := newFullState(b, 0)
+	applyBatches(b, state, newDebitBatches(prefetchBatchSize))
+	chunks := takeSnapshot(state)
 	for b.Loop() {
 		restoreState(b, 2, chunks).Close()
 	}

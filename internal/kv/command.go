@@ -124,6 +124,10 @@ func (c *Command) Validate() error {
 	return checkSizes("value", c.Values, MaxValueSize)
 }
 
+func (c *Command) isValidRequest() bool {
+	return (c.Op == OpDebit || c.Op == OpCredit) && c.Validate() == nil
+}
+
 func checkSizes(name string, items [][]byte, limit int) error {
 	for _, item := range items {
 		if len(item) > limit {

@@ -55,8 +55,12 @@ func (t *keyTable) readRecord(cell reference, record *keyRecord) {
 	}
 }
 
-func (t *keyTable) findKey(key []byte) (lookup keyLookup) {
-	lookup.hash = t.seed.computeHash(key)
+func (t *keyTable) findKey(key []byte) keyLookup {
+	return t.findHashedKey(key, t.seed.computeHash(key))
+}
+
+func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
+	lookup.hash = hash
 	for cell := range t.index.findReferences(lookup.hash) {
 		if t.readRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
 			lookup.cell, lookup.isStored, lookup.isLive = cell, true, !lookup.record.isExpired(t.now)

@@ -44,14 +44,20 @@ func (l *prefetchList) loadAll() (sum byte) {
 
 // prefetchKeys loads the index entries, and then the records, of at most prefetchBatchSize keys.
 func (t *keyTable) prefetchKeys(keys [][]byte) {
-	var addresses prefetchList
 	var hashes [prefetchBatchSize]keyHash
 	for i, key := range keys {
 		hashes[i] = t.seed.computeHash(key)
-		addresses.addHome(&t.index, hashes[i])
+	}
+	t.prefetchHashes(hashes[:len(keys)])
+}
+
+func (t *keyTable) prefetchHashes(hashes []keyHash) {
+	var addresses prefetchList
+	for _, hash := range hashes {
+		addresses.addHome(&t.index, hash)
 	}
 	addresses.loadAll()
-	for _, hash := range hashes[:len(keys)] {
+	for _, hash := range hashes {
 		for target := range t.index.findReferences(hash) {
 			cell := t.cells.getCell(target)
 			addresses.addPair(&cell[0], &cell[min(len(cell), cacheLineSize)-1])

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
 // TestMain fixes the seed of the property tests. The flag -rapid.seed overrides it.
@@ -83,6 +85,26 @@ func (p *replicaPair) applyCommand(t *rapid.T) {
 	expected := p.model.executeCommand(command)
 	for _, state := range p.states {
 		checkResult(t, expected, applyCommand(t, state, command))
+	}
+}
+
+// applyBatch spans up to three prefetch batches, in which keys and request IDs repeat.
+func (p *replicaPair) applyBatch(t *rapid.T) {
+	var batch []byte
+	var expected []Result
+	for range rapid.SampledFrom([]int{0, 1, 3, 3, 3, 2*prefetchBatchSize + 1}).Draw(t, "commandCount") {
+		command := drawCommand(t)
+		batch = wire.AppendBytes(batch, AppendCommand(nil, command))
+		expected = append(expected, p.model.executeCommand(command))
+	}
+	for _, state := range p.states {
+		var actual Result
+		resultCount := 0
+		checkNoError(t, state.ApplyBatch(batch, &actual, func() {
+			checkResult(t, expected[resultCount], actual)
+			resultCount++
+		}))
+		checkEqual(t, "result count", len(expected), resultCount)
 	}
 }
 
@@ -161,12 +183,12 @@ func TestStateMatchesModel(t *testing.T) {
 			pair.states[1].Close()
 		}()
 		t.Repeat(map[string]func(*rapid.T){
-			"":          pair.checkInvariants,
-			"apply":     pair.applyCommand,
-			"applyMany": func(t *rapid.T) { pair.applyCommand(t); pair.applyCommand(t); pair.applyCommand(t) },
-			"advance":   pair.advanceTime,
-			"snapshot":  pair.stepSnapshot,
-			"maintain":  func(*rapid.T) { pair.states[0].RunMaintenance() },
+			"":           pair.checkInvariants,
+			"apply":      pair.applyCommand,
+			"applyBatch": pair.applyBatch,
+			"advance":    pair.advanceTime,
+			"snapshot":   pair.stepSnapshot,
+			"maintain":   func(*rapid.T) { pair.states[0].RunMaintenance() },
 			"read": func(t *rapid.T) {
 				key := keyGenerator.Draw(t, "key")
 				pair.states[0].PrefetchKeys([][]byte{key})

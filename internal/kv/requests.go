@@ -119,13 +119,17 @@ func (t *requestTable) readAt(offset queueOffset) (request, []byte) {
 	return stored, data[:len(data)-reader.Len()]
 }
 
+func (t *requestTable) computeHash(digest requestDigest) keyHash {
+	return t.seed.computeHash(digest[:])
+}
+
 func (t *requestTable) newIndexEntry(digest requestDigest, offset queueOffset) indexEntry {
-	return newIndexEntry(t.seed.computeHash(digest[:]), reference(offset&referenceMask))
+	return newIndexEntry(t.computeHash(digest), reference(offset&referenceMask))
 }
 
 // findRequest returns the live request with digest.
 func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
-	for target := range t.index.findReferences(t.seed.computeHash(digest[:])) {
+	for target := range t.index.findReferences(t.computeHash(digest)) {
 		offset := t.storedStart + (queueOffset(target)-t.storedStart)&referenceMask
 		if offset < t.liveStart {
 			continue

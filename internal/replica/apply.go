@@ -5,7 +5,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
 // applyStepSize bounds the entry data that one Process applies before reads get their turn.
@@ -60,13 +59,8 @@ func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult 
 	if entry.Type != raft.EntryCommands {
 		return nil
 	}
-	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-		if err := state.ApplyCommand(reader.ReadBytes(), result); err != nil {
-			return fmt.Errorf("apply log entry %d: %w", entry.Index, err)
-		}
-		if onResult != nil {
-			onResult()
-		}
+	if err := state.ApplyBatch(entry.Data, result, onResult); err != nil {
+		return fmt.Errorf("apply log entry %d: %w", entry.Index, err)
 	}
 	return nil
 }
