@@ -18,6 +18,9 @@ var cellSizes = func() []int {
 }()
 
 func findSizeClass(size int) int {
+	if size <= 64 {
+		return (max(size, 32) - 25) / 8
+	}
 	class, _ := slices.BinarySearch(cellSizes, size)
 	return class
 }

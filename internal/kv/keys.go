@@ -81,11 +81,21 @@ func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.L
 		if lookup.isStored {
 			t.removeRecord(lookup)
 		}
-		cell = t.cells.allocateCell(class)
-		t.index.insertEntry(newIndexEntry(lookup.hash, cell))
+		cell = t.addCell(lookup.hash, class)
 	}
-	copy(t.cells.getCell(cell), t.scratch)
-	record := keyRecord{expiry: expiry, encoded: t.scratch}
+	t.storeRecord(cell, t.scratch, expiry)
+}
+
+func (t *keyTable) addCell(hash keyHash, class int) reference {
+	cell := t.cells.allocateCell(class)
+	t.index.insertEntry(newIndexEntry(hash, cell))
+	return cell
+}
+
+// storeRecord fills a new or retired cell.
+func (t *keyTable) storeRecord(cell reference, encoded []byte, expiry raft.LogTime) {
+	copy(t.cells.getCell(cell), encoded)
+	record := keyRecord{expiry: expiry, encoded: encoded}
 	t.updateTotals(&record, summarizeRecord(&record))
 }
 

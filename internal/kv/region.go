@@ -25,9 +25,12 @@ type region struct {
 // growMemory makes the first size bytes usable. Bytes that were never written are zero.
 func (r *region) growMemory(size int) {
 	r.touchedSize = max(r.touchedSize, size)
-	if size <= len(r.data) {
-		return
+	if size > len(r.data) {
+		r.growCapacity(size)
 	}
+}
+
+func (r *region) growCapacity(size int) {
 	capacity := max(len(r.data), 128)
 	for capacity < size {
 		capacity *= 2

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -57,16 +58,24 @@ func appendRequest(buffer []byte, r *request) []byte {
 	return binary.AppendVarint(binary.AppendVarint(buffer, r.change), r.remaining)
 }
 
-func readRequest(reader *wire.Reader) (r request) {
-	prefix := reader.ReadFixed(len(r.digest) + 2)
-	if prefix == nil {
-		return r
+// decodeRequest decodes the request at the start of data and returns its encoding, or nil if it is malformed.
+func (r *request) decodeRequest(data []byte) (encoded []byte) {
+	const prefixSize = len(r.digest) + 2
+	if len(data) < prefixSize {
+		return nil
 	}
-	packed := binary.LittleEndian.Uint16(prefix[len(r.digest):])
-	r.digest, r.slot, r.outcome = requestDigest(prefix), packed/uint16(outcomeCount), outcome(packed%uint16(outcomeCount))
-	r.change = reader.ReadInt()
-	r.remaining = reader.ReadInt()
-	return r
+	change, changeSize := binary.Varint(data[prefixSize:])
+	if changeSize <= 0 {
+		return nil
+	}
+	remaining, remainingSize := binary.Varint(data[prefixSize+changeSize:])
+	if remainingSize <= 0 {
+		return nil
+	}
+	packed := binary.LittleEndian.Uint16(data[len(r.digest):])
+	r.digest, r.slot, r.outcome = requestDigest(data), packed/uint16(outcomeCount), outcome(packed%uint16(outcomeCount))
+	r.change, r.remaining = change, remaining
+	return data[:prefixSize+changeSize+remainingSize]
 }
 
 // requestBlockSize is the unit in which the queue of requests is allocated and freed.
@@ -112,15 +121,16 @@ func (t *requestTable) getBlock(offset queueOffset) *region {
 }
 
 // readAt returns the request at offset, and its encoding.
-func (t *requestTable) readAt(offset queueOffset) (request, []byte) {
-	data := t.getBlock(offset).data[offset%requestBlockSize:]
-	reader := wire.NewReader(data)
-	stored := readRequest(&reader)
-	return stored, data[:len(data)-reader.Len()]
+func (t *requestTable) readAt(offset queueOffset) (stored request, encoded []byte) {
+	encoded = stored.decodeRequest(t.getBlock(offset).data[offset%requestBlockSize:])
+	return stored, encoded
 }
 
+// computeHash needs no SipHash: a digest is already uniform, so one keyed multiplication keeps a
+// client from searching for IDs that collide.
 func (t *requestTable) computeHash(digest requestDigest) keyHash {
-	return t.seed.computeHash(digest[:])
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(digest[:])^t.seed[0], binary.LittleEndian.Uint64(digest[8:])^t.seed[1])
+	return max(1, keyHash((high^low)>>referenceBits))
 }
 
 func (t *requestTable) newIndexEntry(digest requestDigest, offset queueOffset) indexEntry {
@@ -143,11 +153,14 @@ func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
 
 // addRequest remembers r until expiry, or until the previous request expires if that is later.
 func (t *requestTable) addRequest(r *request, expiry raft.LogTime) {
+	var buffer [maxRequestSize]byte
+	t.addEncodedRequest(appendRequest(buffer[:0], r), expiry)
+}
+
+func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 	if t.end-t.storedStart >= referenceMask {
 		panic(fmt.Sprintf("kv: %d bytes of request IDs exceed MaxMemoryUsage", t.end-t.storedStart))
 	}
-	var buffer [maxRequestSize]byte
-	encoded := appendRequest(buffer[:0], r)
 	start := int(t.end % requestBlockSize)
 	if start == 0 {
 		t.blocks = append(t.blocks, region{})
@@ -159,7 +172,7 @@ func (t *requestTable) addRequest(r *request, expiry raft.LogTime) {
 		block.growMemory(requestBlockSize)
 	}
 	copy(block.data[start:], encoded)
-	t.index.insertEntry(t.newIndexEntry(r.digest, t.end))
+	t.index.insertEntry(t.newIndexEntry(requestDigest(encoded), t.end))
 	t.end = t.end.advanceOffset(len(encoded))
 
 	if len(t.cohorts) == 0 || t.cohorts[len(t.cohorts)-1].expiry < expiry {
@@ -187,15 +200,31 @@ func (t *requestTable) needsSweep() bool {
 
 // sweepExpired frees up to count expired requests.
 func (t *requestTable) sweepExpired(count int) {
-	for ; count > 0 && t.needsSweep(); count-- {
-		stored, encoded := t.readAt(t.storedStart)
-		t.index.removeEntry(t.newIndexEntry(stored.digest, t.storedStart))
-		t.storedStart = t.storedStart.advanceOffset(len(encoded))
-		if t.storedStart%requestBlockSize == 0 {
-			t.blocks[0].freeMemory()
-			t.blocks = t.blocks[1:]
+	for count > 0 && t.needsSweep() {
+		var addresses prefetchList
+		entries := make([]indexEntry, 0, prefetchBatchSize)
+		for ; count > 0 && t.needsSweep() && len(entries) < prefetchBatchSize; count-- {
+			entry := t.dequeueRequest()
+			entries = append(entries, entry)
+			addresses.addHome(&t.index, entry.getHash())
+		}
+		addresses.loadAll()
+		for _, entry := range entries {
+			t.index.removeEntry(entry)
 		}
 	}
+}
+
+// dequeueRequest frees the oldest stored request, and returns the index entry that the caller must remove.
+func (t *requestTable) dequeueRequest() indexEntry {
+	stored, encoded := t.readAt(t.storedStart)
+	entry := t.newIndexEntry(stored.digest, t.storedStart)
+	t.storedStart = t.storedStart.advanceOffset(len(encoded))
+	if t.storedStart%requestBlockSize == 0 {
+		t.blocks[0].freeMemory()
+		t.blocks = t.blocks[1:]
+	}
+	return entry
 }
 
 func (t *requestTable) getMemoryUsage() int64 {

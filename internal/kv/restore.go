@@ -41,6 +41,8 @@ type Record struct {
 	Time raft.LogTime
 
 	request request
+	// encoded is the keyRecord or the request, and aliases the chunk.
+	encoded []byte
 	hash    uint64
 }
 
@@ -55,18 +57,27 @@ func (r *Record) GetSlot() int {
 // DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error.
 // A chunk can be decoded without the chunks before it.
 func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
+	return decodeChunk(chunk, func(record *Record) error { return visit(*record) })
+}
+
+// decodeChunk reuses one Record for all calls of visit.
+func decodeChunk(chunk []byte, visit func(*Record) error) error {
 	reader := wire.NewReader(chunk)
+	var record Record
 	for reader.Len() > 0 {
-		record := Record{Kind: RecordKind(reader.ReadFixed(1)[0])}
+		record = Record{Kind: RecordKind(reader.ReadFixed(1)[0])}
 		count := readElement(&reader, chunk[len(chunk)-reader.Len():], &record)
 		for range count {
 			if record.Kind == RecordRequest {
-				record.request = readRequest(&reader)
+				if record.encoded = record.request.decodeRequest(chunk[len(chunk)-reader.Len():]); record.encoded == nil {
+					reader.Fail("request record is truncated or has an oversized varint")
+				}
+				reader.ReadFixed(len(record.encoded))
 			}
 			if reader.Err() != nil {
 				break
 			}
-			if err := visit(record); err != nil {
+			if err := visit(&record); err != nil {
 				return err
 			}
 		}
@@ -89,7 +100,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 			reader.Fail("key record is truncated or has a field out of range")
 		}
 		reader.ReadFixed(len(stored.encoded))
-		record.Key, record.Value, record.Time = stored.key, stored.value, stored.expiry
+		record.Key, record.Value, record.Time, record.encoded = stored.key, stored.value, stored.expiry, stored.encoded
 	case RecordRequest:
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
 		if field := reader.ReadFixed(2); field != nil {
@@ -108,7 +119,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 // RestoreChunk adds the next chunk of a snapshot to a new State. With the last chunk it builds the
 // indexes and verifies the state hash. Until then, and after an error, s answers no lookup.
 func (s *State) RestoreChunk(chunk []byte) error {
-	return DecodeSnapshotChunk(chunk, func(record Record) error { return s.restoreRecord(&record) })
+	return decodeChunk(chunk, s.restoreRecord)
 }
 
 func (s *State) restoreRecord(record *Record) error {
@@ -127,8 +138,18 @@ func (s *State) restoreRecord(record *Record) error {
 			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
 		}
 		return s.buildIndexes()
+	case RecordKey:
+		s.keys.storeRecord(s.keys.addCell(s.keys.seed.computeHash(record.Key), findSizeClass(len(record.encoded))), record.encoded, record.Time)
+	case RecordRequest:
+		s.addLiveRequest(record)
 	}
-	return s.AddRecord(record)
+	return nil
+}
+
+func (s *State) addLiveRequest(record *Record) {
+	if record.Time > s.keys.now {
+		s.requests.addEncodedRequest(record.encoded, record.Time)
+	}
 }
 
 func (s *State) buildIndexes() error {
@@ -172,9 +193,7 @@ func (s *State) AddRecord(record *Record) error {
 		if _, found := s.requests.findRequest(record.request.digest); found && !defect.NoDeduplication {
 			return describeDuplicate("request ID", record.GetSlot())
 		}
-		if record.Time > s.keys.now {
-			s.requests.addRequest(&record.request, record.Time)
-		}
+		s.addLiveRequest(record)
 	}
 	return nil
 }
