@@ -23,27 +23,83 @@ func (x *hashIndex) buildSegments(isDuplicate func(first, second reference) bool
 	defer deferred.freeMemory()
 	entries := viewEntries(&deferred)[:x.deferredCount]
 	*x = hashIndex{}
-	insertUnique := func(entries []indexEntry) {
-		for i := 0; i < len(entries) && !hasDuplicate; i++ {
-			for other := range x.findReferences(entries[i].getHash()) {
-				hasDuplicate = hasDuplicate || isDuplicate(other, entries[i].getReference())
-			}
-			x.insertEntry(entries[i])
-		}
-	}
 	if len(entries) > computeEntryLimit(maxSegmentSize) {
 		entries = x.partitionEntries(entries)
-		var buffer [maxSegmentSize]indexEntry
-		for number := range len(x.entryCounts) {
-			unsorted := x.entries[number*maxSegmentSize:][:x.entryCounts[number]]
-			count := copy(buffer[:], unsorted)
-			clear(unsorted)
-			x.entryCounts[number] = 0
-			insertUnique(buffer[:count])
+		for number := range x.entryCounts {
+			var buffer [maxSegmentSize]indexEntry
+			sorted := x.takeSortedEntries(number, &buffer)
+			if containsDuplicate(sorted, isDuplicate) {
+				return true
+			}
+			// This stays within the deferred array, because each entry came from there.
+			entries = append(entries, x.fillSegment(segmentPointer{number: uint32(number), depth: x.depth}, sorted)...)
 		}
 	}
-	insertUnique(entries)
-	return hasDuplicate
+	for _, entry := range entries {
+		for other := range x.findReferences(entry.getHash()) {
+			if isDuplicate(other, entry.getReference()) {
+				return true
+			}
+		}
+		x.insertEntry(entry)
+	}
+	return false
+}
+
+// takeSortedEntries empties a segment that partitionEntries has filled, and returns its entries in
+// buffer, sorted by hash. A counting sort by home position leaves little for the insertion sort.
+func (x *hashIndex) takeSortedEntries(number int, buffer *[maxSegmentSize]indexEntry) []indexEntry {
+	unsorted := x.entries[number*maxSegmentSize:][:x.entryCounts[number]]
+	var starts [maxSegmentSize + 1]uint16
+	for _, entry := range unsorted {
+		starts[x.computeHome(entry.getHash(), x.depth)+1]++
+	}
+	var total uint16
+	for home, count := range &starts {
+		total += count
+		starts[home] = total
+	}
+	for _, entry := range unsorted {
+		start := &starts[x.computeHome(entry.getHash(), x.depth)]
+		buffer[*start] = entry
+		*start++
+	}
+	sorted := buffer[:len(unsorted)]
+	for end, entry := range sorted {
+		position := end
+		for ; position > 0 && sorted[position-1] > entry; position-- {
+			sorted[position] = sorted[position-1]
+		}
+		sorted[position] = entry
+	}
+	clear(unsorted)
+	x.entryCounts[number] = 0
+	return sorted
+}
+
+func containsDuplicate(sorted []indexEntry, isDuplicate func(first, second reference) bool) bool {
+	for second, entry := range sorted {
+		for first := second - 1; first >= 0 && sorted[first].getHash() == entry.getHash(); first-- {
+			if isDuplicate(sorted[first].getReference(), entry.getReference()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// fillSegment stores entries, which are sorted by hash, in an empty segment. It returns those that found no room.
+func (x *hashIndex) fillSegment(pointer segmentPointer, sorted []indexEntry) (remaining []indexEntry) {
+	segment := x.entries[int(pointer.number)*x.segmentSize:][:x.segmentSize]
+	count := 0
+	for position := -1; count < min(len(sorted), computeEntryLimit(len(segment))); count++ {
+		if position = max(position+1, x.computeHome(sorted[count].getHash(), pointer.depth)); position == len(segment)-1 {
+			break
+		}
+		segment[position] = sorted[count]
+	}
+	x.entryCounts[pointer.number] = uint16(count)
+	return sorted[count:]
 }
 
 // partitionEntries gives the empty index x enough segments for entries, and copies each entry to
