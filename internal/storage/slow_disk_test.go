@@ -17,10 +17,8 @@ const (
 	slowSyncDuration  = 2 * slowBatchDuration
 )
 
-// slowDisk is a file system and an Executor in simulated time. Only batches and syncs take time.
+// slowDisk is an Executor in simulated time. Only batches, and the syncs of wrapFS, take time.
 type slowDisk struct {
-	vfs.FS
-	vfs.Directory
 	now time.Duration
 	// jobDuration accumulates the delays of the job that is running.
 	jobDuration time.Duration
@@ -37,25 +35,14 @@ type slowFile struct {
 	disk *slowDisk
 }
 
-func (d *slowDisk) LockDirectory(path string) (_ vfs.Directory, err error) {
-	d.Directory, err = d.FS.LockDirectory(path)
-	return d, err
+func (d *slowDisk) wrapFS(fileSystem vfs.FS) vfs.FS {
+	return &wrappingFS{FS: fileSystem, wrapFile: func(file vfs.File) vfs.File { return slowFile{file, d} }, wrapSync: d.syncDirectory}
 }
 
-func (d *slowDisk) Create(name string) (vfs.File, error) {
-	file, err := d.Directory.Create(name)
-	return slowFile{file, d}, err
-}
-
-func (d *slowDisk) Open(name string) (vfs.File, error) {
-	file, err := d.Directory.Open(name)
-	return slowFile{file, d}, err
-}
-
-// Sync takes the time of one sync, because vfs.OS runs those of files concurrently with it.
-func (d *slowDisk) Sync(files ...vfs.File) error {
+// syncDirectory takes the time of one sync, because vfs.OS runs those of files concurrently with it.
+func (d *slowDisk) syncDirectory(sync func() error) error {
 	endDuration := d.jobDuration + slowSyncDuration
-	err := d.Directory.Sync(files...)
+	err := sync()
 	d.jobDuration = endDuration
 	return err
 }
@@ -89,8 +76,8 @@ func (d *slowDisk) runNextCompletion() {
 // It returns the time for which each one waited for a segment.
 func measureSegmentWaits(t *testing.T, entrySizes []int) []time.Duration {
 	node := newMemoryNode(t, 1)
-	disk := &slowDisk{FS: node.memory}
-	node.options.FS, node.options.Executor, node.options.SegmentSize = disk, disk, 0
+	disk := &slowDisk{}
+	node.options.FS, node.options.Executor, node.options.SegmentSize = disk.wrapFS(node.memory), disk, 0
 	require.NoError(t, node.restartIntact())
 	waits := make([]time.Duration, len(entrySizes))
 	for index, entrySize := range entrySizes {

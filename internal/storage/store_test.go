@@ -139,31 +139,15 @@ func TestAppendRejectsInconsistentWrite(t *testing.T) {
 	}
 }
 
-// zeroCountingFS counts the bytes that are written from zeroBlocks.
-type zeroCountingFS struct {
-	vfs.FS
-	vfs.Directory
-	zeroSize int
-}
-
+// zeroCountingFile adds the bytes that are written from zeroBlocks to zeroSize.
 type zeroCountingFile struct {
 	vfs.File
-	counter *zeroCountingFS
-}
-
-func (c *zeroCountingFS) LockDirectory(path string) (_ vfs.Directory, err error) {
-	c.Directory, err = c.FS.LockDirectory(path)
-	return c, err
-}
-
-func (c *zeroCountingFS) Create(name string) (vfs.File, error) {
-	file, err := c.Directory.Create(name)
-	return zeroCountingFile{file, c}, err
+	zeroSize *int
 }
 
 func (f zeroCountingFile) WriteAt(data []byte, offset int64) error {
 	if &data[0] == &zeroBlocks[0] {
-		f.counter.zeroSize += len(data)
+		*f.zeroSize += len(data)
 	}
 	return f.File.WriteAt(data, offset)
 }
@@ -171,23 +155,24 @@ func (f zeroCountingFile) WriteAt(data []byte, offset int64) error {
 // TestSteadyStateRecyclesSegments uses the default sizes, with 16 MiB of log between snapshots.
 func TestSteadyStateRecyclesSegments(t *testing.T) {
 	node := newMemoryNode(t, 1)
-	counter := &zeroCountingFS{FS: node.memory}
-	node.options.FS, node.options.SegmentSize = counter, 0
+	var zeroSize int
+	node.options.FS = &wrappingFS{FS: node.memory, wrapFile: func(file vfs.File) vfs.File { return zeroCountingFile{file, &zeroSize} }}
+	node.options.SegmentSize = 0
 	require.NoError(t, node.restartIntact())
 	if actual := node.memory.GetUsedSize(); actual > 2*initialSegmentSize {
 		t.Fatalf("expected a new node to use at most %d bytes, actual %d", 2*initialSegmentSize, actual)
 	}
 	const batchCount = 4096
 	for cycle := range 6 {
-		cycleStartSize := counter.zeroSize
+		cycleStartSize := zeroSize
 		for range batchCount {
-			startSize := counter.zeroSize
+			startSize := zeroSize
 			if log := &node.store.log; log.offset == log.getActive().size && !log.hasPreparedSegment() {
 				t.Fatalf("cycle %d: no segment is prepared for the rollover", cycle)
 			}
 			require.NoError(t, node.appendEntries())
 			node.executor.runUntilIdle()
-			if actual := counter.zeroSize - startSize; actual > 2*transferSize {
+			if actual := zeroSize - startSize; actual > 2*transferSize {
 				t.Fatalf("expected at most %d bytes of zeros per batch, actual %d", 2*transferSize, actual)
 			}
 			if node.acknowledged.State.Term%64 == 0 {
@@ -199,7 +184,7 @@ func TestSteadyStateRecyclesSegments(t *testing.T) {
 		}
 		require.NoError(t, node.adoptSnapshot(node.acknowledged.getLastIndex()))
 		node.executor.runUntilIdle()
-		if actual := counter.zeroSize - cycleStartSize; cycle >= 3 && actual > 0 {
+		if actual := zeroSize - cycleStartSize; cycle >= 3 && actual > 0 {
 			t.Errorf("cycle %d: expected no zero-filling, actual %d bytes", cycle, actual)
 		}
 	}
