@@ -148,7 +148,7 @@ func measureOverload(b *testing.B, c *cappedCluster, current overload) {
 		}
 		c.executeCommand(arguments...)
 	}
-	processID := c.readInfo("process_id")
+	startWriteCount := c.readInfo("applied_writes")
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	ctx, cancel := context.WithCancel(b.Context())
@@ -168,7 +168,8 @@ func measureOverload(b *testing.B, c *cappedCluster, current overload) {
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric(float64(c.readInfo("lease_reads")-probeCount)/overloadDuration.Seconds(), "other-reads/s")
-	b.ReportMetric(float64(findInteger(b, readFile(b, fmt.Sprintf("/proc/%d/status", processID)), "VmHWM")>>10), "peak-rss-MiB")
+	b.ReportMetric(float64(c.readInfo("applied_writes")-startWriteCount)/overloadDuration.Seconds(), "other-writes/s")
+	b.ReportMetric(float64(c.readPeakMemory()>>20), "peak-rss-MiB")
 	b.ReportMetric(float64(sumSocketQueues(b, c.leader.ClientPort)>>20), "socket-MiB")
 }
 
