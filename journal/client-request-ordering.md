@@ -59,6 +59,14 @@ The margin was timed from the node's read of the socket. In a test that sends `W
 every time. A write now counts as having arrived as early as the loop's lag allows: 0 of 100 runs. A lagging node may thus refuse
 a resent `W1` once more. A pause of the process while it waits for events is not seen, unless a deadline passes meanwhile.
 
+Two mechanisms now allow for input that waits in the socket, and merging them was considered on paper and rejected. A slow iteration
+backdates the one input that it delayed (`stallDuration`). A pause extends the refusal itself (`extendForPause`).
+
+- Backdating after a pause: the socket holds an unknown number of reads, so no single input marks the end of the backlog. If it holds nothing, the
+  next write, however late, would be dated to the pause. Both need a time limit after the pause, which is the extension again.
+- Extending after a slow iteration: the stall spans two iterations, so under steady input each extension would cover the next input. An auto-pipelining
+  client would be refused for 500 ms instead of 10.
+
 With go-redis on one shard of five nodes (four readers, four writers, 30 transfers), no request failed. The slowest request
 around a transfer took 2.2 ms for reads (median; worst 3.6 ms) and 5.8 ms for writes (worst 11.2 ms).
 

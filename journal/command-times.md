@@ -110,3 +110,21 @@ A pipeline of 1,000 `GET`s of 100 KiB fell from 315 to 60 ms, and other reads be
 so the host and the code are not separated. An [alternated closed loop](wake-up-coalescing.md#cost) on one shard showed no such rise.
 Likewise `chaos rolling-restart --shards 64` went from 43 s and a longest gap of 31 ms at 68f37b0 to 55 s and 155 ms, and `grow` from 24 s and 133 ms
 to 41 s and 238 ms, one run each.
+
+### The code did not cause those rises
+
+68f37b0 and c66261a, alternately on a fresh 32-vCPU machine after `touch-memory`. The timing benchmarks used go-redis, 1.56 million keys and `-benchtime 300ms`.
+The rolling restart had 64 shards but only 2 million keys. The operations on 100 million keys and `grow` were not repeated.
+
+| | 68f37b0 | c66261a |
+|---|---|---|
+| `PING`, ms | 0.091, 0.069, 0.063 | 0.073, 0.064, 0.070 |
+| `GET` | 0.10, 0.11, 0.14 | 0.10, 0.085, 0.14 |
+| `SET` | 0.69, 0.57, 0.55 | 0.66, 0.55, 0.54 |
+| `SCAN` of one shard | 1,252, 955, 947 | 1,078, 1,030, 978 |
+| The same without a match | 835, 665, 635 | 720, 688, 633 |
+| Rolling restart: longest read gap of the load, ms | 131, 61, 45 | 59, 37, 40 |
+| Its duration, s | 49, 49, 49 | 48, 49, 49 |
+| Seconds for which the vCPUs waited for the host, in a run of 62 s | 119, 25, 4.9 | 32, 3.5, 0.8 |
+
+The gap and the scans follow the last row, not the commit. In the quietest runs a full `SCAN` is 3 to 8% slower, which three runs do not establish.

@@ -72,6 +72,10 @@ With TLS the pattern is the same; `unread-replies` ends at 146-177 ms, and `part
 code had a failed read, a restart or an election. `BenchmarkGet` shows no change on the fast path (115-182 ns against 158-199),
 and about 10% more for a queued pipeline (337-369 ns against 310-326).
 
+The documented 30 KiB for a TLS connection had no command. `BenchmarkConnectionMemory` now gives, in three runs, 15.3 to 15.7 KiB after a small
+exchange (0.4 to 0.6 without TLS), and 42 to 48 KiB after one of 16 KiB, a full record (14 to 17). So TLS adds 15 to about 30 KiB. Peak resident
+memory includes the handshakes' garbage.
+
 ### Options
 
 | Option | Result |
