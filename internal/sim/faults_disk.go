@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
 
@@ -190,69 +189,4 @@ func (i *injector) rollBackWithRecovery(target *node, duration time.Duration) bo
 	target.disk.RollBack(dataDirectory, image)
 	target.forcesRecovery = true
 	return true
-}
-
-// rollBackUnnoticed rolls a volume back at block level, which looks like a crash. It is within
-// the fault model only while a node that holds the newer writes can be reached. So until target
-// has caught up, all faults end, except that the tolerated number of nodes may be down. A volume
-// from before a promotion is left out, because it may not even name the nodes that hold those writes.
-func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool {
-	target, image := i.findImage(target)
-	if i.paths[pathLearnerPromoted] > i.imagePromotionCounts[target] || !i.stopForDamage(target, 0) {
-		return false
-	}
-	target.disk.RollBack(dataDirectory, image)
-	i.endFaults()
-	spareCount := i.countTolerated() - len(i.listDamaged())
-	for _, n := range drawPermutation(i.random, i.nodes) {
-		switch {
-		case n.isDamaged:
-		case spareCount > 0 && (n.isLeader() || i.random.drawBool(0.2)):
-			spareCount--
-			n.endProcess(exitPowerLoss, never)
-		case i.random.drawBool(0.4):
-			i.killProcess(n, i.scaleTimeout(0.1))
-		}
-	}
-	// A large directory takes long to load.
-	loadDuration := drawElement(i.random, 0, duration)
-	target.stallDiskFor(loadDuration)
-	minIndex := i.getCommitIndex()
-	if !i.pollUntil(loadDuration+i.scaleTimeout(4), func() bool { return i.hasCaughtUp(target, minIndex) }) {
-		i.reportViolation(CheckLiveness, "%v has not caught up after a rollback:%s", target, i.describeNodes())
-	}
-	leader := i.findLeader()
-	isRemoved := target != leader && findPeer(leader, target) == nil
-	i.endFaults()
-	if isRemoved {
-		// No leader catches up a removed node. The holders stay reachable until it can have asked them.
-		i.pollUntil(i.scaleTimeout(4), target.isLoaded)
-		i.runFor(i.scaleTimeout(0.1))
-	}
-	return true
-}
-
-// hasCaughtUp reports whether a leader knows that n has synced its whole log, which reaches
-// minIndex, or has removed n.
-func (c *cluster) hasCaughtUp(n *node, minIndex raft.Index) bool {
-	leader := c.findLeader()
-	if leader == nil {
-		return false
-	}
-	status := leader.process.replica.GetStatus()
-	if status.LeaseRemaining == 0 || status.AppliedIndex < max(minIndex, status.LastIndex) {
-		return false
-	}
-	peer := findPeer(leader, n)
-	return peer == nil || n.isLoaded() && peer.MatchIndex == status.LastIndex && !peer.IsRecovering &&
-		n.process.replica.GetStatus().AppliedIndex == status.LastIndex
-}
-
-// findPeer returns the leader's view of n, or nil if n is not its follower.
-func findPeer(leader, n *node) *raft.PeerStatus {
-	peers := leader.process.replica.GetStatus().Peers
-	if index := slices.IndexFunc(peers, func(peer raft.PeerStatus) bool { return peer.ID == n.id }); index >= 0 {
-		return &peers[index]
-	}
-	return nil
 }

@@ -43,6 +43,9 @@ type node struct {
 	isDiskFull   bool
 	// isDamaged is true from the damage to a disk until its node is durably a voter again.
 	isDamaged bool
+	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
+	maxSentTerm  raft.Term
+	maxSentIndex raft.Index
 }
 
 // process is one start of a node.

@@ -23,6 +23,7 @@ const (
 	// This is too rare to be required of a short sweep. A script reaches it.
 	pathLearnerElected Path = "membership/learner-elected"
 
+	pathHoldersCutAfterRollback Path = "fault/holders-cut-after-rollback"
 	pathSnapshotOfSeveralChunks Path = "replica/snapshot-of-several-chunks"
 	pathCrashInsideDiskJob      Path = "storage/crash-inside-disk-job"
 	pathExitOnDiskError         Path = "storage/exit-on-disk-error"
@@ -46,6 +47,7 @@ func listRequiredPaths() []Path {
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated,
 		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRankedSuccessor, pathSnapshotOfSeveralChunks,
 		pathCrashInsideDiskJob, pathExitOnDiskError, pathExitDuringOpen, pathTornBatchTruncated, pathDamageFound, pathFileSetAside,
+		pathHoldersCutAfterRollback,
 	}
 	for _, kind := range []raft.EventKind{
 		raft.EventPreVoteStarted, raft.EventCampaignStarted, raft.EventElectionWon, raft.EventVoteRefusedByPromise,
