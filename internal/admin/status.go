@@ -142,7 +142,11 @@ func (s ShardStatus) FindLeaderMember() *MemberStatus {
 func (s ShardStatus) DescribeProblems() string {
 	var problems []string
 	emptyCount, recoveringCount, obsoleteCount := 0, 0, 0
+	var maxLastIndex, maxKnownCommitIndex raft.Index
 	for _, member := range s.Members {
+		if status := member.Status; status != nil {
+			maxLastIndex, maxKnownCommitIndex = max(maxLastIndex, status.Replica.LastIndex), max(maxKnownCommitIndex, status.Replica.KnownCommitIndex)
+		}
 		switch status := member.Status; {
 		case status == nil:
 			problems = append(problems, fmt.Sprintf("node %d is unreachable (%s)", member.ID, member.Error))
@@ -158,7 +162,7 @@ func (s ShardStatus) DescribeProblems() string {
 		case status.Replica.IsLogObsolete:
 			obsoleteCount++
 			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))
-		case !s.IsServing && status.Replica.LastIndex < status.Replica.KnownCommitIndex:
+		case !s.IsServing && status.Replica.KnownCommitIndex > 0:
 			problems = append(problems, fmt.Sprintf("node %d votes only for a log with the committed index %d", member.ID, status.Replica.KnownCommitIndex))
 		}
 	}
@@ -175,6 +179,8 @@ func (s ShardStatus) DescribeProblems() string {
 		problems = slices.Insert(problems, 0, "too many nodes are empty or recovering to form a majority: see leasekv recover")
 	case 2*obsoleteCount > len(s.Members):
 		problems = slices.Insert(problems, 0, "leasekv restore or recover is in progress, or was interrupted and must be run again")
+	case maxLastIndex < maxKnownCommitIndex:
+		problems = slices.Insert(problems, 0, "no responding node holds the committed entries: wait for a node that does, or see leasekv recover")
 	default:
 		problems = slices.Insert(problems, 0, "no node holds a lease")
 	}

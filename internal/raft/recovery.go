@@ -37,8 +37,9 @@ func (c *Core) handleRecoveryRequest(follower *progress, nonce uint64) {
 }
 
 // IsEmpty reports whether this node has never been activated and has never followed a leader.
+// A known commit proves that the shard had data, and would refuse the logs of a new one.
 func (c *Core) IsEmpty() bool {
-	return c.state.IsRecovering && c.state.Promise.Term == 0 && c.log.getLastIndex() == 0
+	return c.state.IsRecovering && c.state.Promise.Term == 0 && c.log.getLastIndex() == 0 && c.state.KnownCommit == Position{}
 }
 
 // ActivateNode makes an empty node a voter of a new shard. The caller must know that the node's

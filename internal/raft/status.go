@@ -22,7 +22,8 @@ type Status struct {
 	Term                                 Term
 	IsRecovering                         bool
 	LastIndex, CommitIndex, AppliedIndex Index
-	KnownCommit                          Position
+	// KnownCommit is that of the HardState while the log is older, and otherwise zero.
+	KnownCommit Position
 }
 
 // PeerStatus is a leader's view of one follower.
@@ -47,9 +48,13 @@ func (c *Core) GetStatus() Status {
 	case c.election.isCandidate:
 		role = RoleCandidate
 	}
+	var knownCommit Position
+	if c.log.getLastPosition().IsBefore(c.state.KnownCommit) {
+		knownCommit = c.state.KnownCommit
+	}
 	return Status{
 		Role: role, Term: c.state.Term, IsRecovering: c.state.IsRecovering,
-		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied, KnownCommit: c.state.KnownCommit,
+		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied, KnownCommit: knownCommit,
 	}
 }
 

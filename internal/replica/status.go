@@ -29,7 +29,7 @@ type Status struct {
 	CommitIndex   raft.Index `json:"commit_index"`
 	AppliedIndex  raft.Index `json:"applied_index"`
 	SnapshotIndex raft.Index `json:"snapshot_index"`
-	// KnownCommitIndex is a committed index that a peer has reported. The node votes for no log without that entry.
+	// KnownCommitIndex is a committed index that a peer has reported and the log still lacks. The node votes for no older log.
 	KnownCommitIndex raft.Index `json:"known_commit_index,omitempty"`
 	// LeaseRemaining is positive only if the node can serve reads now, in either read mode.
 	LeaseRemaining time.Duration `json:"lease_remaining_ns"`

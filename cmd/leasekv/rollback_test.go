@@ -1,0 +1,84 @@
+package main_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
+)
+
+// captureSegments returns a function that writes the present log of a node back in place. Like a
+// rollback at block level, that looks like a crash, provided that the node has not restarted since.
+func captureSegments(t *testing.T, directory string) (rollBack func()) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "segment-*"))
+	require.NoError(t, err)
+	contents := make([][]byte, len(paths))
+	for index, path := range paths {
+		contents[index], err = os.ReadFile(path)
+		require.NoError(t, err)
+	}
+	return func() {
+		for index, path := range paths {
+			require.NoError(t, os.WriteFile(path, contents[index], 0o600))
+		}
+	}
+}
+
+func waitForKnownCommit(t *testing.T, client *admin.Client, node topology.Node, minIndex raft.Index) {
+	t.Helper()
+	testcluster.WaitUntil(t, func() error {
+		if actual := getStatus(t, client, node).Replica.KnownCommitIndex; actual < minIndex {
+			return fmt.Errorf("node %d: expected a known commit index of at least %d, actual %d", node.ID, minIndex, actual)
+		}
+		return nil
+	})
+}
+
+func TestRecoverAShardThatWaitsForALostCommit(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	location, nodes, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes, testcluster.NewContext(t)
+	holder, rolledBack, lagging := nodes[0], nodes[1], nodes[2]
+	writeKey(t, cluster.Admin, 0, "kept")
+	waitUntilHealthy(t, cluster.Admin)
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[2:]))
+	rollBack := captureSegments(t, cluster.Directory.GetNodeDirectory(rolledBack.ID))
+	// A node stores the commit index of one write with the next.
+	for range 5 {
+		writeKey(t, cluster.Admin, 0, "lost")
+	}
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[:2]))
+	rollBack()
+	// Changed file attributes make the holder recover: it answers from its log, but cannot pass it on.
+	require.NoError(t, exec.Command("chmod", "-R", "g+rX", cluster.Directory.GetNodeDirectory(holder.ID)).Run())
+	releaseNodes(t, cluster, holder, rolledBack)
+	waitForKnownCommit(t, cluster.Admin, rolledBack, 1)
+	wipeNodes(t, cluster, holder)
+	releaseNodes(t, cluster, lagging)
+
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", location), "no responding node holds the committed entries", "node 2 votes only")
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "MAY BE LOST", "was committed", "shard 0 serves in epoch")
+	requireKey(t, cluster.Admin, 0, "kept")
+	waitUntilHealthy(t, cluster.Admin)
+}
+
+func TestRemovedNodeLearnsOfCommitsThatItLacks(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 4})
+	removed, oldClusterFile := cluster.Topology.Nodes[3], writeClusterFile(t, cluster.Topology)
+	waitUntilHealthy(t, cluster.Admin)
+	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{removed}))
+	testcluster.RequireSuccess(t, "member", "remove", "--data-dir", string(cluster.Directory), "--node", fmt.Sprint(removed.ID))
+
+	process := testcluster.StartCommand(t, "node", oldClusterFile, "--id", fmt.Sprint(removed.ID), "--data-dir", cluster.Directory.GetNodeDirectory(removed.ID))
+	testcluster.WaitForOutput(t, process, "has been removed")
+	writeKey(t, cluster.Admin, 0, "value")
+	waitForKnownCommit(t, cluster.Admin, removed, getStatus(t, cluster.Admin, cluster.WaitForLeader(0)).Replica.CommitIndex)
+}
