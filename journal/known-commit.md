@@ -30,5 +30,25 @@ costs a lagging node one sync for each round of probes.
 
 ## Checks
 
-The last two scripts of `regressions.txt` report overlapping leases without the rule. The simulator no longer waits for lagging members
-after the rollback of a removed node. It keeps the holders reachable until 0.1 E after that node has loaded.
+The last two scripts of `regressions.txt` report overlapping leases without the rule.
+
+The first change of the injector resumed the faults 0.1 E after a removed node had loaded. That was later than before if no member lagged, and
+members were still caught up first, so random seeds hardly depended on the rule. The injector now resumes at the earlier of the two times. It also
+cuts the holders off as soon as one has answered, which 665 of the seeds 1 to 20,000 reach.
+
+| Injector | Rule | Seeds | Violations |
+|---|---|---|---|
+| First change | Removed from `getVoteTime` | 1 to 20,000 | 0 |
+| With the cut | Removed from `getVoteTime` | 1 to 20,000 | 124, the first at seed 17 |
+| With the cut | Present | 1 to 170,000 | 0 |
+
+Three machines with two shards went from commit c66261a to this change one at a time, and back with empty directories, under 10,000 checked reads and
+4,000 writes a second. There were kills and transfers at each stage of the upgrade, snapshots in both directions, and backups with both commands. No answer
+was wrong, no frame invalid, and no node entered recovery during the upgrade.
+
+## What the rule does not cover
+
+A rollback also erases votes. In a script, n3 helps to elect leaders of terms 2 and 3 among n1 to n3, which commit nothing, and is then rolled back while n1
+and n2 are down. n4 and n5 answer from term 1 and know every commit. After E, n3 elects n4 in term 2, and a write is acknowledged. n1 returns with an
+entry of term 3, wins, and overwrites it. To n3 this looks like a crash in term 1, after which P5 requires that election. So P6 also requires an answer
+from the node's last term. A large jump of the term after an incomplete restart check would make such a collision unlikely; it is not built.
