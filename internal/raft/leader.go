@@ -37,9 +37,13 @@ type leaderState struct {
 	start        clock.Instant
 	startLogTime LogTime
 
+	applyProbe applyProbe
+
 	transfer transfer
 	// snapshotJobDuration is for how long a follower's snapshot has been waiting for the disk.
 	snapshotJobDuration time.Duration
+	// diskProgressTime is when the disk last completed an operation that a log write was waiting for.
+	diskProgressTime clock.Instant
 }
 
 func (l *leaderState) findProgress(id NodeID) *progress {
@@ -62,6 +66,7 @@ func (c *Core) becomeLeader() {
 		quorumDeadline:   c.now.Raw.Add(timing.ComputeEffectiveLease()),
 		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
 		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
+		diskProgressTime: c.now.Raw,
 		start:            c.now.Raw,
 		startLogTime:     c.log.getEntry(c.log.getLastIndex()).Time,
 	}
@@ -92,8 +97,11 @@ func (c *Core) ProposeEntry(now clock.Reading, data []byte) (Position, error) {
 // IsAcceptingWrites reports whether this node leads, has applied an entry of its term, and is
 // not about to hand over.
 func (c *Core) IsAcceptingWrites() bool {
-	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining
+	return c.leader != nil && !c.IsTakingOver() && !c.leader.transfer.isDraining
 }
+
+// IsTakingOver reports whether this node leads and has not applied an entry of its term yet.
+func (c *Core) IsTakingOver() bool { return c.leader != nil && c.log.applied < c.leader.firstIndex }
 
 // GetLogTime returns the log time that an entry proposed at now would carry. The node must lead.
 // Dividing by 1+drift keeps log time from running ahead of real time.

@@ -23,6 +23,8 @@ type progress struct {
 	isLearner bool
 	// match is the last index that the follower has synced; sent is the last that it was sent.
 	match, sent Index
+	// applied is the applied index in the follower's last response.
+	applied Index
 	// windowStart is the index after which entries count as in flight.
 	windowStart Index
 	// round is the newest round that the follower has acknowledged.
@@ -69,6 +71,7 @@ func (c *Core) replicateLog() clock.Instant {
 	// Waiting reads share a round: the next one starts when the previous one is confirmed.
 	isReadWaiting := state.requestedRound > state.heartbeatRound && state.confirmedRound >= state.heartbeatRound
 	isHeartbeatDue := c.now.Raw >= state.heartbeatTime || isReadWaiting
+	c.advanceApplyProbe(isHeartbeatDue)
 	c.selectPromptFollowers()
 	messageCount, deadline := len(c.outbox), clock.Never
 	for _, follower := range state.followers {
@@ -150,7 +153,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 		return
 	}
 	follower.isRecovering = follower.isRecovering && message.IsRecovering
-	follower.round, follower.lastResponse = max(follower.round, message.Round), c.now.Raw
+	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
 	if message.Match > follower.match || message.Match == message.Received {
 		follower.lastSync = c.now.Raw
 	}

@@ -12,7 +12,7 @@ import (
 var ErrNoTransferTarget = errors.New("no eligible transfer target")
 
 const (
-	// diskStallLimit is the duration of one disk job after which a leader hands over (L8).
+	// diskStallLimit is the duration of one disk operation after which a leader hands over (L8).
 	diskStallLimit = 4 * time.Second
 	// takeoverStallDivisor gives, from the election timeout, a lower limit for a leader that
 	// cannot serve yet: the whole shard waits for that disk, and P5 leaves no more time.
@@ -103,12 +103,23 @@ func (c *Core) ReportSnapshotJob(start clock.Instant) {
 	}
 }
 
+// ReportDiskProgress reports that the disk has completed an operation that the write in flight was
+// waiting for. A write that needs a new segment takes about ten operations in series, which together
+// can exceed diskStallLimit on a disk that is only slow (journal/write-overload.md).
+func (c *Core) ReportDiskProgress(now clock.Reading) {
+	if c.leader != nil {
+		c.leader.diskProgressTime = now.Raw
+	}
+}
+
 func (c *Core) isDiskStalled() bool {
-	limit := diskStallLimit
-	if !c.isStateCurrent() {
+	limit, duration := diskStallLimit, c.getWriteDuration()
+	if c.isStateCurrent() {
+		duration = min(duration, c.now.Raw.Sub(c.leader.diskProgressTime))
+	} else {
 		limit = min(limit, c.scaleTimeout(takeoverStallDivisor))
 	}
-	return max(c.getWriteDuration(), c.leader.snapshotJobDuration) >= limit
+	return max(duration, c.leader.snapshotJobDuration) >= limit
 }
 
 // handOverIfNotVoter ends the leadership of a learner once it has repaired the voters' logs.

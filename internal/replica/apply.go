@@ -7,11 +7,16 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 )
 
-// applyStepSize bounds the entry data that one Process applies before reads get their turn.
-const applyStepSize = 16 << 10
+const (
+	// applyStepSize bounds the entry data that one Process applies before reads get their turn.
+	applyStepSize = 16 << 10
+	// maxApplyBacklogSize bounds the committed entries that a follower leaves for later steps. The leader
+	// waits only for a majority, so a slower follower would otherwise accumulate them without limit.
+	maxApplyBacklogSize = 4 << 20
+)
 
 func (r *Replica) applyCommitted() {
-	for size := 0; size < applyStepSize && !r.hasFailed; {
+	for size := 0; (size < applyStepSize || r.isApplyUrgent()) && !r.hasFailed; {
 		committed := r.core.GetCommitted()
 		if committed == nil {
 			return
@@ -32,6 +37,12 @@ func (r *Replica) applyCommitted() {
 			r.options.OnApply(new(entry))
 		}
 	}
+}
+
+// isApplyUrgent reports whether applyStepSize is suspended. A new leader answers no read until it has
+// applied its backlog, and the waiting clients make each of its iterations long (journal/write-overload.md).
+func (r *Replica) isApplyUrgent() bool {
+	return r.core.IsTakingOver() || !r.core.IsLeader() && r.core.GetUnappliedSize() > maxApplyBacklogSize
 }
 
 // matchBatch decides the batches that the committed entry settles, and reports whether it holds

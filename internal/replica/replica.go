@@ -23,7 +23,7 @@ import (
 var (
 	ErrNotLeader  = raft.ErrNotLeader
 	ErrNoLease    = errors.New("the leader could not confirm its lease within request_timeout")
-	ErrOverloaded = errors.New("too many writes are waiting for a commit")
+	ErrOverloaded = errors.New("too many writes are waiting to be committed or applied")
 	ErrUncertain  = errors.New("the write is in the log but was not committed within request_timeout")
 )
 
@@ -207,6 +207,9 @@ func (r *Replica) Process() time.Duration {
 	// whose round must start after them, so the second pass reads the clock again.
 	if r.completeRequests() {
 		now = r.options.Clock.Now()
+	}
+	if r.isLoaded && r.options.Store.TakeWriteProgress() {
+		r.core.ReportDiskProgress(now)
 	}
 	deadline := min(r.proposeBatch(now), r.proposeTick(now))
 	deadline = min(deadline, r.core.AdvanceTimers(now))

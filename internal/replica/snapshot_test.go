@@ -1,95 +1,24 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/clock"
-	"github.com/bellhaven-pay/leasekv/internal/kv"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/storage"
-	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
 
-const (
-	testValueSize = 16 << 10
-	testKeyCount  = 512
-	testStateSize = testKeyCount * testValueSize
-)
+const testStateSize = testKeyCount * testValueSize
 
-// singleNode is a shard with one member, and that member's clock, disk executor and network.
-type singleNode struct {
-	*Replica
-	t          *testing.T
-	memory     *vfs.Memory
-	time       clock.Instant
-	jobs       []func()
-	writeCount int
-}
+func (n *testNode) hasNoSnapshotTask() bool { return n.snapshots.current == nil }
 
-func (n *singleNode) Now() clock.Reading                    { return clock.Reading{Raw: n.time, Boot: n.time} }
-func (n *singleNode) Send(*raft.Message)                    {}
-func (n *singleNode) CompleteWrite(_ *kv.Result, err error) { require.NoError(n.t, err) }
-
-func (n *singleNode) Run(work func() error, done func(error)) {
-	n.jobs = append(n.jobs, func() { done(work()) })
-}
-
-func (n *singleNode) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
-	n.Run(func() error { return file.WriteDurably(data, offset) }, done)
-}
-
-func (n *singleNode) startProcess() {
-	n.jobs = nil
-	store, err := storage.Open(storage.Options{FS: n.memory, Executor: n, Directory: "node"})
-	require.NoError(n.t, err)
-	n.Replica = New(Options{
-		ID: 1, Members: raft.Membership{{ID: 1}}, Timing: raft.NewDefaultTiming(), RequestTimeout: time.Second,
-		Clock: n, Network: n, Store: store, Executor: n, Seed: uint64(n.writeCount), OnFatal: func(err error) { n.t.Fatal(err) },
-	})
-}
-
-// runUntil sleeps as long as Process allows. It returns the time until isDone held, at most timeout.
-func (n *singleNode) runUntil(timeout time.Duration, isDone func() bool) time.Duration {
-	start := n.time
-	for delay := n.Process(); !isDone() && n.time.Sub(start) < timeout; delay = n.Process() {
-		if len(n.jobs) == 0 {
-			n.time = min(n.time.Add(delay), start.Add(timeout))
-			continue
-		}
-		job := n.jobs[0]
-		n.jobs = n.jobs[1:]
-		job()
-	}
-	return n.time.Sub(start)
-}
-
-func (n *singleNode) runFor(duration time.Duration) {
-	n.runUntil(duration, func() bool { return false })
-}
-
-func (n *singleNode) hasNoSnapshotTask() bool { return n.snapshots.current == nil }
-
-func (n *singleNode) writeValue() {
-	key := fmt.Append(nil, n.writeCount%testKeyCount)
-	n.writeCount++
-	require.NoError(n.t, n.ProposeCommand(kv.AppendCommand(nil, &kv.Command{Op: kv.OpSet, Keys: [][]byte{key}, Values: [][]byte{make([]byte, testValueSize)}}), n))
+func (n *testNode) writeValue() {
+	require.NoError(n.t, n.proposeValue())
 	n.runFor(5 * time.Millisecond)
 }
 
 // newSnapshottingNode returns a node that has just begun a snapshot of testStateSize bytes.
-func newSnapshottingNode(t *testing.T) *singleNode {
-	n := &singleNode{t: t, memory: vfs.NewMemory(1)}
-	n.startProcess()
-	t.Cleanup(func() { n.Close() })
-	n.runFor(time.Second)
-	n.PrepareInit([]storage.DirectoryID{n.options.Store.GetDirectoryID()}, func(err error) {
-		require.NoError(t, err)
-		n.ActivateNode(func(err error) { require.NoError(t, err) })
-	})
+func newSnapshottingNode(t *testing.T) *testNode {
+	n := startTestNodes(t, 1)[0]
 	n.runFor(time.Minute)
 	for n.options.Store.GetSnapshotSize() < testStateSize || n.hasNoSnapshotTask() {
 		n.writeValue()

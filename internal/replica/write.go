@@ -82,7 +82,8 @@ func (r *Replica) ProposeCommand(command []byte, waiter WriteWaiter) error {
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
 	}
-	if queue.waiters.GetLength() >= maxPendingWriteCount || queue.size >= maxPendingWriteSize || r.core.GetUnsyncedSize() >= maxUnsyncedSize {
+	if queue.waiters.GetLength() >= maxPendingWriteCount || queue.size >= maxPendingWriteSize || r.core.GetUnsyncedSize() >= maxUnsyncedSize ||
+		r.core.IsApplyLagging() {
 		return ErrOverloaded
 	}
 	if queue.openCount == 0 {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	overloadedMessage       = "TRYAGAIN overloaded: the shard is at its limit of uncommitted writes"
+	overloadedMessage       = "TRYAGAIN overloaded: the shard is at its limit of uncommitted or unapplied writes"
 	pipelinedRefusalMessage = "TRYAGAIN an earlier write on this connection was refused, so this write was not executed"
 	uncertainMessage        = "UNCERTAIN the write may or may not take effect: its commit could not be confirmed"
 )

@@ -142,7 +142,7 @@ func (s *Store) resumeLog(replay *logReplay, contents *Contents) error {
 		writable.file = file
 		if writable == replay.tornSegment {
 			s.options.Logger.Info("truncating a torn batch", "file", writable.getName(), "offset", replay.tornStart)
-			if err := writeZeros(file, replay.tornStart, replay.tornEnd); err != nil {
+			if err := s.writeZeros(file, replay.tornStart, replay.tornEnd); err != nil {
 				return err
 			}
 		}

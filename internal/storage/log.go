@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
@@ -39,6 +40,9 @@ type logWriter struct {
 	// onWritten is the method value of finishBatch, allocated once.
 	onWritten func(error)
 
+	// hasStepEnded is set, also off the event loop, after each disk operation that a batch may wait for.
+	hasStepEnded atomic.Bool
+
 	maintenance
 }
 
@@ -47,7 +51,9 @@ type pendingBatch struct {
 	// done is nil if there is none.
 	done func(error)
 	// isWaiting is true while no segment has room for the batch.
-	isWaiting     bool
+	isWaiting bool
+	// hasJobEnded is true from the end of a job that the batch waited for until TakeWriteProgress.
+	hasJobEnded   bool
 	state         raft.HardState
 	recoveryCause string
 	adopted       snapshotFile
@@ -81,6 +87,22 @@ func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 	}
 	w.pending.done = done
 	w.submitBatch()
+}
+
+// TakeWriteProgress reports whether, since the previous call, the disk has completed an operation that
+// the pending AppendWrite was waiting for. Once the batch itself is being written, no other operation counts.
+func (s *Store) TakeWriteProgress() bool {
+	w := &s.log
+	hasStepEnded := w.hasStepEnded.Load() && w.hasStepEnded.Swap(false)
+	hasProgress := w.pending.hasJobEnded || w.pending.isWaiting && hasStepEnded
+	w.pending.hasJobEnded = false
+	return hasProgress
+}
+
+// endStep records the end of a disk operation for TakeWriteProgress, and returns its result err.
+func (s *Store) endStep(err error) error {
+	s.log.hasStepEnded.Store(true)
+	return err
 }
 
 // encodeBatch validates write and sets w.pending and w.payload.

@@ -51,6 +51,7 @@ func (w *logWriter) runJob(work func() error, finish func()) {
 		w.isJobRunning = false
 		finish()
 		if w.pending.isWaiting {
+			w.pending.hasJobEnded = true
 			w.submitBatch()
 		}
 		w.startMaintenance()
@@ -182,7 +183,7 @@ func (w *logWriter) planFill(end int64) func() error {
 				return err
 			}
 		}
-		return writeZeros(next.file, start, end)
+		return w.store.writeZeros(next.file, start, end)
 	}
 }
 
@@ -197,7 +198,7 @@ func (w *logWriter) listSegment(provideFile func() error) {
 		if err != nil {
 			return err
 		}
-		if err := provideFile(); err != nil {
+		if err := w.store.endStep(provideFile()); err != nil {
 			return err
 		}
 		if next.segmentRecord, err = w.store.finishSegment(next.file, next.sequence, id); err != nil {

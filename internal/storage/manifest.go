@@ -124,10 +124,10 @@ func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary 
 	attributes, err := file.Stat()
 	if err == nil {
 		updated.ownStamp = getInodeStamp(attributes)
-		err = writeHeaderStream(file, updated.appendFields(appendFileHeader(nil, manifestMagic, s.options.Identity)))
+		err = s.endStep(writeHeaderStream(file, updated.appendFields(appendFileHeader(nil, manifestMagic, s.options.Identity))))
 	}
 	if err == nil {
-		err = syncFile(file)
+		err = s.endStep(syncFile(file))
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err

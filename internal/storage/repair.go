@@ -64,7 +64,7 @@ func (s *Store) createFirstSegment(sequence, batchNumber uint64, payload []byte)
 		return err
 	}
 	spareSize := min(initialSegmentSize, s.options.SegmentSize) - firstBatchOffset - vfs.BlockSize
-	if err := writeZeros(file, end, end+spareSize); err != nil {
+	if err := s.writeZeros(file, end, end+spareSize); err != nil {
 		return err
 	}
 	if first.segmentRecord, err = s.finishSegment(file, sequence, id); err != nil {

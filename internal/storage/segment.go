@@ -37,9 +37,9 @@ func checkSegmentSize(record segmentRecord, actualSize int64) error {
 	return nil
 }
 
-func writeZeros(file vfs.File, start, end int64) error {
+func (s *Store) writeZeros(file vfs.File, start, end int64) error {
 	for offset := start; offset < end; offset += transferSize {
-		if err := file.WriteAt(zeroBlocks[:min(transferSize, end-offset)], offset); err != nil {
+		if err := s.endStep(file.WriteAt(zeroBlocks[:min(transferSize, end-offset)], offset)); err != nil {
 			return err
 		}
 	}
@@ -57,7 +57,7 @@ func (s *Store) generateSegmentID() (uint64, error) {
 func (s *Store) finishSegment(file vfs.File, sequence, id uint64) (segmentRecord, error) {
 	header := appendFileHeader(nil, segmentMagic, s.options.Identity)
 	header = wire.AppendUint(wire.AppendUint(header, sequence), id)
-	if err := writeHeaderStream(file, header); err != nil {
+	if err := s.endStep(writeHeaderStream(file, header)); err != nil {
 		return segmentRecord{}, err
 	}
 	attributes, err := file.Stat()

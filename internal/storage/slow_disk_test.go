@@ -23,6 +23,8 @@ type slowDisk struct {
 	// jobDuration accumulates the delays of the job that is running.
 	jobDuration time.Duration
 	completions []timedCompletion
+	// onSync, if not nil, runs at the start of each sync of the directory.
+	onSync func()
 }
 
 type timedCompletion struct {
@@ -41,6 +43,9 @@ func (d *slowDisk) wrapFS(fileSystem vfs.FS) vfs.FS {
 
 // syncDirectory takes the time of one sync, because vfs.OS runs those of files concurrently with it.
 func (d *slowDisk) syncDirectory(sync func() error) error {
+	if d.onSync != nil {
+		d.onSync()
+	}
 	endDuration := d.jobDuration + slowSyncDuration
 	err := sync()
 	d.jobDuration = endDuration
@@ -72,13 +77,18 @@ func (d *slowDisk) runNextCompletion() {
 	next.run()
 }
 
-// measureSegmentWaits appends one batch for each of entrySizes to a new node, without a pause.
-// It returns the time for which each one waited for a segment.
-func measureSegmentWaits(t *testing.T, entrySizes []int) []time.Duration {
+func newSlowDiskNode(t *testing.T) (*testNode, *slowDisk) {
 	node := newMemoryNode(t, 1)
 	disk := &slowDisk{}
 	node.options.FS, node.options.Executor, node.options.SegmentSize = disk.wrapFS(node.memory), disk, 0
 	require.NoError(t, node.restartIntact())
+	return node, disk
+}
+
+// measureSegmentWaits appends one batch for each of entrySizes to a new node, without a pause.
+// It returns the time for which each one waited for a segment.
+func measureSegmentWaits(t *testing.T, entrySizes []int) []time.Duration {
+	node, disk := newSlowDiskNode(t)
 	waits := make([]time.Duration, len(entrySizes))
 	for index, entrySize := range entrySizes {
 		write, startTime, isDone := node.makeWrite(node.acknowledged.getLastIndex()+1, entrySize), disk.now, false
@@ -111,4 +121,22 @@ func TestBatchWaitsForAtMostTwoSyncs(t *testing.T) {
 	const batchCount, entrySize = 60, initialSegmentSize
 	waits := measureSegmentWaits(t, append([]int{1}, slices.Repeat([]int{entrySize}, batchCount)...))
 	require.Equal(t, 2*slowSyncDuration, slices.Max(waits), "waits of the batches: %v", waits)
+}
+
+func TestWriteProgressCountsOnlyOperationsThatBatchWaitsFor(t *testing.T) {
+	node, disk := newSlowDiskNode(t)
+	store := node.store
+	var progressAtSyncs []bool
+	disk.onSync = func() {
+		progressAtSyncs = append(progressAtSyncs, store.TakeWriteProgress())
+		require.False(t, store.TakeWriteProgress(), "no operation has ended since the previous call")
+	}
+	store.AppendWrite(node.makeWrite(1, 2*initialSegmentSize), func(err error) { require.NoError(t, err) })
+	require.Equal(t, []bool{true, true}, progressAtSyncs, "the two syncs of the listing")
+
+	disk.onSync = nil
+	disk.runNextCompletion()
+	require.True(t, store.TakeWriteProgress(), "the listing has ended")
+	require.NoError(t, store.SaveInitRecord(nil))
+	require.False(t, store.TakeWriteProgress(), "the batch is being written, and does not wait for the manifest")
 }
