@@ -14,8 +14,8 @@ import (
 var largestValue = strings.Repeat("v", kv.MaxValueSize)
 
 // startWithLargestValue returns a committing harness in which the key "b" holds largestValue.
-func startWithLargestValue(t *testing.T, configure ...func(*Options)) (*harness, *testClient, *connection) {
-	h := startHarness(t, configure...)
+func startWithLargestValue(t *testing.T) (*harness, *testClient, *connection) {
+	h := startHarness(t)
 	client, handler := h.connectWithHandler()
 	h.callOnLoop(func() { h.replica.commitsAtOnce = true })
 	client.runScript("SET b " + largestValue + " => +OK")

@@ -55,7 +55,7 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 		contents.State.IsRecovering = true
 		err = s.repairLog(replay, &contents, findNextSequence(names, m))
 	} else {
-		err = s.resumeLog(replay, &contents)
+		err = s.resumeLog(replay)
 	}
 	if err != nil {
 		return Contents{}, err
@@ -131,7 +131,7 @@ func (s *Store) restoreSnapshot(replay *logReplay, restoreChunk func(chunk []byt
 
 // resumeLog continues an undamaged log. It durably erases the sectors of a torn batch before any
 // new batch is written, so that the two can never mix. A crash meanwhile leaves a torn batch again.
-func (s *Store) resumeLog(replay *logReplay, contents *Contents) error {
+func (s *Store) resumeLog(replay *logReplay) error {
 	activeIndex := slices.Index(replay.segments, replay.tailSegment)
 	s.log.segments, s.log.activeIndex = replay.segments, activeIndex
 	for _, writable := range replay.segments[activeIndex:] {
