@@ -39,14 +39,16 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err != nil {
 		return Contents{}, err
 	}
-	replay, err := s.replayLog(m)
+	var buffer loadBuffer
+	defer buffer.freeMemory()
+	replay, err := s.replayLog(m, &buffer)
 	if err != nil {
 		return Contents{}, err
 	}
 	if err := replay.absorbDamage(s.checkUnlistedSegments(names, m)); err != nil {
 		return Contents{}, err
 	}
-	snapshot, err := s.restoreSnapshot(replay, restoreChunk)
+	snapshot, err := s.restoreSnapshot(replay, &buffer, restoreChunk)
 	if err != nil {
 		return Contents{}, err
 	}
@@ -97,7 +99,7 @@ func (s *Store) hasFirstBatch(sequence uint64) (bool, error) {
 
 // restoreSnapshot delivers the snapshot that the newest batch names. If that is damaged, it records
 // the damage in replay and returns the zero value.
-func (s *Store) restoreSnapshot(replay *logReplay, restoreChunk func(chunk []byte) error) (raft.SnapshotMetadata, error) {
+func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreChunk func(chunk []byte) error) (raft.SnapshotMetadata, error) {
 	position := replay.newest.snapshot
 	if position.Index == 0 {
 		return raft.SnapshotMetadata{}, nil
@@ -112,6 +114,7 @@ func (s *Store) restoreSnapshot(replay *logReplay, restoreChunk func(chunk []byt
 		replay.recordDamage(formatDamage("%s ends at %+v instead of %+v", name, reader.metadata.Position, position))
 		return raft.SnapshotMetadata{}, nil
 	}
+	reader.records.buffer = buffer.selectBuffer(reader.records.size, reader.records.buffer)
 	var chunk []byte
 	for {
 		chunk, err = reader.ReadChunk(chunk)

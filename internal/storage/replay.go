@@ -35,7 +35,7 @@ type logReplay struct {
 	tornStart, tornEnd int64
 }
 
-func (s *Store) replayLog(m *manifest) (*logReplay, error) {
+func (s *Store) replayLog(m *manifest, buffer *loadBuffer) (*logReplay, error) {
 	replay := &logReplay{nextBatch: m.firstBatch}
 	for _, record := range m.segments {
 		header, err := s.readSegmentHeader(record.sequence)
@@ -45,6 +45,7 @@ func (s *Store) replayLog(m *manifest) (*logReplay, error) {
 		if err := replay.absorbDamage(cmp.Or(err, checkSegmentSize(record, header.size))); err != nil {
 			return nil, err
 		}
+		replay.reader.buffer = buffer.selectBuffer(record.size, replay.reader.buffer)
 		if err := replay.absorbDamage(replay.replaySegment(s.directory, record)); err != nil {
 			return nil, err
 		}
