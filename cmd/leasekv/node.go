@@ -49,6 +49,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
 	flags.BoolVar(&options.ForceRecovery, "recover", false, recoverUsage)
 	flags.BoolVar(&options.PlacesByRole, "place-by-role", false, "use the lower two thirds of the CPUs while leading and the rest otherwise, for many nodes on one host")
+	flags.BoolVar(&options.LoadsOnAllCPUs, "load-on-all-cpus", false, "with --place-by-role, load the data on all CPUs of the host while the shard has no leader")
 	markFlagsRequired(command, "config", "id", "data-dir")
 	return command
 }

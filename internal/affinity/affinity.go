@@ -73,6 +73,19 @@ func GetAllowed() (cpus unix.CPUSet, err error) {
 	return cpus, nil
 }
 
+// GetOnline returns all CPUs of the host.
+func GetOnline() (unix.CPUSet, error) {
+	list, err := os.ReadFile("/sys/devices/system/cpu/online")
+	if err != nil {
+		return unix.CPUSet{}, fmt.Errorf("list the host's CPUs: %w", err)
+	}
+	online, err := ParseList(strings.TrimSpace(string(list)))
+	if err != nil {
+		return unix.CPUSet{}, err
+	}
+	return *online, nil
+}
+
 // SplitCPUs returns the lowest count CPUs of cpus, and the others.
 func SplitCPUs(cpus unix.CPUSet, count int) (lowest, others unix.CPUSet) {
 	for cpu := 0; lowest.Count() < count && cpu < maxCPUCount; cpu++ {

@@ -1,12 +1,6 @@
 package affinity
 
-import (
-	"fmt"
-	"os"
-	"strings"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // The measurements behind these rules are in journal/cpu-placement.md.
 
@@ -30,22 +24,18 @@ func SplitByRole(cpus unix.CPUSet) (leaderCPUs, followerCPUs unix.CPUSet) {
 // ReserveClientCPUs confines this process, which is about to start nodeCount nodes, to the upper
 // three quarters of the host's CPUs. Otherwise the kernel wakes a leader on the CPU of the local
 // client that wrote to it, and delays that client. A process that is already confined keeps its CPUs.
-func ReserveClientCPUs(nodeCount int) error {
+func ReserveClientCPUs(nodeCount int) (isReserved bool, err error) {
 	allowed, err := GetAllowed()
 	if err != nil {
-		return err
+		return false, err
 	}
 	_, nodeCPUs := SplitCPUs(allowed, allowed.Count()/4)
 	if !NeedsPlacement(nodeCPUs, nodeCount) {
-		return nil
+		return false, nil
 	}
-	list, err := os.ReadFile("/sys/devices/system/cpu/online")
-	if err != nil {
-		return fmt.Errorf("list the host's CPUs: %w", err)
+	online, err := GetOnline()
+	if err != nil || online != allowed {
+		return false, err
 	}
-	online, err := ParseList(strings.TrimSpace(string(list)))
-	if err != nil || *online != allowed {
-		return err
-	}
-	return ConfineProcess(&nodeCPUs)
+	return true, ConfineProcess(&nodeCPUs)
 }

@@ -49,6 +49,10 @@ type Options struct {
 	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
 	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).
 	PlacesByRole bool
+	// LoadsOnAllCPUs lets a node with PlacesByRole leave its inherited CPUs during a full restart, which
+	// is then shorter. It is off because those CPUs may be a limit that the operator chose. The
+	// supervisor turns it on if it chose them itself (journal/restart-time.md).
+	LoadsOnAllCPUs bool
 	// NewMetricsHandler, unless nil, adds /metrics to the admin port.
 	NewMetricsHandler admin.MetricsHandlerFactory
 	// Logger defaults to slog.Default.

@@ -26,28 +26,35 @@ const (
 // is starting there are no reads to protect, so the node loads its data on all of them
 // (journal/cpu-placement.md).
 type placer struct {
-	node                              *node
-	allCPUs, leaderCPUs, followerCPUs unix.CPUSet
+	node                               *node
+	loadCPUs, leaderCPUs, followerCPUs unix.CPUSet
 	// currentCPUs and nextCPUs each point to one of the three sets.
 	currentCPUs, nextCPUs *unix.CPUSet
 	moveTimer             *eventloop.Timer
 }
 
-func (n *node) startPlacer() (err error) {
+func (n *node) startPlacer() error {
 	if !n.options.PlacesByRole {
 		return nil
 	}
 	p := &placer{node: n}
-	if p.allCPUs, err = affinity.GetAllowed(); err != nil {
+	allowedCPUs, err := affinity.GetAllowed()
+	if err != nil {
 		return err
 	}
-	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(p.allCPUs)
+	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(allowedCPUs)
 	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
 	n.placer = p
-	n.coalescer = &coalescer{minRunnableCount: p.allCPUs.Count() / 2, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
+	n.coalescer = &coalescer{minRunnableCount: allowedCPUs.Count() / 2, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
+	p.loadCPUs = allowedCPUs
+	if n.options.LoadsOnAllCPUs {
+		if p.loadCPUs, err = affinity.GetOnline(); err != nil {
+			return err
+		}
+	}
 	n.loop.NewTimer(func() {
 		if !n.network.hasHeardLeader && !n.replica.IsLoaded() {
-			p.scheduleMove(&p.allCPUs)
+			p.scheduleMove(&p.loadCPUs)
 		}
 	}).Reset(n.options.Cluster.Timing.ElectionTimeout / outageDelayDivisor)
 	return affinity.ConfineProcess(p.currentCPUs)

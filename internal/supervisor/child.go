@@ -99,6 +99,9 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.selectNodes(s.cluster.Load()))) {
 		command.Args = append(command.Args, "--place-by-role")
 	}
+	if s.hasReservedCPUs {
+		command.Args = append(command.Args, "--load-on-all-cpus")
+	}
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
 	command.ExtraFiles = []*os.File{s.lock}

@@ -48,7 +48,7 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 	if err := issueCertificates(cluster); err != nil {
 		return err
 	}
-	if err := affinity.ReserveClientCPUs(len(cluster.Nodes)); err != nil {
+	if s.hasReservedCPUs, err = affinity.ReserveClientCPUs(len(cluster.Nodes)); err != nil {
 		return err
 	}
 	s.client, s.nodes = admin.NewClient(cluster), cluster.Nodes

@@ -49,6 +49,8 @@ type supervisor struct {
 	// processIDs maps each raft.NodeID to the ID of its latest process.
 	processIDs sync.Map
 	isReady    atomic.Bool
+	// hasReservedCPUs is true if it was given all CPUs of the host, and has left some to clients.
+	hasReservedCPUs bool
 }
 
 // RunMachine runs the nodes of the named machine until ctx is done. It is ready once each of
