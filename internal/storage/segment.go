@@ -85,8 +85,9 @@ type sectorReader struct{ buffer []byte }
 
 // readSectors calls visit for each whole sector from start to end, or to the end of the file.
 func (r *sectorReader) readSectors(file vfs.File, segmentID uint64, start, end int64, visit func(current sector, offset int64)) error {
-	for offset := start; offset < end; offset += transferSize {
-		size := int(vfs.RoundUpToBlock(min(end-offset, transferSize)))
+	stepSize := int64(max(len(r.buffer), transferSize))
+	for offset := start; offset < end; offset += stepSize {
+		size := int(vfs.RoundUpToBlock(min(end-offset, stepSize)))
 		if len(r.buffer) < size {
 			r.buffer = vfs.AllocateBlocks(size)
 		}
