@@ -162,7 +162,8 @@ def measure_restart(cluster: Cluster, _: list[str]) -> str:
     cluster.kill_servers()
     time.sleep(0.5)  # the next supervisor needs the directory lock, which the nodes hold until they have exited
     cluster.start_servers()
-    return f"{time.monotonic() - start_time:.1f} s"
+    elapsed_seconds = time.monotonic() - start_time
+    return f"{elapsed_seconds:.1f} s with {sum_over_shards(cluster, 'request_id_count')} request IDs"
 
 
 def measure_wipe(cluster: Cluster, flags: list[str]) -> str:

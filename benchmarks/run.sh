@@ -35,7 +35,7 @@ compare_system() {
 }
 
 print_usage() {
-	echo "usage: $0 build | build-peers | touch-memory | main | recovery | tls | one-shard | quorum | client | overload | saturation" \
+	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | tls | one-shard | quorum | client | overload | saturation" \
 		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover" >&2
 	exit 2
 }
@@ -58,6 +58,10 @@ main)
 		"transfer: --driver client" "kill: --driver client" restart
 	;;
 recovery) measure_system "$large_flags" "$@" leasekv "preload: $short" wipe restart wipe restart wipe restart ;;
+restart)
+	# Leaves the 90 million request IDs of an hour at peak load, the last 15 million written at ten times peak.
+	measure_system "$large_flags --warm-up 0s" "$@" leasekv "requests: --read-rate 1000 --write-rate 625000 --duration 120s" 4000000 restart restart restart
+	;;
 tls) measure_repeatedly "$@" leasekv-tls 400000 ;;
 one-shard) measure_repeatedly "--flags=--shard 3 --keys 1562500" "$@" leasekv 400000 ;;
 quorum) measure_repeatedly "$small_flags" "$@" leasekv-quorum "100000: $short" 400000 {1200000,4000000}": $short" ;;
