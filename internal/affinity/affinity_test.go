@@ -1,6 +1,10 @@
 package affinity
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestParseList(t *testing.T) {
 	if actual, err := ParseList("0-2,8"); err != nil || actual.Count() != 4 || !actual.IsSet(2) || !actual.IsSet(8) {
@@ -30,5 +34,15 @@ func TestSplitByRole(t *testing.T) {
 		if actualLeader, actualFollower := SplitByRole(*cpus); actualLeader != *expectedLeader || actualFollower != *expectedFollower {
 			t.Errorf("CPUs %s: expected %s and %s, actual %x and %x", lists[0], lists[1], lists[2], actualLeader[0], actualFollower[0])
 		}
+	}
+}
+
+func TestOnlineCPUsIncludeTheAllowedOnes(t *testing.T) {
+	allowed, err := GetAllowed()
+	require.NoError(t, err)
+	online, err := GetOnline()
+	require.NoError(t, err)
+	for cpu := range maxCPUCount {
+		require.False(t, allowed.IsSet(cpu) && !online.IsSet(cpu), "CPU %d is allowed but not online", cpu)
 	}
 }
