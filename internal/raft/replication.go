@@ -40,6 +40,8 @@ type progress struct {
 
 	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
 	lastResponse, lastSync clock.Instant
+	// lastSlowSync is the last value of lastSync that was overdue.
+	lastSlowSync clock.Instant
 
 	isRecovering  bool
 	recoveryNonce uint64
@@ -54,7 +56,7 @@ func (c *Core) newProgress(id NodeID) progress {
 	last := c.log.getLastIndex()
 	return progress{
 		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
-		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning,
+		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning, lastSlowSync: beginning,
 	}
 }
 
@@ -155,7 +157,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	follower.isRecovering = follower.isRecovering && message.IsRecovering
 	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
 	if message.Match > follower.match || message.Match == message.Received {
-		follower.lastSync = c.now.Raw
+		c.recordSync(follower)
 	}
 	if message.Match > follower.match {
 		follower.match = message.Match

@@ -14,6 +14,11 @@ var ErrNoTransferTarget = errors.New("no eligible transfer target")
 const (
 	// diskStallLimit is the duration of one disk operation after which a leader hands over (L8).
 	diskStallLimit = 4 * time.Second
+	// saturatedStallLimit replaces it while the followers sync slowly too. One write to a saturated disk
+	// can take over 5 s, and an election on such disks interrupts reads for seconds (journal/write-overload.md).
+	saturatedStallLimit = 10 * time.Second
+	// slowSyncDelay, plus one heartbeat interval, is the time without a sync from which a follower is slow.
+	slowSyncDelay = 250 * time.Millisecond
 	// takeoverStallDivisor gives, from the election timeout, a lower limit for a leader that
 	// cannot serve yet: the whole shard waits for that disk, and P5 leaves no more time.
 	takeoverStallDivisor = 2
@@ -59,6 +64,23 @@ func (c *Core) TransferLeadership(now clock.Reading, target NodeID) error {
 
 func (c *Core) isSyncing(follower *progress) bool {
 	return follower.isCounted() && c.isResponsive(follower) && follower.lastSync > c.now.Raw.Add(-diskStallLimit/2)
+}
+
+// recordSync notes that follower has shown a working disk.
+func (c *Core) recordSync(follower *progress) {
+	if follower.lastSync != beginning && c.isSyncOverdue(follower) {
+		follower.lastSlowSync = c.now.Raw
+	}
+	follower.lastSync = c.now.Raw
+}
+
+func (c *Core) isSyncOverdue(follower *progress) bool {
+	return follower.lastSync < c.now.Raw.Add(-c.config.Timing.HeartbeatInterval-slowSyncDelay)
+}
+
+// isSyncingSlowly reports whether a sync of follower was overdue within the last diskStallLimit.
+func (c *Core) isSyncingSlowly(follower *progress) bool {
+	return c.isSyncOverdue(follower) || follower.lastSlowSync > c.now.Raw.Add(-diskStallLimit)
 }
 
 // isBlockedByStall reports whether a handover from a stalled disk cannot wait for follower, because
@@ -112,14 +134,16 @@ func (c *Core) ReportDiskProgress(now clock.Reading) {
 	}
 }
 
-func (c *Core) isDiskStalled() bool {
-	limit, duration := diskStallLimit, c.getWriteDuration()
-	if c.isStateCurrent() {
-		duration = min(duration, c.now.Raw.Sub(c.leader.diskProgressTime))
-	} else {
-		limit = min(limit, c.scaleTimeout(takeoverStallDivisor))
+func (c *Core) isDiskStalled() bool { return c.isDiskStalledFor(diskStallLimit) }
+
+// isDiskStalledFor applies writeLimit only to the log write of a leader that serves, because its
+// followers commit without that write. Other stalls may stop the shard, and have fixed limits.
+func (c *Core) isDiskStalledFor(writeLimit time.Duration) bool {
+	writeDuration, snapshotDuration := c.getWriteDuration(), c.leader.snapshotJobDuration
+	if !c.isStateCurrent() {
+		return max(writeDuration, snapshotDuration) >= min(diskStallLimit, c.scaleTimeout(takeoverStallDivisor))
 	}
-	return max(duration, c.leader.snapshotJobDuration) >= limit
+	return min(writeDuration, c.now.Raw.Sub(c.leader.diskProgressTime)) >= writeLimit || snapshotDuration >= diskStallLimit
 }
 
 // handOverIfNotVoter ends the leadership of a learner once it has repaired the voters' logs.
@@ -131,14 +155,14 @@ func (c *Core) handOverIfNotVoter() {
 }
 
 // handOverIfStalled starts a transfer if this node's disk is stalled while a majority without
-// it is syncing (L8).
+// it is syncing (L8). Followers that sync slowly count only from saturatedStallLimit.
 func (c *Core) handOverIfStalled() {
 	if !c.isDiskStalled() {
 		return
 	}
-	syncingCount := 0
+	syncingCount, countsSlowFollowers := 0, c.isDiskStalledFor(saturatedStallLimit)
 	for _, follower := range c.leader.followers {
-		if c.isSyncing(follower) {
+		if c.isSyncing(follower) && (countsSlowFollowers || !c.isSyncingSlowly(follower)) {
 			syncingCount++
 		}
 	}
