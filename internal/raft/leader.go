@@ -97,11 +97,14 @@ func (c *Core) ProposeEntry(now clock.Reading, data []byte) (Position, error) {
 // IsAcceptingWrites reports whether this node leads, has applied an entry of its term, and is
 // not about to hand over.
 func (c *Core) IsAcceptingWrites() bool {
-	return c.leader != nil && !c.IsTakingOver() && !c.leader.transfer.isDraining
+	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining
 }
 
-// IsTakingOver reports whether this node leads and has not applied an entry of its term yet.
-func (c *Core) IsTakingOver() bool { return c.leader != nil && c.log.applied < c.leader.firstIndex }
+// IsFirstEntryUnapplied reports whether this node leads, and has committed the first entry of its term
+// but not applied it.
+func (c *Core) IsFirstEntryUnapplied() bool {
+	return c.leader != nil && c.log.applied < c.leader.firstIndex && c.leader.firstIndex <= c.log.commit
+}
 
 // GetLogTime returns the log time that an entry proposed at now would carry. The node must lead.
 // Dividing by 1+drift keeps log time from running ahead of real time.

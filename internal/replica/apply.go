@@ -40,9 +40,10 @@ func (r *Replica) applyCommitted() {
 }
 
 // isApplyUrgent reports whether applyStepSize is suspended. A new leader answers no read until it has
-// applied its backlog, and the waiting clients make each of its iterations long (journal/write-overload.md).
+// applied its backlog, and the waiting clients make each of its iterations long. Before its first commit,
+// a long step would only delay its move to the leaders' CPUs (journal/write-overload.md).
 func (r *Replica) isApplyUrgent() bool {
-	return r.core.IsTakingOver() || !r.core.IsLeader() && r.core.GetUnappliedSize() > maxApplyBacklogSize
+	return r.core.IsFirstEntryUnapplied() || !r.core.IsLeader() && r.core.GetUnappliedSize() > maxApplyBacklogSize
 }
 
 // matchBatch decides the batches that the committed entry settles, and reports whether it holds
