@@ -61,7 +61,7 @@ That disk was not slow enough for a handover. One shard with sleeps of 300 ms fo
 
 ## What remains
 
-The wait is shorter, not gone, so a slow enough disk still causes handovers. The load of 100 million keys was not repeated.
+The wait is shorter, not gone, so a slow enough disk still caused handovers, until the limit [covered one operation](write-overload.md). The load of 100 million keys was not repeated.
 
 - A flush took only 3 ms on the real disk, and a batch's own write 100 to 180 ms. So each write in series counts: the remaining zeros,
   the header and the temporary manifest.
