@@ -66,10 +66,34 @@ host was busy. The generator stood still for milliseconds in the main load below
   passed, and it then ran. A review reproduced that in 20 of 20 runs. The refusal now continues past a pause that overlaps it: 1 of 120 runs,
   against 31 of 99 before the budgets. An iteration longer than 10 ms can presumably still cause it.
 
+## Large log batches
+
+Beside `large-sets`, about 40% of the leader's samples on the event loop were the encoding and framing of log batches, most of them page faults. Entries
+accumulate during a write, up to 32 MiB. Each such batch grew a new buffer by `append` and was copied into a second, in one step.
+
+| Option | Outcome |
+|---|---|
+| Bound the entries of one `raft.Write` | Not built. A write's hard state, commit index and snapshot describe the whole log, so a partial write needs a new safety argument |
+| Encode and frame batches above 1 MiB in `Executor.Run` | Storage left the loop's profile, but 7% of it was now GC assists that spun in `suspendG`. `slices.Grow` and `clear` of a whole buffer cannot be preempted |
+| **The same with `make`, and clearing only the padding** | GC assists fell to 0.5% |
+
+Three alternating runs on an otherwise idle 32-vCPU machine, 0511d96 against the change:
+
+| | Before | After |
+|---|---|---|
+| `large-sets`: other reads' p99, ms | 12, 105, 33 | 7.5, 7.9, 7.5 |
+| The same on 8 CPUs | 34, 12, 16 | 6.6, 8.2, 6.6 |
+| Their p50, all six runs | 1.2-1.7 | 0.57-0.78 |
+| `SET`s a second, all six runs | 219-261, median 256 | 229-253, median 239 |
+| One caller's `SET` of 1 MiB, ms | 8.9, 8.6, 8.7 | 8.5, 9.3, 9.6 |
+| Other reads' p99 beside it | 7.8, 10, 8.7 | 6.0, 9.9, 9.0 |
+
+The two handoffs thus cost such writes about 7%. The simulator does not target this path; `large_batch_test.go` crashes the node at each of its steps.
+
 ## What remains
 
-- Pipelines of 1 MiB `SET`s. The replica encodes, logs and sends a whole batch in one step: 35 to 40% of the leader's CPU is `memmove`, and about 20%
-  `growslice`.
+- Pipelines of 1 MiB `SET`s still exceed 2 ms. The loop spends 40% in socket calls, and most of the rest copying each value: into the input buffer,
+  the request, the open batch, the entry and the table, and twice for each follower.
 - One reply is still copied in one step.
 - In quorum mode, the reads that one round confirms all run in the same iteration.
 - The peak memory of `partial-requests` rose from 779-804 MiB to 841-871, and that of `few-unread-replies` from 190 to 208-240.

@@ -102,8 +102,9 @@ func computeSectorChecksum(data []byte, offset int64) uint32 {
 
 // framePayload fills blocks, of getFramedSize bytes, for writing at offset.
 func framePayload(blocks, payload []byte, segmentID, batchNumber uint64, offset int64) {
-	clear(blocks)
 	sectorCount := countSectors(len(payload))
+	// The sectors before the last are overwritten entirely.
+	clear(blocks[max(sectorCount-1, 0)*vfs.SectorSize:])
 	for index := range sectorCount {
 		data := blocks[index*vfs.SectorSize:][:vfs.SectorSize]
 		partSize := copy(data[sectorHeaderSize:], payload[index*sectorPayloadSize:])

@@ -68,8 +68,8 @@ func (w *logWriter) startWriter(store *Store, contents *Contents) {
 	w.state, w.snapshot, w.lastIndex = contents.State, contents.Snapshot.Position, contents.getLastIndex()
 }
 
-// AppendWrite makes write durable, atomically, and then calls done on the event loop. It encodes write
-// before it returns and never blocks. The next AppendWrite may start once done has been called.
+// AppendWrite makes write durable, atomically, and then calls done on the event loop. It never blocks, and
+// keeps only the Data of the entries, which must not change. The next AppendWrite may start once done has been called.
 //
 // A snapshot counts once a Write that names it is durable; older files are then deleted or recycled
 // in the background. Any error, also from that work, is final: the caller must end the process.
@@ -78,14 +78,20 @@ func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 	if w.store == nil || w.pending.done != nil {
 		panic("storage: AppendWrite was called before LoadContents returned or before the previous AppendWrite completed")
 	}
+	b := batch{state: write.State, commit: write.Commit, snapshot: w.snapshot, discardsLog: write.DiscardsLog, entries: write.Entries}
 	if w.err == nil {
-		w.err = s.wrapError(w.encodeBatch(write))
+		w.err = s.wrapError(w.prepareBatch(&b, write.Snapshot))
 	}
 	if err := w.err; err != nil {
 		s.options.Executor.Run(func() error { return err }, done)
 		return
 	}
 	w.pending.done = done
+	if b.estimateSize() > maxInlineBatchSize {
+		w.encodeLargeBatch(b)
+		return
+	}
+	w.payload = appendBatch(w.payload[:0], &b)
 	w.submitBatch()
 }
 
@@ -105,18 +111,17 @@ func (s *Store) endStep(err error) error {
 	return err
 }
 
-// encodeBatch validates write and sets w.pending and w.payload.
-func (w *logWriter) encodeBatch(write *raft.Write) error {
-	b := batch{state: write.State, commit: write.Commit, snapshot: w.snapshot, discardsLog: write.DiscardsLog, entries: write.Entries}
-	pending := pendingBatch{state: write.State, lastIndex: w.lastIndex, discardsLog: write.DiscardsLog, maxIndex: b.getLastIndex()}
-	if write.Snapshot != nil {
-		b.snapshot = write.Snapshot.Position
+// prepareBatch validates and completes b, and sets w.pending. snapshot is nil unless the batch adopts one.
+func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) error {
+	pending := pendingBatch{state: b.state, lastIndex: w.lastIndex, discardsLog: b.discardsLog, maxIndex: b.getLastIndex()}
+	if snapshot != nil {
+		b.snapshot = snapshot.Position
 		var found bool
 		if pending.adopted, found = w.store.snapshots.findFile(b.snapshot); !found || b.snapshot.Index < w.snapshot.Index {
 			return fmt.Errorf("Write.Snapshot %+v is not committed, or precedes the adopted snapshot %+v", b.snapshot, w.snapshot)
 		}
 	}
-	if write.DiscardsLog {
+	if b.discardsLog {
 		pending.lastIndex = 0
 	}
 	if len(b.entries) > 0 {
@@ -131,7 +136,7 @@ func (w *logWriter) encodeBatch(write *raft.Write) error {
 		}
 	}
 	pending.recoveryCause = b.recoveryCause
-	w.pending, w.payload = pending, appendBatch(w.payload[:0], &b)
+	w.pending = pending
 	return nil
 }
 
@@ -145,13 +150,27 @@ func (w *logWriter) submitBatch() {
 		}
 		w.rollOver()
 	}
+	segmentID := w.getActive().id
+	if size > maxInlineBatchSize {
+		w.runBatchJob(func() { w.frameBatch(segmentID) }, w.writeBlocks)
+		return
+	}
+	w.frameBatch(segmentID)
+	w.writeBlocks()
+}
+
+// frameBatch sets w.blocks from w.payload.
+func (w *logWriter) frameBatch(segmentID uint64) {
+	size := getFramedSize(len(w.payload))
 	if int64(cap(w.blocks)) < size {
 		w.blocks = vfs.AllocateBlocks(int(size + size/4))
 	}
 	w.blocks = w.blocks[:size]
-	active := w.getActive()
-	framePayload(w.blocks, w.payload, active.id, w.nextBatch, w.offset)
-	w.store.options.Executor.WriteDurably(active.file, w.blocks, w.offset, w.onWritten)
+	framePayload(w.blocks, w.payload, segmentID, w.nextBatch, w.offset)
+}
+
+func (w *logWriter) writeBlocks() {
+	w.store.options.Executor.WriteDurably(w.getActive().file, w.blocks, w.offset, w.onWritten)
 }
 
 func (w *logWriter) getActive() *segment { return w.segments[w.activeIndex] }
