@@ -18,7 +18,7 @@ The evidence comes from single runs on a busy 32-vCPU machine, with temporary lo
 | **Every election was a handover from a slow disk.** The 4 s covered a whole log write, including its wait for a segment | Beside 8 writers, 10 handovers in 50 s. In another run, batches waited up to 6.4 s for a segment and then about 0.6 s for their own write. A listing is several operations in series, and may follow an unlisting |
 | **One operation can exceed 4 s on a working disk** | Beside 16 writers, a batch of 20 KiB took 5.1 s. When a leader decided to hand over, its followers were syncing every 0.8 to 2.5 s |
 
-An election on such disks took 1.1 to 2.9 s, because each vote needs a sync. No node installed a snapshot in any run whose events we counted.
+An election on such disks took 1.0 to 2.9 s, because each vote needs a sync. No node installed a snapshot in these runs.
 
 ## Options
 
@@ -60,7 +60,16 @@ The generator now receives about three times as many refusals. We did not trace 
 
 That comparison kept no logs, so the cause of its 14 elections is not known. The limit of 10 s was added on the evidence of the run with 16 writers. Six further
 runs of 48 s on another host, three with that limit and three without, had no election and no failed read, so they do not show its gain.
-That host withheld up to 7 vCPUs. Single operations took up to 5.4 s there although the disk's mean write took 1 to 36 ms.
+That host withheld up to 7 vCPUs. Single operations took up to 5.4 s there although the disk's mean write took at most 36 ms.
+
+With a saturated disk the elections are reproducible. These runs of the final code had 8 writers beside them, on the busy machine, so their times are only indicative:
+
+| | Before (be871dc) | After |
+|---|---|---|
+| Bulk load of 2 million keys, three alternating runs: elections | 8, 9, 7 | 0, 0, 0 |
+| Its duration, s. The writers stopped at 25 s | 25, 25, 25 | 17, 17, 25 |
+| Overload for 50 s, one run: elections; snapshots installed | 28; 8 | 0; 0 |
+| Reads that timed out; longest read gap, s | 1,009,193; 23 | 0; 0.43 |
 
 Transfers of 8 shards during the overload, one run each on the busy machine:
 
@@ -76,4 +85,5 @@ Transfers of 8 shards during the overload, one run each on the busy machine:
 
 - A disk that completes no operation of the leader for 4 s, while a majority of followers syncs promptly, still causes a handover, whatever the reason.
 - A handover during an overload interrupts reads for up to 2 s, because the voters wait for CPUs.
+- On a saturated disk a bulk load can almost stop, as it could before. One of 2 million keys ended only when the 8 writers did, after 50 s. We did not trace why.
 - The load of 100 million keys, which once had 3 elections, was not repeated.
