@@ -3,55 +3,105 @@ package node
 import (
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/server"
+	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
 )
 
 // The measurements behind these values are in journal/wake-up-coalescing.md.
 const (
-	// coalescingPeriod is the least time between two iterations that serve clients, under heavy load.
-	coalescingPeriod = 600 * time.Microsecond
-	// loadWindow is the least time over which the request rate is measured.
+	// loadWindow is the least time over which a request rate is measured.
 	loadWindow = 100 * time.Millisecond
-	// A load is heavy from minHeavyRate requests a second, or from minHeavyFanInRate if the node has
-	// minFanInConnectionCount clients, each of which wakes it separately.
-	minHeavyRate            = 36_000
-	minHeavyFanInRate       = 4_000
+	// A request adds 1 to the host's load, or fanInWeight if its node has minFanInConnectionCount
+	// clients: their requests share no system calls.
+	fanInWeight             = 9
 	minFanInConnectionCount = 64
+	// The coalescing period is minCoalescingPeriod at a load of minLoadPerCPU a second, and grows in
+	// proportion to the load. A shorter sleep costs more CPU time than it saves.
+	minLoadPerCPU       = 90_000
+	minCoalescingPeriod = 300 * time.Microsecond
+	maxCoalescingPeriod = 600 * time.Microsecond
+	// minRequestsPerPeriod exempts a node whose requests would not share a wake-up.
+	minRequestsPerPeriod = 1.5
 )
 
 // coalescer decides when requests should share the wake-ups of a leader. On a shared host, waking a
-// node costs the sender more CPU time than the request does. But a client that awaits each reply
-// loses throughput with every delay, so the node waits only while CPUs are scarce.
+// node costs the sender more CPU time than the request does. The period depends on the load of the
+// whole host: if only the busiest leaders slept, they would set the p99 and save few wake-ups.
 type coalescer struct {
-	// minRunnableCount threads on the host mean that its CPUs are scarce.
-	minRunnableCount     int
+	// hostLoad is the weighted request count of all nodes of the supervisor.
+	hostLoad             *atomic.Uint64
+	cpuCount             int
 	countRunnableThreads func() (int, error)
 	setPeriod            func(time.Duration)
 
-	windowStart  time.Time
-	requestCount uint64 // at windowStart
+	// requestCount of this node's requests are included in hostLoad.
+	requestCount uint64
+	windowStart  loadSample
 }
 
-// updatePeriod ends the window of the measurement if it is long enough.
+type loadSample struct {
+	time                   time.Time
+	requestCount, hostLoad uint64
+}
+
+// startCoalescer needs the counter of a supervisor. The nodes of the host share cpuCount CPUs.
+func (n *node) startCoalescer(cpuCount int) {
+	hostLoad, err := sharedcounter.MapInherited()
+	if err != nil {
+		n.stopCoalescer(err)
+		return
+	}
+	n.coalescer = &coalescer{hostLoad: hostLoad, cpuCount: cpuCount, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
+}
+
+func (n *node) stopCoalescer(cause error) {
+	n.logger.Warn("wake-ups will not be coalesced", "error", cause)
+	n.coalescer = nil
+}
+
+// updatePeriod publishes the node's new requests, and ends the window of the measurement if it is long enough.
 func (c *coalescer) updatePeriod(now time.Time, counters server.Counters) error {
-	elapsed := now.Sub(c.windowStart)
+	c.publishLoad(counters)
+	start := c.windowStart
+	elapsed := now.Sub(start.time)
 	if elapsed < loadWindow {
 		return nil
 	}
-	requestCount := counters.LeaseReads + counters.AppliedWrites
-	rate := float64(requestCount-c.requestCount) / elapsed.Seconds()
-	c.windowStart, c.requestCount = now, requestCount
+	end := loadSample{now, c.requestCount, c.hostLoad.Load()}
+	c.windowStart = end
 	c.setPeriod(0)
-	if rate < minHeavyRate && (rate < minHeavyFanInRate || counters.ConnectedClients < minFanInConnectionCount) {
+	period := computeCoalescingPeriod(float64(end.hostLoad-start.hostLoad) / elapsed.Seconds() / float64(c.cpuCount))
+	if requestRate := float64(end.requestCount-start.requestCount) / elapsed.Seconds(); requestRate*period.Seconds() < minRequestsPerPeriod {
 		return nil
 	}
+	// A client that awaits each reply loses throughput with every delay, so the node sleeps only while CPUs are scarce.
 	runnableCount, err := c.countRunnableThreads()
-	if err == nil && runnableCount >= c.minRunnableCount {
-		c.setPeriod(coalescingPeriod)
+	if err == nil && runnableCount >= c.cpuCount/2 {
+		c.setPeriod(period)
 	}
 	return err
+}
+
+func (c *coalescer) publishLoad(counters server.Counters) {
+	load := counters.LeaseReads + counters.AppliedWrites - c.requestCount
+	if load == 0 {
+		return // a write would take the cache line from the leaders
+	}
+	c.requestCount += load
+	if counters.ConnectedClients >= minFanInConnectionCount {
+		load *= fanInWeight
+	}
+	c.hostLoad.Add(load)
+}
+
+func computeCoalescingPeriod(loadPerCPU float64) time.Duration {
+	if loadPerCPU < minLoadPerCPU {
+		return 0
+	}
+	return time.Duration(min(float64(minCoalescingPeriod)*loadPerCPU/minLoadPerCPU, float64(maxCoalescingPeriod)))
 }
 
 // countRunnableThreads returns the number of the host's threads that run or wait for a CPU (proc_loadavg(5)).

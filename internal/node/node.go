@@ -261,8 +261,7 @@ func (n *node) runLoop(ctx context.Context) error {
 func (n *node) processIteration() time.Duration {
 	if n.coalescer != nil {
 		if err := n.coalescer.updatePeriod(time.Now(), n.server.GetCounters()); err != nil {
-			n.logger.Warn("wake-ups will not be coalesced", "error", err)
-			n.coalescer = nil
+			n.stopCoalescer(err)
 		}
 	}
 	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())

@@ -45,7 +45,7 @@ func (n *node) startPlacer() error {
 	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(allowedCPUs)
 	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
 	n.placer = p
-	n.coalescer = &coalescer{minRunnableCount: allowedCPUs.Count() / 2, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
+	n.startCoalescer(allowedCPUs.Count())
 	p.loadCPUs = allowedCPUs
 	if n.options.LoadsOnAllCPUs {
 		if p.loadCPUs, err = affinity.GetOnline(); err != nil {

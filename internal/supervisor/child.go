@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -105,6 +106,9 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
 	command.ExtraFiles = []*os.File{s.lock}
+	if s.loadCounter != nil {
+		sharedcounter.PassFile(command, s.loadCounter)
+	}
 	return command
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -46,6 +47,8 @@ type supervisor struct {
 	cluster  atomic.Pointer[topology.Cluster]
 	lock     *os.File
 	monitors monitorSet
+	// loadCounter lets the nodes sum their request rates. It is nil if it could not be created.
+	loadCounter *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
 	processIDs sync.Map
 	isReady    atomic.Bool
@@ -105,6 +108,12 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	defer s.monitors.closeServers()
 	if err := s.startMonitors(ctx); err != nil {
 		return err
+	}
+	if file, err := sharedcounter.CreateFile(); err != nil {
+		s.Logger.Warn("the nodes will not coalesce wake-ups", "error", err)
+	} else {
+		defer file.Close()
+		s.loadCounter = file
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}}

@@ -1,0 +1,43 @@
+package sharedcounter
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestChildrenShareOneCounter(t *testing.T) {
+	if os.Getenv(descriptorVariable) != "" {
+		counter, err := MapInherited()
+		require.NoError(t, err)
+		fmt.Printf("value %d\n", counter.Add(5))
+		return
+	}
+	file, err := CreateFile()
+	require.NoError(t, err)
+	defer file.Close()
+	for _, expected := range []string{"value 5\n", "value 10\n"} {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.ExtraFiles = []*os.File{os.Stdin} // shifts the descriptor, like the supervisor's lock
+		PassFile(command, file)
+		actual, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", actual)
+		require.Contains(t, string(actual), expected)
+	}
+}
+
+func TestMapInheritedRejectsOtherDescriptors(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "data"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Truncate(counterSize))
+	for _, value := range []string{"", "x", "-1", fmt.Sprint(file.Fd())} {
+		t.Setenv(descriptorVariable, value)
+		_, err := MapInherited()
+		require.ErrorContains(t, err, descriptorVariable, value)
+	}
+}
