@@ -78,7 +78,7 @@ Measuring every target for 3 x 60 s, at 2bbb2ba and 1b7021c, showed what runs of
   run on another host. We have neither alternated the commits nor profiled the difference.
 - Loads that meet the conditions for [shared wake-ups](wake-up-coalescing.md) with time to spare got slower. Read p99 in ms, before and after, on
   different hosts: one shard 0.98 and 1.31; 16 shards 0.44 and 0.86; 4 KiB values 0.56 and 0.83; 10,000 connections at half of peak 0.56 and 0.94.
-  The sleep is the likely cause, and was not isolated.
+  The sleep [caused all but the first](wake-up-coalescing.md#the-busiest-leaders-must-not-sleep-alone).
 
 ## Figures of 68f37b0 that were not measured again
 

@@ -36,10 +36,10 @@ pipelining, where the generator has time to spare. A second series, with Reno an
 
 At peak the sleep doubles the median, from 0.19 to 0.40 ms, and saves 1 to 2 cores. The p99 comes first, so it stays off there.
 
-## When to sleep
+## When to sleep: the first policy
 
 A client that awaits each reply would fall to one request a period. A node cannot tell it from an open loop by its input, and a probe of
-its own throughput fails when the client's requests go to all shards. So the sleep needs all of these, checked every 100 ms:
+its own throughput fails when the client's requests go to all shards. So the sleep needed all of these, checked every 100 ms:
 
 - The supervisor has placed the nodes by role: they outnumber the CPUs, of which there are at least 12.
 - The host has at least half as many runnable threads as the nodes have CPUs. One busy client does not reach that.
@@ -63,6 +63,69 @@ An iteration that leaves input in a socket, or that has a deadline, does not sle
 
 A closed loop that saturates the host with few requests in flight loses a fifth: it settles at the threshold rate. On that host the gain
 shrank too. At a steal of 6, 10,000 connections gave 63 and 74 ms, against 266; ten times peak missed 2 ms with and without the sleep.
+
+## The busiest leaders must not sleep alone
+
+Several loads with time to spare [got slower](roofline.md#runs-of-60-s). To isolate the cause, a patch switched the policy of a running cluster and counted
+the sleeping leaders. Two runs of 2 s, read p99 in ms, with the steal in parentheses if above 0.5. Rates are reads/s, with 1/16 as many debits.
+
+| Load | No sleep | First policy | Its sleeping leaders | 300 us on all leaders |
+|---|---|---|---|---|
+| 4 KiB values | 1.46 (1.6), 0.65 | 2.75 (2.3), 0.88 | 1 | 1.17 (0.6), 0.90 |
+| 16 shards at peak | 0.53, 0.53 | 0.86, 0.86 | 1 | 0.68, 0.68 |
+| Peak on one shard | 1.06, 1.09 | 1.00, 1.09 | 0 | 1.12, 1.25 |
+| Peak | 0.70, 0.56 | 0.61, 0.54 | 0 | 0.98, 0.83 |
+| 1,200,000 | 1.23, 0.98 | 1.25, 1.20 | 5 | 1.01, 0.91 |
+| 2,400,000 | 1.20, 1.14 | 1.49, 1.47 | 17 | 1.12, 1.07 |
+| 4,000,000 | 1.86, 1.66 | 1.49, 1.54 | 64 | 1.79, 1.39 |
+| 10,000 connections, 200,000 | 0.90, 0.78 | 1.26 (0.6), 1.04 | 8 | 1.92 (1.5), 1.52 (0.6) |
+| The same, 300,000 | 21, 20 | 1.70, 2.03 | 30 | 1.65, 1.20 |
+| The same, 400,000 | 336, 319 (0.7) | 1.95, 1.79 | 64 | 1.70, 2.21 |
+| `--cluster -c 64 -P 16`, million `GET`s/s | 2.55, 2.54 | 2.12, 2.13 | 35-38 | 2.30, 2.29 |
+
+Under a skewed load the busiest leader crosses its threshold first. It has over 1% of the reads, so its period sets the p99, while the other 63 still
+cost the client as many wake-ups as before. Wrong guess: the rise on one shard, from 0.98 to 1.31 ms, is not the sleep, which never starts there.
+
+We looked for a kernel signal of contention, so that all leaders would decide alike. None separates peak, where the sleep costs 0.3 ms, from
+10,000 connections at 300,000 reads/s, where it saves 18 ms. Both without the sleep:
+
+| Signal | Peak | 10,000 connections, 300,000 |
+|---|---|---|
+| Runnable threads, median | 34-38 | 38-39 |
+| `some` in `/proc/pressure/cpu` | 27-29% | 30-31% |
+| Idle time of the leaders' CPUs | 25-27% | 24-25% |
+| Idle time of the generator's CPUs | 6% | 3% |
+
+## Choice: a period from the host's load
+
+The nodes of a supervisor add their requests to one counter in shared memory. A request counts nine times on a node with at least 64 connections,
+which is the ratio of the two earlier thresholds. From 90,000 a second for each CPU the period is 300 us, and it grows in proportion up to 600 us. On 24 CPUs
+it starts at 2,160,000 pipelined requests/s, or 240,000 with many connections. A leader with fewer than 1.5 requests in a period does not sleep.
+The conditions on placement and runnable threads remain.
+
+Three alternating runs of 2 s on one cluster, in the same notation. The host withheld CPUs during most runs with 10,000 connections.
+
+| Load | First policy | Host's load | Its sleeping leaders and period |
+|---|---|---|---|
+| 4 KiB values | 4.29 (7.3), 0.80, 0.88 | 5.95 (7.9), 0.62, 0.54 | 0 |
+| 16 shards at peak | 0.86, 0.89, 0.85 | 0.55, 1.06 (0.8), 0.50 | 0 |
+| Peak | 2.91 (4.2), 0.58, 0.59 | 1.87 (2.2), 0.71, 0.58 | 0 |
+| 2,400,000 | 3.42 (2.9), 1.58, 1.39 | 1.73 (0.7), 1.12, 1.14 | 64, 353 us |
+| 4,000,000 | 2.34 (0.9), 1.38, 1.36 | 1.68, 1.38, 1.38 | 64, 590 us |
+| 6,000,000 | 2.03 (0.6), 1.76, 1.82 | 1.87, 1.58, 1.86 | 64, 600 us |
+| 10,000 connections, 200,000 | 4.67 (4.9), 1.02, 1.82 (1.4) | 7.10 (5.9), 0.76, 2.85 (2.3) | 0 |
+| The same, 220,000 | 4.61 (4.7), 1.12, 0.98 | 6.46 (2.7), 2.75 (1.4), 3.17 (2.3) | 0 |
+| The same, 260,000 | 5.70 (5.0), 2.30 (1.4), 1.07 | 9.73 (5.0), 2.85 (1.6), 0.93 | 12, 344 us |
+| The same, 300,000 | 27 (6.5), 4.42 (1.9), 1.14 | 13 (6.2), 2.37 (1.5), 1.02 | 41, 397 us |
+| The same, 400,000 | 83 (4.8), 3.68 (1.0), 1.74 | 56 (4.7), 10 (0.8), 1.31 | 64, 530 us |
+| `--cluster -c 64 -P 16`, million `GET`s/s | 2.11, 2.12, 2.30 | 2.31, 2.30, 2.31 | 41-45, about 460 us |
+
+Costs and open questions:
+
+- The saturating closed loop still loses 9%, instead of 17%.
+- The weight and the threshold come from this hardware. With steal, 10,000 connections at 200,000 to 260,000 reads/s were slower than under the first policy.
+  The steal differed between those runs, so the size of that cost is unknown. At 220,000 the new policy had no run without steal.
+- Supervisors that share a host do not see each other's load, and a node without a supervisor never sleeps.
 
 ## Two things that were not the nodes
 
