@@ -1,0 +1,94 @@
+# Restart time with many request IDs
+
+## Problem
+
+All 320 nodes of one machine must serve again within 20 s with 100 million keys. That took 11 s with few request IDs and 23.7 s with
+52 million, and an hour at peak load leaves 90 million.
+
+## Roofline
+
+A node then has 1.56 million keys and 1.41 million IDs. It reads one snapshot and the whole log. The log grows to 1 to 1.5 times the
+snapshot's size S before the next snapshot starts, and by about S/5 while that is written, so it averages 0.9 S. The work depends on the load
+that wrote the log, because each batch fills whole blocks of 4 KiB.
+
+| For each node | Log of peak load (calculated) | Log of 900,000 debits/s (measured, 1.25 million IDs) |
+|---|---|---|
+| Snapshot | Up to 86 MB | 50 MiB |
+| Log, with its blank space | 90 MB | 65 MiB |
+| Debits to replay | 120,000 at 680 bytes each; more on a follower that defers its writes | Most of the IDs, at about 50 bytes each |
+| Page faults | About 40,000 | 52,000 |
+| Read by 320 nodes | Up to 56 GB | 37 GB |
+
+| Limit | Budget of 20 s |
+|---|---|
+| Disk | 41 GB at 2.0 GB/s, which direct reads into ordinary pages reach; 90 GB at 4.5 GB/s, into huge pages |
+| CPUs | 1.5 CPU-seconds a node on 24 CPUs; 2.0 on 32 |
+| A key or ID of the snapshot | A checksum, two hashes, a copy of about 30 bytes, 1/100 of a page fault, and no cache miss |
+| A replayed debit | SHA-256, CRC-16, SipHash, three xxHashes and three cache misses: two index entries and the record |
+
+So a log of peak load is limited by the disk, and a dense log by the CPUs. A majority of loaded nodes is not enough, because the
+restart check waits up to an election timeout for all voters.
+
+## Profile
+
+One node with 617,000 IDs in its snapshot and 832,000 debits in its log spent 4% of its CPU time on reading the log, 27% on the snapshot and
+68% on the replay. A debit cost 1.7 us, about half of it in the three cache misses, which it took in turn. In the whole cluster, the disk was idle
+for the second half of the restart, while all 24 CPUs were busy. So the nodes do not stay on the followers' CPUs, and do not wait for each other.
+
+## Changes
+
+CPU milliseconds of that node, as the median of seven alternating runs (lowest to highest). Each row includes those above it.
+
+| Variant | Log | Snapshot | Replay |
+|---|---|---|---|
+| Before (a75e223) | 90 (77-96) | 565 (390-587) | 1,402 (1,159-1,505) |
+| Prefetch for 32 commands of an entry at a time (df8b231) | 90 (72-103) | 530 (398-596) | 847 (583-932) |
+| Records copied as they are; one multiplication as the hash of a digest (dfaa5c4) | 87 (74-103) | 423 (272-443) | 663 (571-851) |
+| Counting sort of the index segments (be871dc) | 89 (69-103) | 364 (246-387) | 826 (543-874) |
+| Reads of 2 MiB into a huge page | 82 (69-84) | 353 (237-364) | 819 (534-862) |
+
+The last four figures for the replay are within the noise. dfaa5c4 also prefetches for the removal of expired IDs, which this data lacks.
+
+Direct reads by 64 threads on an idle machine, one run of 1.5 s each:
+
+| Read | 256 KiB | 1 MiB | 256 KiB, huge page | 2 MiB, huge page |
+|---|---|---|---|---|
+| GB/s | 2.03 | 2.10 | 4.72 | 4.52 |
+
+The last change lets nodes load on the quarter of the CPUs that `leasekv local` otherwise leaves to clients, whom no shard serves at that time.
+
+Seconds from the start of `leasekv local` until `ready`, with 64 x 5 nodes and 100 million keys on an otherwise idle 32-vCPU machine. The two
+variants of a row loaded the same directory alternately. Both logs are dense, which is the worst case for the CPUs.
+
+| Data | Old | New | Change |
+|---|---|---|---|
+| 80 million IDs at 900,000 debits/s | 37.3, 38.1, 36.4 | 24.2, 23.6, 22.2 | The table above, with the log still read 256 KiB at a time |
+| 90 million IDs at 625,000 debits/s | 26.0, 22.2, 21.9 | 21.8, 20.7, 20.8 | 32 CPUs instead of 24, and the log read 2 MiB at a time |
+
+**That still misses 20 s**; `benchmarks/run.sh restart`, which ends with a log of ten times peak, and the fast profile were not timed here.
+The further CPUs gained 7% instead of 25%, for two reasons. A node's user time rose from 1.19 to 1.33 s. And all nodes read their logs at the same
+time: for the first 6 s the disk delivers 3.3 to 4.4 GB/s with about half of the CPUs idle, and for the last 10 s it is nearly idle.
+
+No format changed, and a start verifies what it did before: every checksum, the state hash, and the absence of duplicates.
+`go test ./internal/kv -run '^$' -bench 'Restore|Replay'` times the two phases.
+
+## Tried without a gain
+
+| Attempt | Result for the same node |
+|---|---|
+| Huge pages for all tables | 22,000 page faults instead of 47,000. The snapshot's system time was 99 to 505 ms against 76 to 201, probably because the host has to supply free huge pages again |
+| Huge pages for the indexes only | Snapshot 383 ms against 343; replay unchanged |
+| Overwriting a value of equal size in its cell | Replay 734 ms against 761, within the noise |
+| CRC-16 over four bytes a step | Replay 714 ms against 761. Not kept: reads would share its four times larger tables |
+| CRC-16 next to SHA-256, so that they overlap | No change |
+
+No function of the replay now has more than a sixth of its time.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| Staggered loads, so that some nodes compute while others read | The next step: it would use the idle CPUs of the first 6 s, an estimated 3 s. The delays must follow the size of the data |
+| Snapshots at 0.5 to 1 times S | Calculated: 12% fewer bytes at a start, for half again as many snapshot writes at all times |
+| Followers that vote first and replay later | Only 64 nodes would replay before reads resume, so it is the largest remaining gain. But the others would then acknowledge writes slowly for half a minute |
+| Replaying while the log is read | The snapshot that counts is known only at the log's end, and a later batch can replace entries |
