@@ -21,8 +21,8 @@ measure_repeatedly() { measure_system --rounds "$run_count" "$@"; }
 compare_system() {
 	local -a rates
 	case $1 in
-	leasekv) rates=({100000,400000,1200000,4000000}": $short" 6000000 8000000 "10000000: $short") ;;
-	valkey-everysec) rates=({100000,400000}": $short" 600000 800000 {1000000,1200000,2000000}": $short") ;;
+	leasekv) rates=({100000,400000,1200000,4000000}": $short" 6000000 {8000000,10000000}": $short") ;;
+	valkey-everysec) rates=({100000,400000,600000}": $short" 800000 {1000000,1200000,2000000}": $short") ;;
 	*) print_usage ;;
 	esac
 	measure_system "$small_flags" "${@:2}" "$1" "${rates[@]}" \
@@ -30,7 +30,7 @@ compare_system() {
 		"bursts: --burst-size 50000 --burst-interval 2s" \
 		"4KiB: --value-size 4096 --keys 100000 --key-prefix large: --write-rate 5000" \
 		"connections-200k: --connections 10000 --read-rate 200000 --write-rate 12500 $short" \
-		"connections-300k: --connections 10000 --read-rate 300000 --write-rate 18750" \
+		"connections-300k: --connections 10000 --read-rate 300000 --write-rate 18750 $short" \
 		"connections-400k: --connections 10000"
 }
 
