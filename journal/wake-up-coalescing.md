@@ -120,11 +120,22 @@ Three alternating runs of 2 s on one cluster, in the same notation. The host wit
 | The same, 400,000 | 83 (4.8), 3.68 (1.0), 1.74 | 56 (4.7), 10 (0.8), 1.31 | 64, 530 us |
 | `--cluster -c 64 -P 16`, million `GET`s/s | 2.11, 2.12, 2.30 | 2.31, 2.30, 2.31 | 41-45, about 460 us |
 
+A second series with 10,000 connections met a host on which the generator's lag p99 reached 21 ms, mostly at a steal below 1. The cause is unknown.
+
+| Reads/s | First policy | Host's load |
+|---|---|---|
+| 200,000 | 7.4 (2.7), 19, 2.4 | 14 (4.2), 27, 11 |
+| 220,000 | 16 (6.1), 3.7, 2.3 | 14 (2.1), 9.1 (0.6), 29 |
+| 260,000 | 15 (1.1), 27, 1.3 | 17 (0.8), 24, 4.2 |
+| 300,000 | 22, 19, 1.5 | 18 (1.8), 21, 1.7 |
+| 400,000 | 64 (1.3), 21, 15, 46, 12, 1.8 | 98 (4.2), 28, 79, 27 (0.8), 72, 2.2 |
+
 Costs and open questions:
 
 - The saturating closed loop still loses 9%, instead of 17%.
-- The weight and the threshold come from this hardware. With steal, 10,000 connections at 200,000 to 260,000 reads/s were slower than under the first policy.
-  The steal differed between those runs, so the size of that cost is unknown. At 220,000 the new policy had no run without steal.
+- **Many connections have less slack on a disturbed host.** The new policy was slower in 14 of those 18 pairs, though both missed 2 ms in most. It leaves the
+  generator less idle time in which to recover from a stall. A least period of 350 us would restore 600 us at 400,000 reads/s; it was not measured.
+- The weight and the threshold come from this hardware. At 220,000 reads/s, just below the threshold, the new policy had no undisturbed run.
 - Supervisors that share a host do not see each other's load, and a node without a supervisor never sleeps.
 
 ## Two things that were not the nodes
