@@ -65,6 +65,8 @@ At commit 1b7021c, a trial of 40 s at twice the peak rates, with the operations 
 answered. The servers were about 60% busy and their tunnels' process used 64 to 72% of a core. That leaves little for the loss of two machines, so the
 run in docs/audit.md uses these rates. Higher ones were not tried.
 
+At commit cfb3e78, one audit of the planted `reply-before-sync` passed, and so missed the defect. Of 21 further runs, all reported it.
+
 On one 32-vCPU machine that was busy with other work, 64 x 5 nodes at peak passed in 3 minutes, with 47 million reads and
 2.2 million debits. That was before the audit had large values. No run of the extended audit found a defect in the product.
 

@@ -42,6 +42,8 @@ cuts the holders off as soon as one has answered, which 665 of the seeds 1 to 20
 | With the cut | Removed from `getVoteTime` | 1 to 20,000 | 124, the first at seed 17 |
 | With the cut | Present | 1 to 170,000 | 0 |
 
+At commit cfb3e78, seeds 9,000,001 to 11,100,000 had no violation, and 65,593 of them reached the cut.
+
 Three machines with two shards went from commit c66261a to this change one at a time, and back with empty directories, under 10,000 checked reads and
 4,000 writes a second. There were kills and transfers at each stage of the upgrade, snapshots in both directions, and backups with both commands. No answer
 was wrong, no frame invalid, and no node entered recovery during the upgrade.
