@@ -1,0 +1,29 @@
+# Earlier figures
+
+Figures that docs/performance.md held before commit cfb3e78 was measured. The commands are the same, but the hosts differed, so
+small differences mean nothing. Times are in ms, as median (worst) of three runs.
+
+| Measure | 2bbb2ba | 1b7021c | cfb3e78 |
+|---|---|---|---|
+| Peak: read p99 | 0.47 (0.50), no steal | 0.58 (1.52), steal up to 1.4 | 0.83 (2.88), steal up to 3.6 |
+| Ten times peak: read p99 | 1.30 (1.33) | 1.49 (1.79) | 1.36 (2.82) |
+| Ten times peak: node cores | 15.8 | 16.1 | 14.7 |
+| Restart with 2 to 5 million request IDs, s | 10.4 (12.0) | 11.4, one run | 8.7 (9.2) |
+| Restart with 52 to 53 million, s, one run | 22.6 | 23.7 | 15.7 |
+| Peak with TLS: read p99 | 0.62 (0.66), 60 s | | 1.04 (1.42), 10 s, steal up to 1.1 |
+| Peak on one shard: read p99 | 1.31 (1.33) | | 1.04 (1.12) |
+| Overload: elections | 3, 0, 3 | | 0, 0, 0 |
+| Overload: reads that timed out | 1.4%, none, 1.2% | | None |
+| Overload: debits applied by the leaders, millions a second | 1.58 | | 1.30 |
+| Overload: refusal p99 | 236 (344) | | 647 (696) |
+| After the overload: write p99 | 258 (283) | | 24 (25) |
+| 16 shards at peak: read p99 | 0.86 (0.86) | | 0.47 (0.48) |
+| 256 shards at ten times peak: read p99 | 729 (1,278) | | 3,047 (3,047), with timeouts |
+| Read gap of a transfer; of a killed leader (64 trials) | | 13 (27); 196 (270) | 16 (41); 187 (249) |
+
+The result with 256 shards is worse than before, and we did not trace why. At cfb3e78, the nodes' logs had no `disk-stalled` event in any
+experiment. The first TLS run had 10 refused writes, which succeeded when retried. The 120 s at 625,000 debits/s that precede the restart
+experiment had 27,567 refusals, a write p99 of 1,262 and no failure.
+
+At 68f37b0, on a host that withheld 5 to 19 vCPUs, transfers took 38 (82) ms, and killing each shard's leader every 2 s instead of every 6 s
+delayed reads by up to 8 s.
