@@ -27,3 +27,22 @@ experiment had 27,567 refusals, a write p99 of 1,262 and no failure.
 
 At 68f37b0, on a host that withheld 5 to 19 vCPUs, transfers took 38 (82) ms, and killing each shard's leader every 2 s instead of every 6 s
 delayed reads by up to 8 s.
+
+## Comparison at 1b7021c
+
+`benchmarks/run.sh compare` with a steal of at most 0.3. The comparison at cfb3e78 had only runs of 4 s, on a disturbed host, so it does not
+show whether the higher p99 with 10,000 connections at peak (2.11 against 1.28) comes from the code or from the host.
+
+| Highest measured rate that holds 2 ms for 3 x 60 s | Reads/s | Read p99 | Next rates |
+|---|---|---|---|
+| leasekv | **6,000,000** | 1.57 (1.84) | 8,000,000: 2.02 (2.27). 10,000,000 for 5 s: 3.10 (4.74) |
+| Valkey `everysec` | 800,000 | 1.50 (1.60) | For 5 s, 1,000,000: 1.78 (1.82); 1,200,000: 2.14 (2.21) |
+
+| Workload, 3 x 60 s | leasekv read p99 | Valkey `everysec` read p99 |
+|---|---|---|
+| 10,000 connections without pipelining, at peak | 1.28 (1.28) | 299 (332) |
+| The same at 300,000 reads/s | 1.12 (1.14) | 2.30 (2.43) |
+| The same at 200,000 reads/s, 3 x 5 s | 0.94 (0.96), **worse than Valkey** | 0.58 (0.62) |
+| 200,000 reads/s and 200,000 debits/s | 0.63 (0.69) | 2.03 (2.11) |
+| Peak, and 50,000 further writes at once every 2 s | 0.60 (0.66) | 4.10 (4.16) |
+| 4 KiB values, 400,000 reads/s and 5,000 writes/s | 0.83 (0.86), **worse than Valkey** | 0.57 (0.59) |
