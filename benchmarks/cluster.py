@@ -79,10 +79,11 @@ class Cluster:
             self.process.wait()
 
     def kill_servers(self) -> None:
-        """The kernel kills the nodes with their supervisor."""
+        """The kernel kills the nodes with their supervisor. They hold the directory's lock until they have exited."""
         assert self.process is not None
         self.process.kill()
         self.process.wait()
+        subprocess.run(["flock", self.data_directory, "true"], check=True)
 
     def list_process_ids(self) -> list[int]:
         assert self.process is not None

@@ -160,10 +160,9 @@ def measure_memory(cluster: Cluster, _: list[str]) -> str:
 def measure_restart(cluster: Cluster, _: list[str]) -> str:
     start_time = time.monotonic()
     cluster.kill_servers()
-    time.sleep(0.5)  # the next supervisor needs the directory lock, which the nodes hold until they have exited
-    cluster.start_servers()
+    start_seconds = cluster.start_servers()
     elapsed_seconds = time.monotonic() - start_time
-    return f"{elapsed_seconds:.1f} s with {sum_over_shards(cluster, 'request_id_count')} request IDs"
+    return f"{elapsed_seconds:.1f} s from the kill, {start_seconds:.1f} s from the start, with {sum_over_shards(cluster, 'request_id_count')} request IDs"
 
 
 def measure_wipe(cluster: Cluster, flags: list[str]) -> str:

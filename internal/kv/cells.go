@@ -8,18 +8,26 @@ import (
 // A reference to a cell is its size class above positionBits bits of position.
 const positionBits = referenceBits - 6
 
-// cellSizes lists the size classes: multiples of 8 up to 64, then four for each doubling.
-var cellSizes = func() []int {
-	sizes := []int{32, 40, 48, 56}
-	for base := 64; base <= MaxValueSize; base *= 2 {
+const (
+	minCellSize        = 32
+	linearCellSizeStep = 8
+	maxLinearCellSize  = 64
+)
+
+// cellSizes lists the size classes: linear steps up to maxLinearCellSize, then four for each doubling.
+var cellSizes = func() (sizes []int) {
+	for size := minCellSize; size < maxLinearCellSize; size += linearCellSizeStep {
+		sizes = append(sizes, size)
+	}
+	for base := maxLinearCellSize; base <= MaxValueSize; base *= 2 {
 		sizes = append(sizes, base, base*5/4, base*6/4, base*7/4)
 	}
 	return sizes
 }()
 
 func findSizeClass(size int) int {
-	if size <= 64 {
-		return (max(size, 32) - 25) / 8
+	if size <= maxLinearCellSize {
+		return (max(size-minCellSize, 0) + linearCellSizeStep - 1) / linearCellSizeStep
 	}
 	class, _ := slices.BinarySearch(cellSizes, size)
 	return class

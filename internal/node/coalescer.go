@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/server"
-	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
 )
 
 // The measurements behind these values are in journal/wake-up-coalescing.md.
@@ -47,14 +46,9 @@ type loadSample struct {
 	requestCount, hostLoad uint64
 }
 
-// startCoalescer needs the counter of a supervisor. The nodes of the host share cpuCount CPUs.
+// startCoalescer needs hostCounters. The nodes of the host share cpuCount CPUs.
 func (n *node) startCoalescer(cpuCount int) {
-	hostLoad, err := sharedcounter.MapInherited()
-	if err != nil {
-		n.stopCoalescer(err)
-		return
-	}
-	n.coalescer = &coalescer{hostLoad: hostLoad, cpuCount: cpuCount, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
+	n.coalescer = &coalescer{hostLoad: &n.hostCounters.RequestLoad, cpuCount: cpuCount, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
 }
 
 func (n *node) stopCoalescer(cause error) {

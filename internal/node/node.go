@@ -22,6 +22,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/server"
+	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
 	"github.com/bellhaven-pay/leasekv/internal/storage"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
@@ -74,9 +75,10 @@ type node struct {
 	replica  *replica.Replica
 	server   *server.Server
 
-	// placer and coalescer are nil without PlacesByRole.
-	placer    *placer
-	coalescer *coalescer
+	// These are nil without PlacesByRole, and the last two also without a supervisor.
+	placer       *placer
+	hostCounters *sharedcounter.Counters
+	coalescer    *coalescer
 
 	members  *members
 	balancer *balancer
@@ -192,7 +194,7 @@ func (n *node) startReplica() error {
 		Clock:           nodeClock,
 		Network:         n.network,
 		Store:           n.store,
-		Executor:        n.delayLoadAfterCrash(n.executor),
+		Executor:        n.delayLoad(n.executor),
 		Seed:            rand.Uint64(),
 		Logger:          n.logger,
 		OnFatal:         n.handleFatalError,

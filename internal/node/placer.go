@@ -8,16 +8,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
 )
 
 const (
 	// outageDelayDivisor gives, from the election timeout, the time after its start at which a node
 	// that has heard no leader assumes that the whole cluster is starting.
 	outageDelayDivisor = 20
-	// loadDelayDivisor gives, from the election timeout, the time that a crashed leader leaves for
-	// the election of its successor before it loads its data.
-	loadDelayDivisor = 50
 	// moveDelay lets a new leader answer the waiting requests before its threads migrate.
 	moveDelay = 20 * time.Millisecond
 )
@@ -45,7 +42,11 @@ func (n *node) startPlacer() error {
 	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(allowedCPUs)
 	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
 	n.placer = p
-	n.startCoalescer(allowedCPUs.Count())
+	if n.hostCounters, err = sharedcounter.MapInherited(); err != nil {
+		n.logger.Warn("the node will neither coalesce wake-ups nor stagger its load", "error", err)
+	} else {
+		n.startCoalescer(allowedCPUs.Count())
+	}
 	p.loadCPUs = allowedCPUs
 	if n.options.LoadsOnAllCPUs {
 		if p.loadCPUs, err = affinity.GetOnline(); err != nil {
@@ -86,31 +87,4 @@ func (p *placer) moveProcess() {
 	if err := affinity.ConfineProcess(p.currentCPUs); err != nil {
 		p.node.logger.Warn("the node stays on its previous CPUs", "error", err)
 	}
-}
-
-// delayLoadAfterCrash returns the executor for a new replica, whose first job loads the data. On a
-// shared host that job would compete, for CPUs and the disk, with the election that this node's
-// release starts (journal/failover-time.md).
-func (n *node) delayLoadAfterCrash(executor storage.Executor) storage.Executor {
-	if n.placer == nil || n.store.GetHardState().Promise.Leader != n.self.ID {
-		return executor
-	}
-	return &delayedExecutor{Executor: executor, loop: n.loop, delay: n.options.Cluster.Timing.ElectionTimeout / loadDelayDivisor}
-}
-
-// delayedExecutor starts its first job after delay.
-type delayedExecutor struct {
-	storage.Executor
-	loop  *eventloop.Loop
-	delay time.Duration
-}
-
-// Run implements storage.Executor.
-func (e *delayedExecutor) Run(work func() error, done func(error)) {
-	if e.delay == 0 {
-		e.Executor.Run(work, done)
-		return
-	}
-	e.loop.NewTimer(func() { e.Executor.Run(work, done) }).Reset(e.delay)
-	e.delay = 0
 }

@@ -1,4 +1,4 @@
-// Package sharedcounter shares one atomic counter, in anonymous memory, among the children of a process.
+// Package sharedcounter shares atomic counters, in anonymous memory, among the nodes of a supervisor.
 package sharedcounter
 
 import (
@@ -12,23 +12,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Counters is the content of the shared memory.
+type Counters struct {
+	// RequestLoad is the weighted number of requests that the nodes have answered.
+	RequestLoad atomic.Uint64
+	// NextLoadTime is the raw clock.Instant from which the next node may load its data.
+	NextLoadTime atomic.Int64
+}
+
 const (
-	// descriptorVariable names the descriptor of the counter in a child. Unlike a flag, it is ignored by
+	// descriptorVariable names the descriptor of the counters in a child. Unlike a flag, it is ignored by
 	// an earlier binary, which a running supervisor starts after a downgrade.
 	descriptorVariable = "LEASEKV_COUNTER_FD"
 	// firstExtraDescriptor is the descriptor of exec.Cmd.ExtraFiles[0].
 	firstExtraDescriptor = 3
-	counterSize          = 8
+	fileSize             = int64(unsafe.Sizeof(Counters{}))
 )
 
-// CreateFile returns the memory file of a new counter with the value 0.
+// CreateFile returns the memory file of new Counters with the value 0.
 func CreateFile() (*os.File, error) {
 	fd, err := unix.MemfdCreate("leasekv-counter", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	file := os.NewFile(uintptr(fd), "shared counter")
-	if err := file.Truncate(counterSize); err != nil {
+	if err := file.Truncate(fileSize); err != nil {
 		_ = file.Close()
 		return nil, err
 	}
@@ -41,8 +49,8 @@ func PassFile(command *exec.Cmd, file *os.File) {
 	command.ExtraFiles = append(command.ExtraFiles, file)
 }
 
-// MapInherited returns the counter that the parent has passed, which stays mapped until the process exits.
-func MapInherited() (*atomic.Uint64, error) {
+// MapInherited returns the counters that the parent has passed, which stay mapped until the process exits.
+func MapInherited() (*Counters, error) {
 	text := os.Getenv(descriptorVariable)
 	fd, err := strconv.Atoi(text)
 	if err != nil {
@@ -50,12 +58,12 @@ func MapInherited() (*atomic.Uint64, error) {
 	}
 	// A stale variable must not make the process write to an unrelated file.
 	var status unix.Stat_t
-	if err := unix.Fstat(fd, &status); err != nil || status.Nlink != 0 || status.Size != counterSize {
-		return nil, fmt.Errorf("%s is %d, expected the descriptor of an unlinked file of %d bytes", descriptorVariable, fd, counterSize)
+	if err := unix.Fstat(fd, &status); err != nil || status.Nlink != 0 || status.Size != fileSize {
+		return nil, fmt.Errorf("%s is %d, expected the descriptor of an unlinked file of %d bytes", descriptorVariable, fd, fileSize)
 	}
-	memory, err := unix.Mmap(fd, 0, counterSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	memory, err := unix.Mmap(fd, 0, int(fileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map the shared counter of descriptor %d: %w", fd, err)
 	}
-	return (*atomic.Uint64)(unsafe.Pointer(&memory[0])), nil
+	return (*Counters)(unsafe.Pointer(&memory[0])), nil
 }

@@ -12,9 +12,9 @@ import (
 
 func TestChildrenShareOneCounter(t *testing.T) {
 	if os.Getenv(descriptorVariable) != "" {
-		counter, err := MapInherited()
+		counters, err := MapInherited()
 		require.NoError(t, err)
-		fmt.Printf("value %d\n", counter.Add(5))
+		fmt.Printf("value %d\n", counters.RequestLoad.Add(5))
 		return
 	}
 	file, err := CreateFile()
@@ -34,7 +34,7 @@ func TestMapInheritedRejectsOtherDescriptors(t *testing.T) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "data"))
 	require.NoError(t, err)
 	defer file.Close()
-	require.NoError(t, file.Truncate(counterSize))
+	require.NoError(t, file.Truncate(fileSize))
 	for _, value := range []string{"", "x", "-1", fmt.Sprint(file.Fd())} {
 		t.Setenv(descriptorVariable, value)
 		_, err := MapInherited()

@@ -140,6 +140,14 @@ func (s *Store) setRecoveryCause(cause string) { s.recoveryCause.Store(&cause) }
 // GetLogSize returns the disk bytes of log written since the current snapshot was adopted.
 func (s *Store) GetLogSize() int64 { return s.logSize.Load() }
 
+// GetSegmentBytes returns the size of the log's files, which LoadContents reads in full.
+func (s *Store) GetSegmentBytes() (size int64) {
+	for _, record := range s.manifest.Load().segments {
+		size += record.size
+	}
+	return size
+}
+
 // GetSnapshotSize returns the file size of the adopted snapshot.
 func (s *Store) GetSnapshotSize() int64 { return s.snapshotSize.Load() }
 

@@ -106,8 +106,8 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
 	command.ExtraFiles = []*os.File{s.lock}
-	if s.loadCounter != nil {
-		sharedcounter.PassFile(command, s.loadCounter)
+	if s.counterFile != nil {
+		sharedcounter.PassFile(command, s.counterFile)
 	}
 	return command
 }

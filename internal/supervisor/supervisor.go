@@ -47,8 +47,8 @@ type supervisor struct {
 	cluster  atomic.Pointer[topology.Cluster]
 	lock     *os.File
 	monitors monitorSet
-	// loadCounter lets the nodes sum their request rates. It is nil if it could not be created.
-	loadCounter *os.File
+	// counterFile holds the sharedcounter.Counters of the nodes. It is nil if it could not be created.
+	counterFile *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
 	processIDs sync.Map
 	isReady    atomic.Bool
@@ -110,10 +110,10 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		return err
 	}
 	if file, err := sharedcounter.CreateFile(); err != nil {
-		s.Logger.Warn("the nodes will not coalesce wake-ups", "error", err)
+		s.Logger.Warn("the nodes will neither coalesce wake-ups nor stagger their loads", "error", err)
 	} else {
 		defer file.Close()
-		s.loadCounter = file
+		s.counterFile = file
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}}

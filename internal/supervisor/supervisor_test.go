@@ -7,6 +7,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
+	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 func TestBackoffDelaysOnlyCrashLoops(t *testing.T) {
@@ -43,5 +48,18 @@ func TestCopyOutputBoundsTheLog(t *testing.T) {
 	previous, _ := os.ReadFile(path + ".1")
 	if len(previous) < maxLogSize || len(previous)+len(current) > 2*maxLogSize || !strings.HasSuffix(string(current), line+"end") {
 		t.Errorf("expected one full log and the end of the output, actual sizes %d and %d", len(previous), len(current))
+	}
+}
+
+func TestNodeCommandPassesCountersAndReservedCPUs(t *testing.T) {
+	counterFile, err := sharedcounter.CreateFile()
+	require.NoError(t, err)
+	defer counterFile.Close()
+	for _, hasReservedCPUs := range []bool{false, true} {
+		s := &supervisor{counterFile: counterFile, hasReservedCPUs: hasReservedCPUs}
+		s.cluster.Store(&topology.Cluster{})
+		command := s.newNodeCommand(topology.Node{ID: 1})
+		require.Equal(t, hasReservedCPUs, slices.Contains(command.Args, "--load-on-all-cpus"))
+		require.Contains(t, command.ExtraFiles, counterFile)
 	}
 }
