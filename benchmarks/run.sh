@@ -85,7 +85,7 @@ compare)
 compare-once) compare_system "${1:-}" "${@:2}" ;;
 leader-changes) measure_system leasekv "--flags=--keys 10000000 --duration 8s" 400000 transfer kill "$@" ;;
 sweep) measure_repeatedly "$small_flags --duration 4s" "$@" ;;
-scale) measure_repeatedly "$small_flags $short" --shards "${1:?scale needs a shard count}" "${@:2}" leasekv idle 400000 4000000 ;;
+scale) measure_repeatedly "$small_flags $short" --shards "${1:?scale needs a shard count}" "${@:2}" leasekv idle 400000 1200000 4000000 ;;
 failover) bin/leasekv chaos failover --shards 64 --trials 20 "$@" ;;
 *) print_usage ;;
 esac

@@ -72,6 +72,35 @@ time: for the first 6 s the disk delivers 3.3 to 4.4 GB/s with about half of the
 No format changed, and a start verifies what it did before: every checksum, the state hash, and the absence of duplicates.
 `go test ./internal/kv -run '^$' -bench 'Restore|Replay'` times the two phases.
 
+## Staggered loads
+
+Each node reserves an interval in memory that it shares with the other nodes of its supervisor, in proportion to the size of its log, and loads when
+the earlier intervals are over. A lone node does not wait. A lock would need no rate, but a paused holder would block the others. The delay is at most E.
+
+Seconds from the start of `leasekv local` until `ready`, alternately on one directory of 100 million keys and 90 million IDs (38 GB), on an otherwise idle machine:
+
+| Bytes of log a second for each CPU | Runs |
+|---|---|
+| No delay | 18.8, 20.1, 21.7 |
+| 70 million | 15.8, 19.4, 19.2 |
+| 50 million | 16.9, 19.2, 17.6 |
+
+We chose 60 million. With 100 million, in one run, the disk's queue was still long for 8 s and nothing was gained. Smaller data could have lost, because the
+rate ignores what a log holds, but did not:
+
+| Data | Before (cfb3e78) | After |
+|---|---|---|
+| 100 million keys after their bulk load, 12 GB of log | 9.9, 9.5, 8.9 | 8.2, 8.4, 7.6 |
+| 10 million keys, 1.7 GB of log | 2.1, 2.0, 2.2 | 2.1, 1.9, 2.0 |
+
+The CPUs are the remaining limit: the loads take about 15 s of all 32, a quarter of it in the kernel.
+
+### The exit of the killed nodes
+
+The figures of `benchmarks/run.sh restart` begin at the kill. They include 3.0 to 3.9 s in which the kernel frees the memory of the
+killed nodes, for the last 2 s only on the followers' 8 CPUs. The benchmark now prints both times. Twice that exit outlasted the 3 s for which a new
+supervisor waited for the directory lock, and the start failed. The wait is now 10 s, which is also how long a second supervisor takes to be refused.
+
 ## Tried without a gain
 
 | Attempt | Result for the same node |
@@ -88,7 +117,6 @@ No function of the replay now has more than a sixth of its time.
 
 | Option | Reason |
 |---|---|
-| Staggered loads, so that some nodes compute while others read | The next step: it would use the idle CPUs of the first 6 s, an estimated 3 s. The delays must follow the size of the data |
 | Snapshots at 0.5 to 1 times S | Calculated: 12% fewer bytes at a start, for half again as many snapshot writes at all times |
 | Followers that vote first and replay later | Only 64 nodes would replay before reads resume, so it is the largest remaining gain. But the others would then acknowledge writes slowly for half a minute |
 | Replaying while the log is read | The snapshot that counts is known only at the log's end, and a later batch can replace entries |

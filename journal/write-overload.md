@@ -56,7 +56,7 @@ variant of the takeover. Its changes were not timed one by one. Times are in ms.
 | Largest node, MiB | 131, 128, 126 | 146, 136, 149 |
 
 The earlier rate included writes that the followers had not applied. Their CPUs are still 100% busy, so the new rate is the sustainable one.
-The generator now receives about three times as many refusals. We did not trace their higher p99.
+The generator now receives about three times as many refusals. Their p99 is [that of the accepted writes before them](#slow-refusals).
 
 That comparison kept no logs, so the cause of its 14 elections is not known. The limit of 10 s was added on the evidence of the run with 16 writers. Six further
 runs of 48 s on another host, three with that limit and three without, had no election and no failed read, so they do not show its gain.
@@ -80,6 +80,21 @@ Transfers of 8 shards during the overload, one run each on the busy machine:
 | Whole backlog after the first commit | 12 s | 2.2 s | 0 |
 
 `replica/overload_test.go` and `l8_progress.txt` reproduce the causes in simulated time. Simulator seeds 9,100,001 to 9,120,000 had no violation.
+
+## Slow refusals
+
+Replies on a connection are in order, so a refusal waits for the commit of the accepted writes before it. To separate that wait from the
+node's own time, 32 probe connections each sent one debit at a time, 30 ms apart, for 9 s of a 16 s overload. Commit cfb3e78, one run a row; p50 and p99 in ms.
+
+| Pipeline depth of the overload | Its refusals | The probes' refusals | The probes' accepted debits | Read p99 | Applied, millions a second |
+|---|---|---|---|---|---|
+| 4,096 | 3.1, 827 | 0.3, 8.5 | 290, 825 | 36 | 1.07 |
+| 4,096 | 2.7, 664 | 0.3, 11 | 270, 564 | 20 | 1.12 |
+| 256 | 3.8, 12 | 0.3, 7.3 | 121, 393 | 6.8 | 1.00 |
+| 16 | None | None | 18, 44 | 4.7 | 0.52 |
+
+The node refuses within 11 ms at p99. The slow refusals of a deep pipeline take as long as an accepted write. Only a shorter commit queue would
+shorten them, at the cost of refusing bursts that the shard can apply, so nothing was changed.
 
 ## What remains
 

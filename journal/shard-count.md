@@ -1,0 +1,35 @@
+# Ten times peak on 256 shards
+
+## Problem
+
+With 1,280 nodes on one 32-vCPU machine, 1 to 4.5% of 4,000,000 reads/s timed out after 3 s. We suspected the admission by apply lag, or elections.
+
+## Cause
+
+The leaders' 16 CPUs are saturated, and the kernel shares them equally among 256 leaders. The busiest leader has 7% of the reads and needs more than an equal
+share, so its queue grows without limit. Consecutive runs of 7 s on one cluster with 2 million keys, without an election; times in ms:
+
+| Reads/s | Debits/s | Idle time of the leaders' CPUs | Read p99 | Of the median shard | Of the busiest shard | Timeouts; on the busiest shard |
+|---|---|---|---|---|---|---|
+| 400,000 | 25,000 | 9% | 1.81 | 1.1 | 1 | None |
+| 1,200,000 | 75,000 | 3% | 10 | 4.5 | 221 | None |
+| 2,000,000 | 125,000 | 1% | 39 | 5.6 | 243 | None |
+| 4,000,000 | 250,000 | 1% | 3,015 | 22 | 3,145 | 542,205; all |
+| 4,000,000 | 1 | 2% | 2.08 | 1.9 | 6 | None |
+| 4,000,000 | 250,000 | 1% | 3,047 | 19 | 3,178 | 866,509; 788,430 |
+
+From the second row on, the generator's 8 CPUs were never idle either. In a profile of the leaders' CPUs at ten times peak, system calls had 55% of the
+samples, the Go scheduler 13%, `Replica.Process` 12% and the serving of reads 10%. Most of that is a cost of each leader and each packet, not of each request.
+
+The first run on that machine, shortly after its boot, also had 44 elections at ten times peak. It kept no logs, and the nine later runs at that rate had none.
+
+## Options
+
+| Option | Result at ten times peak, two runs of 5 s |
+|---|---|
+| Unchanged | 632,391 and 824,729 timeouts |
+| Twice the [coalescing period](wake-up-coalescing.md) | 634,602 and 407,456 |
+| Four times the period | 345,749 and 540,694 |
+| A scheduling weight that follows a leader's load | Not built: an unprivileged process cannot raise its priority again |
+
+No option avoids the timeouts, so nothing was changed. On one machine, 64 shards carry this load.
