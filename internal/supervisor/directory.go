@@ -78,7 +78,7 @@ func (d Directory) IsHeld(id raft.NodeID) bool {
 
 // acquireLock creates the directory if necessary and locks it until the file is closed.
 // Nodes inherit the file, so the lock of a killed supervisor lasts until its last node has
-// exited. The wait covers that time, which was up to 4 s for 320 nodes with 80 GB of memory to free.
+// exited. The wait covers that time, which was up to 4 s for 320 nodes with 100 million keys.
 func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 	const lockTimeout = 10 * time.Second
 	if err := os.MkdirAll(string(d), directoryMode); err != nil {
