@@ -133,10 +133,84 @@ A second series with 10,000 connections met a host on which the generator's lag 
 Costs and open questions:
 
 - The saturating closed loop still loses 9%, instead of 17%.
-- **Many connections have less slack on a disturbed host.** The new policy was slower in 14 of those 18 pairs, though both missed 2 ms in most. It leaves the
-  generator less idle time in which to recover from a stall. A least period of 350 us would restore 600 us at 400,000 reads/s; it was not measured.
+- With many connections the new policy was slower in 14 of those 18 pairs, though both missed 2 ms in most.
+  [Longer runs](#10000-connections-at-peak-no-measurable-regression) did not reproduce that at 400,000 reads/s.
 - The weight and the threshold come from this hardware. At 220,000 reads/s, just below the threshold, the new policy had no undisturbed run.
 - Supervisors that share a host do not see each other's load, and a node without a supervisor never sleeps.
+
+## 10,000 connections at peak: no measurable regression
+
+The comparison with Valkey gave a read p99 of 1.28 ms with the first policy, and [2.11 ms](earlier-figures.md#comparison-at-1b7021c) with the host's load on a
+disturbed host. The guess was that the period, 530 us instead of 600, leaves the generator too little idle time to recover from a stall.
+
+| Variant | Computed period at 200,000 reads/s | 300,000 | 400,000 | Effect on pipelined loads |
+|---|---|---|---|---|
+| Host's load (6f99d78) | none | 398 us | 531 us | |
+| `minCoalescingPeriod` 350 us | none | 465 us | 600 us | A period up to a sixth longer; not measured |
+| `fanInWeight` 10 | none | 443 us | 590 us | None |
+| `fanInWeight` 14 | 413 us | 600 us | 600 us | None |
+
+Each series had a fresh 32-vCPU machine that ran nothing else, 64 x 5 nodes and 2 million keys. Cells are read p99 in ms, with the steal and the generator's
+lag p99 in parentheses. No run had a failed request, a violation or an election.
+
+**The two commits, alternating runs of 60 s at 400,000 reads/s:**
+
+| Run | First policy (c66261a) | Host's load (6f99d78) |
+|---|---|---|
+| 1 | 29 (3.2, 7.30) | 23 (2.7, 5.82) |
+| 2 | 32 (1.7, 7.42) | 1.60 (0.1, 0.47) |
+| 3 | 1.30 (0.0, 0.35) | 1.33 (0.0, 0.37) |
+
+**One program for each variant,** three clusters each in rotation, with the generator of 6f99d78. A cluster ran 400,000 reads/s for 8 s, the lower rates for
+5 s each, and 400,000 again. The host became quieter during the series, and the variants of a row ran up to 3 minutes apart.
+
+| Reads/s | Cluster | First policy (c66261a) | Host's load | 350 us | Weight 14 |
+|---|---|---|---|---|---|
+| 400,000 | 1 | 1.73 (0.1, 0.62) | 3.10 (0.2, 1.87) | 1.66 (0.1, 0.45) | 3.04 (0.5, 1.66) |
+| | 1 | 2.21 (0.3, 1.06) | 2.30 (0.2, 1.10) | 2.11 (0.1, 1.02) | 1.79 (0.1, 0.72) |
+| | 2 | 1.66 (0.0, 0.47) | 1.70 (0.0, 0.50) | 1.65 (0.0, 0.44) | 1.55 (0.0, 0.42) |
+| | 2 | 1.46 (0.0, 0.40) | 1.89 (0.1, 0.76) | 1.58 (0.0, 0.52) | 1.39 (0.0, 0.38) |
+| | 3 | 1.44 (0.0, 0.39) | 1.41 (0.0, 0.37) | 1.39 (0.0, 0.36) | 1.44 (0.0, 0.39) |
+| | 3 | 1.31 (0.0, 0.36) | 1.46 (0.0, 0.42) | 1.39 (0.0, 0.40) | 1.41 (0.0, 0.38) |
+| | Median | 1.56 | 1.80 | 1.62 | 1.50 |
+| 300,000 | 1 | 2.40 (1.1, 1.66) | 1.70 (0.5, 1.01) | 1.17 (0.1, 0.36) | 1.62 (0.2, 0.63) |
+| | 2 | 1.10 (0.0, 0.41) | 1.23 (0.2, 0.58) | 1.07 (0.0, 0.30) | 1.09 (0.0, 0.27) |
+| | 3 | 1.15 (0.0, 0.45) | 1.02 (0.0, 0.40) | 1.04 (0.0, 0.29) | 1.06 (0.0, 0.27) |
+| 200,000 | 1 | 1.14 (0.4, 0.62) | 0.90 (0.3, 0.66) | 0.62 (0.2, 0.42) | 0.91 (0.2, 0.46) |
+| | 2 | 0.96 (0.0, 0.30) | 0.61 (0.1, 0.41) | 0.56 (0.0, 0.38) | 0.79 (0.0, 0.32) |
+| | 3 | 0.96 (0.0, 0.29) | 0.47 (0.0, 0.32) | 0.48 (0.0, 0.33) | 0.81 (0.0, 0.32) |
+
+The medians at 400,000 suggest a loss of 0.2 ms, but the host's drift is larger than that. To remove it, a patch of 6f99d78 **switched the variant of a running
+cluster,** in the order A B C D D C B A, with 8 s at 400,000 reads/s for each. The host withheld CPUs from the first three clusters.
+
+| Cluster | First policy | Host's load | 350 us | Weight 10 |
+|---|---|---|---|---|
+| 1 | 2.78 (0.5, 1.49) | 5.38 (1.6, 2.98) | 21 (2.6, 6.34) | 6.02 (1.4, 3.07) |
+| 1 | 29 (3.0, 7.42) | 25 (2.8, 6.27) | 49 (3.9, 8.83) | 50 (5.1, 10) |
+| 2 | 3.10 (0.9, 1.78) | 15 (3.3, 5.57) | 6.72 (0.8, 2.85) | 3.78 (1.1, 2.11) |
+| 2 | 12 (1.4, 4.00) | 13 (2.3, 4.16) | 10 (1.2, 3.39) | 3.26 (1.1, 1.84) |
+| 3 | 13 (1.5, 4.48) | 5.44 (0.8, 2.82) | 7.68 (1.1, 3.30) | 14 (1.8, 4.35) |
+| 3 | 17 (1.6, 5.06) | 6.91 (1.0, 3.07) | 2.88 (0.4, 1.57) | 2.62 (0.2, 1.38) |
+| 4 | 2.62 (0.0, 1.50) | 1.60 (0.0, 0.58) | 3.36 (0.2, 1.92) | 3.36 (0.0, 1.95) |
+| 4 | 1.66 (0.0, 0.54) | 1.63 (0.0, 0.55) | 1.50 (0.0, 0.46) | 42 (0.0, 3.78) |
+| 5 | 1.71 (0.0, 0.49) | 1.65 (0.0, 0.45) | 1.39 (0.0, 0.38) | 1.52 (0.0, 0.49) |
+| 5 | 1.46 (0.0, 0.44) | 1.44 (0.0, 0.47) | 1.47 (0.0, 0.45) | 1.39 (0.0, 0.44) |
+| 6 | 1.44 (0.0, 0.40) | 1.38 (0.0, 0.43) | 1.54 (0.0, 0.42) | 9.34 (0.0, 2.46) |
+| 6 | 1.34 (0.0, 0.39) | 1.41 (0.0, 0.42) | 1.42 (0.0, 0.44) | 1.39 (0.0, 0.44) |
+| Median of 4 to 6 | 1.56 | 1.52 | 1.52 | 2.44 |
+
+The constants stay as they are:
+
+- The guess was not confirmed. The host's load was slower than the first policy in 4 of these 12 pairs, and slower than 350 us in 5.
+- The p99 follows the steal and the generator's lag under every variant. At 400,000 reads/s, every run with a lag below 0.8 ms held 2 ms, and every run with a
+  lag above 1 ms missed it. So did every run with a steal of 0.2 or more: **this load holds 2 ms only on a quiet host.**
+- A weight of 14 starts the sleep at 200,000 reads/s, which costs 0.2 to 0.3 ms on a quiet host. The first policy costs 0.4 to 0.5 ms there.
+
+Limits of these series:
+
+- They cannot exclude a difference of about 0.2 ms, or one that appears only at a steal of 0.1 to 0.3, where there were few runs.
+- Four runs missed 2 ms at a steal of 0.0, three of them with a weight of 10 (up to 42 ms). The generator was late in each; the cause was not traced.
+- The rates below 400,000 reads/s had few runs on a disturbed host.
 
 ## Two things that were not the nodes
 
