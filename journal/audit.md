@@ -63,7 +63,12 @@ Its power losses were also moved: in the first run, those meant for the backup a
 
 At commit 1b7021c, a trial of 40 s at twice the peak rates, with the operations but no fault, had 757,000 reads/s and 43,400 debits/s
 answered. The servers were about 60% busy and their tunnels' process used 64 to 72% of a core. That leaves little for the loss of two machines, so the
-run in docs/audit.md uses these rates. Higher ones were not tried.
+next runs used these rates. Higher ones were not tried. At commit cfb3e78, on servers of 8 cores, that audit passed with 672,000 reads/s and 38,800 debits/s
+answered over 420 s: 283 million reads and 17 million writes, with a longest read gap of 10.2 s.
+
+The run in docs/audit.md (commit f1f18b1) had servers of 4 cores, and therefore the peak rates. They were 73 to 89% busy in a sample during the rolling restart, which took 50 s.
+Because that restart might have lasted until the end of the load, the power loss on all machines was scheduled after the replacement. The restart ended in
+time, so a second one followed it. The backup took 19 s and the replacement 20 s, each with its faults.
 
 At commit cfb3e78, one audit of the planted `reply-before-sync` passed, and so missed the defect. Of 21 further runs, all reported it.
 

@@ -15,8 +15,21 @@ thread was the bottleneck:
 
 The first fault run used 100,000 reads/s all the same. It found no violation in 44 million answers, but read gaps
 of over a second occurred in every phase, with or without a fault, so it could not time a failover. The run in
-docs/guarantees.md uses 20,000 reads/s, and its gaps match the protocol: 3.2 s when a cut-off leader serves out its
+docs/guarantees.md uses 20,000 reads/s, and its gaps match the protocol: 3.3 s when a cut-off leader serves out its
 lease, and one election timeout otherwise. Scaling was measured with as many load machines as servers.
+
+## Read gaps with 4 cores
+
+The run in docs/guarantees.md (commit f1f18b1) had servers of 4 cores. Most gaps are within 0.3 s of those at commit 1b7021c, in which 6,613 writes timed out. Two are not:
+
+| Fault | 1b7021c | f1f18b1 |
+|---|---|---|
+| Power loss on all machines, restarted after 4 s | 6.2 s | 10.3 s |
+| No majority for 25 s | 18.7 s; resumed within 1 s of the repair | 19.7 s; within 1.8 s |
+
+The 10.3 s are not an election timeout. The former leaders released their leases, the nodes logged their starts over about 5 s, and the shards resumed one after another,
+3 to 6 s after the supervisors' start. Starting 64 processes on 4 cores is the likely cause. These are single runs on different machines, so the share of the
+[staggered loads](restart-time.md#staggered-loads), which only the later commit has, is unknown.
 
 ## Scaling
 
