@@ -16,6 +16,8 @@ const (
 	// logReadRatePerCPU, in bytes a second, spaces the loads of a host's nodes. A load first waits for the disk
 	// and then computes, so simultaneous loads leave first the CPUs and then the disk idle (journal/restart-time.md).
 	logReadRatePerCPU = 60_000_000
+	// minStaggeredLogSize exempts a log that is read so quickly that a delay would cost more than it gains.
+	minStaggeredLogSize = 32 << 20
 )
 
 // delayLoad returns the executor for a new replica, whose first job loads the data. On a shared host that job
@@ -26,8 +28,8 @@ func (n *node) delayLoad(executor storage.Executor) storage.Executor {
 	}
 	electionTimeout := n.options.Cluster.Timing.ElectionTimeout
 	var delay time.Duration
-	if n.hostCounters != nil {
-		interval := time.Duration(float64(n.store.GetSegmentBytes()) / logReadRatePerCPU / float64(n.placer.loadCPUs.Count()) * float64(time.Second))
+	if logSize := n.store.GetSegmentBytes(); n.hostCounters != nil && logSize >= minStaggeredLogSize {
+		interval := time.Duration(float64(logSize) / logReadRatePerCPU / float64(n.placer.loadCPUs.Count()) * float64(time.Second))
 		delay = reserveLoadInterval(&n.hostCounters.NextLoadTime, clock.System{}.Now().Raw, interval, electionTimeout)
 	}
 	if n.store.GetHardState().Promise.Leader == n.self.ID {
