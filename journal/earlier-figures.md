@@ -1,15 +1,16 @@
 # Earlier figures
 
-Figures that docs/performance.md held before commit cfb3e78 was measured. The commands are the same, but the hosts differed, so
+Figures that docs/performance.md held before commit f1f18b1 was measured. The commands are the same, but the hosts differed, so
 small differences mean nothing. Times are in ms, as median (worst) of three runs.
 
 | Measure | 2bbb2ba | 1b7021c | cfb3e78 |
 |---|---|---|---|
 | Peak: read p99 | 0.47 (0.50), no steal | 0.58 (1.52), steal up to 1.4 | 0.83 (2.88), steal up to 3.6 |
-| Ten times peak: read p99 | 1.30 (1.33) | 1.49 (1.79) | 1.36 (2.82) |
+| Ten times peak: read p99 | 1.30 (1.33) | 1.49 (1.79) | 1.36 (2.82), steal up to 1.5 |
 | Ten times peak: node cores | 15.8 | 16.1 | 14.7 |
 | Restart with 2 to 5 million request IDs, s | 10.4 (12.0) | 11.4, one run | 8.7 (9.2) |
 | Restart with 52 to 53 million, s, one run | 22.6 | 23.7 | 15.7 |
+| Restart with 90 million, s | | | 21.6 (22.1) |
 | Peak with TLS: read p99 | 0.62 (0.66), 60 s | | 1.04 (1.42), 10 s, steal up to 1.1 |
 | Peak on one shard: read p99 | 1.31 (1.33) | | 1.04 (1.12) |
 | Overload: elections | 3, 0, 3 | | 0, 0, 0 |
@@ -21,7 +22,7 @@ small differences mean nothing. Times are in ms, as median (worst) of three runs
 | 256 shards at ten times peak: read p99 | 729 (1,278) | | 3,047 (3,047), with timeouts |
 | Read gap of a transfer; of a killed leader (64 trials) | | 13 (27); 196 (270) | 16 (41); 187 (249) |
 
-The result with 256 shards is worse than before, and we did not trace why. At cfb3e78, the nodes' logs had no `disk-stalled` event in any
+The result with 256 shards is worse than before, and [the cause](shard-count.md) was traced later. At cfb3e78, the nodes' logs had no `disk-stalled` event in any
 experiment. The first TLS run had 10 refused writes, which succeeded when retried. The 120 s at 625,000 debits/s that precede the restart
 experiment had 27,567 refusals, a write p99 of 1,262 and no failure.
 
@@ -30,8 +31,8 @@ delayed reads by up to 8 s.
 
 ## Comparison at 1b7021c
 
-`benchmarks/run.sh compare` with a steal of at most 0.3. The comparison at cfb3e78 had only runs of 4 s, on a disturbed host, so it does not
-show whether the higher p99 with 10,000 connections at peak (2.11 against 1.28) comes from the code or from the host.
+`benchmarks/run.sh compare` with a steal of at most 0.3. The comparison at cfb3e78 had only runs of 4 s, on a disturbed host, and a higher p99
+with 10,000 connections at peak (2.11 against 1.28). That [came from the host](wake-up-coalescing.md#10000-connections-at-peak-no-measurable-regression).
 
 | Highest measured rate that holds 2 ms for 3 x 60 s | Reads/s | Read p99 | Next rates |
 |---|---|---|---|

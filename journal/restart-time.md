@@ -93,6 +93,10 @@ rate ignores what a log holds, but did not:
 | 100 million keys after their bulk load, 12 GB of log | 9.9, 9.5, 8.9 | 8.2, 8.4, 7.6 |
 | 10 million keys, 1.7 GB of log | 2.1, 2.0, 2.2 | 2.1, 1.9, 2.0 |
 
+That last row was too small a sample. With 2.6 GB of log, the start took 2.2, 2.2, 2.2 and 2.1 s against 1.9, 2.0, 1.9 and 2.0. And after five minutes of peak load, the
+restarts of the fast profile's failover measurement had a median gap of 3.39 s instead of 2.33, and violated P5. Alternating runs with younger logs had shown no
+difference (2.52 against 2.50 s in 14 trials). So since 76c1594 a log below 32 MiB is loaded at once.
+
 The CPUs are the remaining limit: the loads take about 15 s of all 32, a quarter of it in the kernel.
 
 ### The exit of the killed nodes
@@ -100,6 +104,13 @@ The CPUs are the remaining limit: the loads take about 15 s of all 32, a quarter
 The figures of `benchmarks/run.sh restart` begin at the kill. They include 3.0 to 3.9 s in which the kernel frees the memory of the
 killed nodes, for the last 2 s only on the followers' 8 CPUs. The benchmark now prints both times. Twice that exit outlasted the 3 s for which a new
 supervisor waited for the directory lock, and the start failed. The wait is now 10 s, which is also how long a second supervisor takes to be refused.
+
+## A clean stop can cost an election timeout
+
+After SIGTERM to `leasekv local`, the next start took 10.2 or 10.3 s in 5 of 8 runs, two of them without staggered loads, and otherwise 2.0 or 2.1 s. In the one run that we
+inspected, 63 shards had a leader after 2 s. In the other, the stopping leader had handed over, and its successor won the next term 7 ms after its own SIGTERM.
+After the start only the successor released its term. Probably the other nodes still had the stored promise to the first leader, which that release does not end.
+It costs time but no answer, and was not changed.
 
 ## Tried without a gain
 

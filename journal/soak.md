@@ -51,3 +51,12 @@ limit of 50%; its highest minute of every three stayed between 3.2 and 5.5 ms fr
 
 The group without restarts still gained 2.4% of memory, 0.75 MiB a node, and one node 5 MiB. The mean grew more slowly than in the first third, but an hour
 cannot exclude a leak of that size. Earlier, `chaos random --shards 64 --duration 30m --seed 2` passed at ad9efc0, with 5,627 faults and 794 million answers.
+
+## An hour whose p99 rose
+
+At f1f18b1, seed 2818236468, P1 to P7 held over 8,600 faults and 1.5 billion answers, and the 17 series of memory, disk and descriptors were level. The run **failed**:
+without faults, the read p99 rose from 2.24 to 3.81 ms between the last two thirds, and the write p99 from 24 to 40 ms.
+
+The p99 did not rise steadily. Its highest minutes, 37 to 197 ms, were in the first quarter of an hour, and its lowest, 1.1 ms, was the 36th. The generator's own lag p99
+was 10 ms over the run, and the host withheld 1.7 vCPUs on average over the two hours that include it. That points to the host, but the steal was not recorded for each minute,
+so it is not proof. The next run should record it (`mpstat 60`).
