@@ -95,7 +95,8 @@ rate ignores what a log holds, but did not:
 
 That last row was too small a sample. With 2.6 GB of log, the start took 2.2, 2.2, 2.2 and 2.1 s against 1.9, 2.0, 1.9 and 2.0. And after five minutes of peak load, the
 restarts of the fast profile's failover measurement had a median gap of 3.39 s instead of 2.33, and violated P5. Alternating runs with younger logs had shown no
-difference (2.52 against 2.50 s in 14 trials). So since 76c1594 a log below 32 MiB is loaded at once.
+difference (2.52 against 2.50 s in 14 trials). So since 76c1594 a log below 32 MiB is loaded at once. That this removes the violation is not shown:
+the next run met a host that withheld 12 vCPUs, missed three other targets, and ended as inconclusive without a result for the restarts.
 
 The CPUs are the remaining limit: the loads take about 15 s of all 32, a quarter of it in the kernel.
 
