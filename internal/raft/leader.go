@@ -63,7 +63,7 @@ func (c *Core) becomeLeader() {
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
 	c.leader = &leaderState{
 		firstIndex:       c.log.getLastIndex() + 1,
-		quorumDeadline:   c.now.Raw.Add(timing.ComputeEffectiveLease()),
+		quorumDeadline:   c.now.Raw.Add(timing.computeQuorumTimeout()),
 		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
 		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
 		diskProgressTime: c.now.Raw,

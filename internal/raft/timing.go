@@ -30,7 +30,7 @@ func NewDefaultTiming() Timing {
 		ElectionTimeout:   10 * time.Second,
 		LeaseDuration:     9 * time.Second,
 		MaxClockDrift:     0.005,
-		MaxClockPause:     3 * time.Second,
+		MaxClockPause:     7 * time.Second,
 		HeartbeatInterval: 250 * time.Millisecond,
 	}
 }
@@ -48,6 +48,12 @@ func (t Timing) ComputeEffectiveLease() time.Duration {
 	}
 	bound := (float64(t.ElectionTimeout)/(1+drift) - float64(pause)) * (1 - drift)
 	return min(t.LeaseDuration, time.Duration(bound))
+}
+
+// computeQuorumTimeout returns for how long a leader keeps its term without a majority (L6): most of
+// ElectionTimeout, so that a short lease causes no election, and never less than the lease.
+func (t Timing) computeQuorumTimeout() time.Duration {
+	return max(t.ElectionTimeout*7/10, t.ComputeEffectiveLease())
 }
 
 // Validate returns an error if a setting is out of range or the settings leave no usable lease.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestEffectiveLease(t *testing.T) {
-	for pause, expected := range map[time.Duration]time.Duration{3 * time.Second: 6915 * time.Millisecond, 0: 9 * time.Second} {
+	for pause, expected := range map[time.Duration]time.Duration{7 * time.Second: 2935 * time.Millisecond, 3 * time.Second: 6915 * time.Millisecond, 0: 9 * time.Second} {
 		timing := NewDefaultTiming()
 		timing.MaxClockPause = pause
 		if actual := timing.ComputeEffectiveLease().Truncate(time.Millisecond); actual != expected {
@@ -24,7 +24,7 @@ func TestValidateNamesTheValuesThatLeaveNoLease(t *testing.T) {
 	require.NoError(t, timing.Validate())
 	timing.ElectionTimeout = 3 * time.Second
 	err := timing.Validate()
-	if !errors.Is(err, ErrInvalidTiming) || !strings.Contains(err.Error(), "election_timeout 3s") || !strings.Contains(err.Error(), "max_clock_pause 3s") {
+	if !errors.Is(err, ErrInvalidTiming) || !strings.Contains(err.Error(), "election_timeout 3s") || !strings.Contains(err.Error(), "max_clock_pause 7s") {
 		t.Errorf("expected an error that names both settings, actual %v", err)
 	}
 }

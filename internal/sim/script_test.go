@@ -23,12 +23,12 @@ var isTracing = flag.Bool("trace-scripts", false, "print every message of the sc
 
 // expectedLeases maps max_clock_pause to the effective lease under the other defaults. The
 // values are literals, so that the scripts also check raft.Timing.ComputeEffectiveLease.
-var expectedLeases = map[time.Duration]time.Duration{0: 9 * time.Second, 3 * time.Second: 6915497 * time.Microsecond}
+var expectedLeases = map[time.Duration]time.Duration{0: 9 * time.Second, 3 * time.Second: 6915497 * time.Microsecond, 7 * time.Second: 2935497 * time.Microsecond}
 
-// TestFailureCases runs each script with the default max_clock_pause and with 0, against the same
+// TestFailureCases runs each script with the default max_clock_pause, 3s and 0, against the same
 // expected output. Every check of the simulator is active. docs/simulator.md lists the commands.
 func TestFailureCases(t *testing.T) {
-	for _, maxClockPause := range []time.Duration{3 * time.Second, 0} {
+	for _, maxClockPause := range []time.Duration{7 * time.Second, 3 * time.Second, 0} {
 		t.Run(fmt.Sprintf("max_clock_pause=%v", maxClockPause), func(t *testing.T) {
 			datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 				s := &script{t: t, maxClockPause: maxClockPause}
@@ -204,8 +204,8 @@ func (s *script) parseInteger(text string) int {
 
 var durationTerm = regexp.MustCompile(`[+-]?[^+-]+`)
 
-// parseDuration accepts sums such as "L-1ms" or "2E", where L is the effective lease and E is the
-// election timeout, and "forever".
+// parseDuration accepts sums such as "L-1ms" or "2E", where L is the effective lease, Q is the
+// time after which a leader without a majority steps down and E is the election timeout, and "forever".
 func (s *script) parseDuration(text string) time.Duration {
 	var sum time.Duration
 	for _, term := range durationTerm.FindAllString(text, -1) {
@@ -215,6 +215,8 @@ func (s *script) parseDuration(text string) time.Duration {
 			return never
 		case term == "L":
 			sum += expectedLeases[s.settings.Timing.MaxClockPause]
+		case term == "Q":
+			sum += max(7*time.Second, s.parseDuration("L"))
 		case term == "E":
 			sum += s.scaleTimeout(1)
 		case isTimeout:

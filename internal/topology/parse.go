@@ -40,7 +40,7 @@ func ParseCluster(data []byte) (*Cluster, error) {
 	}
 	data = textfile.TrimByteOrderMark(data)
 	file := newClusterFile(raft.NewDefaultTiming())
-	file.Timing.HeartbeatInterval = nil // Its default depends on election_timeout.
+	file.Timing.HeartbeatInterval, file.Timing.MaxClockPause = nil, nil // Their defaults depend on election_timeout.
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file); err != nil {
 		return nil, describeDecodeError(data, err)
 	}

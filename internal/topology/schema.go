@@ -39,7 +39,7 @@ type timingTable struct {
 	ElectionTimeout   string  `toml:"election_timeout"`
 	LeaseDuration     string  `toml:"lease_duration"`
 	MaxClockDrift     float64 `toml:"max_clock_drift"`
-	MaxClockPause     string  `toml:"max_clock_pause"`
+	MaxClockPause     *string `toml:"max_clock_pause"`
 	HeartbeatInterval *string `toml:"heartbeat_interval"`
 }
 
@@ -80,7 +80,7 @@ func newClusterFile(timing raft.Timing) clusterFile {
 			ElectionTimeout:   timing.ElectionTimeout.String(),
 			LeaseDuration:     timing.LeaseDuration.String(),
 			MaxClockDrift:     timing.MaxClockDrift,
-			MaxClockPause:     timing.MaxClockPause.String(),
+			MaxClockPause:     new(timing.MaxClockPause.String()),
 			HeartbeatInterval: new(timing.HeartbeatInterval.String()),
 		},
 	}
@@ -198,15 +198,22 @@ func (b *builder) addSettings(f *clusterFile) {
 
 func (b *builder) addTiming(table timingTable) {
 	const defaultHeartbeatsPerElectionTimeout = 40
+	// A file that omits max_clock_pause is valid if this value leaves a lease, even if the default does not.
+	const fallbackMaxClockPause = 3 * time.Second
 	timing := raft.Timing{
 		ElectionTimeout: b.parseDuration("timing.election_timeout", table.ElectionTimeout, time.Millisecond),
 		LeaseDuration:   b.parseDuration("timing.lease_duration", table.LeaseDuration, time.Millisecond),
 		MaxClockDrift:   table.MaxClockDrift,
-		MaxClockPause:   b.parseDuration("timing.max_clock_pause", table.MaxClockPause, 0),
+		MaxClockPause:   raft.NewDefaultTiming().MaxClockPause,
 	}
 	timing.HeartbeatInterval = timing.ElectionTimeout / defaultHeartbeatsPerElectionTimeout
 	if table.HeartbeatInterval != nil {
 		timing.HeartbeatInterval = b.parseDuration("timing.heartbeat_interval", *table.HeartbeatInterval, time.Millisecond)
+	}
+	if table.MaxClockPause != nil {
+		timing.MaxClockPause = b.parseDuration("timing.max_clock_pause", *table.MaxClockPause, 0)
+	} else if timing.Validate() != nil {
+		timing.MaxClockPause = fallbackMaxClockPause
 	}
 	if !(timing.MaxClockDrift >= 0 && timing.MaxClockDrift < 1) {
 		b.rejectValue("timing.max_clock_drift", table.MaxClockDrift, "must be a fraction, at least 0 and less than 1")

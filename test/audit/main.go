@@ -22,7 +22,7 @@ type timing struct{ electionTimeout, effectiveLease, clockFreeze time.Duration }
 
 // The fast profile gets no freeze, because two commands take longer than its max_clock_pause.
 var profiles = map[string]timing{
-	"default": {10 * time.Second, 6920 * time.Millisecond, 2 * time.Second},
+	"default": {10 * time.Second, 2940 * time.Millisecond, 2 * time.Second},
 	"fast":    {time.Second, 900 * time.Millisecond, 0},
 }
 
