@@ -141,11 +141,19 @@ func (n *node) openStorage() (err error) {
 		return err
 	})
 	if err == nil {
-		n.closeFunctions = append(n.closeFunctions, n.store.Close)
+		n.closeFunctions = append(n.closeFunctions, n.store.Close, n.sealStorage)
 	}
 	// The executor closes before the store, because it waits for the write in flight.
 	n.closeFunctions = append(n.closeFunctions, n.executor.Close)
 	return err
+}
+
+// sealStorage records a clean stop, after which a change of file attributes causes no recovery.
+func (n *node) sealStorage() error {
+	if n.fatalErr != nil {
+		return nil
+	}
+	return n.store.SealDirectory()
 }
 
 func (n *node) openInjector() (err error) {

@@ -17,6 +17,7 @@ type fault struct {
 
 var faults = []fault{
 	{"kill", 4, (*injector).killProcess},
+	{"clean-stop", 2, (*injector).stopCleanly},
 	{"reboot", 1, (*injector).rebootMachine},
 	{"power-loss", 3, (*injector).cutPower},
 	{"power-loss-of-many", 3, (*injector).cutPowerOfMany},

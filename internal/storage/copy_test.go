@@ -56,8 +56,14 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 		"tar after removal":   {backup: "tar cf backup.tar --format=posix node", restore: "rm -r node; tar xf backup.tar"},
 		"tar overwrite":       {backup: "tar cf backup.tar node", restore: "tar xmf backup.tar --overwrite"},
 	} {
-		for variant, restarts := range map[string]bool{"same process": false, "earlier process": true} {
-			if tool.needsRestart && !restarts {
+		for variant, stop := range map[string]struct{ isBackupSealed, restarts, isClean bool }{
+			"same process":                 {},
+			"earlier process":              {restarts: true},
+			"clean stop and chmod":         {isClean: true},
+			"sealed backup":                {isBackupSealed: true, restarts: true},
+			"sealed backup and clean stop": {isBackupSealed: true, restarts: true, isClean: true},
+		} {
+			if tool.needsRestart && !stop.restarts && !stop.isClean {
 				continue
 			}
 			t.Run(name+"/"+variant, func(t *testing.T) {
@@ -66,6 +72,9 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 				}
 				t.Parallel()
 				node := newRealNode(t)
+				if stop.isBackupSealed {
+					node.stopCleanly()
+				}
 				node.runScript(tool.backup)
 				expected := node.acknowledged
 				expected.State.IsRecovering = true
@@ -73,14 +82,25 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 					// rsync skips a file whose size and modification time, in seconds, are unchanged.
 					time.Sleep(1100 * time.Millisecond)
 				}
-				if restarts {
+				if stop.restarts {
 					node.stopNode()
 					require.NoError(t, node.restartIntact())
 				}
 				require.NoError(t, node.appendEntries(100))
-				node.stopNode()
-				node.runScript(tool.restore)
-				if actual := node.restartRecovering("restored copy"); !isEqual(expected, actual) || !node.store.GetHardState().IsRecovering {
+				expectedCause := "restored copy"
+				if stop.isClean {
+					node.stopCleanly()
+					node.runScript(tool.restore + "; chmod -R g+r node")
+					if name == "cp -a of segments" {
+						// The sealed manifest is genuine, so it names the lost batch and has the newer hard state.
+						expectedCause, expected.State = "lacks the synced batch", node.acknowledged.State
+						expected.State.IsRecovering = true
+					}
+				} else {
+					node.stopNode()
+					node.runScript(tool.restore)
+				}
+				if actual := node.restartRecovering(expectedCause); !isEqual(expected, actual) || !node.store.GetHardState().IsRecovering {
 					t.Fatalf("expected %s from Open and Load, actual %s", describeContents(expected), describeContents(actual))
 				}
 			})

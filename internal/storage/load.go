@@ -165,7 +165,12 @@ func (s *Store) finishLoad(names []string, contents *Contents) error {
 	if err := s.disposeUnlistedFiles(names, contents.Snapshot.Index); err != nil {
 		return err
 	}
-	err := s.updateManifest(func(m *manifest) {
+	stampChangeTime, err := s.renewStamps(s.manifest.Load())
+	if err != nil {
+		return err
+	}
+	err = s.updateManifest(func(m *manifest) {
+		m.isSealed, m.stampChangeTime, m.wasRecoveryForced = false, stampChangeTime, s.options.ForceRecovery
 		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
 	})
 	if err == nil {

@@ -29,6 +29,10 @@ type manifest struct {
 	syncedBatch uint64
 	state       raft.HardState
 	segments    []segmentRecord
+	// isSealed is true from a clean stop until the next load: see seal.go.
+	isSealed bool
+	// wasRecoveryForced is Options.ForceRecovery of the last start that loaded the directory.
+	wasRecoveryForced bool
 }
 
 // segmentRecord describes one log segment.
@@ -68,7 +72,7 @@ func (m *manifest) appendFields(buffer []byte) []byte {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, record.sequence), record.id)
 		buffer = appendInodeStamp(wire.AppendUint(buffer, record.size), record.stamp)
 	}
-	return buffer
+	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), m.wasRecoveryForced)
 }
 
 func (m *manifest) readFields(fields *wire.Reader) {
@@ -88,6 +92,10 @@ func (m *manifest) readFields(fields *wire.Reader) {
 			size:     int64(fields.ReadBounded(math.MaxInt64)),
 			stamp:    readInodeStamp(fields),
 		})
+	}
+	// A manifest of version 1 or 2 ends here.
+	if fields.Len() > 0 {
+		m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool()
 	}
 }
 

@@ -18,8 +18,9 @@ import (
 //   - One that overwrites only modified files, and restores their modification times, leaves a
 //     segment whose change time differs from its modification time. A write sets both alike.
 //
-// Device numbers are not part of any stamp, because they may change in a reboot.
-var errCopied = errors.New("the data directory is a restored copy, or its file attributes were changed")
+// A sealed directory needs only the first kind. Device numbers are not part of any stamp, because
+// they may change in a reboot.
+var errCopied = errors.New("the data directory is a restored copy, or its file attributes were changed after an unclean stop")
 
 // IsCopyCause reports whether a cause of recovery is a restored copy or a change of file attributes.
 func IsCopyCause(cause string) bool { return strings.Contains(cause, errCopied.Error()) }
@@ -71,18 +72,18 @@ func (s *Store) checkStamps(m *manifest) error {
 	if err != nil {
 		return err
 	}
-	if attributes.ChangeTime != m.stampChangeTime {
+	if attributes.ChangeTime != m.stampChangeTime && !m.isSealed {
 		return fmt.Errorf("%w: %s has another change time", errCopied, stampName)
 	}
 	for _, record := range m.segments {
-		if err := s.checkSegmentStamp(record); err != nil {
+		if err := s.checkSegmentStamp(record, m.isSealed); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) checkSegmentStamp(record segmentRecord) error {
+func (s *Store) checkSegmentStamp(record segmentRecord, isSealed bool) error {
 	name := record.getName()
 	file, attributes, err := openWithAttributes(s.directory, name)
 	if err != nil {
@@ -92,7 +93,7 @@ func (s *Store) checkSegmentStamp(record segmentRecord) error {
 	if err := checkSegmentSize(record, attributes.Size); err != nil {
 		return err
 	}
-	if attributes.ChangeTime != attributes.ModifyTime {
+	if attributes.ChangeTime != attributes.ModifyTime && !isSealed {
 		return fmt.Errorf("%w: the change time of %s differs from its modification time", errCopied, name)
 	}
 	return checkInodeStamp(name, record.stamp, attributes)

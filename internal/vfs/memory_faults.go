@@ -133,6 +133,13 @@ func (m *Memory) RemoveFile(path, name string) {
 	directory.syncLinks()
 }
 
+// ChangeAttributes moves the change time of every file in the directory at path, as chmod -R does.
+func (m *Memory) ChangeAttributes(path string) {
+	for _, entry := range m.findDirectory(path).links {
+		entry.file.attributes.ChangeTime = m.advanceTime()
+	}
+}
+
 // Wipe durably deletes every file in the directory at path.
 func (m *Memory) Wipe(path string) { m.RollBack(path, Image{}) }
 

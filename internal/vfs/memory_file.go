@@ -148,6 +148,8 @@ func (h *fileHandle) Sync() error {
 	return nil
 }
 
+func (h *fileHandle) UpdateTimes() error { return h.WriteAt(nil, 0) }
+
 func (h *fileHandle) Stat() (Attributes, error) {
 	attributes := h.file.attributes
 	attributes.Size = int64(len(h.file.data))

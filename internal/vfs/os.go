@@ -209,6 +209,16 @@ func (f OSFile) WriteDurably(data []byte, offset int64) error {
 // Sync implements File.
 func (f OSFile) Sync() error { return f.file.Sync() }
 
+// UpdateTimes implements File. It is futimens(3) with null times, which needs only write permission.
+func (f OSFile) UpdateTimes() error {
+	return f.Control("futimens", func(descriptor int) error {
+		if _, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, uintptr(descriptor), 0, 0, 0, 0, 0); errno != 0 {
+			return errno
+		}
+		return nil
+	})
+}
+
 // Stat implements File.
 func (f OSFile) Stat() (Attributes, error) {
 	var status unix.Statx_t

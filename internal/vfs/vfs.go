@@ -64,6 +64,8 @@ type File interface {
 	// Sync makes data and attributes durable.
 	Sync() error
 	Stat() (Attributes, error)
+	// UpdateTimes sets the modification and change times to the present, as a write does.
+	UpdateTimes() error
 	Close() error
 }
 

@@ -1,0 +1,34 @@
+package main_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+)
+
+func (d *deployment) startAllMachines(arguments ...string) []*supervisor.Process {
+	return []*supervisor.Process{d.startMachine("a", arguments...), d.startMachine("b", arguments...), d.startMachine("c", arguments...)}
+}
+
+func stopProcesses(t *testing.T, processes []*supervisor.Process) {
+	for _, process := range processes {
+		require.NoError(t, process.Stop())
+	}
+}
+
+func TestRecursiveChmodAfterCleanStopIsANormalStart(t *testing.T) {
+	d := newDeployment(t)
+	processes := d.startAllMachines()
+	testcluster.RequireSuccess(t, "init", "--config", d.clusterFile)
+	writeSample(t, dialCluster(t, d.client.GetCluster()))
+	stopProcesses(t, processes)
+	require.NoError(t, exec.Command("chmod", "-R", "g+rwX", d.directory).Run())
+
+	d.startAllMachines()
+	waitUntilHealthy(t, d.client)
+	requireSample(t, dialCluster(t, d.client.GetCluster()))
+}
