@@ -10,6 +10,7 @@ package raft
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
@@ -25,6 +26,8 @@ type Config struct {
 	Timing          Timing
 	// Lock identifies the directory lock that this process holds.
 	Lock LockID
+	// EarlierLocks lists locks on the same directory whose processes have provably ended.
+	EarlierLocks []LockID
 	// Seed must differ between starts of a node, because it yields the recovery nonce.
 	Seed uint64
 	// DeferInterval is the time for which the leader batches entries for followers that the
@@ -84,7 +87,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 	c.promise.until = now.Raw
 	c.contact.leaderlessSince = now.Raw
 	c.assumePromise(state.Promise)
-	if record := state.Promise; record.Leader == config.ID && record.Lock == config.Lock && config.Lock != (LockID{}) && !state.IsRecovering {
+	if record := state.Promise; record.Leader == config.ID && slices.Contains(config.EarlierLocks, record.Lock) && !state.IsRecovering {
 		c.beginRelease(Release{Leader: config.ID, Term: record.Term}, EventReleaseAfterCrash)
 	}
 	return c

@@ -63,7 +63,7 @@ func (n *testNetwork) startNode(node *testNode) {
 	n.startCount++
 	node.write = nil
 	node.core = New(Config{
-		ID: node.id, Members: n.members, PreferredLeader: 1, Timing: n.timing, Lock: node.lock, Seed: n.startCount,
+		ID: node.id, Members: n.members, PreferredLeader: 1, Timing: n.timing, Lock: node.lock, EarlierLocks: []LockID{node.lock}, Seed: n.startCount,
 		OnEvent: func(event Event) {
 			if event.Kind != EventAppendRejected {
 				n.printLine("%v n%d %s", n.now.Truncate(time.Millisecond), node.id, event.DescribeEvent())

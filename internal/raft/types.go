@@ -27,8 +27,7 @@ type LogTime int64
 // AddDuration returns the log time that follows t by duration.
 func (t LogTime) AddDuration(duration time.Duration) LogTime { return t + LogTime(duration) }
 
-// LockID identifies one directory lock in one kernel boot. Two processes with the same
-// non-zero LockID cannot run at the same time.
+// LockID identifies one process's lock on its data directory.
 type LockID [16]byte
 
 // EntryType says how to interpret Entry.Data.

@@ -138,7 +138,8 @@ func New(options Options) *Replica {
 	r.state, r.onWritten = r.newState(), r.completeWrite
 	r.core = raft.New(raft.Config{
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing,
-		Lock: options.Store.GetLockID(), Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
+		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
+		Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
 	}, options.Store.GetHardState(), options.Clock.Now())
 	r.loadState()
 	return r

@@ -7,7 +7,6 @@
 package storage
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -122,11 +121,19 @@ type Store struct {
 // GetHardState returns the newest state that Open found. LoadContents verifies it, and its result prevails.
 func (s *Store) GetHardState() raft.HardState { return s.openState }
 
-// GetLockID returns a hash of the kernel boot ID and the device and inode of the locked directory.
+// GetLockID returns the ID of this process's lock on the directory.
 func (s *Store) GetLockID() raft.LockID {
-	key := s.directory.GetLockKey()
-	hash := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", key.BootID, key.Device, key.Inode))
-	return raft.LockID(hash[:len(raft.LockID{})])
+	current, _ := s.directory.GetLockTokens()
+	return raft.LockID(current)
+}
+
+// ListEarlierLocks returns locks on the directory whose holders are known to have ended.
+func (s *Store) ListEarlierLocks() (ids []raft.LockID) {
+	_, earlier := s.directory.GetLockTokens()
+	for _, token := range earlier {
+		ids = append(ids, raft.LockID(token))
+	}
+	return ids
 }
 
 // GetDirectoryID returns the current ID. LoadContents replaces it if it finds damage.

@@ -101,17 +101,17 @@ func TestWriteCanStartRecovery(t *testing.T) {
 	node.restartRecovering(reportedCause)
 }
 
-func TestLockIDChangesOnlyWithBoot(t *testing.T) {
-	node := newMemoryNode(t, 1)
-	var ids []raft.LockID
-	for _, endProcess := range []func(){node.memory.Kill, node.memory.Reboot, node.memory.Kill} {
-		require.NoError(t, node.runWorkload(1))
-		ids = append(ids, node.store.GetLockID())
-		endProcess()
-	}
-	if ids[0] != ids[1] || ids[1] == ids[2] {
-		t.Fatalf("expected one ID across a kill and another after a reboot, actual %x", ids)
-	}
+func TestEarlierLocksAreKnownUntilReboot(t *testing.T) {
+	memory := vfs.NewMemory(1)
+	node := newNode(t, 1, memory, "node")
+	require.NoError(t, node.runWorkload(1))
+	expected := []raft.LockID{node.store.GetLockID()}
+	memory.Kill()
+	require.NoError(t, node.runWorkload(1))
+	require.Equal(t, expected, node.store.ListEarlierLocks())
+	memory.Reboot()
+	require.NoError(t, node.runWorkload(1))
+	require.Empty(t, node.store.ListEarlierLocks())
 }
 
 func TestDirectoryIDRoundTripsThroughJSON(t *testing.T) {

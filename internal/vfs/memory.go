@@ -1,12 +1,12 @@
 package vfs
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 )
@@ -19,7 +19,7 @@ var ErrProcessEnded = errors.New("the simulated process has ended")
 type Memory struct {
 	random      *rand.Rand
 	directories []*memoryDirectory
-	bootNumber  uint64
+	seed        uint64
 	// processNumber invalidates the handles of earlier processes.
 	processNumber uint64
 	// logicalTime is the source of timestamps and inode numbers.
@@ -35,7 +35,7 @@ type Memory struct {
 
 // NewMemory returns an empty disk of unlimited capacity.
 func NewMemory(seed uint64) *Memory {
-	return &Memory{random: rand.New(rand.NewPCG(seed, 0)), bootNumber: seed << 16, capacity: math.MaxInt64}
+	return &Memory{random: rand.New(rand.NewPCG(seed, 0)), seed: seed, capacity: math.MaxInt64}
 }
 
 func (m *Memory) advanceTime() int64 {
@@ -62,7 +62,10 @@ func (m *Memory) LockDirectory(path string) (Directory, error) {
 		return nil, ErrLocked
 	}
 	directory.isLocked = true
-	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, directory: directory}, nil
+	history := lockHistory{earlier: directory.lockTokens}
+	binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(history.current[:0], m.seed), uint64(m.advanceTime()))
+	directory.lockTokens = append(directory.lockTokens, history.current)
+	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, lockHistory: history, directory: directory}, nil
 }
 
 // link is one entry of a directory.
@@ -100,6 +103,7 @@ type memoryDirectory struct {
 	path            string
 	inode           uint64
 	isLocked        bool
+	lockTokens      []LockToken
 	links           linkTable
 	syncedLinks     linkTable
 	unsyncedChanges []link
@@ -154,13 +158,8 @@ func (h *handle) beginOperation(isSync bool) error {
 
 type directoryHandle struct {
 	handle
+	lockHistory
 	directory *memoryDirectory
-}
-
-// GetLockKey reports another device number in every boot, as a real kernel may.
-func (h *directoryHandle) GetLockKey() LockKey {
-	bootNumber := h.memory.bootNumber
-	return LockKey{BootID: strconv.FormatUint(bootNumber, 16), Device: bootNumber, Inode: h.directory.inode}
 }
 
 func (h *directoryHandle) List() ([]string, error) {

@@ -17,11 +17,11 @@ func (m *Memory) Kill() {
 	}
 }
 
-// Reboot kills the process, syncs everything, and changes the boot ID and the device number.
+// Reboot kills the process, syncs everything, and forgets the lock tokens.
 func (m *Memory) Reboot() {
 	m.Kill()
-	m.bootNumber++
 	for _, directory := range m.directories {
+		directory.lockTokens = nil
 		directory.syncAll()
 	}
 }

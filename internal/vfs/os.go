@@ -16,8 +16,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/durable"
 )
 
-const bootIDPath = "/proc/sys/kernel/random/boot_id"
-
 // OS is the real file system.
 var OS FS = osFS{}
 
@@ -26,9 +24,9 @@ type osFS struct{}
 // osDirectory resolves names relative to the locked inode, so a process never writes into
 // another directory that has taken over its path.
 type osDirectory struct {
-	root    *os.Root
-	lock    OSFile
-	lockKey LockKey
+	root *os.Root
+	lock OSFile
+	lockHistory
 }
 
 func (osFS) LockDirectory(path string) (Directory, error) {
@@ -66,12 +64,8 @@ func createDirectory(path string) error {
 }
 
 func (d *osDirectory) acquireLock() error {
-	bootID, err := os.ReadFile(bootIDPath)
-	if err != nil {
-		return err
-	}
 	var status unix.Stat_t
-	err = d.lock.Control("lock", func(descriptor int) error {
+	err := d.lock.Control("lock", func(descriptor int) error {
 		if err := unix.Fstat(descriptor, &status); err != nil {
 			return err
 		}
@@ -80,11 +74,11 @@ func (d *osDirectory) acquireLock() error {
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return ErrLocked
 	}
-	d.lockKey = LockKey{BootID: string(bootID), Device: status.Dev, Inode: status.Ino}
+	if err == nil {
+		d.lockHistory = recordLock(status.Dev, status.Ino)
+	}
 	return err
 }
-
-func (d *osDirectory) GetLockKey() LockKey { return d.lockKey }
 
 func (d *osDirectory) List() ([]string, error) {
 	file, err := d.root.Open(".")

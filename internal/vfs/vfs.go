@@ -30,8 +30,9 @@ type FS interface {
 // Directory is a locked directory. Its changes are durable only after Sync. An error for a
 // missing file matches fs.ErrNotExist.
 type Directory interface {
-	// GetLockKey returns the kernel boot ID and the device and inode numbers of the directory.
-	GetLockKey() LockKey
+	// GetLockTokens returns the token of this lock, and those of the latest earlier locks that the
+	// running kernel granted on the directory. Their holders have ended, or have given them up.
+	GetLockTokens() (current LockToken, earlier []LockToken)
 	// List returns the names of the entries in ascending order.
 	List() ([]string, error)
 	// Create returns an empty file with a new inode. It replaces any file of that name.
@@ -47,11 +48,8 @@ type Directory interface {
 	Close() error
 }
 
-// LockKey identifies a directory lock within one kernel boot.
-type LockKey struct {
-	BootID        string
-	Device, Inode uint64
-}
+// LockToken is drawn at random for each lock on a directory.
+type LockToken [16]byte
 
 // File is an open file.
 type File interface {

@@ -55,13 +55,13 @@ func TestImplementationsAgree(t *testing.T) {
 				t.Fatalf("expected the last block of the removed file, actual %d bytes, %v", size, err)
 			}
 
-			expectedKey := directory.GetLockKey()
+			firstToken, _ := directory.GetLockTokens()
 			require.NoError(t, errors.Join(file.Close(), directory.Close()))
 			directory, err = fileSystem.LockDirectory(path)
 			require.NoError(t, err)
-			if actual := directory.GetLockKey(); expectedKey != actual {
-				t.Fatalf("expected lock key %v, actual %v", expectedKey, actual)
-			}
+			current, earlier := directory.GetLockTokens()
+			require.NotEqual(t, firstToken, current)
+			require.Contains(t, earlier, firstToken)
 			require.NoError(t, directory.Close())
 		})
 	}
