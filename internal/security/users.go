@@ -1,7 +1,6 @@
 package security
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
@@ -13,6 +12,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/bellhaven-pay/leasekv/internal/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/textfile"
 )
 
 const (
@@ -92,7 +92,7 @@ func (d Directory) ReadUsers() (*Users, error) {
 // ParseUsers validates the content of a users file. Errors quote no line, which could hold a pasted secret.
 func ParseUsers(data []byte) (*Users, error) {
 	var file usersFile
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file)
+	err := textfile.DecodeTOML(data, &file)
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := invalid.Position()
 		return nil, fmt.Errorf("line %d has invalid syntax, an unknown key or a value of the wrong type", line)

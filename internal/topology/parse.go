@@ -41,7 +41,7 @@ func ParseCluster(data []byte) (*Cluster, error) {
 	data = textfile.TrimByteOrderMark(data)
 	file := newClusterFile(raft.NewDefaultTiming())
 	file.Timing.HeartbeatInterval, file.Timing.MaxClockPause = nil, nil // Their defaults depend on election_timeout.
-	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file); err != nil {
+	if err := textfile.DecodeTOML(data, &file); err != nil {
 		return nil, describeDecodeError(data, err)
 	}
 	cluster, err := file.buildCluster()
