@@ -76,6 +76,8 @@ func printNodeTable(output io.Writer, status admin.ClusterStatus) error {
 				role := replica.Role
 				if replica.IsRecovering {
 					role += ", recovering (" + replica.RecoveryCause + ")"
+				} else if shard.CheckCaughtUp(member.ID) != nil {
+					role += ", not caught up"
 				}
 				columns = fmt.Sprintf("%d\t%d\t%d\t%d\t%s", member.Status.ProcessID, replica.Term, replica.AppliedIndex, replica.KeyCount, role)
 			}

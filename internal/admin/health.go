@@ -42,7 +42,7 @@ func (h *handler) handleHealthCheck(condition string, check func(*NodeStatus) er
 	}
 }
 
-// CheckReady returns nil if the node serves reads or follows a leader, and otherwise the reason.
+// CheckReady returns nil if the node serves reads or has caught up with a leader, and otherwise the reason.
 func (s *NodeStatus) CheckReady() error {
 	switch replica := &s.Replica; {
 	case s.IsLoading():
@@ -55,6 +55,8 @@ func (s *NodeStatus) CheckReady() error {
 		return errors.New("old epoch")
 	case replica.Leader == raft.None:
 		return errors.New("no leader")
+	case replica.IsLagging:
+		return errors.New("lagging")
 	case replica.Role == raft.RoleLeader && !s.IsServing():
 		return errors.New("no lease")
 	}

@@ -137,7 +137,22 @@ func (s ShardStatus) FindLeaderMember() *MemberStatus {
 	return &s.Members[index]
 }
 
-// DescribeProblems says why the shard is not serving and which members cannot vote.
+// CheckCaughtUp returns an error if Leader reports that the follower id is not caught up.
+func (s ShardStatus) CheckCaughtUp(id raft.NodeID) error {
+	leader := s.FindLeaderMember()
+	if leader == nil {
+		return nil
+	}
+	for _, peer := range leader.Status.Replica.Peers {
+		if peer.ID == id && !peer.IsCaughtUp() {
+			return fmt.Errorf("node %d is %s (it has confirmed index %d of %d to leader %d)",
+				id, peer.DescribeProblem(), peer.MatchIndex, leader.Status.Replica.CommitIndex, s.Leader)
+		}
+	}
+	return nil
+}
+
+// DescribeProblems says why the shard is not serving and which members cannot vote or are not caught up.
 // It returns an empty string for a healthy shard.
 func (s ShardStatus) DescribeProblems() string {
 	var problems []string
@@ -164,6 +179,10 @@ func (s ShardStatus) DescribeProblems() string {
 			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))
 		case !s.IsServing && status.Replica.KnownCommitIndex > 0:
 			problems = append(problems, fmt.Sprintf("node %d votes only for a log with the committed index %d", member.ID, status.Replica.KnownCommitIndex))
+		default:
+			if err := s.CheckCaughtUp(member.ID); err != nil {
+				problems = append(problems, err.Error())
+			}
 		}
 	}
 	if leader := s.FindLeaderMember(); leader != nil {

@@ -26,26 +26,38 @@ func observeShard(ctx context.Context, client *admin.Client, shard int) (shardHe
 	return shardHealth{ShardStatus: status, leader: status.FindLeaderMember().Status}, nil
 }
 
-// checkMember returns nil if the node runs, follows the leader, and has applied the entry at index.
-func (h shardHealth) checkMember(id raft.NodeID, index raft.Index) error {
-	position := slices.IndexFunc(h.Members, func(member admin.MemberStatus) bool { return member.ID == id })
-	if position < 0 {
-		return fmt.Errorf("node %d is not a member", id)
+// findRunning returns the status of a member that has answered.
+func (h shardHealth) findRunning(id raft.NodeID) (admin.MemberStatus, error) {
+	index := slices.IndexFunc(h.Members, func(member admin.MemberStatus) bool { return member.ID == id })
+	if index < 0 {
+		return admin.MemberStatus{}, fmt.Errorf("node %d is not a member", id)
 	}
-	isResponsive := slices.ContainsFunc(h.leader.Replica.Peers, func(peer raft.PeerStatus) bool {
-		return peer.ID == id && peer.IsResponsive && !peer.IsRecovering
-	})
-	switch member := h.Members[position]; {
-	case member.Status == nil:
-		return fmt.Errorf("node %d is unreachable; leasekv machine must run on %s (%s)", id, member.Machine, member.Error)
+	member := h.Members[index]
+	if member.Status == nil {
+		return member, fmt.Errorf("node %d is unreachable; leasekv machine must run on %s (%s)", id, member.Machine, member.Error)
+	}
+	return member, nil
+}
+
+func (h shardHealth) checkRunning(id raft.NodeID) error {
+	_, err := h.findRunning(id)
+	return err
+}
+
+// checkVoter returns nil if a quorum can rely on the node.
+func (h shardHealth) checkVoter(id raft.NodeID) error { return h.checkMember(id, 0) }
+
+// checkMember returns nil if the node runs, is caught up, and has applied the entry at index.
+func (h shardHealth) checkMember(id raft.NodeID, index raft.Index) error {
+	switch member, err := h.findRunning(id); {
+	case err != nil:
+		return err
 	case member.Status.IsLoading():
 		return fmt.Errorf("node %d is loading its data", id)
 	case member.Status.Replica.IsRecovering || member.Status.Replica.AppliedIndex < index:
 		return fmt.Errorf("node %d is catching up: it has applied index %d of %d", id, member.Status.Replica.AppliedIndex, h.leader.Replica.CommitIndex)
-	case id != h.Leader && !isResponsive:
-		return fmt.Errorf("node %d does not respond to leader %d", id, h.Leader)
 	}
-	return nil
+	return h.CheckCaughtUp(id)
 }
 
 // checkQuorum returns an error unless a majority of the voters of layout pass checkVoter.
@@ -66,7 +78,17 @@ func checkQuorum(layout topology.Layout, checkVoter func(id raft.NodeID) error) 
 	return nil
 }
 
-// waitUntilCaughtUp waits until node has applied what its leader had committed at the call.
+// checkQuorumWithout is checkQuorum for a shard whose node absent has stopped.
+func checkQuorumWithout(layout topology.Layout, absent raft.NodeID, checkVoter func(id raft.NodeID) error) error {
+	return checkQuorum(layout, func(id raft.NodeID) error {
+		if id == absent {
+			return fmt.Errorf("node %d would be down", id)
+		}
+		return checkVoter(id)
+	})
+}
+
+// waitUntilCaughtUp waits until node is caught up, and has applied what its leader had committed at the call.
 func (o *Operator) waitUntilCaughtUp(ctx context.Context, node topology.Node) error {
 	var commitIndex raft.Index
 	isMember := true

@@ -5,17 +5,38 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-// DrainMachine returns once the named machine leads no shard. It stays drained until UndoDrain.
+// DrainMachine returns once the named machine leads no shard, and the running nodes that its shutdown
+// would make necessary have caught up. It stays drained until UndoDrain.
 func (o *Operator) DrainMachine(ctx context.Context, name string) error {
 	plan := NewPlan(o.GetCluster())
 	if err := plan.DrainMachine(name, true); err != nil {
 		return err
 	}
-	return o.ApplyPlan(ctx, plan)
+	if err := o.ApplyPlan(ctx, plan); err != nil {
+		return err
+	}
+	nodes := o.GetCluster().GetMachineNodes(name)
+	return o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error { return o.waitForRemainingVoters(ctx, nodes[index]) })
+}
+
+// waitForRemainingVoters waits for a caught-up quorum without drained. If too few other voters run,
+// no wait can help, and it only reports that.
+func (o *Operator) waitForRemainingVoters(ctx context.Context, drained topology.Node) error {
+	layout := o.GetCluster().GetLayout(drained.Shard)
+	return o.waitUntil(ctx, drained.Shard, fmt.Sprintf("a quorum without node %d", drained.ID), func() error {
+		health, err := observeShard(ctx, o.getClient(), drained.Shard)
+		if err != nil {
+			return err
+		}
+		if err := checkQuorumWithout(layout, drained.ID, health.checkRunning); err != nil {
+			o.reportProgress(0, drained.Shard, fmt.Sprintf("do not stop %s: %v", drained.Machine, err))
+			return nil
+		}
+		return checkQuorumWithout(layout, drained.ID, health.checkVoter)
+	})
 }
 
 // UndoDrain waits until the nodes of the named machine have caught up, and gives it leaders again.
@@ -63,16 +84,11 @@ func (o *Operator) restartNode(ctx context.Context, node topology.Node) error {
 		if err != nil {
 			return err
 		}
-		if err := health.checkMember(node.ID, 0); err != nil {
+		if err := health.checkVoter(node.ID); err != nil {
 			return err
 		}
 		processID = health.Members[node.Replica].Status.ProcessID
-		return checkQuorum(client.GetCluster().GetLayout(node.Shard), func(id raft.NodeID) error {
-			if id == node.ID {
-				return fmt.Errorf("node %d would restart", id)
-			}
-			return health.checkMember(id, 0)
-		})
+		return checkQuorumWithout(client.GetCluster().GetLayout(node.Shard), node.ID, health.checkVoter)
 	})
 	if err != nil {
 		return err

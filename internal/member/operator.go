@@ -181,7 +181,7 @@ func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step) erro
 			if node := current.FindNode(id); node == nil || node.IsLearner {
 				return nil
 			}
-			return health.checkMember(id, 0)
+			return health.checkVoter(id)
 		})
 		if err != nil && next.changesVoters {
 			return fmt.Errorf("shard %d cannot %s: %w", shard, next.description, err)
@@ -229,7 +229,7 @@ func (o *Operator) checkVoters(ctx context.Context, next topology.Layout) error 
 	if err != nil {
 		return err
 	}
-	return checkQuorum(next, func(id raft.NodeID) error { return health.checkMember(id, 0) })
+	return checkQuorum(next, health.checkVoter)
 }
 
 // returnLeadership waits until no drained node leads shard, and for at most returnTimeout until the preferred one does.

@@ -38,7 +38,7 @@ var (
 	residentMemory = newGauge("resident_memory_bytes", "Resident memory of the node's process.")
 	cpuTime        = newCounter("cpu_seconds_total", "CPU time of the node's process.")
 
-	toleratedFailures = newGauge("tolerated_failures", "Further voters that the leader's shard can lose and still commit.")
+	toleratedFailures = newGauge("tolerated_failures", "Further voters that the leader's shard can lose and still commit. Only caught-up voters count.")
 	replicationLag    = newGauge("replication_lag_entries", "Committed entries that the follower has not confirmed to the leader.", "follower")
 	clockDrift        = newGauge("clock_drift_ratio", "Measured rate of the follower's clock relative to the leader's, minus 1.", "follower")
 	stateDiverged     = newGauge("state_diverged", "1 if the follower's state hash differs from the leader's at one index.", "follower")
@@ -123,7 +123,7 @@ func (w metricWriter) writeFollowers(state *replica.Status) {
 		w.writeFlag(stateDiverged, slices.ContainsFunc(state.Divergences, func(d replica.Divergence) bool { return d.Peer == peer.ID }), follower)
 		if !peer.IsLearner {
 			voterCount++
-			if peer.IsResponsive && !peer.IsRecovering {
+			if peer.IsCaughtUp() {
 				availableCount++
 			}
 		}

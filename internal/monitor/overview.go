@@ -139,9 +139,7 @@ func summarizeNode(member admin.MemberStatus, leader *admin.MemberStatus) *NodeS
 			continue
 		}
 		node.Lag, node.IsLearner = computeLag(leader.Status.Replica.CommitIndex, peer.MatchIndex), peer.IsLearner
-		if node.Problem == "" && !peer.IsResponsive {
-			node.Problem = "unresponsive"
-		}
+		node.Problem = cmp.Or(node.Problem, peer.DescribeProblem())
 	}
 	return node
 }

@@ -1,18 +1,28 @@
 package raft
 
-// catchUpRetentionFactor is how many times the usual size of the log a leader keeps in memory
-// for a follower that is catching up.
-const catchUpRetentionFactor = 16
+import "time"
 
-// CompactLog drops applied entries from memory until about retainedSize bytes remain. The caller
-// must have sent the messages of the last TakeMessages.
-func (c *Core) CompactLog(retainedSize int) {
+const (
+	// For a follower that is catching up, a leader keeps catchUpRetentionFactor times the usual size of
+	// the log, plus snapshotRetentionFactor times the size of its snapshot. While the disk and the link are
+	// faster than the writes, the log grows by less than the snapshot's size during each of its creation
+	// and its transfer, and the backlog shrinks afterwards. So one snapshot suffices.
+	catchUpRetentionFactor  = 16
+	snapshotRetentionFactor = 2
+	// progressTimeout is the time without progress after which no entries are kept for a follower. It
+	// covers the final sync of a large snapshot.
+	progressTimeout = 30 * time.Second
+)
+
+// CompactLog drops applied entries from memory until about retainedSize bytes remain, besides those
+// that are kept for followers. The caller must have sent the messages of the last TakeMessages.
+func (c *Core) CompactLog(retainedSize, snapshotSize int) {
 	log := &c.log
-	limit := min(log.applied, log.submitted)
-	index := log.base.Index
+	limit, index := min(log.applied, log.submitted), log.base.Index
+	maxSize := catchUpRetentionFactor*retainedSize + snapshotRetentionFactor*snapshotSize
 	for index < limit {
 		size := log.measureSize(index, log.getLastIndex())
-		if size <= retainedSize || size <= catchUpRetentionFactor*retainedSize && c.isNeededByFollower(index+1) {
+		if size <= retainedSize || size <= maxSize && c.isNeededByFollower(index+1) {
 			break
 		}
 		index++
@@ -24,13 +34,34 @@ func (c *Core) CompactLog(retainedSize int) {
 
 func (c *Core) isNeededByFollower(index Index) bool {
 	if c.leader != nil {
-		for _, progress := range c.leader.followers {
-			if progress.match < index && c.isResponsive(progress) {
+		for _, follower := range c.leader.followers {
+			if c.isProgressing(follower) && c.needsEntry(follower, index) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// needsEntry is false if the log no longer continues the snapshot of follower, which then needs a newer one.
+func (c *Core) needsEntry(follower *progress, index Index) bool {
+	if c.isBehindLog(follower) {
+		return c.log.base.Index <= follower.snapshotIndex && follower.snapshotIndex < index
+	}
+	return follower.match < index
+}
+
+func (c *Core) isProgressing(follower *progress) bool {
+	return follower.lastResponse > c.now.Raw.Add(-c.config.Timing.ElectionTimeout) && follower.lastProgress > c.now.Raw.Add(-progressTimeout)
+}
+
+// ReportSnapshotProgress reports that peer has stored size more bytes of the snapshot that ends at
+// index, or with size 0 that it waits for this node. The entries after index are kept for it.
+func (c *Core) ReportSnapshotProgress(peer NodeID, index Index, size int) {
+	if follower := c.findFollower(peer); follower != nil {
+		follower.snapshotIndex = index
+		c.recordDelivery(follower, size)
+	}
 }
 
 // GetLogBase returns the index of the last entry that is no longer in memory. Only a snapshot
@@ -40,19 +71,13 @@ func (c *Core) GetLogBase() Index { return c.log.base.Index }
 // NeedsSnapshot reports whether this node leads and peer, which is responsive, needs entries
 // that are no longer in memory.
 func (c *Core) NeedsSnapshot(peer NodeID) bool {
-	if c.leader == nil {
-		return false
-	}
-	progress := c.leader.findProgress(peer)
-	return progress != nil && progress.sent < c.log.base.Index && c.isResponsive(progress)
+	progress := c.findFollower(peer)
+	return progress != nil && c.isBehindLog(progress) && c.isResponsive(progress)
 }
 
 // HasPeerSynced reports whether this node leads and peer has synced the log up to index.
 func (c *Core) HasPeerSynced(peer NodeID, index Index) bool {
-	if c.leader == nil {
-		return false
-	}
-	progress := c.leader.findProgress(peer)
+	progress := c.findFollower(peer)
 	return progress != nil && progress.match >= index
 }
 

@@ -10,6 +10,8 @@ type followerState struct {
 	// reported is the Match of the last response.
 	reported      Index
 	isResponseDue bool
+	// isLagging is that of the last append.
+	isLagging bool
 	// isRejecting is true if the last append did not connect to the log.
 	isRejecting bool
 	// hint is the last entry that may match the leader's log. hasHint lasts until an append connects.
@@ -39,6 +41,7 @@ func (c *Core) handleAppend(message *Message) {
 	c.renewPromise(message.From, message.Duration)
 	state := &c.follower
 	state.leader, state.round = message.From, max(state.round, message.Round)
+	state.isLagging = message.IsLagging
 	state.isRejecting = !c.log.containsPosition(message.Position)
 	if message.Match > c.log.getLastIndex() || state.isRejecting && message.Position.Index <= message.Match {
 		c.beginRecovery()

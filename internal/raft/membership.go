@@ -87,9 +87,8 @@ func (c *Core) checkMembershipReady(next Membership) error {
 		if !next.IsVoter(follower.id) {
 			continue
 		}
-		isAvailable := c.isResponsive(follower) && !follower.isRecovering
-		isCaughtUp := follower.match >= max(c.log.getMembershipIndex(), c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= maxInFlightSize
-		if follower.isLearner && (!isAvailable || !isCaughtUp) {
+		isAvailable := c.isCaughtUp(follower)
+		if follower.isLearner && (!isAvailable || follower.match < c.log.getMembershipIndex()) {
 			return fmt.Errorf("%w: learner %d has not caught up: it has index %d of %d", ErrMembershipNotReady, follower.id, follower.match, c.log.commit)
 		}
 		if isAvailable {

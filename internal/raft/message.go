@@ -93,6 +93,8 @@ type Message struct {
 	Entries  []Entry
 	// RecoveryIndex, unless 0, is a committed entry that readmits the follower with Nonce.
 	RecoveryIndex Index
+	// IsLagging is the receiver's PeerStatus.IsLagging. Versions before 3 lack it.
+	IsLagging bool
 
 	// Received is the highest index, durable or not, at which the follower matches the leader.
 	Received     Index
@@ -117,6 +119,9 @@ type Message struct {
 	Sequence uint64
 	Chunk    []byte
 	IsLast   bool
+	// QueuesChunks says, in a SnapshotResponse, that the follower accepts a chunk before it has stored
+	// the previous one. It is not encoded: every follower does so from version 3.
+	QueuesChunks bool
 }
 
 // AppendMessage appends the encoding of message.
@@ -135,6 +140,9 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.Duration)
 		buffer = wire.AppendUint(buffer, message.Commit)
 		buffer = wire.AppendUint(buffer, message.RecoveryIndex)
+		if version >= 3 {
+			buffer = wire.AppendBool(buffer, message.IsLagging)
+		}
 		return AppendEntries(buffer, message.Entries)
 	case MessageAppendResponse:
 		buffer = wire.AppendUint(buffer, message.Round)
@@ -185,6 +193,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.Round, message.Match = Round(reader.ReadUint()), readIndex(&reader)
 		message.Duration = readPromiseDuration(&reader)
 		message.Commit, message.RecoveryIndex = readIndex(&reader), readIndex(&reader)
+		message.IsLagging = version >= 3 && reader.ReadBool()
 		message.Entries = ReadEntries(&reader, message.Entries)
 		if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
 			reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
@@ -197,6 +206,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.Snapshot = ReadSnapshotMetadata(&reader)
 		message.Sequence, message.IsLast = reader.ReadBounded(math.MaxInt64), reader.ReadBool()
 		message.Chunk = bytes.Clone(reader.ReadBytes())
+		message.QueuesChunks = message.Type == MessageSnapshotResponse && version >= 3
 	default:
 		message.Release = Release{Leader: ReadNodeID(&reader), Term: readTerm(&reader), Successor: ReadNodeID(&reader)}
 		message.RequestTerm, message.IsStalled, message.Promise = readTerm(&reader), reader.ReadBool(), readPromise(&reader)

@@ -10,8 +10,6 @@ import (
 const (
 	// maxAppendSize bounds the entries of one message, unless it holds a single larger entry.
 	maxAppendSize = 256 << 10
-	// maxInFlightSize bounds the entries that a follower has been sent and has not synced.
-	maxInFlightSize = 2 << 20
 	// silenceDivisor gives, from the election timeout, the silence after which a follower is
 	// no longer responsive.
 	silenceDivisor = 2
@@ -27,6 +25,12 @@ type progress struct {
 	applied Index
 	// windowStart is the index after which entries count as in flight.
 	windowStart Index
+	delivered   deliveryMeter
+	lag         lagProbe
+	// snapshotIndex is the last index of the snapshot that the follower receives or waits for.
+	snapshotIndex Index
+	// lastProgress is when the follower last stored something, or had nothing to store.
+	lastProgress clock.Instant
 	// round is the newest round that the follower has acknowledged.
 	round Round
 	// Responses to rounds before minRound may predate the follower's loss of state. Rejections
@@ -57,7 +61,16 @@ func (c *Core) newProgress(id NodeID) progress {
 	return progress{
 		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
 		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning, lastSlowSync: beginning,
+		lastProgress: c.now.Raw, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
 	}
+}
+
+// findFollower returns nil unless this node leads and peer is another member.
+func (c *Core) findFollower(peer NodeID) *progress {
+	if c.leader == nil {
+		return nil
+	}
+	return c.leader.findProgress(peer)
 }
 
 func (p *progress) isCounted() bool { return !p.isLearner && !p.isRecovering }
@@ -77,6 +90,7 @@ func (c *Core) replicateLog() clock.Instant {
 	c.selectPromptFollowers()
 	messageCount, deadline := len(c.outbox), clock.Never
 	for _, follower := range state.followers {
+		c.advanceLagProbe(follower)
 		deadline = min(deadline, c.sendEntries(follower))
 		isRecoveryDue := follower.isRecovering && !follower.isRecoveryAnnounced && c.log.commit >= follower.recoveryIndex
 		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue {
@@ -115,7 +129,7 @@ func (c *Core) selectPromptFollowers() {
 // sendEntries sends follower what the window allows, and returns when deferred entries are due.
 func (c *Core) sendEntries(follower *progress) clock.Instant {
 	last := c.log.getLastIndex()
-	for follower.sent < last && follower.sent >= c.log.base.Index && c.log.measureSize(follower.windowStart, follower.sent) < maxInFlightSize {
+	for follower.sent < last && !c.isBehindLog(follower) && c.hasWindowSpace(follower) {
 		if !follower.isPrompt && c.now.Raw < follower.deferUntil && c.log.measureSize(follower.sent, last) < maxAppendSize {
 			return follower.deferUntil
 		}
@@ -130,6 +144,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 	message := Message{
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
+		IsLagging: follower.lastResponse != beginning && c.isLagging(follower),
 	}
 	if follower.isRecovering && c.log.commit >= follower.recoveryIndex {
 		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
@@ -160,8 +175,11 @@ func (c *Core) handleAppendResponse(message *Message) {
 		c.recordSync(follower)
 	}
 	if message.Match > follower.match {
+		c.recordDelivery(follower, c.log.measureSize(min(follower.windowStart, message.Match), message.Match))
 		follower.match = message.Match
 		c.recordProgress(follower.id)
+	} else if follower.match == c.log.getLastIndex() {
+		follower.lastProgress = c.now.Raw
 	}
 	follower.sent = max(follower.sent, message.Received)
 	follower.windowStart = max(follower.windowStart, follower.match)

@@ -24,6 +24,8 @@ type Status struct {
 	LastIndex, CommitIndex, AppliedIndex Index
 	// KnownCommit is that of the HardState while the log is older, and otherwise zero.
 	KnownCommit Position
+	// IsLagging is true on a follower that its leader last reported as lagging, or whose log the leader's does not continue.
+	IsLagging bool
 }
 
 // PeerStatus is a leader's view of one follower.
@@ -33,6 +35,8 @@ type PeerStatus struct {
 	IsLearner    bool   `json:"is_learner"`
 	IsRecovering bool   `json:"is_recovering"`
 	IsResponsive bool   `json:"is_responsive"`
+	// IsLagging is true unless the follower is known to have synced what was committed 1.5 s ago.
+	IsLagging bool `json:"is_lagging"`
 	// ClockDrift is the measured rate of the follower's clock relative to the leader's, minus 1.
 	ClockDrift float64 `json:"clock_drift"`
 }
@@ -55,6 +59,7 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		Role: role, Term: c.state.Term, IsRecovering: c.state.IsRecovering,
 		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied, KnownCommit: knownCommit,
+		IsLagging: c.follower.isLagging || c.follower.hasHint,
 	}
 }
 
@@ -74,11 +79,15 @@ func (c *Core) GetPeers() []PeerStatus {
 	}
 	var peers []PeerStatus
 	for _, follower := range c.leader.followers {
-		peers = append(peers, PeerStatus{
-			ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner,
-			IsRecovering: follower.isRecovering, IsResponsive: c.isResponsive(follower), ClockDrift: follower.drift.drift,
-		})
+		peers = append(peers, c.describePeer(follower))
 	}
 	slices.SortFunc(peers, func(a, b PeerStatus) int { return cmp.Compare(a.ID, b.ID) })
 	return peers
+}
+
+func (c *Core) describePeer(follower *progress) PeerStatus {
+	return PeerStatus{
+		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, IsRecovering: follower.isRecovering,
+		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower), ClockDrift: follower.drift.drift,
+	}
 }

@@ -20,14 +20,14 @@ func (c *Core) SetRanking(preferred NodeID, avoided []NodeID) {
 // rank first: they have responded recently, sync their logs, and lack at most two messages of entries.
 func (c *Core) ListSuccessors(now clock.Reading) []NodeID {
 	c.now = now
-	if c.leader == nil {
+	if c.leader == nil || !c.hasSyncingMajority() {
 		return nil
 	}
 	var successors []NodeID
 	since := now.Raw.Add(-readyHeartbeatCount * c.config.Timing.HeartbeatInterval)
 	for _, follower := range c.leader.followers {
-		isCaughtUp := follower.match >= max(c.leader.firstIndex, c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= 2*maxAppendSize
-		if c.isSyncing(follower) && follower.lastResponse > since && isCaughtUp {
+		hasShortBacklog := follower.match >= max(c.leader.firstIndex, c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= 2*maxAppendSize
+		if c.isSyncing(follower) && follower.lastResponse > since && c.isCaughtUp(follower) && hasShortBacklog {
 			successors = append(successors, follower.id)
 		}
 	}

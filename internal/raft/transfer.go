@@ -29,12 +29,13 @@ const (
 
 // transfer is a handover of leadership that has not released yet, and so can still be abandoned.
 // The target first catches up to catchUpIndex and acknowledges firstRound, which proves that it
-// still runs. Then the leader drains: it takes no new writes until the target has its whole log.
-// It serves reads throughout.
+// still runs, and a majority syncs probe. Then the leader drains: it takes no new writes until the
+// target has its whole log. It serves reads throughout.
 type transfer struct {
 	target       NodeID
 	catchUpIndex Index
 	firstRound   Round
+	probe        diskProbe
 	isDraining   bool
 	deadline     clock.Instant
 }
@@ -57,14 +58,31 @@ func (c *Core) TransferLeadership(now clock.Reading, target NodeID) error {
 	if best == nil {
 		return fmt.Errorf("%w: target %d must be a voter that responds, syncs its log and is not recovering", ErrNoTransferTarget, target)
 	}
+	if c.GetLeaseRemaining(now) > 0 && !c.hasSyncingMajority() {
+		return fmt.Errorf("%w: no majority of the voters responds and syncs its log, so no election can succeed", ErrNoTransferTarget)
+	}
+	if state := &c.leader.transfer; state.target == best.id {
+		// A repeated request must not discard the progress of a slow transfer.
+		if !state.isDraining {
+			state.deadline = now.Raw.Add(c.config.Timing.ElectionTimeout)
+		}
+		return nil
+	}
 	best.needsHeartbeat = true
 	c.leader.transfer = transfer{target: best.id, catchUpIndex: c.log.commit, firstRound: c.leader.round + 1, deadline: now.Raw.Add(c.config.Timing.ElectionTimeout)}
 	return nil
 }
 
+// IsTransferring reports whether this node leads and has begun a handover.
+func (c *Core) IsTransferring() bool { return c.leader != nil && c.leader.transfer.target != None }
+
 func (c *Core) isSyncing(follower *progress) bool {
 	return follower.isCounted() && c.isResponsive(follower) && follower.lastSync > c.now.Raw.Add(-diskStallLimit/2)
 }
+
+// hasSyncingMajority is false if too many disks are known to be stalled. On an idle shard, only
+// verifyDisks can find that out.
+func (c *Core) hasSyncingMajority() bool { return c.isMajority(!c.isDiskStalled(), c.isSyncing) }
 
 // recordSync notes that follower has shown a working disk.
 func (c *Core) recordSync(follower *progress) {
@@ -86,7 +104,7 @@ func (c *Core) isSyncingSlowly(follower *progress) bool {
 // isBlockedByStall reports whether a handover from a stalled disk cannot wait for follower, because
 // it is not syncing or needs a snapshot from that disk.
 func (c *Core) isBlockedByStall(follower *progress) bool {
-	return c.isDiskStalled() && (!c.isSyncing(follower) || follower.sent < c.log.base.Index)
+	return c.isDiskStalled() && (!c.isSyncing(follower) || c.isBehindLog(follower))
 }
 
 // advanceTransfer runs at least once per heartbeat interval, which is precise enough for its timeouts.
@@ -104,7 +122,7 @@ func (c *Core) advanceTransfer() {
 		return
 	}
 	if !state.isDraining {
-		if target.match >= state.catchUpIndex && target.round >= state.firstRound {
+		if target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound {
 			state.isDraining, state.deadline = true, c.now.Raw.Add(c.scaleTimeout(drainTimeoutDivisor))
 			// The response calls AdvanceTimers again, after the caller has proposed its last batch.
 			target.needsHeartbeat = true
@@ -112,7 +130,7 @@ func (c *Core) advanceTransfer() {
 		return
 	}
 	// With a stalled disk, the last entries may be unable to commit under this leader.
-	if last := c.log.getLastIndex(); target.match == last && (c.log.applied == last || c.isDiskStalled()) {
+	if last := c.log.getLastIndex(); target.match == last && (c.log.applied == last || c.isDiskStalled()) && c.verifyDisks(target) {
 		c.stepDown(target.id, EventReleaseForTransfer)
 	}
 }

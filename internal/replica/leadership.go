@@ -15,3 +15,9 @@ func (r *Replica) IsLeader() bool { return r.core.IsLeader() }
 
 // GetElectionCause returns the cause of the campaign that Options.OnEvent is reporting.
 func (r *Replica) GetElectionCause() raft.ElectionCause { return r.core.GetElectionCause() }
+
+// IsTransferring reports whether this node leads and has begun a handover.
+func (r *Replica) IsTransferring() bool { return r.core.IsTransferring() }
+
+// NeedsSnapshot reports whether this node leads and peer cannot catch up from its log.
+func (r *Replica) NeedsSnapshot(peer raft.NodeID) bool { return r.core.NeedsSnapshot(peer) }

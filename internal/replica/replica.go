@@ -219,7 +219,7 @@ func (r *Replica) Process() time.Duration {
 		r.options.Network.Send(&messages[i])
 	}
 	r.submitWrite(now)
-	r.core.CompactLog(r.options.RetainedLogSize)
+	r.core.CompactLog(r.options.RetainedLogSize, int(r.options.Store.GetSnapshotSize()))
 	deadline = min(deadline, r.advanceBackground(), r.getRequestDeadline())
 	if r.hasUnfinishedWork() {
 		return 0

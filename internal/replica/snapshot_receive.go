@@ -17,10 +17,47 @@ type snapshotReceiver struct {
 
 type receiveTask struct {
 	job
-	state        *kv.State
-	file         snapshotFile
+	state *kv.State
+	file  snapshotFile
+	// nextSequence is the first chunk that is not stored. queue holds the chunks from there on that have arrived.
 	nextSequence uint64
+	queue        map[uint64]snapshotChunk
+	queueSize    int
 	deadline     clock.Instant
+}
+
+// A follower drops the chunks beyond these limits, except for the one that it stores next.
+const (
+	maxQueuedChunkCount = 1024
+	maxChunkQueueSize   = raft.MaxWindowSize
+)
+
+func (t *receiveTask) queueChunk(message *raft.Message) {
+	_, isQueued := t.queue[message.Sequence]
+	if offset := message.Sequence - t.nextSequence; !isQueued && (offset == 0 || offset < maxQueuedChunkCount && t.queueSize < maxChunkQueueSize) {
+		t.queue[message.Sequence] = snapshotChunk{data: message.Chunk, isLast: message.IsLast}
+		t.queueSize += len(message.Chunk)
+	}
+}
+
+// listNextChunks returns consecutive chunks from nextSequence, up to about sizeLimit bytes.
+func (t *receiveTask) listNextChunks(sizeLimit int) (chunks []snapshotChunk) {
+	for !includesLastChunk(chunks) && measureChunks(chunks) < sizeLimit {
+		chunk, isQueued := t.queue[t.nextSequence+uint64(len(chunks))]
+		if !isQueued {
+			break
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+}
+
+func (t *receiveTask) markStored(chunks []snapshotChunk) {
+	for range chunks {
+		delete(t.queue, t.nextSequence)
+		t.nextSequence++
+	}
+	t.queueSize -= measureChunks(chunks)
 }
 
 func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
@@ -34,24 +71,26 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	}
 	response := raft.Message{
 		Type: raft.MessageSnapshotResponse, From: r.options.ID, To: message.From, Term: message.Term,
-		Nonce: message.Nonce, Sequence: message.Sequence,
+		Nonce: message.Nonce, Sequence: message.Sequence, QueuesChunks: true,
 	}
 	task := receiver.current
-	response.IsRejected = task == nil || message.Term != receiver.term || message.Nonce != receiver.number || message.Sequence > task.nextSequence
+	response.IsRejected = task == nil || message.Term != receiver.term || message.Nonce != receiver.number
 	if response.IsRejected || message.Sequence < task.nextSequence {
+		if !response.IsRejected {
+			response.Sequence = task.nextSequence - 1
+		}
 		r.options.Network.Send(&response)
 		return
 	}
 	task.deadline = r.options.Clock.Now().Raw.Add(r.options.Timing.ElectionTimeout)
-	if !task.isBusy {
-		r.storeChunk(task, message, response)
-	}
+	task.queueChunk(message)
+	r.storeChunks(task, message.Snapshot, response)
 }
 
 func (r *Replica) beginReceive(message *raft.Message) {
 	r.endReceive()
 	r.endSnapshot()
-	task := &receiveTask{state: r.newState()}
+	task := &receiveTask{state: r.newState(), queue: map[uint64]snapshotChunk{}}
 	task.cleanUp = func() {
 		task.file.abortFile()
 		task.state.Close()
@@ -59,28 +98,39 @@ func (r *Replica) beginReceive(message *raft.Message) {
 	r.receiver = snapshotReceiver{term: message.Term, number: message.Nonce, current: task}
 }
 
-func (r *Replica) storeChunk(task *receiveTask, message *raft.Message, response raft.Message) {
-	metadata, chunk, isLast := message.Snapshot, message.Chunk, message.IsLast
+// storeChunks stores the queued chunks, and sends response with the sequence number of the last.
+func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata, response raft.Message) {
+	chunks := task.listNextChunks(chunksPerJob * r.options.SnapshotChunkSize)
+	if task.isBusy || len(chunks) == 0 {
+		return
+	}
 	var restoreErr error
 	r.runStep(&task.job, func() error {
-		if restoreErr = task.state.RestoreChunk(chunk); restoreErr == nil && isLast {
-			restoreErr = task.state.CheckRestored()
+		for _, chunk := range chunks {
+			if restoreErr = task.state.RestoreChunk(chunk.data); restoreErr == nil && chunk.isLast {
+				restoreErr = task.state.CheckRestored()
+			}
+			if restoreErr != nil {
+				return nil //nolint:nilerr // An invalid chunk ends the transfer, not the node.
+			}
+			if err := task.file.writeChunk(r.options.Store, metadata, chunk.data, chunk.isLast); err != nil {
+				return err
+			}
 		}
-		if restoreErr != nil {
-			return nil //nolint:nilerr // An invalid chunk ends the transfer, not the node.
-		}
-		return task.file.writeChunk(r.options.Store, metadata, chunk, isLast)
+		return nil
 	}, func(err error) {
 		switch {
 		case r.checkFailure(err):
 		case restoreErr != nil:
 			r.options.Logger.Warn("snapshot from the leader is invalid", "index", metadata.Index, "error", restoreErr)
 			r.endReceive()
-		case isLast:
+		case includesLastChunk(chunks):
 			r.installSnapshot(task, metadata)
 		default:
-			task.nextSequence++
+			task.markStored(chunks)
+			response.Sequence = task.nextSequence - 1
 			r.options.Network.Send(&response)
+			r.storeChunks(task, metadata, response)
 		}
 	})
 }

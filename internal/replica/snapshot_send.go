@@ -11,16 +11,42 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/storage"
 )
 
-// snapshotSender streams the adopted snapshot file to one follower. It keeps one chunk in
-// flight, so the follower's disk sets the pace.
+// chunksPerJob bounds, in units of Options.SnapshotChunkSize, what one disk job of a transfer reads or writes.
+const chunksPerJob = 8
+
+// snapshotSender streams the adopted snapshot file to one follower, within the follower's window.
+// Acknowledgements are cumulative, and a loss is repaired by sending again from the oldest chunk.
 type snapshotSender struct {
 	job
 	reader *storage.SnapshotReader
-	// message holds the chunk in flight.
+	// message holds the fields that all chunks share. Its Sequence is that of chunks[0].
 	message raft.Message
-	// resendTime is when message is sent again or, if isRejected, when a new transfer may start.
+	// chunks are read and not acknowledged. The first sentCount of them are in flight.
+	chunks    []snapshotChunk
+	sentCount int
+	// isPipelined is false, and only one chunk is in flight, until the follower has said that it queues chunks.
+	isPipelined bool
+	// round follows the last chunk that was sent. Until the follower acknowledges it, the link is only slow.
+	round raft.Round
+	// resendTime is the earliest time of a resend or, if isRejected, of a new transfer.
 	resendTime clock.Instant
 	isRejected bool
+}
+
+type snapshotChunk struct {
+	data   []byte
+	isLast bool
+}
+
+func measureChunks(chunks []snapshotChunk) (size int) {
+	for _, chunk := range chunks {
+		size += len(chunk.data)
+	}
+	return size
+}
+
+func includesLastChunk(chunks []snapshotChunk) bool {
+	return len(chunks) > 0 && chunks[len(chunks)-1].isLast
 }
 
 func (r *Replica) findSender(peer raft.NodeID) *snapshotSender {
@@ -32,7 +58,7 @@ func (r *Replica) findSender(peer raft.NodeID) *snapshotSender {
 	return nil
 }
 
-// advanceSenders starts, repeats and ends transfers, and returns when it next has to run.
+// advanceSenders starts, continues and ends transfers, and returns when it next has to run.
 func (r *Replica) advanceSenders() clock.Instant {
 	r.senders = slices.DeleteFunc(r.senders, func(sender *snapshotSender) bool {
 		// A follower that has installed this snapshot may already need a newer one.
@@ -55,16 +81,40 @@ func (r *Replica) advanceSenders() clock.Instant {
 	r.core.ReportSnapshotJob(r.findOldestJobStart())
 	deadline := clock.Never
 	for _, sender := range r.senders {
-		if sender.isBusy {
-			continue
+		if !sender.isRejected {
+			r.advanceSender(sender)
 		}
-		if r.now >= sender.resendTime {
-			r.options.Network.Send(&sender.message)
-			sender.resendTime = r.now.Add(2 * r.options.Timing.HeartbeatInterval)
+		if sender.resendTime > r.now {
+			deadline = min(deadline, sender.resendTime)
 		}
-		deadline = min(deadline, sender.resendTime)
 	}
 	return deadline
+}
+
+// advanceSender sends the chunks that the window allows, and reads ahead of it.
+func (r *Replica) advanceSender(sender *snapshotSender) {
+	peer := sender.message.To
+	if r.now >= sender.resendTime && r.core.HasPeerAcknowledged(peer, sender.round) {
+		sender.sentCount = 0
+	}
+	for sender.sentCount < len(sender.chunks) &&
+		(sender.sentCount == 0 || sender.isPipelined && measureChunks(sender.chunks[:sender.sentCount]) < r.core.GetWindowSize(peer)) {
+		message, chunk := sender.message, sender.chunks[sender.sentCount]
+		message.Sequence, message.Chunk, message.IsLast = message.Sequence+uint64(sender.sentCount), chunk.data, chunk.isLast
+		r.options.Network.Send(&message)
+		sender.sentCount++
+		sender.round = r.core.GetNextRound()
+		r.postponeResend(sender)
+	}
+	isExhausted := measureChunks(sender.chunks[sender.sentCount:]) < chunksPerJob*r.options.SnapshotChunkSize
+	if isExhausted && !sender.isBusy && !includesLastChunk(sender.chunks) {
+		r.readChunks(sender)
+	}
+}
+
+// postponeResend waits for at least the window's period, so that a resend starts with the smallest window.
+func (r *Replica) postponeResend(sender *snapshotSender) {
+	sender.resendTime = r.options.Clock.Now().Raw.Add(max(2*r.options.Timing.HeartbeatInterval, r.core.GetWindowPeriod()))
 }
 
 // findOldestJobStart returns the start of the oldest disk job that delays a transfer, or clock.Never.
@@ -83,12 +133,17 @@ func (r *Replica) findOldestJobStart() clock.Instant {
 
 func (r *Replica) startSender(peer raft.NodeID) {
 	index := r.snapshots.adoptedIndex
-	if index < r.core.GetLogBase() {
+	if base := r.core.GetLogBase(); index < base {
 		r.snapshots.isRequested = true
+		if task := r.snapshots.current; task != nil {
+			index = task.metadata.Index
+		}
+		r.core.ReportSnapshotProgress(peer, max(index, base), 0)
 		return
 	}
+	r.core.ReportSnapshotProgress(peer, index, 0)
 	r.transferCount++
-	sender := &snapshotSender{message: raft.Message{
+	sender := &snapshotSender{resendTime: beginning, message: raft.Message{
 		Type: raft.MessageSnapshot, From: r.options.ID, To: peer, Term: r.core.GetTerm(), Nonce: r.transferCount,
 		Snapshot: raft.SnapshotMetadata{Position: raft.Position{Index: index}},
 	}}
@@ -98,44 +153,54 @@ func (r *Replica) startSender(peer raft.NodeID) {
 		}
 	}
 	r.senders = append(r.senders, sender)
-	r.readNextChunk(sender)
 }
 
-func (r *Replica) readNextChunk(sender *snapshotSender) {
-	index, chunk := sender.message.Snapshot.Index, sender.message.Chunk
+func (r *Replica) readChunks(sender *snapshotSender) {
+	index := sender.message.Snapshot.Index
+	var chunks []snapshotChunk
 	r.runStep(&sender.job, func() (err error) {
 		if sender.reader == nil {
 			if sender.reader, err = r.options.Store.OpenSnapshot(index); err != nil {
 				return err
 			}
 		}
-		chunk, err = sender.reader.ReadChunk(chunk)
-		return err
+		for !includesLastChunk(chunks) && measureChunks(chunks) < chunksPerJob*r.options.SnapshotChunkSize {
+			data, err := sender.reader.ReadChunk(nil)
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			if err != nil {
+				data = nil
+			}
+			chunks = append(chunks, snapshotChunk{data: data, isLast: err != nil})
+		}
+		return nil
 	}, func(err error) {
-		sender.resendTime = beginning
 		switch {
 		case errors.Is(err, fs.ErrNotExist) && index < r.snapshots.newestIndex:
 			sender.isRejected = true
-		case errors.Is(err, io.EOF):
-			sender.message.Snapshot, sender.message.Chunk, sender.message.IsLast = sender.reader.GetMetadata(), nil, true
 		case !r.checkFailure(err):
-			sender.message.Snapshot, sender.message.Chunk = sender.reader.GetMetadata(), chunk
+			sender.message.Snapshot, sender.chunks = sender.reader.GetMetadata(), append(sender.chunks, chunks...)
 		}
 	})
 }
 
-// receiveSnapshotResponse moves on to the next chunk. The last one gets no response: the
-// transfer ends when the follower acknowledges an append.
+// receiveSnapshotResponse drops the chunks up to the acknowledged one. The last chunk gets no
+// response: the transfer ends when the follower acknowledges an append.
 func (r *Replica) receiveSnapshotResponse(response *raft.Message) {
 	sender := r.findSender(response.From)
-	if sender == nil || sender.isBusy || sender.isRejected || response.Term != sender.message.Term ||
-		response.Nonce != sender.message.Nonce || response.Sequence != sender.message.Sequence {
+	if sender == nil || sender.isRejected || response.Term != sender.message.Term || response.Nonce != sender.message.Nonce ||
+		response.Sequence < sender.message.Sequence || response.Sequence >= sender.message.Sequence+uint64(len(sender.chunks)) {
 		return
 	}
-	if sender.isRejected = response.IsRejected; !sender.isRejected && !sender.message.IsLast {
-		sender.message.Sequence++
-		r.readNextChunk(sender)
+	count := int(response.Sequence-sender.message.Sequence) + 1
+	if sender.isRejected = response.IsRejected; sender.isRejected || includesLastChunk(sender.chunks[:count]) {
+		return
 	}
+	r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Index, measureChunks(sender.chunks[:count]))
+	sender.chunks, sender.sentCount = slices.Delete(sender.chunks, 0, count), max(sender.sentCount-count, 0)
+	sender.message.Sequence, sender.isPipelined = response.Sequence+1, response.QueuesChunks
+	r.postponeResend(sender)
 }
 
 // beginning precedes every clock reading.

@@ -31,6 +31,8 @@ type Status struct {
 	SnapshotIndex raft.Index `json:"snapshot_index"`
 	// KnownCommitIndex is a committed index that a peer has reported and the log still lacks. The node votes for no older log.
 	KnownCommitIndex raft.Index `json:"known_commit_index,omitempty"`
+	// IsLagging is true if the leader last reported this follower as raft.PeerStatus.IsLagging.
+	IsLagging bool `json:"is_lagging"`
 	// LeaseRemaining is positive only if the node can serve reads now, in either read mode.
 	LeaseRemaining time.Duration `json:"lease_remaining_ns"`
 
@@ -49,7 +51,7 @@ func (r *Replica) GetStatus() Status {
 	core := r.core.GetStatus()
 	status := Status{
 		ID: r.options.ID, Role: core.Role, Term: core.Term, Leader: r.core.GetLeader(), IsRecovering: core.IsRecovering,
-		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex,
+		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex, IsLagging: core.IsLagging,
 		KnownCommitIndex: core.KnownCommit.Index, LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
 		KeyCount: r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),

@@ -25,6 +25,7 @@ var faults = []fault{
 	{"pause-inside-read", 1, (*injector).pauseInsideRead},
 	{"loop-lag", 2, (*injector).lagEventLoop},
 	{"transfer", 5, (*injector).transferLeadership},
+	{"transfer-during-disk-stall", 1, (*injector).transferDuringDiskStall},
 
 	{"clock-rate", 1, (*injector).changeClockRate},
 	{"clock-freeze", 2, (*injector).freezeClock},

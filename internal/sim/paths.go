@@ -45,7 +45,7 @@ func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated,
-		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRankedSuccessor, pathSnapshotOfSeveralChunks,
+		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,
 		pathCrashInsideDiskJob, pathExitOnDiskError, pathExitDuringOpen, pathTornBatchTruncated, pathDamageFound, pathFileSetAside,
 		pathHoldersCutAfterRollback,
 	}

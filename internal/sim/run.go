@@ -83,6 +83,9 @@ func Run(seed uint64, options Options) Result {
 			result.ResumeTime = max(result.ResumeTime, c.checkReadsResume())
 			c.checkConvergence()
 		}
+		if c.random.drawBool(catchUpProbability) {
+			c.checkCatchUp(c.drawCatchUpCase())
+		}
 	})
 	result.Fingerprint, result.StepCount, result.SimulatedTime, result.Paths = c.fingerprint, c.stepCount, c.now, c.paths
 	return result
