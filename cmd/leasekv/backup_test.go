@@ -186,7 +186,7 @@ func TestRestoreOnSeparateMachinesVerifiesFirstAndNeverOverwrites(t *testing.T) 
 	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "status", "--config", d.clusterFile), "every node is empty")
 
 	restore := []string{"restore", "--config", d.clusterFile, "--input", fixtureBackup}
-	testcluster.RequireSuccess(t, append(restore, "--shard", "0")...)
+	testcluster.RequireSuccess(t, append(restore, "--shard", "0", "--allow-foreign-backup")...)
 	writeKey(t, d.client, 1, "newer")
 	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, restore...), "never overwrites", "add --shard 1")
 	testcluster.RequireSuccess(t, append(restore, "--shard", "1")...)

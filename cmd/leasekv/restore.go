@@ -9,9 +9,10 @@ import (
 
 func newRestoreCommand() *cobra.Command {
 	var (
-		flags          copyFlags
-		inputDirectory string
-		shards         []int
+		flags               copyFlags
+		inputDirectory      string
+		shards              []int
+		allowsForeignBackup bool
 	)
 	command := &cobra.Command{
 		Use:   "restore --input DIR",
@@ -38,6 +39,11 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			}
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
+			if len(shards) > 0 && !allowsForeignBackup {
+				if err := source.CheckSource(ctx, options.Client); err != nil {
+					return fmt.Errorf("%w; nothing was modified: check --input, or add --allow-foreign-backup to load it anyway", err)
+				}
+			}
 			startTime := time.Now()
 			if err = source.RestoreShards(ctx, options, shards); err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
@@ -48,6 +54,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 	flags.registerCopyFlags(command)
 	command.Flags().StringVar(&inputDirectory, "input", "", "`DIR` of the backup")
 	command.Flags().IntSliceVar(&shards, "shard", nil, "restore only these shards of the running cluster (default all)")
+	command.Flags().BoolVar(&allowsForeignBackup, "allow-foreign-backup", false, "with --shard, accept a backup of another cluster")
 	markFlagsRequired(command, "input")
 	return command
 }

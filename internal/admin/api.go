@@ -19,6 +19,7 @@ type Backend interface {
 	DataBackend
 	// GetStatus sets Replica, Loop, Metrics and Counters. The server sets the other fields.
 	GetStatus(ctx context.Context) (NodeStatus, error)
+	AssignOrigin(ctx context.Context, request replica.OriginRequest) error
 	PrepareInit(ctx context.Context, ids []storage.DirectoryID) error
 	ActivateNode(ctx context.Context) error
 	// TransferLeadership starts a transfer. If target is raft.None, the leader selects one.

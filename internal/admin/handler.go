@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/security"
 )
 
@@ -33,6 +34,9 @@ func newHandler(options Options) *handler {
 	}
 	h.addRoute(security.RoleReadOnly, "GET "+statusPath, handleQuery(h.getStatus))
 	h.addRoute(security.RoleReadOnly, "GET "+securityPath, handleQuery(h.getSecurityStatus))
+	h.routes.Handle("POST "+originPath, handleCommand(func(ctx context.Context, request replica.OriginRequest) error {
+		return h.Backend.AssignOrigin(ctx, request)
+	}))
 	h.routes.Handle("POST "+preparePath, handleCommand(func(ctx context.Context, request prepareRequest) error {
 		return h.Backend.PrepareInit(ctx, request.DirectoryIDs)
 	}))

@@ -10,7 +10,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
-// Initialization has two steps. PrepareInit records the directory IDs of all members of a shard on
+// Initialization gives all nodes one random origin, and then has two steps.
+// PrepareInit records the directory IDs of all members of a shard on
 // each member, and requires all of them to be empty. ActivateNode turns a prepared member into a
 // voter. A wiped directory has a new ID and no record, so ActivateNode alone never revives it.
 
@@ -74,6 +75,11 @@ func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error
 	}
 	if len(failures) > 0 {
 		return joinErrors(failures)
+	}
+	if activated < 0 {
+		if err := c.assignOrigin(ctx, statuses); err != nil {
+			return err
+		}
 	}
 	return ForEachNode(nodes, func(node topology.Node) error {
 		record := c.selectShard(statuses, node.Shard)[node.Replica].Replica.InitRecord

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
@@ -25,22 +26,36 @@ func (c *Client) WithCluster(cluster *topology.Cluster) *Client {
 	return &client
 }
 
-// FetchCluster returns the client's cluster, merged with the newer layouts that node knows.
+// FetchCluster returns the client's cluster, merged with the newer layouts that node knows. That node
+// may run on a foreign directory, so a caller that stores the result uses DiscoverCluster.
 func (c *Client) FetchCluster(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
-	return c.fetchLayouts(ctx, node, fmt.Sprintf("?known=%d", c.cluster.SumRevisions()))
+	view, err := c.fetchNewerLayouts(ctx, node)
+	return view.cluster, err
 }
 
 // FetchShard is FetchCluster for the layout of node's own shard.
 func (c *Client) FetchShard(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
-	return c.fetchLayouts(ctx, node, fmt.Sprintf("?shard=%d", node.Shard))
+	view, err := c.fetchLayouts(ctx, node, fmt.Sprintf("?shard=%d", node.Shard))
+	return view.cluster, err
 }
 
-func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query string) (*topology.Cluster, error) {
-	var set topology.LayoutSet
-	if err := c.sendQuery(ctx, node, membersPath+query, &set); err != nil {
-		return nil, err
+// clusterView is the cluster as one node knows it. origin is layoutResponse.Origin.
+type clusterView struct {
+	cluster *topology.Cluster
+	origin  *raft.HistoryID
+}
+
+func (c *Client) fetchNewerLayouts(ctx context.Context, node topology.Node) (clusterView, error) {
+	return c.fetchLayouts(ctx, node, fmt.Sprintf("?known=%d", c.cluster.SumRevisions()))
+}
+
+func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query string) (clusterView, error) {
+	var response layoutResponse
+	if err := c.sendQuery(ctx, node, membersPath+query, &response); err != nil {
+		return clusterView{}, err
 	}
-	return c.cluster.MergeSet(set)
+	cluster, err := c.cluster.MergeSet(response.LayoutSet)
+	return clusterView{cluster, response.Origin}, err
 }
 
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
@@ -59,21 +74,40 @@ func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (*topolo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
-	merged, hasResponse := c.cluster, false
+	var views []clusterView
 	err := ForEachNode(nodes, func(node topology.Node) error {
-		view, err := c.FetchCluster(ctx, node)
+		view, err := c.fetchNewerLayouts(ctx, node)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			merged, hasResponse = merged.MergeLayouts(view.ListChangedLayouts()...), true
-			time.AfterFunc(discoveryWindow, cancel)
+			// Newer layouts count only if most nodes share their origin, so the first response does not suffice.
+			if views = append(views, view); view.cluster == c.cluster || 2*len(views) > len(nodes) {
+				time.AfterFunc(discoveryWindow, cancel)
+			}
 		}
 		return err
 	})
-	if !hasResponse {
-		return merged, fmt.Errorf("no node in the cluster file responds: %w", err)
+	if len(views) == 0 {
+		return c.cluster, fmt.Errorf("no node in the cluster file responds: %w", err)
 	}
-	return merged, nil
+	return mergeMajorityViews(c.cluster, views), nil
+}
+
+// mergeMajorityViews merges the views of the origin that most nodes have into merged, or none if there is no such origin.
+func mergeMajorityViews(merged *topology.Cluster, views []clusterView) *topology.Cluster {
+	counts := OriginCounts{}
+	for _, view := range views {
+		if view.origin != nil {
+			counts[*view.origin]++
+		}
+	}
+	expected, err := counts.SelectOrigin()
+	for _, view := range views {
+		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
+			merged = merged.MergeLayouts(view.cluster.ListChangedLayouts()...)
+		}
+	}
+	return merged
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/security"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
@@ -22,12 +23,20 @@ const (
 type MemberBackend interface {
 	// GetCluster returns the cluster with the newest committed layouts that the node knows.
 	GetCluster() *topology.Cluster
+	// GetOrigin returns the origin of the node's data, or nil if the node is empty.
+	GetOrigin() *raft.HistoryID
 	// ChangeLayout appends next, whose revision must follow the current one, to the leader's log.
 	ChangeLayout(ctx context.Context, next topology.Layout) error
 	// ReturnLeadership starts a transfer to the preferred leader, if that is caught up and stable.
 	ReturnLeadership(ctx context.Context) error
 	// StopNode has the effect of SIGTERM.
 	StopNode()
+}
+
+type layoutResponse struct {
+	topology.LayoutSet
+	// Origin is nil from an empty node, and from a node of a release without histories.
+	Origin *raft.HistoryID `json:"origin_id,omitempty"`
 }
 
 func (h *handler) addMemberRoutes() {
@@ -53,5 +62,5 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 	} else if query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
 		layouts = cluster.ListChangedLayouts()
 	}
-	writeJSON(writer, http.StatusOK, cluster.NewLayoutSet(layouts))
+	writeJSON(writer, http.StatusOK, layoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: h.Members.GetOrigin()})
 }

@@ -123,7 +123,7 @@ func (s ClusterStatus) CheckServing() error {
 		}
 	}
 	if len(failures) == 0 {
-		return nil
+		return s.checkOrigins()
 	}
 	return errors.Join(fmt.Errorf("%d of %d shards are not serving", len(failures), len(s.Shards)), joinErrors(failures))
 }
@@ -155,7 +155,7 @@ func (s ShardStatus) CheckCaughtUp(id raft.NodeID) error {
 // DescribeProblems says why the shard is not serving and which members cannot vote or are not caught up.
 // It returns an empty string for a healthy shard.
 func (s ShardStatus) DescribeProblems() string {
-	var problems []string
+	problems := s.describeRefusals()
 	emptyCount, recoveringCount, obsoleteCount := 0, 0, 0
 	var maxLastIndex, maxKnownCommitIndex raft.Index
 	for _, member := range s.Members {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/durable"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 )
 
@@ -50,13 +51,18 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 		return nil, err
 	}
 	defer marker.Close()
+	origins := make([]raft.HistoryID, cluster.ShardCount)
 	err = runForShards(ctx, slot.ListShards(cluster.ShardCount), options.Concurrency, func(ctx context.Context, shard int) (err error) {
 		download := shardDownload{Options: options, shard: shard, path: getShardPath(directory, shard)}
 		if manifest.Shards[shard], err = download.copyShard(ctx); err == nil {
+			origins[shard] = download.origin
 			options.reportCopy()
 		}
 		return err
 	})
+	if err == nil {
+		err = manifest.setOrigin(origins)
+	}
 	if err == nil {
 		err = publishManifest(marker, manifest)
 	}

@@ -39,6 +39,8 @@ type shardDownload struct {
 	path  string
 	// minIndex includes every write that was acknowledged before the backup began.
 	minIndex raft.Index
+	// origin is that of the leader that confirmed minIndex.
+	origin raft.HistoryID
 	// failureCounts ranks the members that have failed as a source last.
 	failureCounts map[raft.NodeID]int
 }
@@ -83,6 +85,7 @@ func (d *shardDownload) findSource(ctx context.Context) (source topology.Node, e
 		cluster := d.Client.GetCluster()
 		source, _ = cluster.FindNode(d.selectSource(status))
 		if leader, _ := cluster.FindNode(status.Leader); d.minIndex == 0 {
+			d.origin = status.FindLeaderMember().Status.Replica.GetHistory().Origin
 			d.minIndex, err = d.Client.ConfirmIndex(ctx, leader)
 		}
 		return err

@@ -52,8 +52,9 @@ func findNewestLayout(ctx context.Context, client *admin.Client, shard int) (top
 	}
 }
 
+// selectNewestLayout ignores a minority of logs from another origin.
 func selectNewestLayout(newest topology.Layout, members []Member) topology.Layout {
-	for _, member := range members {
+	for _, member := range selectLargestGroup(members, func(a, b *Member) bool { return a.hasLog() && b.hasLog() && haveSameOrigin(a, b) }) {
 		if logged, err := topology.DecodeLayout(newest.Shard, member.Inventory.Members); err == nil && logged.Revision.Number > newest.Revision.Number {
 			newest = logged
 		}
@@ -81,7 +82,11 @@ func listNodes(members []Member) (nodes []topology.Node) {
 // chooseEpoch returns an epoch above those of members. It follows the wall clock where it can,
 // so that it also exceeds an epoch that only unreachable nodes or old disks remember.
 func chooseEpoch(members []Member, now time.Time) raft.Epoch {
-	epoch := raft.Epoch(max(1, now.Sub(epochOrigin)/time.Minute))
+	return max(raft.Epoch(max(1, now.Sub(epochOrigin)/time.Minute)), findEpochLimit(members))
+}
+
+// findEpochLimit returns the lowest epoch above those of members.
+func findEpochLimit(members []Member) (epoch raft.Epoch) {
 	for _, member := range members {
 		epoch = max(epoch, member.Inventory.Status.Epoch+1)
 	}
@@ -89,11 +94,14 @@ func chooseEpoch(members []Member, now time.Time) raft.Epoch {
 }
 
 // fenceMembers ends the current epoch on all of members, and returns the new one.
-func fenceMembers(ctx context.Context, client *admin.Client, members []Member, requiresNoData bool) (raft.Epoch, error) {
+func fenceMembers(ctx context.Context, client *admin.Client, members []Member, history raft.History, requiresNoData bool) (raft.Epoch, error) {
 	epoch := chooseEpoch(members, time.Now())
+	if history.EpochID = admin.GenerateHistoryID(); !supportHistories(members) {
+		history = raft.History{}
+	}
 	requests := map[raft.NodeID]replica.FenceRequest{}
 	for _, member := range members {
-		requests[member.Node.ID] = replica.FenceRequest{Epoch: epoch, DirectoryID: member.Inventory.Status.DirectoryID, RequiresNoData: requiresNoData}
+		requests[member.Node.ID] = replica.FenceRequest{Epoch: epoch, DirectoryID: member.Inventory.Status.DirectoryID, RequiresNoData: requiresNoData, History: history}
 	}
 	return epoch, admin.ForEachNode(listNodes(members), func(node topology.Node) error { return client.FenceEpoch(ctx, node, requests[node.ID]) })
 }

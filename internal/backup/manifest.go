@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	formatVersion = 1
-	manifestName  = "manifest.json"
+	// Version 2 adds Manifest.Origin. The backup of a cluster without an origin has version 1.
+	oldestFormatVersion, formatVersion = 1, 2
+
+	manifestName = "manifest.json"
 	// incompleteName is the name of the manifest until everything else is durable.
 	incompleteName  = "INCOMPLETE"
 	maxManifestSize = 16 << 20
@@ -29,6 +31,8 @@ const (
 type Manifest struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
+	// Origin distinguishes the clusters that were created from one cluster file.
+	Origin raft.HistoryID `json:"origin_id,omitzero"`
 	// StartTime is when the backup began. It includes every write acknowledged before.
 	StartTime time.Time `json:"start_time"`
 	// Shards is indexed by shard.
@@ -82,8 +86,8 @@ func parseManifest(data []byte) (*Manifest, error) {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return nil, err
 	}
-	if header.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("format_version %d is not the supported version %d", header.FormatVersion, formatVersion)
+	if header.FormatVersion < oldestFormatVersion || header.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("format_version %d is not among the supported versions %d to %d", header.FormatVersion, oldestFormatVersion, formatVersion)
 	}
 	var manifest Manifest
 	if err := json.Unmarshal(data, &manifest); err != nil {

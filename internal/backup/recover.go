@@ -28,6 +28,8 @@ type RecoveryPlan struct {
 	options RecoveryOptions
 	// layout is the newest that is known.
 	layout topology.Layout
+	// origin is the cluster's. It is set only if Seed has no log.
+	origin raft.HistoryID
 }
 
 // RecoveryOptions permit the plans that need the operator's explicit consent.
@@ -39,6 +41,8 @@ type RecoveryOptions struct {
 	// StartsEmpty starts a shard without data if no responding member holds a log. It is off because lost
 	// keys would then read as missing. Turn it on if there is no backup (journal/bugs-found-by-review.md).
 	StartsEmpty bool
+	// isUnconditional starts an epoch even if the shard can elect a leader.
+	isUnconditional bool
 }
 
 // PlanRecovery queries the members of shards, or of all shards if that is empty. It modifies nothing.
@@ -49,6 +53,9 @@ func PlanRecovery(ctx context.Context, client *admin.Client, shards []int, optio
 		plans[slices.Index(shards, shard)] = planShardRecovery(ctx, client, shard, options)
 		return context.Cause(ctx)
 	})
+	if err == nil {
+		checkPlanOrigins(ctx, client, plans)
+	}
 	return plans, err
 }
 
@@ -78,7 +85,10 @@ func newRecoveryPlan(layout topology.Layout, members []Member, options RecoveryO
 	quorum, reachable := layout.GetMembership().CountQuorum(), plan.listReachable()
 	voters := slices.DeleteFunc(slices.Clone(reachable), func(member Member) bool { return member.Node.IsLearner })
 	intact := slices.DeleteFunc(slices.Clone(voters), func(member Member) bool { return member.Inventory.Status.IsRecovering })
-	plan.IsNeeded = len(intact) < quorum || !canElectLeader(voters) || awaitsLostEntries(intact, quorum)
+	intact = selectLargestGroup(intact, canExchangeVotes)
+	connected := slices.DeleteFunc(slices.Clone(voters), func(voter Member) bool { return len(intact) == 0 || !canExchangeVotes(&intact[0], &voter) })
+	_, historyErr := mergeHistories(reachable)
+	plan.IsNeeded = options.isUnconditional || len(intact) < quorum || !canElectLeader(connected) || awaitsLostEntries(intact, quorum)
 	loading := slices.IndexFunc(members, func(member Member) bool { return member.Err != nil && member.Err.Error() == replica.ErrLoading.Error() })
 	switch {
 	case !plan.IsNeeded:
@@ -86,6 +96,8 @@ func newRecoveryPlan(layout topology.Layout, members []Member, options RecoveryO
 		plan.Obstacle = fmt.Errorf("node %d is still loading its data: wait for it", members[loading].Node.ID)
 	case len(reachable) == 0:
 		plan.Obstacle = errors.New("no member responds")
+	case historyErr != nil:
+		plan.Obstacle = historyErr
 	case len(voters) < quorum && !options.RemovesUnreachable:
 		plan.Obstacle = fmt.Errorf("%d voters respond, and %d must, or the others could still be serving: "+
 			"start the missing nodes, with empty directories if their disks are lost, or add --remove-unreachable if they are permanently down",
@@ -218,8 +230,22 @@ func (p *RecoveryPlan) ExecutePlan(ctx context.Context, client *admin.Client) (r
 	return epoch, waitForEpoch(ctx, client, p.computeNextLayout(), epoch)
 }
 
+// chooseHistory returns the history of the new epoch, which continues those of the members.
+func (p *RecoveryPlan) chooseHistory() (raft.History, error) {
+	history, err := mergeHistories(p.listReachable())
+	if err == nil && !p.Seed.hasLog() {
+		history.Origin = p.origin
+	}
+	history.BackupSource, history.AncestorLimit = p.Seed.getHistory().BackupSource, findEpochLimit(p.listReachable())
+	return history, err
+}
+
 func (p *RecoveryPlan) startEpoch(ctx context.Context, client *admin.Client) (raft.Epoch, error) {
-	epoch, err := fenceMembers(ctx, client, p.listReachable(), false)
+	history, err := p.chooseHistory()
+	if err != nil {
+		return 0, err
+	}
+	epoch, err := fenceMembers(ctx, client, p.listReachable(), history, false)
 	if err != nil {
 		return 0, err
 	}

@@ -37,6 +37,9 @@ func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []in
 // restoreTargets leaves a shard that has received a write since the inspection serving, with that write.
 func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
 	client := options.Client
+	if err := b.chooseHistories(ctx, client, shards, targets); err != nil {
+		return err
+	}
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		return targets[shard].fenceShard(ctx, client)
 	})
@@ -78,14 +81,15 @@ type restoreTarget struct {
 	layout  topology.Layout
 	members []Member
 	epoch   raft.Epoch
+	history raft.History
 	// isWritten is true if a member refused the fence because a client's write had arrived.
 	isWritten bool
 }
 
-// fenceShard fences all members. If a write has reached only some of them, the fence of the others
-// has stopped the shard, so it starts another epoch from the most up-to-date log.
+// fenceShard fences all members. If a write has reached only some of them, the others are fenced
+// and follow no leader any more, so it starts another epoch from the most up-to-date log.
 func (t *restoreTarget) fenceShard(ctx context.Context, client *admin.Client) (err error) {
-	if t.epoch, err = fenceMembers(ctx, client, t.members, true); err == nil {
+	if t.epoch, err = fenceMembers(ctx, client, t.members, t.history, true); err == nil {
 		_, err = queryFencedMembers(ctx, client, t.layout, t.members)
 		return err
 	}
@@ -93,7 +97,8 @@ func (t *restoreTarget) fenceShard(ctx context.Context, client *admin.Client) (e
 	if t.isWritten = findFailure(members) == nil && slices.ContainsFunc(members, hasData); !t.isWritten {
 		return err
 	}
-	plan := newRecoveryPlan(layout, members, RecoveryOptions{})
+	isFenced := slices.ContainsFunc(members, func(member Member) bool { return member.Inventory.Status.Epoch >= t.epoch })
+	plan := newRecoveryPlan(layout, members, RecoveryOptions{isUnconditional: isFenced})
 	if !plan.IsNeeded || plan.Obstacle != nil {
 		return plan.Obstacle
 	}

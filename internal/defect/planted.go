@@ -25,6 +25,8 @@ var (
 	ReadBeforeApply bool
 	// ReplyBeforeSync counts log entries as durable before they are synced.
 	ReplyBeforeSync bool
+	// HistoryUnchecked handles the messages of a node from another init or restore.
+	HistoryUnchecked bool
 	// WipedNodeVotes lets a recovering node vote.
 	WipedNodeVotes bool
 	// NoDeduplication applies a repeated request ID again.
@@ -40,6 +42,7 @@ var Switches = map[string]*bool{
 	"lease-kept-on-transfer": &LeaseKeptOnRelease,
 	"read-before-apply":      &ReadBeforeApply,
 	"reply-before-sync":      &ReplyBeforeSync,
+	"history-unchecked":      &HistoryUnchecked,
 	"wiped-node-votes":       &WipedNodeVotes,
 	"no-deduplication":       &NoDeduplication,
 }

@@ -14,6 +14,7 @@ const (
 	LeaseKeptOnRelease = false
 	ReadBeforeApply    = false
 	ReplyBeforeSync    = false
+	HistoryUnchecked   = false
 	WipedNodeVotes     = false
 	NoDeduplication    = false
 )

@@ -17,6 +17,8 @@ type members struct {
 	node *node
 	// view is also read by the admin server's goroutines.
 	view atomic.Pointer[topology.Cluster]
+	// origin is that of the node's data, for the same goroutines. It is nil while the node is empty.
+	origin atomic.Pointer[raft.HistoryID]
 	// gossip spreads layouts as hints: Term is the revision and Data the encoded membership.
 	gossip        *hints.Gossip
 	gossipVersion uint64
@@ -30,6 +32,10 @@ type members struct {
 
 	peers     map[raft.NodeID]bool
 	isRemoved bool
+
+	// leaderHintVersion is that of the last table that storeConfirmedSettings examined.
+	leaderHintVersion uint64
+	areSettingsStored bool
 }
 
 func newMembers(n *node) *members {
@@ -39,7 +45,7 @@ func newMembers(n *node) *members {
 	m.view.Store(cluster)
 	m.gossip = hints.NewGossip(hints.Options{
 		ShardCount: cluster.ShardCount,
-		Send:       func(peer raft.NodeID, payload []byte) { n.network.sendFrame(peer, transport.ChannelLayouts, payload) },
+		Send:       func(peer raft.NodeID, payload []byte) { n.network.sendGossip(peer, transport.ChannelLayouts, payload) },
 	})
 	return m
 }
@@ -57,6 +63,8 @@ func (m *members) processChanges() time.Duration {
 		m.gossipVersion = version
 		m.adoptLayouts()
 	}
+	m.publishOrigin()
+	m.storeConfirmedSettings()
 	return m.gossip.Process()
 }
 
@@ -112,6 +120,7 @@ func (m *members) applyView() {
 			drained = append(drained, member.ID)
 		}
 	}
+	m.publishOrigin()
 	n.replica.SetRanking(layout.PreferredLeader, drained)
 	m.updatePeers()
 	n.balancer.scheduleCheck()

@@ -38,7 +38,7 @@ func newNetwork(node *node) *network {
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:    cluster.ShardCount,
 		DelaysPublish: node.options.PlacesByRole,
-		Send:          func(peer raft.NodeID, payload []byte) { n.sendFrame(peer, transport.ChannelHints, payload) },
+		Send:          func(peer raft.NodeID, payload []byte) { n.sendGossip(peer, transport.ChannelHints, payload) },
 	})
 	receiveFrame := n.receiveFrame
 	if node.injector != nil {
@@ -117,9 +117,9 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 	case transport.ChannelRaft:
 		err = n.receiveMessage(peer, payload)
 	case transport.ChannelLayouts:
-		err = n.node.members.gossip.ReceiveMessage(peer, payload)
+		err = n.receiveGossip(peer, payload, n.node.members.gossip.ReceiveMessage)
 	default:
-		err = n.gossip.ReceiveMessage(peer, payload)
+		err = n.receiveGossip(peer, payload, n.gossip.ReceiveMessage)
 	}
 	if err == nil {
 		return

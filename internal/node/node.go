@@ -109,7 +109,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -197,6 +197,8 @@ func (n *node) startReplica() error {
 		Members:         n.members.configured,
 		PreferredLeader: cluster.GetPreferredLeader(n.self.Shard),
 		Timing:          cluster.Timing,
+		Shard:           n.self.Shard,
+		Settings:        n.getFixedSettings(),
 		IsQuorumRead:    cluster.IsQuorumRead,
 		RequestTimeout:  cluster.RequestTimeout,
 		Clock:           nodeClock,

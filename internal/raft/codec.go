@@ -59,6 +59,7 @@ func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
 const (
 	flagRecovering = 1 << iota
 	flagKnownCommit
+	flagHistory
 )
 
 // AppendHardState appends the encoding of state.
@@ -71,20 +72,33 @@ func AppendHardState(buffer []byte, state HardState) []byte {
 	if state.IsRecovering {
 		flags = flagRecovering
 	}
-	if state.KnownCommit == (Position{}) {
-		return wire.AppendUint(buffer, flags)
+	if state.KnownCommit != (Position{}) {
+		flags |= flagKnownCommit
 	}
-	return appendPosition(wire.AppendUint(buffer, flags|flagKnownCommit), state.KnownCommit)
+	if state.History != (History{}) {
+		flags |= flagHistory
+	}
+	buffer = wire.AppendUint(buffer, flags)
+	if flags&flagKnownCommit != 0 {
+		buffer = appendPosition(buffer, state.KnownCommit)
+	}
+	if flags&flagHistory != 0 {
+		buffer = AppendHistory(buffer, state.History)
+	}
+	return buffer
 }
 
 // ReadHardState reads a value of AppendHardState.
 func ReadHardState(reader *wire.Reader) HardState {
 	state := HardState{Term: readTerm(reader), Vote: ReadNodeID(reader), Promise: readPromise(reader)}
 	copy(state.Promise.Lock[:], reader.ReadFixed(len(state.Promise.Lock)))
-	flags := reader.ReadBounded(flagRecovering | flagKnownCommit)
+	flags := reader.ReadBounded(flagRecovering | flagKnownCommit | flagHistory)
 	state.IsRecovering = flags&flagRecovering != 0
 	if flags&flagKnownCommit != 0 {
 		state.KnownCommit = readPosition(reader)
+	}
+	if flags&flagHistory != 0 {
+		state.History = ReadHistory(reader)
 	}
 	return state
 }

@@ -21,6 +21,8 @@ type Config struct {
 	ID NodeID
 	// Members is the membership until the log or a snapshot supplies one.
 	Members Membership
+	// Settings must match those of every peer.
+	Settings FixedSettings
 	// PreferredLeader has the best rank in elections.
 	PreferredLeader NodeID
 	Timing          Timing
@@ -232,6 +234,7 @@ func (c *Core) sendMessage(message Message) {
 	if message.Release.Term == 0 && message.Type != MessageAppend && message.Type != MessageAppendResponse {
 		message.Release = c.release.newest
 	}
+	message.History = c.GetHistory()
 	c.outbox = append(c.outbox, message)
 }
 

@@ -12,9 +12,9 @@ import (
 // An operator's command takes two steps. It fences a majority of the voters, which ends the old
 // epoch. Then it gives one node, the seed, a snapshot whose term and index exceed every term and
 // index of the earlier epochs. To the rest of the protocol, every other node is from then on a
-// follower that is far behind, whenever it returns and whatever it holds.
+// follower that is far behind, whenever it returns, if AdmitMessage accepts its history.
 
-// Epoch identifies one history of a shard. It is the high digits of a term, so every message,
+// Epoch numbers the restarts of a shard. It is the high digits of a term, so every message,
 // entry and leader hint carries it. A new shard has epoch 0.
 type Epoch uint64
 
@@ -59,14 +59,12 @@ func (c *Core) HasUnappliedCommands() bool {
 // FenceEpoch makes this node a voter of epoch, even if it was recovering. It keeps the log, but no
 // longer acknowledges or elects a leader of an earlier epoch. A node is fenced at most once for
 // each epoch, so of two commands that chose the same one, only one can fence a majority.
-func (c *Core) FenceEpoch(epoch Epoch) error {
+func (c *Core) FenceEpoch(epoch Epoch, history History) error {
 	// The term alone proves no earlier fence, since it spreads from the peers that are fenced.
 	if epoch > MaxEpoch || epoch < c.state.Term.GetEpoch() || epoch <= c.state.Promise.Term.GetEpoch() {
 		return fmt.Errorf("%w: epoch %d must exceed the node's epoch %d and be at most %d", ErrWrongEpoch, epoch, c.state.Term.GetEpoch(), MaxEpoch)
 	}
-	if term := epoch.getFirstTerm(); term > c.state.Term {
-		c.handleHigherTerm(term)
-	}
+	c.enterHistory(history, epoch)
 	c.state.IsRecovering = false
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: epoch.getFirstTerm(), Duration: c.config.Timing.ElectionTimeout}
 	c.emitEvent(EventEpochFenced, None)

@@ -67,6 +67,8 @@ type Message struct {
 	From, To NodeID
 	// Term is the sender's current term.
 	Term Term
+	// History is that of Term. It is zero from a peer with a protocol version below 3.
+	History History
 	// IsRejected marks a negative response, and the ProbeResponse of a recovering node.
 	IsRejected bool
 	// Position is, by type:
@@ -133,6 +135,9 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 	buffer = wire.AppendBool(buffer, message.IsRejected)
 	buffer = appendPosition(buffer, message.Position)
 	buffer = wire.AppendUint(buffer, message.Nonce)
+	if version.HasHistory() {
+		buffer = AppendHistory(buffer, message.History)
+	}
 	switch message.Type {
 	case MessageAppend:
 		buffer = wire.AppendUint(buffer, message.Round)
@@ -187,6 +192,9 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		Position:   readPosition(&reader),
 		Nonce:      reader.ReadUint(),
 		Entries:    message.Entries[:0],
+	}
+	if version.HasHistory() {
+		message.History = ReadHistory(&reader)
 	}
 	switch message.Type {
 	case MessageAppend:

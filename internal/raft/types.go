@@ -134,6 +134,8 @@ type HardState struct {
 	IsRecovering bool
 	// KnownCommit is the newest committed entry that a peer has reported while this node's log lacked it.
 	KnownCommit Position
+	// History is that of Term.
+	History History
 }
 
 // Write is one batch for stable storage, to be made durable atomically.

@@ -54,6 +54,8 @@ type FenceRequest struct {
 	DirectoryID storage.DirectoryID `json:"directory_id"`
 	// RequiresNoData makes a node that holds data refuse.
 	RequiresNoData bool `json:"requires_no_data"`
+	// History is that of the new epoch. It is zero if the command or a member is of a release without histories.
+	History raft.History `json:"history,omitzero"`
 }
 
 // FenceEpoch ends the earlier epochs on this node, and calls done once that is durable.
@@ -75,7 +77,12 @@ func (r *Replica) applyFence(request FenceRequest) error {
 	if request.RequiresNoData && r.hasData() {
 		return ErrHasData
 	}
-	if err := r.core.FenceEpoch(request.Epoch); err != nil {
+	if local := r.GetHistory(); request.History == (raft.History{}) {
+		request.History = raft.History{Origin: local.Origin, InitRecordHash: local.InitRecordHash}
+	} else if err := request.History.CheckOrigin(local); err != nil && !request.RequiresNoData && r.core.GetLastPosition().Index > 0 {
+		return err
+	}
+	if err := r.core.FenceEpoch(request.Epoch, request.History); err != nil {
 		return err
 	}
 	r.endReceive()

@@ -15,6 +15,33 @@ var (
 	ErrNotPrepared        = errors.New("the node's directory ID is not among those recorded for initialization")
 )
 
+// OriginRequest holds the parameters of AssignOrigin.
+type OriginRequest struct {
+	Origin raft.HistoryID `json:"origin_id"`
+	// KeepsExisting leaves a node that already has an origin unchanged.
+	KeepsExisting bool `json:"keeps_existing"`
+}
+
+// AssignOrigin durably gives an empty node the origin of a new cluster, and calls done.
+func (r *Replica) AssignOrigin(request OriginRequest, done func(error)) {
+	existing := r.GetHistory().Origin
+	if request.KeepsExisting && existing != 0 {
+		request.Origin = existing
+	}
+	switch {
+	case !r.isLoaded:
+		done(ErrLoading)
+	case request.Origin == 0:
+		done(errors.New("origin_id must not be 0"))
+	case request.Origin != existing && !r.core.IsEmpty():
+		done(ErrAlreadyInitialized)
+	default:
+		r.core.AssignOrigin(request.Origin)
+		r.syncWaiters = append(r.syncWaiters, done)
+		r.notifySyncWaiters()
+	}
+}
+
 // PrepareInit durably records the directory IDs of all members of a new shard, and calls done.
 func (r *Replica) PrepareInit(ids []storage.DirectoryID, done func(error)) {
 	store := r.options.Store
@@ -45,6 +72,7 @@ func (r *Replica) ActivateNode(done func(error)) {
 	case !slices.Contains(store.GetInitRecord(), store.GetDirectoryID()):
 		done(fmt.Errorf("%w: %v", ErrNotPrepared, store.GetDirectoryID()))
 	default:
+		r.deriveHistory()
 		r.core.ActivateNode()
 		r.syncWaiters = append(r.syncWaiters, done)
 		r.notifySyncWaiters()

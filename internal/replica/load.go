@@ -31,7 +31,7 @@ func (r *Replica) loadState() {
 			}
 			state.RunMaintenance()
 		}
-		return nil
+		return r.checkLoadedSettings(contents.State, state)
 	}, func(err error) {
 		if r.checkFailure(err) {
 			state.Close()
@@ -48,6 +48,7 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
 	r.state.Close()
 	r.state, r.isLoaded = state, true
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
+	r.deriveHistory()
 	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)
 	if r.options.OnApply != nil {
 		for i := range contents.Commit - contents.Snapshot.Index {

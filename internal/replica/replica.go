@@ -53,6 +53,9 @@ type Options struct {
 	Members         raft.Membership
 	PreferredLeader raft.NodeID
 	Timing          raft.Timing
+	// Shard and Settings are checked against the stored data.
+	Shard    int
+	Settings raft.FixedSettings
 	// IsQuorumRead confirms every read with a round instead of the lease.
 	IsQuorumRead   bool
 	RequestTimeout time.Duration
@@ -111,6 +114,8 @@ type Replica struct {
 	// write is the batch in flight to storage; onWritten completes it.
 	write     raft.Write
 	onWritten func(error)
+	// refusedPeers holds the senders that admitHistory has refused.
+	refusedPeers []RefusedPeer
 	// syncWaiters run once the hard state is durable.
 	syncWaiters []func(error)
 	// stepTime is the earliest time of the next background step.
@@ -137,10 +142,12 @@ func New(options Options) *Replica {
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.state, r.onWritten = r.newState(), r.completeWrite
 	r.core = raft.New(raft.Config{
-		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing,
+		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
 		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
 		Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
 	}, options.Store.GetHardState(), options.Clock.Now())
+	r.options.Network = historyNetwork{r.options.Network, r}
+	r.deriveHistory()
 	r.loadState()
 	return r
 }
@@ -159,7 +166,7 @@ func (r *Replica) GetState() *kv.State { return r.state }
 
 // ReceiveMessage handles a message from a peer.
 func (r *Replica) ReceiveMessage(message *raft.Message) {
-	if r.hasFailed {
+	if r.hasFailed || !r.admitHistory(message) {
 		return
 	}
 	r.core.HandleMessage(r.options.Clock.Now(), message)

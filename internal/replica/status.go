@@ -18,6 +18,9 @@ type Status struct {
 	// Epoch is that of Term. IsLogObsolete is true until the node has received that epoch's data.
 	Epoch         raft.Epoch `json:"epoch"`
 	IsLogObsolete bool       `json:"is_log_obsolete"`
+	// History is nil from a node of a release without histories.
+	History      *raft.History `json:"history,omitempty"`
+	RefusedPeers []RefusedPeer `json:"refused_peers,omitempty"`
 	// IsEmpty is true if the node was never activated and has never followed a leader.
 	IsEmpty       bool                  `json:"is_empty"`
 	IsRecovering  bool                  `json:"is_recovering"`
@@ -57,6 +60,7 @@ func (r *Replica) GetStatus() Status {
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 	}
+	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
 	// While loading, the store belongs to another goroutine.
 	if store := r.options.Store; r.isLoaded {
 		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()

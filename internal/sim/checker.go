@@ -117,6 +117,9 @@ func (c *cluster) checkLease(n *node) {
 
 // checkApplied verifies that n applies the committed entry, and reaches the committed state.
 func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
+	if n.isForeign {
+		return
+	}
 	if next := c.nextEpoch; next != nil && entry.Index > next.index {
 		// The epoch serves from now on, so no state of an earlier one may be read any more.
 		c.states = append(c.states, next.state)

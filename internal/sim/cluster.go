@@ -133,6 +133,7 @@ func (c *cluster) initializeShard() {
 	for _, n := range c.nodes {
 		ids = append(ids, n.process.store.GetDirectoryID())
 	}
+	c.assignOrigin()
 	c.runOnAllNodes("prepare", func(p *process, done func(error)) { p.replica.PrepareInit(ids, done) })
 	c.runOnAllNodes("activate", func(p *process, done func(error)) { p.replica.ActivateNode(done) })
 }

@@ -34,6 +34,8 @@ var disasterPaths = []Path{
 type disaster struct {
 	*injector
 	members raft.Membership
+	// history is that of the epoch that ends.
+	history raft.History
 	// reachable holds the members that the operator's command can reach: a majority of the voters.
 	reachable []*node
 	// backup is nil in a recovery.
@@ -48,7 +50,15 @@ type backupImage struct {
 // simulateDisaster returns an injector for the new epoch. It has the old images, so its faults can
 // bring back the disks of the old epoch. It retries no old request, whose outcome the model lacks.
 func (i *injector) simulateDisaster() *injector {
-	d := &disaster{injector: i}
+	i.replaceEpoch()
+	next := newInjector(i.cluster)
+	next.images = i.images
+	return next
+}
+
+// replaceEpoch destroys the majority, and runs until a new epoch has committed an entry.
+func (i *injector) replaceEpoch() {
+	d := &disaster{injector: i, history: i.findLeader().process.replica.GetHistory()}
 	d.members, _ = i.findLeader().process.replica.GetMembership()
 	i.isStopped = false
 	if backup := d.takeBackup(); i.random.drawBool(0.4) {
@@ -62,9 +72,6 @@ func (i *injector) simulateDisaster() *injector {
 	if !i.pollUntil(i.scaleTimeout(4), func() bool { return i.nextEpoch == nil }) {
 		i.reportViolation(CheckLiveness, "the new epoch has committed no entry:%s", i.describeNodes())
 	}
-	next := newInjector(i.cluster)
-	next.images = i.images
-	return next
 }
 
 func (d *disaster) listVoters() []*node {
@@ -189,8 +196,14 @@ func (d *disaster) startEpoch(isInterrupted bool) bool {
 	for _, inventory := range inventories {
 		epoch = max(epoch, inventory.Status.Epoch+1)
 	}
+	history := d.history
+	history.EpochID, history.AncestorLimit = d.drawHistoryID(), epoch
+	if d.backup != nil && len(d.reachable) == len(d.members) {
+		// leasekv restore fences every member, so it continues no epoch.
+		history.AncestorLimit = 0
+	}
 	for position, n := range d.reachable {
-		request := replica.FenceRequest{Epoch: epoch, DirectoryID: inventories[position].Status.DirectoryID, RequiresNoData: d.backup != nil}
+		request := replica.FenceRequest{Epoch: epoch, History: history, DirectoryID: inventories[position].Status.DirectoryID, RequiresNoData: d.backup != nil}
 		d.requireSuccess("fence", d.callNode(n, func(target *replica.Replica, done func(error)) { target.FenceEpoch(request, done) }))
 		if d.random.drawBool(0.1) {
 			n.endProcess(exitPowerLoss, 0)

@@ -47,6 +47,7 @@ var faults = []fault{
 	{"disk-full", 1, (*injector).fillDisk},
 	{"wipe", 2, (*injector).wipeDisk},
 	{"restored-copy", 2, (*injector).restoreCopy},
+	{"foreign-directory", 1, (*injector).startOnForeignDirectory},
 	{"file-damage", 3, (*injector).damageFile},
 	{"bit-flip-while-running", 1, (*injector).flipBitWhileRunning},
 	{"rollback-with-recover", 1, (*injector).rollBackWithRecovery},

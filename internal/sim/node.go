@@ -43,6 +43,8 @@ type node struct {
 	isDiskFull   bool
 	// isDamaged is true from the damage to a disk until its node is durably a voter again.
 	isDamaged bool
+	// isForeign is true while disk is that of another cluster, whose entries the checker does not know.
+	isForeign bool
 	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
 	maxSentTerm  raft.Term
 	maxSentIndex raft.Index

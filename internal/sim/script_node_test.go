@@ -159,7 +159,7 @@ func (s *script) changeMembership(n *node, a arguments) {
 }
 
 func (n *node) receiveMessage(message raft.Message) {
-	message.To = n.id
+	message.To, message.History = n.id, n.process.replica.GetHistory()
 	n.postInput(input{message: raft.AppendMessage(nil, &message, raft.NewestProtocolVersion)})
 }
 

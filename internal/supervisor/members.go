@@ -67,7 +67,8 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		if err != nil || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
-		if err != nil && len(s.stopFunctions) == 0 {
+		// A single node may run on a foreign directory, so its newer layouts need confirmation.
+		if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
 			next, err = client.DiscoverCluster(ctx)
 		} else if err != nil {
 			next, err = current, nil // The next poll asks another node.

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/transport"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
+)
+
+// getFixedSettings returns the values of the cluster file that the node's data depends on.
+func (n *node) getFixedSettings() raft.FixedSettings {
+	cluster := n.options.Cluster
+	settings := raft.FixedSettings{ShardCount: cluster.ShardCount}
+	if cluster.Revisions[n.self.Shard].Number > 0 {
+		return settings
+	}
+	var ids []raft.NodeID
+	for _, member := range cluster.GetShardNodes(n.self.Shard) {
+		ids = append(ids, member.ID)
+	}
+	slices.Sort(ids)
+	var encoded []byte
+	for _, id := range ids {
+		encoded = wire.AppendUint(encoded, id)
+	}
+	settings.FounderHash = replica.ComputeHistoryID(encoded)
+	return settings
+}
+
+func (n *node) checkSettings() error {
+	return replica.CheckStoredSettings(n.store.GetHardState(), n.getFixedSettings())
+}
+
+// storeConfirmedSettings records the settings in the directory of a cluster without an origin, once every
+// shard has had a leader. A shard with few keys cannot detect a wrong shard_count alone, and must not record it.
+func (m *members) storeConfirmedSettings() {
+	table := m.node.network.gossip.GetTable()
+	if m.areSettingsStored || table.GetVersion() == m.leaderHintVersion || !m.node.replica.IsLoaded() {
+		return
+	}
+	m.leaderHintVersion = table.GetVersion()
+	for shard := range m.node.options.Cluster.ShardCount {
+		if table.GetHint(shard).Leader == raft.None {
+			return
+		}
+	}
+	m.areSettingsStored = true
+	m.node.replica.StoreSettings()
+}
+
+// sendGossip sends hints or layouts, preceded by this node's history.
+func (n *network) sendGossip(peer raft.NodeID, channel transport.Channel, payload []byte) {
+	if n.transport.GetVersion(peer).HasHistory() {
+		n.payload = append(raft.AppendHistory(n.payload[:0], n.node.replica.GetHistory()), payload...)
+		payload = n.payload
+	}
+	n.sendFrame(peer, channel, payload)
+}
+
+// receiveGossip passes a payload of sendGossip to receive, unless it is from another origin. Such a node's
+// higher terms would hide the current leaders, and its higher revisions would remove members. An empty
+// node has no origin yet, and gets the payload again because it does not echo it.
+func (n *network) receiveGossip(peer raft.NodeID, payload []byte, receive func(raft.NodeID, []byte) error) error {
+	local, remote := n.node.replica.GetHistory(), raft.History{}
+	if n.transport.GetVersion(peer).HasHistory() {
+		reader := wire.NewReader(payload)
+		if remote = raft.ReadHistory(&reader); reader.Err() != nil {
+			return reader.Err()
+		}
+		payload = payload[len(payload)-reader.Len():]
+	}
+	if sender, found := n.node.members.view.Load().FindNode(peer); !found || sender.Shard != n.node.self.Shard {
+		remote.InitRecordHash, remote.Settings.FounderHash = 0, 0
+	}
+	err := cmp.Or(remote.CheckOrigin(local), remote.Settings.CheckMatch(local.Settings))
+	if err == nil {
+		return receive(peer, payload)
+	}
+	if n.node.replica.GetRoute().Term == 0 {
+		return nil
+	}
+	return err
+}
+
+func (b adminBackend) AssignOrigin(ctx context.Context, request replica.OriginRequest) error {
+	return b.runOperation(ctx, func(done func(error)) { b.node.replica.AssignOrigin(request, done) })
+}
+
+func (m *members) publishOrigin() {
+	origin := m.node.replica.GetHistory().Origin
+	if published := m.origin.Load(); (published == nil || *published != origin) && m.node.replica.GetRoute().Term > 0 {
+		m.origin.Store(new(origin))
+	}
+}
+
+func (b adminBackend) GetOrigin() *raft.HistoryID { return b.node.members.origin.Load() }
