@@ -26,7 +26,7 @@ type applyProbe struct {
 }
 
 // IsApplyLagging reports whether this node leads and commits entries faster than a majority applies
-// them. The caller should then refuse new writes.
+// them. The caller should then delay new writes.
 func (c *Core) IsApplyLagging() bool { return c.leader != nil && c.leader.applyProbe.isLate }
 
 // GetUnappliedSize returns the size of the committed entries that this node has not applied.
@@ -42,6 +42,6 @@ func (c *Core) advanceApplyProbe(isHeartbeatDue bool) {
 		}
 		return
 	}
-	confirmedTime, found := c.leader.findSendTime(c.leader.confirmedRound)
-	probe.isLate = found && confirmedTime.Raw.Sub(probe.sendTime) >= maxApplyDelay && c.log.measureSize(applied, c.log.commit) >= minApplyLagSize
+	confirmedTime, found := c.GetConfirmedSendTime()
+	probe.isLate = found && confirmedTime.Sub(probe.sendTime) >= maxApplyDelay && c.log.measureSize(applied, c.log.commit) >= minApplyLagSize
 }

@@ -51,10 +51,11 @@ func (r *Replica) isApplyUrgent() bool {
 // a term before the entry's cannot be committed after it.
 func (r *Replica) matchBatch(entry *raft.Entry) bool {
 	queue := &r.writes
+	queue.admission.isStalled = false
 	for oldest := queue.batches.Peek(); oldest != nil; oldest = queue.batches.Peek() {
 		switch position := oldest.position; {
 		case position == raft.Position{Index: entry.Index, Term: entry.Term}:
-			r.updateAverage(&queue.commitLatency, r.now.Sub(queue.popBatch().proposalTime))
+			r.popCommittedBatch()
 			return true
 		case position.Index == entry.Index || position.Term < entry.Term:
 			queue.failBatch(ErrNotLeader)

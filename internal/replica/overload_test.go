@@ -25,7 +25,7 @@ func startShardWithLeader(t *testing.T) (shard []*testNode, leader *testNode) {
 func offerWrites(leader, observed *testNode, duration time.Duration) (refusalCount, maxBacklogSize int) {
 	for range duration / writeInterval {
 		if err := leader.proposeValue(); err != nil {
-			require.ErrorIs(leader.t, err, ErrOverloaded)
+			require.ErrorIs(leader.t, err, ErrThrottled)
 			refusalCount++
 		}
 		runShard(leader.shard, writeInterval)
@@ -70,12 +70,12 @@ func TestSuccessorWithBacklogServesWithinFewIterations(t *testing.T) {
 }
 
 // TestCommitLatencyIsNoApplyLag keeps more than minApplyLagSize uncommitted for longer than maxApplyDelay.
+// request_timeout is long enough for the window to allow that latency.
 func TestCommitLatencyIsNoApplyLag(t *testing.T) {
 	shard, leader := startShardWithLeader(t)
+	leader.options.RequestTimeout = queueDelayDivisor * time.Second
 	offerWrites(leader, leader, 5*time.Second)
-	for _, n := range shard {
-		n.jobDuration = 250 * time.Millisecond
-	}
+	setJobDurations(shard, 250*time.Millisecond)
 	refusalCount, _ := offerWrites(leader, leader, 5*time.Second)
 	require.Zero(t, refusalCount)
 }

@@ -238,6 +238,7 @@ func (r *Replica) Process() time.Duration {
 // It reports whether any callback may have run.
 func (r *Replica) completeRequests() bool {
 	waiterCount := r.reads.GetLength() + r.writes.waiters.GetLength()
+	r.measureRoundTrip()
 	r.applyCommitted()
 	r.expireWrites()
 	r.completeReads()

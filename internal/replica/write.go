@@ -23,11 +23,6 @@ const (
 	syncLatencyFactor   = 6
 	// latencyWeightDivisor gives the weight of the newest sample in an average latency.
 	latencyWeightDivisor = 8
-
-	// Writes are refused beyond these limits on what awaits a commit, or this node's own sync.
-	maxPendingWriteCount = 16 << 10
-	maxPendingWriteSize  = 8 << 20
-	maxUnsyncedSize      = 32 << 20
 )
 
 // WriteWaiter receives the outcome of a write.
@@ -40,10 +35,9 @@ type WriteWaiter interface {
 // writeQueue holds the writes that await their outcome, in the order of their proposal. The
 // newest form the open batch, which is not in the log yet.
 type writeQueue struct {
-	waiters fifo.Queue[WriteWaiter]
-	batches fifo.Queue[batch]
-	// size is that of the open batch and of batches.
-	size int
+	waiters   fifo.Queue[WriteWaiter]
+	batches   fifo.Queue[batch]
+	admission admissionControl
 
 	open      []byte
 	openCount int
@@ -69,24 +63,26 @@ type batch struct {
 	proposalTime, deadline clock.Instant
 }
 
-// ProposeCommand copies command, an output of kv.AppendCommand. It returns ErrNotLeader or
+// ProposeCommand copies command, an output of kv.AppendCommand. It returns ErrNotLeader, ErrThrottled or
 // ErrOverloaded, or later calls waiter, in the order of the proposals.
 func (r *Replica) ProposeCommand(command []byte, waiter WriteWaiter) error {
+	return r.ProposePipelinedCommand(command, 0, waiter)
+}
+
+// ProposePipelinedCommand is ProposeCommand for a sender whose commands of precedingSize bytes await their outcome.
+func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, waiter WriteWaiter) error {
 	queue := &r.writes
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
 	}
-	if queue.waiters.GetLength() >= maxPendingWriteCount || queue.size >= maxPendingWriteSize || r.core.GetUnsyncedSize() >= maxUnsyncedSize ||
-		r.core.IsApplyLagging() {
-		return ErrOverloaded
-	}
 	if queue.openCount == 0 {
 		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw
 	}
-	previousSize := len(queue.open)
+	if err := r.admitWrite(max(r.now, queue.openTime), len(command), precedingSize); err != nil {
+		return err
+	}
 	queue.open = wire.AppendBytes(queue.open, command)
 	queue.openCount++
-	queue.size += len(queue.open) - previousSize
 	queue.waiters.Push(waiter)
 	if len(queue.open) >= fullBatchSize {
 		r.closeBatch(r.options.Clock.Now())
@@ -141,16 +137,17 @@ func (r *Replica) closeBatch(now clock.Reading) {
 	}
 }
 
-// popBatch removes the oldest batch, whose waiters the caller must then complete.
-func (q *writeQueue) popBatch() batch {
-	oldest := q.batches.Pop()
-	q.size -= oldest.size
-	return oldest
+// popCommittedBatch removes the oldest batch, whose waiters the caller must then complete.
+func (r *Replica) popCommittedBatch() {
+	committed := r.writes.batches.Pop()
+	latency := r.now.Sub(committed.proposalTime)
+	r.updateAverage(&r.writes.commitLatency, latency)
+	r.recordCommit(committed.size, latency)
 }
 
 // failBatch completes the oldest batch with err.
 func (q *writeQueue) failBatch(err error) {
-	for range q.popBatch().count {
+	for range q.batches.Pop().count {
 		q.waiters.Pop().CompleteWrite(nil, err)
 	}
 }
@@ -163,6 +160,7 @@ func (r *Replica) expireWrites() {
 		if oldest.position == (raft.Position{}) {
 			queue.failBatch(ErrNotLeader)
 		} else {
+			queue.admission.isStalled = true
 			queue.failBatch(ErrUncertain)
 		}
 	}

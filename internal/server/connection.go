@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
@@ -27,6 +28,8 @@ type connection struct {
 	pending *pendingState
 
 	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
+	// isThrottled is true while nextWrite waits for admission, and isAwaitingTurn while Server.throttled holds the connection.
+	isThrottled, isAwaitingTurn bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
 	isEnding bool
 	// isClosed is set when no more replies are produced.
@@ -38,7 +41,7 @@ type connection struct {
 	quota          int
 	quotaIteration uint64
 	hasFullQuota   bool
-	// lastResumeTime is when its last suspension ended.
+	// lastResumeTime is when its last suspension ended, or when it last made progress while throttled.
 	lastResumeTime time.Time
 
 	keptInputSize, trackedSize int
@@ -57,8 +60,8 @@ type connection struct {
 	lastUnsentSize int
 
 	// nextWrite is the first write in stateQueued.
-	nextWrite     *request
-	proposedCount int
+	nextWrite                   *request
+	proposedCount, proposedSize int
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm raft.Term
 	refusal      writeRefusal
@@ -145,7 +148,7 @@ func (c *connection) resumeInput() {
 }
 
 func (c *connection) isFull() bool {
-	return c.queue.count >= MaxQueuedRequests || c.queue.size >= MaxQueuedSize || c.isOutputFull()
+	return c.isThrottled || c.queue.count >= MaxQueuedRequests || c.queue.size >= MaxQueuedSize || c.isOutputFull()
 }
 
 func (c *connection) getArrivalTime() time.Time {
@@ -216,7 +219,7 @@ func (c *connection) advanceQueue() {
 func (c *connection) runQueue() {
 	for c.queue.head != nil && c.runHead() {
 	}
-	c.proposePipelinedWrites()
+	c.proposePipelinedWrites(math.MaxInt)
 }
 
 // runHead reports whether it answered at least the head request.

@@ -43,10 +43,12 @@ type fakeReplica struct {
 	leaseCheckCount int
 	// commitsAtOnce completes all proposals and reads in every iteration.
 	commitsAtOnce bool
-	// proposeErrors are returned by the next calls of ProposeCommand.
+	// proposeErrors are returned by the next calls of ProposePipelinedCommand.
 	proposeErrors []error
-	proposals     []proposal
-	readWaiters   []replica.ReadWaiter
+	// maxProposalCount, unless 0, is the number of proposals from which writes are throttled.
+	maxProposalCount int
+	proposals        []proposal
+	readWaiters      []replica.ReadWaiter
 }
 
 func (f *fakeReplica) GetState() *kv.State       { return f.state }
@@ -66,9 +68,12 @@ func (f *fakeReplica) WaitForRead(waiter replica.ReadWaiter) error {
 	return nil
 }
 
-func (f *fakeReplica) ProposeCommand(command []byte, waiter replica.WriteWaiter) (err error) {
+func (f *fakeReplica) ProposePipelinedCommand(command []byte, _ int, waiter replica.WriteWaiter) (err error) {
 	if f.route.Leader != selfID {
 		return replica.ErrNotLeader
+	}
+	if f.maxProposalCount > 0 && len(f.proposals) >= f.maxProposalCount {
+		return replica.ErrThrottled
 	}
 	if len(f.proposeErrors) > 0 {
 		err, f.proposeErrors = f.proposeErrors[0], f.proposeErrors[1:]

@@ -17,7 +17,7 @@ const commitTimeDivisor = 10
 var errHeldTooLong = errors.New("the write waited too long for a leader to commit within request_timeout")
 
 // getHeldTime returns the age of r, without the time in which the client did not read its replies
-// or was suspended.
+// or was suspended, and without the time before its last progress while throttled.
 func (c *connection) getHeldTime(r *request, now time.Time) time.Duration {
 	return min(now.Sub(r.arrivalTime), now.Sub(c.lastBlockedTime), now.Sub(c.lastResumeTime))
 }
@@ -41,7 +41,7 @@ func (c *connection) expireHeldWrite() bool {
 		return false
 	}
 	r.isAbandoned = true
-	c.proposedCount--
+	c.endProposal(r)
 	c.server.counters.UncertainWrites++
 	c.queue.setReply(r, stateAnswered, resp.AppendError(r.reply, uncertainMessage))
 	return true

@@ -29,7 +29,7 @@ type Replica interface {
 	GetStatus() replica.Status
 	CheckLease() bool
 	WaitForRead(waiter replica.ReadWaiter) error
-	ProposeCommand(command []byte, waiter replica.WriteWaiter) error
+	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
 }
 
 // Options configures a Server.
@@ -100,6 +100,8 @@ type Server struct {
 	hasReplicaInput   bool
 	// suspended connections wait for a new quota, and tracked ones have a share of Counters.BufferBytes.
 	suspended, tracked fifo.Queue[*connection]
+	// throttled connections wait for the replica to admit their next write.
+	throttled fifo.Queue[*connection]
 	// iteration numbers the calls of Process.
 	iteration uint64
 
@@ -165,7 +167,7 @@ func (s *Server) HandleRouteChange() {
 }
 
 func (s *Server) hasWaitingConnections() bool {
-	return len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength() > 0
+	return len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength()+s.throttled.GetLength() > 0
 }
 
 // FinishIdleIteration takes the place of Process, and returns true, if the requests of this iteration have
@@ -197,6 +199,7 @@ func (s *Server) Process() time.Duration {
 		s.polled = s.polled[:0]
 		s.refreshTrackedMemory()
 	}
+	s.admitThrottledWrites(now)
 	s.resumeConnections(now)
 	for _, c := range s.scheduled { // advance schedules nothing
 		c.isScheduled = false

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	overloadedMessage       = "TRYAGAIN overloaded: the shard is at its limit of uncommitted or unapplied writes"
+	overloadedMessage       = "TRYAGAIN overloaded: the shard cannot commit this write within request_timeout"
 	pipelinedRefusalMessage = "TRYAGAIN an earlier write on this connection was refused, so this write was not executed"
 	uncertainMessage        = "UNCERTAIN the write may or may not take effect: its commit could not be confirmed"
 )
@@ -47,6 +47,8 @@ func (c *connection) runHeadWrite() bool {
 		return c.expireHeldWrite()
 	case errors.Is(err, replica.ErrNotLeader):
 		return c.redirectOrHold()
+	case errors.Is(err, replica.ErrThrottled):
+		return c.holdThrottledWrite()
 	case errors.Is(err, errMemoryLimit):
 		// Clients do not resend after OOM, so the writes behind this one, such as deletes, can proceed.
 		c.failHeadWrite(fmt.Sprintf("OOM %v of %d bytes (memory_limit_mib)", err, s.options.Cluster.MemoryLimit))
@@ -65,14 +67,14 @@ func (c *connection) failHeadWrite(message string) {
 	c.popRequest()
 }
 
-// proposePipelinedWrites proposes the writes behind those in flight. It stays within their term: an
-// entry of a later term could commit although an earlier one is dropped.
-func (c *connection) proposePipelinedWrites() {
+// proposePipelinedWrites proposes the writes behind those in flight, until proposedSize reaches maxProposedSize.
+// It stays within their term: an entry of a later term could commit although an earlier one is dropped.
+func (c *connection) proposePipelinedWrites(maxProposedSize int) {
 	if c.nextWrite == nil || c.proposedCount == 0 || c.isOutputFull() || c.server.replica.GetRoute().Term != c.proposalTerm {
 		return
 	}
 	state := c.server.replica.GetState()
-	for c.nextWrite != nil && !followsCostlyReads(c.nextWrite, state) && c.proposeNextWrite() == nil {
+	for c.nextWrite != nil && c.proposedSize < maxProposedSize && !followsCostlyReads(c.nextWrite, state) && c.proposeNextWrite() == nil {
 	}
 }
 
@@ -85,18 +87,28 @@ func (c *connection) proposeNextWrite() error {
 	if c.isHeldTooLong(r) {
 		return errHeldTooLong
 	}
-	if err := s.replica.ProposeCommand(r.data, r); err != nil {
+	if err := s.replica.ProposePipelinedCommand(r.data, c.proposedSize, r); err != nil {
+		if errors.Is(err, replica.ErrThrottled) {
+			c.throttleWrites()
+		}
 		return err
 	}
 	s.hasReplicaInput = true
 	r.state = stateProposed
 	c.proposedCount++
+	c.proposedSize += len(r.data)
 	c.skipNextWrite()
 	return nil
 }
 
+func (c *connection) endProposal(write *request) {
+	c.proposedCount--
+	c.proposedSize -= len(write.data)
+}
+
 // skipNextWrite moves nextWrite to the following write in stateQueued.
 func (c *connection) skipNextWrite() {
+	c.isThrottled = false
 	for c.nextWrite = findWrite(c.nextWrite.next); c.nextWrite != nil && c.nextWrite.state != stateQueued; {
 		c.nextWrite = findWrite(c.nextWrite.next)
 	}
@@ -108,7 +120,7 @@ func (r *request) CompleteWrite(result *kv.Result, err error) {
 		return
 	}
 	c := r.connection
-	c.proposedCount--
+	c.endProposal(r)
 	if c.isClosed {
 		return
 	}
@@ -116,6 +128,9 @@ func (r *request) CompleteWrite(result *kv.Result, err error) {
 	switch {
 	case err == nil:
 		c.server.counters.AppliedWrites++
+		if c.isThrottled {
+			c.lastResumeTime = time.Now()
+		}
 		c.queue.setReply(r, stateAnswered, appendResult(r.reply, r, result))
 		next := r.next
 		if c.popAnswered(); next != nil {

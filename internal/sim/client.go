@@ -55,20 +55,26 @@ type writeAttempt struct {
 	isFollowedByRead bool
 	onReply          func(outcome, error)
 	startVersion     version
+	// precedingSize is the size of the unanswered writes of the same client.
+	precedingSize int
 }
 
 // sendWrite loses the attempt, without a reply, if its process ends before it is read.
 func (c *cluster) sendWrite(attempt *writeAttempt) {
-	attempt.node.postTask(func() {
-		p := attempt.node.process
-		attempt.write.attemptCount++
-		attempt.startVersion = c.getLastVersion()
-		if err := p.replica.ProposeCommand(attempt.write.encoded, attempt); err != nil {
-			c.finishWrite(attempt, outcome{}, err)
-			return
-		}
-		p.pendingWrites = append(p.pendingWrites, attempt)
-	})
+	attempt.node.postTask(func() { c.proposeWrite(attempt) })
+}
+
+// proposeWrite runs on the node's event loop.
+func (c *cluster) proposeWrite(attempt *writeAttempt) (isAdmitted bool) {
+	p := attempt.node.process
+	attempt.write.attemptCount++
+	attempt.startVersion = c.getLastVersion()
+	if err := p.replica.ProposePipelinedCommand(attempt.write.encoded, attempt.precedingSize, attempt); err != nil {
+		c.finishWrite(attempt, outcome{}, err)
+		return false
+	}
+	p.pendingWrites = append(p.pendingWrites, attempt)
+	return true
 }
 
 func (a *writeAttempt) CompleteWrite(result *kv.Result, err error) {

@@ -19,7 +19,9 @@ type diskJobs struct {
 
 // Run implements storage.Executor. Each job has its own latency, so jobs finish in any order,
 // and the event loop may run between a job and its completion.
-func (p *process) Run(work func() error, done func(error)) {
+func (p *process) Run(work func() error, done func(error)) { p.runJob(0, work, done) }
+
+func (p *process) runJob(transferDuration time.Duration, work func() error, done func(error)) {
 	n, c := p.node, p.node.cluster
 	var job func()
 	job = func() {
@@ -41,14 +43,14 @@ func (p *process) Run(work func() error, done func(error)) {
 			}
 		})
 	}
-	c.scheduleTask(c.drawLatency(c.settings.DiskLatency/2), job)
+	c.scheduleTask(transferDuration+c.drawLatency(c.settings.DiskLatency/2), job)
 }
 
 // WriteDurably implements storage.Executor.
 func (p *process) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
 	// No caller remains to receive the error of a write that the end of the process interrupts.
 	p.writeWithoutSync = func() { _ = file.WriteAt(data, offset) }
-	p.Run(func() error {
+	p.runJob(time.Duration(len(data))*p.node.cluster.settings.LogByteDuration, func() error {
 		p.writeWithoutSync = nil
 		return file.WriteDurably(data, offset)
 	}, done)

@@ -18,6 +18,8 @@ type settings struct {
 	// Without faults, a message or a disk job takes between its latency and Jitter times more.
 	LinkLatency, DiskLatency time.Duration
 	Jitter                   float64
+	// LogByteDuration is the additional time of a log write for each of its bytes.
+	LogByteDuration time.Duration
 
 	// These sizes are small, so that compaction and snapshot transfer happen constantly.
 	SegmentSize, SnapshotLogSize       int64
