@@ -119,9 +119,9 @@ func TestRecoverWithoutTheLostMachines(t *testing.T) {
 	requireSample(t, dialCluster(t, d.client.GetCluster()))
 }
 
-func TestDivergenceIsReported(t *testing.T) {
+func TestDivergedNodeRebuildsItself(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	location, nodes, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes, testcluster.NewContext(t)
+	nodes, ctx := cluster.Topology.Nodes, testcluster.NewContext(t)
 	// No correct sequence of calls makes replicas differ. This one seeds an epoch with two states.
 	start := admin.EpochStart{Epoch: 5, Members: cluster.Topology.GetMembers(0)}
 	for _, node := range nodes {
@@ -138,21 +138,18 @@ func TestDivergenceIsReported(t *testing.T) {
 		require.NoError(t, cluster.Faults.PauseNodes(nodes[index:index+1]))
 	}
 	require.NoError(t, cluster.Faults.ResumeNodes(nodes))
+	testcluster.WaitUntil(t, func() error { return findInFile(cluster.Directory.GetLogFile(nodes[2].ID), "the state has diverged") })
+	waitUntilHealthy(t, cluster.Admin)
 	testcluster.WaitUntil(t, func() error {
-		_, err := cluster.Admin.TransferLeadership(ctx, 0, nodes[0].ID)
-		if err == nil && len(getStatus(t, cluster.Admin, nodes[0]).Replica.Divergences) == 0 {
-			return fmt.Errorf("node 1 reports no divergence")
+		status, err := cluster.Admin.GetStatus(ctx, nodes[2])
+		if expected := getStatus(t, cluster.Admin, nodes[0]).Replica.StateHash; err == nil && status.Replica.StateHash != expected {
+			return fmt.Errorf("node 3 has state hash %d, expected %d", status.Replica.StateHash, expected)
 		}
 		return err
 	})
-	output, _ := testcluster.RunCommand(t, "status", location)
-	testcluster.RequireSubstrings(t, output, "the state of node 3 differs from the leader's")
-	testcluster.WaitUntil(t, func() error {
-		return findInFile(cluster.Directory.GetLogFile(nodes[0].ID), "the state of a follower differs")
-	})
-
-	wipeNodes(t, cluster, nodes[2])
-	waitUntilHealthy(t, cluster.Admin)
+	for _, node := range nodes[:2] {
+		require.Error(t, findInFile(cluster.Directory.GetLogFile(node.ID), "the state has diverged"))
+	}
 }
 
 func TestRecursiveChmodOfAllNodesLosesNothing(t *testing.T) {

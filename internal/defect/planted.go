@@ -31,6 +31,12 @@ var (
 	WipedNodeVotes bool
 	// NoDeduplication applies a repeated request ID again.
 	NoDeduplication bool
+	// NoFrameChecksum accepts a peer frame whatever its checksums.
+	NoFrameChecksum bool
+	// NoEntryChecksum sends, stores and applies a log entry whatever its checksum.
+	NoEntryChecksum bool
+	// UnconfirmedState lets a leader serve before a majority has confirmed its state hash.
+	UnconfirmedState bool
 )
 
 // Switches maps the name of each defect to its switch.
@@ -45,6 +51,9 @@ var Switches = map[string]*bool{
 	"history-unchecked":      &HistoryUnchecked,
 	"wiped-node-votes":       &WipedNodeVotes,
 	"no-deduplication":       &NoDeduplication,
+	"no-frame-checksum":      &NoFrameChecksum,
+	"no-entry-checksum":      &NoEntryChecksum,
+	"unconfirmed-state":      &UnconfirmedState,
 }
 
 func init() {

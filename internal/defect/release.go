@@ -17,4 +17,7 @@ const (
 	HistoryUnchecked   = false
 	WipedNodeVotes     = false
 	NoDeduplication    = false
+	NoFrameChecksum    = false
+	NoEntryChecksum    = false
+	UnconfirmedState   = false
 )

@@ -179,11 +179,16 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 		t.cohorts = append(t.cohorts, cohort{expiry: expiry})
 	}
 	last := &t.cohorts[len(t.cohorts)-1]
-	// The odd factor makes the hash depend on the expiry time and loses none of its bits.
-	change := totals{count: 1, hash: xxhash.Sum64(encoded) * (2*uint64(last.expiry) + 1)}
+	change := totals{count: 1, hash: computeRequestHash(encoded, last.expiry)}
 	last.end = t.end
 	last.addTotals(change)
 	t.live.addTotals(change)
+}
+
+// computeRequestHash returns what a request adds to the state hash. The odd factor makes it depend on
+// the expiry time and loses none of its bits.
+func computeRequestHash(encoded []byte, expiry raft.LogTime) uint64 {
+	return xxhash.Sum64(encoded) * (2*uint64(expiry) + 1)
 }
 
 func (t *requestTable) advanceTime(now raft.LogTime) {

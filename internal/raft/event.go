@@ -15,6 +15,7 @@ const (
 	EventReleaseWithoutQuorum    EventKind = "release-without-quorum"
 	EventReleaseOnHigherTerm     EventKind = "release-on-higher-term"
 	EventReleaseAfterCrash       EventKind = "release-after-crash"
+	EventReleaseOnCorruption     EventKind = "release-on-corruption"
 	EventLateAppendIgnored       EventKind = "late-append-ignored"
 	EventTransferAbandoned       EventKind = "transfer-abandoned"
 	EventDiskStalled             EventKind = "disk-stalled"

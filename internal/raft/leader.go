@@ -16,6 +16,8 @@ type leaderState struct {
 	followers []*progress
 	// firstIndex is the first entry of the term.
 	firstIndex Index
+	// isStateUnconfirmed is set by SetStateConfirmed.
+	isStateUnconfirmed bool
 
 	// round is the newest round that was sent. sendTimes holds the clock readings before the
 	// last len(sendTimes) rounds.
@@ -97,7 +99,7 @@ func (c *Core) ProposeEntry(now clock.Reading, data []byte) (Position, error) {
 // IsAcceptingWrites reports whether this node leads, has applied an entry of its term, and is
 // not about to hand over.
 func (c *Core) IsAcceptingWrites() bool {
-	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining
+	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining && !c.leader.isStateUnconfirmed
 }
 
 // IsFirstEntryUnapplied reports whether this node leads, and has committed the first entry of its term

@@ -40,7 +40,7 @@ func (c *Core) GetLeaseRemaining(now clock.Reading) time.Duration {
 // isStateCurrent reports whether this node leads, has applied every write that an earlier
 // leader acknowledged (L3), and would remember its leadership after a restart (L5).
 func (c *Core) isStateCurrent() bool {
-	return c.leader != nil && (c.log.applied >= c.leader.firstIndex || defect.ReadBeforeApply) && c.isPromiseDurable()
+	return c.leader != nil && (c.log.applied >= c.leader.firstIndex || defect.ReadBeforeApply) && c.isPromiseDurable() && !c.leader.isStateUnconfirmed
 }
 
 // RequestRound schedules a round that has not been sent yet, and returns it. Once it is

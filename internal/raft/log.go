@@ -101,6 +101,7 @@ func (l *raftLog) appendEntries(entries ...Entry) {
 		if expected := l.getLastIndex() + 1; entry.Index != expected {
 			panic(fmt.Sprintf("appended entry has index %d, expected %d", entry.Index, expected))
 		}
+		entry.ensureChecksum()
 		l.entries = append(l.entries, entry)
 		l.offsets = append(l.offsets, l.offsets[len(l.offsets)-1]+entryOverhead+len(entry.Data))
 		if entry.Type == EntryMembership {

@@ -103,7 +103,8 @@ type Message struct {
 	IsRecovering bool
 	// SenderTime is the follower's raw clock, from which the leader measures drift.
 	SenderTime clock.Instant
-	// StateHash is the hash of the follower's state at index Applied. The core leaves both to its caller.
+	// StateHash is the hash of the follower's state at index Applied or, in an Append, of a majority's.
+	// The core leaves both to its caller.
 	Applied   Index
 	StateHash uint64
 
@@ -148,7 +149,11 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		if version >= 3 {
 			buffer = wire.AppendBool(buffer, message.IsLagging)
 		}
-		return AppendEntries(buffer, message.Entries)
+		buffer = AppendEntries(buffer, message.Entries)
+		if version >= ChecksumProtocolVersion {
+			buffer = wire.AppendUint(wire.AppendUint(AppendChecksums(buffer, message.Entries), message.Applied), message.StateHash)
+		}
+		return buffer
 	case MessageAppendResponse:
 		buffer = wire.AppendUint(buffer, message.Round)
 		buffer = wire.AppendUint(buffer, message.Match)
@@ -203,6 +208,10 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.Commit, message.RecoveryIndex = readIndex(&reader), readIndex(&reader)
 		message.IsLagging = version >= 3 && reader.ReadBool()
 		message.Entries = ReadEntries(&reader, message.Entries)
+		if version >= ChecksumProtocolVersion {
+			ReadChecksums(&reader, message.Entries)
+			message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
+		}
 		if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
 			reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
 		}

@@ -3,6 +3,8 @@ package raft
 import (
 	"slices"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
 // NodeID identifies a node within the whole cluster. An ID is never reused.
@@ -50,7 +52,9 @@ type Entry struct {
 	Term  Term
 	Time  LogTime
 	Type  EntryType
-	Data  []byte
+	// Checksum covers the other fields. It is 0 until the entry is in a log (checksum.go).
+	Checksum wire.Checksum
+	Data     []byte
 }
 
 // Position identifies a log entry.

@@ -23,19 +23,32 @@ func (r *Replica) applyCommitted() {
 		}
 		// Callbacks may append to the log, which can move its entries.
 		entry := *committed
+		if r.checkMemoryFailure(entry.VerifyChecksum()) {
+			return
+		}
+		r.refreshHash()
 		size += len(entry.Data) + 1
 		var onResult func()
 		if r.matchBatch(&entry) {
-			onResult = func() { r.writes.waiters.Pop().CompleteWrite(&r.result, nil) }
+			onResult = r.completeOldestWrite
 		}
-		if r.checkFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
+		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
 			return
 		}
 		r.core.MarkApplied()
-		r.recordHash(entry.Index)
+		r.recordHash(&entry)
 		if r.options.OnApply != nil {
 			r.options.OnApply(new(entry))
 		}
+	}
+}
+
+// completeOldestWrite withholds a result that was computed from a state that may have diverged.
+func (r *Replica) completeOldestWrite() {
+	if waiter := r.writes.waiters.Pop(); r.isStateConfirmed() {
+		waiter.CompleteWrite(&r.result, nil)
+	} else {
+		waiter.CompleteWrite(nil, ErrUncertain)
 	}
 }
 
@@ -73,7 +86,7 @@ func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult 
 		return nil
 	}
 	if err := state.ApplyBatch(entry.Data, result, onResult); err != nil {
-		return fmt.Errorf("apply log entry %d: %w", entry.Index, err)
+		return classifyDecodeError(fmt.Errorf("apply log entry %d: %w", entry.Index, err), entry.Index)
 	}
 	return nil
 }

@@ -15,14 +15,15 @@ func (r *Replica) loadState() {
 	state := r.newState()
 	var contents storage.Contents
 	r.options.Executor.Run(func() (err error) {
-		if contents, err = r.options.Store.LoadContents(state.RestoreChunk); err != nil {
+		restoreChunk := func(chunk []byte) error { return classifyDecodeError(state.RestoreChunk(chunk), firstLogIndex) }
+		if contents, err = r.options.Store.LoadContents(restoreChunk); err != nil {
 			return err
 		}
 		if contents.Snapshot.Index == 0 {
 			// Close drops the chunks of a snapshot that proved to be damaged.
 			state.Close()
 		} else if err := state.CheckRestored(); err != nil {
-			return err
+			return classifyDecodeError(err, firstLogIndex)
 		}
 		var result kv.Result
 		for i := range contents.Commit - contents.Snapshot.Index {
@@ -33,7 +34,7 @@ func (r *Replica) loadState() {
 		}
 		return r.checkLoadedSettings(contents.State, state)
 	}, func(err error) {
-		if r.checkFailure(err) {
+		if r.checkDataFailure(err) {
 			state.Close()
 			return
 		}

@@ -81,7 +81,7 @@ type Options struct {
 	// DeferInterval is raft.Config.DeferInterval.
 	DeferInterval time.Duration
 
-	// OnFatal reports a storage failure. The replica does nothing afterwards.
+	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
 	// The remaining callbacks may be nil.
 	//
@@ -171,8 +171,10 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 	}
 	r.core.HandleMessage(r.options.Clock.Now(), message)
 	switch message.Type {
+	case raft.MessageAppend:
+		r.receiveAgreedHash(message)
 	case raft.MessageAppendResponse:
-		r.compareHash(message)
+		r.receiveFollowerHash(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
 	case raft.MessageSnapshotResponse:
@@ -221,7 +223,7 @@ func (r *Replica) Process() time.Duration {
 	}
 	deadline := min(r.proposeBatch(now), r.proposeTick(now))
 	deadline = min(deadline, r.core.AdvanceTimers(now))
-	for i, messages := 0, r.core.TakeMessages(); i < len(messages); i++ {
+	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])
 		r.options.Network.Send(&messages[i])
 	}
@@ -252,7 +254,7 @@ func (r *Replica) hasUnfinishedWork() bool {
 }
 
 func (r *Replica) submitWrite(now clock.Reading) {
-	if write, found := r.core.TakeWrite(now); found {
+	if write, found := r.core.TakeWrite(now); found && r.verifyEntries(write.Entries) {
 		r.write, r.writes.syncStart = write, now.Raw
 		r.options.Store.AppendWrite(&r.write, r.onWritten)
 	}

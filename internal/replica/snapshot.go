@@ -43,6 +43,7 @@ type snapshotTask struct {
 	metadata raft.SnapshotMetadata
 	source   *kv.Snapshot
 	chunk    []byte
+	verifier kv.SnapshotVerifier
 	file     snapshotFile
 	// onDurable runs once the file is complete.
 	onDurable func()
@@ -146,12 +147,16 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 	if task.chunk, isLast = task.source.AppendChunk(task.chunk); !isLast && len(task.chunk) < r.options.SnapshotChunkSize {
 		return r.now
 	}
+	var damage error
 	r.runStep(&task.job, func() error {
+		if damage = task.verifier.VerifyChunk(task.chunk); damage != nil {
+			return damage
+		}
 		return task.file.writeChunk(r.options.Store, task.metadata, task.chunk, isLast)
 	}, func(err error) {
 		task.writtenSize += int64(len(task.chunk))
 		task.chunk = task.chunk[:0]
-		if !r.checkFailure(err) && isLast {
+		if !r.checkMemoryFailure(damage) && !r.checkFailure(err) && isLast {
 			r.endSnapshot()
 			task.onDurable()
 		}

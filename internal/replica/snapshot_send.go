@@ -64,12 +64,12 @@ func (r *Replica) advanceSenders() clock.Instant {
 		// A follower that has installed this snapshot may already need a newer one.
 		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.NeedsSnapshot(sender.message.To) ||
 			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Index) || sender.isRejected && r.now >= sender.resendTime
-		if isObsolete {
+		if isObsolete = isObsolete || r.isStateDisputed(); isObsolete {
 			r.endJob(&sender.job)
 		}
 		return isObsolete
 	})
-	if !r.core.IsLeader() {
+	if !r.core.IsLeader() || r.isStateDisputed() {
 		return clock.Never
 	}
 	membership, _ := r.core.GetMembership()

@@ -30,6 +30,8 @@ type checker struct {
 	// nextEpoch is not nil from the seeding of an epoch until its first commit. Meanwhile the old
 	// epoch may still commit entries, on acknowledgements from before the fence.
 	nextEpoch *epochStart
+	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
+	corrupted *node
 }
 
 // epochStart describes the snapshot with which an epoch begins.
@@ -142,8 +144,11 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 }
 
 func (c *cluster) checkState(n *node) {
+	if n == c.corrupted {
+		return
+	}
 	status := n.process.replica.GetStatus()
-	if len(status.Divergences) > 0 {
+	if len(status.Divergences) > 0 && c.corrupted == nil {
 		c.reportViolation(CheckEqualState, "%v reports the divergences %+v", n, status.Divergences)
 	}
 	// A node that has loaded reports its entries only after it has applied all of them.
@@ -177,7 +182,10 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 			c.recordExecution(reader.ReadBytes())
 		}
 	}
-	c.committed = append(c.committed, committedEntry{Entry: *entry, version: c.getLastVersion()})
+	// A fault may flip a bit in the data of the node.
+	recorded := committedEntry{Entry: *entry, version: c.getLastVersion()}
+	recorded.Data = bytes.Clone(entry.Data)
+	c.committed = append(c.committed, recorded)
 }
 
 // recordExecution applies a command to the model, unless it repeats a request ID (P7).

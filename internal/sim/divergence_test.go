@@ -3,39 +3,54 @@ package sim
 import (
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/kv"
-	"github.com/bellhaven-pay/leasekv/internal/replica"
 )
 
-func TestLeaderReportsADivergentFollowerUntilItIsRepaired(t *testing.T) {
-	for seed := range uint64(20) {
-		c := newCluster(seed, drawSettings(seed), Options{})
+func runDivergence(t *testing.T, adjustSettings func(*settings), scenario func(*divergence)) {
+	for seed := range uint64(30) {
+		settings := drawSettings(seed)
+		adjustSettings(&settings)
+		c := newCluster(seed, settings, Options{})
 		violation := c.catchViolation(func() {
 			c.initializeShard()
 			c.checkConvergence()
-			c.runFor(c.scaleTimeout(0.1))
-			leader := c.findLeader()
-			follower := c.nodes[int(leader.id)%len(c.nodes)]
-			applyOutsideLog := func(command kv.Command) {
-				require.NoError(t, follower.process.replica.GetState().ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
-				c.runFor(3 * c.settings.Timing.HeartbeatInterval)
-			}
-			applyOutsideLog(newSetCommand("stray", []byte("1")))
-			status := leader.process.replica.GetStatus()
-			if difference := cmp.Diff([]replica.Divergence{{Peer: follower.id, Index: status.AppliedIndex}}, status.Divergences); difference != "" {
-				t.Errorf("seed %d (-expected +actual):\n%s", seed, difference)
-			}
-			applyOutsideLog(kv.Command{Op: kv.OpDel, Keys: [][]byte{[]byte("stray")}})
-			if actual := leader.process.replica.GetStatus().Divergences; len(actual) > 0 {
-				t.Errorf("seed %d: expected no divergence after the repair, actual %v", seed, actual)
-			}
+			d := newDivergence(c)
+			scenario(d)
+			d.checkRepair()
 		})
 		c.closeNodes()
-		if violation != nil {
-			t.Error(violation)
-		}
+		require.Nil(t, violation)
+	}
+}
+
+func TestDivergedNodeServesNothingAndRebuildsItself(t *testing.T) {
+	for name, scenario := range map[string]func(*divergence){
+		"leader": (*divergence).divergeLeader, "follower": (*divergence).divergeFollower,
+		"elected follower": (*divergence).electDivergedFollower, "bit flip in a value": (*divergence).flipValueBit,
+	} {
+		t.Run(name, func(t *testing.T) { runDivergence(t, func(*settings) {}, scenario) })
+	}
+}
+
+// The third voter needs a snapshot, so its hash would only repeat the leader's.
+func TestShardWithoutAMajorityOfHashesServesNothingAndKeepsItsData(t *testing.T) {
+	for _, isLeaderDiverged := range []bool{false, true} {
+		runDivergence(t, func(s *settings) { s.NodeCount, s.RetainedLogSize, s.SnapshotLogSize = 3, 1, 1<<30 }, func(d *divergence) {
+			target, third := d.followers[0], d.followers[1]
+			if isLeaderDiverged {
+				target = d.leader
+			}
+			third.endProcess(exitKill, d.scaleTimeout(1.4))
+			d.scheduleWrites(10, d.scaleTimeout(0.1))
+			d.runFor(d.scaleTimeout(1.2))
+			d.flipBitOfUnreadKey(target)
+			d.writeUnreadKey()
+			d.runWhileCorrupted(d.scaleTimeout(0.1), nil)
+			process := target.process
+			require.False(t, d.runWhileCorrupted(d.scaleTimeout(2), func() bool {
+				return target.process != process || d.leader.process.replica.GetStatus().LeaseRemaining > 0
+			}))
+			require.True(t, d.lacksMajorityOfHashes())
+		})
 	}
 }

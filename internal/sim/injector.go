@@ -40,6 +40,8 @@ var faults = []fault{
 	{"unreliable-links", 3, (*injector).degradeLinks},
 	{"dropped-message-type", 3, (*injector).dropMessageType},
 	{"majority-switch", 2, (*injector).switchMajority},
+	{"bit-flips-in-frames", 2, (*injector).corruptLinks},
+	{"bit-flip-in-entry", 2, (*injector).corruptEntry},
 
 	{"disk-stall", 3, (*injector).stallDisk},
 	{"crash-at-disk-operation", 4, (*injector).crashAtOperation},

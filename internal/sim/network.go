@@ -19,6 +19,8 @@ type network struct {
 	fingerprint uint64
 	// interceptMessage, if not nil, sees each message first, and returns true to take it over.
 	interceptMessage func(message *raft.Message, encoded []byte) bool
+	// damageEntries, if not nil, may change the entries of a message, and so the sender's log, before they are encoded.
+	damageEntries func(sender *node, entries []raft.Entry) (isDamaged bool)
 }
 
 // link is one direction between two nodes. Each fault lasts until a true time.
@@ -28,6 +30,8 @@ type link struct {
 	cutUntil    time.Duration
 	// heldUntil is the earliest arrival, as on a TCP connection that loses packets.
 	heldUntil time.Duration
+	// corruptingUntil ends the bit flips in frames.
+	corruptingUntil time.Duration
 
 	filteredUntil time.Duration
 	isDropped     func(*raft.Message) bool
@@ -45,6 +49,7 @@ type unreliability struct {
 // Send implements replica.Network.
 func (n *node) Send(message *raft.Message) {
 	c := n.cluster
+	isDamaged := c.damageEntries != nil && c.damageEntries(n, message.Entries)
 	c.buffer = raft.AppendMessage(c.buffer[:0], message, raft.NewestProtocolVersion)
 	c.fingerprint = (c.fingerprint+uint64(c.now))*0x9e3779b97f4a7c15 ^ xxhash.Sum64(c.buffer)
 	n.maxSentTerm = max(n.maxSentTerm, message.Term)
@@ -55,13 +60,20 @@ func (n *node) Send(message *raft.Message) {
 	route := &c.links[n.id][message.To]
 	isLost := c.now < route.cutUntil || c.now < route.filteredUntil && route.isDropped(message) ||
 		c.now < route.unreliableUntil && c.random.drawBool(route.lossProbability)
-	if isLost {
+	// A receiver drops a message that it cannot decode.
+	if isLost || isDamaged && raft.DecodeMessage(c.buffer, new(raft.Message), raft.NewestProtocolVersion) != nil {
 		if c.options.Trace != nil {
 			c.writeTrace("lost %v", message)
 		}
 		return
 	}
 	encoded := bytes.Clone(c.buffer)
+	if c.now < route.corruptingUntil && c.random.drawBool(frameFlipProbability) {
+		c.writeTrace("bit flip in %v", message)
+		if encoded = c.corruptFrame(encoded); encoded == nil {
+			return
+		}
+	}
 	if c.interceptMessage != nil && c.interceptMessage(message, encoded) {
 		return
 	}

@@ -58,6 +58,7 @@ func listRequiredPaths() []Path {
 	} {
 		paths = append(paths, getEventPath(kind))
 	}
+	paths = append(paths, divergencePaths...)
 	for _, injected := range faults {
 		paths = append(paths, getFaultPath(injected))
 	}

@@ -85,6 +85,8 @@ func Run(seed uint64, options Options) Result {
 		}
 		if c.random.drawBool(catchUpProbability) {
 			c.checkCatchUp(c.drawCatchUpCase())
+		} else if c.random.drawBool(divergenceProbability) {
+			c.simulateDivergence()
 		}
 	})
 	result.Fingerprint, result.StepCount, result.SimulatedTime, result.Paths = c.fingerprint, c.stepCount, c.now, c.paths

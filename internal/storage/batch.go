@@ -26,7 +26,8 @@ func appendBatch(buffer []byte, b *batch) []byte {
 	buffer = wire.AppendBytes(raft.AppendHardState(buffer, b.state), b.recoveryCause)
 	buffer = wire.AppendUint(buffer, b.commit)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, b.snapshot.Index), b.snapshot.Term)
-	return raft.AppendEntries(wire.AppendBool(buffer, b.discardsLog), b.entries)
+	buffer = raft.AppendEntries(wire.AppendBool(buffer, b.discardsLog), b.entries)
+	return raft.AppendChecksums(buffer, b.entries)
 }
 
 func decodeBatch(payload []byte) (batch, error) {
@@ -38,6 +39,10 @@ func decodeBatch(payload []byte) (batch, error) {
 		snapshot:      raft.Position{Index: raft.Index(fields.ReadBounded(math.MaxInt64)), Term: raft.Term(fields.ReadUint())},
 		discardsLog:   fields.ReadBool(),
 		entries:       raft.ReadEntries(&fields, nil),
+	}
+	// Before version 3, a batch ends with its entries.
+	if fields.Len() > 0 {
+		raft.ReadChecksums(&fields, b.entries)
 	}
 	return b, fields.Finish()
 }

@@ -53,6 +53,9 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 		return Contents{}, err
 	}
 	contents := replay.buildContents(snapshot)
+	if err := s.omitInvalidData(m, replay, &contents); err != nil {
+		return Contents{}, err
+	}
 	if m.repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
 		contents.State.IsRecovering = true
 		err = s.repairLog(replay, &contents, findNextSequence(names, m))
@@ -101,7 +104,7 @@ func (s *Store) hasFirstBatch(sequence uint64) (bool, error) {
 // the damage in replay and returns the zero value.
 func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreChunk func(chunk []byte) error) (raft.SnapshotMetadata, error) {
 	position := replay.newest.snapshot
-	if position.Index == 0 {
+	if position.Index == 0 || s.manifest.Load().isIndexInvalid(position.Index) {
 		return raft.SnapshotMetadata{}, nil
 	}
 	name := formatSnapshotName(position.Index)

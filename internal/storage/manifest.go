@@ -19,6 +19,8 @@ type manifest struct {
 	initRecord  []DirectoryID
 	// repairCause is not empty from the detection of a problem until LoadContents has rebuilt the log.
 	repairCause string
+	// invalidIndex, unless 0, is the first index that this repair drops (invalidate.go).
+	invalidIndex raft.Index
 	// setsAsideUnlisted is true from a repair until the files that it replaced are set aside.
 	setsAsideUnlisted bool
 	// stampChangeTime is the change time of the stamp file.
@@ -72,6 +74,7 @@ func (m *manifest) appendFields(buffer []byte) []byte {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, record.sequence), record.id)
 		buffer = appendInodeStamp(wire.AppendUint(buffer, record.size), record.stamp)
 	}
+	buffer = wire.AppendUint(buffer, m.invalidIndex)
 	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), m.wasRecoveryForced)
 }
 
@@ -95,6 +98,7 @@ func (m *manifest) readFields(fields *wire.Reader) {
 	}
 	// A manifest of version 1 or 2 ends here.
 	if fields.Len() > 0 {
+		m.invalidIndex = raft.Index(fields.ReadUint())
 		m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool()
 	}
 }

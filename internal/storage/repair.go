@@ -39,6 +39,7 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 	setsAside := replay.damage != nil || m.firstBatch == 0 || m.setsAsideUnlisted
 	return s.updateManifest(func(m *manifest) {
 		m.repairCause, m.setsAsideUnlisted, m.stampChangeTime = "", setsAside, stampChangeTime
+		m.invalidIndex = 0
 		m.firstBatch, m.syncedBatch, m.state = batchNumber, batchNumber, contents.State
 		m.segments = []segmentRecord{first.segmentRecord}
 	})

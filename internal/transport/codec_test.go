@@ -32,7 +32,7 @@ func FuzzParseFrame(f *testing.F) {
 	f.Add(appendFrame(nil, ChannelRaft, []byte("payload")))
 	f.Add([]byte{1, 0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		channel, payload, size, err := parseFrame(input, maxHandshakeSize)
+		channel, payload, size, err := ParseFrame(input, 0)
 		if err != nil || size == 0 {
 			return
 		}
@@ -60,7 +60,7 @@ func FuzzDecodeHello(f *testing.F) {
 func FuzzSession(f *testing.F) {
 	stream := appendFrame(nil, channelHello, appendHello(nil, hello{versions: supportedVersions, sender: newIdentity(2), receiver: 1}))
 	for _, channel := range []Channel{ChannelRaft, ChannelHints, ChannelLayouts, channelRefusal, channelHello} {
-		f.Add(appendFrame(bytes.Clone(stream), channel, []byte("payload")))
+		f.Add(AppendFrame(bytes.Clone(stream), channel, []byte("payload"), supportedVersions.highest))
 	}
 	node := startNode(f, newIdentity(1))
 	f.Fuzz(func(t *testing.T, stream []byte) {

@@ -47,7 +47,8 @@ func appendHello(buffer []byte, h hello) []byte {
 	buffer = wire.AppendUint(buffer, h.sender.ID)
 	buffer = wire.AppendUint(buffer, h.receiver)
 	buffer = wire.AppendUint(buffer, h.rank.incarnation)
-	return wire.AppendUint(buffer, h.rank.sequence)
+	buffer = wire.AppendUint(buffer, h.rank.sequence)
+	return appendHelloChecksum(buffer)
 }
 
 // decodeHello ignores trailing bytes, so that a later version can append fields.

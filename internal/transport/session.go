@@ -51,7 +51,7 @@ func (s *session) getPeerID() raft.NodeID {
 }
 
 func (s *session) sendFrame(channel Channel, payload []byte) {
-	s.conn.Output = appendFrame(s.conn.Output, channel, payload)
+	s.conn.Output = AppendFrame(s.conn.Output, channel, payload, s.version)
 	s.conn.MarkDirty()
 }
 
@@ -65,11 +65,8 @@ func (s *session) sendHello() {
 // HandleInput implements eventloop.Handler.
 func (s *session) HandleInput(input []byte) (consumed int) {
 	for !s.isClosed {
-		isEstablished, maxPayloadSize := s.version != 0, maxHandshakeSize
-		if isEstablished {
-			maxPayloadSize = MaxPayloadSize
-		}
-		channel, payload, size, err := parseFrame(input[consumed:], maxPayloadSize)
+		isEstablished := s.version != 0
+		channel, payload, size, err := ParseFrame(input[consumed:], s.version)
 		consumed += size
 		switch {
 		case err != nil && isEstablished:
@@ -103,7 +100,7 @@ func (s *session) handleFrame(channel Channel, payload []byte) {
 func (s *session) handleHandshake(channel Channel, payload []byte) {
 	switch channel {
 	case channelHello:
-		remote, err := decodeHello(payload)
+		remote, err := decodeVerifiedHello(payload)
 		if err == nil {
 			err = s.acceptHello(remote)
 		}
