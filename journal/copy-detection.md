@@ -28,10 +28,16 @@ replaced at each start and each new segment, so that only a backup newer than bo
 - **A hole in each segment, which a copy would fill.** File systems may report holes as data, and `rsync --sparse` keeps them.
 - **Device numbers.** They can change in a reboot.
 
-## Cost
+## Attribute changes
 
-`chmod -R` and `chown -R` move change times and nothing else, exactly as `cp -a` over the original does. They cause a
-recovery that keeps all data. We accept that, since the alternative is a silent rollback.
+`chmod -R` and `chown -R` move change times and nothing else, exactly as `cp -a` over the original does. At first we accepted
+a recovery for them. Kubernetes does this at each mount, though, so a full restart kept every shard down.
+
+Comparing modes and owners does not help: a `chmod` to the same mode moves the change time too, and a restore followed by a
+`chmod` would pass. Instead a clean stop seals the directory. It writes a manifest, with a new inode, that names the last batch,
+and the next start replaces that manifest before it writes any batch. A restored manifest then has the wrong inode stamp, and a
+restored segment lacks the batch, so change times are not needed. This even detects `rsync --inplace` without `-t`.
+After a crash there is no such manifest, and a change of attributes still causes a recovery.
 
 ## Checks
 

@@ -32,3 +32,20 @@ func TestRecursiveChmodAfterCleanStopIsANormalStart(t *testing.T) {
 	waitUntilHealthy(t, d.client)
 	requireSample(t, dialCluster(t, d.client.GetCluster()))
 }
+
+func TestRecoverFlagLeftOnEveryMachineSurvivesFullRestart(t *testing.T) {
+	d := newDeployment(t)
+	processes := d.startAllMachines()
+	testcluster.RequireSuccess(t, "init", "--config", d.clusterFile)
+	writeSample(t, dialCluster(t, d.client.GetCluster()))
+	for index, name := range []string{"a", "b", "c"} {
+		require.NoError(t, processes[index].Stop())
+		processes[index] = d.startMachine(name, "--recover")
+		waitUntilHealthy(t, d.client)
+	}
+	stopProcesses(t, processes)
+
+	d.startAllMachines("--recover")
+	waitUntilHealthy(t, d.client)
+	requireSample(t, dialCluster(t, d.client.GetCluster()))
+}

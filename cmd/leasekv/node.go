@@ -48,6 +48,8 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
 	flags.BoolVar(&options.ForceRecovery, "recover", false, recoverUsage)
+	flags.BoolVar(&options.FollowsForcedRecovery, "after-recover", false, "set by leasekv machine --recover when it restarts a node")
+	flags.Lookup("after-recover").Hidden = true
 	flags.BoolVar(&options.PlacesByRole, "place-by-role", false, "use the lower two thirds of the CPUs while leading and the rest otherwise, for many nodes on one host")
 	flags.BoolVar(&options.LoadsOnAllCPUs, "load-on-all-cpus", false, "with --place-by-role, load the data on all CPUs of the host while the shard has no leader")
 	markFlagsRequired(command, "config", "id", "data-dir")

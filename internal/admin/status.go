@@ -174,6 +174,8 @@ func (s ShardStatus) DescribeProblems() string {
 		case status.Replica.IsRecovering:
 			recoveringCount++
 			problems = append(problems, fmt.Sprintf("node %d is recovering (%s)", member.ID, status.Replica.RecoveryCause))
+		case status.Replica.IsRollbackSuspected:
+			problems = append(problems, fmt.Sprintf("node %d was started with --recover again, and waits for an answer from every voter", member.ID))
 		case status.Replica.IsLogObsolete:
 			obsoleteCount++
 			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))

@@ -47,6 +47,8 @@ type Options struct {
 	// because a majority that recovers at once stops its shard. Turn it on after a rollback of the volume at
 	// block level, which the node cannot distinguish from a crash (journal/copy-detection.md).
 	ForceRecovery bool
+	// FollowsForcedRecovery is that of storage.Options.
+	FollowsForcedRecovery bool
 	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
 	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).
 	PlacesByRole bool
@@ -131,12 +133,13 @@ func (n *node) openStorage() (err error) {
 	n.meter = newMeter(n.executor)
 	err = retryWhileHeld(func() (err error) {
 		n.store, err = storage.Open(storage.Options{
-			FS:            vfs.OS,
-			Executor:      n.meter,
-			Directory:     n.options.DataDirectory,
-			Identity:      storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
-			ForceRecovery: n.options.ForceRecovery,
-			Logger:        n.logger,
+			FS:                    vfs.OS,
+			Executor:              n.meter,
+			Directory:             n.options.DataDirectory,
+			Identity:              storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
+			ForceRecovery:         n.options.ForceRecovery,
+			FollowsForcedRecovery: n.options.FollowsForcedRecovery,
+			Logger:                n.logger,
 		})
 		return err
 	})

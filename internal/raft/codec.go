@@ -60,6 +60,7 @@ const (
 	flagRecovering = 1 << iota
 	flagKnownCommit
 	flagHistory
+	flagRollbackSuspected
 )
 
 // AppendHardState appends the encoding of state.
@@ -71,6 +72,9 @@ func AppendHardState(buffer []byte, state HardState) []byte {
 	flags := 0
 	if state.IsRecovering {
 		flags = flagRecovering
+	}
+	if state.IsRollbackSuspected {
+		flags |= flagRollbackSuspected
 	}
 	if state.KnownCommit != (Position{}) {
 		flags |= flagKnownCommit
@@ -92,8 +96,8 @@ func AppendHardState(buffer []byte, state HardState) []byte {
 func ReadHardState(reader *wire.Reader) HardState {
 	state := HardState{Term: readTerm(reader), Vote: ReadNodeID(reader), Promise: readPromise(reader)}
 	copy(state.Promise.Lock[:], reader.ReadFixed(len(state.Promise.Lock)))
-	flags := reader.ReadBounded(flagRecovering | flagKnownCommit | flagHistory)
-	state.IsRecovering = flags&flagRecovering != 0
+	flags := reader.ReadBounded(flagRecovering | flagKnownCommit | flagHistory | flagRollbackSuspected)
+	state.IsRecovering, state.IsRollbackSuspected = flags&flagRecovering != 0, flags&flagRollbackSuspected != 0
 	if flags&flagKnownCommit != 0 {
 		state.KnownCommit = readPosition(reader)
 	}

@@ -167,6 +167,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 	c.now = now
 	deadline := clock.Never
 	if c.isLoaded {
+		c.advanceSuspicion()
 		if c.leader == nil {
 			c.advanceFollower()
 			deadline = c.advanceElection()

@@ -65,7 +65,7 @@ func (c *Core) FenceEpoch(epoch Epoch, history History) error {
 		return fmt.Errorf("%w: epoch %d must exceed the node's epoch %d and be at most %d", ErrWrongEpoch, epoch, c.state.Term.GetEpoch(), MaxEpoch)
 	}
 	c.enterHistory(history, epoch)
-	c.state.IsRecovering = false
+	c.state.IsRecovering, c.state.IsRollbackSuspected = false, false
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: epoch.getFirstTerm(), Duration: c.config.Timing.ElectionTimeout}
 	c.emitEvent(EventEpochFenced, None)
 	return nil

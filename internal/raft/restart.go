@@ -35,6 +35,9 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	if check == nil {
 		return beginning
 	}
+	if c.isBlockedBySuspicion(position) {
+		return clock.Never
+	}
 	timeout := c.config.Timing.ElectionTimeout
 	if position.IsBefore(check.best) && position.IsBefore(check.reachable) {
 		// That peer may itself be waiting for a log that is lost. It campaigns first.
@@ -61,7 +64,7 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 // have erased the term that deposed that leader, so the node waits for its peers as it does for a vote.
 func (c *Core) canAcknowledge() bool {
 	check, membership := c.restart, c.log.getMembership()
-	if check == nil || check.intact.countVoters(membership, beginning) >= membership.CountQuorum() {
+	if check == nil || !c.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() {
 		return true
 	}
 	return c.now.Raw >= c.getRestartVoteTime(check.best)
@@ -72,7 +75,7 @@ func (c *Core) canAcknowledge() bool {
 // So a majority of the voters, without this node, must have answered, none with a newer log.
 func (c *Core) endRestartCheckIfCurrent() {
 	check, membership := c.restart, c.log.getMembership()
-	if check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !c.log.getLastPosition().IsBefore(check.best) {
+	if !c.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !c.log.getLastPosition().IsBefore(check.best) {
 		c.restart = nil
 	}
 }

@@ -136,6 +136,8 @@ type HardState struct {
 	Promise PromiseRecord
 	// IsRecovering is true while the node may have lost entries, votes or promises.
 	IsRecovering bool
+	// IsRollbackSuspected is true from a repeated request to recover until the peers have disproved a loss.
+	IsRollbackSuspected bool
 	// KnownCommit is the newest committed entry that a peer has reported while this node's log lacked it.
 	KnownCommit Position
 	// History is that of Term.

@@ -50,6 +50,10 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
 	r.state, r.isLoaded = state, true
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
 	r.deriveHistory()
+	if r.options.Store.IsRecoveryRequestRepeated() {
+		r.options.Logger.Warn("--recover was also given at the previous start, so this node waits for every voter: remove the flag unless the volume was rolled back again")
+		r.core.SuspectRollback()
+	}
 	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)
 	if r.options.OnApply != nil {
 		for i := range contents.Commit - contents.Snapshot.Index {

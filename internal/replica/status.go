@@ -27,6 +27,8 @@ type Status struct {
 	RecoveryCause string                `json:"recovery_cause,omitempty"`
 	DirectoryID   storage.DirectoryID   `json:"directory_id"`
 	InitRecord    []storage.DirectoryID `json:"init_record,omitempty"`
+	// IsRollbackSuspected is true while a repeated --recover makes the node wait for every voter.
+	IsRollbackSuspected bool `json:"is_rollback_suspected,omitempty"`
 
 	LastIndex     raft.Index `json:"last_index"`
 	CommitIndex   raft.Index `json:"commit_index"`
@@ -59,6 +61,7 @@ func (r *Replica) GetStatus() Status {
 		KeyCount: r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
+		IsRollbackSuspected: r.core.IsRollbackSuspected(),
 	}
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
 	// While loading, the store belongs to another goroutine.

@@ -53,6 +53,7 @@ var faults = []fault{
 	{"file-damage", 3, (*injector).damageFile},
 	{"bit-flip-while-running", 1, (*injector).flipBitWhileRunning},
 	{"rollback-with-recover", 1, (*injector).rollBackWithRecovery},
+	{"rollback-with-repeated-recover", 1, (*injector).rollBackWithRepeatedRecovery},
 	{"rollback", 2, (*injector).rollBackUnnoticed},
 }
 

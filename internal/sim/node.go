@@ -232,9 +232,14 @@ func (n *node) runIteration() {
 	c.checkReplies()
 	if p.failure != nil {
 		n.exitOnDiskFault(p.failure)
-	} else if n.isDamaged && !n.hasDiskFault && n.isLoaded() && p.store.GetRecoveryCause() == "" {
+	} else if n.isDamaged && !n.hasDiskFault && n.isLoaded() && p.isDurableVoter() {
 		n.isDamaged = false
 	}
+}
+
+func (p *process) isDurableVoter() bool {
+	status := p.replica.GetStatus()
+	return p.store.GetRecoveryCause() == "" && !status.IsRecovering && !status.IsRollbackSuspected
 }
 
 // handleInputs handles the inbox in order, until it is empty or an input pauses the process.

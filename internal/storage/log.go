@@ -133,6 +133,9 @@ func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) erro
 	if b.state.IsRecovering {
 		if b.recoveryCause = w.store.GetRecoveryCause(); b.recoveryCause == "" {
 			b.recoveryCause = reportedCause
+			if b.state.IsRollbackSuspected {
+				b.recoveryCause = forcedCause
+			}
 		}
 	}
 	pending.recoveryCause = b.recoveryCause

@@ -33,7 +33,7 @@ type manifest struct {
 	segments    []segmentRecord
 	// isSealed is true from a clean stop until the next load: see seal.go.
 	isSealed bool
-	// wasRecoveryForced is Options.ForceRecovery of the last start that loaded the directory.
+	// wasRecoveryForced is true if the last start that loaded the directory was asked to recover.
 	wasRecoveryForced bool
 }
 

@@ -75,7 +75,8 @@ func (s *Store) inspectDirectory() error {
 	if cause == "" && m.repairCause == "" && damage != nil {
 		cause = damage.Error()
 	}
-	if cause == "" && s.options.ForceRecovery {
+	s.isRecoveryRequestRepeated = s.options.ForceRecovery && m.wasRecoveryForced
+	if cause == "" && s.options.ForceRecovery && !m.wasRecoveryForced {
 		cause = forcedCause
 	}
 	if cause != "" {

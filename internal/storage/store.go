@@ -84,8 +84,10 @@ type Options struct {
 	Executor  Executor
 	Directory string
 	Identity  Identity
-	// ForceRecovery treats the directory as if it might have lost writes.
+	// ForceRecovery treats the directory as if it might have lost writes, unless IsRecoveryRequestRepeated.
 	ForceRecovery bool
+	// FollowsForcedRecovery marks a restart by a supervisor whose first start had ForceRecovery.
+	FollowsForcedRecovery bool
 	// Random is the source of directory and segment IDs. nil selects crypto/rand.
 	Random io.Reader
 	// SegmentSize is the size up to which log segments grow: a multiple of vfs.BlockSize, at least
@@ -101,6 +103,8 @@ type Store struct {
 	directory vfs.Directory
 	openState raft.HardState
 	snapshots snapshotCatalog
+
+	isRecoveryRequestRepeated bool
 	// log belongs to LoadContents, and afterwards to the event loop.
 	log logWriter
 
@@ -141,6 +145,10 @@ func (s *Store) GetDirectoryID() DirectoryID { return s.manifest.Load().director
 
 // GetRecoveryCause returns why the node is recovering, or "" if it is not.
 func (s *Store) GetRecoveryCause() string { return *s.recoveryCause.Load() }
+
+// IsRecoveryRequestRepeated reports whether both this start and the previous one were asked to recover.
+// The store then leaves it to the caller to verify its contents.
+func (s *Store) IsRecoveryRequestRepeated() bool { return s.isRecoveryRequestRepeated }
 
 func (s *Store) setRecoveryCause(cause string) { s.recoveryCause.Store(&cause) }
 

@@ -1,0 +1,39 @@
+package raft
+
+// A node that is told to recover at two starts in a row may have been rolled back, or the flag may
+// have been left in a configuration file. It cannot tell which, and recovery would stop the shard at
+// every full restart. So it runs the restart check without timeouts: it neither votes nor acknowledges
+// until every voter has answered, and never votes for a log older than the best answer
+// (journal/repeated-recover-flag.md).
+
+// SuspectRollback follows RestoreState if the request to recover is a repetition.
+func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsRecovering }
+
+// isBlockedBySuspicion reports whether a suspected rollback forbids support for a log that ends at position.
+func (c *Core) isBlockedBySuspicion(position Position) bool {
+	if !c.state.IsRollbackSuspected || c.restart == nil {
+		return false
+	}
+	for _, member := range c.log.getMembership() {
+		if member.ID != c.config.ID && !member.IsLearner && !c.restart.answered.containsNode(member.ID) {
+			return true
+		}
+	}
+	return position.IsBefore(c.restart.best)
+}
+
+// advanceSuspicion ends the suspicion once the log is as new as every voter's. If a leader exists
+// although some voter does not answer, the node recovers through that leader instead.
+func (c *Core) advanceSuspicion() {
+	switch {
+	case !c.isBlockedBySuspicion(c.log.getLastPosition()):
+		c.state.IsRollbackSuspected = false
+	case c.isBlockedBySuspicion(c.restart.best) && c.GetLeader() != None && c.now.Raw.Sub(c.restart.start) >= c.config.Timing.ElectionTimeout:
+		c.beginRecovery()
+	}
+}
+
+// IsRollbackSuspected is true until the end of a suspicion is durable.
+func (c *Core) IsRollbackSuspected() bool {
+	return c.state.IsRollbackSuspected || c.stableState.IsRollbackSuspected
+}

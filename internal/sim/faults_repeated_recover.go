@@ -1,0 +1,16 @@
+package sim
+
+import "time"
+
+// rollBackWithRepeatedRecovery starts target with --recover, takes an image once it has recovered,
+// and later returns to that image, so that the next --recover is a repetition.
+func (i *injector) rollBackWithRepeatedRecovery(target *node, duration time.Duration) bool {
+	if !i.stopForDamage(target, 0) {
+		return false
+	}
+	target.forcesRecovery = true
+	i.runUntil(i.scaleTimeout(0.3), func() bool { return !target.isDamaged })
+	i.images[target], i.imagePromotionCounts[target] = target.disk.CaptureImage(dataDirectory), 0
+	i.startTraffic()
+	return i.rollBackWithRecovery(target, duration)
+}
