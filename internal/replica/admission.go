@@ -53,7 +53,10 @@ type admissionControl struct {
 	// no disk write. Its last sample was the round sent at roundSendTime and confirmed at roundTripTime.
 	roundTrip                    time.Duration
 	roundSendTime, roundTripTime clock.Instant
-	usedReserveSize              int
+	// largeWriteTime is the earliest admission of a write above minWindowSize.
+	largeWriteTime  clock.Instant
+	largeWriteDelay time.Duration
+	usedReserveSize int
 	// isStalled is true from the timeout of a write until the next entry is applied.
 	isStalled bool
 }
@@ -62,7 +65,7 @@ type admissionControl struct {
 // precedingSize bytes in flight.
 func (r *Replica) admitWrite(now clock.Instant, size, precedingSize int) error {
 	admission := &r.writes.admission
-	if r.isWindowOpen(now) {
+	if r.isWindowOpen(now) && (size <= minWindowSize || now >= admission.largeWriteTime) {
 		return nil
 	}
 	admission.overloadEndTime = now.Add(r.options.RequestTimeout)
@@ -104,6 +107,19 @@ func (r *Replica) recordCommit(size int, latency time.Duration) {
 		admission.steadySize = admission.withinMax.size
 	}
 	admission.usedReserveSize = max(0, admission.usedReserveSize-size/reserveShareDivisor)
+	if size > minWindowSize {
+		r.delayLargeWrite(size, latency)
+	}
+}
+
+// delayLargeWrite continues where the window cannot shrink, at one write. The delay before the next large
+// write accumulates the excess over the target latency. It is randomized, so that the shards of a disk alternate.
+func (r *Replica) delayLargeWrite(size int, latency time.Duration) {
+	admission := &r.writes.admission
+	if excess := latency - r.getTargetLatency(); excess < 0 || size > r.computeWindowSize(r.now) {
+		admission.largeWriteDelay = min(max(0, admission.largeWriteDelay+excess), r.options.RequestTimeout-r.getMaxLatency())
+	}
+	admission.largeWriteTime = r.now.Add(admission.largeWriteDelay - time.Duration(r.random.Int64N(int64(admission.largeWriteDelay/4)+1)))
 }
 
 // measureRoundTrip takes a sample if a majority has acknowledged another round.

@@ -79,3 +79,21 @@ func TestSteadyLoadIsNotThrottledAboveTargetLatency(t *testing.T) {
 	throttledCount, _ := offerWrites(leader, leader, 5*time.Second)
 	require.Zero(t, throttledCount)
 }
+
+func TestLateCommitOfLargeWriteDelaysOnlyTheNextLargeWrite(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	command := kv.AppendCommand(nil, &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("key")}, Values: [][]byte{make([]byte, kv.MaxValueSize)}})
+	commitLargeWrite := func() {
+		require.NoError(t, leader.ProposeCommand(command, leader))
+		require.ErrorIs(t, leader.ProposeCommand(command, leader), ErrThrottled)
+		for leader.core.GetBacklogSize() > 0 {
+			runShard(shard, time.Millisecond)
+		}
+	}
+	setJobDurations(shard, 100*time.Millisecond)
+	commitLargeWrite()
+	require.ErrorIs(t, leader.ProposeCommand(command, leader), ErrThrottled)
+	require.NoError(t, leader.proposeValue())
+	runShard(shard, leader.options.RequestTimeout-leader.getMaxLatency())
+	commitLargeWrite()
+}
