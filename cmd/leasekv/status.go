@@ -67,10 +67,10 @@ func printShardTable(output io.Writer, status admin.ClusterStatus) error {
 }
 
 func printNodeTable(output io.Writer, status admin.ClusterStatus) error {
-	table := newTable(output, "NODE\tSHARD\tMACHINE\tADDRESS\tPID\tTERM\tAPPLIED\tKEYS\tROLE")
+	table := newTable(output, "NODE\tSHARD\tMACHINE\tADDRESS\tPID\tTERM\tAPPLIED\tKEYS\tFEATURES\tROLE")
 	for _, shard := range status.Shards {
 		for _, member := range shard.Members {
-			columns := "-\t-\t-\t-\tunreachable (" + member.Error + ")"
+			columns := "-\t-\t-\t-\t-\tunreachable (" + member.Error + ")"
 			if member.Status != nil {
 				replica := member.Status.Replica
 				role := replica.Role
@@ -79,7 +79,8 @@ func printNodeTable(output io.Writer, status admin.ClusterStatus) error {
 				} else if shard.CheckCaughtUp(member.ID) != nil {
 					role += ", not caught up"
 				}
-				columns = fmt.Sprintf("%d\t%d\t%d\t%d\t%s", member.Status.ProcessID, replica.Term, replica.AppliedIndex, replica.KeyCount, role)
+				columns = fmt.Sprintf("%d\t%d\t%d\t%d\t%d/%d\t%s", member.Status.ProcessID, replica.Term, replica.AppliedIndex, replica.KeyCount,
+					replica.FeatureVersion, replica.SupportedFeatureVersion, role)
 			}
 			fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\n", member.ID, shard.Shard, member.Machine, member.Address, columns)
 		}

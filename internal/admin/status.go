@@ -167,6 +167,8 @@ func (s ShardStatus) DescribeProblems() string {
 			problems = append(problems, fmt.Sprintf("node %d is unreachable (%s)", member.ID, member.Error))
 		case status.IsLoading():
 			problems = append(problems, fmt.Sprintf("node %d is loading", member.ID))
+		case s.describeExclusion(status) != "":
+			problems = append(problems, fmt.Sprintf("node %d is excluded (%s)", member.ID, s.describeExclusion(status)))
 		case status.Replica.IsEmpty:
 			emptyCount++
 			recoveringCount++

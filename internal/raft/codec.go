@@ -46,6 +46,10 @@ func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
 			if _, err := DecodeMembership(entry.Data); err != nil {
 				reader.Fail("membership at index %d: %v", entry.Index, err)
 			}
+		} else if entry.hasRegistry() {
+			if _, err := decodeRegistry(entry.Data); err != nil {
+				reader.Fail("registry at index %d: %v", entry.Index, err)
+			}
 		}
 		if reader.Err() != nil {
 			break
@@ -61,6 +65,9 @@ const (
 	flagKnownCommit
 	flagHistory
 	flagRollbackSuspected
+	// The feature version directly follows the flags, so that a build can read it without knowing later flags.
+	flagFeatureVersion
+	knownFlags = flagRecovering | flagKnownCommit | flagHistory | flagRollbackSuspected | flagFeatureVersion
 )
 
 // AppendHardState appends the encoding of state.
@@ -76,27 +83,30 @@ func AppendHardState(buffer []byte, state HardState) []byte {
 	if state.IsRollbackSuspected {
 		flags |= flagRollbackSuspected
 	}
+	fields := make([]byte, 0, 128)
+	if state.FeatureVersion != FeatureVersionBase {
+		flags, fields = flags|flagFeatureVersion, wire.AppendUint(fields, state.FeatureVersion)
+	}
 	if state.KnownCommit != (Position{}) {
-		flags |= flagKnownCommit
+		flags, fields = flags|flagKnownCommit, appendPosition(fields, state.KnownCommit)
 	}
 	if state.History != (History{}) {
-		flags |= flagHistory
+		flags, fields = flags|flagHistory, AppendHistory(fields, state.History)
 	}
-	buffer = wire.AppendUint(buffer, flags)
-	if flags&flagKnownCommit != 0 {
-		buffer = appendPosition(buffer, state.KnownCommit)
-	}
-	if flags&flagHistory != 0 {
-		buffer = AppendHistory(buffer, state.History)
-	}
-	return buffer
+	return append(wire.AppendUint(buffer, flags), fields...)
 }
 
 // ReadHardState reads a value of AppendHardState.
 func ReadHardState(reader *wire.Reader) HardState {
 	state := HardState{Term: readTerm(reader), Vote: ReadNodeID(reader), Promise: readPromise(reader)}
 	copy(state.Promise.Lock[:], reader.ReadFixed(len(state.Promise.Lock)))
-	flags := reader.ReadBounded(flagRecovering | flagKnownCommit | flagHistory | flagRollbackSuspected)
+	flags := reader.ReadUint()
+	if flags&flagFeatureVersion != 0 {
+		state.FeatureVersion = readFeatureVersion(reader)
+	}
+	if flags&^knownFlags != 0 {
+		reader.Fail("hard state has the unknown flags %#x", flags&^knownFlags)
+	}
 	state.IsRecovering, state.IsRollbackSuspected = flags&flagRecovering != 0, flags&flagRollbackSuspected != 0
 	if flags&flagKnownCommit != 0 {
 		state.KnownCommit = readPosition(reader)
@@ -107,7 +117,7 @@ func ReadHardState(reader *wire.Reader) HardState {
 	return state
 }
 
-// AppendSnapshotMetadata appends the encoding of metadata.
+// AppendSnapshotMetadata appends the encoding of metadata, without its Registry.
 func AppendSnapshotMetadata(buffer []byte, metadata SnapshotMetadata) []byte {
 	buffer = appendPosition(buffer, metadata.Position)
 	buffer = wire.AppendUint(buffer, metadata.Time)

@@ -87,7 +87,8 @@ func (c *Core) DescribeApplied() SnapshotMetadata {
 	return SnapshotMetadata{
 		Position:   log.getPosition(log.applied),
 		Time:       log.getEntry(log.applied).Time,
-		Membership: log.memberships[log.findMembership(log.applied)].membership,
+		Membership: log.memberships.getValueAt(log.applied),
+		Registry:   log.registries.getValueAt(log.applied),
 	}
 }
 

@@ -26,6 +26,8 @@ type Config struct {
 	// PreferredLeader has the best rank in elections.
 	PreferredLeader NodeID
 	Timing          Timing
+	// FeatureVersion is the highest that this node supports.
+	FeatureVersion FeatureVersion
 	// Lock identifies the directory lock that this process holds.
 	Lock LockID
 	// EarlierLocks lists locks on the same directory whose processes have provably ended.
@@ -57,6 +59,8 @@ type Core struct {
 
 	isLoaded bool
 	log      raftLog
+	// leaderFeatureVersion is that of the last append.
+	leaderFeatureVersion FeatureVersion
 
 	promise  promise
 	release  releaseState
@@ -203,6 +207,7 @@ func (c *Core) TakeWrite(now clock.Reading) (Write, bool) {
 	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() {
 		return Write{}, false
 	}
+	c.state.FeatureVersion = max(c.state.FeatureVersion, c.log.getRegistry().FeatureVersion)
 	c.isWriting, c.writingState, c.writeStart = true, c.state, now.Raw
 	write := c.log.takeWrite()
 	write.State = c.state

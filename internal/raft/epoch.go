@@ -81,7 +81,7 @@ func (c *Core) DescribeEpochStart(epoch Epoch, members Membership) (SnapshotMeta
 		return SnapshotMetadata{}, fmt.Errorf("%w: node %d must be a voter among at most %d members", ErrInvalidMembership, c.config.ID, MaxMemberCount)
 	}
 	index := max(epoch.GetMinIndex(), c.log.getLastIndex()+epochSpan)
-	return SnapshotMetadata{Position: Position{Index: index, Term: epoch.getFirstTerm()}, Membership: members}, nil
+	return SnapshotMetadata{Position: Position{Index: index, Term: epoch.getFirstTerm()}, Membership: members, Registry: c.log.getRegistry()}, nil
 }
 
 // CommitObsoleteLog commits the whole log of a seed. Its last entries may have been acknowledged

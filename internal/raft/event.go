@@ -28,6 +28,8 @@ const (
 	EventRecoveryRequested       EventKind = "recovery-requested"
 	EventRecoveryFinished        EventKind = "recovery-finished"
 	EventMembershipChanged       EventKind = "membership-changed"
+	EventFeatureVersionRaised    EventKind = "feature-version-raised"
+	EventUpgradeRequired         EventKind = "upgrade-required"
 	EventEpochFenced             EventKind = "epoch-fenced"
 	EventEpochStarted            EventKind = "epoch-started"
 	EventDriftExceeded           EventKind = "drift-exceeded"

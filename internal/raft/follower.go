@@ -37,6 +37,11 @@ func (c *Core) handleAppend(message *Message) {
 		}
 		c.adoptTerm(message.Term)
 	}
+	if !c.acceptLeaderVersion(message) {
+		// The response only tells the leader why this node does not follow.
+		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, Round: message.Round, IsRejected: true, FeatureVersion: c.config.FeatureVersion})
+		return
+	}
 	c.election.cancelCampaign()
 	c.renewPromise(message.From, message.Duration)
 	state := &c.follower
@@ -102,6 +107,7 @@ func (c *Core) advanceFollower() {
 	response := Message{
 		Type: MessageAppendResponse, To: state.leader, Round: state.round, Match: match, Received: state.received,
 		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
+		FeatureVersion: c.config.FeatureVersion,
 	}
 	if state.isRejecting && state.hint.Index >= c.log.base.Index {
 		response.IsRejected, response.Position = true, state.hint

@@ -21,7 +21,8 @@ type raftLog struct {
 	offsets []int
 	// memberships lists the membership in effect at base, then each later one. Index 0 marks
 	// the configured membership, which no entry has recorded yet.
-	memberships []indexedMembership
+	memberships timeline[Membership]
+	registries  timeline[Registry]
 
 	commit, applied Index
 	// stable is the last durable index; it becomes writing when the write in flight completes.
@@ -32,20 +33,16 @@ type raftLog struct {
 	discardsLog     bool
 }
 
-type indexedMembership struct {
-	index      Index
-	membership Membership
-}
-
 func newLog(snapshot SnapshotMetadata, configured Membership) raftLog {
-	initial := indexedMembership{snapshot.Index, snapshot.Membership}
+	membership := snapshot.Membership
 	if snapshot.Index == 0 {
-		initial.membership = configured
+		membership = configured
 	}
 	return raftLog{
 		base:        Entry{Index: snapshot.Index, Term: snapshot.Term, Time: snapshot.Time},
 		offsets:     []int{0},
-		memberships: []indexedMembership{initial},
+		memberships: timeline[Membership]{{snapshot.Index, membership}},
+		registries:  timeline[Registry]{{snapshot.Index, snapshot.Registry}},
 		commit:      snapshot.Index,
 		applied:     snapshot.Index,
 		submitted:   snapshot.Index,
@@ -105,11 +102,9 @@ func (l *raftLog) appendEntries(entries ...Entry) {
 		l.entries = append(l.entries, entry)
 		l.offsets = append(l.offsets, l.offsets[len(l.offsets)-1]+entryOverhead+len(entry.Data))
 		if entry.Type == EntryMembership {
-			membership, err := DecodeMembership(entry.Data)
-			if err != nil {
-				panic(fmt.Sprintf("membership at index %d passed validation but does not decode: %v", entry.Index, err))
-			}
-			l.memberships = append(l.memberships, indexedMembership{entry.Index, membership})
+			l.memberships = l.memberships.appendDecoded(&entry, DecodeMembership)
+		} else if entry.hasRegistry() {
+			l.registries = l.registries.appendDecoded(&entry, decodeRegistry)
 		}
 	}
 }
@@ -133,7 +128,7 @@ func (l *raftLog) truncateAfter(index Index) {
 	}
 	count := index - l.base.Index
 	l.entries, l.offsets = slices.Clip(l.entries[:count]), l.offsets[:count+1]
-	l.memberships = l.memberships[:l.findMembership(index)+1]
+	l.memberships, l.registries = l.memberships.truncateAfter(index), l.registries.truncateAfter(index)
 	l.stable, l.writing, l.submitted = min(l.stable, index), min(l.writing, index), min(l.submitted, index)
 }
 
@@ -144,7 +139,7 @@ func (l *raftLog) dropEntriesUpTo(index Index) {
 	l.base.Data = nil
 	clear(l.entries[:count])
 	l.entries, l.offsets = l.entries[count:], l.offsets[count:]
-	l.memberships = l.memberships[l.findMembership(index):]
+	l.memberships, l.registries = l.memberships.dropBefore(index), l.registries.dropBefore(index)
 }
 
 func (l *raftLog) advanceCommit(index Index) {
@@ -154,18 +149,11 @@ func (l *raftLog) advanceCommit(index Index) {
 	l.commit = max(l.commit, index)
 }
 
-// findMembership returns the offset in memberships of the one in effect at index.
-func (l *raftLog) findMembership(index Index) int {
-	offset := len(l.memberships) - 1
-	for l.memberships[offset].index > index {
-		offset--
-	}
-	return offset
-}
+func (l *raftLog) getMembership() Membership { return l.memberships.getNewest().value }
 
-func (l *raftLog) getMembership() Membership { return l.memberships[len(l.memberships)-1].membership }
+func (l *raftLog) getMembershipIndex() Index { return l.memberships.getNewest().index }
 
-func (l *raftLog) getMembershipIndex() Index { return l.memberships[len(l.memberships)-1].index }
+func (l *raftLog) getRegistry() Registry { return l.registries.getNewest().value }
 
 // getDurableIndex returns the last index that may count toward a commit.
 func (l *raftLog) getDurableIndex() Index {

@@ -87,6 +87,9 @@ func (c *Core) checkMembershipReady(next Membership) error {
 		if !next.IsVoter(follower.id) {
 			continue
 		}
+		if follower.isLearner && c.isUpgradeRequired(follower) {
+			return fmt.Errorf("%w: node %d cannot become a voter: %w", ErrInvalidMembership, follower.id, follower.featureVersion.CheckSupport(c.log.getRegistry().FeatureVersion))
+		}
 		isAvailable := c.isCaughtUp(follower)
 		if follower.isLearner && (!isAvailable || follower.match < c.log.getMembershipIndex()) {
 			return fmt.Errorf("%w: learner %d has not caught up: it has index %d of %d", ErrMembershipNotReady, follower.id, follower.match, c.log.commit)

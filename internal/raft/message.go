@@ -88,6 +88,8 @@ type Message struct {
 	// Match is, in an Append, the highest index that the follower has acknowledged to this
 	// leader; in an AppendResponse, the highest index that is durable and matches the leader.
 	Match Index
+	// FeatureVersion is, in an Append, that of the leader's log; in an AppendResponse, that of the follower's build.
+	FeatureVersion FeatureVersion
 
 	// Duration is the promise that an Append requests.
 	Duration time.Duration
@@ -133,6 +135,9 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 	buffer = wire.AppendUint(buffer, message.From)
 	buffer = wire.AppendUint(buffer, message.To)
 	buffer = wire.AppendUint(buffer, message.Term)
+	if version >= RegistryProtocolVersion {
+		buffer = wire.AppendUint(buffer, message.FeatureVersion)
+	}
 	buffer = wire.AppendBool(buffer, message.IsRejected)
 	buffer = appendPosition(buffer, message.Position)
 	buffer = wire.AppendUint(buffer, message.Nonce)
@@ -163,6 +168,9 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageSnapshot, MessageSnapshotResponse:
 		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
+		if version >= RegistryProtocolVersion {
+			buffer = wire.AppendBytes(buffer, EncodeRegistry(message.Snapshot.Registry))
+		}
 		buffer = wire.AppendUint(buffer, message.Sequence)
 		buffer = wire.AppendBool(buffer, message.IsLast)
 		return wire.AppendBytes(buffer, message.Chunk)
@@ -189,15 +197,16 @@ func (m *Message) hasCommitted(version ProtocolVersion) bool {
 func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error {
 	reader := wire.NewReader(data)
 	*message = Message{
-		Type:       MessageType(reader.ReadBounded(uint64(messageTypeCount - 1))),
-		From:       ReadNodeID(&reader),
-		To:         ReadNodeID(&reader),
-		Term:       readTerm(&reader),
-		IsRejected: reader.ReadBool(),
-		Position:   readPosition(&reader),
-		Nonce:      reader.ReadUint(),
-		Entries:    message.Entries[:0],
+		Type:    MessageType(reader.ReadBounded(uint64(messageTypeCount - 1))),
+		From:    ReadNodeID(&reader),
+		To:      ReadNodeID(&reader),
+		Term:    readTerm(&reader),
+		Entries: message.Entries[:0],
 	}
+	if version >= RegistryProtocolVersion {
+		message.FeatureVersion = readFeatureVersion(&reader)
+	}
+	message.IsRejected, message.Position, message.Nonce = reader.ReadBool(), readPosition(&reader), reader.ReadUint()
 	if version.HasHistory() {
 		message.History = ReadHistory(&reader)
 	}
@@ -221,6 +230,9 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageSnapshot, MessageSnapshotResponse:
 		message.Snapshot = ReadSnapshotMetadata(&reader)
+		if version >= RegistryProtocolVersion {
+			message.Snapshot.Registry = ReadRegistry(&reader)
+		}
 		message.Sequence, message.IsLast = reader.ReadBounded(math.MaxInt64), reader.ReadBool()
 		message.Chunk = bytes.Clone(reader.ReadBytes())
 		message.QueuesChunks = message.Type == MessageSnapshotResponse && version >= 3

@@ -19,6 +19,8 @@ type testNode struct {
 	deadline time.Duration
 	lock     LockID
 
+	featureVersion FeatureVersion
+
 	state   HardState
 	entries []Entry
 	write   *Write
@@ -64,6 +66,7 @@ func (n *testNetwork) startNode(node *testNode) {
 	node.write = nil
 	node.core = New(Config{
 		ID: node.id, Members: n.members, PreferredLeader: 1, Timing: n.timing, Lock: node.lock, EarlierLocks: []LockID{node.lock}, Seed: n.startCount,
+		FeatureVersion: node.featureVersion,
 		OnEvent: func(event Event) {
 			if event.Kind != EventAppendRejected {
 				n.printLine("%v n%d %s", n.now.Truncate(time.Millisecond), node.id, event.DescribeEvent())

@@ -53,6 +53,10 @@ type progress struct {
 	// isRecoveryAnnounced is true once the follower was told that recoveryIndex is committed.
 	isRecoveryAnnounced bool
 
+	// featureVersion is that of the follower's build, if hasFeatureVersion.
+	featureVersion    FeatureVersion
+	hasFeatureVersion bool
+
 	drift driftMeter
 }
 
@@ -86,6 +90,7 @@ func (c *Core) replicateLog() clock.Instant {
 	// Waiting reads share a round: the next one starts when the previous one is confirmed.
 	isReadWaiting := state.requestedRound > state.heartbeatRound && state.confirmedRound >= state.heartbeatRound
 	isHeartbeatDue := c.now.Raw >= state.heartbeatTime || isReadWaiting
+	c.raiseFeatureVersion()
 	c.advanceApplyProbe(isHeartbeatDue)
 	c.selectPromptFollowers()
 	messageCount, deadline := len(c.outbox), clock.Never
@@ -128,6 +133,9 @@ func (c *Core) selectPromptFollowers() {
 
 // sendEntries sends follower what the window allows, and returns when deferred entries are due.
 func (c *Core) sendEntries(follower *progress) clock.Instant {
+	if c.isUpgradeRequired(follower) {
+		return clock.Never
+	}
 	last := c.log.getLastIndex()
 	for follower.sent < last && !c.isBehindLog(follower) && c.hasWindowSpace(follower) {
 		if !follower.isPrompt && c.now.Raw < follower.deferUntil && c.log.measureSize(follower.sent, last) < maxAppendSize {
@@ -144,7 +152,8 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 	message := Message{
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
-		IsLagging: follower.lastResponse != beginning && c.isLagging(follower),
+		IsLagging:      follower.lastResponse != beginning && c.isLagging(follower),
+		FeatureVersion: c.log.getRegistry().FeatureVersion,
 	}
 	if follower.isRecovering && c.log.commit >= follower.recoveryIndex {
 		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
@@ -161,7 +170,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 		return
 	}
 	follower := state.findProgress(message.From)
-	if follower == nil || message.Round < follower.minRound {
+	if follower == nil || message.Round < follower.minRound || !c.acceptFollowerVersion(follower, message.FeatureVersion) {
 		return
 	}
 	if message.IsRecovering && message.Nonce != follower.recoveryNonce {

@@ -37,6 +37,8 @@ type PeerStatus struct {
 	IsResponsive bool   `json:"is_responsive"`
 	// IsLagging is true unless the follower is known to have synced what was committed 1.5 s ago.
 	IsLagging bool `json:"is_lagging"`
+	// FeatureVersion is the highest that the follower has reported to support.
+	FeatureVersion FeatureVersion `json:"feature_version"`
 	// ClockDrift is the measured rate of the follower's clock relative to the leader's, minus 1.
 	ClockDrift float64 `json:"clock_drift"`
 }
@@ -87,7 +89,7 @@ func (c *Core) GetPeers() []PeerStatus {
 
 func (c *Core) describePeer(follower *progress) PeerStatus {
 	return PeerStatus{
-		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, IsRecovering: follower.isRecovering,
+		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, FeatureVersion: follower.featureVersion, IsRecovering: follower.isRecovering,
 		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower), ClockDrift: follower.drift.drift,
 	}
 }

@@ -37,7 +37,8 @@ type EntryType uint8
 
 // The values are part of the disk and peer formats.
 const (
-	// EntryEmpty has no data. It opens a term, advances log time or readmits a recovering node.
+	// EntryEmpty has no commands. It opens a term, advances log time or readmits a recovering node.
+	// Its data, if any, is an encoded Registry.
 	EntryEmpty EntryType = iota
 	// EntryCommands holds a batch of state machine commands.
 	EntryCommands
@@ -117,6 +118,7 @@ type SnapshotMetadata struct {
 	Position
 	Time       LogTime
 	Membership Membership
+	Registry   Registry
 }
 
 // PromiseRecord is the durable part of a promise. After a restart a node assumes the promise
@@ -134,6 +136,8 @@ type HardState struct {
 	Term    Term
 	Vote    NodeID
 	Promise PromiseRecord
+	// FeatureVersion is the highest that the log has had. An older build finds it before it reads any entry.
+	FeatureVersion FeatureVersion
 	// IsRecovering is true while the node may have lost entries, votes or promises.
 	IsRecovering bool
 	// IsRollbackSuspected is true from a repeated request to recover until the peers have disproved a loss.

@@ -80,6 +80,8 @@ type Options struct {
 	MaxBatchInterval time.Duration
 	// DeferInterval is raft.Config.DeferInterval.
 	DeferInterval time.Duration
+	// FeatureVersion is raft.Config.FeatureVersion. nil selects raft.NewestFeatureVersion.
+	FeatureVersion *raft.FeatureVersion
 
 	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
@@ -138,6 +140,7 @@ func New(options Options) *Replica {
 	options.SnapshotChunkSize = cmp.Or(options.SnapshotChunkSize, defaultSnapshotChunkSize)
 	options.MaxBatchInterval = cmp.Or(options.MaxBatchInterval, defaultMaxBatchInterval)
 	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
+	options.FeatureVersion = cmp.Or(options.FeatureVersion, new(raft.NewestFeatureVersion))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.state, r.onWritten = r.newState(), r.completeWrite
@@ -145,6 +148,7 @@ func New(options Options) *Replica {
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
 		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
 		Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
+		FeatureVersion: *options.FeatureVersion,
 	}, options.Store.GetHardState(), options.Clock.Now())
 	r.options.Network = historyNetwork{r.options.Network, r}
 	r.deriveHistory()
@@ -302,6 +306,7 @@ func (r *Replica) advanceBackground() clock.Instant {
 
 func (r *Replica) reportEvent(event raft.Event) {
 	logEvent(r.options.Logger, event)
+	r.logExclusion(event)
 	if r.options.OnEvent != nil {
 		r.options.OnEvent(event)
 	}

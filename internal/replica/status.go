@@ -29,6 +29,11 @@ type Status struct {
 	InitRecord    []storage.DirectoryID `json:"init_record,omitempty"`
 	// IsRollbackSuspected is true while a repeated --recover makes the node wait for every voter.
 	IsRollbackSuspected bool `json:"is_rollback_suspected,omitempty"`
+	// ExclusionCause, unless empty, says why the node cannot follow its leader, and what to do.
+	ExclusionCause string `json:"exclusion_cause,omitempty"`
+	// FeatureVersion is the committed version of the shard, and SupportedFeatureVersion that of this build.
+	FeatureVersion          raft.FeatureVersion `json:"feature_version"`
+	SupportedFeatureVersion raft.FeatureVersion `json:"supported_feature_version"`
 
 	LastIndex     raft.Index `json:"last_index"`
 	CommitIndex   raft.Index `json:"commit_index"`
@@ -62,6 +67,7 @@ func (r *Replica) GetStatus() Status {
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(),
+		FeatureVersion:      r.core.GetFeatureVersion(), SupportedFeatureVersion: *r.options.FeatureVersion, ExclusionCause: r.describeExclusion(),
 	}
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
 	// While loading, the store belongs to another goroutine.

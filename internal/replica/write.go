@@ -63,7 +63,7 @@ type batch struct {
 	proposalTime, deadline clock.Instant
 }
 
-// ProposeCommand copies command, an output of kv.AppendCommand. It returns ErrNotLeader, ErrThrottled or
+// ProposeCommand copies command, an output of kv.AppendCommand. It returns ErrNotLeader, ErrFeatureVersion, ErrThrottled or
 // ErrOverloaded, or later calls waiter, in the order of the proposals.
 func (r *Replica) ProposeCommand(command []byte, waiter WriteWaiter) error {
 	return r.ProposePipelinedCommand(command, 0, waiter)
@@ -74,6 +74,9 @@ func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, wai
 	queue := &r.writes
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
+	}
+	if err := r.checkCommandVersion(command); err != nil {
+		return err
 	}
 	if queue.openCount == 0 {
 		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw

@@ -52,6 +52,8 @@ func (c *connection) runHeadWrite() bool {
 	case errors.Is(err, errMemoryLimit):
 		// Clients do not resend after OOM, so the writes behind this one, such as deletes, can proceed.
 		c.failHeadWrite(fmt.Sprintf("OOM %v of %d bytes (memory_limit_mib)", err, s.options.Cluster.MemoryLimit))
+	case errors.Is(err, replica.ErrFeatureVersion):
+		c.failHeadWrite("ERR " + err.Error())
 	case errors.Is(err, errHeldTooLong):
 		c.refuseHead(fmt.Sprintf("TRYAGAIN %v %v", err, s.options.Cluster.RequestTimeout))
 	default:

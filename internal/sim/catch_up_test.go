@@ -28,6 +28,15 @@ func runOnLargeShard(t *testing.T, run func(c *cluster)) {
 	}
 }
 
+// storeFullSnapshot gives the leader a snapshot of all keys, whose size bounds the log that it keeps for a follower.
+func (c *cluster) storeFullSnapshot(k catchUpCase) {
+	writer, leader := c.startContinuousWrites(k), c.findLeader()
+	c.runFor(computeTransferTime(k.keyCount*k.valueSize, k.writeRate))
+	writer.isStopped = true
+	leader.postTask(func() { leader.process.replica.RequestSnapshot(c.getCommitIndex()) })
+	c.runFor(time.Second)
+}
+
 func TestFollowerCatchesUpUnderContinuousWrites(t *testing.T) {
 	for name, test := range map[string]struct {
 		catchUpCase
@@ -41,6 +50,9 @@ func TestFollowerCatchesUpUnderContinuousWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			test.valueSize, test.roundTrip = 16<<10, testRoundTrip
 			runOnLargeShard(t, func(c *cluster) {
+				if test.expectedSnapshotCount == 0 {
+					c.storeFullSnapshot(test.catchUpCase)
+				}
 				c.checkCatchUp(test.catchUpCase)
 				require.Equal(t, test.expectedSnapshotCount, c.paths[getEventPath(raft.EventSnapshotInstalled)])
 			})

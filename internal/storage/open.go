@@ -72,6 +72,9 @@ func (s *Store) inspectDirectory() error {
 	if err != nil {
 		return err
 	}
+	if err := checkFeatureVersion(newest.state.FeatureVersion); err != nil {
+		return err
+	}
 	if cause == "" && m.repairCause == "" && damage != nil {
 		cause = damage.Error()
 	}

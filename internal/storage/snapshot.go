@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
 type snapshotFile struct {
@@ -75,7 +76,8 @@ func (s *Store) CreateSnapshot(metadata raft.SnapshotMetadata) (*SnapshotWriter,
 		if w.records.file, err = s.directory.Create(w.temporaryName); err != nil {
 			return err
 		}
-		return w.records.writeRecord(raft.AppendSnapshotMetadata(appendFileHeader(nil, snapshotMagic, s.options.Identity), metadata))
+		header := raft.AppendSnapshotMetadata(appendFileHeader(nil, snapshotMagic, s.options.Identity), metadata)
+		return w.records.writeRecord(wire.AppendBytes(header, raft.EncodeRegistry(metadata.Registry)))
 	})
 	if err != nil {
 		return nil, err
@@ -153,6 +155,13 @@ func (s *Store) openSnapshotFile(name string) (*SnapshotReader, error) {
 		return nil, errors.Join(err, records.file.Close())
 	}
 	metadata := raft.ReadSnapshotMetadata(fields)
+	// Before version 3, the header ends here.
+	if fields.Len() > 0 {
+		metadata.Registry = raft.ReadRegistry(fields)
+	}
+	if err := checkFeatureVersion(metadata.Registry.FeatureVersion); err != nil {
+		return nil, errors.Join(err, records.file.Close())
+	}
 	if err := fields.Finish(); err != nil {
 		return nil, errors.Join(formatDamage("%s: %v", name, err), records.file.Close())
 	}

@@ -73,7 +73,8 @@ func (t *tailSearch) readBatchAround(file vfs.File, record segmentRecord, offset
 		if !assembler.addSector(current) {
 			return
 		}
-		if decoded, err := decodeBatch(assembler.payload); err == nil {
+		// The entries of a later feature version may not decode. That is no damage.
+		if decoded, err := decodeBatch(assembler.payload); err == nil || checkFeatureVersion(decoded.state.FeatureVersion) != nil {
 			t.batch, t.batchNumber = decoded, assembler.batchNumber
 		}
 	})

@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+)
+
+// ErrFeatureVersion is the refusal of a command that some member could not apply. It was not executed.
+var ErrFeatureVersion = raft.ErrFeatureVersion
+
+func (r *Replica) checkCommandVersion(command []byte) error {
+	if required, current := kv.GetRequiredVersion(command), r.core.GetFeatureVersion(); required > current {
+		return fmt.Errorf("%w: the command needs feature version %d, and this shard has %d until all of its members run a newer release",
+			ErrFeatureVersion, required, current)
+	}
+	return nil
+}
