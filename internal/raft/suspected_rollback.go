@@ -35,5 +35,5 @@ func (c *Core) advanceSuspicion() {
 
 // IsRollbackSuspected is true until the end of a suspicion is durable.
 func (c *Core) IsRollbackSuspected() bool {
-	return c.state.IsRollbackSuspected || c.stableState.IsRollbackSuspected
+	return c.state.IsRollbackSuspected || c.writingState.IsRollbackSuspected || c.stableState.IsRollbackSuspected
 }

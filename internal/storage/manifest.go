@@ -35,6 +35,9 @@ type manifest struct {
 	isSealed bool
 	// wasRecoveryForced is true if the last start that loaded the directory was asked to recover.
 	wasRecoveryForced bool
+	// suspectedBatch numbers the newest batch at the last start that repeated that request. The
+	// request stands until a later batch records it in the hard state.
+	suspectedBatch uint64
 }
 
 // segmentRecord describes one log segment.
@@ -74,7 +77,7 @@ func (m *manifest) appendFields(buffer []byte) []byte {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, record.sequence), record.id)
 		buffer = appendInodeStamp(wire.AppendUint(buffer, record.size), record.stamp)
 	}
-	buffer = wire.AppendUint(buffer, m.invalidIndex)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, m.invalidIndex), m.suspectedBatch)
 	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), m.wasRecoveryForced)
 }
 
@@ -98,7 +101,7 @@ func (m *manifest) readFields(fields *wire.Reader) {
 	}
 	// A manifest of version 1 or 2 ends here.
 	if fields.Len() > 0 {
-		m.invalidIndex = raft.Index(fields.ReadUint())
+		m.invalidIndex, m.suspectedBatch = raft.Index(fields.ReadUint()), fields.ReadUint()
 		m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool()
 	}
 }

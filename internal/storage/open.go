@@ -68,17 +68,23 @@ func (s *Store) inspectDirectory() error {
 		return err
 	}
 	m := s.manifest.Load()
-	newest, damage, err := s.findNewestBatch(m)
+	search, err := s.findNewestBatch(m)
 	if err != nil {
 		return err
 	}
+	newest, damage := search.batch, search.damage
 	if err := checkFeatureVersion(newest.state.FeatureVersion); err != nil {
 		return err
 	}
 	if cause == "" && m.repairCause == "" && damage != nil {
 		cause = damage.Error()
 	}
-	s.isRecoveryRequestRepeated = s.options.ForceRecovery && m.wasRecoveryForced
+	if cause == "" && s.options.ForceRecovery && m.wasRecoveryForced {
+		if err := s.updateManifest(func(m *manifest) { m.suspectedBatch = search.batchNumber }); err != nil {
+			return err
+		}
+	}
+	s.isRecoveryRequestRepeated = search.batchNumber != 0 && search.batchNumber <= s.manifest.Load().suspectedBatch
 	if cause == "" && s.options.ForceRecovery && !m.wasRecoveryForced {
 		cause = forcedCause
 	}
@@ -179,23 +185,22 @@ func (s *Store) requireRepair(cause string) error {
 
 // findNewestBatch returns the last complete batch, or the state in m if that is newer, and the
 // first damage that it encountered.
-func (s *Store) findNewestBatch(m *manifest) (newest batch, damage, err error) {
-	var search tailSearch
+func (s *Store) findNewestBatch(m *manifest) (search tailSearch, err error) {
 	for _, record := range slices.Backward(m.segments) {
 		err := search.searchSegment(s.directory, record)
 		if isDamage(err) {
 			search.damage = cmp.Or(search.damage, err)
 		} else if err != nil {
-			return batch{}, nil, err
+			return search, err
 		}
 		if search.batchNumber != 0 {
 			break
 		}
 	}
 	if search.batchNumber < m.syncedBatch {
-		return batch{state: m.state}, cmp.Or(search.damage, describeMissingBatch(m.syncedBatch)), nil
+		search.batch, search.damage = batch{state: m.state}, cmp.Or(search.damage, describeMissingBatch(m.syncedBatch))
 	}
-	return search.batch, search.damage, nil
+	return search, nil
 }
 
 func describeMissingBatch(batchNumber uint64) error {
