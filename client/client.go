@@ -5,6 +5,9 @@
 // failover it holds requests until the new leader is known. It resends only reads, writes that
 // were refused, and DEBIT and CREDIT, which the cluster deduplicates by request ID.
 //
+// A client stays with the cluster that Dial found. It verifies the cluster and the shard of each new
+// connection before it sends a request.
+//
 // An error matches [ErrNotExecuted] if the request had no effect, or [ErrUnknownOutcome] if
 // a write may have taken effect.
 package client
@@ -36,12 +39,17 @@ const (
 	// idleRefreshInterval keeps an idle client's addresses current while machines are replaced.
 	idleRefreshInterval = 10 * time.Second
 	nodeQueryTimeout    = 5 * time.Second
+	// seedComparisonTimeout is the time after the first answer for which Dial waits for the other addresses.
+	seedComparisonTimeout = 200 * time.Millisecond
 )
 
 // Options configures a Client. Only Addresses is required.
 type Options struct {
 	// Addresses holds host:port of one or more nodes. The others are discovered.
 	Addresses []string
+	// ClusterID, if set, is the cluster_id of the cluster file. Dial then ignores the nodes of other
+	// clusters. Otherwise it takes the cluster of the nodes that answer, and fails if they differ.
+	ClusterID string
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
 	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
 	// cluster's request_id_retention, after which a resent DEBIT or CREDIT would be applied again.
@@ -79,6 +87,7 @@ func (o *Options) applyDefaults() error {
 type Client struct {
 	options   Options
 	startTime time.Time
+	verifier  *routing.IdentityVerifier
 	layout    atomic.Pointer[layout]
 	// refreshRequests asks the refresh goroutine for a new slot map.
 	refreshRequests chan struct{}
@@ -100,7 +109,15 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, startTime: time.Now(), refreshRequests: make(chan struct{}, 1)}
-	table, err := c.fetchFirstTable(ctx, options.Addresses)
+	c.verifier = routing.NewIdentityVerifier(options.ClusterID)
+	comparisonTimeout := seedComparisonTimeout
+	if options.ClusterID != "" {
+		comparisonTimeout = 0
+	}
+	table, err := c.fetchFirstTable(ctx, options.Addresses, comparisonTimeout)
+	if errors.Is(err, ErrWrongNode) {
+		return nil, fmt.Errorf("leasekv: check Options.Addresses and Options.ClusterID: %w", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("leasekv: no address returned a slot map: %w", err)
 	}
@@ -131,8 +148,8 @@ func (c *Client) readClock() time.Duration { return time.Since(c.startTime) }
 
 func (c *Client) newLayout(table *routing.Table) *layout {
 	result := &layout{table: table}
-	for _, description := range table.Shards {
-		result.shards = append(result.shards, newShard(c, description))
+	for index, description := range table.Shards {
+		result.shards = append(result.shards, newShard(c, index, description))
 	}
 	return result
 }
@@ -164,7 +181,7 @@ func (c *Client) refreshSlotMap() {
 		}
 		current := c.layout.Load()
 		candidates := []string{pickRandom(current.shards).getLeader(), pickRandom(pickRandom(current.table.Shards).Addresses)}
-		table, err := c.fetchFirstTable(c.ctx, append(candidates, pickRandom(c.options.Addresses)))
+		table, err := c.fetchFirstTable(c.ctx, append(candidates, pickRandom(c.options.Addresses)), 0)
 		if err == nil {
 			c.adoptTable(table)
 		} else {
@@ -202,8 +219,8 @@ func (l *layout) close(cause error) {
 	}
 }
 
-func (c *Client) fetchFirstTable(ctx context.Context, addresses []string) (*routing.Table, error) {
-	return queryFirstNode(ctx, c, addresses, func(ctx context.Context, connection *respconn.Conn) (*routing.Table, error) {
+func (c *Client) fetchFirstTable(ctx context.Context, addresses []string, comparisonTimeout time.Duration) (*routing.Table, error) {
+	return queryFirstNode(ctx, c, addresses, comparisonTimeout, func(ctx context.Context, connection *respconn.Conn) (*routing.Table, error) {
 		reply, err := connection.Execute(ctx, "CLUSTER", "SLOTS")
 		if err != nil {
 			return nil, err
@@ -212,8 +229,11 @@ func (c *Client) fetchFirstTable(ctx context.Context, addresses []string) (*rout
 	})
 }
 
-// queryFirstNode runs query on a new connection to each of addresses, and returns the first success.
-func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, query func(context.Context, *respconn.Conn) (T, error)) (value T, err error) {
+// queryFirstNode runs query on a new connection to each of addresses, and returns the first success. With
+// a comparisonTimeout, it then waits that long for the others, and fails if they belong to several clusters.
+func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, comparisonTimeout time.Duration,
+	query func(context.Context, *respconn.Conn) (T, error),
+) (value T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
 	defer cancel()
 	type result struct {
@@ -225,7 +245,11 @@ func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, q
 		go func() {
 			connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
 			defer connection.Close()
-			value, err := query(ctx, &connection)
+			var value T
+			err := c.connectVerified(ctx, &connection, routing.AnyShard)
+			if err == nil {
+				value, err = query(ctx, &connection)
+			}
 			if err != nil {
 				err = fmt.Errorf("%s: %w", address, err)
 			}
@@ -233,12 +257,23 @@ func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, q
 		}()
 	}
 	var failures []error
+	var comparisonEnd <-chan time.Time // nil until the first success
 	for range addresses {
-		result := <-results
-		if result.err == nil {
-			return result.value, nil
+		select {
+		case <-comparisonEnd:
+			return value, nil
+		case result := <-results:
+			if comparisonTimeout > 0 && errors.Is(result.err, ErrWrongNode) {
+				return result.value, result.err
+			}
+			if result.err == nil && comparisonEnd == nil {
+				value, comparisonEnd = result.value, time.After(comparisonTimeout)
+			}
+			failures = append(failures, result.err)
 		}
-		failures = append(failures, result.err)
+	}
+	if comparisonEnd != nil {
+		return value, nil
 	}
 	return value, errors.Join(failures...)
 }

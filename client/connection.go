@@ -53,7 +53,7 @@ func openConnection(shard *shard, pipeline *pipeline, address string, socket net
 	shard.client.goroutines.Go(func() {
 		var err error
 		if socket == nil {
-			socket, err = shard.client.options.DialConnection(ctx, address)
+			socket, err = c.dialVerified(ctx)
 		}
 		if err == nil {
 			context.AfterFunc(ctx, func() { socket.Close() })
@@ -65,6 +65,20 @@ func openConnection(shard *shard, pipeline *pipeline, address string, socket net
 		c.close(err)
 	})
 	return c
+}
+
+// dialVerified gives the dial and the verification a timeout each.
+func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
+	client := c.shard.client
+	verified := respconn.Conn{Address: c.address, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := client.options.DialConnection(ctx, address)
+		c.shard.mutex.Lock()
+		defer c.shard.mutex.Unlock()
+		c.silence = 0
+		return socket, err
+	}}
+	err := client.connectVerified(ctx, &verified, c.shard.index)
+	return verified.DetachSocket(), err
 }
 
 func (c *connection) writeRequests(socket net.Conn) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
 // The two outcomes of a failed request. No error matches both.
@@ -22,6 +24,8 @@ var (
 	ErrOverloaded = errors.New("the shard's pending requests have reached MaxPendingCount or MaxPendingSize")
 	// ErrRetryTimeout reports that no leader accepted the request within Options.RetryTimeout.
 	ErrRetryTimeout = errors.New("no leader accepted the request within RetryTimeout")
+	// ErrWrongNode reports that Dial found a node of another cluster at one of Options.Addresses.
+	ErrWrongNode = routing.ErrWrongNode
 	// ErrClosed reports that the Client is closed.
 	ErrClosed = errors.New("the client is closed")
 	// ErrNoKey reports a Debit or Credit of a key that does not exist.

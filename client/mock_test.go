@@ -33,6 +33,7 @@ type mockNode struct {
 	mutex    sync.Mutex
 	script   script
 	slotMap  []byte
+	identity []byte
 	commands [][]string
 	sockets  []net.Conn
 }
@@ -45,6 +46,7 @@ func startMockCluster(t testing.TB, shardCount, replicaCount int) [][]*mockNode 
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			node := &mockNode{address: listener.Addr().String(), listener: listener}
+			node.setIdentity("blue", shard)
 			t.Cleanup(node.stopNode)
 			go node.acceptConnections()
 			shards[shard] = append(shards[shard], node)
@@ -93,6 +95,12 @@ func (n *mockNode) setScript(script script) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.script = script
+}
+
+func (n *mockNode) setIdentity(clusterID string, shard int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.identity = resp.AppendBulk(nil, fmt.Sprintf("cluster_id:%s\r\nshard:%d\r\n", clusterID, shard))
 }
 
 func (n *mockNode) setSlotMap(shards [][]*mockNode) {
@@ -176,6 +184,9 @@ func (n *mockNode) executeCommand(rawArguments [][]byte) string {
 	n.commands = append(n.commands, arguments)
 	if strings.Join(arguments, " ") == "CLUSTER SLOTS" {
 		return string(n.slotMap)
+	}
+	if arguments[0] == "INFO" {
+		return string(n.identity)
 	}
 	return n.script(arguments)
 }

@@ -19,7 +19,7 @@ func (c *Client) checkRetryTimeout(ctx context.Context) error {
 	if timeout <= routing.DefaultRetryTimeout {
 		return nil
 	}
-	retention, err := queryFirstNode(ctx, c, c.options.Addresses, fetchRetention)
+	retention, err := queryFirstNode(ctx, c, c.options.Addresses, 0, fetchRetention)
 	if err != nil {
 		return fmt.Errorf("leasekv: no address returned request_id_retention: %w", err)
 	}

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -84,13 +86,26 @@ func (s *shard) beginProbe() (address string, delay time.Duration, isNeeded bool
 	return address, delay, s.hasSearch
 }
 
+// sendProbe gives the verified dial and the probe a timeout each.
+func (s *shard) sendProbe(ctx context.Context, connection *respconn.Conn) (Reply, error) {
+	dialContext, cancelDial := context.WithTimeout(ctx, routing.ReadTimeout)
+	defer cancelDial()
+	if err := s.client.connectVerified(dialContext, connection, s.index); err != nil {
+		return Reply{}, err
+	}
+	probeContext, cancelProbe := context.WithTimeout(ctx, routing.ReadTimeout)
+	defer cancelProbe()
+	return connection.Execute(probeContext, "EXISTS", s.probeKey)
+}
+
 func (s *shard) probeMember(ctx context.Context, connection *respconn.Conn) {
-	ctx, cancel := context.WithTimeout(ctx, routing.ReadTimeout)
-	defer cancel()
-	reply, _ := connection.Execute(ctx, "EXISTS", s.probeKey) // an error leaves reply empty, which proves nothing
+	reply, err := s.sendProbe(ctx, connection) // an error leaves reply empty, which proves nothing
 	redirect, _ := routing.ParseMoved(reply.Bytes, connection.Address)
 	s.mutex.Lock()
 	defer s.unlockAndDeliver()
+	if errors.Is(err, ErrWrongNode) {
+		s.lastFailure = fmt.Errorf("connection to %s: %w", connection.Address, err)
+	}
 	if s.locator.EndProbe(connection.Address, reply.Kind == resp.KindInteger, redirect) {
 		s.adoptLeader(connection)
 		s.client.requestRefresh()

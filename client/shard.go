@@ -15,6 +15,7 @@ import (
 // so the outage of one does not delay another.
 type shard struct {
 	client    *Client
+	index     int
 	probeKey  string
 	ctx       context.Context // ends when the shard is closed
 	cancelAll context.CancelFunc
@@ -59,9 +60,9 @@ func (p *pipeline) releaseRequest(request *request) (isAwaited bool) {
 	return isAwaited
 }
 
-func newShard(client *Client, description routing.Shard) *shard {
+func newShard(client *Client, index int, description routing.Shard) *shard {
 	s := &shard{
-		client: client, probeKey: description.ProbeKey, locator: routing.NewLocator(description.Addresses),
+		client: client, index: index, probeKey: description.ProbeKey, locator: routing.NewLocator(description.Addresses),
 		reads: pipeline{replyTimeout: routing.ReadTimeout}, writes: pipeline{replyTimeout: routing.WriteTimeout},
 		searchSignal: make(chan struct{}, 1),
 	}

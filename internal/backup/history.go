@@ -8,7 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/admin"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/routing"
 )
 
 func (m *Member) getHistory() raft.History { return m.Inventory.Status.GetHistory() }
@@ -70,7 +70,7 @@ func (m *Manifest) setOrigin(origins []raft.HistoryID) error {
 
 // computeSourceID identifies the cluster of which the backup was taken.
 func (m *Manifest) computeSourceID() raft.HistoryID {
-	return replica.ComputeHistoryID(fmt.Appendf(nil, "%s/%v", m.ClusterID, m.Origin))
+	return raft.HistoryID(routing.ComputeSourceID(m.ClusterID, m.Origin.String()))
 }
 
 // chooseOrigin returns the origin for shards that start again without their logs. They keep the cluster's

@@ -120,6 +120,8 @@ func (m *mockCluster) routeRequest(request mockRequest) []byte {
 	switch name := request.arguments[0]; {
 	case name == "CLUSTER":
 		return m.formatSlots()
+	case name == "INFO":
+		return []byte("$0\r\n\r\n")
 	case name == "COMMAND" && m.hasDebit:
 		return []byte("*1\r\n*1\r\n$5\r\ndebit\r\n")
 	case name == "COMMAND":

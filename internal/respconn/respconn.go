@@ -139,6 +139,9 @@ func (c *Conn) Connect(ctx context.Context) error {
 	return err
 }
 
+// IsOpen reports whether the next Execute uses the socket of the last one.
+func (c *Conn) IsOpen() bool { return c.socket != nil }
+
 // DetachSocket hands the open socket, or nil, to the caller. The next Execute dials again.
 func (c *Conn) DetachSocket() (socket net.Conn) {
 	socket, c.socket = c.socket, nil

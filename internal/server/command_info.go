@@ -80,7 +80,7 @@ func (s *Server) listInfoSections() []infoSection {
 		}},
 		{"Cluster", []infoField{
 			{"cluster_enabled", 1}, {"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
-			{"origin_id", status.GetHistory().Origin},
+			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
 			{"request_id_retention_ms", s.options.Cluster.ComputeEffectiveRetention().Milliseconds()},
 		}},
 		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d", status.KeyCount)}}},
