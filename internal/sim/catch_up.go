@@ -82,7 +82,8 @@ func (c *cluster) beginCatchUp(k catchUpCase) (follower *node, writer *workload)
 		return nil, writer
 	}
 	follower = c.nodes[drawElement(c.random, leader.process.replica.GetStatus().Peers...).ID-1]
-	c.runFor(computeTransferTime(k.keyCount*k.valueSize, k.writeRate))
+	// The second pass writes the keys that were throttled while the admission window opened.
+	c.runFor(2 * computeTransferTime(k.keyCount*k.valueSize, k.writeRate))
 	c.partitionSide([]*node{follower}, k.outage)
 	c.runFor(k.outage)
 	return follower, writer

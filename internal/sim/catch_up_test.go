@@ -45,7 +45,7 @@ func TestFollowerCatchesUpUnderContinuousWrites(t *testing.T) {
 		"from the log":              {catchUpCase{keyCount: 500, linkRate: 2e6, writeRate: 1e6, outage: 8 * time.Second}, 0},
 		"from one snapshot":         {catchUpCase{keyCount: 500, linkRate: 8e6, writeRate: 4e6, outage: 6 * time.Second}, 1},
 		"writes at 90% of the link": {catchUpCase{keyCount: 200, linkRate: 2e6, writeRate: 1.8e6, outage: 6 * time.Second}, 1},
-		"over 2 MiB a round trip":   {catchUpCase{keyCount: 1500, linkRate: 120e6, writeRate: 50e6, outage: 300 * time.Millisecond}, 0},
+		"highest admitted rate":     {catchUpCase{keyCount: 1500, linkRate: 120e6, writeRate: 50e6, outage: 300 * time.Millisecond}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.valueSize, test.roundTrip = 16<<10, testRoundTrip
