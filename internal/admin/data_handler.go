@@ -30,6 +30,8 @@ type DataBackend interface {
 type EpochStart struct {
 	Epoch   raft.Epoch      `json:"epoch"`
 	Members raft.Membership `json:"members"`
+	// Fenced lists the nodes whose other directories the epoch supersedes.
+	Fenced []raft.NodeID `json:"fenced,omitempty"`
 }
 
 // All but inventoryPath take POST requests, because they modify the node or return its data.

@@ -258,5 +258,6 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *admin.Client) (ra
 		return 0, fmt.Errorf("node %d has lost entries since it was queried", p.Seed.Node.ID)
 	}
 	p.Seed = seed
-	return epoch, admin.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, admin.EpochStart{Epoch: epoch, Members: p.computeNextLayout().GetMembership()}))
+	start := admin.EpochStart{Epoch: epoch, Members: p.computeNextLayout().GetMembership(), Fenced: listFencedIDs(fenced)}
+	return epoch, admin.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, start))
 }

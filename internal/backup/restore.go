@@ -163,7 +163,7 @@ func checkNoData(targets []restoreTarget, shards []int) (err error) {
 func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
 	seed := *target.layout.FindNode(target.layout.PreferredLeader)
 	err := b.readSlots(ctx, slot.GetRange(target.layout.Shard, options.Client.GetCluster().ShardCount), func(input io.Reader) error {
-		start := admin.EpochStart{Epoch: target.epoch, Members: target.layout.GetMembership()}
+		start := admin.EpochStart{Epoch: target.epoch, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
 		return admin.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
 	})
 	if err == nil {

@@ -29,6 +29,8 @@ var (
 	HistoryUnchecked bool
 	// WipedNodeVotes lets a recovering node vote.
 	WipedNodeVotes bool
+	// SupersededNodeCounts counts the votes and acknowledgements of a directory that a recovery has replaced.
+	SupersededNodeCounts bool
 	// NoDeduplication applies a repeated request ID again.
 	NoDeduplication bool
 	// NoFrameChecksum accepts a peer frame whatever its checksums.
@@ -50,6 +52,7 @@ var Switches = map[string]*bool{
 	"reply-before-sync":      &ReplyBeforeSync,
 	"history-unchecked":      &HistoryUnchecked,
 	"wiped-node-votes":       &WipedNodeVotes,
+	"superseded-node-counts": &SupersededNodeCounts,
 	"no-deduplication":       &NoDeduplication,
 	"no-frame-checksum":      &NoFrameChecksum,
 	"no-entry-checksum":      &NoEntryChecksum,

@@ -7,17 +7,18 @@ package defect
 
 // The switches. See planted.go for the effect of each.
 const (
-	LeaseFromAck       = false
-	NoDriftMargin      = false
-	NoPauseMargin      = false
-	PromiseForgotten   = false
-	LeaseKeptOnRelease = false
-	ReadBeforeApply    = false
-	ReplyBeforeSync    = false
-	HistoryUnchecked   = false
-	WipedNodeVotes     = false
-	NoDeduplication    = false
-	NoFrameChecksum    = false
-	NoEntryChecksum    = false
-	UnconfirmedState   = false
+	LeaseFromAck         = false
+	NoDriftMargin        = false
+	NoPauseMargin        = false
+	PromiseForgotten     = false
+	LeaseKeptOnRelease   = false
+	ReadBeforeApply      = false
+	ReplyBeforeSync      = false
+	HistoryUnchecked     = false
+	WipedNodeVotes       = false
+	SupersededNodeCounts = false
+	NoDeduplication      = false
+	NoFrameChecksum      = false
+	NoEntryChecksum      = false
+	UnconfirmedState     = false
 )

@@ -27,7 +27,7 @@ func (b adminBackend) FenceEpoch(ctx context.Context, request replica.FenceReque
 }
 
 func (b adminBackend) StartEpoch(ctx context.Context, start admin.EpochStart) error {
-	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.StartEpoch(start.Epoch, start.Members)) })
+	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced)) })
 }
 
 // ExportSnapshot reads only a file, so the pace of the client affects nothing on the event loop.
@@ -50,7 +50,7 @@ func (b adminBackend) ImportSnapshot(ctx context.Context, start admin.EpochStart
 		return err
 	}
 	source, err := fetchResult(ctx, b, func(done func(*replica.Import, error)) {
-		done(b.node.replica.BeginImport(start.Epoch, start.Members, reader.Header.LogTime))
+		done(b.node.replica.BeginImport(start.Epoch, start.Members, start.Fenced, reader.Header.LogTime))
 	})
 	if err != nil {
 		return err

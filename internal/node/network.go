@@ -49,6 +49,7 @@ func newNetwork(node *node) *network {
 		Identity:        transport.Identity{ClusterID: cluster.ID, Shard: node.self.Shard, ID: node.self.ID},
 		ElectionTimeout: cluster.Timing.ElectionTimeout,
 		FindMachine:     node.members.findMachine,
+		GetGeneration:   func(id raft.NodeID) raft.Generation { return node.replica.GetGeneration(id) },
 		OnFrame:         receiveFrame,
 		OnConnected:     n.handleConnected,
 		OnDisconnected:  n.handleDisconnected,

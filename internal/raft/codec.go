@@ -67,7 +67,8 @@ const (
 	flagRollbackSuspected
 	// The feature version directly follows the flags, so that a build can read it without knowing later flags.
 	flagFeatureVersion
-	knownFlags = flagRecovering | flagKnownCommit | flagHistory | flagRollbackSuspected | flagFeatureVersion
+	flagGeneration
+	knownFlags = flagRecovering | flagKnownCommit | flagHistory | flagRollbackSuspected | flagFeatureVersion | flagGeneration
 )
 
 // AppendHardState appends the encoding of state.
@@ -86,6 +87,9 @@ func AppendHardState(buffer []byte, state HardState) []byte {
 	fields := make([]byte, 0, 128)
 	if state.FeatureVersion != FeatureVersionBase {
 		flags, fields = flags|flagFeatureVersion, wire.AppendUint(fields, state.FeatureVersion)
+	}
+	if state.Generation != (Generation{}) {
+		flags, fields = flags|flagGeneration, AppendGeneration(fields, state.Generation)
 	}
 	if state.KnownCommit != (Position{}) {
 		flags, fields = flags|flagKnownCommit, appendPosition(fields, state.KnownCommit)
@@ -108,6 +112,9 @@ func ReadHardState(reader *wire.Reader) HardState {
 		reader.Fail("hard state has the unknown flags %#x", flags&^knownFlags)
 	}
 	state.IsRecovering, state.IsRollbackSuspected = flags&flagRecovering != 0, flags&flagRollbackSuspected != 0
+	if flags&flagGeneration != 0 {
+		state.Generation = ReadGeneration(reader)
+	}
 	if flags&flagKnownCommit != 0 {
 		state.KnownCommit = readPosition(reader)
 	}

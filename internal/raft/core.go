@@ -62,11 +62,12 @@ type Core struct {
 	// leaderFeatureVersion is that of the last append.
 	leaderFeatureVersion FeatureVersion
 
-	promise  promise
-	release  releaseState
-	election election
-	follower followerState
-	contact  contact
+	promise   promise
+	release   releaseState
+	election  election
+	follower  followerState
+	contact   contact
+	directory directoryState
 	// restart is nil once this node is known to hold everything that it ever acknowledged.
 	restart *restartCheck
 	// leader is nil unless this node leads state.Term.
@@ -123,6 +124,11 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	if message.To != c.config.ID || message.From == c.config.ID || message.From == None {
 		return
 	}
+	if !c.admitGeneration(message) {
+		// A superseded node learns its state only from a leader whose term has reached its own.
+		c.observeTerm(message)
+		return
+	}
 	if message.Type == MessageReleaseResponse {
 		c.handleReleaseResponse(message)
 		return
@@ -135,9 +141,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		c.contact.responders.addNode(message.From, now.Raw)
 	}
 	c.learnRelease(message.Release)
-	if _, isMember := c.log.getMembership().FindMember(message.From); isMember && message.Type.isResponse() && message.Term > c.state.Term {
-		c.handleHigherTerm(message.Term)
-	}
+	c.observeTerm(message)
 	switch message.Type {
 	case MessageAppend:
 		c.handleAppend(message)
@@ -240,7 +244,7 @@ func (c *Core) sendMessage(message Message) {
 	if message.Release.Term == 0 && message.Type != MessageAppend && message.Type != MessageAppendResponse {
 		message.Release = c.release.newest
 	}
-	message.History = c.GetHistory()
+	message.History, message.Generation = c.GetHistory(), c.GetGeneration(c.config.ID)
 	c.outbox = append(c.outbox, message)
 }
 
@@ -249,6 +253,12 @@ func (c *Core) adoptTerm(term Term) {
 	c.state.Term, c.state.Vote = term, None
 	c.follower = followerState{}
 	c.election.resetForTerm()
+}
+
+func (c *Core) observeTerm(message *Message) {
+	if _, isMember := c.log.getMembership().FindMember(message.From); isMember && message.Type.isResponse() && message.Term > c.state.Term {
+		c.handleHigherTerm(message.Term)
+	}
 }
 
 // handleHigherTerm reacts to a response from a later term. A leader releases and campaigns at

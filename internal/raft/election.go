@@ -141,6 +141,9 @@ func (c *Core) getCampaignTime() clock.Instant {
 	if start == clock.Never || !c.canSyncVote() || c.IsLogObsolete() || c.state.IsRecovering || c.countOwnVote() == 0 && !c.election.isBlockingCandidate {
 		return clock.Never
 	}
+	if c.isSuperseded(c.config.ID, c.state.Generation) {
+		return clock.Never
+	}
 	if !c.election.isSuccessor {
 		start = start.Add(time.Duration(c.computeRank()) * c.scaleTimeout(rankDelayDivisor))
 	}

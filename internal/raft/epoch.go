@@ -37,6 +37,9 @@ func (e Epoch) GetMinIndex() Index { return Index(e) * epochSpan }
 // getFirstTerm returns the term of the seed's snapshot. No node leads it.
 func (e Epoch) getFirstTerm() Term { return Term(e) * epochSpan }
 
+// getGeneration returns the generation of the directories that were fenced for e.
+func (e Epoch) getGeneration() Generation { return Generation{Term: e.getFirstTerm()} }
+
 // IsLogObsolete reports whether the log is from an epoch that has ended. Such a node may vote, as
 // a voter with an empty log would, but it never campaigns.
 func (c *Core) IsLogObsolete() bool {
@@ -66,14 +69,15 @@ func (c *Core) FenceEpoch(epoch Epoch, history History) error {
 	}
 	c.enterHistory(history, epoch)
 	c.state.IsRecovering, c.state.IsRollbackSuspected = false, false
+	c.state.Generation = epoch.getGeneration()
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: epoch.getFirstTerm(), Duration: c.config.Timing.ElectionTimeout}
 	c.emitEvent(EventEpochFenced, None)
 	return nil
 }
 
 // DescribeEpochStart returns the metadata of the snapshot with which this node can seed epoch.
-// The caller sets its Time.
-func (c *Core) DescribeEpochStart(epoch Epoch, members Membership) (SnapshotMetadata, error) {
+// It supersedes all other directories of the fenced nodes. The caller sets its Time.
+func (c *Core) DescribeEpochStart(epoch Epoch, members Membership, fenced []NodeID) (SnapshotMetadata, error) {
 	if c.state.Term.GetEpoch() != epoch || c.state.Promise.Term != epoch.getFirstTerm() || !c.IsLogObsolete() {
 		return SnapshotMetadata{}, fmt.Errorf("%w: the node is not fenced for epoch %d, or that epoch has started; its term is %d", ErrWrongEpoch, epoch, c.state.Term)
 	}
@@ -81,7 +85,8 @@ func (c *Core) DescribeEpochStart(epoch Epoch, members Membership) (SnapshotMeta
 		return SnapshotMetadata{}, fmt.Errorf("%w: node %d must be a voter among at most %d members", ErrInvalidMembership, c.config.ID, MaxMemberCount)
 	}
 	index := max(epoch.GetMinIndex(), c.log.getLastIndex()+epochSpan)
-	return SnapshotMetadata{Position: Position{Index: index, Term: epoch.getFirstTerm()}, Membership: members, Registry: c.log.getRegistry()}, nil
+	registry := c.log.getRegistry().replaceGenerations(members, fenced, epoch.getGeneration())
+	return SnapshotMetadata{Position: Position{Index: index, Term: epoch.getFirstTerm()}, Membership: members, Registry: registry}, nil
 }
 
 // CommitObsoleteLog commits the whole log of a seed. Its last entries may have been acknowledged
@@ -100,7 +105,7 @@ func (c *Core) CommitObsoleteLog() {
 // a restart assumes again (L5), outlasts every such lease.
 func (c *Core) StartEpoch(now clock.Reading, snapshot SnapshotMetadata) error {
 	c.now = now
-	if _, err := c.DescribeEpochStart(snapshot.Term.GetEpoch(), snapshot.Membership); err != nil {
+	if _, err := c.DescribeEpochStart(snapshot.Term.GetEpoch(), snapshot.Membership, nil); err != nil {
 		return err
 	}
 	if !c.InstallSnapshot(snapshot) {

@@ -27,6 +27,8 @@ const (
 	EventAcknowledgedEntriesLost EventKind = "acknowledged-entries-lost"
 	EventRecoveryRequested       EventKind = "recovery-requested"
 	EventRecoveryFinished        EventKind = "recovery-finished"
+	EventDirectorySuperseded     EventKind = "directory-superseded"
+	EventDirectoryRefused        EventKind = "directory-refused"
 	EventMembershipChanged       EventKind = "membership-changed"
 	EventFeatureVersionRaised    EventKind = "feature-version-raised"
 	EventUpgradeRequired         EventKind = "upgrade-required"

@@ -42,6 +42,9 @@ func (c *Core) handleAppend(message *Message) {
 		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, Round: message.Round, IsRejected: true, FeatureVersion: c.config.FeatureVersion})
 		return
 	}
+	if !c.acceptOwnGeneration(message) {
+		return
+	}
 	c.election.cancelCampaign()
 	c.renewPromise(message.From, message.Duration)
 	state := &c.follower

@@ -69,6 +69,9 @@ type Message struct {
 	Term Term
 	// History is that of Term. It is zero from a peer with a protocol version below 3.
 	History History
+	// Generation is that of the sender's directory.
+	// ReceiverGeneration is, in an Append, the one that the leader's log records for the receiver.
+	Generation, ReceiverGeneration Generation
 	// IsRejected marks a negative response, and the ProbeResponse of a recovering node.
 	IsRejected bool
 	// Position is, by type:
@@ -137,6 +140,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 	buffer = wire.AppendUint(buffer, message.Term)
 	if version >= RegistryProtocolVersion {
 		buffer = wire.AppendUint(buffer, message.FeatureVersion)
+		buffer = AppendGeneration(AppendGeneration(buffer, message.Generation), message.ReceiverGeneration)
 	}
 	buffer = wire.AppendBool(buffer, message.IsRejected)
 	buffer = appendPosition(buffer, message.Position)
@@ -205,6 +209,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 	}
 	if version >= RegistryProtocolVersion {
 		message.FeatureVersion = readFeatureVersion(&reader)
+		message.Generation, message.ReceiverGeneration = ReadGeneration(&reader), ReadGeneration(&reader)
 	}
 	message.IsRejected, message.Position, message.Nonce = reader.ReadBool(), readPosition(&reader), reader.ReadUint()
 	if version.HasHistory() {

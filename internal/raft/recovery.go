@@ -5,6 +5,7 @@ package raft
 // an entry. A majority commits that entry without the node. This proves that the leader is
 // current, and it defeats any candidate for whom the node voted and forgot, since that
 // candidate's log lacks the entry. With the entry durable, the node is a voter again.
+// The entry also supersedes the node's earlier directories (generation.go).
 
 // beginRecovery is called when the leader shows that this node holds less than it acknowledged.
 func (c *Core) beginRecovery() {
@@ -18,7 +19,7 @@ func (c *Core) beginRecovery() {
 }
 
 func (c *Core) finishRecovery() {
-	c.state.IsRecovering = false
+	c.state.IsRecovering, c.state.Generation = false, Generation{Index: c.follower.recoveryIndex, Term: c.state.Term}
 	if c.state.Vote == None {
 		// The node may have voted in this term and forgotten it.
 		c.state.Vote = c.follower.leader
@@ -27,12 +28,12 @@ func (c *Core) finishRecovery() {
 }
 
 // handleRecoveryRequest forgets what a follower acknowledged before it lost its state.
-func (c *Core) handleRecoveryRequest(follower *progress, nonce uint64) {
+func (c *Core) handleRecoveryRequest(follower *progress, request *Message) {
 	*follower = c.newProgress(follower.id)
-	follower.isRecovering, follower.recoveryNonce = true, nonce
+	follower.isRecovering, follower.recoveryNonce = true, request.Nonce
 	follower.minRound = c.leader.round + 1
 	follower.lastResponse = c.now.Raw
-	follower.recoveryIndex = c.appendEntry(EntryEmpty, nil)
+	follower.recoveryIndex = c.appendRecoveryEntry(request)
 	c.emitEvent(EventRecoveryRequested, follower.id)
 }
 

@@ -153,7 +153,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
 		IsLagging:      follower.lastResponse != beginning && c.isLagging(follower),
-		FeatureVersion: c.log.getRegistry().FeatureVersion,
+		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
 	}
 	if follower.isRecovering && c.log.commit >= follower.recoveryIndex {
 		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
@@ -174,10 +174,12 @@ func (c *Core) handleAppendResponse(message *Message) {
 		return
 	}
 	if message.IsRecovering && message.Nonce != follower.recoveryNonce {
-		c.handleRecoveryRequest(follower, message.Nonce)
+		c.handleRecoveryRequest(follower, message)
 		c.updateLease()
 		return
 	}
+	c.recordGeneration(c.config.ID, c.state.Generation)
+	c.recordGeneration(follower.id, message.Generation)
 	follower.isRecovering = follower.isRecovering && message.IsRecovering
 	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
 	if message.Match > follower.match || message.Match == message.Received {

@@ -138,6 +138,8 @@ type HardState struct {
 	Promise PromiseRecord
 	// FeatureVersion is the highest that the log has had. An older build finds it before it reads any entry.
 	FeatureVersion FeatureVersion
+	// Generation is that of the directory. It is not in effect during a recovery.
+	Generation Generation
 	// IsRecovering is true while the node may have lost entries, votes or promises.
 	IsRecovering bool
 	// IsRollbackSuspected is true from a repeated request to recover until the peers have disproved a loss.

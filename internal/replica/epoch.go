@@ -91,8 +91,8 @@ func (r *Replica) applyFence(request FenceRequest) error {
 
 // StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
 // the work has begun; Status.IsLogObsolete is false when it has ended.
-func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership) error {
-	metadata, err := r.core.DescribeEpochStart(epoch, members)
+func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID) error {
+	metadata, err := r.core.DescribeEpochStart(epoch, members, fenced)
 	if err != nil {
 		return err
 	}

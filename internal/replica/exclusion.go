@@ -1,17 +1,24 @@
 package replica
 
-import "github.com/bellhaven-pay/leasekv/internal/raft"
+import (
+	"cmp"
+
+	"github.com/bellhaven-pay/leasekv/internal/raft"
+)
+
+// GetGeneration returns the generation that this node states or, for a peer, that the log records.
+func (r *Replica) GetGeneration(id raft.NodeID) raft.Generation { return r.core.GetGeneration(id) }
 
 // describeExclusion returns Status.ExclusionCause.
 func (r *Replica) describeExclusion() string {
-	if err := r.core.CheckFeatureSupport(); err != nil {
+	if err := cmp.Or(r.core.CheckFeatureSupport(), r.core.CheckGeneration()); err != nil {
 		return err.Error()
 	}
 	return ""
 }
 
 func (r *Replica) logExclusion(event raft.Event) {
-	if event.Kind == raft.EventUpgradeRequired {
+	if event.Kind == raft.EventUpgradeRequired || event.Kind == raft.EventDirectoryRefused {
 		r.options.Logger.Error("this node cannot follow its leader", "leader", event.Peer, "cause", r.describeExclusion())
 	}
 }

@@ -55,7 +55,7 @@ func (r *Replica) listRefusedPeers() []RefusedPeer {
 	})
 }
 
-// historyNetwork adds the history to the snapshot messages, which do not pass through the core.
+// historyNetwork adds the history and the generation to the snapshot messages, which do not pass through the core.
 type historyNetwork struct {
 	Network
 	replica *Replica
@@ -63,7 +63,7 @@ type historyNetwork struct {
 
 func (n historyNetwork) Send(message *raft.Message) {
 	if message.Type == raft.MessageSnapshot || message.Type == raft.MessageSnapshotResponse {
-		message.History = n.replica.GetHistory()
+		message.History, message.Generation = n.replica.GetHistory(), n.replica.GetGeneration(message.From)
 	}
 	n.Network.Send(message)
 }

@@ -77,7 +77,8 @@ func (c *cluster) checkEvent(n *node, event raft.Event) {
 	if c.options.Trace != nil {
 		c.writeTrace("%v %s", n, event.DescribeEvent())
 	}
-	if c.onEvent != nil {
+	c.checkDirectoryEvent(n, event)
+	if c.onEvent != nil && c.nodes[n.id-1] == n {
 		c.onEvent(n, event)
 	}
 	if event.Kind != raft.EventElectionWon {
@@ -86,7 +87,7 @@ func (c *cluster) checkEvent(n *node, event raft.Event) {
 	if previous := c.leaders[event.Term]; previous != nil {
 		c.reportViolation(CheckSingleLeader, "%v and %v have both won term %d", previous.node, n, event.Term)
 	}
-	for _, other := range c.nodes {
+	for _, other := range c.listMachines() {
 		if other != n && other.isServing() && other.process.wonTerm < event.Term {
 			c.reportViolation(CheckLeaseOverlap, "%v has won term %d while %v holds its lease of term %d", n, event.Term, other, other.process.wonTerm)
 		}
@@ -107,7 +108,7 @@ func (c *cluster) checkLease(n *node) {
 	if n.process.wasServing = n.isServing(); !n.process.wasServing {
 		return
 	}
-	for _, other := range c.nodes {
+	for _, other := range c.listMachines() {
 		if other != n && other.isServing() {
 			c.reportViolation(CheckLeaseOverlap, "%v and %v both hold a lease", n, other)
 		}

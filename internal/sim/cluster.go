@@ -32,6 +32,8 @@ type cluster struct {
 
 	// nodes[i] has the ID i+1.
 	nodes []*node
+	// duplicates holds the machines that still run although another has replaced them in nodes.
+	duplicates []*node
 	network
 	checker
 	clients
@@ -54,7 +56,7 @@ func newCluster(seed uint64, settings settings, options Options) *cluster {
 }
 
 func (c *cluster) closeNodes() {
-	for _, n := range c.nodes {
+	for _, n := range c.listMachines() {
 		if n.process != nil {
 			n.process.replica.Close()
 		}
@@ -78,7 +80,7 @@ func (c *cluster) runStep(deadline time.Duration) (hasRun bool) {
 	if len(c.events) > 0 {
 		nextTime = c.events[0].time
 	}
-	for _, n := range c.nodes {
+	for _, n := range c.listMachines() {
 		if runTime := max(c.now, n.getRunTime()); runTime < nextTime {
 			nextNode, nextTime = n, runTime
 		}

@@ -260,11 +260,15 @@ func (d *disaster) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) e
 
 func (d *disaster) loadSeed(seed *node, epoch raft.Epoch) error {
 	target := seed.process.replica
+	var fenced []raft.NodeID
+	for _, n := range d.reachable {
+		fenced = append(fenced, n.id)
+	}
 	if d.backup == nil {
 		d.countPath(pathLogRecovered)
-		return target.StartEpoch(epoch, d.members)
+		return target.StartEpoch(epoch, d.members, fenced)
 	}
-	source, err := target.BeginImport(epoch, d.members, d.backup.logTime)
+	source, err := target.BeginImport(epoch, d.members, fenced, d.backup.logTime)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 func (c *cluster) endFaults() {
 	c.writeTrace("FAULTS END")
 	c.healLinks()
+	c.endDuplicates()
 	for _, n := range c.nodes {
 		n.setDiskFull(false)
 		if n.hasDiskFault {

@@ -78,6 +78,9 @@ func (n *node) Send(message *raft.Message) {
 		return
 	}
 	c.transmitMessage(route, c.nodes[message.To-1], encoded)
+	if duplicate := c.findDuplicate(message.To); duplicate != nil {
+		c.transmitMessage(route, duplicate, encoded)
+	}
 	if c.now < route.unreliableUntil && c.random.drawBool(route.duplicationProbability) {
 		c.transmitMessage(route, c.nodes[message.To-1], encoded)
 	}

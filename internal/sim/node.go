@@ -43,6 +43,8 @@ type node struct {
 	isDiskFull   bool
 	// isDamaged is true from the damage to a disk until its node is durably a voter again.
 	isDamaged bool
+	// mayBeSuperseded is true while a recovery of another directory with this ID may still take effect.
+	mayBeSuperseded bool
 	// isForeign is true while disk is that of another cluster, whose entries the checker does not know.
 	isForeign bool
 	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
@@ -64,6 +66,8 @@ type process struct {
 	diskJobs
 
 	hasLoaded bool
+	// isLastToRecover is true once a recovery has begun after the end of all other processes with this ID.
+	isLastToRecover bool
 	// wonTerm is the last term that this process won.
 	wonTerm raft.Term
 	// wasServing is the result of the last lease check.
@@ -84,13 +88,18 @@ const (
 )
 
 func (c *cluster) addNode(members raft.Membership) *node {
+	n := c.newNode(raft.NodeID(len(c.nodes)+1), members)
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (c *cluster) newNode(id raft.NodeID, members raft.Membership) *node {
 	n := &node{
-		cluster: c, id: raft.NodeID(len(c.nodes) + 1), members: members, timing: c.settings.Timing,
+		cluster: c, id: id, members: members, timing: c.settings.Timing,
 		clock: nodeClock{now: &c.now}, disk: vfs.NewMemory(uint64(c.random.Uint32())), restartDelay: never,
 	}
 	n.clock.resetOrigin(c.random)
 	n.clock.setRate(1)
-	c.nodes = append(c.nodes, n)
 	return n
 }
 
@@ -232,7 +241,7 @@ func (n *node) runIteration() {
 	c.checkReplies()
 	if p.failure != nil {
 		n.exitOnDiskFault(p.failure)
-	} else if n.isDamaged && !n.hasDiskFault && n.isLoaded() && p.isDurableVoter() {
+	} else if n.isDamaged && !n.mayBeSuperseded && !n.hasDiskFault && n.isLoaded() && p.isDurableVoter() {
 		n.isDamaged = false
 	}
 }

@@ -25,7 +25,8 @@ type rank struct {
 }
 
 // canReplace reports whether a connection that has just completed its handshake replaces one of
-// rank other. Different incarnations mean that the other connection's process has ended.
+// rank other. Different incarnations mean that the other connection's process has ended or
+// been replaced (link.checkReplacement).
 func (r rank) canReplace(other rank) bool {
 	return r.incarnation != other.incarnation || r.sequence > other.sequence
 }
@@ -36,6 +37,8 @@ type hello struct {
 	sender   Identity
 	receiver raft.NodeID
 	rank     rank
+	// generation is that of the sender's directory. Versions before 3 lack it.
+	generation raft.Generation
 }
 
 func appendHello(buffer []byte, h hello) []byte {
@@ -48,7 +51,7 @@ func appendHello(buffer []byte, h hello) []byte {
 	buffer = wire.AppendUint(buffer, h.receiver)
 	buffer = wire.AppendUint(buffer, h.rank.incarnation)
 	buffer = wire.AppendUint(buffer, h.rank.sequence)
-	return appendHelloChecksum(buffer)
+	return appendHelloChecksum(raft.AppendGeneration(buffer, h.generation))
 }
 
 // decodeHello ignores trailing bytes, so that a later version can append fields.
@@ -64,6 +67,9 @@ func decodeHello(data []byte) (hello, error) {
 	h.sender.ID = raft.ReadNodeID(&reader)
 	h.receiver = raft.ReadNodeID(&reader)
 	h.rank = rank{incarnation: reader.ReadUint(), sequence: reader.ReadUint()}
+	if h.versions.highest >= raft.RegistryProtocolVersion {
+		h.generation = raft.ReadGeneration(&reader)
+	}
 	return h, reader.Err()
 }
 

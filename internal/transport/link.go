@@ -21,6 +21,8 @@ type link struct {
 	// redialDelay is the minimum time from lastDialTime to the next attempt.
 	redialDelay time.Duration
 	redialTimer *eventloop.Timer
+	// lastIncarnation is that of the process that connected last, and previousIncarnation that of the one before.
+	lastIncarnation, previousIncarnation uint64
 }
 
 func newLink(transport *Transport, peer Peer) *link {
@@ -87,6 +89,7 @@ func (l *link) establishSession(session *session) {
 		return
 	}
 	l.current, l.transport.links[l.peer.ID] = session, l
+	l.recordIncarnation(session.remote.incarnation)
 	l.redialTimer.Stop()
 	if previous != nil {
 		previous.close()

@@ -24,6 +24,7 @@ type session struct {
 	// link is nil for an accepted connection until its hello is verified.
 	link           *link
 	rank           rank
+	remote         remoteProcess
 	version        raft.ProtocolVersion // the negotiated version, or 0 during the handshake
 	isClosed       bool
 	handshakeTimer *eventloop.Timer
@@ -59,7 +60,9 @@ func (s *session) sendHello() {
 	t := s.transport
 	t.lastRank.sequence++
 	s.rank = t.lastRank
-	s.sendFrame(channelHello, appendHello(nil, hello{versions: supportedVersions, sender: t.options.Identity, receiver: s.link.peer.ID, rank: s.rank}))
+	s.sendFrame(channelHello, appendHello(nil, hello{
+		versions: supportedVersions, sender: t.options.Identity, receiver: s.link.peer.ID, rank: s.rank, generation: t.getGeneration(t.options.Identity.ID),
+	}))
 }
 
 // HandleInput implements eventloop.Handler.
@@ -132,6 +135,10 @@ func (s *session) acceptHello(remote hello) error {
 		return err
 	}
 	if err := t.checkCertificate(s.conn, remote.sender.ID); err != nil {
+		return err
+	}
+	s.remote = remoteProcess{remote.rank.incarnation, remote.generation}
+	if err := link.checkReplacement(s.remote); err != nil {
 		return err
 	}
 	if s.link == nil {

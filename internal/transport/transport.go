@@ -52,7 +52,9 @@ type Options struct {
 	Certificates *security.Certificates
 	// FindMachine returns the machine of a node, or "" if it is unknown. It is needed only with Certificates.
 	FindMachine func(id raft.NodeID) string
-	OnFrame     FrameFunc
+	// GetGeneration, if not nil, is raft.Core.GetGeneration.
+	GetGeneration func(id raft.NodeID) raft.Generation
+	OnFrame       FrameFunc
 	// OnConnected is called for each new connection. Frames sent before it may have been lost.
 	OnConnected func(peer raft.NodeID)
 	// OnDisconnected is called when a connection ends without a replacement.

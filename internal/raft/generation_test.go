@@ -1,0 +1,87 @@
+package raft
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// supersedeNode3 recovers node 3 on an empty directory, and commits an entry that node 2 lacks.
+// It returns the earlier process and directory.
+func supersedeNode3(t *testing.T) (network *testNetwork, original testNode) {
+	network = &testNetwork{t: t}
+	network.runScript("create 3", "advance 1s")
+	original = *network.nodes[2]
+	network.runScript("wipe 3", "restart 3", "advance 1s", "split 2 1,3", "propose 1")
+	require.EqualValues(t, 3, network.nodes[0].core.log.commit)
+	return network, original
+}
+
+func TestSupersededDirectoryElectsNoLeader(t *testing.T) {
+	for _, command := range []string{"resume 3", "restart 3"} {
+		t.Run(command, func(t *testing.T) {
+			network, original := supersedeNode3(t)
+			*network.nodes[2] = original
+			network.runScript("kill 1", command, "heal all all", "advance 60s")
+			require.Nil(t, network.findLeader())
+
+			network.runScript("restart 1", "advance 20s")
+			require.Equal(t, EntryCommands, network.findLeader().log.getEntry(3).Type)
+		})
+	}
+}
+
+func TestReplacedProcessIsRefusedUntilItsRestart(t *testing.T) {
+	network, original := supersedeNode3(t)
+	*network.nodes[2] = original
+	leader := network.nodes[0].core
+	network.runScript("propose 1", "advance 1s")
+	require.EqualValues(t, 3, leader.log.commit)
+	require.ErrorIs(t, original.core.CheckGeneration(), ErrSuperseded)
+	network.runScript("heal all all", "advance 60s")
+	require.ErrorIs(t, original.core.CheckGeneration(), ErrSuperseded)
+	require.EqualValues(t, 1, leader.GetTerm())
+
+	network.runScript("restart 3", "advance 1s", "split 2 1,3", "propose 1")
+	require.NoError(t, network.nodes[2].core.CheckGeneration())
+	require.Equal(t, leader.log.getLastIndex(), leader.log.commit)
+}
+
+func TestNodeThatHoldsItsOwnSupersessionDoesNotCampaign(t *testing.T) {
+	network, original := supersedeNode3(t)
+	network.nodes[2].state = original.state
+	network.runScript("kill 1", "restart 3", "heal all all", "advance 60s")
+	require.Nil(t, network.findLeader())
+}
+
+func TestTruncatedRecoveryEntrySupersedesNoDirectory(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 3", "advance 1s", "split 1 2")
+	original := *network.nodes[2]
+	network.runScript("wipe 3", "restart 3", "advance 1s", "split 1 3")
+	require.NotZero(t, network.nodes[0].core.GetGeneration(3))
+	*network.nodes[2] = original
+	network.runScript("advance 20s", "heal all all", "advance 1s")
+	require.NotNil(t, network.findLeader())
+	require.Zero(t, network.nodes[0].core.GetGeneration(3))
+	require.NoError(t, original.core.CheckGeneration())
+}
+
+func TestLeaderRecordsGenerationThatItsLogLacks(t *testing.T) {
+	network, _ := supersedeNode3(t)
+	leader := network.nodes[0].core
+	leader.appendRegistry(Registry{})
+	network.runScript("heal all all", "advance 1s")
+	require.Equal(t, Generation{Index: 2, Term: 1}, network.nodes[1].core.GetGeneration(3))
+}
+
+func TestEpochSupersedesOtherDirectoriesOfFencedNodes(t *testing.T) {
+	network, _ := supersedeNode3(t)
+	seed := network.nodes[0].core
+	require.NoError(t, seed.FenceEpoch(1, History{}))
+	snapshot, err := seed.DescribeEpochStart(1, network.members, []NodeID{1, 2})
+	require.NoError(t, err)
+	fenced := seed.GetGeneration(1)
+	require.Equal(t, []DirectoryRecord{{1, fenced}, {2, fenced}, {3, Generation{Index: 2, Term: 1}}}, snapshot.Registry.Directories)
+	require.True(t, seed.GetGeneration(3).IsBefore(fenced))
+}
