@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/server"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 func TestCoalescingPeriodFollowsTheHostLoad(t *testing.T) {
@@ -60,7 +61,7 @@ func TestCoalescerPublishesEachRequestOnceWithinAWindow(t *testing.T) {
 	now := time.Now()
 	c := &coalescer{hostLoad: new(atomic.Uint64), windowStart: loadSample{time: now}}
 	for range 2 {
-		require.NoError(t, c.updatePeriod(now, server.Counters{LeaseReads: 3, AppliedWrites: 2}))
+		require.NoError(t, c.updatePeriod(now, server.Counters{Counters: session.Counters{LeaseReads: 3, AppliedWrites: 2}}))
 		require.EqualValues(t, 5, c.hostLoad.Load())
 	}
 }

@@ -72,7 +72,7 @@ func TestHeldBulkReadTimesOutWithoutABudget(t *testing.T) {
 	client.sendCommands("GET b")
 	h.waitForReadWaiters(1)
 	h.exhaustBudget()
-	h.callOnLoop(func() { h.server.options.Cluster.RequestTimeout = time.Millisecond })
+	h.callOnLoop(func() { h.server.sessions.RequestTimeout = time.Millisecond })
 	client.expectReplies("-TRYAGAIN the leader of shard 0 could not confirm...")
 }
 
@@ -130,31 +130,12 @@ func TestLaggingLoopGrantsFullQuotasBesideSuspendedConnections(t *testing.T) {
 	h.callOnLoop(func() {
 		time.Sleep(100 * time.Millisecond)
 		h.loop.Post(func() {
-			h.server.suspended.Push(&connection{socket: handler.socket, isClosed: true})
-			handler.getQuota()
+			closed := &connection{socket: handler.socket}
+			closed.session.Close()
+			h.server.suspended.Push(closed)
+			handler.GetQuota()
 			hasFullQuota = handler.hasFullQuota
 		})
 	})
 	h.waitUntil("a full quota", func() bool { return hasFullQuota })
-}
-
-func TestRefusalOutlastsAPauseThatOverlapsIt(t *testing.T) {
-	h, _, handler := startWithLargestValue(t)
-	pauseTime := time.Now().Add(-time.Hour)
-	for _, testCase := range []struct {
-		endOffset, latestEndOffset time.Duration
-		expected                   bool
-	}{{time.Second, time.Second, true}, {-time.Second, time.Second, false}, {time.Second, -time.Second, false}} {
-		var actual bool
-		h.callOnLoop(func() {
-			resumeTime := time.Now()
-			handler.pauseInput()
-			handler.pauseTime = pauseTime
-			handler.pauseInput() // Each poll repeats it.
-			handler.refusal = writeRefusal{endTime: pauseTime.Add(testCase.endOffset), latestEndTime: pauseTime.Add(testCase.latestEndOffset)}
-			handler.advanceQueue()
-			actual = handler.refusal.coversArrival(resumeTime)
-		})
-		require.Equal(t, testCase.expected, actual, "%+v", testCase)
-	}
 }

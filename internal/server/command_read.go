@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 // Units of expiry arguments and replies.
@@ -22,33 +24,33 @@ const (
 
 var errReplyTooLarge = fmt.Errorf("%w: the maximum reply size is %d bytes", resp.ErrLimit, MaxReplySize)
 
-// In the functions below, r.arguments excludes the command name. A read that appends nothing has been deferred.
+// In the functions below, r.Arguments excludes the command name. A read that appends nothing has been deferred.
 
-func readGet(output []byte, state *kv.State, r *request) []byte {
-	value, found := state.GetValue(r.arguments[0])
-	return appendValue(output, r.version, value, found)
+func readGet(output []byte, state *kv.State, r *session.Request) []byte {
+	value, found := state.GetValue(r.Arguments[0])
+	return appendValue(output, r.Version, value, found)
 }
 
-func readMGet(output []byte, state *kv.State, r *request) []byte {
+func readMGet(output []byte, state *kv.State, r *session.Request) []byte {
 	start := len(output)
-	output = resp.AppendArrayHeader(output, len(r.arguments))
+	output = resp.AppendArrayHeader(output, len(r.Arguments))
 	isMeasured := false
-	for index, key := range r.arguments {
-		prefetchBatch(state, r.arguments, index)
+	for index, key := range r.Arguments {
+		prefetchBatch(state, r.Arguments, index)
 		value, found := state.GetValue(key)
 		// A second lookup costs less than the growth of a large reply, or copying values that are then discarded.
 		if size := len(output) - start; !isMeasured && size+len(value) > largeReplySize {
-			remainingSize := sumValueSizes(state, r.arguments[index:])
+			remainingSize := session.SumValueSizes(state, r.Arguments[index:])
 			if size+remainingSize > MaxReplySize {
 				return appendError(output[:start], errReplyTooLarge)
 			}
-			remainingSize += (len(r.arguments) - index) * maxBulkOverhead
-			if r.deferForBuffer(output[:start], size+remainingSize) {
+			remainingSize += (len(r.Arguments) - index) * maxBulkOverhead
+			if replySize := size + remainingSize; replySize > max(cap(output)-start, eventloop.MaxInlineBufferSize) && r.DeferForBuffer(replySize) {
 				return output[:start]
 			}
 			output, isMeasured = slices.Grow(output, remainingSize), true
 		}
-		if output = appendValue(output, r.version, value, found); len(output)-start > MaxReplySize {
+		if output = appendValue(output, r.Version, value, found); len(output)-start > MaxReplySize {
 			return appendError(output[:start], errReplyTooLarge)
 		}
 	}
@@ -62,18 +64,10 @@ func prefetchBatch(state *kv.State, keys [][]byte, index int) {
 	}
 }
 
-func sumValueSizes(state *kv.State, keys [][]byte) (totalSize int) {
-	for _, key := range keys {
-		value, _ := state.GetValue(key)
-		totalSize += len(value)
-	}
-	return totalSize
-}
-
-func readExists(output []byte, state *kv.State, r *request) []byte {
+func readExists(output []byte, state *kv.State, r *session.Request) []byte {
 	var foundCount int64
-	for index, key := range r.arguments {
-		prefetchBatch(state, r.arguments, index)
+	for index, key := range r.Arguments {
+		prefetchBatch(state, r.Arguments, index)
 		if _, found := state.GetValue(key); found {
 			foundCount++
 		}
@@ -81,21 +75,21 @@ func readExists(output []byte, state *kv.State, r *request) []byte {
 	return resp.AppendInteger(output, foundCount)
 }
 
-func readLength(output []byte, state *kv.State, r *request) []byte {
-	value, _ := state.GetValue(r.arguments[0])
+func readLength(output []byte, state *kv.State, r *session.Request) []byte {
+	value, _ := state.GetValue(r.Arguments[0])
 	return resp.AppendInteger(output, int64(len(value)))
 }
 
-func readType(output []byte, state *kv.State, r *request) []byte {
-	if _, found := state.GetValue(r.arguments[0]); found {
+func readType(output []byte, state *kv.State, r *session.Request) []byte {
+	if _, found := state.GetValue(r.Arguments[0]); found {
 		return resp.AppendSimpleString(output, "string")
 	}
 	return resp.AppendSimpleString(output, "none")
 }
 
-func newTTLReader(unit time.Duration) func([]byte, *kv.State, *request) []byte {
-	return func(output []byte, state *kv.State, r *request) []byte {
-		ttl, found := state.GetTTL(r.arguments[0])
+func newTTLReader(unit time.Duration) func([]byte, *kv.State, *session.Request) []byte {
+	return func(output []byte, state *kv.State, r *session.Request) []byte {
+		ttl, found := state.GetTTL(r.Arguments[0])
 		switch {
 		case !found:
 			return resp.AppendInteger(output, -2)
@@ -107,6 +101,6 @@ func newTTLReader(unit time.Duration) func([]byte, *kv.State, *request) []byte {
 	}
 }
 
-func readKeyCount(output []byte, state *kv.State, _ *request) []byte {
+func readKeyCount(output []byte, state *kv.State, _ *session.Request) []byte {
 	return resp.AppendInteger(output, int64(state.CountKeys()))
 }

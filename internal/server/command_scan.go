@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 const (
@@ -61,8 +62,8 @@ func checkPatternSize(pattern []byte) error {
 	return nil
 }
 
-func readScan(output []byte, state *kv.State, r *request) []byte {
-	options, err := parseScanOptions(r.arguments)
+func readScan(output []byte, state *kv.State, r *session.Request) []byte {
+	options, err := parseScanOptions(r.Arguments)
 	if err != nil {
 		return appendError(output, err)
 	}

@@ -165,7 +165,7 @@ func TestGetDoesNotAllocate(t *testing.T) {
 }
 
 // BenchmarkGet measures parsing, lookup and encoding of 10,000 keys, without sockets or clocks. The queued
-// variants start with an empty reply in the queue, which disables the fast path.
+// variants start with a DBSIZE in the queue, which disables the fast path.
 func BenchmarkGet(b *testing.B) {
 	for _, depth := range []int{1, 16} {
 		for _, usesQueue := range []bool{false, true} {
@@ -177,9 +177,7 @@ func BenchmarkGet(b *testing.B) {
 				h.callOnLoop(func() {
 					for index := range b.N/depth + 1 {
 						if usesQueue {
-							r := c.newRequest(nil, 0)
-							r.state = stateAnswered
-							c.queue.pushRequest(r)
+							c.session.QueueRead(&commandsByName["dbsize"].execution, c.version, 0, nil)
 						}
 						c.HandleInput(pipelines[index%len(pipelines)])
 						c.socket.Output = c.socket.Output[:0]

@@ -218,16 +218,21 @@ func parseAmountAndID(write *kv.Command, op kv.Op, amountText, requestID []byte)
 	return nil
 }
 
-// appendResult appends the reply to the applied write r.
-func appendResult(output []byte, r *request, result *kv.Result) []byte {
-	if r.command.repliesWithInteger && (result.Kind == kv.ResultOK || result.Kind == kv.ResultNil) {
+// appendIntegerResult is appendResult for a command with repliesWithInteger.
+func appendIntegerResult(output []byte, version resp.Version, result *kv.Result) []byte {
+	if result.Kind == kv.ResultOK || result.Kind == kv.ResultNil {
 		return appendFlag(output, result.Kind == kv.ResultOK)
 	}
+	return appendResult(output, version, result)
+}
+
+// appendResult appends the reply to an applied write.
+func appendResult(output []byte, version resp.Version, result *kv.Result) []byte {
 	switch result.Kind {
 	case kv.ResultOK:
 		return resp.AppendSimpleString(output, "OK")
 	case kv.ResultNil:
-		return resp.AppendNull(output, r.version)
+		return resp.AppendNull(output, version)
 	case kv.ResultInteger:
 		return resp.AppendInteger(output, result.Integer)
 	case kv.ResultBulk:

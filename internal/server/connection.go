@@ -2,22 +2,21 @@ package server
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/security"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 // connection is one client connection. A GET that has nothing ahead of it is served from the input
-// buffer. Every other read, and every write, passes through the queue, which orders execution and replies.
+// buffer. Every other read, and every write, passes through the session, which orders execution and replies.
 type connection struct {
 	server  *Server
 	socket  *eventloop.Conn
 	parser  resp.RequestParser
-	queue   requestQueue
+	session session.Session
 	version resp.Version
 	mode    connectionMode
 
@@ -28,12 +27,8 @@ type connection struct {
 	pending *pendingState
 
 	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
-	// isThrottled is true while nextWrite waits for admission, and isAwaitingTurn while Server.throttled holds the connection.
-	isThrottled, isAwaitingTurn bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
 	isEnding bool
-	// isClosed is set when no more replies are produced.
-	isClosed bool
 	// isEvicted is set when the loop is about to free the connection's buffers.
 	isEvicted bool
 
@@ -41,34 +36,13 @@ type connection struct {
 	quota          int
 	quotaIteration uint64
 	hasFullQuota   bool
-	// lastResumeTime is when its last suspension ended, or when it last made progress while throttled.
-	lastResumeTime time.Time
 
 	keptInputSize, trackedSize int
-	// arrivalTime is when the input being parsed arrived. It is zero until needed, and is kept during a pause.
-	arrivalTime time.Time
-	// stallDuration is how long that input may have waited for the loop before arrivalTime.
-	stallDuration time.Duration
-	// pauseTime is when the last pause of the input began.
-	pauseTime time.Time
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.
 	lastBlockedTime time.Time
-	// lastHoldTime is when the queue last had to wait for a leader or a lease.
-	lastHoldTime time.Time
 	// lastDrainTime is when, at that limit, the unsent size last changed, to lastUnsentSize.
 	lastDrainTime  time.Time
 	lastUnsentSize int
-
-	// nextWrite is the first write in stateQueued.
-	nextWrite                   *request
-	proposedCount, proposedSize int
-	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
-	proposalTerm raft.Term
-	refusal      writeRefusal
-	// readWaits holds, for each outstanding WaitForRead, the last sequence number that it covers.
-	readWaits []uint64
-	guess     *endpoint
-	guessTime time.Time
 
 	id   uint64
 	name string
@@ -84,7 +58,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			}
 			continue
 		}
-		if c.queue.head == nil && c.mode == modeNormal && c.server.mayHoldLease {
+		if c.session.IsEmpty() && c.mode == modeNormal && c.server.sessions.MayHoldLease() {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
 			}
@@ -99,12 +73,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 		consumed = len(input)
 	}
 	c.keptInputSize = len(input) - consumed
-	if c.keptInputSize > 0 || len(input) >= backlogInputSize {
-		c.refusal.extendForBacklog(c.getEarliestArrivalTime())
-	}
-	if !c.isPaused {
-		c.arrivalTime = time.Time{}
-	}
+	c.session.FinishInput(len(input), c.keptInputSize, c.isPaused)
 	c.advanceQueue()
 	return consumed
 }
@@ -125,9 +94,9 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 // makeRoom reports whether the connection may accept another request, and pauses its input if not.
 func (c *connection) makeRoom() bool {
 	if c.isFull() {
-		c.runQueue()
+		c.session.RunQueue()
 	}
-	if c.isFull() || c.suspendIfOverQuota() {
+	if c.isFull() || c.SuspendIfOverQuota() {
 		c.pauseInput()
 		return false
 	}
@@ -136,76 +105,48 @@ func (c *connection) makeRoom() bool {
 
 func (c *connection) pauseInput() {
 	if !c.isPaused {
-		c.isPaused, c.pauseTime = true, time.Now()
+		c.isPaused = true
+		c.session.ReportPause()
 		c.socket.PauseInput()
 	}
 }
 
 func (c *connection) resumeInput() {
 	c.isPaused = false
-	c.refusal.extendForPause(c.pauseTime)
+	c.session.ReportResume()
 	c.socket.ResumeInput()
 }
 
 func (c *connection) isFull() bool {
-	return c.isThrottled || c.queue.count >= MaxQueuedRequests || c.queue.size >= MaxQueuedSize || c.isOutputFull()
+	return c.session.IsFull() || c.IsOutputFull()
 }
 
-func (c *connection) getArrivalTime() time.Time {
-	if c.arrivalTime.IsZero() {
-		c.arrivalTime, c.stallDuration = time.Now().Add(-c.socket.GetInputDelay()), c.socket.GetLoop().GetStallDuration()
-	}
-	return c.arrivalTime
-}
-
-func (c *connection) getEarliestArrivalTime() time.Time {
-	arrivalTime := c.getArrivalTime()
-	return arrivalTime.Add(-c.stallDuration)
-}
-
-// newRequest returns a request to be filled in and pushed.
-func (c *connection) newRequest(command *command, keySlot int) *request {
-	r := requestPool.Get().(*request)
-	r.connection, r.command, r.version, r.slot, r.arrivalTime = c, command, c.version, keySlot, c.getArrivalTime()
-	r.stallDuration = c.stallDuration
-	return r
+// GetInputDelay implements session.Connection.
+func (c *connection) GetInputDelay() (delay, stallDuration time.Duration) {
+	return c.socket.GetInputDelay(), c.socket.GetLoop().GetStallDuration()
 }
 
 // addReply answers the request being parsed, after the requests before it.
 func (c *connection) addReply(reply []byte) {
-	c.spendQuota(len(reply))
-	if c.queue.head == nil {
-		c.socket.Output = append(c.socket.Output, reply...)
-		return
-	}
-	r := c.newRequest(nil, 0)
-	r.state, r.reply = stateAnswered, append(r.reply, reply...)
-	c.queue.pushRequest(r)
+	c.SpendQuota(len(reply))
+	c.session.AddReply(reply)
 }
 
 func (c *connection) addError(err error) {
 	c.server.counters.InvalidRequests++
-	c.spendQuota(errorCost)
+	c.SpendQuota(errorCost)
 	c.addReply(appendError(nil, err))
-}
-
-// popRequest removes the head request, whose reply is in the output.
-func (c *connection) popRequest() {
-	if c.nextWrite == c.queue.head {
-		c.skipNextWrite()
-	}
-	c.queue.popRequest()
 }
 
 // advanceQueue does all work that is possible now. It may call into the replica, so the replica's callbacks
 // use schedule instead.
 func (c *connection) advanceQueue() {
-	if !c.isClosed {
-		c.runQueue()
+	if !c.session.IsClosed() {
+		c.session.RunQueue()
 		switch {
-		case c.isEnding && c.queue.head == nil:
+		case c.isEnding && c.session.IsEmpty():
 			c.closeAfterReplies()
-		case c.isOutputFull():
+		case c.IsOutputFull():
 			c.pauseInput() // The loop calls HandleDrain only during a pause.
 			c.checkUnreadReplies()
 		case c.isPaused && !c.isFull() && !c.isSuspended:
@@ -215,41 +156,10 @@ func (c *connection) advanceQueue() {
 	c.commitOutput()
 }
 
-// runQueue answers requests from the head until one has to wait, and proposes the writes behind it.
-func (c *connection) runQueue() {
-	for c.queue.head != nil && c.runHead() {
-	}
-	c.proposePipelinedWrites(math.MaxInt)
-}
-
-// runHead reports whether it answered at least the head request.
-func (c *connection) runHead() bool {
-	r := c.queue.head
-	switch {
-	case r.state == stateAnswered:
-		c.popAnswered()
-		return true
-	case r.state == stateProposed:
-		return c.expireHeldWrite()
-	case r.state != stateQueued || c.isOutputFull():
-		return false
-	case r.isWrite():
-		return c.runHeadWrite()
-	}
-	return !c.suspendIfOverQuota() && c.runHeadReads()
-}
-
-func (c *connection) popAnswered() {
-	for r := c.queue.head; r != nil && r.state == stateAnswered; r = c.queue.head {
-		c.socket.Output = append(c.socket.Output, r.reply...)
-		c.popRequest()
-	}
-}
-
-// finishCallback ends a callback of the replica.
-func (c *connection) finishCallback() {
-	if c.queue.head != nil || c.isPaused || c.isEnding {
-		c.scheduleAdvance()
+// FinishCallback ends a callback of the replica.
+func (c *connection) FinishCallback() {
+	if !c.session.IsEmpty() || c.isPaused || c.isEnding {
+		c.ScheduleAdvance()
 	}
 	c.commitOutput()
 }
@@ -265,15 +175,15 @@ func (c *connection) commitOutput() {
 	}
 }
 
-func (c *connection) scheduleAdvance() {
+func (c *connection) ScheduleAdvance() {
 	if !c.isScheduled {
 		c.isScheduled = true
 		c.server.scheduled = append(c.server.scheduled, c)
 	}
 }
 
-// schedulePoll makes the connection advance after a route change, or within pollInterval.
-func (c *connection) schedulePoll() {
+// SchedulePoll makes the connection advance after a route change, or within pollInterval.
+func (c *connection) SchedulePoll() {
 	if !c.isPolled {
 		c.isPolled = true
 		c.server.polled = append(c.server.polled, c)
@@ -282,8 +192,8 @@ func (c *connection) schedulePoll() {
 
 // dropRequests abandons the queue. Proposed writes still take their course.
 func (c *connection) dropRequests() {
-	c.isEnding, c.isClosed = true, true
-	c.queue, c.nextWrite = requestQueue{}, nil
+	c.isEnding = true
+	c.session.Close()
 }
 
 func (c *connection) closeAfterReplies() {
@@ -292,7 +202,7 @@ func (c *connection) closeAfterReplies() {
 }
 
 // HandleDrain implements eventloop.DrainHandler.
-func (c *connection) HandleDrain() { c.scheduleAdvance() }
+func (c *connection) HandleDrain() { c.ScheduleAdvance() }
 
 // HandleEndOfInput implements eventloop.EndOfInputHandler.
 func (c *connection) HandleEndOfInput() {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
@@ -19,6 +20,16 @@ type endpoint struct {
 	clientPort, peerPort int
 	// name is the 40 hexadecimal digits that Redis Cluster uses as a node ID.
 	name string
+	// address is the target of a redirect. Clients split it at its last colon, so an IPv6 host has no brackets.
+	address string
+}
+
+// getAddress returns "" for a nil endpoint.
+func (e *endpoint) getAddress() string {
+	if e == nil {
+		return ""
+	}
+	return e.address
 }
 
 // directory is the server's only source of node addresses.
@@ -59,7 +70,7 @@ func (d *directory) addShard(shard int) {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", d.cluster.ID, node.ID))
 		added := &endpoint{
 			id: node.ID, shard: shard, host: node.Host, clientPort: node.ClientPort, peerPort: node.PeerPort,
-			name: hex.EncodeToString(digest[:20]),
+			name: hex.EncodeToString(digest[:20]), address: node.Host + ":" + strconv.Itoa(node.ClientPort),
 		}
 		d.nodes[node.ID] = added
 		if node.ID == d.cluster.GetPreferredLeader(shard) {
@@ -88,7 +99,7 @@ func (s *Server) SetCluster(cluster *topology.Cluster) {
 	s.directory.setCluster(cluster)
 	s.slotMaps = slotMapCache{}
 	self := s.directory.findNode(s.self.id)
-	s.self, s.isRemoved = cmp.Or(self, s.self), self == nil
-	s.mayHoldLease = s.mayHoldLease && !s.isRemoved
+	s.self = cmp.Or(self, s.self)
+	s.sessions.SetRemoved(self == nil)
 	s.nextPollTime = time.Time{}
 }

@@ -32,7 +32,7 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	if command.answer == nil {
 		return c.queueDataCommand(command, arguments)
 	}
-	c.spendQuota(command.cost)
+	c.SpendQuota(command.cost)
 	reply, err := command.answer(c, c.server.reply[:0], arguments)
 	if err == nil {
 		c.server.reply = reply
@@ -63,19 +63,14 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 	}
 	if !s.slots.Contains(keySlot) {
 		target := s.chooseMaster(slot.FindShard(keySlot, s.options.Cluster.ShardCount))
-		s.reply = s.appendRedirect(s.reply[:0], keySlot, target)
+		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)
 		c.addReply(s.reply)
 		return nil
 	}
-	r := c.newRequest(command, keySlot)
-	if command.parseWrite == nil {
-		r.copyArguments(arguments[1:])
-	} else if r.data = kv.AppendCommand(r.data, write); len(r.data) > kv.MaxCommandSize {
-		return fmt.Errorf("%w: write has %d bytes, the maximum command size is %d", resp.ErrLimit, len(r.data), kv.MaxCommandSize)
-	} else if c.nextWrite == nil {
-		c.nextWrite = r
+	if command.parseWrite != nil {
+		return c.session.QueueWrite(&command.execution, c.version, keySlot, write)
 	}
-	c.queue.pushRequest(r)
+	c.session.QueueRead(&command.execution, c.version, keySlot, arguments[1:])
 	return nil
 }
 

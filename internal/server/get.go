@@ -33,10 +33,10 @@ func (b *getBatch) parseRequests(parser *resp.RequestParser, input []byte) (requ
 // returns their size. If the check fails, it leaves the output as it was and returns 0.
 func (c *connection) serveGets(input []byte) (consumed int) {
 	output, consumed, readCount := c.appendGetReplies(input)
-	if readCount == 0 || !c.server.checkLease(readCount) {
+	if readCount == 0 || !c.server.sessions.CheckLease(readCount) {
 		return 0
 	}
-	c.spendQuota(len(output) - len(c.socket.Output))
+	c.SpendQuota(len(output) - len(c.socket.Output))
 	c.socket.Output = output
 	return consumed
 }
@@ -46,7 +46,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 	s, batch := c.server, &c.server.getBatch
 	state := s.replica.GetState()
 	output = c.socket.Output
-	maxOutputSize := len(output) + min(s.getUnreadReplyLimit()-c.socket.CountUnsent(), c.getQuota())
+	maxOutputSize := len(output) + min(s.getUnreadReplyLimit()-c.socket.CountUnsent(), c.GetQuota())
 	for requestCount := getBatchSize; requestCount == getBatchSize; {
 		requestCount = batch.parseRequests(&c.parser, input[consumed:])
 		if requestCount >= minPrefetchCount {
@@ -55,7 +55,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 		for index, key := range batch.keys[:requestCount] {
 			// The state holds only valid keys of this shard, so only a miss needs the slot.
 			value, found := state.GetValue(key)
-			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || c.deferBulkRead(len(value)) {
+			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || c.DeferBulkRead(len(value)) {
 				return output, consumed, readCount
 			}
 			output = appendValue(output, c.version, value, found)

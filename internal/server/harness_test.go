@@ -112,6 +112,8 @@ type harness struct {
 	address string
 	server  *Server
 	replica *fakeReplica
+	// lastHandler belongs to the newest connection.
+	lastHandler eventloop.Handler
 	// onIteration, if set, runs on the loop in place of a replica's Process.
 	onIteration func()
 }
@@ -131,7 +133,10 @@ func startHarness(t testing.TB, configure ...func(*Options)) *harness {
 	h.server = New(options)
 	h.loop, err = eventloop.New()
 	require.NoError(t, err)
-	listener, err := h.loop.Listen("127.0.0.1:0", eventloop.PriorityClient, h.server.AcceptConnection)
+	listener, err := h.loop.Listen("127.0.0.1:0", eventloop.PriorityClient, func(socket *eventloop.Conn) eventloop.Handler {
+		h.lastHandler = h.server.AcceptConnection(socket)
+		return h.lastHandler
+	})
 	require.NoError(t, err)
 	h.address = listener.GetAddress()
 	result := make(chan error)
@@ -201,6 +206,11 @@ func (h *harness) waitForHeldConnection() {
 	h.waitUntil("a held request", func() bool { return len(h.server.polled) > 0 })
 }
 
+// advanceTime moves the clock of the sessions. It must be called on the loop.
+func (h *harness) advanceTime(duration time.Duration) {
+	h.server.startTime = h.server.startTime.Add(-duration)
+}
+
 // changeRoute must be called on the loop.
 func (h *harness) changeRoute(route replica.Route) {
 	h.replica.route = route
@@ -223,13 +233,13 @@ func (h *harness) connectClient() *testClient {
 	return client
 }
 
-// connectWithHandler also returns the server's end of the connection, which it finds through one write.
+// connectWithHandler also returns the server's end of the connection, after one write.
 func (h *harness) connectWithHandler() (client *testClient, handler *connection) {
 	client = h.connectClient()
 	client.sendCommands("DEL b")
 	h.waitForProposals(1)
 	h.callOnLoop(func() {
-		handler = h.replica.proposals[0].waiter.(*request).connection
+		handler = h.lastHandler.(*connection)
 		h.replica.completeWrites(1, nil)
 	})
 	client.expectReplies(":0")

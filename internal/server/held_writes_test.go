@@ -14,24 +14,18 @@ func holdWrites(t *testing.T, heldTime time.Duration, commands ...string) (*harn
 	client, handler := h.connectWithHandler()
 	h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 2}) })
 	client.sendCommands(commands...)
-	h.waitUntil("held writes", func() bool { return handler.queue.count == len(commands) })
+	h.waitUntil("held writes", func() bool { return handler.session.CountRequests() == len(commands) })
 	h.callOnLoop(func() {
-		ageRequests(handler, heldTime)
+		h.advanceTime(heldTime)
 		h.changeRoute(replica.Route{Leader: selfID, Term: 2})
 	})
 	return h, client, handler
 }
 
-func ageRequests(c *connection, age time.Duration) {
-	for r := c.queue.head; r != nil; r = r.next {
-		r.arrivalTime = r.arrivalTime.Add(-age)
-	}
-}
-
 func TestHeldWriteTimesOutFromItsArrival(t *testing.T) {
 	h, client, handler := holdWrites(t, 40*time.Minute, "SET b 1", "INCR b")
 	h.waitForProposals(2)
-	h.callOnLoop(func() { ageRequests(handler, 20*time.Minute) })
+	h.callOnLoop(func() { h.advanceTime(20 * time.Minute) })
 	client.expectReplies("-UNCERTAIN ...", "-UNCERTAIN ...")
 
 	// The late outcomes must not be taken for those of later writes.
@@ -39,7 +33,7 @@ func TestHeldWriteTimesOutFromItsArrival(t *testing.T) {
 	h.waitForProposals(3)
 	h.callOnLoop(func() { h.replica.completeWrites(3, nil) })
 	client.expectReplies(":3")
-	h.waitUntil("no proposed write", func() bool { return handler.proposedCount == 0 })
+	h.waitUntil("no proposed write", func() bool { return !handler.session.HasWritesInFlight() })
 }
 
 func TestWriteWithoutTimeToCommitIsRefused(t *testing.T) {

@@ -9,10 +9,6 @@ const (
 	// DefaultMaxBufferMemory bounds the incomplete requests, queued requests and unsent replies of all
 	// connections together, including those in the kernel, beyond untrackedBufferSize for each.
 	DefaultMaxBufferMemory = 256 << 20
-	// MaxQueuedRequests and MaxQueuedSize bound the unanswered requests of one connection, which include
-	// its writes in flight. At either limit the node stops reading from the connection.
-	MaxQueuedRequests = 4096
-	MaxQueuedSize     = 4 << 20
 	// MaxUnreadReplySize is the size of unsent replies from which a connection executes nothing more.
 	MaxUnreadReplySize = 16 << 20
 	// UnreadReplyTimeout is how long a connection at that limit may read nothing before it is closed.
@@ -25,9 +21,6 @@ const (
 	untrackedBufferSize = 4 << 10
 	// reducedUnreadReplySize replaces MaxUnreadReplySize while half of the buffer memory is in use.
 	reducedUnreadReplySize = 64 << 10
-	// maxOrderedReplySize replaces MaxUnreadReplySize for reads between two writes in flight, which
-	// cannot wait for the client.
-	maxOrderedReplySize = 4 * MaxUnreadReplySize
 	// pollInterval is the period at which connections are checked for timeouts and sent output.
 	pollInterval = 10 * time.Millisecond
 	// maxRefreshCount bounds the connections whose buffer memory is measured in one such period.

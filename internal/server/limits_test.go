@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 var largestValue = strings.Repeat("v", kv.MaxValueSize)
@@ -53,14 +54,14 @@ func TestConnectionLimit(t *testing.T) {
 }
 
 func TestLongPipelineWaitsAtTheQueueLimit(t *testing.T) {
-	const writeCount = 3 * MaxQueuedRequests
+	const writeCount = 3 * session.MaxQueuedRequests
 	h := startHarness(t)
 	client := h.connectClient()
 	client.sendInBackground(append(slices.Repeat([]string{"SET b 1"}, writeCount), "GET b")...)
-	for range writeCount / MaxQueuedRequests {
-		h.waitForProposals(MaxQueuedRequests)
+	for range writeCount / session.MaxQueuedRequests {
+		h.waitForProposals(session.MaxQueuedRequests)
 		h.callOnLoop(func() { h.replica.completeWrites(len(h.replica.proposals), nil) })
-		client.expectReplies(slices.Repeat([]string{"+OK"}, MaxQueuedRequests)...)
+		client.expectReplies(slices.Repeat([]string{"+OK"}, session.MaxQueuedRequests)...)
 	}
 	client.expectReplies("1")
 }

@@ -19,23 +19,30 @@ func (s *Server) getUnreadReplyLimit() int {
 	return MaxUnreadReplySize
 }
 
-// isOutputFull reports whether the connection must wait for its output. Only a client that has stopped reading
+// CountUnsent implements session.Connection.
+func (c *connection) CountUnsent() int { return c.socket.CountUnsent() }
+
+// GetUnsentLimit implements session.Connection.
+func (c *connection) GetUnsentLimit() int { return c.server.getUnreadReplyLimit() }
+
+// IsOutputFull reports whether the connection must wait for its output. Only a client that has stopped reading
 // reaches the limit of unread replies: it may be sending its whole pipeline first.
-func (c *connection) isOutputFull() bool {
+func (c *connection) IsOutputFull() bool {
 	return c.socket.CountUnsent() >= c.server.getUnreadReplyLimit() || c.socket.IsOutputDraining()
 }
 
 // checkUnreadReplies closes a connection that is at its limit of unread replies and has stopped reading.
 // No write is in flight then, so the error says correctly that the later requests were not executed.
 func (c *connection) checkUnreadReplies() {
-	c.schedulePoll() // The loop sends output without notice.
+	c.SchedulePoll() // The loop sends output without notice.
 	now := time.Now()
 	unsentSize := c.socket.CountUnsent()
 	if unsentSize != c.lastUnsentSize || now.Sub(c.lastBlockedTime) > UnreadReplyTimeout/2 {
 		c.lastUnsentSize, c.lastDrainTime = unsentSize, now
 	}
 	c.lastBlockedTime = now
-	if now.Sub(c.lastDrainTime) >= UnreadReplyTimeout && c.proposedCount == 0 && !c.socket.IsOutputDraining() {
+	c.session.RestartTimeout()
+	if now.Sub(c.lastDrainTime) >= UnreadReplyTimeout && !c.session.HasWritesInFlight() && !c.socket.IsOutputDraining() {
 		c.closeWithLimitError(fmt.Sprintf("unread replies exceed %d bytes, and none was read for %v", c.server.getUnreadReplyLimit(), UnreadReplyTimeout))
 	}
 }
@@ -54,7 +61,7 @@ func (c *connection) logEviction(cause string) {
 // trackMemory updates the connection's share of Counters.BufferBytes. The share can shrink without
 // notice, so a connection that has one is queued for refreshTrackedMemory.
 func (c *connection) trackMemory() {
-	size := c.keptInputSize + c.queue.size + c.queue.count*requestOverhead + c.socket.CountUnsent() + c.socket.MeasureSendQueue()
+	size := c.keptInputSize + c.session.GetQueuedSize() + c.session.CountRequests()*requestOverhead + c.socket.CountUnsent() + c.socket.MeasureSendQueue()
 	if size -= untrackedBufferSize; size < 0 || c.isEvicted {
 		size = 0
 	}
@@ -100,7 +107,7 @@ func (s *Server) evictConnections() {
 
 // evictConnection frees the connection's memory. It sends an error only if no other reply is due before it.
 func (c *connection) evictConnection(cause string) {
-	if !c.isClosed && c.queue.head == nil && c.socket.CountUnsent()+c.socket.MeasureSendQueue() < untrackedBufferSize/2 {
+	if !c.session.IsClosed() && c.session.IsEmpty() && c.socket.CountUnsent()+c.socket.MeasureSendQueue() < untrackedBufferSize/2 {
 		c.closeWithLimitError(cause)
 	} else {
 		c.logEviction(cause)

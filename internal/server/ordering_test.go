@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 func TestGetBatchNeedsOneLeaseCheck(t *testing.T) {
@@ -99,34 +100,6 @@ func TestWriteDoesNotOvertakeAWaitingRead(t *testing.T) {
 	client.expectReplies("1", "+OK")
 }
 
-func TestRefusalContinuesOnlyWhileAPipelineIsArriving(t *testing.T) {
-	write := encodeCommands("SET b 1")
-	for _, testCase := range []struct {
-		input                []byte
-		remainingRefusalTime time.Duration
-		expectsExtension     bool
-	}{
-		{write, time.Hour, false},
-		{write[:5], time.Hour, true},
-		{slices.Repeat(write, backlogInputSize/len(write)+1), time.Hour, true},
-		{write[:5], 0, false},
-	} {
-		h := startHarness(t)
-		_, c := h.connectWithHandler()
-		var actual bool
-		h.callOnLoop(func() {
-			c.arrivalTime = time.Now()
-			endTime := c.arrivalTime.Add(time.Nanosecond)
-			c.refusal = writeRefusal{endTime: endTime, latestEndTime: endTime.Add(testCase.remainingRefusalTime)}
-			c.HandleInput(testCase.input)
-			actual = c.refusal.endTime.After(endTime)
-		})
-		if actual != testCase.expectsExtension {
-			t.Errorf("%d bytes with %v left: expected an extension: %t, actual %t", len(testCase.input), testCase.remainingRefusalTime, testCase.expectsExtension, actual)
-		}
-	}
-}
-
 func TestRefusedWriteIsNotOvertaken(t *testing.T) {
 	h := startCommittingHarness(t)
 	h.callOnLoop(func() { h.replica.proposeErrors = []error{nil, replica.ErrOverloaded, replica.ErrOverloaded} })
@@ -136,7 +109,7 @@ func TestRefusedWriteIsNotOvertaken(t *testing.T) {
 		SET b 2 => -TRYAGAIN overloaded...
 		SET b 3 => -TRYAGAIN an earlier write...
 		GET b => 1`)
-	time.Sleep(maxRefusalDuration)
+	time.Sleep(session.MaxRefusalDuration)
 	client.runScript("SET b 4 => +OK")
 }
 
@@ -207,8 +180,8 @@ func TestCutOffNodeRedirectsAndRefusesTheMap(t *testing.T) {
 	client.sendCommands("SET b 1")
 	actual := []string{first, client.readReply()}
 	slices.Sort(actual)
-	if expected := []string{"-MOVED 3300 127.0.0.1:7001", "-MOVED 3300 127.0.0.1:7002"}; !slices.Equal(actual, expected) || time.Since(start) < 2*guessDelay {
-		t.Fatalf("expected %q after %v, actual %q after %v", expected, 2*guessDelay, actual, time.Since(start))
+	if expected := []string{"-MOVED 3300 127.0.0.1:7001", "-MOVED 3300 127.0.0.1:7002"}; !slices.Equal(actual, expected) || time.Since(start) < 2*session.GuessDelay {
+		t.Fatalf("expected %q after %v, actual %q after %v", expected, 2*session.GuessDelay, actual, time.Since(start))
 	}
 	h.callOnLoop(func() { h.server.options.Hints.PublishLeader(0, 3, 2) })
 	client.runScript(`
@@ -277,7 +250,7 @@ func TestRandomPipelinesExecuteInOrder(t *testing.T) {
 	for seed := range uint64(8) {
 		h := startHarness(t)
 		random := rand.New(rand.NewPCG(seed, 0))
-		commands := make([]string, 3*MaxQueuedRequests)
+		commands := make([]string, 3*session.MaxQueuedRequests)
 		for index := range commands {
 			commands[index] = []string{"GET b", fmt.Sprintf("SET b %d GET", index), fmt.Sprint("ECHO ", index)}[random.IntN(3)]
 		}

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"time"
-
 	"github.com/bellhaven-pay/leasekv/internal/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 )
@@ -34,9 +32,9 @@ func (c *connection) getQuotaFactor() int {
 	return 1
 }
 
-// getQuota returns the cost that the connection may still incur in this iteration. The request that
+// GetQuota returns the cost that the connection may still incur in this iteration. The request that
 // exceeds it is completed.
-func (c *connection) getQuota() int {
+func (c *connection) GetQuota() int {
 	if c.isSuspended {
 		return 0
 	}
@@ -56,17 +54,23 @@ func (c *connection) grantQuota(isFull bool) {
 	c.quotaIteration, c.quota, c.hasFullQuota = c.server.iteration, size*c.getQuotaFactor(), isFull
 }
 
-// spendQuota charges the budget only under a full quota. Otherwise the deficit would have no bound, and
+// SpendQuota charges the budget only under a full quota. Otherwise the deficit would have no bound, and
 // suspended connections could starve.
-func (c *connection) spendQuota(cost int) {
-	if c.quota = c.getQuota() - cost; cost >= eventloop.BulkSize && c.hasFullQuota {
+func (c *connection) SpendQuota(cost int) {
+	if c.quota = c.GetQuota() - cost; cost >= eventloop.BulkSize && c.hasFullQuota {
 		c.socket.GetLoop().SpendHandlerBudget(cost)
 	}
 }
 
-// deferBulkRead reports whether a read of this cost must wait for a full quota, and if so ends the reduced one.
-// The caller has called getQuota in this iteration.
-func (c *connection) deferBulkRead(cost int) bool {
+// EndQuota implements session.Connection.
+func (c *connection) EndQuota() { c.quota = 0 }
+
+// HasFullQuota implements session.Connection.
+func (c *connection) HasFullQuota() bool { return c.hasFullQuota }
+
+// DeferBulkRead reports whether a read of this cost must wait for a full quota, and if so ends the reduced one.
+// The caller has called GetQuota in this iteration.
+func (c *connection) DeferBulkRead(cost int) bool {
 	if cost < eventloop.BulkSize || c.hasFullQuota {
 		return false
 	}
@@ -74,9 +78,9 @@ func (c *connection) deferBulkRead(cost int) bool {
 	return true
 }
 
-// suspendIfOverQuota is called before more work, and reports whether that work must wait.
-func (c *connection) suspendIfOverQuota() bool {
-	if c.getQuota() <= 0 && !c.isSuspended {
+// SuspendIfOverQuota is called before more work, and reports whether that work must wait.
+func (c *connection) SuspendIfOverQuota() bool {
+	if c.GetQuota() <= 0 && !c.isSuspended {
 		c.isSuspended = true
 		c.server.suspended.Push(c)
 	}
@@ -85,69 +89,32 @@ func (c *connection) suspendIfOverQuota() bool {
 
 // resumeConnections advances the connections that have been suspended the longest. One that has kept input spends
 // its quota only in the next iteration, so the budget cannot limit the number of those.
-func (s *Server) resumeConnections(now time.Time) {
+func (s *Server) resumeConnections() {
 	for keptInputCount := 0; s.suspended.GetLength() > 0; {
 		c := *s.suspended.Peek()
 		loop := c.socket.GetLoop()
 		if keptInputCount >= c.getQuotaFactor() || !loop.HasHandlerBudget() {
 			return
 		}
-		if s.suspended.Pop(); c.isClosed {
+		if s.suspended.Pop(); c.session.IsClosed() {
 			continue
 		}
 		loop.SpendHandlerBudget(eventloop.BulkSize)
-		if c.resumeWithFullQuota(now); c.keptInputSize > 0 {
+		if c.resumeWithFullQuota(); c.keptInputSize > 0 {
 			keptInputCount++
 		}
 	}
 }
 
 // resumeWithFullQuota suspends the connection again if its output buffer is not ready.
-func (c *connection) resumeWithFullQuota(now time.Time) {
-	outputSize := quotaSize + kv.MaxValueSize
-	if c.queue.head != nil {
-		outputSize = max(outputSize, c.queue.head.replySize)
-	}
-	if !c.isOutputFull() && !c.socket.ReserveOutput(outputSize) {
+func (c *connection) resumeWithFullQuota() {
+	outputSize := max(quotaSize+kv.MaxValueSize, c.session.GetDeferredReplySize())
+	if !c.IsOutputFull() && !c.socket.ReserveOutput(outputSize) {
 		c.server.suspended.Push(c)
 		return
 	}
-	c.isSuspended, c.lastResumeTime = false, now
+	c.isSuspended = false
+	c.session.RestartTimeout()
 	c.grantQuota(true)
 	c.advanceQueue()
-}
-
-// deferForBuffer reports whether a read must wait until the output has room for replySize bytes, and if so ends
-// the quota. A read waits at most once, and not between two writes in flight.
-func (r *request) deferForBuffer(output []byte, replySize int) bool {
-	if replySize <= max(cap(output)-len(output), eventloop.MaxInlineBufferSize) || r.replySize > 0 || r.connection.proposedCount > 0 {
-		return false
-	}
-	r.replySize, r.connection.quota = replySize, 0
-	return true
-}
-
-// getCost returns the cost of a queued request without that of its reply.
-func (r *request) getCost() int {
-	if r.command == nil {
-		return 0
-	}
-	return r.command.cost + len(r.arguments)*sliceHeaderSize
-}
-
-// measureCost returns the cost of a queued read, judging by the present values.
-func (r *request) measureCost(state *kv.State) int {
-	return r.getCost() + sumValueSizes(state, r.arguments)
-}
-
-// followsCostlyReads reports whether the reads between write and the write before it would exceed a quota.
-// Reads between two writes in flight cannot be suspended.
-func followsCostlyReads(write *request, state *kv.State) bool {
-	cost := 0
-	for r := write.previous; r != nil && !r.isWrite() && cost < quotaSize; r = r.previous {
-		if r.state == stateQueued {
-			cost += r.measureCost(state)
-		}
-	}
-	return cost >= quotaSize
 }

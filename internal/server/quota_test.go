@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 // The handler receives the pipeline at once, so no iteration of the loop intervenes.
@@ -43,7 +44,7 @@ func TestWriteIsNotPipelinedBehindCostlyReads(t *testing.T) {
 		h, client, handler := startWithLargestValue(t)
 		h.callOnLoop(func() { h.replica.commitsAtOnce = false })
 		client.sendCommands("DEL c", read[0], read[0], "DEL b", "GET b")
-		h.waitUntil("five requests and one proposal", func() bool { return handler.queue.count == 5 && len(h.replica.proposals) == 1 })
+		h.waitUntil("five requests and one proposal", func() bool { return handler.session.CountRequests() == 5 && len(h.replica.proposals) == 1 })
 		h.callOnLoop(func() { h.replica.commitsAtOnce = true })
 		client.expectReplies(":0", read[1], read[1], ":1", "nil")
 	}
@@ -51,7 +52,7 @@ func TestWriteIsNotPipelinedBehindCostlyReads(t *testing.T) {
 
 func TestOversizedMGetCopiesNoValue(t *testing.T) {
 	h, _, _ := startWithLargestValue(t)
-	r := &request{arguments: slices.Repeat([][]byte{[]byte("b")}, 17)}
+	r := &session.Request{Arguments: slices.Repeat([][]byte{[]byte("b")}, 17)}
 	var output []byte
 	h.callOnLoop(func() { output = readMGet(nil, h.replica.state, r) })
 	require.Contains(t, string(output), "maximum reply size")

@@ -1,5 +1,5 @@
-// Package server serves Redis Cluster clients on a node's event loop: it parses requests, executes them
-// on the replica in the order of each connection, and redirects those that belong to another node.
+// Package server serves Redis Cluster clients on a node's event loop: it parses requests, passes reads
+// and writes to the session of their connection, and redirects those that belong to another shard.
 // Every method must be called on the loop.
 package server
 
@@ -18,18 +18,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/replica"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 	"github.com/bellhaven-pay/leasekv/internal/security"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 	"github.com/bellhaven-pay/leasekv/internal/slot"
 	"github.com/bellhaven-pay/leasekv/internal/topology"
 )
 
 // Replica is the part of *replica.Replica that the server uses.
 type Replica interface {
-	GetState() *kv.State
-	GetRoute() replica.Route
+	session.Replica
 	GetStatus() replica.Status
-	CheckLease() bool
-	WaitForRead(waiter replica.ReadWaiter) error
-	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
 }
 
 // Options configures a Server.
@@ -56,14 +53,7 @@ type Counters struct {
 	AcceptedConnections uint64 `json:"accepted_connections"`
 	RefusedConnections  uint64 `json:"refused_connections"`
 	EvictedConnections  uint64 `json:"evicted_connections"`
-	// LeaseReads were covered by the lease, and QuorumReads by a round or a commit after they arrived.
-	LeaseReads      uint64 `json:"lease_reads"`
-	QuorumReads     uint64 `json:"quorum_reads"`
-	RefusedReads    uint64 `json:"refused_reads"`
-	AppliedWrites   uint64 `json:"applied_writes"`
-	RefusedWrites   uint64 `json:"refused_writes"`
-	UncertainWrites uint64 `json:"uncertain_writes"`
-	Redirects       uint64 `json:"redirects"`
+	session.Counters
 	InvalidRequests uint64 `json:"invalid_requests"`
 
 	FailedAuthentications uint64 `json:"failed_authentications"`
@@ -88,20 +78,15 @@ type Server struct {
 	refused      *admission.PendingSet[*eventloop.Conn]
 	evictionLog  admission.RefusalLog
 
-	// mayHoldLease saves the attempt of a lease read where CheckLease is certain to fail.
-	mayHoldLease bool
-	isRemoved    bool
-	guessCount   int
-	slotMaps     slotMapCache
+	sessions   session.Group
+	guessCount int
+	slotMaps   slotMapCache
 
 	// scheduled connections advance in the next Process, and polled ones at nextPollTime.
 	scheduled, polled []*connection
 	nextPollTime      time.Time
-	hasReplicaInput   bool
 	// suspended connections wait for a new quota, and tracked ones have a share of Counters.BufferBytes.
 	suspended, tracked fifo.Queue[*connection]
-	// throttled connections wait for the replica to admit their next write.
-	throttled fifo.Queue[*connection]
 	// iteration numbers the calls of Process.
 	iteration uint64
 
@@ -125,6 +110,10 @@ func New(options Options) *Server {
 		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
 	}
 	s.slots = slot.GetRange(s.self.shard, options.Cluster.ShardCount)
+	s.sessions.Options = session.Options{
+		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
+		Replica: options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
+	}
 	if options.Security != nil {
 		s.SetSecurity(options.Security)
 	}
@@ -142,6 +131,7 @@ func (s *Server) AcceptConnection(socket *eventloop.Conn) eventloop.Handler {
 	s.counters.ConnectedClients++
 	s.counters.AcceptedConnections++
 	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
+	c.session.Init(&s.sessions, c, &socket.Output)
 	if s.admission != nil {
 		socket.AcceptTLS(s.options.Security.Certificates.ClientPort, plaintextRefusal)
 		c.beginAuthentication()
@@ -159,21 +149,18 @@ func (s *Server) HandleRouteChange() {
 	if route.Leader == s.self.id {
 		s.options.Hints.PublishLeader(s.self.shard, route.Leader, route.Term)
 	}
-	// A leader that is handing over reports no leader, but keeps its lease until it releases it.
-	if route.Leader != raft.None {
-		s.mayHoldLease = route.Leader == s.self.id && !s.options.Cluster.IsQuorumRead && !s.isRemoved
-	}
+	s.sessions.HandleRouteChange()
 	s.nextPollTime = time.Time{}
 }
 
 func (s *Server) hasWaitingConnections() bool {
-	return len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength()+s.throttled.GetLength() > 0
+	return len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength()+s.sessions.CountThrottled() > 0
 }
 
 // FinishIdleIteration takes the place of Process, and returns true, if the requests of this iteration have
 // left no work for it or for the replica.
 func (s *Server) FinishIdleIteration() bool {
-	if s.hasReplicaInput || s.hasWaitingConnections() {
+	if s.sessions.HasReplicaInput || s.hasWaitingConnections() {
 		return false
 	}
 	s.iteration++
@@ -184,7 +171,7 @@ func (s *Server) FinishIdleIteration() bool {
 // the longest permitted sleep.
 func (s *Server) Process() time.Duration {
 	s.iteration++
-	s.hasReplicaInput = false
+	s.sessions.HasReplicaInput = false
 	if !s.hasWaitingConnections() {
 		return eventloop.Forever
 	}
@@ -193,14 +180,14 @@ func (s *Server) Process() time.Duration {
 		s.nextPollTime = now.Add(pollInterval)
 		for _, c := range s.polled {
 			c.isPolled = false
-			c.scheduleAdvance()
+			c.ScheduleAdvance()
 		}
 		clear(s.polled)
 		s.polled = s.polled[:0]
 		s.refreshTrackedMemory()
 	}
-	s.admitThrottledWrites(now)
-	s.resumeConnections(now)
+	s.sessions.AdmitThrottledWrites()
+	s.resumeConnections()
 	for _, c := range s.scheduled { // advance schedules nothing
 		c.isScheduled = false
 		c.advanceQueue()
@@ -208,7 +195,7 @@ func (s *Server) Process() time.Duration {
 	clear(s.scheduled)
 	s.scheduled = s.scheduled[:0]
 	switch {
-	case s.hasReplicaInput || s.suspended.GetLength() > 0:
+	case s.sessions.HasReplicaInput || s.suspended.GetLength() > 0:
 		return 0
 	case len(s.polled)+s.tracked.GetLength() > 0:
 		return s.nextPollTime.Sub(now)

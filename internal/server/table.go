@@ -6,6 +6,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/security"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 // role is the permission that a command needs. Each role includes those before it.
@@ -42,7 +43,7 @@ type command struct {
 	// answer appends the reply to a command that does not use the state machine.
 	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
 	// read appends the reply to r. It has no side effects, because its reply may be discarded.
-	read func(output []byte, state *kv.State, r *request) []byte
+	read func(output []byte, state *kv.State, r *session.Request) []byte
 	// parseWrite fills in write, whose Keys are set already.
 	parseWrite  func(write *kv.Command, arguments [][]byte) error
 	subcommands []command
@@ -50,6 +51,19 @@ type command struct {
 	isAllowedAtMemoryLimit bool
 	// repliesWithInteger turns the results OK and Nil into 1 and 0.
 	repliesWithInteger bool
+
+	// execution is the result of describeExecution.
+	execution session.Command
+}
+
+func (c *command) describeExecution() session.Command {
+	execution := session.Command{AppendRead: c.read, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
+	if c.repliesWithInteger {
+		execution.AppendResult = appendIntegerResult
+	} else if c.parseWrite != nil {
+		execution.AppendResult = appendResult
+	}
+	return execution
 }
 
 var (
@@ -128,6 +142,7 @@ func init() {
 		}},
 	}
 	for index := range commands {
+		commands[index].execution = commands[index].describeExecution()
 		commandsByName[commands[index].name] = &commands[index]
 	}
 }

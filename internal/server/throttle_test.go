@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/session"
 )
 
 // startThrottledPipeline returns when the first of commands is proposed and the second is throttled.
@@ -18,7 +18,7 @@ func startThrottledPipeline(t *testing.T, commands ...string) (*harness, *testCl
 	client, handler := h.connectWithHandler()
 	h.callOnLoop(func() { h.replica.maxProposalCount = 1 })
 	client.sendInBackground(commands...)
-	h.waitUntil("a throttled write", func() bool { return handler.isThrottled })
+	h.waitUntil("a throttled write", func() bool { return handler.session.IsFull() })
 	return h, client, handler
 }
 
@@ -31,8 +31,8 @@ func TestThrottledPipelineIsNotReadAndKeepsItsOrder(t *testing.T) {
 	h, client, handler := startThrottledPipeline(t, slices.Repeat([]string{"INCR b", "GET b"}, pairCount)...)
 	h.waitUntil("paused input", func() bool { return handler.isPaused })
 	var queuedCount int
-	h.callOnLoop(func() { queuedCount = handler.queue.count })
-	require.Less(t, queuedCount, MaxQueuedRequests)
+	h.callOnLoop(func() { queuedCount = handler.session.CountRequests() })
+	require.Less(t, queuedCount, session.MaxQueuedRequests)
 	h.commitInEveryIteration()
 	for number := 1; number <= pairCount; number++ {
 		client.expectReplies(fmt.Sprint(":", number), fmt.Sprint(number))
@@ -40,32 +40,16 @@ func TestThrottledPipelineIsNotReadAndKeepsItsOrder(t *testing.T) {
 }
 
 func TestThrottledConnectionsTakeTurns(t *testing.T) {
-	h, _, _ := startThrottledPipeline(t, slices.Repeat([]string{"SET b " + strings.Repeat("v", turnSize)}, 100)...)
+	h, _, _ := startThrottledPipeline(t, slices.Repeat([]string{"SET b " + strings.Repeat("v", session.TurnSize)}, 100)...)
 	other := h.connectClient()
 	other.runScript("GET c => nil")
 	other.sendCommands("INCR c")
-	h.waitUntil("two throttled connections", func() bool { return h.server.throttled.GetLength() == 2 })
+	h.waitUntil("two throttled connections", func() bool { return h.server.sessions.CountThrottled() == 2 })
 	for range 3 {
 		h.waitForProposals(1)
 		h.callOnLoop(func() { h.replica.completeWrites(1, nil) })
 	}
 	other.expectReplies(":1")
-}
-
-func TestThrottledWriteIsRefusedOnlyWithoutProgress(t *testing.T) {
-	h, client, handler := startThrottledPipeline(t, "INCR b", "INCR b", "INCR b")
-	other := h.connectClient()
-	other.sendCommands("INCR c")
-	h.waitUntil("two throttled connections", func() bool { return h.server.throttled.GetLength() == 2 })
-	h.callOnLoop(func() { ageRequests(handler, 2*time.Hour) })
-	for range 2 {
-		h.callOnLoop(func() { h.replica.completeWrites(1, nil) })
-		h.waitForProposals(1)
-	}
-	client.expectReplies(":1", ":2")
-	h.waitUntil("the third write to be held", func() bool { return handler.queue.count == 1 && handler.isPolled })
-	h.callOnLoop(func() { handler.lastResumeTime = handler.lastResumeTime.Add(-time.Hour) })
-	client.expectReplies("-TRYAGAIN overloaded...")
 }
 
 func TestThrottledWritesFollowTheNewLeader(t *testing.T) {

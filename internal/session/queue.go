@@ -1,10 +1,11 @@
-package server
+package session
 
 import (
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/clock"
 	"github.com/bellhaven-pay/leasekv/internal/resp"
 )
 
@@ -21,24 +22,25 @@ const (
 	stateAnswered
 )
 
-// request is an element of a connection's queue. It owns all of its bytes.
-type request struct {
-	previous, next *request
-	connection     *connection
+// Request is an element of a session's queue. It owns all of its bytes.
+type Request struct {
+	previous, next *Request
+	session        *Session
 	// command is nil for a request that was answered when it was parsed.
-	command *command
+	command *Command
 	state   requestState
 	// isAbandoned marks a write that was answered while the replica still refers to it.
 	isAbandoned bool
-	version     resp.Version
+	Version     resp.Version
 	slot        int
 	sequence    uint64
-	arrivalTime time.Time
+	arrivalTime clock.Instant
 	// stallDuration is how long the request may have waited for the loop before arrivalTime.
 	stallDuration time.Duration
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
-	data      []byte
-	arguments [][]byte
+	data []byte
+	// Arguments excludes the command name.
+	Arguments [][]byte
 	reply     []byte
 	// replySize is 0 unless the read has been deferred for an output buffer of that size.
 	replySize int
@@ -49,47 +51,47 @@ const (
 	sliceHeaderSize     = 24
 )
 
-var requestPool = sync.Pool{New: func() any { return new(request) }}
+var requestPool = sync.Pool{New: func() any { return new(Request) }}
 
-func (r *request) isWrite() bool { return r.command != nil && r.command.parseWrite != nil }
+func (r *Request) isWrite() bool { return r.command != nil && r.command.AppendResult != nil }
 
-func (r *request) getSize() int {
-	return len(r.data) + len(r.reply) + len(r.arguments)*sliceHeaderSize
+func (r *Request) getSize() int {
+	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize
 }
 
-func (r *request) copyArguments(arguments [][]byte) {
+func (r *Request) copyArguments(arguments [][]byte) {
 	totalSize := 0
 	for _, argument := range arguments {
 		totalSize += len(argument)
 	}
-	r.data, r.arguments = slices.Grow(r.data, totalSize), slices.Grow(r.arguments, len(arguments))
+	r.data, r.Arguments = slices.Grow(r.data, totalSize), slices.Grow(r.Arguments, len(arguments))
 	for _, argument := range arguments {
 		r.data = append(r.data, argument...)
 	}
 	rest := r.data
 	for _, argument := range arguments {
-		r.arguments = append(r.arguments, rest[:len(argument)])
+		r.Arguments = append(r.Arguments, rest[:len(argument)])
 		rest = rest[len(argument):]
 	}
 }
 
-func (r *request) releaseRequest() {
+func (r *Request) releaseRequest() {
 	if r.isAbandoned {
-		*r = request{isAbandoned: true}
-	} else if cap(r.data)+cap(r.reply)+cap(r.arguments)*sliceHeaderSize <= maxPooledBufferSize {
-		*r = request{data: r.data[:0], arguments: r.arguments[:0], reply: r.reply[:0]}
+		*r = Request{isAbandoned: true}
+	} else if cap(r.data)+cap(r.reply)+cap(r.Arguments)*sliceHeaderSize <= maxPooledBufferSize {
+		*r = Request{data: r.data[:0], Arguments: r.Arguments[:0], reply: r.reply[:0]}
 		requestPool.Put(r)
 	}
 }
 
 // requestQueue holds the unanswered requests of a connection in arrival order.
 type requestQueue struct {
-	head, tail   *request
+	head, tail   *Request
 	count, size  int
 	lastSequence uint64
 }
 
-func (q *requestQueue) pushRequest(r *request) {
+func (q *requestQueue) pushRequest(r *Request) {
 	q.lastSequence++
 	r.sequence, r.previous = q.lastSequence, q.tail
 	if q.tail == nil {
@@ -115,13 +117,13 @@ func (q *requestQueue) popRequest() {
 }
 
 // setReply replaces the state and the reply of r, which is in the queue.
-func (q *requestQueue) setReply(r *request, state requestState, reply []byte) {
+func (q *requestQueue) setReply(r *Request, state requestState, reply []byte) {
 	q.size += len(reply) - len(r.reply)
 	r.state, r.reply = state, reply
 }
 
 // findWrite returns the first write from start onward, or nil.
-func findWrite(start *request) *request {
+func findWrite(start *Request) *Request {
 	for start != nil && !start.isWrite() {
 		start = start.next
 	}

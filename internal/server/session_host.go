@@ -1,0 +1,28 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+)
+
+// sessionHost implements session.Host.
+type sessionHost struct{ *Server }
+
+func (h sessionHost) Now() clock.Instant { return clock.Instant(time.Since(h.startTime)) }
+
+func (h sessionHost) FindOtherLeader(route replica.Route) string {
+	return h.findOtherLeader(route).getAddress()
+}
+
+func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() }
+
+func (h sessionHost) CheckMemory(command []byte) error {
+	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
+	if state.GetMemoryUsage() >= limit && !state.IsDuplicateRequest(command) {
+		return fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package session
+
+// A connection whose next write the replica does not admit yet is throttled: the node stops reading from
+// it, so TCP slows the client down. Throttled connections propose in rotation as commits open the window.
+
+// TurnSize is the size of proposed writes from which the turn of a throttled connection ends.
+const TurnSize = 4 << 10
+
+func (s *Session) throttleWrites() {
+	s.isThrottled = true
+	if !s.isAwaitingTurn {
+		s.isAwaitingTurn = true
+		s.group.throttled.Push(s)
+	}
+}
+
+// holdThrottledWrite refuses the head write if the connection has made no progress for request_timeout, and
+// reports whether it did.
+func (s *Session) holdThrottledWrite() bool {
+	if s.getHeldTime(s.queue.head, s.group.Host.Now()) < s.group.RequestTimeout {
+		s.connection.SchedulePoll()
+		return false
+	}
+	s.refuseHead(overloadedMessage)
+	return true
+}
+
+// CountThrottled returns the number of sessions that wait for AdmitThrottledWrites.
+func (g *Group) CountThrottled() int { return g.throttled.GetLength() }
+
+// AdmitThrottledWrites must follow the replica's Process, before any RunQueue can use the window that it opened.
+func (g *Group) AdmitThrottledWrites() {
+	for g.throttled.GetLength() > 0 {
+		s := *g.throttled.Peek()
+		previousSize := s.proposedSize
+		if s.isThrottled = false; s.nextWrite != nil && s.nextWrite == s.queue.head {
+			s.runHead()
+		}
+		s.proposePipelinedWrites(previousSize + TurnSize)
+		if s.proposedSize > previousSize {
+			s.RestartTimeout()
+		} else if s.isThrottled {
+			return
+		}
+		g.throttled.Pop()
+		s.isAwaitingTurn = false
+		if s.isThrottled || s.nextWrite != nil && s.proposedSize >= previousSize+TurnSize {
+			s.throttleWrites()
+		}
+		s.connection.ScheduleAdvance()
+	}
+}
