@@ -218,7 +218,7 @@ func (s *State) executeRequest(prepared *preparedRequest) Result {
 	current := request{digest: prepared.digest, slot: uint16(slot.ComputeSlot(prepared.key)), change: prepared.change}
 	current.outcome, current.remaining = s.changeBalance(prepared)
 	granularity := max(1, prepared.retention/cohortsPerRetention)
-	s.requests.addRequest(&current, computeExpiry(s.keys.now, prepared.retention, granularity))
+	s.requests.addRequest(&current, max(computeExpiry(s.keys.now, prepared.retention, granularity), s.requests.getLastExpiry()))
 	return current.getResult()
 }
 

@@ -163,9 +163,9 @@ func (s *State) buildIndexes() error {
 		return describeDuplicate("key", slot.ComputeSlot(first.key))
 	}
 	var stored request
-	found = s.requests.index.buildSegments(func(firstOffset, secondOffset reference) bool {
-		stored, _ = s.requests.readAt(queueOffset(firstOffset))
-		other, _ := s.requests.readAt(queueOffset(secondOffset))
+	found = s.requests.index.buildSegments(func(firstRequest, secondRequest reference) bool {
+		stored, _ = s.requests.readAt(firstRequest)
+		other, _ := s.requests.readAt(secondRequest)
 		return stored.digest == other.digest && !defect.NoDeduplication
 	})
 	if found {
@@ -179,8 +179,8 @@ func describeDuplicate(itemName string, hashSlot int) error {
 }
 
 // AddRecord adds a decoded key or request, which may come from the snapshot of another shard,
-// and ignores the other kinds. record.Time must be on the log clock of s. A request is kept at
-// least as long as those added before it.
+// and ignores the other kinds. record.Time must be on the log clock of s. Requests should be added
+// in order of expiry, because each decrease of the expiry time may need another queue.
 func (s *State) AddRecord(record *Record) error {
 	switch record.Kind {
 	case RecordKey:

@@ -32,14 +32,15 @@ func (s *State) BeginSnapshot() *Snapshot {
 	snapshot := &Snapshot{
 		state:    s,
 		keys:     keySnapshot{now: s.keys.now, ranges: make([]cellRange, len(s.keys.cells.arrays))},
-		requests: requestSnapshot{next: s.requests.liveStart, cohorts: slices.Clone(s.requests.cohorts)},
+		requests: requestSnapshot{table: &s.requests},
 		header:   wire.AppendUint([]byte{byte(RecordHeader), snapshotVersion}, s.keys.now),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
 	for class, array := range s.keys.cells.arrays {
 		snapshot.keys.ranges[class].end = array.cellCount
 	}
-	s.keys.snapshot, s.requests.snapshot = &snapshot.keys, &snapshot.requests
+	s.keys.snapshot = &snapshot.keys
+	snapshot.requests.pinQueues()
 	return snapshot
 }
 
@@ -53,13 +54,23 @@ func (s *Snapshot) AppendChunk(buffer []byte) (extended []byte, isLast bool) {
 	if !s.keys.isComplete() {
 		buffer = s.keys.appendRecords(buffer, &s.state.keys)
 	} else {
-		buffer = s.requests.appendRecords(buffer, &s.state.requests)
+		buffer = s.requests.appendRecords(buffer)
 	}
-	if !s.keys.isComplete() || len(s.requests.cohorts) > 0 {
+	if !s.keys.isComplete() || s.requests.findNextQueue() != nil {
 		return buffer, false
 	}
 	buffer, s.trailer = append(buffer, s.trailer...), nil
 	return buffer, true
+}
+
+// GetRetainedSize returns the bytes of expired, deleted and overwritten data that the snapshot has yet
+// to copy. State.GetMemoryUsage excludes them.
+func (s *Snapshot) GetRetainedSize() int64 {
+	size := int64(s.keys.preservedSize)
+	for _, queue := range s.state.requests.queues {
+		size += int64(queue.storedStart - queue.getNeededStart())
+	}
+	return size
 }
 
 func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.keys }
@@ -67,7 +78,8 @@ func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.keys }
 // Close ends the snapshot, complete or not. It is idempotent.
 func (s *Snapshot) Close() {
 	if s.isOpen() {
-		s.state.keys.snapshot, s.state.requests.snapshot = nil, nil
+		s.state.keys.snapshot = nil
+		s.requests.unpinQueues()
 	}
 }
 
@@ -79,7 +91,8 @@ type keySnapshot struct {
 	ranges    []cellRange
 	nextClass int
 	// preserved holds the records that were copied early, in buffers of about snapshotStepSize.
-	preserved [][]byte
+	preserved     [][]byte
+	preservedSize int
 }
 
 // cellRange describes the cells of one size class that have yet to be copied.
@@ -110,7 +123,9 @@ func (s *keySnapshot) preserveRecord(cell reference, record *keyRecord) {
 		s.preserved = append(s.preserved, nil)
 	}
 	last := &s.preserved[len(s.preserved)-1]
+	previousSize := len(*last)
 	*last = s.appendRecord(*last, record)
+	s.preservedSize += len(*last) - previousSize
 }
 
 func (s *keySnapshot) appendRecord(buffer []byte, record *keyRecord) []byte {
@@ -126,6 +141,7 @@ func (s *keySnapshot) appendRecords(buffer []byte, table *keyTable) []byte {
 	if len(s.preserved) > 0 {
 		buffer = append(buffer, s.preserved[0]...)
 		budget -= len(s.preserved[0])
+		s.preservedSize -= len(s.preserved[0])
 		s.preserved[0], s.preserved = nil, s.preserved[1:]
 	}
 	var record keyRecord
@@ -145,32 +161,50 @@ func (s *keySnapshot) appendRecords(buffer []byte, table *keyTable) []byte {
 	return buffer
 }
 
-// requestSnapshot copies a range of the request queue, whose records never change.
-type requestSnapshot struct {
-	next queueOffset
-	// cohorts partition the rest of the range.
-	cohorts []cohort
+// requestSnapshot copies the pinned range of each request queue, whose records never change. It merges
+// the ranges in order of expiry, so the output does not depend on the assignment of requests to queues.
+type requestSnapshot struct{ table *requestTable }
+
+func (s requestSnapshot) pinQueues() {
+	for _, queue := range s.table.queues {
+		queue.pinned = requestRange{start: queue.live.start, cohorts: slices.Clone(queue.live.cohorts)}
+	}
 }
 
-// isPinned reports whether the request at offset has yet to be copied. s may be nil.
-func (s *requestSnapshot) isPinned(offset queueOffset) bool {
-	return s != nil && len(s.cohorts) > 0 && offset >= s.next
+func (s requestSnapshot) unpinQueues() {
+	for _, queue := range s.table.queues {
+		queue.pinned = requestRange{}
+	}
+	s.table.freeUnusedBlocks()
 }
 
-func (s *requestSnapshot) appendRecords(buffer []byte, table *requestTable) []byte {
-	for limit := len(buffer) + snapshotStepSize; len(buffer) < limit && len(s.cohorts) > 0; {
-		buffer = wire.AppendUint(append(buffer, byte(RecordRequest)), s.cohorts[0].expiry)
-		countOffset, count := len(buffer), uint16(0)
-		buffer = append(buffer, 0, 0)
-		for ; len(buffer) < limit && s.next < s.cohorts[0].end; count++ {
-			_, encoded := table.readAt(s.next)
-			buffer = append(buffer, encoded...)
-			s.next = s.next.advanceOffset(len(encoded))
-		}
-		binary.LittleEndian.PutUint16(buffer[countOffset:], count)
-		if s.next == s.cohorts[0].end {
-			s.cohorts = s.cohorts[1:]
+// findNextQueue returns the queue with the pinned request that expires first, or nil if all are copied.
+func (s requestSnapshot) findNextQueue() (next *requestQueue) {
+	for _, queue := range s.table.queues {
+		if cohorts := queue.pinned.cohorts; len(cohorts) > 0 && (next == nil || cohorts[0].expiry < next.pinned.cohorts[0].expiry) {
+			next = queue
 		}
 	}
+	return next
+}
+
+func (s requestSnapshot) appendRecords(buffer []byte) []byte {
+	limit := len(buffer) + snapshotStepSize
+	for queue := s.findNextQueue(); queue != nil && len(buffer) < limit; queue = s.findNextQueue() {
+		pinned := &queue.pinned
+		buffer = wire.AppendUint(append(buffer, byte(RecordRequest)), pinned.cohorts[0].expiry)
+		countOffset, count := len(buffer), uint16(0)
+		buffer = append(buffer, 0, 0)
+		for ; len(buffer) < limit && pinned.start < pinned.cohorts[0].end; count++ {
+			_, encoded := s.table.readAt(queue.getReference(pinned.start))
+			buffer = append(buffer, encoded...)
+			pinned.start = pinned.start.advanceOffset(len(encoded))
+		}
+		binary.LittleEndian.PutUint16(buffer[countOffset:], count)
+		if pinned.start == pinned.cohorts[0].end {
+			pinned.cohorts = pinned.cohorts[1:]
+		}
+	}
+	s.table.freeUnusedBlocks()
 	return buffer
 }

@@ -129,6 +129,11 @@ func (s *State) GetNextExpiry() (raft.LogTime, bool) {
 	return s.keys.schedule.nextExpiry, s.keys.schedule.countGroups() > 0
 }
 
+// GetNextRequestExpiry returns the earliest expiry time of a request ID, or false if none is remembered.
+func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
+	return s.requests.getNextExpiry(), s.requests.live.count > 0
+}
+
 // GetHash returns a checksum of the keys, values, request IDs and expiry times, in constant time.
 func (s *State) GetHash() uint64 { return s.keys.live.hash + s.requests.live.hash }
 

@@ -177,11 +177,11 @@ func TestSnapshotIsUnaffectedByConcurrentWrites(t *testing.T) {
 	}
 }
 
-func TestRequestOffsetsWrapAroundTheReference(t *testing.T) {
+func TestRequestOffsetsMayExceedTheReference(t *testing.T) {
 	const requestCount = 60_000
 	state := newTestState(t, 1)
 	const start = referenceMask + 1 - requestBlockSize
-	state.requests.storedStart, state.requests.liveStart, state.requests.end = start, start, start
+	state.requests.queues = []*requestQueue{{blockStart: start, storedStart: start, live: requestRange{start: start}, end: start}}
 	applyCommand(t, state, newSet("a", strconv.Itoa(requestCount), 0))
 	for range 2 {
 		for number := range requestCount {
@@ -190,7 +190,7 @@ func TestRequestOffsetsWrapAroundTheReference(t *testing.T) {
 	}
 	state.AdvanceTime(raft.LogTime(2 * time.Hour))
 	finishMaintenance(state)
-	checkEqual(t, "block count", 1, len(state.requests.blocks))
+	checkEqual(t, "free block count", len(state.requests.blocks), len(state.requests.freeBlockNumbers))
 }
 
 func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
@@ -268,7 +268,7 @@ func TestExpiredMemoryIsReleased(t *testing.T) {
 	finishMaintenance(state)
 	checkEqual(t, "memory usage", state.keys.index.getMemoryUsage()+state.requests.index.getMemoryUsage(), state.GetMemoryUsage())
 	checkEqual(t, "touched size", releaseSize, state.keys.cells.arrays[0].memory.touchedSize)
-	checkEqual(t, "block count", 1, len(state.requests.blocks))
+	checkEqual(t, "free block count", len(state.requests.blocks), len(state.requests.freeBlockNumbers))
 }
 
 func TestMemoryIsBoundedWithoutMaintain(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	// use, and the log grows by a bounded fraction meanwhile (journal/snapshot-pacing.md).
 	snapshotPaceFactor = 4
 	minSnapshotRate    = 256 << 10
+	// retainedSizeDivisor gives, from the size of the state, the obsolete data that a paced snapshot may retain.
+	retainedSizeDivisor = 16
 )
 
 // snapshotter takes this node's own snapshots.
@@ -119,10 +121,16 @@ func (r *Replica) startPacing(task *snapshotTask) {
 // getChunkTime returns when task may begin its next chunk if the log does not grow until then.
 func (r *Replica) getChunkTime(task *snapshotTask) clock.Instant {
 	excessSize := task.writtenSize - snapshotPaceFactor*(r.options.Store.GetLogSize()-task.startLogSize)
-	if !task.isPaced || r.snapshots.isRequested || excessSize <= 0 {
+	if !task.isPaced || r.snapshots.isRequested || excessSize <= 0 || r.isRetainingTooMuch(task) {
 		return beginning
 	}
 	return task.startTime.Add(time.Duration(excessSize) * (time.Second / minSnapshotRate))
+}
+
+// isRetainingTooMuch reports whether task must ignore its pace to free memory. Deletes and expiry
+// make much data obsolete with little log.
+func (r *Replica) isRetainingTooMuch(task *snapshotTask) bool {
+	return task.source.GetRetainedSize() > r.state.GetMemoryUsage()/retainedSizeDivisor
 }
 
 // advanceSnapshot encodes the next few records, and returns when it can encode more.

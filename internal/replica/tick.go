@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// While keys have an expiry time, the leader advances log time when one is due, within
-	// these intervals. While only request IDs do, it uses idleTickInterval.
+	// The leader advances log time when a key or a request ID is due, but at most every minTickInterval.
+	// It does so at least every maxTickInterval while keys have an expiry time, and every
+	// idleTickInterval while only request IDs do.
 	minTickInterval  = 10 * time.Millisecond
 	maxTickInterval  = time.Second
 	idleTickInterval = time.Minute
@@ -17,17 +18,18 @@ const (
 
 // proposeTick appends an empty entry if log time has to advance, and returns when it next has to.
 func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
-	nextExpiry, hasExpiry := r.state.GetNextExpiry()
-	if !hasExpiry && r.state.CountRequestIDs() == 0 || !r.core.IsAcceptingWrites() {
+	if !r.core.IsAcceptingWrites() {
 		return clock.Never
 	}
 	if status := r.core.GetStatus(); status.AppliedIndex < status.LastIndex {
 		return clock.Never
 	}
-	dueTime := r.writes.lastTime.Add(idleTickInterval)
-	if hasExpiry {
-		remaining := time.Duration(min(nextExpiry-r.core.GetLogTime(now), raft.LogTime(maxTickInterval)))
-		dueTime = min(max(now.Raw.Add(remaining), r.writes.lastTime.Add(minTickInterval)), r.writes.lastTime.Add(maxTickInterval))
+	dueTime := clock.Never
+	if expiry, found := r.state.GetNextExpiry(); found {
+		dueTime = r.computeTickTime(now, expiry, maxTickInterval)
+	}
+	if expiry, found := r.state.GetNextRequestExpiry(); found {
+		dueTime = min(dueTime, r.computeTickTime(now, expiry, idleTickInterval))
 	}
 	if now.Raw < dueTime {
 		return dueTime
@@ -36,4 +38,10 @@ func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
 	_, _ = r.core.ProposeEntry(now, nil)
 	r.writes.lastTime = now.Raw
 	return clock.Never
+}
+
+// computeTickTime returns when log time reaches expiry, limited to between minTickInterval and maxInterval after the last entry.
+func (r *Replica) computeTickTime(now clock.Reading, expiry raft.LogTime, maxInterval time.Duration) clock.Instant {
+	remaining := min(time.Duration(expiry-r.core.GetLogTime(now)), maxInterval)
+	return min(max(now.Raw.Add(remaining), r.writes.lastTime.Add(minTickInterval)), r.writes.lastTime.Add(maxInterval))
 }
