@@ -30,6 +30,8 @@ type nodeExit struct {
 	uptime time.Duration
 	// wasSignaled is true after SIGKILL or SIGTERM, as opposed to a failure of the node itself.
 	wasSignaled bool
+	// hasLoaded is true if the process is known to have loaded its data.
+	hasLoaded bool
 }
 
 // superviseNode keeps one node running until ctx is done. It returns earlier only if the node
@@ -39,12 +41,13 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 		return admin.AnnotateError(node, err)
 	}
 	var backoff restartBackoff
-	for ctx.Err() == nil {
+	for isRestart := false; ctx.Err() == nil; {
 		if s.EnableFaults && s.Directory.IsHeld(node.ID) {
 			clock.SleepUntilDone(ctx, holdPollInterval)
 			continue
 		}
-		exit := s.runNode(ctx, node)
+		exit := s.runNode(ctx, node, isRestart)
+		isRestart = true
 		if ctx.Err() != nil {
 			break
 		}
@@ -60,7 +63,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 
 // runNode runs one process to its end. It waits for the end of the output before it calls Wait,
 // which would otherwise occupy one thread for each running node.
-func (s *supervisor) runNode(ctx context.Context, node topology.Node) nodeExit {
+func (s *supervisor) runNode(ctx context.Context, node topology.Node, isRestart bool) nodeExit {
 	startTime := time.Now()
 	command := s.newNodeCommand(node)
 	output, err := command.StderrPipe()
@@ -73,7 +76,13 @@ func (s *supervisor) runNode(ctx context.Context, node topology.Node) nodeExit {
 	s.processIDs.Store(node.ID, command.Process.Pid)
 	cancelStop := context.AfterFunc(ctx, func() { stopProcess(command.Process, shutdownTimeout) })
 	defer cancelStop()
+	// A first run is no crash loop, so the start of all nodes needs no further requests.
+	stopWatching := func() bool { return true }
+	if isRestart {
+		stopWatching = s.watchLoad(ctx, node)
+	}
 	cause := copyOutput(output, s.Directory.GetLogFile(node.ID))
+	hasLoaded := stopWatching()
 	if err := command.Wait(); command.ProcessState == nil {
 		return nodeExit{cause: err}
 	}
@@ -84,6 +93,7 @@ func (s *supervisor) runNode(ctx context.Context, node topology.Node) nodeExit {
 	return nodeExit{
 		cause:       errors.New(cause),
 		uptime:      time.Since(startTime),
+		hasLoaded:   hasLoaded,
 		wasSignaled: status.ExitStatus() == 0 || status.Signal() == syscall.SIGKILL || status.Signal() == syscall.SIGTERM,
 	}
 }
@@ -120,27 +130,4 @@ func stopProcess(process *os.Process, timeout time.Duration) {
 	_ = process.Signal(syscall.SIGTERM)
 	_ = process.Signal(syscall.SIGCONT)
 	time.AfterFunc(timeout, func() { _ = process.Kill() })
-}
-
-// restartBackoff delays restarts only in a crash loop.
-type restartBackoff struct{ shortRunCount int }
-
-func (b *restartBackoff) computeDelay(exit nodeExit) time.Duration {
-	const (
-		immediateRestartCount = 3
-		minDelay, maxDelay    = 100 * time.Millisecond, 5 * time.Second
-		// A run that ends by a signal is short only if the node never got to serve, for example
-		// under a memory limit. Repeated kills by an operator or a test cause no delay.
-		shortFailedRun, shortSignaledRun = 10 * time.Second, 100 * time.Millisecond
-	)
-	if exit.uptime >= shortFailedRun || exit.wasSignaled && exit.uptime >= shortSignaledRun {
-		b.shortRunCount = 0
-		return 0
-	}
-	b.shortRunCount++
-	if b.shortRunCount <= immediateRestartCount {
-		return 0
-	}
-	const maxShift = 16
-	return min(minDelay<<min(b.shortRunCount-immediateRestartCount-1, maxShift), maxDelay)
 }
