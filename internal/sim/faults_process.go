@@ -50,7 +50,7 @@ func (i *injector) pauseInsideRead(_ *node, duration time.Duration) bool {
 
 // lagEventLoop uses the 300 ms of F1, or a smaller lag.
 func (i *injector) lagEventLoop(target *node, duration time.Duration) bool {
-	target.loopLag, target.laggingUntil = drawElement(i.random, 300*time.Millisecond, i.scaleTimeout(0.003)), i.now+2*duration
+	target.loopLag, target.laggingUntil = drawElement(i.random, reportedLoopLag, i.scaleTimeout(0.003)), i.now+2*duration
 	return true
 }
 

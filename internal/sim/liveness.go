@@ -51,24 +51,33 @@ func (c *cluster) disturbMinority() {
 			c.cutLinks(never, func(from, to *node) bool { return (from == n || to == n) && (choice == 3 || c.random.drawBool(0.5)) })
 		}
 	}
-	if c.random.drawBool(0.15) {
-		c.lagAllNodes(minority)
+	if c.random.drawBool(0.3) {
+		c.lagAllNodes(c.scaleTimeout(0.03))
+		c.endLagOnSnapshot(minority)
 	}
 }
 
-// lagAllNodes keeps the lag of F1 on every node, for the elections and the replication of the log.
-// It ends with a snapshot transfer to a node outside minority, which the majority may have to wait
-// for: its round trips grow with the data and so have no bound.
-func (c *cluster) lagAllNodes(minority []*node) {
-	c.writeTrace("FAULT loop-lag remains on all nodes")
-	for _, n := range c.nodes {
-		n.loopLag, n.laggingUntil = c.scaleTimeout(0.03), never
+// appendUncommittedTail makes the leader append entries that only some followers, or none, receive.
+func (c *cluster) appendUncommittedTail() {
+	leader := c.findLeader()
+	if leader == nil {
+		return
 	}
-	c.interceptMessage = func(message *raft.Message, _ []byte) bool {
-		if message.Type == raft.MessageSnapshot && !slices.Contains(minority, c.nodes[message.To-1]) {
-			c.nodes[message.From-1].laggingUntil, c.nodes[message.To-1].laggingUntil = 0, 0
+	c.writeTrace("FAULT uncommitted entries on %v", leader)
+	for range 3 {
+		c.cutLinks(never, func(from, _ *node) bool { return from == leader && c.random.drawBool(0.5) })
+		request := c.registerWrite(newSetCommand("x", fmt.Appendf(nil, "tail-%d", len(c.writes))))
+		c.sendWrite(&writeAttempt{write: request, node: leader, onReply: func(outcome, error) {}})
+		c.runFor(c.scaleTimeout(0.03))
+	}
+}
+
+// restartNodes restarts most nodes now, so that their promises and restart checks begin as late as P5 allows.
+func (c *cluster) restartNodes() {
+	for _, n := range c.nodes {
+		if c.random.drawBool(0.7) {
+			n.endProcess(drawElement(c.random, exitKill, exitPowerLoss), 0)
 		}
-		return false
 	}
 }
 
@@ -76,32 +85,47 @@ func (c *cluster) lagAllNodes(minority []*node) {
 // proves nothing, so a read must succeed between one and two election timeouts later. It returns
 // when the last gap in reads ended, in election timeouts.
 func (c *cluster) checkReadsResume() float64 {
+	if c.random.drawBool(0.3) {
+		c.appendUncommittedTail()
+	}
 	c.endFaults()
+	if c.random.drawBool(0.3) {
+		c.restartNodes()
+	}
 	c.disturbMinority()
 	start := c.now
 	var lastSuccess, resumeTime time.Duration
-	onReply := func(_ modelState, err error) {
-		if err != nil {
+	onSuccess := func(replyTime time.Duration) {
+		if replyTime-start > c.scaleTimeout(2) {
 			return
 		}
-		if c.now-start > lastSuccess+c.scaleTimeout(0.2) {
-			resumeTime = c.now - start
+		if replyTime-start > lastSuccess+c.scaleTimeout(0.2) {
+			resumeTime = replyTime - start
 		}
-		lastSuccess = c.now - start
+		lastSuccess = replyTime - start
 	}
 	for lastSuccess <= c.scaleTimeout(1) {
 		remaining := start + c.scaleTimeout(2) - c.now
 		if remaining == 0 {
 			c.reportViolation(CheckLiveness, "reads have not resumed two election timeouts after a majority reconnected:%s", c.describeNodes())
 		}
-		for _, n := range c.nodes {
-			if n.isLeader() {
-				c.sendRead(&read{node: n, onReply: onReply})
-			}
-		}
+		c.readFromLeaders(onSuccess)
 		c.runFor(min(remaining, c.scaleTimeout(0.025)))
 	}
 	return float64(resumeTime) / float64(c.scaleTimeout(1))
+}
+
+// readFromLeaders sends a read to every leader. onSuccess receives the time at which a reply leaves its node.
+func (c *cluster) readFromLeaders(onSuccess func(replyTime time.Duration)) {
+	for _, n := range c.nodes {
+		if n.isLeader() {
+			c.sendRead(&read{node: n, onReply: func(_ modelState, err error) {
+				if err == nil {
+					onSuccess(max(c.now, n.process.busyUntil))
+				}
+			}})
+		}
+	}
 }
 
 // checkConvergence ends all faults. Without further writes, every member must reach the committed

@@ -35,7 +35,7 @@ type node struct {
 	restartDelay   time.Duration
 	forcesRecovery bool
 
-	// Until laggingUntil, each iteration of the event loop takes up to loopLag.
+	// Until laggingUntil, each iteration of the event loop takes loopLag.
 	loopLag, laggingUntil time.Duration
 	diskStalledUntil      time.Duration
 	// hasDiskFault is true while an injected error or damage may still end the process.
@@ -230,13 +230,11 @@ func (n *node) runIteration() {
 		n.startProcess()
 		return
 	}
+	n.applyLoopLag()
 	if p.handleInputs(); c.now < p.pausedUntil {
 		return
 	}
 	p.wakeTime = n.clock.computeWakeTime(p.replica.Process())
-	if c.now < n.laggingUntil {
-		p.busyUntil = c.now + c.random.drawUniform(n.loopLag/2, n.loopLag)
-	}
 	c.checkLease(n)
 	c.checkReplies()
 	if p.failure != nil {

@@ -27,6 +27,7 @@ type Report struct {
 	// WorstResumeTime is the highest Result.ResumeTime, which WorstResumeSeed produced.
 	WorstResumeTime float64            `json:"worst_resume_time_in_election_timeouts"`
 	WorstResumeSeed uint64             `json:"worst_resume_seed"`
+	ResumeCounts    ResumeHistogram    `json:"resume_counts"`
 	Paths           map[Path]PathCount `json:"paths"`
 }
 
@@ -52,6 +53,8 @@ func summarizeRun(seed uint64, result Result) *Report {
 	}
 	if violation := result.Violation; violation != nil {
 		report.ViolationCounts, report.Violations = map[Check]int{violation.Check: 1}, []*Violation{violation}
+	} else {
+		report.ResumeCounts.addSample(result.ResumeTime)
 	}
 	for path, hitCount := range result.Paths {
 		report.Paths[path] = PathCount{HitCount: hitCount, SeedCount: 1}
@@ -73,6 +76,7 @@ func (r *Report) Merge(other *Report) {
 	if cmp.Or(cmp.Compare(other.WorstResumeTime, r.WorstResumeTime), cmp.Compare(other.WorstResumeSeed, r.WorstResumeSeed)) > 0 {
 		r.WorstResumeTime, r.WorstResumeSeed = other.WorstResumeTime, other.WorstResumeSeed
 	}
+	r.ResumeCounts.mergeCounts(&other.ResumeCounts)
 	for path, count := range other.Paths {
 		sum := r.Paths[path]
 		r.Paths[path] = PathCount{HitCount: sum.HitCount + count.HitCount, SeedCount: sum.SeedCount + count.SeedCount}
@@ -101,6 +105,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s: %d seeds\n", check, r.ViolationCounts[check])
 		violationCount += r.ViolationCounts[check]
 	}
+	fmt.Fprintf(table, "seeds by resumption of reads, in election timeouts: %v\n", &r.ResumeCounts)
 	fmt.Fprintf(table, "slowest resumption of reads: %.2f election timeouts (seed %d)\n", r.WorstResumeTime, r.WorstResumeSeed)
 	fmt.Fprintf(table, "%d seeds, %d steps, %d simulated seconds, %d violations\n", r.SeedCount, r.StepCount, r.SimulatedSeconds, violationCount)
 	return table.Flush()
