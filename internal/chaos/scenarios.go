@@ -65,6 +65,8 @@ func listStandardScenarios() []Scenario {
 	return []Scenario{
 		{Name: "f1-lag", Description: "the leader's loop lags 300 ms, then acknowledgements are reordered; no election", shardSteps: lagLeader, keepsProcesses: true},
 		{Name: "f1-election", Description: "the leader is cut off while every loop lags 0.03 E", shardSteps: electUnderLag, keepsProcesses: true},
+		{Name: "f1-restart", Description: "a lagging bare majority restarts; one of it reaches the old leader's uncommitted log", shardSteps: restartBesideNewerLog},
+		{Name: "f1-lag-all", Description: "every loop lags 300 ms; no election", shardSteps: lagAllNodes, keepsProcesses: true},
 		{Name: "f2-pause", Description: "worst drift; the leader, then all followers, pause for 0.2 E; no election", shardSteps: pauseBriefly, keepsProcesses: true},
 		{Name: "f2-pause-cut", Description: "worst drift; the leader is cut off and paused for 0.2 E", shardSteps: cutWithDrift(false, true), keepsProcesses: true},
 		{Name: "f2-freeze-cut", Description: "worst drift; the leader is cut off and its clocks freeze for max_clock_pause", shardSteps: cutWithDrift(true, false), keepsProcesses: true},

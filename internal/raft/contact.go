@@ -53,7 +53,7 @@ func (c *Core) probePeers() clock.Instant {
 		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
 		for _, member := range c.log.getMembership() {
 			if member.ID != c.config.ID && !member.IsLearner {
-				c.sendMessage(Message{Type: MessageProbe, To: member.ID, Nonce: c.nonce})
+				c.sendMessage(c.newProbe(member.ID))
 			}
 		}
 	}

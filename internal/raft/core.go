@@ -28,6 +28,8 @@ type Config struct {
 	Timing          Timing
 	// FeatureVersion is the highest that this node supports.
 	FeatureVersion FeatureVersion
+	// RequestTimeout is the time for which a read without a lease waits for its round.
+	RequestTimeout time.Duration
 	// Lock identifies the directory lock that this process holds.
 	Lock LockID
 	// EarlierLocks lists locks on the same directory whose processes have provably ended.
@@ -178,7 +180,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		c.advanceSuspicion()
 		if c.leader == nil {
 			c.advanceFollower()
-			deadline = c.advanceElection()
+			deadline = min(c.advanceElection(), c.getDiskTestTime())
 		}
 		if c.leader != nil {
 			deadline = c.advanceLeader()
@@ -208,7 +210,7 @@ func (c *Core) TakeMessages() []Message {
 // TakeWrite returns the next batch for stable storage, if there is one and none is in flight.
 // The batch is valid until the next call to the Core.
 func (c *Core) TakeWrite(now clock.Reading) (Write, bool) {
-	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() {
+	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < c.getDiskTestTime() {
 		return Write{}, false
 	}
 	c.state.FeatureVersion = max(c.state.FeatureVersion, c.log.getRegistry().FeatureVersion)

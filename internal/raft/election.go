@@ -16,8 +16,8 @@ const (
 	resendDivisor = 200
 	// backoffDivisor gives the shortest wait after standing or voting; the longest is twice that.
 	backoffDivisor = 10
-	// headStartDivisor gives the time for which a better candidate may campaign first.
-	headStartDivisor = 20
+	// diskTestDivisor gives the interval between the tests of an idle disk before an election.
+	diskTestDivisor = 2
 	// preVoteLifetimeDivisor gives the time for which a granted pre-vote counts, and for which any
 	// response shows that a peer is reachable.
 	preVoteLifetimeDivisor = 2
@@ -43,19 +43,17 @@ type election struct {
 	// with an older log that counts it as a voter. That promotion was never committed, but no voter
 	// may be able to win without this node. So it campaigns, without counting its own vote.
 	isBlockingCandidate bool
-	// hasYielded is true once this node has deferred to a better candidate in this term.
-	hasYielded bool
-	// rivalUntil is the time up to which a better rank with an equal log counts as asking for pre-votes.
-	// headStartEnd ends its head start, and is 0 if this node has given none in this term.
-	rivalUntil, headStartEnd clock.Instant
+	// supporters holds the peers that are able to vote for this node. firstContender is the peer whose
+	// pre-vote requests come first.
+	supporters     nodeTimes
+	firstContender contender
 	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
 	pendingGrant Message
 }
 
 func (e *election) resetForTerm() {
 	e.preVotes, e.votes, e.resendTime = e.preVotes[:0], e.votes[:0], 0
-	e.isCandidate, e.hasYielded, e.pendingGrant.To = false, false, None
-	e.rivalUntil, e.headStartEnd = 0, 0
+	e.isCandidate, e.firstContender, e.pendingGrant.To = false, contender{}, None
 }
 
 // cancelCampaign ends the campaign and clears the waits, because a leader exists.
@@ -75,7 +73,7 @@ func (c *Core) postponeCampaign() {
 
 func (c *Core) castVote(candidate NodeID) {
 	c.state.Vote = candidate
-	c.election.votedUntil = c.now.Raw.Add(c.scaleTimeout(backoffDivisor))
+	c.election.votedUntil = c.now.Raw.Add(2 * c.scaleTimeout(backoffDivisor))
 	c.postponeCampaign()
 }
 
@@ -135,6 +133,25 @@ func (c *Core) hasQuorum(peers nodeTimes, since clock.Instant) bool {
 // use them, and its pre-vote would let a candidate that cannot win disrupt every election.
 func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeout(backoffDivisor) }
 
+// getDiskTestTime returns when this node writes an empty batch. A stall shows only in an outstanding
+// write, so the node would otherwise discover it by blocking an election. The tests begin in the second
+// half of a promise, and continue only while the node can be elected, which bounds their number.
+func (c *Core) getDiskTestTime() clock.Instant {
+	if c.isWriting || c.leader != nil {
+		return clock.Never
+	}
+	interval := c.scaleTimeout(diskTestDivisor)
+	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval))
+	if c.now.Raw < testTime {
+		return testTime
+	}
+	hasSupport, isKnown := c.checkSupport()
+	if expectsElection := c.isPromised() || hasSupport && isKnown; !expectsElection || c.getCampaignTime() == clock.Never {
+		return clock.Never
+	}
+	return testTime
+}
+
 // getCampaignTime returns the instant from which this node may ask for pre-votes.
 func (c *Core) getCampaignTime() clock.Instant {
 	start := c.getVoteTime(c.log.getLastPosition())
@@ -159,10 +176,10 @@ func (c *Core) advanceElection() clock.Instant {
 		state.pendingGrant.To = None
 	}
 	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
-	// Votes never expire, but a winner that no longer reaches a majority would only hold the
-	// promises of the remaining voters for a whole lease, which P5 has no time for.
+	// Votes never expire, but a winner that no longer reaches a majority would hold the promises
+	// of the remaining voters until it steps down, and delay the next election by that time.
 	isConnected := c.hasQuorum(c.contact.responders, since)
-	if state.isCandidate && isVoteDurable && isConnected && c.hasQuorum(state.votes, beginning) {
+	if state.isCandidate && isVoteDurable && isConnected && c.canSyncVote() && c.hasQuorum(state.votes, beginning) {
 		c.becomeLeader()
 		return clock.Never
 	}
@@ -173,7 +190,7 @@ func (c *Core) advanceElection() clock.Instant {
 		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
 		c.emitEvent(EventPreVoteStarted, None)
 	}
-	if state.isPreVoting && c.hasQuorum(state.preVotes, since) && !c.giveHeadStart() {
+	if state.isPreVoting && c.hasQuorum(state.preVotes, since) && c.isFirstContender(c.describeOwnContender()) {
 		c.becomeCandidate()
 		deadline = state.waitUntil
 	}
@@ -184,18 +201,6 @@ func (c *Core) advanceElection() clock.Instant {
 		c.sendVoteRequests()
 	}
 	return state.resendTime
-}
-
-// giveHeadStart reports whether this node, which has a quorum of pre-votes, must still wait for a
-// better candidate. A voter that both have been waiting for answers them at the same time, long
-// after the yield, and they would split the vote. The rival may be unable to win, so this node
-// waits only once in a term.
-func (c *Core) giveHeadStart() bool {
-	state := &c.election
-	if state.headStartEnd == 0 && c.now.Raw < state.rivalUntil {
-		state.headStartEnd = c.now.Raw.Add(c.scaleTimeout(headStartDivisor))
-	}
-	return c.now.Raw < state.headStartEnd
 }
 
 func (c *Core) becomeCandidate() {
@@ -218,7 +223,7 @@ func (c *Core) sendVoteRequests() {
 			c.sendMessage(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
 		}
 		if state.isPreVoting {
-			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition()})
+			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: c.describeOwnContender().precedence})
 		}
 	}
 }
@@ -229,22 +234,12 @@ func newVoteResponse(request *Message, isGranted bool) Message {
 
 func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
-	isGranted := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
-	c.sendMessage(newVoteResponse(message, isGranted))
+	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw}
+	c.recordContender(requester)
+	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
+	c.sendMessage(newVoteResponse(message, canVote && c.isFirstContender(requester)))
 	if c.countOwnVote() == 0 && message.Position.IsBefore(c.log.getLastPosition()) {
 		state.isBlockingCandidate = true
-	}
-	isBetter := c.log.getLastPosition().IsBefore(message.Position) || c.computePriority(message.From) < c.computePriority(c.config.ID)
-	if !isGranted || !isBetter {
-		return
-	}
-	// A newer log that still has not won probably cannot, and P5 has no time to wait for it.
-	if message.Position == c.log.getLastPosition() {
-		state.rivalUntil = c.now.Raw.Add(c.scaleTimeout(headStartDivisor))
-	}
-	if !state.hasYielded {
-		state.hasYielded = true
-		c.postponeCampaign()
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	EventDiskStalled             EventKind = "disk-stalled"
 	EventAppendRejected          EventKind = "append-rejected"
 	EventLogTruncated            EventKind = "log-truncated"
+	EventEntriesCopied           EventKind = "entries-copied"
 	EventSnapshotTaken           EventKind = "snapshot-taken"
 	EventSnapshotInstalled       EventKind = "snapshot-installed"
 	EventRecoveryStarted         EventKind = "recovery-started"

@@ -54,6 +54,7 @@ func (c *Core) handleAppend(message *Message) {
 	if message.Match > c.log.getLastIndex() || state.isRejecting && message.Position.Index <= message.Match {
 		c.beginRecovery()
 	}
+	c.checkCopiedEntries(message.Match)
 	if message.RecoveryIndex != 0 && message.Nonce == c.nonce {
 		state.recoveryIndex = message.RecoveryIndex
 	}

@@ -26,8 +26,7 @@ type leaderState struct {
 	// confirmedRound is the newest round that a majority has acknowledged.
 	confirmedRound Round
 	lease          lease
-	// quorumDeadline is when the leader steps down unless a majority acknowledges a newer round.
-	quorumDeadline clock.Instant
+	quorum         quorumCheck
 	// takeoverDeadline is when a leader that has not committed firstIndex steps down, unless a
 	// voter makes progress. Its majority may acknowledge rounds without being able to sync.
 	takeoverDeadline clock.Instant
@@ -65,7 +64,7 @@ func (c *Core) becomeLeader() {
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
 	c.leader = &leaderState{
 		firstIndex:       c.log.getLastIndex() + 1,
-		quorumDeadline:   c.now.Raw.Add(timing.computeQuorumTimeout()),
+		quorum:           quorumCheck{time: c.now.Raw},
 		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
 		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
 		diskProgressTime: c.now.Raw,
@@ -123,8 +122,8 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
-	isTakeoverStuck := c.log.commit < state.firstIndex && c.now.Raw >= state.takeoverDeadline
-	if (c.now.Raw >= state.quorumDeadline || isTakeoverStuck) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
+	isTakeoverStuck := c.log.commit < state.firstIndex && c.now.Raw >= state.takeoverDeadline && state.round >= minUnconfirmedRoundCount
+	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStuck) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)
 		c.postponeCampaign()
 		return c.now.Raw
@@ -136,7 +135,7 @@ func (c *Core) advanceLeader() clock.Instant {
 	}
 	deadline := c.replicateLog()
 	c.updateLease()
-	return min(deadline, state.quorumDeadline)
+	return min(deadline, c.getQuorumDeadline())
 }
 
 // recordProgress is called when peer has synced more entries or a chunk of a snapshot.

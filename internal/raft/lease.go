@@ -96,7 +96,7 @@ func (c *Core) updateLease() {
 	}
 	duration := c.config.Timing.ComputeEffectiveLease()
 	state.lease = lease{isGranted: true, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)}}
-	state.quorumDeadline = max(state.quorumDeadline, start.Raw.Add(c.config.Timing.computeQuorumTimeout()))
+	c.recordQuorum(start.Raw)
 	if excess := len(state.sendTimes) - int(state.round-round) - retainedRoundCount; excess > retainedRoundCount {
 		state.sendTimes = state.sendTimes[:copy(state.sendTimes, state.sendTimes[excess:])]
 	}

@@ -78,7 +78,7 @@ type Message struct {
 	//   - Append: the entry before Entries;
 	//   - rejected AppendResponse: the last entry that may match the leader's log;
 	//   - PreVote, Vote and their responses: the candidate's last entry;
-	//   - ProbeResponse: the sender's last entry.
+	//   - Probe and ProbeResponse: the sender's last entry.
 	Position Position
 	// Nonce is the follower's nonce in Probe, ProbeResponse and AppendResponse, and in an Append
 	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer.
@@ -113,6 +113,8 @@ type Message struct {
 	Applied   Index
 	StateHash uint64
 
+	// Precedence is set in a PreVote.
+	Precedence Precedence
 	// RequestTerm is the term of the vote request or release that a response answers.
 	RequestTerm Term
 	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock.
@@ -121,6 +123,10 @@ type Message struct {
 	IsStalled bool
 	// Committed is, in a ProbeResponse, the newest entry that the sender knows to be committed.
 	Committed Position
+	// RequestsEntries asks, in a Probe, for the entries that the sender lacks. Previous is the entry
+	// at the sender's commit index in a Probe, and the entry before Entries in a ProbeResponse.
+	RequestsEntries bool
+	Previous        Position
 
 	// Snapshot describes the snapshot of which Chunk is number Sequence, from 0.
 	Snapshot SnapshotMetadata
@@ -188,12 +194,19 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		if message.hasCommitted(version) {
 			buffer = appendPosition(buffer, message.Committed)
 		}
-		return buffer
+		if message.hasPrecedence(version) {
+			buffer = wire.AppendUint(buffer, message.Precedence)
+		}
+		return appendLogCopy(buffer, message, version)
 	}
 }
 
 func (m *Message) hasCommitted(version ProtocolVersion) bool {
 	return m.Type == MessageProbeResponse && version > 1
+}
+
+func (m *Message) hasPrecedence(version ProtocolVersion) bool {
+	return m.Type == MessagePreVote && version > 2
 }
 
 // DecodeMessage decodes data into message, whose Entries slice it reuses. The result does not
@@ -247,6 +260,10 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		if message.hasCommitted(version) {
 			message.Committed = readPosition(&reader)
 		}
+		if message.hasPrecedence(version) {
+			message.Precedence = Precedence(reader.ReadBounded(math.MaxUint8))
+		}
+		readLogCopy(&reader, message, version)
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("peer message: %w", err)

@@ -28,6 +28,9 @@ var sampleMessages = []Message{
 	{Type: MessageAppendResponse, From: 2, To: 1, Term: 3, IsRejected: true, Round: 5, Match: 3, Received: 4, IsRecovering: true, SenderTime: -8, FeatureVersion: 4, Generation: PendingGeneration},
 	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, IsStalled: true, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}, Committed: Position{5, 2}},
 	{Type: MessageSnapshot, From: 1, To: 2, Snapshot: SnapshotMetadata{Position: Position{9, 3}, Time: 7, Membership: sampleMembership, Registry: sampleRegistry}, Sequence: 2, Chunk: []byte("chunk"), IsLast: true},
+	{Type: MessagePreVote, From: 2, To: 1, Term: 3, Position: Position{4, 2}, Precedence: successorPrecedence},
+	{Type: MessageProbe, From: 2, To: 1, Term: 3, Position: Position{4, 2}, Previous: Position{3, 2}, RequestsEntries: true},
+	{Type: MessageProbeResponse, From: 1, To: 2, Term: 3, Position: Position{5, 3}, Previous: Position{4, 2}, Entries: []Entry{{Index: 5, Term: 3}}},
 }
 
 func TestMessageRoundTrip(t *testing.T) {

@@ -35,7 +35,8 @@ func (c *Core) learnRelease(release Release) {
 	if release.Term == 0 {
 		return
 	}
-	if c.leader == nil && c.promise.leader == release.Leader && c.promise.term == release.Term {
+	// A node releases only a term that it won, which it could only after every earlier lease had ended.
+	if c.leader == nil && (c.promise.term < release.Term || c.promise.term == release.Term && c.promise.leader == release.Leader) {
 		c.promise.until = min(c.promise.until, c.now.Raw)
 	}
 	if release.Term <= c.release.newest.Term {

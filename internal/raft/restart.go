@@ -14,22 +14,20 @@ type restartCheck struct {
 	intact nodeTimes
 	best   Position
 	logs   map[NodeID]Position
-	// reachable is the most up-to-date log among the recent answers of peers that are able to
-	// campaign, last heard at reachableTime.
-	reachable     Position
-	reachableTime clock.Instant
+	// relayed is the end of the best log, if this node could not merge it into its own.
+	relayed logSuffix
+	// firstCopiedIndex, unless 0, is the lowest index that was copied before the first append of a leader.
+	firstCopiedIndex Index
 }
 
 // getRestartCheckEnd returns the instant from which the restart check restricts no vote.
 func (c *Core) getRestartCheckEnd() clock.Instant {
-	const tenthsOfElectionTimeout = 16
-	return c.restart.start.Add(tenthsOfElectionTimeout * c.scaleTimeout(10))
+	return c.restart.start.Add(3 * c.scaleTimeout(2))
 }
 
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
 // that ends at position: once all voters have answered or the election timeout has passed, and
-// for a log older than the best answer only after 1.5 election timeouts, or 1.6 while a peer with
-// a newer log still answers.
+// for a log older than the best answer only after 1.5 election timeouts.
 func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	check := c.restart
 	if check == nil {
@@ -39,12 +37,8 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 		return clock.Never
 	}
 	timeout := c.config.Timing.ElectionTimeout
-	if position.IsBefore(check.best) && position.IsBefore(check.reachable) {
-		// That peer may itself be waiting for a log that is lost. It campaigns first.
-		return c.getRestartCheckEnd()
-	}
 	if position.IsBefore(check.best) {
-		return check.start.Add(timeout + timeout/2)
+		return c.getRestartCheckEnd()
 	}
 	voteTime := check.start
 	for _, member := range c.log.getMembership() {
@@ -83,10 +77,12 @@ func (c *Core) endRestartCheckIfCurrent() {
 func (c *Core) handleProbe(message *Message) {
 	record := c.state.Promise
 	record.Lock = LockID{}
+	missing := c.findMissingEntries(message)
 	c.sendMessage(Message{
 		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(),
 		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSyncVote(),
 		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),
+		Previous:  missing.previous, Entries: missing.entries, FeatureVersion: missing.featureVersion,
 	})
 }
 
@@ -124,14 +120,18 @@ func (r *restartCheck) recordLog(answer *Message) {
 }
 
 func (c *Core) handleProbeResponse(message *Message) {
-	check := c.restart
-	if check == nil || message.Nonce != c.nonce {
+	if message.Nonce != c.nonce {
 		return
 	}
-	isOutdated := check.reachableTime < c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
-	if !message.IsRejected && !message.IsStalled && (isOutdated || !message.Position.IsBefore(check.reachable)) {
-		check.reachable, check.reachableTime = message.Position, c.now.Raw
+	if c.restart != nil {
+		c.recordRestartAnswer(message)
 	}
+	c.copyEntries(message)
+	c.recordSupport(message)
+}
+
+func (c *Core) recordRestartAnswer(message *Message) {
+	check := c.restart
 	c.recordCommit(message.Committed)
 	check.recordLog(message)
 	if check.answered.containsNode(message.From) {

@@ -148,7 +148,7 @@ func New(options Options) *Replica {
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
 		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
 		Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
-		FeatureVersion: *options.FeatureVersion,
+		FeatureVersion: *options.FeatureVersion, RequestTimeout: options.RequestTimeout,
 	}, options.Store.GetHardState(), options.Clock.Now())
 	r.options.Network = historyNetwork{r.options.Network, r}
 	r.deriveHistory()

@@ -66,24 +66,33 @@ func (i *injector) waitForRemovedNode(target *node, minIndex raft.Index, isCut *
 	i.pollUntil(i.scaleTimeout(0.1), isDone)
 }
 
-// newHolderCut returns an interceptMessage that waits for the answer that P6 requires: one with a term and a
-// committed index as high as any that target has sent. If target and another node still lack that index,
+// newHolderCut returns an interceptMessage that waits for the answer that P6 requires: one with a term as high as
+// any that target has sent, and with such a committed index or the entries up to such an index.
+// If target and another node still lack that index,
 // it cuts them off from the holders and sets isCut. The answer itself arrives.
 func (i *injector) newHolderCut(target *node, isCut *bool) func(*raft.Message, []byte) bool {
 	minTerm, minIndex, probeNonce := target.maxSentTerm, target.maxSentIndex, uint64(0)
+	var probePosition raft.Position
 	return func(message *raft.Message, _ []byte) bool {
 		if message.Type == raft.MessageProbe && message.From == target.id {
-			probeNonce = message.Nonce
+			probeNonce, probePosition = message.Nonce, message.Position
 		}
 		isAnswer := message.Type == raft.MessageProbeResponse && message.To == target.id && message.Nonce == probeNonce
-		if *isCut || !isAnswer || message.Term < minTerm || message.Committed.Index < minIndex {
+		if *isCut || !isAnswer || message.Term < minTerm {
+			return false
+		}
+		protectedIndex := message.Committed.Index
+		if count := len(message.Entries); count > 0 && message.Previous == probePosition && message.Entries[count-1].Term >= minTerm {
+			protectedIndex = max(protectedIndex, message.Entries[count-1].Index)
+		}
+		if protectedIndex < minIndex {
 			return false
 		}
 		lagging := slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool {
-			return !n.isLoaded() || n.process.replica.GetStatus().LastIndex >= message.Committed.Index
+			return !n.isLoaded() || n.process.replica.GetStatus().LastIndex >= protectedIndex
 		})
 		if *isCut = len(lagging) > 1 && slices.Contains(lagging, target); *isCut {
-			i.writeTrace("FAULT partition of %v from the holders of index %d", lagging, message.Committed.Index)
+			i.writeTrace("FAULT partition of %v from the holders of index %d", lagging, protectedIndex)
 			i.countPath(pathHoldersCutAfterRollback)
 			i.partitionSide(lagging, never)
 		}

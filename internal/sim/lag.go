@@ -41,3 +41,22 @@ func (c *cluster) endLagOnSnapshot(minority []*node) {
 		return false
 	}
 }
+
+// checkReadsUnderLag verifies that the lag of F1 on every node of a converged shard only delays reads,
+// although with the fast profile a round trip then exceeds the lease.
+func (c *cluster) checkReadsUnderLag() {
+	// A round trip takes three lags, or four if a message just misses an iteration.
+	const maxRoundTrip = 4 * reportedLoopLag
+	if c.settings.RequestTimeout <= maxRoundTrip {
+		return
+	}
+	c.lagAllNodes(reportedLoopLag)
+	lastSuccess := c.now
+	for endTime := c.now + 4*maxRoundTrip; c.now < endTime; c.runFor(reportedLoopLag) {
+		if c.now-lastSuccess > 2*maxRoundTrip {
+			c.reportViolation(CheckLiveness, "no read has succeeded for %v under a lag of %v:%s", c.now-lastSuccess, reportedLoopLag, c.describeNodes())
+		}
+		c.readFromLeaders(func(replyTime time.Duration) { lastSuccess = replyTime })
+	}
+	c.checkConvergence()
+}

@@ -50,7 +50,7 @@ func listRequiredPaths() []Path {
 		pathHoldersCutAfterRollback,
 	}
 	for _, kind := range []raft.EventKind{
-		raft.EventPreVoteStarted, raft.EventCampaignStarted, raft.EventElectionWon, raft.EventVoteRefusedByPromise,
+		raft.EventPreVoteStarted, raft.EventCampaignStarted, raft.EventElectionWon, raft.EventVoteRefusedByPromise, raft.EventEntriesCopied,
 		raft.EventReleaseForTransfer, raft.EventReleaseWithoutQuorum, raft.EventReleaseOnHigherTerm, raft.EventReleaseAfterCrash,
 		raft.EventLateAppendIgnored, raft.EventTransferAbandoned, raft.EventDiskStalled, raft.EventAppendRejected, raft.EventLogTruncated,
 		raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryStarted, raft.EventAcknowledgedEntriesLost,

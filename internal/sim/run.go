@@ -78,6 +78,9 @@ func Run(seed uint64, options Options) Result {
 		faults.injectFaults()
 		result.ResumeTime = c.checkReadsResume()
 		c.checkConvergence()
+		if c.random.drawBool(0.1) {
+			c.checkReadsUnderLag()
+		}
 		if c.random.drawBool(disasterProbability) {
 			faults.simulateDisaster().injectFaults()
 			result.ResumeTime = max(result.ResumeTime, c.checkReadsResume())

@@ -26,12 +26,13 @@ var clusterCommands = map[string]func(*script, arguments){
 		s.printLine("all members hold the committed state")
 	},
 
-	"drop":      func(s *script, a arguments) { s.addRule(a, messageRule{isDropped: true}) },
-	"hold":      func(s *script, a arguments) { s.addRule(a, messageRule{isDropped: true, isHeld: true}) },
-	"copy":      func(s *script, a arguments) { s.addRule(a, messageRule{isHeld: true}) },
-	"partition": (*script).partitionNodes,
-	"heal":      func(s *script, _ arguments) { s.state.rules = nil },
-	"deliver":   (*script).deliverHeldMessages,
+	"drop":         func(s *script, a arguments) { s.addRule(a, messageRule{isDropped: true}) },
+	"hold":         func(s *script, a arguments) { s.addRule(a, messageRule{isDropped: true, isHeld: true}) },
+	"copy":         func(s *script, a arguments) { s.addRule(a, messageRule{isHeld: true}) },
+	"omit-entries": func(s *script, a arguments) { s.addRule(a, messageRule{omitsEntries: true}) },
+	"partition":    (*script).partitionNodes,
+	"heal":         func(s *script, _ arguments) { s.state.rules = nil },
+	"deliver":      (*script).deliverHeldMessages,
 }
 
 // prepareData leaves n1 as the leader of term 1, with x=1 and limit=100 applied on all nodes.
@@ -144,6 +145,8 @@ type messageRule struct {
 	// typeName is empty for every message, or "Entries" for an append that is not a heartbeat.
 	typeName          string
 	isDropped, isHeld bool
+	// omitsEntries delivers a message without its entries, like a ProbeResponse of protocol version 2.
+	omitsEntries bool
 }
 
 func (s *script) addRule(a arguments, rule messageRule) {
@@ -167,6 +170,12 @@ func (s *script) applyRules(message *raft.Message, encoded []byte) (isTaken bool
 		hasType := rule.typeName == "" || rule.typeName == message.Type.String() || rule.typeName == "Entries" && len(message.Entries) > 0
 		if !hasType || !slices.Contains(rule.from, sender) || !slices.Contains(rule.to, receiver) {
 			continue
+		}
+		if rule.omitsEntries {
+			stripped := *message
+			stripped.Entries = nil
+			receiver.receiveMessage(stripped)
+			return true
 		}
 		if rule.isHeld {
 			s.state.heldMessages = append(s.state.heldMessages, &event{input: input{message: encoded}, receiver: receiver})

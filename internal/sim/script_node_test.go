@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +40,9 @@ var nodeCommands = map[string]func(*script, *node, arguments){
 	"pause":      func(s *script, n *node, a arguments) { n.pauseFor(s.parseDuration(a.positional[0])) },
 	"freeze":     func(s *script, n *node, a arguments) { n.clock.freezeFor(s.parseDuration(a.positional[0])) },
 	"suspend":    func(s *script, n *node, a arguments) { n.suspendFor(s.parseDuration(a.positional[0])) },
+	"lag": func(s *script, n *node, a arguments) {
+		n.loopLag, n.laggingUntil = s.parseDuration(a.positional[0]), never
+	},
 	"clock-rate": (*script).setClockRate,
 
 	"stall-disk": func(s *script, n *node, a arguments) { n.stallDiskFor(s.parseDuration(a.positional[0])) },
@@ -168,6 +172,7 @@ func (n *node) receiveMessage(message raft.Message) {
 func (s *script) requestVote(n *node, a arguments) {
 	last := s.committed[len(s.committed)-1]
 	request := raft.Message{From: s.parseNodes(a.options["candidate"])[0].id, Position: raft.Position{Index: last.Index, Term: last.Term}}
+	request.Precedence = math.MaxUint8
 	var isAnswered bool
 	s.interceptMessage = func(message *raft.Message, encoded []byte) bool {
 		if isAnswered || message.From != n.id || message.To != request.From || message.Type != request.Type+1 {
