@@ -30,6 +30,8 @@ const (
 	queueDelayDivisor    = 12
 	commitRoundTripCount = 2
 	maxLatencyDivisor    = 2
+	// largeWriteLatencyFactor multiplies the target for a single large write, whose own transfer may take that long.
+	largeWriteLatencyFactor = 2
 	// The estimate of the round trip rises by at most the elapsed time / roundTripRiseDivisor.
 	roundTripRiseDivisor = 8
 
@@ -113,10 +115,11 @@ func (r *Replica) recordCommit(size int, latency time.Duration) {
 }
 
 // delayLargeWrite continues where the window cannot shrink, at one write. The delay before the next large
-// write accumulates the excess over the target latency. It is randomized, so that the shards of a disk alternate.
+// write is a decaying sum of the excess latency. It is randomized, so that the shards of a disk alternate.
 func (r *Replica) delayLargeWrite(size int, latency time.Duration) {
 	admission := &r.writes.admission
-	if excess := latency - r.getTargetLatency(); excess < 0 || size > r.computeWindowSize(r.now) {
+	admission.largeWriteDelay -= admission.largeWriteDelay / latencyWeightDivisor
+	if excess := latency - min(largeWriteLatencyFactor*r.getTargetLatency(), r.getMaxLatency()); excess < 0 || size > r.computeWindowSize(r.now) {
 		admission.largeWriteDelay = min(max(0, admission.largeWriteDelay+excess), r.options.RequestTimeout-r.getMaxLatency())
 	}
 	admission.largeWriteTime = r.now.Add(admission.largeWriteDelay - time.Duration(r.random.Int64N(int64(admission.largeWriteDelay/4)+1)))
