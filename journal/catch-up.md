@@ -1,0 +1,57 @@
+# Catch-up under continuous writes
+
+## Problem
+
+A follower of a large shard that fell behind never caught up, and `status` said `ok`. There were three causes:
+
+- One snapshot chunk of 256 KiB a round trip is at most 26 MB/s at 10 ms, and 5 MB/s at 50 ms.
+- The leader kept 32 MiB of log, so each snapshot was obsolete before it was installed.
+- Appends had a fixed window of 2 MiB, 42 MB/s at 50 ms. That is also the rate at which the quorum commits, so at the
+  highest load a follower had no spare capacity.
+
+The simulator missed it, because it checked convergence only after the writes had ended, on links of unlimited rate.
+With `checkCatchUp` in 2% of the runs, 8 of the first 3,000 seeds failed on the old code.
+
+## The window
+
+| Option | Outcome |
+|---|---|
+| A larger fixed window | Not built. 12 MiB is 12 s of queue on a link of 1 MB/s, and heartbeats wait in that queue |
+| A second connection for bulk data | Not built. Released nodes replace a peer's connection when a second one arrives |
+| A window from the measured minimum round trip | Not built. It needs a rule for when that minimum expires |
+| **One message more than the follower acknowledged in the last heartbeat interval** | One number a follower. It grows while the round trip is shorter than the interval, and the queue is about one interval long on any link |
+
+With the new window capped at 2 MiB, the test case "highest admitted rate" still fails, so appends need it too.
+A follower that is not lagging keeps 2 MiB as its least window, so that bursts commit as before.
+
+A timer alone must not resend: on a link that needs longer than the timeout for one chunk, the duplicates fill the queue.
+The sender also waits for the acknowledgement of a round that it sent after the chunk.
+
+## The log
+
+A snapshot of size S takes S/B on a link of rate B, during which writes at a rate w < B add less than S. The same holds for
+creating it on a disk that is faster than the writes. So 32 MiB + 2 S suffices. Reading old entries from the stored log would
+need no memory, but storage has no index of its entries and recycles segments at each snapshot; it was not built.
+Entries are kept until a follower has been silent for E instead of E/2, so a pause of 8 s needs no snapshot.
+
+## Measurements
+
+One shard of three nodes, `leasekv local --enable-faults`, on a busy 32-core host. `leasekv fault link --delay` added half the round
+trip in each direction of one follower, which then got SIGSTOP and SIGCONT. It counts as caught up once it has applied the
+commit index of the previous poll, 0.5 s earlier. Each figure is one run. The delay is injected above TCP, so the limits of the
+kernel's socket buffers were not measured.
+
+| `leasekv bench` | Round trip | Pause | 84f4b83 | New | Leader's RSS, new |
+|---|---|---|---|---|---|
+| `--keys 150000 --value-size 4096 --write-rate 3000` | 10 ms | 8 s | 36,368 entries behind after 40 s | 1.1 s, no snapshot | 772 to 919 MiB |
+| | 50 ms | 8 s | 35,977 behind after 40 s | 1.1 and 1.1 s, no snapshot | 771 to 940 MiB |
+| | 10 ms | 15 s | not run | 9.0 s, one snapshot | 772 to 1,032 MiB |
+| | 50 ms | 15 s | not run | 10.6 and 12.1 s, one snapshot | 775 to 1,104 MiB |
+| `--keys 20000000 --write-rate 25000` | 10 ms | 30 s | 16,649 behind after 90 s and two snapshots | 13.3 s, one snapshot | 903 to 1,003 MiB |
+| | 50 ms | 30 s | 16,353 behind after 90 s | 23.8 s, one snapshot | 902 to 1,035 MiB |
+
+## "Caught up"
+
+A lag in entries or bytes means nothing without the write rate, and log time is not real time. So the leader notes the commit
+index and its clock, and notes them again when the follower has synced that index. This overstates a steady lag by up to a
+factor of two, and needs no history. The follower cannot tell deferred entries from lag, so each append carries the leader's result.
