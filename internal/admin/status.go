@@ -189,6 +189,11 @@ func (s ShardStatus) DescribeProblems() string {
 			}
 		}
 	}
+	for _, member := range s.Members {
+		if member.Status != nil && member.Status.Replica.MachineMemory.IsRefusingWrites {
+			problems = append(problems, fmt.Sprintf("the machine of node %d is low on memory, so writes that add data are refused", member.ID))
+		}
+	}
 	if leader := s.FindLeaderMember(); leader != nil {
 		for _, divergence := range leader.Status.Replica.Divergences {
 			problems = append(problems, fmt.Sprintf("the state of node %d differs from the leader's since index %d", divergence.Peer, divergence.Index))

@@ -193,15 +193,16 @@ type preparedRequest struct {
 	keyHash keyHash
 	digest  requestDigest
 	// change is the amount, negated for a debit.
-	change    int64
-	retention time.Duration
+	change            int64
+	retention         time.Duration
+	hasExactRetention bool
 }
 
 func (s *State) prepareRequest(command *Command, prepared *preparedRequest) {
 	key := command.Keys[0]
 	prepared.key, prepared.keyHash = key, s.keys.seed.computeHash(key)
 	prepared.digest = computeRequestDigest(key, command.RequestID)
-	prepared.change, prepared.retention = command.Amount, command.Retention
+	prepared.change, prepared.retention, prepared.hasExactRetention = command.Amount, command.Retention, command.HasExactRetention
 	if command.Op == OpDebit {
 		prepared.change = -command.Amount
 	}
@@ -218,7 +219,11 @@ func (s *State) executeRequest(prepared *preparedRequest) Result {
 	current := request{digest: prepared.digest, slot: uint16(slot.ComputeSlot(prepared.key)), change: prepared.change}
 	current.outcome, current.remaining = s.changeBalance(prepared)
 	granularity := max(1, prepared.retention/cohortsPerRetention)
-	s.requests.addRequest(&current, max(computeExpiry(s.keys.now, prepared.retention, granularity), s.requests.getLastExpiry()))
+	expiry := computeExpiry(s.keys.now, prepared.retention, granularity)
+	if !prepared.hasExactRetention {
+		expiry = max(expiry, s.requests.getLastExpiry())
+	}
+	s.requests.addRequest(&current, expiry)
 	return current.getResult()
 }
 

@@ -44,11 +44,14 @@ const (
 	OpExpire
 	// OpPersist uses Keys[0]. It returns the Integer 1 or 0.
 	OpPersist
-	// OpDebit uses Keys[0], a positive Amount, RequestID and a positive Retention. It returns
+	// OpDebit uses Keys[0], a positive Amount, RequestID, a positive Retention and HasExactRetention. It returns
 	// Decision, NoKey, NotInteger or IDConflict.
 	OpDebit
 	// OpCredit uses the fields of OpDebit. It has the same results, and Overflow.
 	OpCredit
+	// These occur only in the encoding, for OpDebit and OpCredit with HasExactRetention.
+	opExactDebit
+	opExactCredit
 	opLimit
 )
 
@@ -90,6 +93,9 @@ type Command struct {
 	Retention time.Duration
 	Amount    int64
 	RequestID []byte
+	// HasExactRetention lets the request ID expire before earlier ones with a longer Retention. Without it, the
+	// ID is kept as long as all of those. It needs ExactRetentionVersion.
+	HasExactRetention bool
 }
 
 // Validate returns an error if a field that the operation uses is out of range. ApplyCommand answers
@@ -139,7 +145,11 @@ func checkSizes(name string, items [][]byte, limit int) error {
 
 // AppendCommand appends the encoding of command, without the fields that its Op does not use.
 func AppendCommand(buffer []byte, command *Command) []byte {
-	buffer = appendList(wire.AppendUint(buffer, command.Op), command.Keys)
+	encodedOp := command.Op
+	if command.HasExactRetention && (encodedOp == OpDebit || encodedOp == OpCredit) {
+		encodedOp += opExactDebit - OpDebit
+	}
+	buffer = appendList(wire.AppendUint(buffer, encodedOp), command.Keys)
 	switch command.Op {
 	case OpSet:
 		buffer = appendList(buffer, command.Values)
@@ -170,6 +180,9 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 func DecodeCommand(data []byte, command *Command) error {
 	reader := wire.NewReader(data)
 	*command = Command{Op: Op(reader.ReadBounded(math.MaxUint8)), Keys: command.Keys[:0], Values: command.Values[:0]}
+	if command.Op == opExactDebit || command.Op == opExactCredit {
+		command.Op, command.HasExactRetention = command.Op-(opExactDebit-OpDebit), true
+	}
 	command.Keys = readList(&reader, command.Keys)
 	switch command.Op {
 	case OpSet:

@@ -5,6 +5,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
+// ExactRetentionVersion is the feature version that Command.HasExactRetention needs.
+const ExactRetentionVersion = raft.FeatureVersionRegistry
+
 // GetRequiredVersion returns the feature version from which every member of a shard can apply
 // command, a value of AppendCommand. No shard accepts an operation that is not listed here.
 func GetRequiredVersion(command []byte) raft.FeatureVersion {
@@ -12,6 +15,8 @@ func GetRequiredVersion(command []byte) raft.FeatureVersion {
 	switch Op(reader.ReadBounded(uint64(opLimit))) {
 	case OpSet, OpMSet, OpDel, OpDelIfEq, OpIncrBy, OpExpire, OpPersist, OpDebit, OpCredit:
 		return raft.FeatureVersionBase
+	case opExactDebit, opExactCredit:
+		return ExactRetentionVersion
 	default:
 		return raft.NewestFeatureVersion + 1
 	}

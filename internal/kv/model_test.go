@@ -168,7 +168,9 @@ func (m *model) executeRequest(command *Command) Result {
 	}
 	expiry := m.computeDeadline(command.Retention, command.Retention/1024)
 	for _, other := range m.requests {
-		expiry = max(expiry, other.expiry)
+		if !command.HasExactRetention {
+			expiry = max(expiry, other.expiry)
+		}
 	}
 	result := m.decideRequest(command)
 	m.requests[id] = modelRequest{op: command.Op, amount: command.Amount, result: result, expiry: expiry}

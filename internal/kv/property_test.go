@@ -65,6 +65,7 @@ func drawCommand(t *rapid.T) *Command {
 		command.Amount = rapid.SampledFrom([]int64{7, 60, math.MaxInt64}).Draw(t, "amount")
 		command.RequestID = sampleBytes("bc", "c", "", strings.Repeat("i", MaxRequestIDSize)).Draw(t, "requestID")
 		command.Retention = rapid.SampledFrom([]time.Duration{50 * time.Millisecond, 4 * time.Millisecond}).Draw(t, "retention")
+		command.HasExactRetention = rapid.Bool().Draw(t, "hasExactRetention")
 	}
 	return command
 }

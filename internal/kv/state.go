@@ -145,6 +145,9 @@ func (s *State) RunMaintenance() (hasMore bool) {
 	return s.keys.needsSweep() || s.requests.needsSweep()
 }
 
+// BeginSweep makes RunMaintenance free the expired keys even if they are few. It is for a state at a memory limit.
+func (s *State) BeginSweep() { s.keys.isSweeping = s.keys.expired.count > 0 }
+
 func (s *State) sweepExpired(budget int) {
 	s.keys.sweepExpired(budget)
 	s.requests.sweepExpired(budget)

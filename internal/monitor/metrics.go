@@ -21,7 +21,11 @@ var (
 	nodeInfo   = newGauge("node_info", "Version of the node; always 1.", "version")
 	leader     = newGauge("leader", "1 if the node leads its shard.")
 	recovering = newGauge("recovering", "1 if the node must catch up before it votes.")
-	term       = newGauge("term", "Raft term.")
+
+	availableMemory = newGauge("machine_memory_available_bytes", "Available memory under the tightest limit of the host or a cgroup.")
+	requiredMemory  = newGauge("machine_memory_required_bytes", "Available memory below which the node's shard stops growing.")
+
+	term = newGauge("term", "Raft term.")
 
 	leaseRemaining = newGauge("lease_remaining_seconds", "Time for which the node may serve reads without another round.")
 	commitIndex    = newGauge("commit_index", "Index of the last entry known to be committed.")
@@ -98,6 +102,10 @@ func (w metricWriter) writeReplica(status *admin.NodeStatus) {
 	w.writeValue(nodeInfo, 1, status.Metrics.Version)
 	w.writeFlag(leader, state.Role == raft.RoleLeader)
 	w.writeFlag(recovering, state.IsRecovering)
+	if memory := state.MachineMemory; memory.LimitName != "" {
+		w.writeValue(availableMemory, float64(memory.AvailableBytes))
+		w.writeValue(requiredMemory, float64(memory.RequiredBytes))
+	}
 	w.writeValue(term, float64(state.Term))
 	w.writeValue(leaseRemaining, state.LeaseRemaining.Seconds())
 	w.writeValue(commitIndex, float64(state.CommitIndex))

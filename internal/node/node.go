@@ -111,7 +111,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -112,6 +112,8 @@ type Message struct {
 	// The core leaves both to its caller.
 	Applied   Index
 	StateHash uint64
+	// IsOutOfMemory says, in an AppendResponse, that the follower's state must not grow. The core leaves it to its caller.
+	IsOutOfMemory bool
 
 	// Precedence is set in a PreVote.
 	Precedence Precedence
@@ -175,6 +177,9 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.Received)
 		buffer = wire.AppendBool(buffer, message.IsRecovering)
 		buffer = wire.AppendUint(buffer, message.SenderTime)
+		if version >= RegistryProtocolVersion {
+			buffer = wire.AppendBool(buffer, message.IsOutOfMemory)
+		}
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageSnapshot, MessageSnapshotResponse:
 		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
@@ -245,6 +250,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 	case MessageAppendResponse:
 		message.Round, message.Match, message.Received = Round(reader.ReadUint()), readIndex(&reader), readIndex(&reader)
 		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
+		message.IsOutOfMemory = version >= RegistryProtocolVersion && reader.ReadBool()
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageSnapshot, MessageSnapshotResponse:
 		message.Snapshot = ReadSnapshotMetadata(&reader)

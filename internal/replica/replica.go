@@ -130,6 +130,8 @@ type Replica struct {
 	receiver      snapshotReceiver
 
 	hashes hashComparer
+
+	memoryGuard memoryGuard
 }
 
 // New starts a replica. If its predecessor crashed as the leader, the first Process releases
@@ -179,6 +181,7 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 		r.receiveAgreedHash(message)
 	case raft.MessageAppendResponse:
 		r.receiveFollowerHash(message)
+		r.receiveMemoryReport(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
 	case raft.MessageSnapshotResponse:
@@ -229,6 +232,7 @@ func (r *Replica) Process() time.Duration {
 	deadline = min(deadline, r.core.AdvanceTimers(now))
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])
+		r.attachMemoryReport(&messages[i])
 		r.options.Network.Send(&messages[i])
 	}
 	r.submitWrite(now)

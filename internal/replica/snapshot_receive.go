@@ -66,7 +66,7 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	}
 	receiver := &r.receiver
 	isNew := message.Term > receiver.term || message.Nonce > receiver.number
-	if isNew && message.Sequence == 0 && message.Snapshot.Index > r.core.GetStatus().CommitIndex {
+	if isNew && message.Sequence == 0 && message.Snapshot.Index > r.core.GetStatus().CommitIndex && r.hasMemoryForSnapshot() {
 		r.beginReceive(message)
 	}
 	response := raft.Message{

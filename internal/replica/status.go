@@ -49,6 +49,8 @@ type Status struct {
 	KeyCount       int   `json:"key_count"`
 	RequestIDCount int   `json:"request_id_count"`
 	MemoryBytes    int64 `json:"memory_bytes"`
+	// MachineMemory is zero if the node cannot read any limit.
+	MachineMemory MemoryStatus `json:"machine_memory,omitzero"`
 	// StateHash is equal on replicas with the same AppliedIndex.
 	StateHash uint64 `json:"state_hash,string"`
 	// Divergences and Peers are set on a leader.
@@ -70,6 +72,7 @@ func (r *Replica) GetStatus() Status {
 		FeatureVersion:      r.core.GetFeatureVersion(), SupportedFeatureVersion: *r.options.FeatureVersion, ExclusionCause: r.describeExclusion(),
 	}
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
+	status.MachineMemory = r.getMemoryStatus()
 	// While loading, the store belongs to another goroutine.
 	if store := r.options.Store; r.isLoaded {
 		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()

@@ -51,8 +51,11 @@ type fakeReplica struct {
 	readWaiters      []replica.ReadWaiter
 }
 
-func (f *fakeReplica) GetState() *kv.State       { return f.state }
-func (f *fakeReplica) GetRoute() replica.Route   { return f.route }
+func (f *fakeReplica) GetState() *kv.State                  { return f.state }
+func (f *fakeReplica) GetRoute() replica.Route              { return f.route }
+func (*fakeReplica) GetFeatureVersion() raft.FeatureVersion { return raft.NewestFeatureVersion }
+func (*fakeReplica) CheckMachineMemory() error              { return nil }
+
 func (f *fakeReplica) GetStatus() replica.Status { return replica.Status{} }
 
 func (f *fakeReplica) CheckLease() bool {

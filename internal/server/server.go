@@ -27,6 +27,8 @@ import (
 type Replica interface {
 	session.Replica
 	GetStatus() replica.Status
+	GetFeatureVersion() raft.FeatureVersion
+	CheckMachineMemory() error
 }
 
 // Options configures a Server.

@@ -21,8 +21,13 @@ func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() 
 
 func (h sessionHost) CheckMemory(command []byte) error {
 	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
-	if state.GetMemoryUsage() >= limit && !state.IsDuplicateRequest(command) {
-		return fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
+	err := h.replica.CheckMachineMemory()
+	if state.GetMemoryUsage() >= limit {
+		state.BeginSweep()
+		err = fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
+	}
+	if err != nil && !state.IsDuplicateRequest(command) {
+		return err
 	}
 	return nil
 }

@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} uses more than 80% of memory_limit_mib, at which it refuses debits."
 
+      - alert: LeasekvMachineMemoryLow
+        expr: min by (job, machine) (leasekv_machine_memory_available_bytes / leasekv_machine_memory_required_bytes) < 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Machine {{ $labels.machine }} has less than twice the available memory at which its shards refuse debits."
+
       - alert: LeasekvMachineDown
         expr: up{job=~"leasekv.*"} == 0
         for: 1m

@@ -160,3 +160,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: warning, shard: "0"}
             exp_annotations: {summary: "Shard 0 uses more than 80% of memory_limit_mib, at which it refuses debits."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_machine_memory_available_bytes{job="leasekv",machine="m1"}', values: 150x40}
+      - {series: 'leasekv_machine_memory_available_bytes{job="leasekv",machine="m2"}', values: 250x40}
+      - {series: 'leasekv_machine_memory_required_bytes{job="leasekv",machine="m1"}', values: 100x40}
+      - {series: 'leasekv_machine_memory_required_bytes{job="leasekv",machine="m2"}', values: 100x40}
+    alert_rule_test:
+      - alertname: LeasekvMachineMemoryLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "Machine m1 has less than twice the available memory at which its shards refuse debits."}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/hostmemory"
+	"github.com/bellhaven-pay/leasekv/internal/replica"
+)
+
+const (
+	// The next reading is due when a machine that allocates maxAllocationRate bytes a millisecond would
+	// have used up the margin, within these intervals. So a node with ample memory rarely wakes up.
+	maxAllocationRate       = 4 << 20
+	minMemorySampleInterval = 50 * time.Millisecond
+	maxMemorySampleInterval = 10 * time.Second
+)
+
+// startMemoryMonitor passes the memory limits to the replica. It reads them away from the event loop.
+func (n *node) startMemoryMonitor() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { n.monitorMemory(ctx) })
+	n.closeFunctions = append(n.closeFunctions, func() error {
+		cancel()
+		group.Wait()
+		return nil
+	})
+	return nil
+}
+
+func (n *node) monitorMemory(ctx context.Context) {
+	reader := hostmemory.NewReader("/")
+	for hasWarned := false; ; {
+		readings, err := reader.ReadLimits()
+		if err != nil && !hasWarned {
+			n.logger.Warn("cannot read a memory limit, so the kernel may kill this node before it refuses writes", "error", err)
+		}
+		hasWarned = err != nil
+		var limits []replica.MemoryLimit
+		for _, reading := range readings {
+			limits = append(limits, replica.MemoryLimit(reading))
+		}
+		var marginSize int64
+		if n.loop.Call(ctx, func() { marginSize = n.replica.SetMemoryLimits(limits) }) != nil {
+			return
+		}
+		interval := time.Duration(marginSize/maxAllocationRate) * time.Millisecond
+		if !clock.SleepUntilDone(ctx, min(max(interval, minMemorySampleInterval), maxMemorySampleInterval)) {
+			return
+		}
+	}
+}
