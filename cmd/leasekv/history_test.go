@@ -35,6 +35,12 @@ func (d *deployment) runCommand(arguments ...string) string {
 	return testcluster.RequireSuccess(d.t, append(slices.Clone(arguments), "--config", d.clusterFile)...)
 }
 
+func (d *deployment) requireOriginalLayouts() {
+	discovered, err := d.client.DiscoverCluster(d.t.Context())
+	require.NoError(d.t, err)
+	require.Zero(d.t, discovered.SumRevisions(), "the layouts of the first history must not spread")
+}
+
 func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 	initialize, restore := []string{"init"}, []string{"restore", "--input", fixtureBackup}
 	for name, test := range map[string]struct{ first, second []string }{
@@ -50,6 +56,12 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 			writeKey(t, d.client, 1, "first")
 			d.runCommand("drain", "a")
 			waitUntilHealthy(t, d.client)
+			foreignDirectory := supervisor.Directory(filepath.Join(d.directory, "c"))
+			var foreignMembers []byte
+			testcluster.WaitUntil(t, func() (err error) {
+				foreignMembers, err = os.ReadFile(foreignDirectory.GetMembersFile())
+				return err
+			})
 			archive := d.moveDirectories(machines)
 			require.NoError(t, os.WriteFile(d.clusterFile, cluster.Format(), 0o600))
 
@@ -64,9 +76,7 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 			// The supervisors poll for layouts meanwhile.
 			time.Sleep(2 * time.Second)
 			requireKey(t, d.client, 1, "second")
-			discovered, err := d.client.DiscoverCluster(t.Context())
-			require.NoError(t, err)
-			require.Zero(t, discovered.SumRevisions(), "the layouts of the first history must not spread")
+			d.requireOriginalLayouts()
 			testcluster.WaitUntil(t, func() error {
 				if output, _ := testcluster.RunCommand(t, "status", "--config", d.clusterFile); !strings.Contains(output, "node 3 is refused") {
 					return fmt.Errorf("status reports no refusal: %s", output)
@@ -81,10 +91,16 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 			d.moveDirectories(map[string]*supervisor.Process{"b": machines["b"]})
 			d.startMachine("b")
 			testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", "--force", "--config", d.clusterFile), "another init or restore")
-			d.moveDirectories(map[string]*supervisor.Process{"c": foreignMachine})
+			// The members file of the first history stays.
+			require.NoError(t, foreignMachine.Stop())
+			for _, node := range cluster.GetMachineNodes("c") {
+				require.NoError(t, os.RemoveAll(foreignDirectory.GetNodeDirectory(node.ID)))
+			}
+			require.NoError(t, os.WriteFile(foreignDirectory.GetMembersFile(), foreignMembers, 0o600))
 			d.startMachine("c")
 			d.runCommand("recover", "--force")
 			requireKey(t, d.client, 1, "second")
+			d.requireOriginalLayouts()
 		})
 	}
 }
@@ -146,4 +162,13 @@ func TestRestoreOfOneShardRefusesForeignBackup(t *testing.T) {
 	// As after an interrupted restore, the cluster now knows the source.
 	d.runCommand("restore", "--shard", "1", "--input", fixtureBackup)
 	requireSample(t, dialCluster(t, d.client.GetCluster()))
+}
+
+func TestBackupRefusesClusterFileWithFewerShards(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1})
+	edited, path := *cluster.Topology, filepath.Join(t.TempDir(), "cluster.toml")
+	edited.ShardCount, edited.Nodes = 1, edited.Nodes[:1]
+	require.NoError(t, os.WriteFile(path, edited.Format(), 0o600))
+	output := testcluster.RequireFailure(t, "backup", "--config", path, "--output", t.TempDir(), "--timeout", "3s")
+	testcluster.RequireSubstrings(t, output, "shard_count is 1 instead of 2")
 }

@@ -50,8 +50,10 @@ func (c *Client) GetCluster() *topology.Cluster { return c.cluster }
 // GetStatus returns the status of node.
 func (c *Client) GetStatus(ctx context.Context, node topology.Node) (NodeStatus, error) {
 	var status NodeStatus
-	err := c.sendQuery(ctx, node, statusPath, &status)
-	return status, err
+	if err := c.sendQuery(ctx, node, statusPath, &status); err != nil {
+		return status, err
+	}
+	return status, c.checkSettings(node, &status.Replica)
 }
 
 // GetFaults returns the fault settings of node and their effects so far.

@@ -62,8 +62,10 @@ func (c *Client) ExportSnapshot(ctx context.Context, node topology.Node, index r
 // GetInventory returns what node holds.
 func (c *Client) GetInventory(ctx context.Context, node topology.Node) (replica.Inventory, error) {
 	var inventory replica.Inventory
-	err := c.sendQuery(ctx, node, inventoryPath, &inventory)
-	return inventory, err
+	if err := c.sendQuery(ctx, node, inventoryPath, &inventory); err != nil {
+		return inventory, err
+	}
+	return inventory, c.checkSettings(node, &inventory.Status)
 }
 
 // FenceEpoch durably ends the earlier epochs on node.

@@ -61,16 +61,34 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
 // no node responds, it returns the client's cluster and an error.
 func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error) {
-	nodes := slices.Clone(c.cluster.Nodes)
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	cluster, err := c.mergeViews(ctx, nodes[:min(len(nodes), discoverySampleSize)])
-	if err != nil && len(nodes) > discoverySampleSize {
-		cluster, err = c.mergeViews(ctx, nodes[discoverySampleSize:])
-	}
-	return cluster, err
+	view, err := c.sampleViews(ctx, c.cluster.Nodes)
+	return view.cluster, err
 }
 
-func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (*topology.Cluster, error) {
+// ReplaceForeignLayouts returns the client's cluster, unless its LayoutOrigin is not the origin of the
+// running nodes. Then it returns base, merged with their layouts.
+func (c *Client) ReplaceForeignLayouts(ctx context.Context, base *topology.Cluster) *topology.Cluster {
+	if c.cluster.LayoutOrigin == 0 {
+		return c.cluster
+	}
+	view, err := c.WithCluster(base).sampleViews(ctx, c.cluster.Nodes)
+	if err != nil || *view.origin == 0 || *view.origin == c.cluster.LayoutOrigin {
+		return c.cluster
+	}
+	return view.cluster
+}
+
+func (c *Client) sampleViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {
+	nodes = slices.Clone(nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	view, err := c.mergeViews(ctx, nodes[:min(len(nodes), discoverySampleSize)])
+	if err != nil && len(nodes) > discoverySampleSize {
+		view, err = c.mergeViews(ctx, nodes[discoverySampleSize:])
+	}
+	return view, err
+}
+
+func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
@@ -88,13 +106,13 @@ func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (*topolo
 		return err
 	})
 	if len(views) == 0 {
-		return c.cluster, fmt.Errorf("no node in the cluster file responds: %w", err)
+		return clusterView{cluster: c.cluster}, fmt.Errorf("no node in the cluster file responds: %w", err)
 	}
 	return mergeMajorityViews(c.cluster, views), nil
 }
 
 // mergeMajorityViews merges the views of the origin that most nodes have into merged, or none if there is no such origin.
-func mergeMajorityViews(merged *topology.Cluster, views []clusterView) *topology.Cluster {
+func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterView {
 	counts := OriginCounts{}
 	for _, view := range views {
 		if view.origin != nil {
@@ -104,10 +122,10 @@ func mergeMajorityViews(merged *topology.Cluster, views []clusterView) *topology
 	expected, err := counts.SelectOrigin()
 	for _, view := range views {
 		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
-			merged = merged.MergeLayouts(view.cluster.ListChangedLayouts()...)
+			merged = merged.MergeLayoutsOfOrigin(expected, view.cluster.ListChangedLayouts())
 		}
 	}
-	return merged
+	return clusterView{merged, &expected}
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.

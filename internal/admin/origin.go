@@ -14,7 +14,7 @@ import (
 const originPath = "/v1/init/origin"
 
 // GenerateHistoryID returns a random ID.
-func GenerateHistoryID() raft.HistoryID { return replica.ComputeHistoryID([]byte(rand.Text())) }
+func GenerateHistoryID() raft.HistoryID { return raft.ComputeHistoryID([]byte(rand.Text())) }
 
 // assignOrigin gives all nodes, which must be empty, one random origin. The first node keeps the first
 // origin that it receives, so concurrent runs agree. If a node runs a release without histories, the
@@ -34,6 +34,18 @@ func (c *Client) assignOrigin(ctx context.Context, statuses NodeStatuses) error 
 	return ForEachNode(c.cluster.Nodes[1:], func(node topology.Node) error {
 		return c.sendCommand(ctx, node, originPath, replica.OriginRequest{Origin: status.Replica.GetHistory().Origin})
 	})
+}
+
+// checkSettings returns an error if the client's cluster file contradicts that of node. A backup would
+// omit shards, a restore would misplace keys, and a recover would count the wrong majority.
+func (c *Client) checkSettings(node topology.Node, status *replica.Status) error {
+	if status.History == nil {
+		return nil
+	}
+	if err := c.cluster.GetFixedSettings(node.Shard).CheckMatch(status.History.Settings); err != nil {
+		return fmt.Errorf("this command's cluster file differs from the node's: %w", err)
+	}
+	return nil
 }
 
 // OriginCounts holds the number of nodes of each origin.

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/replica"
@@ -11,28 +10,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
-// getFixedSettings returns the values of the cluster file that the node's data depends on.
-func (n *node) getFixedSettings() raft.FixedSettings {
-	cluster := n.options.Cluster
-	settings := raft.FixedSettings{ShardCount: cluster.ShardCount}
-	if cluster.Revisions[n.self.Shard].Number > 0 {
-		return settings
-	}
-	var ids []raft.NodeID
-	for _, member := range cluster.GetShardNodes(n.self.Shard) {
-		ids = append(ids, member.ID)
-	}
-	slices.Sort(ids)
-	var encoded []byte
-	for _, id := range ids {
-		encoded = wire.AppendUint(encoded, id)
-	}
-	settings.FounderHash = replica.ComputeHistoryID(encoded)
-	return settings
-}
-
 func (n *node) checkSettings() error {
-	return replica.CheckStoredSettings(n.store.GetHardState(), n.getFixedSettings())
+	return replica.CheckStoredSettings(n.store.GetHardState(), n.options.Cluster.GetFixedSettings(n.self.Shard))
 }
 
 // storeConfirmedSettings records the settings in the directory of a cluster without an origin, once every

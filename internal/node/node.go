@@ -201,7 +201,7 @@ func (n *node) startReplica() error {
 		PreferredLeader: cluster.GetPreferredLeader(n.self.Shard),
 		Timing:          cluster.Timing,
 		Shard:           n.self.Shard,
-		Settings:        n.getFixedSettings(),
+		Settings:        cluster.GetFixedSettings(n.self.Shard),
 		IsQuorumRead:    cluster.IsQuorumRead,
 		RequestTimeout:  cluster.RequestTimeout,
 		Clock:           nodeClock,

@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -28,6 +30,12 @@ func (id *HistoryID) UnmarshalText(text []byte) error {
 	}
 	*id = HistoryID(value)
 	return nil
+}
+
+// ComputeHistoryID returns a hash of data that is not 0.
+func ComputeHistoryID(data []byte) HistoryID {
+	hash := sha256.Sum256(data)
+	return HistoryID(max(binary.LittleEndian.Uint64(hash[:]), 1))
 }
 
 // History identifies the operator's commands from which a node's term and log descend. Terms and

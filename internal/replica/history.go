@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/clock"
@@ -76,12 +74,6 @@ func (r *Replica) deriveHistory() {
 		record = append(record, id[:]...)
 	}
 	if len(record) > 0 {
-		r.core.AssignInitRecordHash(ComputeHistoryID(record))
+		r.core.AssignInitRecordHash(raft.ComputeHistoryID(record))
 	}
-}
-
-// ComputeHistoryID returns a hash of data that is not 0.
-func ComputeHistoryID(data []byte) raft.HistoryID {
-	hash := sha256.Sum256(data)
-	return raft.HistoryID(max(binary.LittleEndian.Uint64(hash[:]), 1))
 }

@@ -85,6 +85,9 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err := s.client.CheckCredentials(); err != nil {
 		return err
 	}
+	if err := s.replaceForeignMembers(ctx); err != nil {
+		return err
+	}
 	return s.runNodes(ctx, func(context.Context, admin.NodeStatuses) error { return nil })
 }
 

@@ -50,6 +50,8 @@ type Cluster struct {
 	// PreferredLeaders and Revisions are indexed by shard.
 	PreferredLeaders []raft.NodeID
 	Revisions        []Revision
+	// LayoutOrigin is the origin of the nodes from which layouts were first merged, or 0.
+	LayoutOrigin raft.HistoryID
 }
 
 // Machine is a failure domain. It holds at most one replica of each shard.

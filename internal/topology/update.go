@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/bellhaven-pay/leasekv/internal/durable"
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 )
 
 // LayoutSet holds the changed layouts of one cluster. It is the body of a members file, and the
@@ -17,6 +18,8 @@ type LayoutSet struct {
 	FormatVersion int      `json:"format_version"`
 	ClusterID     string   `json:"cluster_id"`
 	Layouts       []Layout `json:"layouts"`
+	// LayoutOrigin is set only in a members file.
+	LayoutOrigin raft.HistoryID `json:"layout_origin_id,omitzero"`
 }
 
 // NewLayoutSet returns a set of layouts of c.
@@ -34,7 +37,16 @@ func (c *Cluster) MergeSet(set LayoutSet) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	return c.MergeLayouts(set.Layouts...), nil
+	return c.MergeLayoutsOfOrigin(set.LayoutOrigin, set.Layouts), nil
+}
+
+// MergeLayoutsOfOrigin is MergeLayouts, and sets the LayoutOrigin of a changed cluster that has none.
+func (c *Cluster) MergeLayoutsOfOrigin(origin raft.HistoryID, layouts []Layout) *Cluster {
+	merged := c.MergeLayouts(layouts...)
+	if merged != c && merged.LayoutOrigin == 0 {
+		merged.LayoutOrigin = origin
+	}
+	return merged
 }
 
 // MergeMembersFile merges the layouts that SaveMembersFile wrote to path, if it exists.
@@ -58,7 +70,9 @@ func (c *Cluster) MergeMembersFile(path string) (*Cluster, error) {
 
 // SaveMembersFile replaces the file at path with the changed layouts.
 func (c *Cluster) SaveMembersFile(path string) error {
-	data, err := json.Marshal(c.NewLayoutSet(c.ListChangedLayouts()))
+	set := c.NewLayoutSet(c.ListChangedLayouts())
+	set.LayoutOrigin = c.LayoutOrigin
+	data, err := json.Marshal(set)
 	if err != nil {
 		return err
 	}
