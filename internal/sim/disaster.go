@@ -58,6 +58,10 @@ func (i *injector) simulateDisaster() *injector {
 
 // replaceEpoch destroys the majority, and runs until a new epoch has committed an entry.
 func (i *injector) replaceEpoch() {
+	// A transfer that began before the end of the faults may still be in progress.
+	if !i.runUntil(i.scaleTimeout(0.5), func() bool { return i.findLeader() != nil }) {
+		i.reportViolation(CheckLiveness, "the converged shard has lost its leader:%s", i.describeNodes())
+	}
 	d := &disaster{injector: i, history: i.findLeader().process.replica.GetHistory()}
 	d.members, _ = i.findLeader().process.replica.GetMembership()
 	i.isStopped = false
