@@ -43,7 +43,7 @@ func (c *Core) AdmitMessage(message *Message) (isAdmitted bool, cause error) {
 
 // admitToEmptyNode lets an empty node exchange probes, but take a term or a release only from a leader.
 func (c *Core) admitToEmptyNode(message *Message) bool {
-	if message.Type == MessageAppend {
+	if message.Type == MessageAppend || defect.WipedNodeVotes && message.Term > 0 {
 		c.state.History = History{}
 		c.adoptHistory(message.History, message.Term.GetEpoch())
 		return true
