@@ -7,6 +7,12 @@ func (s ShardStatus) describeExclusion(member *NodeStatus) string {
 		if err := member.Replica.SupportedFeatureVersion.CheckSupport(leader.Status.Replica.FeatureVersion); err != nil {
 			return err.Error()
 		}
+		// Nor does a process whose handshakes are refused while its replacement is connected.
+		for _, peer := range leader.Status.Replica.Peers {
+			if err := member.Replica.Generation.CheckCurrent(peer.ID, peer.Generation); err != nil && peer.ID == member.Replica.ID && !peer.IsRecovering {
+				return err.Error()
+			}
+		}
 	}
 	return member.Replica.ExclusionCause
 }

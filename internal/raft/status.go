@@ -39,6 +39,8 @@ type PeerStatus struct {
 	IsLagging bool `json:"is_lagging"`
 	// FeatureVersion is the highest that the follower has reported to support.
 	FeatureVersion FeatureVersion `json:"feature_version"`
+	// Generation is that of the only directory of the follower that counts.
+	Generation Generation `json:"generation,omitzero"`
 	// ClockDrift is the measured rate of the follower's clock relative to the leader's, minus 1.
 	ClockDrift float64 `json:"clock_drift"`
 }
@@ -90,6 +92,6 @@ func (c *Core) GetPeers() []PeerStatus {
 func (c *Core) describePeer(follower *progress) PeerStatus {
 	return PeerStatus{
 		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, FeatureVersion: follower.featureVersion, IsRecovering: follower.isRecovering,
-		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower), ClockDrift: follower.drift.drift,
+		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower), ClockDrift: follower.drift.drift, Generation: c.GetGeneration(follower.id),
 	}
 }

@@ -80,8 +80,6 @@ type Options struct {
 	MaxBatchInterval time.Duration
 	// DeferInterval is raft.Config.DeferInterval.
 	DeferInterval time.Duration
-	// FeatureVersion is raft.Config.FeatureVersion. nil selects raft.NewestFeatureVersion.
-	FeatureVersion *raft.FeatureVersion
 
 	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
@@ -142,7 +140,6 @@ func New(options Options) *Replica {
 	options.SnapshotChunkSize = cmp.Or(options.SnapshotChunkSize, defaultSnapshotChunkSize)
 	options.MaxBatchInterval = cmp.Or(options.MaxBatchInterval, defaultMaxBatchInterval)
 	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
-	options.FeatureVersion = cmp.Or(options.FeatureVersion, new(raft.NewestFeatureVersion))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.state, r.onWritten = r.newState(), r.completeWrite
@@ -150,7 +147,7 @@ func New(options Options) *Replica {
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
 		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
 		Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
-		FeatureVersion: *options.FeatureVersion, RequestTimeout: options.RequestTimeout,
+		FeatureVersion: options.Store.GetSupportedFeatureVersion(), RequestTimeout: options.RequestTimeout,
 	}, options.Store.GetHardState(), options.Clock.Now())
 	r.options.Network = historyNetwork{r.options.Network, r}
 	r.deriveHistory()

@@ -64,6 +64,10 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	if !r.isLoaded || message.Term != r.core.GetTerm() || message.From != r.core.GetLeader() {
 		return
 	}
+	// A delayed append, from before the feature version rose, may have introduced the leader.
+	if message.Snapshot.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() {
+		return
+	}
 	receiver := &r.receiver
 	isNew := message.Term > receiver.term || message.Nonce > receiver.number
 	if isNew && message.Sequence == 0 && message.Snapshot.Index > r.core.GetStatus().CommitIndex && r.hasMemoryForSnapshot() {

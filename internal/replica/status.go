@@ -29,6 +29,8 @@ type Status struct {
 	InitRecord    []storage.DirectoryID `json:"init_record,omitempty"`
 	// IsRollbackSuspected is true while a repeated --recover makes the node wait for every voter.
 	IsRollbackSuspected bool `json:"is_rollback_suspected,omitempty"`
+	// Generation is that of the directory. It is superseded if the leader lists a later one in Peers.
+	Generation raft.Generation `json:"generation,omitzero"`
 	// ExclusionCause, unless empty, says why the node cannot follow its leader, and what to do.
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
 	// FeatureVersion is the committed version of the shard, and SupportedFeatureVersion that of this build.
@@ -69,7 +71,8 @@ func (r *Replica) GetStatus() Status {
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(),
-		FeatureVersion:      r.core.GetFeatureVersion(), SupportedFeatureVersion: *r.options.FeatureVersion, ExclusionCause: r.describeExclusion(),
+		FeatureVersion:      r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
+		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(),
 	}
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
 	status.MachineMemory = r.getMemoryStatus()

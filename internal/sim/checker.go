@@ -149,6 +149,7 @@ func (c *cluster) checkState(n *node) {
 		return
 	}
 	status := n.process.replica.GetStatus()
+	c.checkFeatureVersion(n, status.FeatureVersion)
 	if len(status.Divergences) > 0 && c.corrupted == nil {
 		c.reportViolation(CheckEqualState, "%v reports the divergences %+v", n, status.Divergences)
 	}

@@ -41,6 +41,9 @@ func (i *injector) transferDuringDiskStall(target *node, duration time.Duration)
 
 // stallQuorum stalls the disks of the fewest voters without which members has no majority.
 func (i *injector) stallQuorum(members raft.Membership, duration time.Duration) {
+	for _, duplicate := range i.duplicates {
+		duplicate.stallDiskFor(duration)
+	}
 	voters := slices.DeleteFunc(drawPermutation(i.random, i.nodes), func(n *node) bool { return !members.IsVoter(n.id) })
 	for _, n := range voters[members.CountQuorum()-1:] {
 		n.stallDiskFor(duration)

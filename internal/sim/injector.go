@@ -18,6 +18,7 @@ type fault struct {
 var faults = []fault{
 	{"kill", 4, (*injector).killProcess},
 	{"clean-stop", 2, (*injector).stopCleanly},
+	{"build-change", 2, (*injector).changeBuild},
 	{"reboot", 1, (*injector).rebootMachine},
 	{"power-loss", 3, (*injector).cutPower},
 	{"power-loss-of-many", 3, (*injector).cutPowerOfMany},

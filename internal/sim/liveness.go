@@ -15,6 +15,7 @@ func (c *cluster) endFaults() {
 	c.endDuplicates()
 	for _, n := range c.nodes {
 		n.setDiskFull(false)
+		n.upgradeBuild()
 		if n.hasDiskFault {
 			// The fault would otherwise end the process later.
 			n.endProcess(exitKill, 0)

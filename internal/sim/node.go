@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -34,6 +35,7 @@ type node struct {
 	// restartDelay follows an exit that a disk fault causes.
 	restartDelay   time.Duration
 	forcesRecovery bool
+	hasOlderBuild  bool
 
 	// Until laggingUntil, each iteration of the event loop takes loopLag.
 	loopLag, laggingUntil time.Duration
@@ -160,6 +162,7 @@ func (n *node) startProcess() {
 	store, err := storage.Open(storage.Options{
 		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
 		ForceRecovery: n.forcesRecovery, Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
+		FeatureVersion: new(n.getBuildVersion()),
 	})
 	if err != nil {
 		c.countPath(pathExitDuringOpen)
@@ -206,6 +209,10 @@ func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 // exitOnDiskFault ends a process that has reached its crash point or has failed with err.
 func (n *node) exitOnDiskFault(err error) {
 	c := n.cluster
+	if n.hasOlderBuild && errors.Is(err, raft.ErrFeatureVersion) {
+		n.upgradeBuild()
+		return
+	}
 	if !n.hasDiskFault {
 		c.reportViolation(CheckProcessFailure, "%v failed without a disk fault: %v", n, err)
 	}

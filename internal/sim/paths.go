@@ -54,7 +54,7 @@ func listRequiredPaths() []Path {
 		raft.EventReleaseForTransfer, raft.EventReleaseWithoutQuorum, raft.EventReleaseOnHigherTerm, raft.EventReleaseAfterCrash,
 		raft.EventLateAppendIgnored, raft.EventTransferAbandoned, raft.EventDiskStalled, raft.EventAppendRejected, raft.EventLogTruncated,
 		raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryStarted, raft.EventAcknowledgedEntriesLost,
-		raft.EventFeatureVersionRaised, raft.EventDirectorySuperseded, raft.EventDirectoryRefused,
+		raft.EventFeatureVersionRaised, raft.EventUpgradeRequired, raft.EventDirectorySuperseded, raft.EventDirectoryRefused,
 		raft.EventRecoveryRequested, raft.EventRecoveryFinished, raft.EventMembershipChanged, raft.EventDriftExceeded,
 	} {
 		paths = append(paths, getEventPath(kind))

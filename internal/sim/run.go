@@ -73,6 +73,7 @@ func Run(seed uint64, options Options) Result {
 	var result Result
 	result.Violation = c.catchViolation(func() {
 		c.writeTrace("%+v", c.settings)
+		c.drawFounderVersions()
 		c.initializeShard()
 		faults := newInjector(c)
 		faults.injectFaults()

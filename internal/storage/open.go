@@ -73,7 +73,7 @@ func (s *Store) inspectDirectory() error {
 		return err
 	}
 	newest, damage := search.batch, search.damage
-	if err := checkFeatureVersion(newest.state.FeatureVersion); err != nil {
+	if err := s.checkFeatureVersion(newest.state.FeatureVersion); err != nil {
 		return err
 	}
 	if cause == "" && m.repairCause == "" && damage != nil {

@@ -159,7 +159,7 @@ func (s *Store) openSnapshotFile(name string) (*SnapshotReader, error) {
 	if fields.Len() > 0 {
 		metadata.Registry = raft.ReadRegistry(fields)
 	}
-	if err := checkFeatureVersion(metadata.Registry.FeatureVersion); err != nil {
+	if err := s.checkFeatureVersion(metadata.Registry.FeatureVersion); err != nil {
 		return nil, errors.Join(err, records.file.Close())
 	}
 	if err := fields.Finish(); err != nil {

@@ -93,6 +93,8 @@ type Options struct {
 	// SegmentSize is the size up to which log segments grow: a multiple of vfs.BlockSize, at least
 	// two blocks. 0 selects DefaultSegmentSize.
 	SegmentSize int64
+	// FeatureVersion is the highest that the node supports. nil selects raft.NewestFeatureVersion.
+	FeatureVersion *raft.FeatureVersion
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 
+	"github.com/bellhaven-pay/leasekv/internal/raft"
 	"github.com/bellhaven-pay/leasekv/internal/vfs"
 )
 
@@ -74,7 +75,7 @@ func (t *tailSearch) readBatchAround(file vfs.File, record segmentRecord, offset
 			return
 		}
 		// The entries of a later feature version may not decode. That is no damage.
-		if decoded, err := decodeBatch(assembler.payload); err == nil || checkFeatureVersion(decoded.state.FeatureVersion) != nil {
+		if decoded, err := decodeBatch(assembler.payload); err == nil || decoded.state.FeatureVersion > raft.NewestFeatureVersion {
 			t.batch, t.batchNumber = decoded, assembler.batchNumber
 		}
 	})
