@@ -134,7 +134,11 @@ func (c *Core) appendRecoveryEntry(request *Message) Index {
 // recordGeneration adds a generation that the log lacks, because a build of FeatureVersionBase
 // admitted it or took the snapshot.
 func (c *Core) recordGeneration(id NodeID, generation Generation) {
-	if generation != PendingGeneration && c.log.getRegistry().getGeneration(id).IsBefore(generation) {
+	if generation == PendingGeneration || !c.log.getRegistry().getGeneration(id).IsBefore(generation) {
+		return
+	}
+	// A leader may be no member, and then has no record.
+	if _, isMember := c.log.getMembership().FindMember(id); isMember {
 		c.appendGeneration(id, generation)
 	}
 }

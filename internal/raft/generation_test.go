@@ -75,6 +75,13 @@ func TestLeaderRecordsGenerationThatItsLogLacks(t *testing.T) {
 	require.Equal(t, Generation{Index: 2, Term: 1}, network.nodes[1].core.GetGeneration(3))
 }
 
+func TestGenerationOfNonMemberAppendsNoEntry(t *testing.T) {
+	network, _ := supersedeNode3(t)
+	leader := network.nodes[0].core
+	leader.recordGeneration(4, Generation{Index: 2, Term: 1})
+	require.EqualValues(t, 3, leader.log.getLastIndex())
+}
+
 func TestEpochSupersedesOtherDirectoriesOfFencedNodes(t *testing.T) {
 	network, _ := supersedeNode3(t)
 	seed := network.nodes[0].core
