@@ -79,6 +79,7 @@ type replicaPair struct {
 	snapshot      *Snapshot
 	snapshotModel *model
 	restored      *State
+	verifier      SnapshotVerifier
 }
 
 func (p *replicaPair) applyCommand(t *rapid.T) {
@@ -120,10 +121,12 @@ func (p *replicaPair) stepSnapshot(t *rapid.T) {
 	if p.snapshot == nil {
 		p.snapshot = p.states[0].BeginSnapshot()
 		p.snapshotModel = &model{now: p.model.now, values: maps.Clone(p.model.values), requests: maps.Clone(p.model.requests)}
+		p.verifier = SnapshotVerifier{}
 		p.restored = NewSeededState(rapid.Uint64().Draw(t, "seed"))
 		return
 	}
 	chunk, isLast := p.snapshot.AppendChunk(nil)
+	checkNoError(t, p.verifier.VerifyChunk(chunk))
 	checkNoError(t, p.restored.RestoreChunk(chunk))
 	if isLast {
 		checkContents(t, p.snapshotModel, p.restored)
