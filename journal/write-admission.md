@@ -28,4 +28,29 @@ With values of 1 MB the window is one write, and that is too much for 64 shards 
 |---|---|---|
 | The window alone | 55 | 455 |
 | A random delay of up to 8 times the last write's excess latency | 18 | 135 |
-| **A delay that accumulates the excess latency**, three runs | 0, 0, 6 | 14, 194, 177 |
+| A delay that accumulates the excess over the target, three runs. In the simulator it left a slow disk idle for 57% of the time, against 19% | 0, 0, 6 | 14, 194, 177 |
+| **A decaying sum of the excess over twice the target**, two runs | 10, 1 | 74, 32 |
+
+## Result
+
+A 32-vCPU machine that was busy with builds and tests, so the times are only indicative. The loader wrote `SET`s on raw connections without waiting
+for replies. Other connections sent one `INCR` or `EXISTS` every 10 ms. The runs after the change span the variants of the delay, which affects only values above 64 KiB.
+
+| Load | 84f4b83 | After |
+|---|---|---|
+| 64 x 5, 1 GB in values of 1,000 bytes: writes that failed | 973,662 | 0, 0, 0, in 12.0, 13.9, 12.3 s |
+| `INCR` beside it: p99, ms | 1,501; 94% failed | 383, 434, 380; none failed. The p50 is 115 to 173 |
+| `EXISTS` beside it: p99, ms | 12.7 | 1.3, 4.6, 13.3 |
+| 64 x 5: 12 million values of 50 bytes; 1 GB of 4 KiB on 16 connections a shard; 1 GB of 250 KB | Not run | No failure, in 12.6; 14.8; 12.9 s |
+| 1 x 5: 1 GB of 1,000 bytes; 100 MB of 30 bytes; 1 GB of 1 MB, s | 10.8; 6.1; 8.2 | 10.6; 5.8; 8.8 |
+| Preload of `leasekv bench --keys 10000000` on 64 x 5, alternating, s | 6.3, 7.3, 5.8 | 6.2, 8.7, 6.0 |
+| Peak load for 5 s: write p50, p99, ms | 10.6, 29 | 9.2, 22 |
+
+With all disks of a shard stalled, a pipeline of 20,000 writes was answered after 1.5 s: 65 `UNCERTAIN`, and the rest `TRYAGAIN`.
+
+## What remains
+
+- Values of 1 MB on 64 shards of one disk still fail in part. We suspect the zeros of new segments, which all 320 logs write at once, but did not trace it.
+- A disk whose commits take longer than the target even without a queue looks like a saturated one. A new load then gets little more than 64 KiB a commit.
+- A small write is admitted at once beside a bulk load, but commits behind the window.
+- With 4 million debits a second offered, the generator lagged by seconds on both builds, so we have no comparison for that overload.

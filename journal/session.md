@@ -1,0 +1,29 @@
+# A session without a socket
+
+## Problem
+
+`server.connection` held the order of pipelines, held and refused writes, and the confirmation of reads by the next write's commit. These
+are safety rules, but they ran only behind a socket and on real time. Their tests slept or edited timestamps, and the simulator could only imitate them.
+
+## Options
+
+Compared on paper.
+
+| Option | Verdict |
+|---|---|
+| The session returns typed results and the server encodes them | Not built. A read between two writes must copy its values before the next write applies. Encoding is that copy, so this would add a second |
+| Quotas and buffer limits move too | Not built. They depend on the event loop's budgets, and decide only when a request runs |
+| **The session appends replies to a buffer, and asks a `Connection` when it may run** | Chosen |
+
+The server passes the process's monotonic time, not the replica's clock, so a clock fault still does not stop timeouts. The `GET` fast path stays in the
+server: it runs only while the session is empty, and shares `Group.CheckLease`.
+
+## Result
+
+`go test -bench Get ./internal/server`, five alternating runs on a busy machine, ns a request. No variant allocates. The queued variants now begin with a
+`DBSIZE` instead of an empty reply.
+
+| Requests an input | Fast path before | After | Queued before | After |
+|---|---|---|---|---|
+| 1 | 192-207 | 172-211 | 606-654 | 522-675 |
+| 16 | 170-181 | 138-175 | 316-427 | 294-359 |
