@@ -114,16 +114,25 @@ func skewClock(source injector.ClockSource, skew float64) faultKind {
 		injector.SkewClock(source, skew), injector.SkewClock(source, 0), getClockOffsets)
 }
 
-func stopClock(source injector.ClockSource) faultKind {
-	return newSettingsFault(fmt.Sprintf("clock (%s) stopped", source), injector.FreezeClock(source, true), injector.FreezeClock(source, false), getClockOffsets)
+func stopClock(source injector.ClockSource, isHidden bool) faultKind {
+	return newSettingsFault(fmt.Sprintf("clock (%s) stopped", source),
+		hideClockStops(isHidden, injector.FreezeClock(source, true)), hideClockStops(false, injector.FreezeClock(source, false)), getClockOffsets)
 }
 
-// freezeClocks stops both clocks for exactly duration, timed by the node.
+// hideClockStops extends change so that the node cannot observe a stop of its clocks, or can again.
+func hideClockStops(isHidden bool, change injector.Change) injector.Change {
+	return func(settings *fault.Settings) {
+		change(settings)
+		settings.RawClock.IsUnobservable, settings.BootClock.IsUnobservable = isHidden, isHidden
+	}
+}
+
+// freezeClocks stops both clocks unobservably for exactly duration, timed by the node.
 func freezeClocks(duration time.Duration) faultKind {
-	apply := func(settings *fault.Settings) {
+	apply := hideClockStops(true, func(settings *fault.Settings) {
 		settings.RawClock.Pause += duration
 		settings.BootClock.Pause += duration
-	}
+	})
 	// A skew also changes the offset, so the effect is a change of more than any skew could cause.
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		startTime := time.Now()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/injector"
 )
 
 // Scenario is a named fault schedule.
@@ -47,7 +49,7 @@ func ListScenarios() []Scenario {
 		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule},
 		Scenario{Name: "soak", Description: "random faults on part of the shards for --duration; memory, disk use, descriptors and p99 must level off", schedule: runSoak, isSoak: true},
 		Scenario{Name: "failover", Description: "measures the read gap of each kind of failover, --trials times", schedule: measureFailovers, needsClientDriver: true},
-		Scenario{Name: "unbounded-freeze", Description: "stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with lease reads", shardSteps: exceedClockBound},
+		Scenario{Name: "unbounded-freeze", Description: "unobservably stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with lease reads", shardSteps: cutWithStoppedClock(injector.BothClocks, true)},
 	)
 }
 
@@ -85,7 +87,8 @@ func listStandardScenarios() []Scenario {
 		{Name: "partial-cut", Description: "idle; a minority loses only its links to the leader; no election", shardSteps: cutMinorityFromLeader, isIdle: true, keepsProcesses: true},
 		{Name: "one-way-cut", Description: "the leader can send but hears nobody", shardSteps: cutInbound, keepsProcesses: true},
 		{Name: "one-follower", Description: "the leader reaches only one follower (none, of three)", shardSteps: cutLeaderFromMajority},
-		{Name: "clock-suspend", Description: "a cut-off leader's raw clock stops, as in a suspend", shardSteps: suspendLeader, keepsProcesses: true},
+		{Name: "clock-suspend", Description: "a cut-off leader's raw clock stops, as in a suspend", shardSteps: cutWithStoppedClock(injector.RawClock, true), keepsProcesses: true},
+		{Name: "clock-stop", Description: "both clocks of a cut-off leader stop while its process runs", shardSteps: cutWithStoppedClock(injector.BothClocks, false), keepsProcesses: true},
 		{Name: "clock-slew", Description: "the leader is cut off while boot clocks are slewed by 8.3%", shardSteps: slewClocks, keepsProcesses: true},
 		{Name: "disk-stall", Description: "disks stall: a follower's, the leader's briefly, and the leader's until it hands over", shardSteps: stallDisks, keepsProcesses: true},
 		{Name: "disk-failure", Description: "a sync fails on a member of a bare majority, and then on the leader", shardSteps: failDisks},

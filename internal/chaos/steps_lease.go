@@ -72,17 +72,12 @@ func cutWithDrift(freezesClocks, pausesProcess bool) func(*script) {
 	}
 }
 
-// exceedClockBound shows the limit of every lease, and that the checks detect a stale leader.
-func exceedClockBound(s *script) {
-	s.beginFault(isolateNodes(), s.leader)
-	s.beginFault(stopClock(injector.BothClocks), s.leader)
-	s.waitForDeposal(s.leader)
-}
-
-func suspendLeader(s *script) {
-	s.beginFault(isolateNodes(), s.leader)
-	s.beginFault(stopClock(injector.RawClock), s.leader)
-	s.waitForDeposal(s.leader)
+func cutWithStoppedClock(source injector.ClockSource, isHidden bool) func(*script) {
+	return func(s *script) {
+		s.beginFault(isolateNodes(), s.leader)
+		s.beginFault(stopClock(source, isHidden), s.leader)
+		s.waitForDeposal(s.leader)
+	}
 }
 
 func slewClocks(s *script) {

@@ -14,6 +14,8 @@ type Distortion struct {
 	Pause time.Duration `json:"pause_ns,omitzero"`
 	// IsFrozen stops the clock. Afterwards it continues from the value at which it stopped.
 	IsFrozen bool `json:"is_frozen,omitzero"`
+	// IsUnobservable hides a stop from IsRunning, as if the process stopped together with the clock.
+	IsUnobservable bool `json:"is_unobservable,omitzero"`
 }
 
 // GetRate returns the time that the source advances in one unit of host time, outside a Pause.
@@ -55,6 +57,7 @@ func (f *Faulty) GetLastHostReading() Reading { return f.lastHostReading }
 // SetDistortions replaces the distortions of both sources from now on.
 func (f *Faulty) SetDistortions(raw, boot Distortion) {
 	now := f.host.Now()
+	f.lastHostReading = now
 	f.raw.setDistortion(now.Raw, raw)
 	f.boot.setDistortion(now.Boot, boot)
 }

@@ -17,6 +17,10 @@ var (
 	NoDriftMargin bool
 	// NoPauseMargin computes the effective lease as if max_clock_pause were 0.
 	NoPauseMargin bool
+	// ClockStopIgnored treats clocks that stand still as running.
+	ClockStopIgnored bool
+	// LogTimeUnconfirmed advances log time by the leader's clocks alone.
+	LogTimeUnconfirmed bool
 	// PromiseForgotten restarts a node without its stored promise.
 	PromiseForgotten bool
 	// LeaseKeptOnRelease keeps serving lease reads after a transfer has released the promises.
@@ -46,6 +50,8 @@ var Switches = map[string]*bool{
 	"lease-from-ack":         &LeaseFromAck,
 	"no-drift-margin":        &NoDriftMargin,
 	"no-pause-margin":        &NoPauseMargin,
+	"clock-stop-ignored":     &ClockStopIgnored,
+	"log-time-unconfirmed":   &LogTimeUnconfirmed,
 	"promise-forgotten":      &PromiseForgotten,
 	"lease-kept-on-transfer": &LeaseKeptOnRelease,
 	"read-before-apply":      &ReadBeforeApply,

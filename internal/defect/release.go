@@ -10,6 +10,8 @@ const (
 	LeaseFromAck         = false
 	NoDriftMargin        = false
 	NoPauseMargin        = false
+	ClockStopIgnored     = false
+	LogTimeUnconfirmed   = false
 	PromiseForgotten     = false
 	LeaseKeptOnRelease   = false
 	ReadBeforeApply      = false

@@ -99,7 +99,7 @@ func (i *Injector) GetStatus() Status {
 }
 
 // GetClock returns the node's distorted clock.
-func (i *Injector) GetClock() clock.Clock { return i.clock }
+func (i *Injector) GetClock() *clock.Faulty { return i.clock }
 
 // FilterInbound returns a function that passes received frames to receive as the link rules permit.
 func (i *Injector) FilterInbound(receive transport.FrameFunc) transport.FrameFunc {

@@ -94,7 +94,7 @@ var releaseCauses = map[raft.EventKind]string{
 // exportedEvents are always written, because increase() misses the first sample of a new series.
 var exportedEvents = []raft.EventKind{
 	raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventTransferAbandoned,
-	raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryFinished,
+	raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryFinished, raft.EventClockStopped,
 }
 
 func (w metricWriter) writeReplica(status *admin.NodeStatus) {

@@ -195,6 +195,7 @@ func (n *node) startReplica() error {
 	if n.injector != nil {
 		nodeClock, onLeaseRead = n.injector.GetClock(), n.injector.RecordLeaseRead
 	}
+	isClockRunning := n.selectClockProbe()
 	n.replica = replica.New(replica.Options{
 		ID:              n.self.ID,
 		Members:         n.members.configured,
@@ -202,7 +203,8 @@ func (n *node) startReplica() error {
 		Timing:          cluster.Timing,
 		Shard:           n.self.Shard,
 		Settings:        cluster.GetFixedSettings(n.self.Shard),
-		IsQuorumRead:    cluster.IsQuorumRead,
+		IsQuorumRead:    cluster.IsQuorumRead || isClockRunning == nil,
+		IsClockRunning:  isClockRunning,
 		RequestTimeout:  cluster.RequestTimeout,
 		Clock:           nodeClock,
 		Network:         n.network,

@@ -69,6 +69,7 @@ type Core struct {
 	election  election
 	follower  followerState
 	contact   contact
+	clockStop clockStop
 	directory directoryState
 	// restart is nil once this node is known to hold everything that it ever acknowledged.
 	restart *restartCheck

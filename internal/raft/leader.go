@@ -22,11 +22,13 @@ type leaderState struct {
 	// round is the newest round that was sent. sendTimes holds the clock readings before the
 	// last len(sendTimes) rounds.
 	round     Round
-	sendTimes []clock.Reading
+	sendTimes []sendTime
 	// confirmedRound is the newest round that a majority has acknowledged.
 	confirmedRound Round
 	lease          lease
 	quorum         quorumCheck
+	// Rounds before firstLeaseRound yield no lease, because the clocks have stood still since.
+	firstLeaseRound Round
 	// takeoverDeadline is when a leader that has not committed firstIndex steps down, unless a
 	// voter makes progress. Its majority may acknowledge rounds without being able to sync.
 	takeoverDeadline clock.Instant
@@ -34,9 +36,7 @@ type leaderState struct {
 	// requestedRound is the round that waiting reads need; heartbeatRound is the last one sent to all.
 	requestedRound, heartbeatRound Round
 
-	// Log time was startLogTime at the raw instant start.
-	start        clock.Instant
-	startLogTime LogTime
+	logClock logClock
 
 	applyProbe applyProbe
 
@@ -68,8 +68,7 @@ func (c *Core) becomeLeader() {
 		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
 		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
 		diskProgressTime: c.now.Raw,
-		start:            c.now.Raw,
-		startLogTime:     c.log.getEntry(c.log.getLastIndex()).Time,
+		logClock:         logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
 	}
 	c.updateFollowers()
 	if c.log.getMembershipIndex() == 0 {
@@ -107,14 +106,8 @@ func (c *Core) IsFirstEntryUnapplied() bool {
 	return c.leader != nil && c.log.applied < c.leader.firstIndex && c.leader.firstIndex <= c.log.commit
 }
 
-// GetLogTime returns the log time that an entry proposed at now would carry. The node must lead.
-// Dividing by 1+drift keeps log time from running ahead of real time.
-func (c *Core) GetLogTime(now clock.Reading) LogTime {
-	elapsed := float64(now.Raw.Sub(c.leader.start)) / (1 + c.config.Timing.MaxClockDrift)
-	return max(c.leader.startLogTime+LogTime(elapsed), c.log.getEntry(c.log.getLastIndex()).Time)
-}
-
 func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
+	c.advanceLogClock()
 	index := c.log.getLastIndex() + 1
 	c.log.appendEntries(Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data})
 	return index
@@ -129,6 +122,8 @@ func (c *Core) advanceLeader() clock.Instant {
 		return c.now.Raw
 	}
 	c.updateCommit()
+	c.advanceLogClock()
+	c.transferAfterClockStop()
 	c.advanceTransfer()
 	if c.leader == nil {
 		return c.now.Raw

@@ -62,16 +62,22 @@ func (c *Core) GetConfirmedRound() Round {
 	return c.leader.confirmedRound
 }
 
+// sendTime holds the clock reading and the logClock.elapsed before a round was sent.
+type sendTime struct {
+	clock.Reading
+	logElapsed time.Duration
+}
+
 // beginRound numbers the messages that the call in progress sends, and records its clock reading.
 func (c *Core) beginRound() {
 	c.leader.round++
-	c.leader.sendTimes = append(c.leader.sendTimes, c.now)
+	c.leader.sendTimes = append(c.leader.sendTimes, sendTime{Reading: c.now, logElapsed: c.leader.logClock.elapsed})
 }
 
-func (l *leaderState) findSendTime(round Round) (clock.Reading, bool) {
+func (l *leaderState) findSendTime(round Round) (sendTime, bool) {
 	age := l.round - round
 	if age >= Round(len(l.sendTimes)) {
-		return clock.Reading{}, false
+		return sendTime{}, false
 	}
 	return l.sendTimes[len(l.sendTimes)-1-int(age)], true
 }
@@ -92,10 +98,11 @@ func (c *Core) updateLease() {
 		return
 	}
 	if defect.LeaseFromAck {
-		start = c.now
+		start.Reading = c.now
 	}
 	duration := c.config.Timing.ComputeEffectiveLease()
-	state.lease = lease{isGranted: true, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)}}
+	isGranted := round >= state.firstLeaseRound && !c.clockStop.isActive
+	state.lease = lease{isGranted: isGranted, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)}}
 	c.recordQuorum(start.Raw)
 	if excess := len(state.sendTimes) - int(state.round-round) - retainedRoundCount; excess > retainedRoundCount {
 		state.sendTimes = state.sendTimes[:copy(state.sendTimes, state.sendTimes[excess:])]

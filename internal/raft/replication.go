@@ -58,6 +58,7 @@ type progress struct {
 	hasFeatureVersion bool
 
 	drift driftMeter
+	clock peerClock
 }
 
 func (c *Core) newProgress(id NodeID) progress {
@@ -200,6 +201,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 		c.emitEvent(EventAppendRejected, follower.id)
 	}
 	c.measureDrift(follower, message)
+	c.recordPeerClock(follower, message)
 	c.updateCommit()
 	c.updateLease()
 }

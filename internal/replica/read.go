@@ -24,7 +24,7 @@ type pendingRead struct {
 // to a client. It reads the clock, so the caller must call it after reading them, and without
 // returning to the event loop in between (L3). One check covers any number of reads.
 func (r *Replica) CheckLease() bool {
-	if r.options.IsQuorumRead || r.hasFailed || r.core.GetLeaseRemaining(r.options.Clock.Now()) == 0 {
+	if r.options.IsQuorumRead || r.hasFailed || r.core.GetLeaseRemaining(r.options.Clock.Now()) == 0 || !r.probeClock() {
 		return false
 	}
 	if r.options.OnLeaseRead != nil {

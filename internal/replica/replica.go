@@ -85,6 +85,8 @@ type Options struct {
 	OnFatal func(error)
 	// The remaining callbacks may be nil.
 	//
+	// IsClockRunning reports whether Clock advances during the call.
+	IsClockRunning func() bool
 	// OnRouteChange reports that GetRoute has changed.
 	OnRouteChange func()
 	// OnLeaseRead runs when CheckLease passes, before the clock is read again.
@@ -97,6 +99,7 @@ type Options struct {
 // Replica is one node's copy of a shard.
 type Replica struct {
 	options Options
+	clock   offsetClock
 	random  *rand.Rand
 	core    *raft.Core
 	state   *kv.State
@@ -142,6 +145,7 @@ func New(options Options) *Replica {
 	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
+	r.clock.source, r.options.Clock = options.Clock, &r.clock
 	r.state, r.onWritten = r.newState(), r.completeWrite
 	r.core = raft.New(raft.Config{
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
@@ -215,6 +219,7 @@ func (r *Replica) Process() time.Duration {
 	if r.hasFailed {
 		return time.Hour
 	}
+	maxSleep := r.handleClockStop()
 	now := r.options.Clock.Now()
 	r.now = now.Raw
 	// The first pass answers what has been committed. Its callbacks may add reads and writes,
@@ -238,7 +243,7 @@ func (r *Replica) Process() time.Duration {
 	if r.hasUnfinishedWork() {
 		return 0
 	}
-	return min(max(0, deadline.Sub(now.Raw)), time.Hour)
+	return min(max(0, deadline.Sub(now.Raw)), maxSleep)
 }
 
 // completeRequests applies committed entries, answers waiting requests and publishes the route.

@@ -91,7 +91,7 @@ func logEvent(logger *slog.Logger, event raft.Event) {
 	switch event.Kind {
 	case raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
 		level = slog.LevelDebug
-	case raft.EventDirectorySuperseded, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
+	case raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
 		level = slog.LevelWarn
 	}
 	if logger.Enabled(context.Background(), level) {

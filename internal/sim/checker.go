@@ -30,6 +30,7 @@ type checker struct {
 	// nextEpoch is not nil from the seeding of an epoch until its first commit. Meanwhile the old
 	// epoch may still commit entries, on acknowledgements from before the fence.
 	nextEpoch *epochStart
+	logTime   logTimeChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 }
@@ -184,6 +185,7 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 			c.recordExecution(reader.ReadBytes())
 		}
 	}
+	c.checkLogTime(entry)
 	// A fault may flip a bit in the data of the node.
 	recorded := committedEntry{Entry: *entry, version: c.getLastVersion()}
 	recorded.Data = bytes.Clone(entry.Data)

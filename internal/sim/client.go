@@ -29,6 +29,8 @@ type write struct {
 	command                                    kv.Command
 	encoded                                    []byte
 	attemptCount, refusalCount, executionCount int
+	// sendTime is the true time of the first attempt.
+	sendTime time.Duration
 	// These are set once the command is in the committed log.
 	firstVersion, lastVersion version
 	expected                  outcome
@@ -42,7 +44,7 @@ func (w *write) String() string {
 func (c *cluster) registerWrite(command kv.Command) *write {
 	encoded := kv.AppendCommand(nil, &command)
 	if c.writes[string(encoded)] == nil {
-		c.writes[string(encoded)] = &write{command: command, encoded: encoded}
+		c.writes[string(encoded)] = &write{command: command, encoded: encoded, sendTime: c.now}
 	}
 	return c.writes[string(encoded)]
 }

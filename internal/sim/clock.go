@@ -28,6 +28,8 @@ func (o *oscillator) setRate(now time.Duration, rate float64) {
 	o.rate = rate
 }
 
+func (o *oscillator) stepForward(step time.Duration) { o.baseReading = o.baseReading.Add(step) }
+
 // interval is a span of true time.
 type interval struct{ start, end time.Duration }
 
@@ -35,8 +37,10 @@ type interval struct{ start, end time.Duration }
 type nodeClock struct {
 	now       *time.Duration
 	raw, boot oscillator
-	// freezes lists the intervals in which both clocks stood still.
+	// freezes lists the intervals in which both clocks stood still unobservably.
 	freezes []interval
+	// Until observableUntil, both clocks stand still while the process and its timers run.
+	observableUntil time.Duration
 }
 
 func (c *nodeClock) Now() clock.Reading {
@@ -46,6 +50,7 @@ func (c *nodeClock) Now() clock.Reading {
 // resetOrigin gives the clocks the unrelated readings of a new boot.
 func (c *nodeClock) resetOrigin(random generator) {
 	origin := clock.Instant(random.drawLogUniform(time.Second, 1000*time.Hour))
+	c.observableUntil = 0
 	c.raw = oscillator{baseTime: *c.now, baseReading: origin, rate: c.raw.rate}
 	c.boot = oscillator{baseTime: *c.now, baseReading: origin.Add(random.drawUniform(0, time.Hour)), rate: c.boot.rate}
 }
@@ -57,8 +62,19 @@ func (c *nodeClock) setRate(rate float64) {
 
 func (c *nodeClock) isStopped() bool { return max(c.raw.baseTime, c.boot.baseTime) > *c.now }
 
-// freezeFor stops both clocks. With duration 0 it ends every stop.
+// isRunning is replica.Options.IsClockRunning.
+func (c *nodeClock) isRunning() bool { return *c.now >= c.observableUntil }
+
+// freezeObservablyFor stops both clocks, but not the timers of the event loop.
+func (c *nodeClock) freezeObservablyFor(duration time.Duration) {
+	c.observableUntil = *c.now + duration
+	c.raw.stopUntil(*c.now, c.observableUntil)
+	c.boot.stopUntil(*c.now, c.observableUntil)
+}
+
+// freezeFor stops both clocks in a way that the process cannot observe. With duration 0 it ends every stop.
 func (c *nodeClock) freezeFor(duration time.Duration) {
+	c.observableUntil = 0
 	c.raw.stopUntil(*c.now, *c.now+duration)
 	c.boot.stopUntil(*c.now, *c.now+duration)
 	c.freezes = append(c.freezes, interval{*c.now, *c.now + duration})
@@ -77,8 +93,8 @@ func (c *nodeClock) measureFrozenTime(window time.Duration) time.Duration {
 // computeWakeTime returns the true time at which the raw clock has advanced by sleep.
 func (c *nodeClock) computeWakeTime(sleep time.Duration) time.Duration {
 	const iterationTime = time.Microsecond
-	if sleep == 0 {
-		return *c.now + iterationTime
+	if sleep == 0 || !c.isRunning() {
+		return *c.now + sleep + iterationTime
 	}
 	return max(*c.now, c.raw.baseTime) + scaleDuration(sleep, 1/c.raw.rate) + iterationTime
 }

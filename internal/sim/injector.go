@@ -32,6 +32,9 @@ var faults = []fault{
 	{"clock-freeze", 2, (*injector).freezeClock},
 	{"one-clock-unbounded", 2, (*injector).disturbOneClock},
 	{"longest-lease", 2, (*injector).stretchLease},
+	{"clock-step", 2, (*injector).stepClocks},
+	{"clock-acceleration", 1, (*injector).accelerateClocks},
+	{"clock-freeze-while-running", 1, (*injector).freezeWhileRunning},
 
 	{"isolation", 2, (*injector).isolateNode},
 	{"one-way-cut", 2, (*injector).cutOneDirection},

@@ -173,7 +173,7 @@ func (n *node) startProcess() {
 	p.replica = replica.New(replica.Options{
 		ID: n.id, Members: n.members, PreferredLeader: c.settings.PreferredLeader, Timing: n.timing,
 		IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout,
-		Clock: &n.clock, Network: n, Store: store, Executor: p, Seed: c.random.Uint64(),
+		Clock: &n.clock, IsClockRunning: n.clock.isRunning, Network: n, Store: store, Executor: p, Seed: c.random.Uint64(),
 		SnapshotLogSize: c.settings.SnapshotLogSize, RetainedLogSize: c.settings.RetainedLogSize, SnapshotChunkSize: c.settings.SnapshotChunkSize,
 		OnFatal: func(err error) { p.failure = err },
 		OnApply: func(entry *raft.Entry) { c.checkApplied(n, entry) },

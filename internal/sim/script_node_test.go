@@ -38,12 +38,15 @@ var nodeCommands = map[string]func(*script, *node, arguments){
 	"power-loss": func(_ *script, n *node, _ arguments) { n.endProcess(exitPowerLoss, never) },
 	"start":      (*script).startNode,
 	"pause":      func(s *script, n *node, a arguments) { n.pauseFor(s.parseDuration(a.positional[0])) },
-	"freeze":     func(s *script, n *node, a arguments) { n.clock.freezeFor(s.parseDuration(a.positional[0])) },
+	"freeze":     (*script).freezeClocks,
+	"step-clock": (*script).stepClocks,
 	"suspend":    func(s *script, n *node, a arguments) { n.suspendFor(s.parseDuration(a.positional[0])) },
 	"lag": func(s *script, n *node, a arguments) {
 		n.loopLag, n.laggingUntil = s.parseDuration(a.positional[0]), never
 	},
 	"clock-rate": (*script).setClockRate,
+
+	"measure-log-time": (*script).measureLogTime,
 
 	"stall-disk": func(s *script, n *node, a arguments) { n.stallDiskFor(s.parseDuration(a.positional[0])) },
 	"fail-disk":  (*script).failDisk,
