@@ -100,10 +100,10 @@ func (c *Core) IsAcceptingWrites() bool {
 	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining && !c.leader.isStateUnconfirmed
 }
 
-// IsFirstEntryUnapplied reports whether this node leads, and has committed the first entry of its term
-// but not applied it.
+// IsFirstEntryUnapplied reports whether the first entry of the current term is committed, and this node
+// has not applied it.
 func (c *Core) IsFirstEntryUnapplied() bool {
-	return c.leader != nil && c.log.applied < c.leader.firstIndex && c.leader.firstIndex <= c.log.commit
+	return c.log.getEntry(c.log.applied).Term < c.state.Term && c.log.getEntry(c.log.commit).Term == c.state.Term
 }
 
 func (c *Core) appendEntry(entryType EntryType, data []byte) Index {

@@ -52,9 +52,9 @@ func (r *Replica) completeOldestWrite() {
 	}
 }
 
-// isApplyUrgent reports whether applyStepSize is suspended. A new leader answers no read until it has
-// applied its backlog, and the waiting clients make each of its iterations long. Before its first commit,
-// a long step would only delay its move to the leaders' CPUs (journal/write-overload.md).
+// isApplyUrgent reports whether applyStepSize is suspended. A new leader answers no read until it and a majority,
+// which confirms its state hash, have applied their backlogs, and the waiting clients make each iteration long. Before
+// its first commit, a long step would only delay its move to the leaders' CPUs (journal/write-overload.md).
 func (r *Replica) isApplyUrgent() bool {
 	return r.core.IsFirstEntryUnapplied() || !r.core.IsLeader() && r.core.GetUnappliedSize() > maxApplyBacklogSize
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/kv"
 	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/wire"
 )
 
 // supervisedShard restarts each process that fails.
@@ -166,4 +167,27 @@ func TestFollowerIsComparedWhileItLagsByHundredsOfEntries(t *testing.T) {
 	follower.iterationDuration = 0
 	killAndRestart(follower)
 	s.requireRepaired(follower, 1)
+}
+
+// A new leader needs the hash of a follower that has applied the earlier terms.
+func TestSlowFollowerWithABacklogDoesNotDelayANewLeader(t *testing.T) {
+	const backlogEntryCount, maxIterationCount = 200, 50
+	shard := startSupervisedShard(t, 3).nodes
+	leader, successor, slow := shard[0], shard[1], shard[2]
+	slow.iterationDuration = 100 * time.Millisecond
+	command := kv.AppendCommand(nil, &kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("0")}, Values: [][]byte{make([]byte, testValueSize)}})
+	for range backlogEntryCount {
+		_, err := leader.core.ProposeEntry(leader.Now(), wire.AppendBytes(nil, command))
+		require.NoError(t, err)
+	}
+	runShard(shard, time.Second)
+	require.NoError(t, leader.TransferLeadership(successor.id))
+	for start := leader.time; leader.core.IsLeader(); {
+		require.Less(t, leader.time.Sub(start), time.Second)
+		runShard(shard, time.Millisecond)
+	}
+	leader.iterationDuration = time.Hour
+	require.Greater(t, slow.core.GetUnappliedSize(), 2*maxIterationCount*applyStepSize)
+	runShard(shard, maxIterationCount*slow.iterationDuration)
+	require.True(t, successor.CheckLease())
 }
