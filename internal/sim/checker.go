@@ -25,6 +25,8 @@ type checker struct {
 	// writes is indexed by the encoded command.
 	writes  map[string]*write
 	leaders map[raft.Term]*process
+	// expiringWrites are the debits whose retention ends within the run.
+	expiringWrites []*write
 	// newestTerm is the highest term that a node has won.
 	newestTerm raft.Term
 	// nextEpoch is not nil from the seeding of an epoch until its first commit. Meanwhile the old
@@ -161,6 +163,7 @@ func (c *cluster) checkState(n *node) {
 	}
 	if expected.hashSource == nil {
 		expected.stateHash, expected.hashSource = status.StateHash, n
+		c.checkRetention(n, expected)
 		if actual := readModelKeys(n.process.replica.GetState()); actual != c.states[expected.version] {
 			c.reportViolation(CheckEqualState, "%v holds %q at index %d, expected %q", n, actual, expected.Index, c.states[expected.version])
 		}
