@@ -1,0 +1,201 @@
+package upgrade
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+)
+
+const (
+	releasedBinaryVariable = "LEASEKV_RELEASED_BINARY"
+	shardCount             = 2
+)
+
+var machineNames = []string{"m1", "m2", "m3", "m4", "m5"}
+
+// binaryPath is the absolute path of one build of leasekv.
+type binaryPath string
+
+func getBinaries(t *testing.T) (released, current binaryPath) {
+	path := os.Getenv(releasedBinaryVariable)
+	if path == "" {
+		t.Skipf("set %s to the absolute path of the previous release's binary", releasedBinaryVariable)
+	}
+	require.True(t, filepath.IsAbs(path), "%s: expected an absolute path, actual %q", releasedBinaryVariable, path)
+	return binaryPath(path), binaryPath(testcluster.GetBinary(t))
+}
+
+// memberStatus is a subset of the output of leasekv status --json.
+type memberStatus struct {
+	ID      int
+	Machine string
+	Status  *struct {
+		Metrics struct{ Events map[string]int }
+		Replica struct {
+			IsRecovering            bool   `json:"is_recovering"`
+			AppliedIndex            uint64 `json:"applied_index"`
+			SnapshotIndex           uint64 `json:"snapshot_index"`
+			FeatureVersion          int    `json:"feature_version"`
+			SupportedFeatureVersion int    `json:"supported_feature_version"`
+			Divergences             []json.RawMessage
+		}
+	}
+}
+
+type shardStatus struct {
+	Members []memberStatus
+}
+
+// cluster is one leasekv machine process for each of machineNames, each with its own installed binary.
+type cluster struct {
+	t           *testing.T
+	directory   string
+	basePort    int
+	supervisors map[string]*supervisor.Process
+}
+
+// startCluster starts uninitialized machines that run binary, with the cluster file that it generates.
+func startCluster(t *testing.T, binary binaryPath) *cluster {
+	c := &cluster{
+		t: t, directory: t.TempDir(), supervisors: map[string]*supervisor.Process{},
+		basePort: testcluster.ReservePorts(t, shardCount*len(machineNames)),
+	}
+	arguments := append([]string{
+		"config", "--shards", strconv.Itoa(shardCount), "--profile", "fast", "--rebalance-delay", "1h", "--base-port", strconv.Itoa(c.basePort),
+	}, slices.Repeat([]string{"127.0.0.1"}, len(machineNames))...)
+	content, err := exec.Command(string(binary), arguments...).Output()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(c.getPath("cluster.toml"), content, 0o600))
+	t.Cleanup(c.stopAndLogOutput)
+	for _, machine := range machineNames {
+		c.installBinary(machine, binary)
+		c.startMachine(machine)
+	}
+	return c
+}
+
+func (c *cluster) stopAndLogOutput() {
+	const maxLoggedSize = 3 << 10
+	for _, process := range c.supervisors {
+		_ = process.Stop() // stopMachine checks the exit status where it matters.
+	}
+	paths, _ := filepath.Glob(c.getPath("*/logs/*.log"))
+	for _, path := range paths {
+		if output, err := os.ReadFile(path); err == nil && c.t.Failed() {
+			c.t.Logf("end of %s:\n%s", path, output[max(0, len(output)-maxLoggedSize):])
+		}
+	}
+}
+
+func (c *cluster) getPath(name string) string { return filepath.Join(c.directory, name) }
+
+// installBinary replaces the machine's binary atomically, as a package manager does.
+func (c *cluster) installBinary(machine string, binary binaryPath) {
+	content, err := os.ReadFile(string(binary))
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(c.getPath("staged-binary"), content, 0o700))
+	require.NoError(c.t, os.Rename(c.getPath("staged-binary"), c.getPath("leasekv-"+machine)))
+}
+
+func (c *cluster) startMachine(machine string) {
+	process, err := supervisor.StartCommand(exec.Command(c.getPath("leasekv-"+machine),
+		"machine", "--config", c.getPath("cluster.toml"), "--name", machine, "--data-dir", c.getPath(machine), "--enable-faults"))
+	require.NoError(c.t, err)
+	c.supervisors[machine] = process
+	require.NoError(c.t, process.WaitUntilReady(testcluster.NewContext(c.t)))
+}
+
+func (c *cluster) stopMachine(machine string) {
+	require.NoError(c.t, c.supervisors[machine].Stop())
+}
+
+// runCommand returns the standard output of an operator's command.
+func (c *cluster) runCommand(binary binaryPath, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(testcluster.NewContext(c.t), string(binary), append(arguments, "--config", c.getPath("cluster.toml"))...)
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %.2000s%s", command, err, output, &errorOutput)
+	}
+	return output, nil
+}
+
+func (c *cluster) requireSuccess(binary binaryPath, arguments ...string) {
+	c.t.Helper()
+	_, err := c.runCommand(binary, arguments...)
+	require.NoError(c.t, err)
+}
+
+// transferLeaders retries, because another node can win the election on a loaded host.
+func (c *cluster) transferLeaders(binary binaryPath, machine string) {
+	c.t.Helper()
+	testcluster.WaitUntil(c.t, func() error {
+		_, err := c.runCommand(binary, "transfer", "--all", "--to-machine", machine, "--timeout", "10s")
+		return err
+	})
+}
+
+// waitForMembers waits until all shards serve, and every member responds and passes check.
+func (c *cluster) waitForMembers(check func(shard int, member memberStatus) error) {
+	c.t.Helper()
+	testcluster.WaitUntil(c.t, func() error {
+		output, err := c.runCommand(binaryPath(testcluster.GetBinary(c.t)), "status", "--json")
+		if err != nil {
+			return err
+		}
+		var status struct{ Shards []shardStatus }
+		require.NoError(c.t, json.Unmarshal(output, &status))
+		require.Len(c.t, status.Shards, shardCount)
+		for index, shard := range status.Shards {
+			for _, member := range shard.Members {
+				if member.Status == nil || member.Status.Replica.IsRecovering {
+					return fmt.Errorf("node %d is unreachable or recovering", member.ID)
+				}
+				require.Empty(c.t, member.Status.Replica.Divergences, "divergences reported by node %d", member.ID)
+				if err := check(index, member); err != nil {
+					return fmt.Errorf("node %d: %w", member.ID, err)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// waitForCatchUp waits until every member has applied what any member of its shard had applied at the call.
+func (c *cluster) waitForCatchUp() {
+	c.t.Helper()
+	var targetIndexes [shardCount]uint64
+	c.waitForMembers(func(shard int, member memberStatus) error {
+		targetIndexes[shard] = max(targetIndexes[shard], member.Status.Replica.AppliedIndex)
+		return nil
+	})
+	c.waitForMembers(func(shard int, member memberStatus) error {
+		if actual := member.Status.Replica.AppliedIndex; actual < targetIndexes[shard] {
+			return fmt.Errorf("expected applied_index of at least %d, actual %d", targetIndexes[shard], actual)
+		}
+		return nil
+	})
+}
+
+// waitForNewestFeatureVersion waits until every member has committed the feature version that it supports.
+func (c *cluster) waitForNewestFeatureVersion() {
+	c.t.Helper()
+	c.waitForMembers(func(_ int, member memberStatus) error {
+		if replica := member.Status.Replica; replica.FeatureVersion == releasedFeatureVersion || replica.FeatureVersion != replica.SupportedFeatureVersion {
+			return fmt.Errorf("feature_version is %d, and supported_feature_version is %d", replica.FeatureVersion, replica.SupportedFeatureVersion)
+		}
+		return nil
+	})
+}

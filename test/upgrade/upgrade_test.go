@@ -1,0 +1,140 @@
+// Package upgrade runs the previous release and this checkout together, as real processes.
+// Its tests are skipped unless LEASEKV_RELEASED_BINARY names the binary of that release.
+package upgrade
+
+import (
+	"errors"
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const releasedFeatureVersion = 0
+
+// compactLogs writes until every member has a snapshot, so that an empty node needs a snapshot transfer.
+func compactLogs(c *cluster, load *checkedLoad) {
+	const keyCount, valueSize = 32, 128 << 10
+	c.waitForMembers(func(_ int, member memberStatus) error {
+		if member.Status.Replica.SnapshotIndex > 0 {
+			return nil
+		}
+		for index := range keyCount {
+			load.writeValue(c.t, "padding:"+strconv.Itoa(index), make([]byte, valueSize))
+		}
+		return errors.New("snapshot_index is 0")
+	})
+}
+
+// wipeMachine restarts machine on an empty directory, and waits until its nodes have installed snapshots.
+func wipeMachine(c *cluster, machine string) {
+	c.stopMachine(machine)
+	require.NoError(c.t, os.RemoveAll(c.getPath(machine)))
+	c.startMachine(machine)
+	c.waitForCatchUp()
+	c.waitForMembers(func(_ int, member memberStatus) error {
+		if member.Machine == machine && member.Status.Metrics.Events["snapshot-installed"] == 0 {
+			return errors.New("expected the event snapshot-installed, actual none")
+		}
+		return nil
+	})
+}
+
+func crashMachines(c *cluster, machines ...string) {
+	for _, machine := range machines {
+		c.supervisors[machine].Kill()
+	}
+	for _, machine := range machines {
+		c.startMachine(machine)
+	}
+	c.waitForCatchUp()
+}
+
+// injectFaults makes leaderMachine lead, rebuild followerMachine, and crash.
+func injectFaults(c *cluster, operatorBinary binaryPath, leaderMachine, followerMachine string) {
+	c.t.Logf("leaders on %s, empty directory on %s", leaderMachine, followerMachine)
+	c.transferLeaders(operatorBinary, leaderMachine)
+	wipeMachine(c, followerMachine)
+	c.requireSuccess(operatorBinary, "backup", "--output", c.t.TempDir())
+	crashMachines(c, leaderMachine)
+}
+
+func upgradeMachine(c *cluster, machine string, binary binaryPath) {
+	c.t.Logf("upgrading %s", machine)
+	c.installBinary(machine, binary)
+	c.stopMachine(machine)
+	c.startMachine(machine)
+	c.waitForCatchUp()
+}
+
+func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
+	released, current := getBinaries(t)
+	c := startCluster(t, released)
+	c.requireSuccess(released, "init")
+	load := startLoad(c)
+	compactLogs(c, load)
+
+	lastIndex := len(machineNames) - 1
+	for index, upgradedMachine := range machineNames[:lastIndex] {
+		upgradeMachine(c, upgradedMachine, current)
+		releasedMachine := machineNames[index+1]
+		injectFaults(c, released, upgradedMachine, releasedMachine)
+		injectFaults(c, current, releasedMachine, upgradedMachine)
+		c.waitForMembers(func(_ int, member memberStatus) error {
+			require.Equal(t, releasedFeatureVersion, member.Status.Replica.FeatureVersion, "feature_version of node %d", member.ID)
+			return nil
+		})
+	}
+	crashMachines(c, machineNames...)
+
+	upgradeMachine(c, machineNames[lastIndex], current)
+	c.waitForNewestFeatureVersion()
+	injectFaults(c, released, machineNames[0], machineNames[1])
+	crashMachines(c, machineNames...)
+	c.waitForNewestFeatureVersion()
+	load.stopWorkers()
+	load.requireAccounts(c)
+}
+
+// The supervisors keep running the released build, and start nodes from the installed binary.
+func TestUpgradeByRestartCommand(t *testing.T) {
+	released, current := getBinaries(t)
+	for name, operatorBinary := range map[string]binaryPath{"released CLI": released, "current CLI": current} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, released)
+			c.requireSuccess(operatorBinary, "init")
+			load := startLoad(c)
+			for _, machine := range machineNames {
+				c.installBinary(machine, current)
+			}
+			c.requireSuccess(operatorBinary, "restart", "--all")
+			c.waitForNewestFeatureVersion()
+			load.stopWorkers()
+			load.requireAccounts(c)
+		})
+	}
+}
+
+func TestRestoreOfReleasedBackup(t *testing.T) {
+	released, current := getBinaries(t)
+	source := startCluster(t, released)
+	source.requireSuccess(released, "init")
+	load := startLoad(source)
+	compactLogs(source, load)
+	load.stopWorkers()
+	backupDirectory := t.TempDir()
+	source.requireSuccess(released, "backup", "--output", backupDirectory)
+	for _, machine := range machineNames {
+		source.stopMachine(machine)
+	}
+
+	for name, operatorBinary := range map[string]binaryPath{"released CLI": released, "current CLI": current} {
+		t.Run(name, func(t *testing.T) {
+			target := startCluster(t, current)
+			target.requireSuccess(operatorBinary, "restore", "--input", backupDirectory)
+			load.requireAccounts(target)
+			target.waitForNewestFeatureVersion()
+		})
+	}
+}
