@@ -1,0 +1,42 @@
+# Log time that one node's clock cannot advance
+
+## Problem
+
+Log time was the leader's raw clock divided by 1 + drift. On real processes with a bare majority, a step of
+25 h deleted a key with a TTL of 24 h, and a resent `DEBIT` of 30 left 40 of 100. The simulator missed this because
+it neither stepped clocks nor compared log time with true time. With both added, 50 of 3,000 seeds failed.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Stamp entries with the time that followers have confirmed | It lags by the age of the newest response, up to 7 s, and then catches up. A TTL set during the lag ends that much early. |
+| Require a majority of clocks | With a bare majority, one frozen or slow follower stops log time. One other voter suffices against one faulty node: either it or the leader is right. |
+| Add min(leader, follower) for each pair of responses | The intervals are about as long as their jitter under load, so log time would run slow. |
+| Two times in each entry: an upper bound for new TTLs, a confirmed one for expiry | Also covers a fast leader, but changes the log format, and gives nothing until every node is upgraded. |
+| Integrate the leader's clocks, with a bounded lead over a follower's | Chosen: `internal/raft/log_clock.go`. It uses only fields that responses already had. |
+
+The leader adds the smaller advance of its two clocks at every iteration, and nothing if that exceeds two heartbeat
+intervals (at least 500 ms). So a fault of one clock, and a longer step of both, gain nothing. Followers matter
+when both clocks run fast. Log time can then gain at most three such intervals in a term: the lead, responses to
+earlier rounds, and the first interval after them. The lead cannot be 0: entries are closer together than a round
+trip, so no follower can confirm the time between two of them.
+
+A first draft raised a lagging follower to the current log time before adding its interval. That counts each
+interval once for every follower. The floor now comes last, and from the time at which the round was sent.
+
+## Results
+
+Seconds until a key with a TTL of 10 s expired. Real processes, bare majority, under writes, fault after 1 s, one run each.
+
+| Fault | 84f4b83 | Now |
+|---|---|---|
+| None | 10.09 | 10.09 |
+| Both clocks of the leader step 5 s | 5.09 | 10.09 |
+| Both run at twice the rate | 5.60 | 10.06 |
+| The clocks of the only running follower freeze | 10.06 | 13.98 |
+
+The cost is late expiry. A pause of the leader or of all followers is lost to log time. In the last row the leader
+waits E/2 for the silent follower before it relies on its own clocks.
