@@ -40,3 +40,8 @@ voter is unreachable while a diverged leader rebuilds the third, the wrong state
 In the simulator, a follower that was corrupted when the leader stepped down took over in only 2 of 10,000 seeds: a
 heartbeat was presumably still in flight and exposed it. Corrupting it during its campaign gives 1,239 such elections in 35,000 seeds,
 with no violation. Without the rule for new leaders, the fifth seed reads the wrong value.
+
+The rule for new leaders costs availability under lag. With 300 ms of loop lag on every node, 2 of 31,100 seeds missed P5
+while a leader waited for hashes. In one, the follower applied its backlog at 16 KiB an iteration; a follower now applies
+earlier terms at once, as the leader does. In the other, the first commit came at 1.97 election timeouts, after a late
+election and a snapshot transfer, and the additional round trip exceeded the limit. That round trip remains.

@@ -187,6 +187,9 @@ func TestSlowFollowerWithABacklogDoesNotDelayANewLeader(t *testing.T) {
 		runShard(shard, time.Millisecond)
 	}
 	leader.iterationDuration = time.Hour
+	// As after a restart, the successor knows no agreed hash.
+	runShard(shard, 2*time.Millisecond)
+	successor.hashes.confirmed = indexedHash{}
 	require.Greater(t, slow.core.GetUnappliedSize(), 2*maxIterationCount*applyStepSize)
 	runShard(shard, maxIterationCount*slow.iterationDuration)
 	require.True(t, successor.CheckLease())
