@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
 
 var benchmarkAddress = flag.String("address", "", "a node of the cluster that benchmarks read from (default: start 64 shards of one node)")

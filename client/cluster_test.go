@@ -11,11 +11,11 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/injector"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func dialCluster(t *testing.T, cluster *testcluster.Cluster) *Client {
@@ -117,7 +117,7 @@ func TestDebitsApplyOnceAcrossFailovers(t *testing.T) {
 		func(leader []topology.Node) error { return cluster.Faults.KillNodes(ctx, leader) },
 		cluster.Faults.PauseNodes,
 		func(leader []topology.Node) error {
-			return cluster.Faults.ApplyChanges(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
+			return cluster.Faults.ApplyChanges(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, faultapi.DirectionBoth))
 		},
 	} {
 		leader := []topology.Node{cluster.WaitForLeader(0)}

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"github.com/bellhaven-pay/leasekv/internal/credentials"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 // Credentials secure one connection: TLS (a *tls.Config) verifies the node, and User and Secret are sent with AUTH.

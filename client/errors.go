@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/bellhaven-pay/leasekv/internal/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // The two outcomes of a failed request. No error matches both.

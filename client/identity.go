@@ -4,8 +4,8 @@ import (
 	"context"
 	"net"
 
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // connectVerified opens connection unless it is open, and verifies that the node belongs to the client's

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/clock/clocktest"
-	"github.com/bellhaven-pay/leasekv/internal/resp"
-	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 )
 
 // Script results that are not replies.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
 
 // Reply is a RESP reply. The elements of an array are read with its PopElement method.

@@ -6,8 +6,8 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 var retentionPattern = regexp.MustCompile(`(?m)^request_id_retention_ms:(\d+)`)

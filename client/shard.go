@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/fifo"
-	"github.com/bellhaven-pay/leasekv/internal/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
 // shard holds the requests and connections of one shard. Shards share no lock or queue,

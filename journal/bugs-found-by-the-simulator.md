@@ -1,7 +1,7 @@
 # Bugs found by the simulator
 
 The Raft core had passed its scripts for L1-L9 before the simulator first ran. Seeds replay only at the
-commit before their fix, so `internal/sim/testdata` keeps a script for most bugs. Rates are from the first
+commit before their fix, so `internal/check/sim/testdata` keeps a script for most bugs. Rates are from the first
 sweeps, of 30,000 to 300,000 seeds.
 
 ## Lost writes and wrong answers

@@ -12,7 +12,7 @@ A `GET` with nothing ahead of it is parsed in the input buffer and its value is 
 output slice is stored only after the lease check passes, so a rollback is the absence of one assignment, and the same
 bytes are parsed again into the queue. A hit skips the CRC16, since the table holds only this shard's keys.
 
-Time per `GET` for parsing, lookup and encoding, without sockets or clock reads (`go test -bench Get ./internal/server`).
+Time per `GET` for parsing, lookup and encoding, without sockets or clock reads (`go test -bench Get ./internal/node/server`).
 Three runs each on a 32-vCPU AMD EPYC that was busy with builds, so only the ratios are meaningful. No variant allocates.
 
 | Variant | 1 request an input | 16 requests an input |

@@ -8,7 +8,7 @@ targets for 610 s each and three to an 8-core machine, found nothing either. Nor
 `FuzzParseReply`, `FuzzParseInteger`, `FuzzCommands`, `FuzzSession`, `FuzzDecodeBatch`, `FuzzDecodeValue`, `FuzzDecodeManifest`, `FuzzDamagedFile` and `FuzzFileWithValidChecksums`.
 
 ```sh
-go test -c -fuzz . ./internal/resp
+go test -c -fuzz . ./internal/protocol/resp
 timeout --foreground -s INT 610 ./resp.test -test.run '^$' -test.fuzz '^FuzzParseRequest$' -test.fuzzcachedir /tmp/fuzz
 ```
 

@@ -6,7 +6,7 @@ A leader makes three system calls for a lone read: wait, receive and send. io_ur
 
 ## Prototype
 
-Commit ebb3c98 holds it (`internal/eventloop/ring.go`, turned on by `LEASEKV_IO_URING=1`). In the real node, client connections use
+Commit ebb3c98 holds it (`internal/sys/eventloop/ring.go`, turned on by `LEASEKV_IO_URING=1`). In the real node, client connections use
 multishot receives into provided buffers and queued sends, with `DEFER_TASKRUN`. Peers and the disk stay in the epoll set, which
 the ring polls. Two alternating runs of 4 s on 64 x 5, on a noisy host (0.3 to 4.3 vCPUs withheld), so the p99s say little:
 

@@ -29,7 +29,7 @@ garbage collector's scan, the pause, and fragmentation when value sizes shift.
 
 ## Measurements
 
-`go test ./internal/kv -run '^$' -bench .` on a 32-vCPU AMD EPYC virtual machine. Other jobs shared the machine,
+`go test ./internal/shard/kv -run '^$' -bench .` on a 32-vCPU AMD EPYC virtual machine. Other jobs shared the machine,
 so the times are indicative. Keys have 16 bytes and are drawn uniformly, which is the worst case for the caches.
 
 | Resident bytes a key | At 1.56 million | From 0.7 to 3 million |

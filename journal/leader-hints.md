@@ -32,7 +32,7 @@ is easier to trust than five.
 
 ## Measurements
 
-Simulated with a 2 ms one-way delay (`go test -v ./internal/hints`). "Every shard" changes four leaders every 2 ms, and is
+Simulated with a 2 ms one-way delay (`go test -v ./internal/node/hints`). "Every shard" changes four leaders every 2 ms, and is
 timed from the last change.
 
 | Cluster | One change | Every shard |

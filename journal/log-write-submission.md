@@ -30,7 +30,7 @@ CPU is that of the processes; it omits kernel worker threads. Ranges cover 3 to 
 | Goroutine, direct | 2.0 ms | 86 ms | 834 us |
 
 One writer takes 212 us per write with AIO, with no allocation, and 375 us with a goroutine
-(`go test -bench DurableWrite ./internal/diskio`).
+(`go test -bench DurableWrite ./internal/node/diskio`).
 
 ## Choice
 

@@ -32,7 +32,7 @@ snapshot only delays their release.
 
 ## Measurements
 
-`go test ./internal/kv -run '^$' -bench 'ResidentSize/request'`, with an amount of 2,500 and a 13-digit balance:
+`go test ./internal/shard/kv -run '^$' -bench 'ResidentSize/request'`, with an amount of 2,500 and a 13-digit balance:
 
 | Resident bytes an ID | At 1.56 million | From 0.7 to 3 million |
 |---|---|---|

@@ -70,7 +70,7 @@ The further CPUs gained 7% instead of 25%, for two reasons. A node's user time r
 time: for the first 6 s the disk delivers 3.3 to 4.4 GB/s with about half of the CPUs idle, and for the last 10 s it is nearly idle.
 
 No format changed, and a start verifies what it did before: every checksum, the state hash, and the absence of duplicates.
-`go test ./internal/kv -run '^$' -bench 'Restore|Replay'` times the two phases.
+`go test ./internal/shard/kv -run '^$' -bench 'Restore|Replay'` times the two phases.
 
 ## Staggered loads
 

@@ -20,7 +20,7 @@ server: it runs only while the session is empty, and shares `Group.CheckLease`.
 
 ## Result
 
-`go test -bench Get ./internal/server`, five alternating runs on a busy machine, ns a request. No variant allocates. The queued variants now begin with a
+`go test -bench Get ./internal/node/server`, five alternating runs on a busy machine, ns a request. No variant allocates. The queued variants now begin with a
 `DBSIZE` instead of an empty reply.
 
 | Requests an input | Fast path before | After | Queued before | After |

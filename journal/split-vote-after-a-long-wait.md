@@ -25,6 +25,6 @@ Each of ten ranges of 100,000 seeds has a slowest resumption. These are the medi
 | Any better candidate | 0 | 1.92 E | 1.99 E |
 | Equal log only | 0 | 1.87 E | 1.93 E |
 
-The seed now resumes at 1.87 E, and the last script of `internal/sim/testdata/regressions.txt` fails without the change. An ordinary
+The seed now resumes at 1.87 E, and the last script of `internal/check/sim/testdata/regressions.txt` fails without the change. An ordinary
 failover does not wait, because the first yield has already stopped the worse candidate. The margin of P5 remains thin
 whenever the restart check runs to its end.

@@ -25,7 +25,7 @@ trap 'rm -rf "$work_directory"' EXIT
 # build_binary ARCHITECTURE PATH
 build_binary() {
   GOOS=linux GOARCH=$1 go build -trimpath -o "$2" \
-    -ldflags "-s -w -X $(go list -m)/internal/version.releaseVersion=v$version" ./cmd/leasekv
+    -ldflags "-s -w -X $(go list -m)/internal/cluster/adminapi.releaseVersion=v$version" ./cmd/leasekv
 }
 
 # print_licenses prints the license of everything that is linked into the binary.

@@ -14,7 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 const (
@@ -51,7 +51,7 @@ func (e *etcd) configureServer(command *exec.Cmd, shape layout, node int) {
 
 func (e *etcd) formCluster(ctx context.Context, shape layout) error {
 	return shape.visitNodes(ctx, func(ctx context.Context, node int) error {
-		return admin.RetryUntilSuccess(ctx, func() error {
+		return adminclient.RetryUntilSuccess(ctx, func() error {
 			status, err := getEtcdStatus(ctx, shape, node)
 			if err == nil && status.Leader == 0 {
 				err = errors.New("it knows no leader")

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/bench"
-	"github.com/bellhaven-pay/leasekv/internal/bench/console"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench/console"
 )
 
 func main() {

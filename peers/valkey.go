@@ -7,10 +7,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/resp"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/slot"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 // valkey is one Valkey Cluster, in which replica 0 of each shard is the primary.
@@ -111,7 +111,7 @@ func executeCommand(ctx context.Context, connection *respconn.Conn, arguments ..
 
 // waitForReply repeats a command until its reply contains expected.
 func waitForReply(ctx context.Context, connection *respconn.Conn, expected string, arguments ...string) (reply string, err error) {
-	err = admin.RetryUntilSuccess(ctx, func() (err error) {
+	err = adminclient.RetryUntilSuccess(ctx, func() (err error) {
 		if reply, err = executeCommand(ctx, connection, arguments...); err == nil && !strings.Contains(reply, expected) {
 			err = fmt.Errorf("the reply to %v lacks %q", arguments, expected)
 		}

@@ -19,7 +19,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/sim"
+	"github.com/bellhaven-pay/leasekv/internal/check/sim"
 )
 
 var errViolation = errors.New("a check failed; replay its seed with: leasekv-sim trace SEED")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/sim"
+	"github.com/bellhaven-pay/leasekv/internal/check/sim"
 )
 
 func runCommand(t *testing.T, arguments ...string) (string, error) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/backup"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 )
 
 const (
@@ -41,7 +41,7 @@ func (f *copyFlags) newOptions(command *cobra.Command) (backup.Options, error) {
 	}
 	var copiedCount, printTime atomic.Int64
 	startTime := time.Now()
-	return backup.Options{Client: admin.NewClient(cluster), Logger: newLogger(command), Concurrency: f.concurrency, OnShardCopied: func() {
+	return backup.Options{Client: adminclient.NewClient(cluster), Logger: newLogger(command), Concurrency: f.concurrency, OnShardCopied: func() {
 		count, elapsed, last := copiedCount.Add(1), time.Since(startTime), printTime.Load()
 		if elapsed-time.Duration(last) >= copyProgressInterval && printTime.CompareAndSwap(last, int64(elapsed)) {
 			fmt.Fprintf(command.ErrOrStderr(), "copied %d of the cluster's %d shards\n", count, cluster.ShardCount)

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 const (
@@ -27,7 +27,7 @@ func dialCluster(t *testing.T, cluster *topology.Cluster) *client.Client {
 	for _, node := range cluster.Nodes {
 		addresses = append(addresses, node.GetClientAddress())
 	}
-	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: addresses, GetCredentials: admin.GetCredentialSource(cluster)})
+	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: addresses, GetCredentials: adminclient.GetCredentialSource(cluster)})
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
@@ -86,7 +86,7 @@ func copyDirectory(t *testing.T, source string) (destination string) {
 }
 
 // waitUntilHealthy waits until every member is a voter with the leader's state.
-func waitUntilHealthy(t *testing.T, adminClient *admin.Client) {
+func waitUntilHealthy(t *testing.T, adminClient *adminclient.Client) {
 	t.Helper()
 	testcluster.WaitUntil(t, func() error {
 		for _, shard := range adminClient.GetClusterStatus(t.Context()).Shards {

@@ -15,12 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/bench"
-	"github.com/bellhaven-pay/leasekv/internal/bench/benchtest"
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/injector"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench/benchtest"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 // startCheckedLoad runs the bench until the returned function is called, which checks every answer.
@@ -139,7 +139,7 @@ func TestBackupOutlastsTheDeathOfItsSource(t *testing.T) {
 		source = cluster.Topology.Nodes[1]
 	}
 	ctx := testcluster.NewContext(t)
-	require.NoError(t, cluster.Faults.ApplyChanges(ctx, []topology.Node{source}, injector.SetDiskFaults(fault.DiskSettings{IsStalled: true})))
+	require.NoError(t, cluster.Faults.ApplyChanges(ctx, []topology.Node{source}, injector.SetDiskFaults(faultapi.DiskSettings{IsStalled: true})))
 	directory := t.TempDir()
 	process := testcluster.StartCommand(t, "backup", "--data-dir", string(cluster.Directory), "--output", directory)
 	testcluster.WaitUntil(t, func() error { _, err := os.Stat(filepath.Join(directory, "INCOMPLETE")); return err })

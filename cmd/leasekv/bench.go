@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/bench"
-	"github.com/bellhaven-pay/leasekv/internal/bench/console"
-	"github.com/bellhaven-pay/leasekv/internal/security"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench/console"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -13,9 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/security"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 // runWithSecurityDirectory gives command the flags that locate a secured cluster, and makes it call run.
@@ -28,9 +29,9 @@ func runWithSecurityDirectory(command *cobra.Command, run func(*topology.Cluster
 			return err
 		}
 		if !cluster.IsSecured() {
-			return admin.ErrNotSecured
+			return adminapi.ErrNotSecured
 		}
-		return run(cluster, admin.GetSecurityDirectory(cluster), arguments)
+		return run(cluster, adminapi.GetSecurityDirectory(cluster), arguments)
 	}
 	return command
 }
@@ -63,7 +64,7 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 			return fmt.Errorf("--validity %v must be positive", options.Validity)
 		}
 		if options.ClusterID = cluster.ID; len(arguments) == 0 {
-			options.Machines = admin.ListCertificateSubjects(cluster)
+			options.Machines = adminclient.ListCertificateSubjects(cluster)
 		}
 		for _, argument := range arguments {
 			name, host, _ := strings.Cut(argument, "=")
@@ -99,7 +100,7 @@ func newAddAuthorityCommand() *cobra.Command {
 func newRemoveAuthoritiesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove-old-authorities", Short: "Trust only the newest authority", Args: cobra.NoArgs}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
-		err := directory.RemoveOldAuthorities(cluster.ID, admin.ListCertificateSubjects(cluster))
+		err := directory.RemoveOldAuthorities(cluster.ID, adminclient.ListCertificateSubjects(cluster))
 		if err == nil {
 			printWrittenFiles(command, directory.GetAuthorityFile())
 		}
@@ -123,14 +124,14 @@ respond, has an invalid file, or uses other content than the files on this host.
 		Args: cobra.NoArgs,
 	}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
-		client := admin.NewClient(cluster)
+		client := adminclient.NewClient(cluster)
 		cluster, err := client.DiscoverCluster(command.Context())
 		if err != nil {
 			return err
 		}
 		var mutex sync.Mutex
 		nodeCounts := map[securityRow]int{}
-		err = admin.ForEachNode(cluster.Nodes, func(node topology.Node) error {
+		err = adminclient.ForEachNode(cluster.Nodes, func(node topology.Node) error {
 			status, err := client.GetSecurityStatus(command.Context(), node)
 			if err == nil {
 				row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, status)}

@@ -16,10 +16,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/bellhaven-pay/leasekv/internal/bench"
-	"github.com/bellhaven-pay/leasekv/internal/chaos"
-	"github.com/bellhaven-pay/leasekv/internal/history"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/chaos"
+	"github.com/bellhaven-pay/leasekv/internal/check/history"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 // chaosFlags are common to chaos and chaos observe.

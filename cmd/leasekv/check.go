@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/history"
+	"github.com/bellhaven-pay/leasekv/internal/check/history"
 )
 
 const checkTimeoutUsage = "limit of the linearizability search for one key; exceeding it fails the check"

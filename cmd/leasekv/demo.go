@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/demo"
+	"github.com/bellhaven-pay/leasekv/internal/check/demo"
 )
 
 func newDemoCommand() *cobra.Command {

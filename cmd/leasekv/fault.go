@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/clock"
-	"github.com/bellhaven-pay/leasekv/internal/injector"
-	"github.com/bellhaven-pay/leasekv/internal/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // faultFlags are common to the subcommands of fault.
@@ -28,7 +28,7 @@ type faultFlags struct {
 // faultTarget is what a subcommand of fault acts on.
 type faultTarget struct {
 	*injector.Injector
-	client *admin.Client
+	client *adminclient.Client
 	nodes  []topology.Node
 }
 
@@ -104,7 +104,7 @@ func (f *faultFlags) resolveTarget(ctx context.Context) (faultTarget, error) {
 	if err != nil {
 		return faultTarget{}, err
 	}
-	client := admin.NewClient(cluster)
+	client := adminclient.NewClient(cluster)
 	nodes, err := f.targets.selectNodes(ctx, client)
 	switch {
 	case err != nil:

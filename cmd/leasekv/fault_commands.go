@@ -13,17 +13,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/injector"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-func registerDirectionFlag(command *cobra.Command, direction *fault.Direction) {
-	command.Flags().StringVar((*string)(direction), "direction", string(fault.DirectionBoth), "both, in or out, as seen from the selected nodes")
+func registerDirectionFlag(command *cobra.Command, direction *faultapi.Direction) {
+	command.Flags().StringVar((*string)(direction), "direction", string(faultapi.DirectionBoth), "both, in or out, as seen from the selected nodes")
 }
 
 func (f *faultFlags) newIsolateCommand() *cobra.Command {
-	var direction fault.Direction
+	var direction faultapi.Direction
 	command := f.newInjectionCommand("isolate", "Cut the links between the selected nodes and all other nodes",
 		func(ctx context.Context, target faultTarget) error {
 			return target.ApplyChanges(ctx, target.nodes, injector.IsolateNodes(target.client.GetCluster(), target.nodes, direction))
@@ -32,7 +32,7 @@ func (f *faultFlags) newIsolateCommand() *cobra.Command {
 	return command
 }
 
-func (f *faultFlags) newLinkRuleCommand(name, summary string, rule *fault.LinkRule) *cobra.Command {
+func (f *faultFlags) newLinkRuleCommand(name, summary string, rule *faultapi.LinkRule) *cobra.Command {
 	var peers nodeSelector
 	command := f.newInjectionCommand(name, summary, func(ctx context.Context, target faultTarget) error {
 		nodes, err := peers.selectNodes(ctx, target.client)
@@ -48,13 +48,13 @@ func (f *faultFlags) newLinkRuleCommand(name, summary string, rule *fault.LinkRu
 }
 
 func (f *faultFlags) newCutCommand() *cobra.Command {
-	command := f.newLinkRuleCommand("cut", "Cut the links to some peers", &fault.LinkRule{IsCut: true})
+	command := f.newLinkRuleCommand("cut", "Cut the links to some peers", &faultapi.LinkRule{IsCut: true})
 	command.MarkFlagsOneRequired("peer-node", "peer-leader", "peer-machine")
 	return command
 }
 
 func (f *faultFlags) newLinkCommand() *cobra.Command {
-	var rule fault.LinkRule
+	var rule faultapi.LinkRule
 	command := f.newLinkRuleCommand("link", "Delay, reorder, drop or duplicate messages, on all links by default", &rule)
 	flags := command.Flags()
 	flags.DurationVar(&rule.Delay, "delay", 0, "fixed delay of each message")
@@ -108,7 +108,7 @@ func (f *faultFlags) newLagCommand() *cobra.Command {
 }
 
 func (f *faultFlags) newDiskCommand() *cobra.Command {
-	var disk fault.DiskSettings
+	var disk faultapi.DiskSettings
 	command := f.newInjectionCommand("disk", "Stall or fail the disk; replaces earlier disk faults", func(ctx context.Context, target faultTarget) error {
 		return target.ApplyChanges(ctx, target.nodes, injector.SetDiskFaults(disk))
 	})

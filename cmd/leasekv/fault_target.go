@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 // nodeSelector is a group of flags that selects the union of some nodes.
@@ -26,7 +26,7 @@ func (s *nodeSelector) registerFlags(flags *pflag.FlagSet, prefix, subject strin
 }
 
 // selectNodes returns the nodes in order of ID, or none if no flag was given.
-func (s *nodeSelector) selectNodes(ctx context.Context, client *admin.Client) ([]topology.Node, error) {
+func (s *nodeSelector) selectNodes(ctx context.Context, client *adminclient.Client) ([]topology.Node, error) {
 	cluster := client.GetCluster()
 	var nodes []topology.Node
 	var failures []error

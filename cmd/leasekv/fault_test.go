@@ -12,10 +12,10 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // formatArguments splits commandLine and appends the --data-dir of cluster.
@@ -48,29 +48,29 @@ func TestFaultsAccumulateUntilHeal(t *testing.T) {
 		testcluster.RequireSuccess(t, formatArguments(cluster, "fault "+subcommand)...)
 	}
 	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, formatArguments(cluster, "fault link --node 1 --loss 5")...), "loss 5")
-	requireSettings := func(expected fault.Settings) {
+	requireSettings := func(expected faultapi.Settings) {
 		t.Helper()
-		var actual map[raft.NodeID]fault.Status
+		var actual map[raft.NodeID]faultapi.Status
 		require.NoError(t, json.Unmarshal([]byte(testcluster.RequireSuccess(t, formatArguments(cluster, "fault show --json")...)), &actual))
 		if difference := cmp.Diff(expected, actual[1].Settings); difference != "" {
 			t.Fatalf("settings (-expected +actual):\n%s", difference)
 		}
 	}
-	requireSettings(fault.Settings{
-		RawClock:  fault.ClockSettings{Skew: -0.001, Step: time.Second},
-		BootClock: fault.ClockSettings{Skew: -0.001, Step: 3 * time.Second, IsFrozen: true},
+	requireSettings(faultapi.Settings{
+		RawClock:  faultapi.ClockSettings{Skew: -0.001, Step: time.Second},
+		BootClock: faultapi.ClockSettings{Skew: -0.001, Step: 3 * time.Second, IsFrozen: true},
 		LoopLag:   3 * time.Millisecond,
-		Disk:      fault.DiskSettings{IsStalled: true},
-		Links: []fault.LinkRule{
-			{Peers: []raft.NodeID{2, 3, 5, 6}, Direction: fault.DirectionIn, IsCut: true},
-			{Peers: []raft.NodeID{2, 5}, Direction: fault.DirectionOut, IsCut: true},
-			{Direction: fault.DirectionBoth, Delay: time.Millisecond, Jitter: 2 * time.Millisecond, Loss: 0.1, Duplication: 0.2},
+		Disk:      faultapi.DiskSettings{IsStalled: true},
+		Links: []faultapi.LinkRule{
+			{Peers: []raft.NodeID{2, 3, 5, 6}, Direction: faultapi.DirectionIn, IsCut: true},
+			{Peers: []raft.NodeID{2, 5}, Direction: faultapi.DirectionOut, IsCut: true},
+			{Direction: faultapi.DirectionBoth, Delay: time.Millisecond, Jitter: 2 * time.Millisecond, Loss: 0.1, Duplication: 0.2},
 		},
 	})
 	testcluster.RequireSuccess(t, formatArguments(cluster, "fault heal")...)
-	requireSettings(fault.Settings{})
+	requireSettings(faultapi.Settings{})
 	testcluster.RequireSuccess(t, formatArguments(cluster, "fault lag --node 1 --delay 1ms --for 10ms")...)
-	requireSettings(fault.Settings{})
+	requireSettings(faultapi.Settings{})
 }
 
 func TestFaultsOnLeaderCauseFailover(t *testing.T) {
@@ -120,7 +120,7 @@ func TestTransferMovesLeadersAndStatusShowsThem(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, Profile: "default"})
 	requireLeaders := func(expected ...raft.NodeID) {
 		t.Helper()
-		var status admin.ClusterStatus
+		var status adminclient.ClusterStatus
 		require.NoError(t, json.Unmarshal([]byte(testcluster.RequireSuccess(t, formatArguments(cluster, "status --json")...)), &status))
 		rows := strings.Split(testcluster.RequireSuccess(t, formatArguments(cluster, "status")...), "\n")
 		for shard, id := range expected {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 // Each directory in fixtureRoot was written by one format version, and is never regenerated. It
@@ -43,14 +43,14 @@ func findInFile(path, expected string) error {
 }
 
 // startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
-func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, adminClient *admin.Client, stop func() error) {
+func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, adminClient *adminclient.Client, stop func() error) {
 	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "127.0.0.1")))
 	require.NoError(t, err)
 	cluster.ID, clusterFile = "fixture", filepath.Join(t.TempDir(), "cluster.toml")
 	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
 	process := testcluster.StartCommand(t, "node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory)
-	return clusterFile, admin.NewClient(cluster), process.Stop
+	return clusterFile, adminclient.NewClient(cluster), process.Stop
 }
 
 func TestBackupsOfAllVersionsRestore(t *testing.T) {

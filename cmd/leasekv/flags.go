@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // clusterFlags locate the cluster file for commands that talk to a running cluster.
@@ -44,11 +44,11 @@ func (f *clusterFlags) loadClusterFile() (*topology.Cluster, error) {
 func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
 	cluster, err := f.loadClusterFile()
 	if err == nil {
-		err = admin.NewClient(cluster).CheckCredentials()
+		err = adminclient.NewClient(cluster).CheckCredentials()
 	}
 	if err == nil && f.clusterFile != "" {
 		// If no node responds, the command itself reports that.
-		cluster, _ = admin.NewClient(cluster).DiscoverCluster(context.Background())
+		cluster, _ = adminclient.NewClient(cluster).DiscoverCluster(context.Background())
 	}
 	return cluster, err
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
-func getStatus(t *testing.T, client *admin.Client, node topology.Node) admin.NodeStatus {
+func getStatus(t *testing.T, client *adminclient.Client, node topology.Node) adminapi.NodeStatus {
 	t.Helper()
 	statuses, err := client.WaitForNodes(testcluster.NewContext(t), []topology.Node{node})
 	require.NoError(t, err)
@@ -24,7 +25,7 @@ func getStatus(t *testing.T, client *admin.Client, node topology.Node) admin.Nod
 }
 
 // sendCommand sends a command to the leader of shard 0, on a new connection and without retries.
-func sendCommand(t *testing.T, client *admin.Client, arguments ...any) (string, error) {
+func sendCommand(t *testing.T, client *adminclient.Client, arguments ...any) (string, error) {
 	leader, err := client.FindLeader(t.Context(), 0)
 	if err != nil {
 		return "", err
@@ -41,7 +42,7 @@ func sendCommandTo(t *testing.T, node topology.Node, arguments ...any) (string, 
 // formatKey returns a key in slot 3300, which belongs to shard 0 of up to 4 shards.
 func formatKey(index int) string { return "{b}" + strconv.Itoa(index) }
 
-func writeKey(t *testing.T, client *admin.Client, index int, value string) {
+func writeKey(t *testing.T, client *adminclient.Client, index int, value string) {
 	t.Helper()
 	testcluster.WaitUntil(t, func() error {
 		_, err := sendCommand(t, client, "SET", formatKey(index), value)
@@ -49,7 +50,7 @@ func writeKey(t *testing.T, client *admin.Client, index int, value string) {
 	})
 }
 
-func requireKey(t *testing.T, client *admin.Client, index int, expected string) {
+func requireKey(t *testing.T, client *adminclient.Client, index int, expected string) {
 	t.Helper()
 	var actual string
 	testcluster.WaitUntil(t, func() (err error) {

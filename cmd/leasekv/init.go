@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 func newInitCommand() *cobra.Command {
@@ -29,7 +29,7 @@ resumes an interrupted run and leaves initialized shards unchanged.`,
 			}
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
-			client := admin.NewClient(cluster)
+			client := adminclient.NewClient(cluster)
 			shardCount, err := client.InitializeCluster(ctx)
 			if err != nil {
 				return err

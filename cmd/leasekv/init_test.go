@@ -11,17 +11,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 // deployment is 2 shards on the machines a, b and c, operated as on separate hosts.
 type deployment struct {
 	t                      *testing.T
 	directory, clusterFile string
-	client                 *admin.Client
+	client                 *adminclient.Client
 }
 
 func newDeployment(t *testing.T) *deployment {
@@ -32,7 +32,7 @@ func newDeployment(t *testing.T) *deployment {
 	require.NoError(t, os.WriteFile(d.clusterFile, []byte(content), 0o600))
 	cluster, err := topology.LoadCluster(d.clusterFile)
 	require.NoError(t, err)
-	d.client = admin.NewClient(cluster)
+	d.client = adminclient.NewClient(cluster)
 	return d
 }
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/version"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 func newRootCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 		Short: "A sharded Raft key-value cluster with linearizable lease reads",
 		Example: `  leasekv demo                                 # check an installation
   leasekv local --data-dir /var/tmp/leasekv    # then connect with redis-cli -c -p 7000`,
-		Version:           version.DescribeBuild(),
+		Version:           adminapi.DescribeBuild(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: validateFlags,

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/member"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/member"
 )
 
 // operatorFlags are common to member, drain and restart.
@@ -38,7 +38,7 @@ func (f *operatorFlags) runOperator(command *cobra.Command, operate func(context
 	ctx, cancel := applyTimeout(command.Context(), f.timeout)
 	defer cancel()
 	var saveErr error
-	client := admin.NewClient(cluster)
+	client := adminclient.NewClient(cluster)
 	operator, err := member.NewOperator(ctx, client, member.Options{
 		Parallelism: f.parallelism,
 		OnProgress:  func(line string) { fmt.Fprintln(command.OutOrStdout(), line) },
@@ -62,7 +62,7 @@ func (f *operatorFlags) runOperator(command *cobra.Command, operate func(context
 	return table.Flush()
 }
 
-func printMachineRow(table *tabwriter.Writer, cluster *topology.Cluster, status admin.ClusterStatus, machine topology.Machine) {
+func printMachineRow(table *tabwriter.Writer, cluster *topology.Cluster, status adminclient.ClusterStatus, machine topology.Machine) {
 	nodes := cluster.GetMachineNodes(machine.Name)
 	countNodes := func(isMatch func(node topology.Node) bool) (count int) {
 		for _, node := range nodes {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/monitor"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
 )
 
 const recoverUsage = "catch up before voting; required for the first start after the volume was rolled back to a snapshot"

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/backup"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -42,7 +42,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			}
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
-			client := admin.NewClient(cluster)
+			client := adminclient.NewClient(cluster)
 			plans, err := backup.PlanRecovery(ctx, client, shards, options)
 			if err != nil {
 				return err
@@ -59,7 +59,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 	return command
 }
 
-func runRecovery(ctx context.Context, output io.Writer, client *admin.Client, plans []backup.RecoveryPlan, isForced bool) error {
+func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Client, plans []backup.RecoveryPlan, isForced bool) error {
 	if plans = slices.DeleteFunc(plans, func(plan backup.RecoveryPlan) bool { return !plan.IsNeeded }); len(plans) == 0 {
 		fmt.Fprintln(output, "no shard needs recovery: each has an intact majority that responds")
 		return nil
@@ -85,7 +85,7 @@ func runRecovery(ctx context.Context, output io.Writer, client *admin.Client, pl
 	return errors.Join(failures...)
 }
 
-func executeRecoveryPlan(ctx context.Context, output io.Writer, client *admin.Client, plan *backup.RecoveryPlan) error {
+func executeRecoveryPlan(ctx context.Context, output io.Writer, client *adminclient.Client, plan *backup.RecoveryPlan) error {
 	if plan.Obstacle != nil {
 		return plan.Obstacle
 	}

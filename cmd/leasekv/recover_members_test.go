@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 // addLearner commits a layout of shard 0 with one more node, and returns a client that knows it.
-func addLearner(t *testing.T, cluster *testcluster.Cluster) (*admin.Client, topology.Node) {
+func addLearner(t *testing.T, cluster *testcluster.Cluster) (*adminclient.Client, topology.Node) {
 	t.Helper()
 	port, next := testcluster.ReservePorts(t, 1), cluster.Topology.GetLayout(0).GetNextRevision()
 	learner := topology.Node{

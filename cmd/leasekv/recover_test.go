@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/replica"
-	"github.com/bellhaven-pay/leasekv/internal/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 func TestRecoverFromTheOnlyIntactMember(t *testing.T) {
@@ -123,7 +123,7 @@ func TestDivergedNodeRebuildsItself(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	nodes, ctx := cluster.Topology.Nodes, testcluster.NewContext(t)
 	// No correct sequence of calls makes replicas differ. This one seeds an epoch with two states.
-	start := admin.EpochStart{Epoch: 5, Members: cluster.Topology.GetMembers(0)}
+	start := adminapi.EpochStart{Epoch: 5, Members: cluster.Topology.GetMembers(0)}
 	for _, node := range nodes {
 		require.NoError(t, cluster.Admin.FenceEpoch(ctx, node, replica.FenceRequest{Epoch: start.Epoch, DirectoryID: getStatus(t, cluster.Admin, node).Replica.DirectoryID}))
 	}

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // captureSegments returns a function that writes the present log of a node back in place. Like a
@@ -33,7 +33,7 @@ func captureSegments(t *testing.T, directory string) (rollBack func()) {
 	}
 }
 
-func waitForKnownCommit(t *testing.T, client *admin.Client, node topology.Node, minIndex raft.Index) {
+func waitForKnownCommit(t *testing.T, client *adminclient.Client, node topology.Node, minIndex raft.Index) {
 	t.Helper()
 	testcluster.WaitUntil(t, func() error {
 		if actual := getStatus(t, client, node).Replica.KnownCommitIndex; actual < minIndex {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -28,9 +28,9 @@ func newStatusCommand() *cobra.Command {
 				return err
 			}
 			if isWatching {
-				return watchStatus(command.Context(), command.OutOrStdout(), admin.NewClient(cluster), interval)
+				return watchStatus(command.Context(), command.OutOrStdout(), adminclient.NewClient(cluster), interval)
 			}
-			status := admin.NewClient(cluster).GetClusterStatus(command.Context())
+			status := adminclient.NewClient(cluster).GetClusterStatus(command.Context())
 			switch output := command.OutOrStdout(); {
 			case isJSON:
 				err = printJSON(output, status)
@@ -52,7 +52,7 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printShardTable(output io.Writer, status admin.ClusterStatus) error {
+func printShardTable(output io.Writer, status adminclient.ClusterStatus) error {
 	table := newTable(output, "SHARD\tLEADER\tMACHINE\tADDRESS\tTERM\tLEASE\tCOMMIT\tKEYS\tSTATE")
 	for _, shard := range status.Shards {
 		columns := "-\t-\t-\t-\t-\t-\t-"
@@ -66,7 +66,7 @@ func printShardTable(output io.Writer, status admin.ClusterStatus) error {
 	return table.Flush()
 }
 
-func printNodeTable(output io.Writer, status admin.ClusterStatus) error {
+func printNodeTable(output io.Writer, status adminclient.ClusterStatus) error {
 	table := newTable(output, "NODE\tSHARD\tMACHINE\tADDRESS\tPID\tTERM\tAPPLIED\tKEYS\tFEATURES\tROLE")
 	for _, shard := range status.Shards {
 		for _, member := range shard.Members {

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/monitor"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 // watchStatus prints an overview in each interval until ctx is done. It follows membership changes.
-func watchStatus(ctx context.Context, output io.Writer, client *admin.Client, interval time.Duration) error {
+func watchStatus(ctx context.Context, output io.Writer, client *adminclient.Client, interval time.Duration) error {
 	if interval < minWatchInterval {
 		return fmt.Errorf("--interval %v must be at least %v", interval, minWatchInterval)
 	}

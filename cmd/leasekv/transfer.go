@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 type transferFlags struct {
@@ -42,7 +42,7 @@ func newTransferCommand() *cobra.Command {
 			}
 			ctx, cancel := applyTimeout(command.Context(), f.timeout)
 			defer cancel()
-			transfers, err = admin.NewClient(cluster).TransferLeaderships(ctx, transfers)
+			transfers, err = adminclient.NewClient(cluster).TransferLeaderships(ctx, transfers)
 			for _, transfer := range transfers {
 				fmt.Fprintf(command.OutOrStdout(), "shard %d: node %d -> node %d\n", transfer.Shard, transfer.From, transfer.To)
 			}
@@ -87,7 +87,7 @@ func (f *transferFlags) findTargets(command *cobra.Command, cluster *topology.Cl
 	return targets, nil
 }
 
-func (f *transferFlags) planTransfers(command *cobra.Command, cluster *topology.Cluster) ([]admin.Transfer, error) {
+func (f *transferFlags) planTransfers(command *cobra.Command, cluster *topology.Cluster) ([]adminclient.Transfer, error) {
 	targets, err := f.findTargets(command, cluster)
 	if err != nil {
 		return nil, err
@@ -100,10 +100,10 @@ func (f *transferFlags) planTransfers(command *cobra.Command, cluster *topology.
 			return nil, fmt.Errorf("no node of shard %d matches --to-node or --to-machine", shard)
 		}
 	}
-	var transfers []admin.Transfer
+	var transfers []adminclient.Transfer
 	for shard := range cluster.ShardCount {
 		if target, found := targets[shard]; found && (f.isAll || slices.Contains(f.shards, shard)) {
-			transfers = append(transfers, admin.Transfer{Shard: shard, To: target})
+			transfers = append(transfers, adminclient.Transfer{Shard: shard, To: target})
 		}
 	}
 	return transfers, nil

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/security"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func newUserCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/version"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -14,7 +14,7 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version, the Go toolchain and the platform",
 		Args:  cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
-			fmt.Fprintln(command.OutOrStdout(), "leasekv", version.DescribeBuild())
+			fmt.Fprintln(command.OutOrStdout(), "leasekv", adminapi.DescribeBuild())
 		},
 	}
 }

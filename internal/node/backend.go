@@ -5,30 +5,30 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/storage"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
-// adminBackend implements admin.Backend. It runs on the admin server's goroutines, and reaches the
+// adminBackend implements adminserver.Backend. It runs on the admin server's goroutines, and reaches the
 // node through the event loop.
 type adminBackend struct{ node *node }
 
-func (b adminBackend) GetStatus(ctx context.Context) (admin.NodeStatus, error) {
+func (b adminBackend) GetStatus(ctx context.Context) (adminapi.NodeStatus, error) {
 	n := b.node
-	var status admin.NodeStatus
+	var status adminapi.NodeStatus
 	var counterSets map[string]any
 	if err := n.loop.Call(ctx, func() {
 		status.Replica, status.Loop, status.Metrics = n.replica.GetStatus(), n.loop.GetStats(), n.meter.getMetrics()
 		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount, "memory_limit_bytes": uint64(n.options.Cluster.MemoryLimit)}
 		counterSets = map[string]any{"": n.server.GetCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
 	}); err != nil {
-		return admin.NodeStatus{}, err
+		return adminapi.NodeStatus{}, err
 	}
 	for prefix, counterSet := range counterSets {
 		if err := addCounters(status.Counters, prefix, counterSet); err != nil {
-			return admin.NodeStatus{}, fmt.Errorf("convert %T: %w", counterSet, err)
+			return adminapi.NodeStatus{}, fmt.Errorf("convert %T: %w", counterSet, err)
 		}
 	}
 	return status, nil
@@ -62,11 +62,11 @@ func (b adminBackend) TransferLeadership(ctx context.Context, target raft.NodeID
 	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.TransferLeadership(target)) })
 }
 
-func (b adminBackend) GetFaults(ctx context.Context) (fault.Status, error) {
-	return fetchResult(ctx, b, func(done func(fault.Status, error)) { done(b.node.injector.GetStatus(), nil) })
+func (b adminBackend) GetFaults(ctx context.Context) (faultapi.Status, error) {
+	return fetchResult(ctx, b, func(done func(faultapi.Status, error)) { done(b.node.injector.GetStatus(), nil) })
 }
 
-func (b adminBackend) SetFaults(ctx context.Context, settings fault.Settings) error {
+func (b adminBackend) SetFaults(ctx context.Context, settings faultapi.Settings) error {
 	return b.node.injector.SetSettings(ctx, settings)
 }
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"io"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/backup/shardfile"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 func (b adminBackend) ConfirmIndex(ctx context.Context) (raft.Index, error) {
@@ -26,7 +26,7 @@ func (b adminBackend) FenceEpoch(ctx context.Context, request replica.FenceReque
 	return b.runOperation(ctx, func(done func(error)) { b.node.replica.FenceEpoch(request, done) })
 }
 
-func (b adminBackend) StartEpoch(ctx context.Context, start admin.EpochStart) error {
+func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart) error {
 	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced)) })
 }
 
@@ -44,7 +44,7 @@ func (b adminBackend) ExportSnapshot(index raft.Index, output io.Writer) error {
 	})
 }
 
-func (b adminBackend) ImportSnapshot(ctx context.Context, start admin.EpochStart, input io.Reader) error {
+func (b adminBackend) ImportSnapshot(ctx context.Context, start adminapi.EpochStart, input io.Reader) error {
 	reader, err := shardfile.NewReader(input)
 	if err != nil {
 		return err

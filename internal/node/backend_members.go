@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // These methods implement admin.MemberBackend.

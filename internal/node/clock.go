@@ -1,6 +1,6 @@
 package node
 
-import "github.com/bellhaven-pay/leasekv/internal/clock"
+import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
 
 // selectClockProbe returns replica.Options.IsClockRunning, or nil if the clock source is too coarse
 // to tell a stopped clock from a running one. No read may then rely on a lease.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/server"
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
 )
 
 // The measurements behind these values are in journal/wake-up-coalescing.md.

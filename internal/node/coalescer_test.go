@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/server"
-	"github.com/bellhaven-pay/leasekv/internal/session"
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
 func TestCoalescingPeriodFollowsTheHostLoad(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 // unsafeFileSystem is a type of file system on which a sync or the directory lock proves nothing.

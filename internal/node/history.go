@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/replica"
-	"github.com/bellhaven-pay/leasekv/internal/transport"
-	"github.com/bellhaven-pay/leasekv/internal/wire"
+	"github.com/bellhaven-pay/leasekv/internal/node/transport"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 func (n *node) checkSettings() error {

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/clock"
-	"github.com/bellhaven-pay/leasekv/internal/eventloop"
-	"github.com/bellhaven-pay/leasekv/internal/storage"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 const (

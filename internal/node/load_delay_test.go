@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 func TestLoadsReserveConsecutiveIntervals(t *testing.T) {

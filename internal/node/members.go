@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/hints"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
-	"github.com/bellhaven-pay/leasekv/internal/transport"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/hints"
+	"github.com/bellhaven-pay/leasekv/internal/node/transport"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // members keeps the node's view of the cluster current. The view starts as the cluster file. A node

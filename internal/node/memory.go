@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/clock"
-	"github.com/bellhaven-pay/leasekv/internal/hostmemory"
-	"github.com/bellhaven-pay/leasekv/internal/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/hostmemory"
 )
 
 const (

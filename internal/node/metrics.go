@@ -5,15 +5,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/latency"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/storage"
-	"github.com/bellhaven-pay/leasekv/internal/version"
-	"github.com/bellhaven-pay/leasekv/internal/vfs"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-var getVersionOnce = sync.OnceValue(version.GetVersion)
+var getVersionOnce = sync.OnceValue(adminapi.GetVersion)
 
 // meter counts protocol events and times log writes, on the event loop. It is the store's executor.
 type meter struct {
@@ -22,7 +21,7 @@ type meter struct {
 	campaigns, electionsWon map[raft.ElectionCause]uint64
 	campaignCause           raft.ElectionCause
 
-	syncTimes     latency.Histogram
+	syncTimes     eventloop.Histogram
 	syncStartTime time.Time
 	// pendingDone is nil unless a write is in flight. onWritten is finishWrite, bound once.
 	pendingDone, onWritten func(error)
@@ -65,8 +64,8 @@ func (n *node) countEvent(event raft.Event) {
 	}
 }
 
-func (m *meter) getMetrics() admin.NodeMetrics {
-	metrics := admin.NodeMetrics{
+func (m *meter) getMetrics() adminapi.NodeMetrics {
+	metrics := adminapi.NodeMetrics{
 		Version: getVersionOnce(), Events: maps.Clone(m.events),
 		Campaigns: maps.Clone(m.campaigns), ElectionsWon: maps.Clone(m.electionsWon), SyncTimes: m.syncTimes,
 	}

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/admission"
-	"github.com/bellhaven-pay/leasekv/internal/hints"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/transport"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/node/hints"
+	"github.com/bellhaven-pay/leasekv/internal/node/transport"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // network connects the replica and the hints to the transport, through the link faults if they

@@ -13,19 +13,19 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/clock"
-	"github.com/bellhaven-pay/leasekv/internal/diskio"
-	"github.com/bellhaven-pay/leasekv/internal/eventloop"
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/replica"
-	"github.com/bellhaven-pay/leasekv/internal/security"
-	"github.com/bellhaven-pay/leasekv/internal/server"
-	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
-	"github.com/bellhaven-pay/leasekv/internal/storage"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
-	"github.com/bellhaven-pay/leasekv/internal/vfs"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
+	"github.com/bellhaven-pay/leasekv/internal/node/diskio"
+	"github.com/bellhaven-pay/leasekv/internal/node/fault"
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 const (
@@ -57,7 +57,7 @@ type Options struct {
 	// supervisor turns it on if it chose them itself (journal/restart-time.md).
 	LoadsOnAllCPUs bool
 	// NewMetricsHandler, unless nil, adds /metrics to the admin port.
-	NewMetricsHandler admin.MetricsHandlerFactory
+	NewMetricsHandler adminserver.MetricsHandlerFactory
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -79,7 +79,7 @@ type node struct {
 
 	// These are nil without PlacesByRole, and the last two also without a supervisor.
 	placer       *placer
-	hostCounters *sharedcounter.Counters
+	hostCounters *affinity.SharedCounters
 	coalescer    *coalescer
 
 	members  *members
@@ -232,7 +232,7 @@ func (n *node) startReplica() error {
 
 func (n *node) startAdminServer() error {
 	return retryWhileHeld(func() error {
-		adminServer, err := admin.StartServer(admin.Options{
+		adminServer, err := adminserver.StartServer(adminserver.Options{
 			ClusterID:         n.options.Cluster.ID,
 			Node:              n.self,
 			DataDirectory:     n.options.DataDirectory,

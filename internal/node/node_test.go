@@ -17,16 +17,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/clock/clocktest"
-	"github.com/bellhaven-pay/leasekv/internal/fault"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/resp"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/storage"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/fault"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 )
 
 // testCluster runs its nodes in the test's process, where the race detector sees them.
@@ -34,7 +35,7 @@ type testCluster struct {
 	t            *testing.T
 	ctx          context.Context
 	topology     *topology.Cluster
-	admin        *admin.Client
+	admin        *adminclient.Client
 	directory    string
 	enableFaults bool
 	// stopFunctions stop a node and return the result of Run.
@@ -47,7 +48,7 @@ func newCluster(t *testing.T, shardCount int, timing raft.Timing, enableFaults b
 	require.NoError(t, err)
 	cluster.Timing = timing
 	return &testCluster{
-		t: t, ctx: testcluster.NewContext(t), topology: cluster, admin: admin.NewClient(cluster),
+		t: t, ctx: testcluster.NewContext(t), topology: cluster, admin: adminclient.NewClient(cluster),
 		directory: t.TempDir(), enableFaults: enableFaults, stopFunctions: map[raft.NodeID]func() error{},
 	}
 }
@@ -181,8 +182,8 @@ func TestCutOffLeaderServesNoStaleReadAndIntervalsDoNotOverlap(t *testing.T) {
 		oldLeader = c.findServingNode(c.topology.Nodes, "old", "GET", "card")
 		return len(c.readIntervals(oldLeader)) > 0
 	})
-	skew := fault.ClockSettings{Skew: -0.005, Step: time.Hour}
-	require.NoError(c.t, c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{RawClock: skew, BootClock: skew, Links: []fault.LinkRule{{IsCut: true}}}))
+	skew := faultapi.ClockSettings{Skew: -0.005, Step: time.Hour}
+	require.NoError(c.t, c.admin.SetFaults(c.ctx, oldLeader, faultapi.Settings{RawClock: skew, BootClock: skew, Links: []faultapi.LinkRule{{IsCut: true}}}))
 	others := c.listOtherNodes(oldLeader)
 	c.findServingNode(others, "OK", "SET", "card", "new")
 	if actual := c.executeCommand(oldLeader, "GET", "card"); actual == "old" {
@@ -204,7 +205,7 @@ func TestCutOffLeaderServesNoStaleReadAndIntervalsDoNotOverlap(t *testing.T) {
 		status, err := c.admin.GetFaults(c.ctx, oldLeader)
 		return err == nil && status.Counters.Inbound.Cut > 0 && status.Counters.Outbound.Cut > 0
 	})
-	require.NoError(c.t, c.admin.SetFaults(c.ctx, oldLeader, fault.Settings{}))
+	require.NoError(c.t, c.admin.SetFaults(c.ctx, oldLeader, faultapi.Settings{}))
 	c.waitUntil("the healed node follows the new leader", func() bool {
 		status, err := c.admin.GetStatus(c.ctx, oldLeader)
 		return err == nil && status.Replica.Leader != raft.None && status.Replica.Term >= newIntervals[len(newIntervals)-1].Term
@@ -221,7 +222,7 @@ func TestFailedDiskEndsTheNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, raft.NewDefaultTiming(), true)
 	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
-	require.NoError(c.t, c.admin.SetFaults(c.ctx, leader, fault.Settings{Disk: fault.DiskSettings{IsFailing: true}}))
+	require.NoError(c.t, c.admin.SetFaults(c.ctx, leader, faultapi.Settings{Disk: faultapi.DiskSettings{IsFailing: true}}))
 	c.waitUntil("the node has ended", func() bool {
 		return strings.Contains(c.executeCommand(leader, "SET", "card", "100"), "connection refused")
 	})

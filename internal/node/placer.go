@@ -5,10 +5,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-pay/leasekv/internal/affinity"
-	"github.com/bellhaven-pay/leasekv/internal/eventloop"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/sharedcounter"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 const (
@@ -42,7 +41,7 @@ func (n *node) startPlacer() error {
 	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(allowedCPUs)
 	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
 	n.placer = p
-	if n.hostCounters, err = sharedcounter.MapInherited(); err != nil {
+	if n.hostCounters, err = affinity.MapInheritedCounters(); err != nil {
 		n.logger.Warn("the node will neither coalesce wake-ups nor stagger its load", "error", err)
 	} else {
 		n.startCoalescer(allowedCPUs.Count())

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // openSecurity loads the machine's security files and keeps them current, if the cluster is secured.
@@ -13,7 +13,7 @@ func (n *node) openSecurity() (err error) {
 	if !cluster.IsSecured() {
 		return nil
 	}
-	if n.security, err = admin.OpenSecurityStore(cluster, n.self); err != nil {
+	if n.security, err = adminapi.OpenSecurityStore(cluster, n.self); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/eventloop"
-	"github.com/bellhaven-pay/leasekv/internal/raft"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 const (

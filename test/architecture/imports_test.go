@@ -1,12 +1,16 @@
-// Package architecture checks the package table of docs/architecture.md against the source.
+// Package architecture checks that the source follows the layers that its directories show.
 package architecture
 
 import (
-	"go/build"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"io/fs"
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,56 +22,63 @@ const (
 	modulePrefix  = "github.com/bellhaven-pay/leasekv/"
 )
 
-// groupIndexes maps each package of the table to the position of its group, from the top.
-type groupIndexes map[string]int
+// layers lists the directories from the top down.
+var layers = []string{
+	"cmd", "internal/check", "client", "internal/ops", "internal/node", "internal/cluster", "internal/shard", "internal/protocol", "internal/sys",
+}
 
-func readGroupIndexes(t *testing.T) groupIndexes {
-	document, err := os.ReadFile(path.Join(rootDirectory, "docs/architecture.md"))
-	require.NoError(t, err)
-	indexes, groupIndex := groupIndexes{}, 0
-	for _, row := range regexp.MustCompile("(?m)^\\| (\\w*) ?\\| (`[^|]*`) \\|").FindAllStringSubmatch(string(document), -1) {
-		if row[1] != "" {
-			groupIndex++
+// findLayer returns the index in layers of a file or package, or -1.
+func findLayer(name string) int {
+	return slices.IndexFunc(layers, func(layer string) bool { return strings.HasPrefix(name+"/", layer+"/") })
+}
+
+// parseSources returns the Go files below directory, without tests, by path.
+func parseSources(t *testing.T, directory string) map[string]*ast.File {
+	files := map[string]*ast.File{}
+	require.NoError(t, fs.WalkDir(os.DirFS(rootDirectory), directory, func(name string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") {
+			files[name], err = parser.ParseFile(token.NewFileSet(), path.Join(rootDirectory, name), nil, 0)
 		}
-		for name := range strings.SplitSeq(strings.ReplaceAll(row[2], "`", ""), ", ") {
-			indexes[name] = groupIndex
-			if _, err := os.Stat(path.Join(rootDirectory, name)); err != nil {
-				t.Error(err)
+		return err
+	}))
+	require.NotEmpty(t, files, directory)
+	return files
+}
+
+func TestEverySourceFileIsInALayer(t *testing.T) {
+	for name := range parseSources(t, "internal") {
+		if findLayer(name) < 0 {
+			t.Errorf("%s: expected a directory below one of %v", name, layers)
+		}
+	}
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for layerIndex, layer := range layers {
+		for name, file := range parseSources(t, layer) {
+			for _, imported := range file.Imports {
+				if imported, isOwn := strings.CutPrefix(strings.Trim(imported.Path.Value, `"`), modulePrefix); isOwn && findLayer(imported) < layerIndex {
+					t.Errorf("%s: expected imports from %v, actual %s", name, layers[layerIndex:], imported)
+				}
 			}
 		}
 	}
-	return indexes
 }
 
-// findGroup returns 0 unless the table lists the package or one of its ancestors.
-func (g groupIndexes) findGroup(name string) int {
-	for name != "." && g[name] == 0 {
-		name = path.Dir(name)
-	}
-	return g[name]
-}
+// nondeterministicPattern matches I/O, the real clock, and the global sources of randomness.
+var nondeterministicPattern = regexp.MustCompile(`^(os|net)\.|^time\.(Now|Since|Until|Sleep|After|Tick|NewTi)|^clock\.System$|^rand\.(N$|Int|Uint|Float|Perm|Shuffle)`)
 
-func (g groupIndexes) checkPackage(t *testing.T, name string) {
-	source, _ := build.ImportDir(path.Join(rootDirectory, name), 0) // A directory without Go files has no GoFiles.
-	if len(source.GoFiles) > 0 && g.findGroup(name) == 0 {
-		t.Errorf("expected a row for %s, actual none", name)
-	}
-	for _, imported := range source.Imports {
-		if imported, isOwn := strings.CutPrefix(imported, modulePrefix); isOwn && g.findGroup(imported) < g.findGroup(name) {
-			t.Errorf("%s: expected imports from its group or below, actual %s", name, imported)
-		}
-	}
-}
-
-func TestPackagesImportOnlyFromTheirGroupOrBelow(t *testing.T) {
-	indexes := readGroupIndexes(t)
-	for _, directory := range []string{"cmd", "client", "internal"} {
-		err := fs.WalkDir(os.DirFS(rootDirectory), directory, func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.IsDir() {
-				indexes.checkPackage(t, name)
+func TestShardLayerIsDeterministic(t *testing.T) {
+	for name, file := range parseSources(t, "internal/shard") {
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s: expected no goroutine", name)
+			case *ast.SelectorExpr:
+				if selector := types.ExprString(node); nondeterministicPattern.MatchString(selector) {
+					t.Errorf("%s: expected an injected dependency, actual %s", name, selector)
+				}
 			}
-			return err
-		})
-		require.NoError(t, err)
+		}
 	}
 }

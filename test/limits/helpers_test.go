@@ -14,13 +14,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/credentials"
-	"github.com/bellhaven-pay/leasekv/internal/kv"
-	"github.com/bellhaven-pay/leasekv/internal/resp"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
 // memoryCap is the RLIMIT_DATA of each process.
@@ -48,7 +48,7 @@ func startCluster(t testing.TB, usesTLS bool, descriptorLimit int) *cappedCluste
 	c := &cappedCluster{t: t, Cluster: testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault, UsesTLS: usesTLS, DisableFaults: true})}
 	c.leader = c.WaitForLeader(0)
 	if usesTLS {
-		files := admin.GetSecurityDirectory(c.Topology)
+		files := adminapi.GetSecurityDirectory(c.Topology)
 		var err error
 		c.credentials, err = credentials.NewFileSource(files.GetAuthorityFile(), "admin", files.GetSecretFile("admin"))()
 		require.NoError(t, err)

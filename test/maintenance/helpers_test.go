@@ -13,13 +13,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/bench"
-	"github.com/bellhaven-pay/leasekv/internal/bench/benchtest"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench/benchtest"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 func expectRefusal(t *testing.T, expected string, arguments ...string) {
@@ -32,7 +32,7 @@ func expectRefusal(t *testing.T, expected string, arguments ...string) {
 func waitUntil(t *testing.T, attempt func(ctx context.Context) error) {
 	t.Helper()
 	ctx := testcluster.NewContext(t)
-	require.NoError(t, admin.RetryUntilSuccess(ctx, func() error { return attempt(ctx) }))
+	require.NoError(t, adminclient.RetryUntilSuccess(ctx, func() error { return attempt(ctx) }))
 }
 
 // startLoad sends SET through the Go client, which cannot retry one whose outcome is unknown.
@@ -46,7 +46,7 @@ func startLoad(t *testing.T, cluster *topology.Cluster) (finish func()) {
 }
 
 // countLeaders formats the number of serving leaders of each machine.
-func countLeaders(ctx context.Context, client *admin.Client) string {
+func countLeaders(ctx context.Context, client *adminclient.Client) string {
 	counts := map[string]int{}
 	for _, shard := range client.GetClusterStatus(ctx).Shards {
 		if shard.IsServing {
@@ -56,14 +56,14 @@ func countLeaders(ctx context.Context, client *admin.Client) string {
 	return fmt.Sprint(counts)
 }
 
-func expectLeaders(t *testing.T, client *admin.Client, expected string) {
+func expectLeaders(t *testing.T, client *adminclient.Client, expected string) {
 	t.Helper()
 	if actual := countLeaders(t.Context(), client); actual != expected {
 		t.Fatalf("expected the leader counts %s, actual %s", expected, actual)
 	}
 }
 
-func waitForLeaders(t *testing.T, client *admin.Client, expected string) {
+func waitForLeaders(t *testing.T, client *adminclient.Client, expected string) {
 	t.Helper()
 	waitUntil(t, func(ctx context.Context) error {
 		if actual := countLeaders(ctx, client); actual != expected {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 // With the default profile, a handover that fails costs 10 s and a SET its reply.
@@ -61,7 +61,7 @@ func TestMachinesRestartBySignalWithoutAFailedRequest(t *testing.T) {
 	finishLoad := startLoad(t, cluster)
 	for _, name := range cluster.GetMachineNames() {
 		require.NoError(t, machines[name].Stop())
-		if err := admin.NewClient(cluster).GetClusterStatus(t.Context()).CheckServing(); err != nil {
+		if err := adminclient.NewClient(cluster).GetClusterStatus(t.Context()).CheckServing(); err != nil {
 			t.Errorf("expected every shard to serve once %s has stopped, actual %v", name, err)
 		}
 		startMachine(t, clusterFile, name)

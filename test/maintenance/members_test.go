@@ -12,11 +12,11 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/slot"
-	"github.com/bellhaven-pay/leasekv/internal/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
 // Every machine keeps the first cluster file, which in the end lists none of the members.
@@ -55,7 +55,7 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 	}
 	finishLoad()
 	expectValue()
-	client := admin.NewClient(loadCluster(t, operatorFile))
+	client := adminclient.NewClient(loadCluster(t, operatorFile))
 	expectLeaders(t, client, "map[n1:1 n2:1 n3:1]")
 
 	for _, name := range []string{"n1", "n2", "n3"} {
@@ -70,7 +70,7 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 
 // expectRemovedNodeRedirects starts a node of the first cluster again. It knows only a membership of
 // its own log, and must learn the rest from those members.
-func expectRemovedNodeRedirects(t *testing.T, first *topology.Cluster, firstFile string, client *admin.Client, key string) {
+func expectRemovedNodeRedirects(t *testing.T, first *topology.Cluster, firstFile string, client *adminclient.Client, key string) {
 	keySlot := slot.ComputeSlot([]byte(key))
 	removed := first.GetMachineNodes("m3")[slot.FindShard(keySlot, first.ShardCount)]
 	leader, err := client.WaitForLeader(testcluster.NewContext(t), removed.Shard)
@@ -150,5 +150,5 @@ func TestMachineJoinsASecuredCluster(t *testing.T) {
 	testcluster.RequireSuccess(t, "drain", "--config", clusterFile, "m2")
 	require.NoError(t, machines["m2"].Stop())
 	testcluster.RequireSuccess(t, "drain", "--config", clusterFile, "m3")
-	expectLeaders(t, admin.NewClient(loadCluster(t, clusterFile)), "map[m4:2]")
+	expectLeaders(t, adminclient.NewClient(loadCluster(t, clusterFile)), "map[m4:2]")
 }

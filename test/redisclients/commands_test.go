@@ -10,8 +10,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 // commandScript has one "command => expected reply" per line. An expected error is a prefix.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/injector"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func TestClientLeavesACutOffLeader(t *testing.T) {
@@ -17,7 +17,7 @@ func TestClientLeavesACutOffLeader(t *testing.T) {
 	client := newClusterClient(t, cluster, 3)
 	testcluster.WaitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "old")) })
 	oldLeader := []topology.Node{cluster.WaitForLeader(0)}
-	require.NoError(t, cluster.Faults.ApplyChanges(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, fault.DirectionBoth)))
+	require.NoError(t, cluster.Faults.ApplyChanges(ctx, oldLeader, injector.IsolateNodes(cluster.Topology, oldLeader, faultapi.DirectionBoth)))
 	testcluster.WaitForValue(t, "OK", func() string { return formatResult(client.Do(ctx, "SET", "key", "new")) })
 
 	direct := newNodeClient(t, oldLeader[0])

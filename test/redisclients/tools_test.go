@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func requireProgram(t *testing.T, name string) {

@@ -19,11 +19,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/admission"
-	"github.com/bellhaven-pay/leasekv/internal/httpguard"
-	"github.com/bellhaven-pay/leasekv/internal/security/securitytest"
-	"github.com/bellhaven-pay/leasekv/internal/server"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security/securitytest"
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
 )
 
 func TestClientPortEnforcesRoles(t *testing.T) {

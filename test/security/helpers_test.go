@@ -14,13 +14,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/credentials"
-	"github.com/bellhaven-pay/leasekv/internal/resp"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/security"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 // securedCluster has the users admin, writer and reader.
@@ -33,7 +33,7 @@ type securedCluster struct {
 func startCluster(t *testing.T, shardCount int) *securedCluster {
 	t.Helper()
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: shardCount, Profile: topology.ProfileDefault, UsesTLS: true})
-	c := &securedCluster{Cluster: cluster, t: t, files: admin.GetSecurityDirectory(cluster.Topology)}
+	c := &securedCluster{Cluster: cluster, t: t, files: adminapi.GetSecurityDirectory(cluster.Topology)}
 	c.runCommand("user", "add", "writer", "read-write")
 	c.changeFiles("user", "add", "reader", "read-only")
 	return c

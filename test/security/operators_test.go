@@ -14,13 +14,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/bench"
-	"github.com/bellhaven-pay/leasekv/internal/bench/benchtest"
-	"github.com/bellhaven-pay/leasekv/internal/credentials"
-	"github.com/bellhaven-pay/leasekv/internal/security"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench/benchtest"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
 
 func TestHTTPPortsEnforceRoles(t *testing.T) {
@@ -135,7 +135,7 @@ func TestOperatorCommandsWork(t *testing.T) {
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
 	c.runCommand("backup", "--output", backupDirectory)
 	restored := &securedCluster{Cluster: testcluster.Start(t, testcluster.Options{UsesTLS: true}), t: t}
-	restored.files = admin.GetSecurityDirectory(restored.Topology)
+	restored.files = adminapi.GetSecurityDirectory(restored.Topology)
 	restored.runCommand("restore", "--input", backupDirectory)
 	restored.openSession(restored.WaitForLeader(0), "admin").expectReplies("GET key", "value")
 	for _, driver := range []string{"loop", "client"} {
@@ -180,7 +180,7 @@ func TestMachinesRunWithOnlyTheirOwnFiles(t *testing.T) {
 	runCommand("certs", "--config", clusterFile)
 	cluster, err := topology.LoadCluster(clusterFile)
 	require.NoError(t, err)
-	files := admin.GetSecurityDirectory(cluster)
+	files := adminapi.GetSecurityDirectory(cluster)
 	startMachine := func(name string, arguments ...string) {
 		directory := t.TempDir()
 		require.NoError(t, os.Mkdir(filepath.Join(directory, "security"), 0o700))

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/fault"
-	"github.com/bellhaven-pay/leasekv/internal/injector"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 var measuresRecovery = flag.Bool("measure-recovery", false, "use the default timing, and fail if a call takes more than two election timeouts")
@@ -112,7 +112,7 @@ func TestFailover(t *testing.T) {
 			return cluster.Faults.KillAndHold(ctx, leader)
 		},
 		"cut off": func(ctx context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
-			return cluster.Faults.ApplyChanges(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, fault.DirectionBoth))
+			return cluster.Faults.ApplyChanges(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, faultapi.DirectionBoth))
 		},
 		"silent": func(_ context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
 			return cluster.Faults.PauseNodes(leader)

@@ -17,12 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/admin"
-	"github.com/bellhaven-pay/leasekv/internal/credentials"
-	"github.com/bellhaven-pay/leasekv/internal/resp"
-	"github.com/bellhaven-pay/leasekv/internal/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 )
 
 var (
@@ -50,7 +50,7 @@ func startFixtureWithOptions(b *testing.B, options testcluster.Options) *fixture
 		options.Arguments = []string{"--base-port", strconv.Itoa(*basePort)}
 	}
 	cluster := testcluster.Start(b, options)
-	f := &fixture{leaderAddress: cluster.WaitForLeader(0).GetClientAddress(), getCredentials: admin.GetCredentialSource(cluster.Topology)}
+	f := &fixture{leaderAddress: cluster.WaitForLeader(0).GetClientAddress(), getCredentials: adminclient.GetCredentialSource(cluster.Topology)}
 	var err error
 	if f.leasekv, err = client.Dial(b.Context(), client.Options{Addresses: []string{f.leaderAddress}, GetCredentials: f.getCredentials}); err != nil {
 		b.Fatal(err)

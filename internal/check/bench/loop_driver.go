@@ -1,0 +1,219 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+const (
+	// maxBacklogCount bounds the unsent reads, and the unsent writes, of all shards together:
+	// 20 s of peak load, in 256 MiB. A shard gets its share, or minBacklogLimit.
+	maxBacklogCount = 1 << 23
+	minBacklogLimit = 1 << 16
+	// readConnectionFraction of Options.ConnectionCount carry reads, if there are reads and writes.
+	readConnectionFraction = 0.5
+	monitorInterval        = 50 * time.Millisecond
+	deferralDelay          = 20 * time.Microsecond
+	connectTimeout         = 30 * time.Second
+	// spareProcessorCount lets probes and progress reports run while every loop holds a processor.
+	spareProcessorCount = 2
+	// From minRawWaitRate requests a second for each loop, none is idle enough to park. Below it all must
+	// park, because a mixture adds up to 20 ms of lag (journal/bench-driver.md).
+	minRawWaitRate = 10_000
+)
+
+// loopDriver sends one worker's requests from an event loop. Except where noted, its methods and
+// those of its routes, pipelines and connections run on that loop.
+type loopDriver struct {
+	*worker
+	loop    *eventloop.Loop
+	routes  []*route // by shard; nil for the shards of other threads
+	monitor *eventloop.Timer
+
+	isRunning    bool
+	pendingCount int
+	deferred     fifo.Queue[*pipeline]
+	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
+	issued      []request
+	argument    []byte // scratch space for a value or request ID
+	lastFailure error  // of a connection
+
+	connected chan struct{} // closed once every connection has been open
+	stopped   chan struct{} // closed once loopErr is set
+	loopErr   error
+}
+
+// createLoopDrivers starts a loop for each worker and waits until its connections are open.
+func (l *Load) createLoopDrivers(ctx context.Context) error {
+	if err := l.cluster.discoverCluster(ctx); err != nil { // leaders may have moved during the preload
+		return err
+	}
+	// Setting even the same value stops the runtime from lowering it to the number of allowed CPUs.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(l.workers)+spareProcessorCount))
+	connections := apportioner{total: l.options.ConnectionCount}
+	var drivers []*loopDriver
+	for index, w := range l.workers {
+		d, err := startLoopDriver(w, index, l.cluster.table, &connections)
+		if err != nil {
+			return err
+		}
+		drivers, l.drivers = append(drivers, d), append(l.drivers, d)
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for _, d := range drivers {
+		select {
+		case <-d.connected:
+		case <-d.stopped:
+			return d.loopErr
+		case <-ctx.Done():
+			d.closeConnections()
+			return fmt.Errorf("open the connections within %v: %w", connectTimeout, cmp.Or(d.lastFailure, context.Cause(ctx)))
+		}
+	}
+	return nil
+}
+
+func startLoopDriver(w *worker, index int, table *routing.Table, connections *apportioner) (*loopDriver, error) {
+	loop, err := eventloop.New()
+	if err != nil {
+		return nil, err
+	}
+	if (w.options.ReadRate+w.options.WriteRate)/float64(len(w.load.workers)) < minRawWaitRate {
+		loop.DisableRawWait()
+	}
+	d := &loopDriver{
+		worker: w, loop: loop, routes: make([]*route, len(table.Shards)),
+		issued:    make([]request, 0, maxIssueCount),
+		connected: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	for index, shard := range w.shards {
+		d.routes[shard] = newRoute(d, table.Shards[shard], w.weights[index], connections)
+	}
+	d.monitor = loop.NewTimer(d.checkRoutes)
+	d.monitor.Reset(0)
+	go func() {
+		defer close(d.stopped)
+		defer loop.Close()
+		if d.loopErr = pinThread(index, w.options.ThreadCount); d.loopErr == nil {
+			d.loopErr = loop.Run(d.issueRequests)
+		}
+		for _, shard := range d.shards {
+			d.routes[shard].closeProbes()
+		}
+	}()
+	return d, nil
+}
+
+// pinThread binds this goroutine to the CPU at index among those of the process, if there is
+// exactly one for each thread. Otherwise the kernel puts two loops on one CPU for milliseconds at a
+// time (journal/bench-driver.md). The thread ends with the goroutine.
+func pinThread(index, threadCount int) error {
+	var cpus unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cpus); err != nil || cpus.Count() != threadCount {
+		return os.NewSyscallError("sched_getaffinity", err)
+	}
+	for cpu := 0; cpus.Count() > 1; cpu++ {
+		if cpus.IsSet(cpu) {
+			if index != 0 {
+				cpus.Clear(cpu)
+			}
+			index--
+		}
+	}
+	runtime.LockOSThread()
+	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &cpus))
+}
+
+// runLoad does not run on the loop.
+func (d *loopDriver) runLoad(ctx context.Context) error {
+	d.loop.Post(func() { d.isRunning = true })
+	select {
+	case <-d.stopped:
+		return d.loopErr
+	case <-ctx.Done():
+		d.closeConnections()
+		return context.Cause(ctx)
+	}
+}
+
+// closeConnections does not run on the loop.
+func (d *loopDriver) closeConnections() {
+	d.loop.Stop()
+	<-d.stopped
+}
+
+// readClock returns the time, and records the lag of the requests that the last iteration wrote.
+func (d *loopDriver) readClock() time.Duration {
+	if !d.isRunning {
+		return 0
+	}
+	now := d.load.getTime()
+	for index := range d.issued {
+		d.recordLag(d.issued[index].intendedTime, now)
+	}
+	d.issued = d.issued[:0]
+	return now
+}
+
+// issueRequests appends the requests that are due to their connections, which the loop then writes once each.
+func (d *loopDriver) issueRequests() (sleep time.Duration) {
+	if !d.isRunning {
+		return eventloop.Forever
+	}
+	now, next := d.readClock(), d.getNextTime()
+	var req request
+	for count := 0; next <= now && count < maxIssueCount; count, next = count+1, d.getNextTime() {
+		if d.generateRequest(&req, now) {
+			d.issued = append(d.issued, req)
+		}
+	}
+	for index := range d.issued { // in a loop of their own, the cache misses on the keys' states overlap
+		d.beginAttempt(&d.issued[index])
+	}
+	for index := range d.issued {
+		req := &d.issued[index]
+		d.routes[req.shard].pipelines[req.op].submitRequest(req, now)
+	}
+	for range d.deferred.GetLength() {
+		p := d.deferred.Pop()
+		p.isDeferred = false
+		p.dispatchRequests()
+	}
+	if len(d.issued) > 0 {
+		return 0 // a sleep would begin only after the writes
+	}
+	if d.deferred.GetLength() > 0 {
+		return min(next-now, deferralDelay)
+	}
+	if next == never && d.pendingCount == 0 && now >= d.load.getEndTime() {
+		d.loop.Stop()
+	}
+	return min(next-now, maxSleep)
+}
+
+func (d *loopDriver) checkRoutes() {
+	now, isConnected := d.readClock(), true
+	for _, shard := range d.shards {
+		d.routes[shard].checkTimeouts(now)
+		isConnected = isConnected && d.routes[shard].isConnected()
+	}
+	select {
+	case <-d.connected:
+	default:
+		if isConnected {
+			close(d.connected)
+		}
+	}
+	d.monitor.Reset(monitorInterval)
+}

@@ -1,0 +1,166 @@
+// Package demo starts a temporary cluster, cuts off a leader under a checked load, and reports the result.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/bench/console"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
+)
+
+const (
+	// DefaultSteadyDuration is the default of Options.SteadyDuration.
+	DefaultSteadyDuration = 15 * time.Second
+	startTimeout          = time.Minute
+)
+
+var errInterrupted = errors.New("the demo was interrupted")
+
+// Options configures a demonstration.
+type Options struct {
+	Size
+	// Executable is the path of the leasekv binary.
+	Executable string
+	// Profile names the cluster's timing. Empty selects the default.
+	Profile string
+	// SteadyDuration is the measured time before the fault.
+	SteadyDuration time.Duration
+	// Output receives the steps and the report, and Messages the progress display.
+	Output, Messages io.Writer
+}
+
+type demo struct {
+	Options
+	directory supervisor.Directory
+	admin     *adminclient.Client
+
+	displayMutex sync.Mutex
+	display      *console.ProgressDisplay
+}
+
+// Run runs the demonstration, and leaves no process or file behind. It changes the CPU affinity of this process.
+func Run(ctx context.Context, options Options) (err error) {
+	if options.SteadyDuration < time.Second {
+		return fmt.Errorf("duration %v must be at least 1s", options.SteadyDuration)
+	}
+	path, removeDirectory, err := createTemporaryDirectory()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, removeDirectory()) }()
+	ports, err := supervisor.ReservePorts(topology.PortsPerNode * replicaCount * options.ShardCount)
+	if err != nil {
+		return err
+	}
+	defer ports.Release()
+
+	d := &demo{Options: options, directory: supervisor.Directory(path), display: console.NewProgressDisplay(options.Messages)}
+	d.printStep("Starting %d shards x %d nodes, one process each, in %s", d.ShardCount, replicaCount, path)
+	process, err := d.startCluster(ports.BasePort)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = process.Stop() }() // its failure has already failed the demonstration
+	if err = d.waitUntilReady(ctx, process); err == nil {
+		err = d.runLoad(ctx)
+	}
+	d.display.ClearLine()
+	if err != nil && ctx.Err() != nil {
+		return errInterrupted
+	}
+	return err
+}
+
+// startCluster starts leasekv local, which inherits the cluster's CPUs, and then moves this process to the generator's.
+func (d *demo) startCluster(basePort int) (*supervisor.Process, error) {
+	loadCPUs, clusterCPUs, err := d.splitCPUs()
+	if err != nil {
+		return nil, err
+	}
+	if err := affinity.ConfineProcess(&clusterCPUs); err != nil {
+		return nil, err
+	}
+	command := exec.Command(d.Executable, "local", "--enable-faults", "--data-dir", string(d.directory),
+		"--shards", strconv.Itoa(d.ShardCount), "--replicas", strconv.Itoa(replicaCount), "--base-port", strconv.Itoa(basePort))
+	if d.Profile != "" {
+		command.Args = append(command.Args, "--profile", d.Profile)
+	}
+	process, err := supervisor.StartCommand(command)
+	if err != nil {
+		return nil, err
+	}
+	if err := affinity.ConfineProcess(&loadCPUs); err != nil {
+		process.Kill()
+		return nil, err
+	}
+	return process, nil
+}
+
+func (d *demo) waitUntilReady(ctx context.Context, process *supervisor.Process) error {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := process.WaitUntilReady(ctx); err != nil {
+		return fmt.Errorf("start the cluster: %w", err)
+	}
+	cluster, err := topology.LoadCluster(d.directory.GetClusterFile())
+	if err != nil {
+		return err
+	}
+	d.admin = adminclient.NewClient(cluster)
+	d.printStep("Every shard holds a lease after %.1f s", time.Since(startTime).Seconds())
+	return nil
+}
+
+func (d *demo) runLoad(ctx context.Context) error {
+	options := d.getLoadOptions()
+	options.Addresses = []string{d.admin.GetCluster().Nodes[replicaCount].GetClientAddress()}
+	options.OnProgress = func(progress bench.Progress) {
+		d.displayMutex.Lock()
+		defer d.displayMutex.Unlock()
+		d.display.ShowProgress(progress)
+	}
+	d.printStep("Loading %s cardholders", console.FormatCount(int64(options.KeyCount)))
+	load, err := bench.PrepareLoad(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer load.Close()
+
+	d.printStep("Sending %s reads/s and %s debits/s, and checking every answer",
+		console.FormatCount(int64(options.ReadRate)), console.FormatCount(int64(options.WriteRate)))
+	faultContext, cancelFault := context.WithCancel(ctx)
+	var fault *failover
+	var faultErr error
+	var faultRunner sync.WaitGroup
+	faultRunner.Go(func() {
+		defer load.Stop()
+		fault, faultErr = d.cutOffLeader(faultContext, load.WaitForStart(), options.WarmUp+d.SteadyDuration)
+	})
+	result, err := load.Run(ctx)
+	cancelFault()
+	faultRunner.Wait()
+	d.display.ClearLine()
+	if err == nil && faultErr == nil {
+		writeReport(d.Output, result, fault)
+	}
+	return errors.Join(err, faultErr, result.Check(false))
+}
+
+func (d *demo) printStep(format string, arguments ...any) {
+	d.displayMutex.Lock()
+	defer d.displayMutex.Unlock()
+	d.display.ClearLine()
+	fmt.Fprintf(d.Output, format+"\n", arguments...)
+}

@@ -1,0 +1,139 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// checkServingIntervals checks P3.
+func (c *shardChecker) checkServingIntervals() {
+	run := c.report.Run
+	if !run.HasServingIntervals {
+		return
+	}
+	intervals := slices.SortedFunc(slices.Values(run.Shards[c.shard].ServingIntervals), func(a, b ServingInterval) int { return cmp.Compare(a.Start, b.Start) })
+	for index, earlier := range intervals {
+		for _, later := range intervals[index+1:] {
+			if later.Start > earlier.End {
+				break
+			}
+			if later.Node != earlier.Node {
+				c.addFinding(P3, Violated, later.Start, "node %d (term %d) and node %d (term %d) both served lease reads for %s",
+					earlier.Node, earlier.Term, later.Node, later.Term, formatDuration(min(earlier.End, later.End)-later.Start))
+			}
+		}
+	}
+	c.checkIntervalCoverage(intervals)
+}
+
+// checkIntervalCoverage compares the intervals, which the nodes write themselves, with the probes.
+// An answer outside its node's intervals is valid only if a majority confirmed it after it arrived.
+// That is impossible while another node holds the lease. And a confirmation within half an election
+// timeout renews the lease, so the next read is covered unless the node loses its term first.
+func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
+	const maxUncoveredCount = 4
+	type sequence struct {
+		length int
+		end    time.Duration
+	}
+	uncovered := map[raft.NodeID]sequence{} // quick answers, each sent after the previous one
+	for index := range c.operations {
+		probe := &c.operations[index]
+		if probe.Node == 0 || probe.Outcome != Answered {
+			continue
+		}
+		tolerance := probe.End / 1000 // for the slewing of the recorder's clock against the raw clock
+		start, end := probe.Start-tolerance, probe.End+tolerance
+		if slices.ContainsFunc(intervals, func(interval ServingInterval) bool {
+			return interval.Node == probe.Node && interval.Start <= end && start <= interval.End
+		}) {
+			delete(uncovered, probe.Node)
+			continue
+		}
+		if other := slices.IndexFunc(intervals, func(interval ServingInterval) bool { return interval.Start <= start && end <= interval.End }); other >= 0 {
+			c.addFinding(P3, Violated, probe.End, "%s, while node %d served lease reads", probe, intervals[other].Node)
+			return
+		}
+		previous := uncovered[probe.Node]
+		if probe.Start < previous.end || probe.GetDuration() > c.report.Run.ElectionTimeout/2 {
+			continue
+		}
+		if previous.length == maxUncoveredCount {
+			c.addFinding(P3, Inconclusive, probe.End, "no serving interval covers %d consecutive answers of node %d", previous.length+1, probe.Node)
+			return
+		}
+		uncovered[probe.Node] = sequence{previous.length + 1, probe.End}
+	}
+}
+
+// checkExclusions checks the spans in which P4 or P6 forbids a node to answer.
+func (c *shardChecker) checkExclusions() {
+	for _, exclusion := range c.report.Run.Exclusions {
+		if exclusion.Shard != c.shard {
+			continue
+		}
+		probeCount := 0
+		for index := range c.operations {
+			probe := &c.operations[index]
+			if probe.Node != exclusion.Node || !exclusion.Contains(probe.Start) {
+				continue
+			}
+			probeCount++
+			if probe.Outcome == Answered && exclusion.Contains(probe.End) {
+				c.addFinding(exclusion.Promise, Violated, probe.End, "%s, but that node must not answer from %s to %s", probe, formatTime(exclusion.Start), formatTime(exclusion.End))
+				break
+			}
+		}
+		if probeCount == 0 {
+			c.addFinding(exclusion.Promise, Inconclusive, exclusion.Start, "node %d was not probed from then to %s", exclusion.Node, formatTime(exclusion.End))
+		}
+		c.totals.excludedProbes[exclusion.Promise] += probeCount
+	}
+}
+
+// checkReadGaps checks P5, and returns the longest time between two answered reads.
+func (c *shardChecker) checkReadGaps() (longest Span) {
+	run := c.report.Run
+	answerTimes := []time.Duration{0, run.Duration}
+	for index := range c.operations {
+		if read := &c.operations[index]; read.Command == Get && read.Outcome == Answered && read.End < run.Duration {
+			answerTimes = append(answerTimes, read.End)
+		}
+	}
+	slices.Sort(answerTimes)
+	for index, end := range answerTimes[1:] {
+		gap := Span{answerTimes[index], end}
+		if gap.GetDuration() > longest.GetDuration() {
+			longest = gap
+		}
+		if !run.IsExternal && gap.GetDuration() > 2*run.ElectionTimeout {
+			c.checkLongGap(gap)
+		}
+	}
+	return longest
+}
+
+// checkLongGap divides gap wherever a fault starts or ends. Outside an outage a majority is
+// connected, so no part may exceed two election timeouts.
+func (c *shardChecker) checkLongGap(gap Span) {
+	run := c.report.Run
+	faults := slices.DeleteFunc(slices.Clone(run.Faults), func(fault Fault) bool { return !fault.affectsShard(c.shard) })
+	boundaries := []time.Duration{gap.Start, gap.End}
+	for _, fault := range faults {
+		boundaries = append(boundaries, fault.Start, fault.End)
+	}
+	boundaries = slices.DeleteFunc(boundaries, func(instant time.Duration) bool { return !gap.Contains(instant) })
+	slices.Sort(boundaries)
+	for index, end := range boundaries[1:] {
+		part := Span{boundaries[index], end}
+		isOutage := slices.ContainsFunc(faults, func(fault Fault) bool {
+			return fault.IsOutage && fault.Contains(part.Start) && fault.Contains(part.End)
+		})
+		if !isOutage && part.GetDuration() > 2*run.ElectionTimeout {
+			c.addFinding(P5, Violated, part.Start, "a majority was connected, but no read was answered for %s", formatDuration(part.GetDuration()))
+		}
+	}
+}

@@ -1,0 +1,29 @@
+//go:build defects
+
+package sim
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+)
+
+// TestEveryDefectIsDetected requires a random seed to violate a safety check for each planted
+// defect, and the same seed to pass without it. The switches are global, so nothing runs in parallel.
+func TestEveryDefectIsDetected(t *testing.T) {
+	for _, name := range slices.Sorted(maps.Keys(defect.Switches)) {
+		t.Run(name, func(t *testing.T) {
+			isPlanted := defect.Switches[name]
+			defer func() { *isPlanted = false }()
+			*isPlanted = true
+			violation := findViolation(t, Options{}, 20_000, Check.IsSafety)
+			t.Log(violation)
+			*isPlanted = false
+			if actual := Run(violation.Seed, Options{}).Violation; actual != nil {
+				t.Errorf("without the defect: %v", actual)
+			}
+		})
+	}
+}

@@ -1,0 +1,288 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+const (
+	pathBackupTaken         Path = "epoch/backup-taken"
+	pathBackupRestored      Path = "epoch/backup-restored"
+	pathLogRecovered        Path = "epoch/log-recovered"
+	pathEpochRepeated       Path = "epoch/interrupted-and-repeated"
+	pathCommittedWritesLost Path = "epoch/committed-entries-lost"
+	pathOldLeaseAtStart     Path = "epoch/old-lease-stands-at-the-start"
+)
+
+// disasterProbability is the share of the runs that include a disaster.
+const disasterProbability = 0.15
+
+var disasterPaths = []Path{
+	pathBackupTaken, pathBackupRestored, pathLogRecovered, pathEpochRepeated, pathCommittedWritesLost, pathOldLeaseAtStart,
+	getEventPath(raft.EventEpochFenced), getEventPath(raft.EventEpochStarted),
+}
+
+// disaster destroys the majority of a converged shard, and performs the steps of leasekv recover
+// or leasekv restore. Meanwhile a minority is cut off, with its data and possibly its lease.
+type disaster struct {
+	*injector
+	members raft.Membership
+	// history is that of the epoch that ends.
+	history raft.History
+	// reachable holds the members that the operator's command can reach: a majority of the voters.
+	reachable []*node
+	// backup is nil in a recovery.
+	backup *backupImage
+}
+
+type backupImage struct {
+	logTime raft.LogTime
+	chunks  [][]byte
+}
+
+// simulateDisaster returns an injector for the new epoch. It has the old images, so its faults can
+// bring back the disks of the old epoch. It retries no old request, whose outcome the model lacks.
+func (i *injector) simulateDisaster() *injector {
+	i.replaceEpoch()
+	next := newInjector(i.cluster)
+	next.images = i.images
+	return next
+}
+
+// replaceEpoch destroys the majority, and runs until a new epoch has committed an entry.
+func (i *injector) replaceEpoch() {
+	// A transfer that began before the end of the faults may still be in progress.
+	if !i.runUntil(i.scaleTimeout(0.5), func() bool { return i.findLeader() != nil }) {
+		i.reportViolation(CheckLiveness, "the converged shard has lost its leader:%s", i.describeNodes())
+	}
+	d := &disaster{injector: i, history: i.findLeader().process.replica.GetHistory()}
+	d.members, _ = i.findLeader().process.replica.GetMembership()
+	i.isStopped = false
+	if backup := d.takeBackup(); i.random.drawBool(0.4) {
+		d.backup = backup
+	}
+	d.divergeLogs()
+	d.destroyMajority()
+	for isInterrupted := i.random.drawBool(0.4); !d.startEpoch(isInterrupted); isInterrupted = false {
+		i.countPath(pathEpochRepeated)
+	}
+	if !i.pollUntil(i.scaleTimeout(4), func() bool { return i.nextEpoch == nil }) {
+		i.reportViolation(CheckLiveness, "the new epoch has committed no entry:%s", i.describeNodes())
+	}
+}
+
+func (d *disaster) listVoters() []*node {
+	return slices.DeleteFunc(drawPermutation(d.random, d.nodes), func(n *node) bool { return !d.members.IsVoter(n.id) })
+}
+
+// callNode runs call on the event loop of n, and waits until it has called done.
+func (d *disaster) callNode(n *node, call func(target *replica.Replica, done func(error))) (err error) {
+	isDone := false
+	if d.runUntil(d.scaleTimeout(2), n.isLoaded) {
+		n.postTask(func() { call(n.process.replica, func(result error) { isDone, err = true, result }) })
+	}
+	if !d.runUntil(d.scaleTimeout(2), func() bool { return isDone }) {
+		d.reportViolation(CheckLiveness, "%v has not completed an operator's call:%s", n, d.describeNodes())
+	}
+	return err
+}
+
+func (d *disaster) requireSuccess(name string, err error) {
+	if err != nil {
+		d.reportViolation(CheckProcessFailure, "%s: %v%s", name, err, d.describeNodes())
+	}
+}
+
+// takeBackup copies a random voter during writes, and verifies that the copy includes every write
+// that a client had observed before.
+func (d *disaster) takeBackup() *backupImage {
+	span := d.scaleTimeout(0.05)
+	d.scheduleWrites(10, span)
+	d.runFor(d.random.drawUniform(0, span))
+	startVersion, source := d.observedVersion, d.listVoters()[0]
+	var minIndex, index raft.Index
+	isConfirmed := d.pollUntil(d.scaleTimeout(2), func() bool {
+		leader := d.findLeader()
+		return leader != nil && d.callNode(leader, func(target *replica.Replica, done func(error)) {
+			target.ConfirmIndex(func(confirmed raft.Index, err error) { minIndex = confirmed; done(err) })
+		}) == nil
+	})
+	if !isConfirmed || !d.pollUntil(d.scaleTimeout(3), func() bool {
+		source.postTask(func() { source.process.replica.RequestSnapshot(minIndex) })
+		index = source.process.replica.GetStatus().SnapshotIndex
+		return index >= minIndex
+	}) {
+		d.reportViolation(CheckLiveness, "%v has no snapshot for a backup at index %d:%s", source, minIndex, d.describeNodes())
+	}
+	reader, err := source.process.store.OpenSnapshot(index)
+	d.requireSuccess("open the snapshot", err)
+	defer reader.Close()
+	backup, state := &backupImage{logTime: reader.GetMetadata().Time}, kv.NewSeededState(d.seed)
+	defer state.Close()
+	for chunk, err := reader.ReadChunk(nil); !errors.Is(err, io.EOF); chunk, err = reader.ReadChunk(nil) {
+		d.requireSuccess("read the snapshot", errors.Join(err, state.RestoreChunk(chunk)))
+		backup.chunks = append(backup.chunks, chunk)
+	}
+	d.checkRead(source, startVersion, readModelKeys(state))
+	d.countPath(pathBackupTaken)
+	return backup
+}
+
+// divergeLogs leaves members that lack committed entries or hold uncommitted ones, and no request in progress.
+func (d *disaster) divergeLogs() {
+	for range d.random.IntN(3) {
+		d.captureImage()
+		d.isolateNode(d.pickTarget(), d.drawDuration())
+		d.scheduleWrites(5, d.scaleTimeout(0.05))
+		d.runFor(d.drawDuration())
+	}
+	d.isStopped = true
+	d.runFor(d.settings.RequestTimeout + d.scaleTimeout(0.1))
+}
+
+// destroyMajority damages the reachable voters until the intact ones are no majority.
+func (d *disaster) destroyMajority() {
+	voters, quorum := d.listVoters(), d.members.CountQuorum()
+	d.reachable = voters[d.random.IntN(len(voters)-quorum+1):]
+	d.healLinks()
+	d.cutLinks(d.scaleTimeout(drawElement(d.random, 0.01, 0.5, 1.1, 3)), d.involvesUnreachableNode)
+	intactCount := d.random.IntN(quorum)
+	if d.backup != nil {
+		intactCount = 0
+	}
+	for position, n := range d.reachable[intactCount:] {
+		n.isDamaged = true
+		n.endProcess(exitPowerLoss, 0)
+		image, hasImage := d.images[n]
+		switch {
+		case d.backup == nil && intactCount+position == 0:
+			// A recovery needs one log.
+			n.forcesRecovery = true
+		case d.backup == nil && hasImage && d.random.drawBool(0.5):
+			n.disk.RestoreCopy(dataDirectory, image, vfs.CopyOptions{})
+		default:
+			n.disk.Wipe(dataDirectory)
+		}
+	}
+	if d.backup != nil {
+		// A leader that reached the empty nodes would give them data, and the restore would be refused.
+		d.cutLinks(never, d.involvesUnreachableNode)
+	}
+}
+
+func (d *disaster) involvesUnreachableNode(from, to *node) bool {
+	return !slices.Contains(d.reachable, from) || !slices.Contains(d.reachable, to)
+}
+
+func (d *disaster) fetchInventories() (inventories []replica.Inventory) {
+	for _, n := range d.reachable {
+		d.requireSuccess("inventory", d.callNode(n, func(target *replica.Replica, done func(error)) {
+			inventory, err := target.GetInventory()
+			inventories = append(inventories, inventory)
+			done(err)
+		}))
+	}
+	return inventories
+}
+
+// startEpoch fences the reachable members and seeds one. If isInterrupted, the seed loses power
+// meanwhile. It reports whether the seed holds the new epoch.
+func (d *disaster) startEpoch(isInterrupted bool) bool {
+	var epoch raft.Epoch
+	inventories := d.fetchInventories()
+	for _, inventory := range inventories {
+		epoch = max(epoch, inventory.Status.Epoch+1)
+	}
+	history := d.history
+	history.EpochID, history.AncestorLimit = d.drawHistoryID(), epoch
+	if d.backup != nil && len(d.reachable) == len(d.members) {
+		// leasekv restore fences every member, so it continues no epoch.
+		history.AncestorLimit = 0
+	}
+	for position, n := range d.reachable {
+		request := replica.FenceRequest{Epoch: epoch, History: history, DirectoryID: inventories[position].Status.DirectoryID, RequiresNoData: d.backup != nil}
+		d.requireSuccess("fence", d.callNode(n, func(target *replica.Replica, done func(error)) { target.FenceEpoch(request, done) }))
+		if d.random.drawBool(0.1) {
+			n.endProcess(exitPowerLoss, 0)
+		}
+	}
+	inventories = d.fetchInventories()
+	best := 0
+	for position := range inventories {
+		if inventories[best].GetLastPosition().IsBefore(inventories[position].GetLastPosition()) {
+			best = position
+		}
+	}
+	seed := d.reachable[best]
+	d.requireSuccess("start the epoch", d.callNode(seed, func(_ *replica.Replica, done func(error)) {
+		done(d.seedEpoch(seed, epoch, inventories[best].GetLastPosition()))
+	}))
+	if isInterrupted {
+		d.runFor(d.random.drawLogUniform(d.settings.DiskLatency/2, d.scaleTimeout(0.5)))
+		seed.endProcess(drawElement(d.random, exitKill, exitPowerLoss), 0)
+	}
+	hasStarted := d.runUntil(d.scaleTimeout(1), func() bool { return seed.isLoaded() && !seed.process.replica.GetStatus().IsLogObsolete })
+	if !hasStarted && !isInterrupted {
+		d.reportViolation(CheckLiveness, "%v has not started epoch %d:%s", seed, epoch, d.describeNodes())
+	}
+	if hasStarted && d.backup != nil {
+		d.runFor(d.drawDuration())
+		d.healLinks()
+	}
+	return hasStarted
+}
+
+// seedEpoch runs on the event loop of seed, and tells the checker the state with which the epoch begins.
+func (d *disaster) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) error {
+	if slices.ContainsFunc(d.nodes, (*node).isServing) {
+		d.countPath(pathOldLeaseAtStart)
+	}
+	expected := d.findCommitted(last.Index)
+	if last.Index < d.getCommitIndex() {
+		d.countPath(pathCommittedWritesLost)
+	}
+	next := cmp.Or(d.nextEpoch, &epochStart{})
+	next.index, next.seeds = max(epoch.GetMinIndex(), last.Index+raft.Epoch(1).GetMinIndex()), append(next.seeds, seed)
+	d.nextEpoch = next
+	if err := d.loadSeed(seed, epoch); err != nil {
+		return err
+	}
+	state := readModelKeys(seed.process.replica.GetState())
+	if d.backup == nil && expected != nil && expected.Term == last.Term && state != d.states[expected.version] {
+		d.reportViolation(CheckDurability, "%v seeds the epoch with %q, expected %q", seed, state, d.states[expected.version])
+	}
+	next.state = state
+	return nil
+}
+
+func (d *disaster) loadSeed(seed *node, epoch raft.Epoch) error {
+	target := seed.process.replica
+	var fenced []raft.NodeID
+	for _, n := range d.reachable {
+		fenced = append(fenced, n.id)
+	}
+	if d.backup == nil {
+		d.countPath(pathLogRecovered)
+		return target.StartEpoch(epoch, d.members, fenced)
+	}
+	source, err := target.BeginImport(epoch, d.members, fenced, d.backup.logTime)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	for _, chunk := range d.backup.chunks {
+		err = errors.Join(err, source.AddChunk(chunk))
+	}
+	if err := errors.Join(err, source.CommitSnapshot()); err != nil {
+		return err
+	}
+	d.countPath(pathBackupRestored)
+	return target.FinishImport(source)
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// transferDuringDiskStall stalls so many disks that no election can succeed, and asks the leader to
+// hand over. It must not give up its lease for that while the stall lasts.
+func (i *injector) transferDuringDiskStall(target *node, duration time.Duration) bool {
+	leader := i.findLeader()
+	if leader == nil {
+		return false
+	}
+	p, successor, endTime := leader.process, drawElement(i.random, raft.None, target.id), i.now+duration
+	isRequested, isChecked := false, false
+	leader.postTask(func() {
+		if isRequested = true; i.now >= endTime {
+			return
+		}
+		members, _ := p.replica.GetMembership()
+		i.stallQuorum(members, endTime-i.now)
+		isChecked = p.replica.GetStatus().LeaseRemaining > 0 && !p.replica.IsTransferring()
+		isChecked = p.replica.TransferLeadership(successor) == nil && isChecked
+	})
+	i.onEvent = func(n *node, event raft.Event) {
+		if isChecked && n == leader && event.Kind == raft.EventReleaseForTransfer && i.now < endTime {
+			i.reportViolation(CheckLiveness, "%v has given up its lease for a transfer although no majority has a working disk", leader)
+		}
+	}
+	// A leader with a stalled disk may hand over without proof from a follower that waits for that disk.
+	needsSnapshot := func(n *node) bool { return p.replica.NeedsSnapshot(n.id) }
+	i.runUntil(duration, func() bool {
+		return leader.process != p || isRequested && (!isChecked || !p.replica.IsTransferring() || slices.ContainsFunc(i.nodes, needsSnapshot))
+	})
+	i.onEvent = nil
+	return isChecked
+}
+
+// stallQuorum stalls the disks of the fewest voters without which members has no majority.
+func (i *injector) stallQuorum(members raft.Membership, duration time.Duration) {
+	for _, duplicate := range i.duplicates {
+		duplicate.stallDiskFor(duration)
+	}
+	voters := slices.DeleteFunc(drawPermutation(i.random, i.nodes), func(n *node) bool { return !members.IsVoter(n.id) })
+	for _, n := range voters[members.CountQuorum()-1:] {
+		n.stallDiskFor(duration)
+	}
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// minVoterCount is the smallest membership that a run creates.
+const minVoterCount = 3
+
+// changeMembership asks for a few changes in quick succession. Removed nodes keep running.
+func (i *injector) changeMembership() {
+	for range 1 + i.random.IntN(4) {
+		i.runFor(i.random.drawLogUniform(i.settings.LinkLatency, i.scaleTimeout(0.1)))
+		i.scheduleRequest(0, func() {
+			server := i.pickServer()
+			server.postTask(func() { i.proposeMembership(server) })
+		})
+	}
+	i.runFor(i.random.drawUniform(0, 2*i.settings.DiskLatency))
+}
+
+// proposeMembership adds a learner, promotes one, or removes a member.
+func (i *injector) proposeMembership(server *node) {
+	current, _ := server.process.replica.GetMembership()
+	next := slices.Clone(current)
+	voterCount := len(slices.DeleteFunc(slices.Clone(current), func(member raft.Member) bool { return member.IsLearner }))
+	learnerIndex := slices.IndexFunc(next, func(member raft.Member) bool { return member.IsLearner })
+	removedIndex := i.random.IntN(len(next))
+	var path Path
+	switch {
+	case learnerIndex >= 0 && i.random.drawBool(0.8):
+		path, next[learnerIndex].IsLearner = pathLearnerPromoted, false
+	case (next[removedIndex].IsLearner || voterCount > minVoterCount) && i.random.drawBool(0.6):
+		path, next = pathMemberRemoved, slices.Delete(next, removedIndex, removedIndex+1)
+	case len(i.nodes) < min(maxNodeCount, i.settings.NodeCount+3):
+		path, next = pathLearnerAdded, append(next, raft.Member{ID: raft.NodeID(len(i.nodes) + 1), IsLearner: true})
+	default:
+		return
+	}
+	err := server.process.replica.ChangeMembership(next)
+	i.writeTrace("%v changes the membership to %v: error %v", server, next, err)
+	if err != nil {
+		return
+	}
+	i.countPath(path)
+	if path == pathLearnerAdded {
+		i.addNode(next)
+	}
+}
+
+// changeRanking gives each running node a ranking of its own. While a layout spreads, nodes disagree too.
+func (i *injector) changeRanking() {
+	for _, server := range i.nodes {
+		preferred, avoided := drawElement(i.random, i.nodes...).id, drawElement(i.random, i.nodes...).id
+		server.postTask(func() { server.process.replica.SetRanking(preferred, []raft.NodeID{avoided}) })
+	}
+}

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"bytes"
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// network carries the encoded messages of a cluster.
+type network struct {
+	// links is indexed by the IDs of the sender and the receiver.
+	links       [maxNodeCount + 1][maxNodeCount + 1]link
+	buffer      []byte
+	fingerprint uint64
+	// interceptMessage, if not nil, sees each message first, and returns true to take it over.
+	interceptMessage func(message *raft.Message, encoded []byte) bool
+	// damageEntries, if not nil, may change the entries of a message, and so the sender's log, before they are encoded.
+	damageEntries func(sender *node, entries []raft.Entry) (isDamaged bool)
+}
+
+// link is one direction between two nodes. Each fault lasts until a true time.
+type link struct {
+	// lastArrival keeps messages in order, unless the link is unreliable.
+	lastArrival time.Duration
+	cutUntil    time.Duration
+	// heldUntil is the earliest arrival, as on a TCP connection that loses packets.
+	heldUntil time.Duration
+	// corruptingUntil ends the bit flips in frames.
+	corruptingUntil time.Duration
+
+	filteredUntil time.Duration
+	isDropped     func(*raft.Message) bool
+
+	unreliableUntil time.Duration
+	unreliability
+}
+
+// unreliability describes a link that loses, duplicates and reorders messages.
+type unreliability struct {
+	lossProbability, duplicationProbability float64
+	maxDelay                                time.Duration
+}
+
+// Send implements replica.Network.
+func (n *node) Send(message *raft.Message) {
+	c := n.cluster
+	isDamaged := c.damageEntries != nil && c.damageEntries(n, message.Entries)
+	c.buffer = raft.AppendMessage(c.buffer[:0], message, raft.NewestProtocolVersion)
+	c.fingerprint = (c.fingerprint+uint64(c.now))*0x9e3779b97f4a7c15 ^ xxhash.Sum64(c.buffer)
+	n.maxSentTerm = max(n.maxSentTerm, message.Term)
+	n.maxSentIndex = max(n.maxSentIndex, message.Match, message.Position.Index+raft.Index(len(message.Entries)))
+	if message.Type == raft.MessageSnapshot && message.Sequence > 1 {
+		c.countPath(pathSnapshotOfSeveralChunks)
+	}
+	route := &c.links[n.id][message.To]
+	isLost := c.now < route.cutUntil || c.now < route.filteredUntil && route.isDropped(message) ||
+		c.now < route.unreliableUntil && c.random.drawBool(route.lossProbability)
+	// A receiver drops a message that it cannot decode.
+	if isLost || isDamaged && raft.DecodeMessage(c.buffer, new(raft.Message), raft.NewestProtocolVersion) != nil {
+		if c.options.Trace != nil {
+			c.writeTrace("lost %v", message)
+		}
+		return
+	}
+	encoded := bytes.Clone(c.buffer)
+	if c.now < route.corruptingUntil && c.random.drawBool(frameFlipProbability) {
+		c.writeTrace("bit flip in %v", message)
+		if encoded = c.corruptFrame(encoded); encoded == nil {
+			return
+		}
+	}
+	if c.interceptMessage != nil && c.interceptMessage(message, encoded) {
+		return
+	}
+	c.transmitMessage(route, c.nodes[message.To-1], encoded)
+	if duplicate := c.findDuplicate(message.To); duplicate != nil {
+		c.transmitMessage(route, duplicate, encoded)
+	}
+	if c.now < route.unreliableUntil && c.random.drawBool(route.duplicationProbability) {
+		c.transmitMessage(route, c.nodes[message.To-1], encoded)
+	}
+}
+
+// transmitMessage delivers to whichever process runs at the arrival, even after a restart.
+func (c *cluster) transmitMessage(route *link, receiver *node, encoded []byte) {
+	arrival := max(c.now, route.heldUntil) + c.drawLatency(c.settings.LinkLatency)
+	if c.now < route.unreliableUntil {
+		arrival += c.random.drawUniform(0, route.maxDelay)
+	} else {
+		arrival = max(arrival, route.lastArrival)
+		route.lastArrival = arrival
+	}
+	c.pushEvent(&event{input: input{message: encoded}, receiver: receiver, time: arrival})
+}
+
+// forEachLink calls visit for both directions between all nodes.
+func (c *cluster) forEachLink(visit func(from, to *node, route *link)) {
+	for _, from := range c.nodes {
+		for _, to := range c.nodes {
+			if from != to {
+				visit(from, to, &c.links[from.id][to.id])
+			}
+		}
+	}
+}
+
+// cutLinks cuts the links that isCut selects. A cut in progress is never shortened.
+func (c *cluster) cutLinks(duration time.Duration, isCut func(from, to *node) bool) {
+	c.forEachLink(func(from, to *node, route *link) {
+		if isCut(from, to) {
+			route.cutUntil = max(route.cutUntil, c.now+duration)
+		}
+	})
+}
+
+// partitionSide cuts the links between side and the other nodes.
+func (c *cluster) partitionSide(side []*node, duration time.Duration) {
+	c.cutLinks(duration, func(from, to *node) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+}
+
+// healLinks ends every link fault. The delayed messages all arrive now.
+func (c *cluster) healLinks() {
+	c.forEachLink(func(_, _ *node, route *link) { *route = link{} })
+	for _, pending := range c.events {
+		if pending.receiver != nil {
+			pending.time = c.now
+		}
+	}
+	heap.Init(&c.events)
+}
+
+// reportConnections tells n and its peers about their new connections.
+func (c *cluster) reportConnections(n *node) {
+	c.forEachLink(func(from, to *node, route *link) {
+		if (from == n || to == n) && to.process != nil && c.now >= route.cutUntil {
+			from.postTask(func() { from.process.replica.ReportConnected(to.id) })
+		}
+	})
+}

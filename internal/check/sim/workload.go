@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+const (
+	maxRetryCount = 4
+	// requestIDRetention is longer than any run.
+	requestIDRetention = 24 * time.Hour
+	// maxFillerSize makes log batches and snapshots span several sectors and blocks.
+	maxFillerSize = 5000
+	fillerCount   = 4
+)
+
+// workload generates the requests of a run.
+type workload struct {
+	*cluster
+	// isStopped drops the requests that are scheduled and not sent yet.
+	isStopped bool
+}
+
+// pickServer usually returns a node that considers itself a leader, deposed or not.
+func (w *workload) pickServer() *node {
+	candidates := drawPermutation(w.random, w.nodes)
+	if w.random.drawBool(0.9) {
+		for _, n := range candidates {
+			if n.isLeader() {
+				return n
+			}
+		}
+	}
+	return candidates[0]
+}
+
+func (w *workload) scheduleRequest(delay time.Duration, send func()) {
+	w.scheduleTask(delay, func() {
+		if !w.isStopped {
+			send()
+		}
+	})
+}
+
+// scheduleReads spreads count reads over span.
+func (w *workload) scheduleReads(count int, span time.Duration) {
+	for range count {
+		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendRead(&read{node: w.pickServer()}) })
+	}
+}
+
+// scheduleWrites spreads count writes over span.
+func (w *workload) scheduleWrites(count int, span time.Duration) {
+	for range count {
+		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendAttempt(w.registerWrite(w.drawCommand()), 0) })
+	}
+}
+
+// sendAttempt retries a request with an ID after every error, and sometimes after a success, as
+// a client does that has lost the reply.
+func (w *workload) sendAttempt(request *write, retryCount int) {
+	w.sendWrite(&writeAttempt{write: request, node: w.pickServer(), isFollowedByRead: w.random.drawBool(0.2), onReply: func(_ outcome, err error) {
+		if request.command.RequestID != nil && retryCount < maxRetryCount && (err != nil || w.random.drawBool(0.1)) {
+			delay := w.random.drawLogUniform(w.settings.LinkLatency, w.scaleTimeout(1.5))
+			w.scheduleRequest(delay, func() { w.sendAttempt(request, retryCount+1) })
+		}
+	}})
+}
+
+// drawCommand returns a command that differs from all earlier ones.
+func (w *workload) drawCommand() kv.Command {
+	number := int64(len(w.writes) + 1)
+	text := strconv.AppendInt(nil, number, 10)
+	switch choice := w.random.IntN(12); {
+	case choice < 1:
+		return newSetCommand("limit", strconv.AppendInt(nil, 100+number, 10))
+	case choice < 3:
+		return newSetCommand(drawElement(w.random, "x", "y"), text)
+	case choice < 4:
+		return kv.Command{Op: kv.OpMSet, Keys: [][]byte{[]byte("x"), []byte("y")}, Values: [][]byte{text, text}}
+	case choice < 6:
+		return kv.Command{Op: kv.OpIncrBy, Keys: [][]byte{[]byte("counter")}, Amount: number}
+	case choice < 10:
+		return newRequestCommand(drawElement(w.random, kv.OpDebit, kv.OpDebit, kv.OpCredit), 1+w.random.Int64N(60), text)
+	default:
+		filler := append(text, bytes.Repeat([]byte{'.'}, w.random.IntN(maxFillerSize))...)
+		command := newSetCommand("filler-"+strconv.Itoa(w.random.IntN(fillerCount)), filler)
+		if w.random.drawBool(0.2) {
+			command.TTL = w.random.drawLogUniform(time.Millisecond, w.scaleTimeout(0.2))
+		}
+		return command
+	}
+}
+
+func newSetCommand(key string, value []byte) kv.Command {
+	return kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte(key)}, Values: [][]byte{value}}
+}
+
+// newRequestCommand returns a debit or a credit of the key "limit".
+func newRequestCommand(op kv.Op, amount int64, requestID []byte) kv.Command {
+	return kv.Command{Op: op, Keys: [][]byte{[]byte("limit")}, Amount: amount, RequestID: requestID, Retention: requestIDRetention}
+}

@@ -1,0 +1,58 @@
+package adminapi
+
+import (
+	"errors"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// NodeStatus is the state that one node reports.
+type NodeStatus struct {
+	ClusterID        string          `json:"cluster_id"`
+	ProcessID        int             `json:"process_id"`
+	DataDirectory    string          `json:"data_dir"`
+	AreFaultsEnabled bool            `json:"faults_enabled"`
+	Replica          replica.Status  `json:"replica"`
+	Loop             eventloop.Stats `json:"loop"`
+	Metrics          NodeMetrics     `json:"metrics"`
+	// Security is nil unless the cluster is secured.
+	Security *security.Status `json:"security,omitempty"`
+	// Counters holds totals since the start of the process, by name.
+	Counters map[string]uint64 `json:"counters,omitempty"`
+}
+
+// The health checks have the same paths on a node's admin port and on a machine's monitor port.
+const (
+	LivenessPath  = "/livez"
+	ReadinessPath = "/readyz"
+)
+
+// CheckReady returns nil if the node serves reads or has caught up with a leader, and otherwise the reason.
+func (s *NodeStatus) CheckReady() error {
+	switch replica := &s.Replica; {
+	case s.IsLoading():
+		return errors.New("loading")
+	case replica.IsEmpty:
+		return errors.New("empty")
+	case replica.IsRecovering:
+		return errors.New("recovering")
+	case replica.IsLogObsolete:
+		return errors.New("old epoch")
+	case replica.Leader == raft.None:
+		return errors.New("no leader")
+	case replica.IsLagging:
+		return errors.New("lagging")
+	case replica.Role == raft.RoleLeader && !s.IsServing():
+		return errors.New("no lease")
+	}
+	return nil
+}
+
+// IsLoading reports whether the node is still reading its data directory.
+func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == raft.RoleLoading }
+
+// IsServing reports whether the node can answer reads.
+func (s *NodeStatus) IsServing() bool { return s.Replica.LeaseRemaining > 0 }

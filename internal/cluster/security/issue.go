@@ -1,0 +1,228 @@
+package security
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+const (
+	// DefaultValidity is the lifetime of a machine's certificate.
+	DefaultValidity   = 365 * 24 * time.Hour
+	authorityValidity = 10 * DefaultValidity
+	// clockTolerance backdates certificates, for machines whose wall clock is behind.
+	clockTolerance = 24 * time.Hour
+)
+
+var machineKeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+
+// IssueOptions describes the certificates that IssueCertificates creates.
+type IssueOptions struct {
+	ClusterID string
+	Machines  []Machine
+	Validity  time.Duration
+	// IsRenewal also replaces the certificates that exist.
+	IsRenewal bool
+}
+
+// IssueCertificates creates the missing certificates of the machines, and returns the paths that it wrote. In a new
+// directory it first creates the authority and DefaultUser.
+func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err error) {
+	for _, machine := range options.Machines {
+		if err := checkName("machine", machine.Name); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, fmt.Errorf("security directory: %w", err)
+	}
+	err = d.runLocked(func() (err error) {
+		if paths, err = d.initializeDirectory(options.ClusterID); err != nil {
+			return err
+		}
+		signer, err := d.readSigner(options.ClusterID)
+		if err != nil {
+			return err
+		}
+		for _, machine := range options.Machines {
+			if path := d.GetMachineFile(machine.Name); options.IsRenewal || isMissing(path) {
+				if err := writeKeyPair(path, newMachineTemplate(options, machine), &signer); err != nil {
+					return err
+				}
+				paths = append(paths, path)
+			}
+		}
+		return nil
+	})
+	return paths, err
+}
+
+// initializeDirectory writes the authority file last, so that it resumes after an interruption, and so that it
+// never replaces the authority on a host that holds only a copy of the public files.
+func (d Directory) initializeDirectory(clusterID string) (paths []string, err error) {
+	if !isMissing(d.GetAuthorityFile()) {
+		return nil, nil
+	}
+	if isMissing(d.GetUsersFile()) {
+		users := &Users{byName: map[string]User{}}
+		if err := d.addUser(users, DefaultUser, RoleAdmin); err != nil {
+			return nil, err
+		}
+		if err := d.writeUsers(users); err != nil {
+			return nil, err
+		}
+		paths = append(paths, d.GetUsersFile(), d.GetSecretFile(DefaultUser))
+	}
+	if isMissing(d.GetSignerFile()) {
+		if err := writeKeyPair(d.GetSignerFile(), newAuthorityTemplate(clusterID), nil); err != nil {
+			return nil, err
+		}
+		paths = append(paths, d.GetSignerFile())
+	}
+	signer, err := readKeyPair(d.GetSignerFile())
+	if err != nil {
+		return nil, err
+	}
+	return append(paths, d.GetAuthorityFile()), d.writeAuthorities(signer.Leaf)
+}
+
+func (d Directory) readSigner(clusterID string) (tls.Certificate, error) {
+	signer, err := readKeyPair(d.GetSignerFile())
+	if err != nil {
+		return signer, fmt.Errorf("only the host with the authority's key can issue certificates: %w", err)
+	}
+	if actual := signer.Leaf.Subject.OrganizationalUnit; !slices.Equal(actual, []string{clusterID}) {
+		return signer, fmt.Errorf("%s is the authority of cluster %q, expected %q", d.GetSignerFile(), strings.Join(actual, ","), clusterID)
+	}
+	return signer, nil
+}
+
+// AddAuthority creates an authority that is trusted beside the present ones, and signs from now on.
+func (d Directory) AddAuthority(clusterID string) error {
+	return d.runLocked(func() error {
+		if _, err := d.readSigner(clusterID); err != nil {
+			return err
+		}
+		authorities, err := credentials.ReadAuthorities(d.GetAuthorityFile())
+		if err != nil {
+			return err
+		}
+		data, certificate, err := createKeyPair(newAuthorityTemplate(clusterID), nil)
+		if err != nil {
+			return err
+		}
+		if err := d.writeAuthorities(append(authorities, certificate)...); err != nil {
+			return err
+		}
+		return vfs.ReplaceFile(d.GetSignerFile(), data, privateFileMode)
+	})
+}
+
+// RemoveOldAuthorities trusts only the signing authority, which must have issued the certificate of each machine.
+func (d Directory) RemoveOldAuthorities(clusterID string, machines []Machine) error {
+	return d.runLocked(func() error {
+		signer, err := d.readSigner(clusterID)
+		if err != nil {
+			return err
+		}
+		for _, machine := range machines {
+			pair, err := readKeyPair(d.GetMachineFile(machine.Name))
+			if err != nil {
+				return err
+			}
+			if pair.Leaf.CheckSignatureFrom(signer.Leaf) != nil {
+				return fmt.Errorf("an old authority signed %s: renew the certificates first", d.GetMachineFile(machine.Name))
+			}
+		}
+		return d.writeAuthorities(signer.Leaf)
+	})
+}
+
+func (d Directory) writeAuthorities(authorities ...*x509.Certificate) error {
+	var data []byte
+	for _, authority := range authorities {
+		data = append(data, encodePEM("CERTIFICATE", authority.Raw)...)
+	}
+	return vfs.ReplaceFile(d.GetAuthorityFile(), data, publicFileMode)
+}
+
+func newTemplate(clusterID, commonName string, validity time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: commonName, OrganizationalUnit: []string{clusterID}},
+		NotBefore: now.Add(-clockTolerance), NotAfter: now.Add(validity),
+		BasicConstraintsValid: true,
+	}
+}
+
+// newAuthorityTemplate gives each authority its own name, because some clients try only one authority of a name.
+func newAuthorityTemplate(clusterID string) *x509.Certificate {
+	template := newTemplate(clusterID, "leasekv authority "+rand.Text()[:8], authorityValidity)
+	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	return template
+}
+
+func newMachineTemplate(options IssueOptions, machine Machine) *x509.Certificate {
+	template := newTemplate(options.ClusterID, machine.Name, options.Validity)
+	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, machineKeyUsages
+	template.URIs = []*url.URL{formatIdentity(options.ClusterID, machine.Name)}
+	address := net.ParseIP(machine.Host)
+	switch {
+	case address == nil:
+		template.DNSNames = []string{strings.TrimSuffix(machine.Host, ".")}
+	case address.IsLoopback():
+		template.IPAddresses, template.DNSNames = []net.IP{address}, []string{"localhost"}
+	default:
+		template.IPAddresses = []net.IP{address}
+	}
+	return template
+}
+
+func writeKeyPair(path string, template *x509.Certificate, signer *tls.Certificate) error {
+	data, _, err := createKeyPair(template, signer)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	return vfs.ReplaceFile(path, data, privateFileMode)
+}
+
+// createKeyPair returns a certificate and its new key as PEM. With a nil signer, it is self-signed.
+func createKeyPair(template *x509.Certificate, signer *tls.Certificate) ([]byte, *x509.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	} else if template.NotAfter.After(signer.Leaf.NotAfter) {
+		return nil, nil, fmt.Errorf("the validity must end before the authority's, at %s", signer.Leaf.NotAfter.Format(time.DateOnly))
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	certificate, err := x509.ParseCertificate(encoded)
+	return append(encodePEM("CERTIFICATE", encoded), encodePEM("PRIVATE KEY", encodedKey)...), certificate, err
+}
+
+func encodePEM(blockType string, data []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data})
+}

@@ -1,0 +1,59 @@
+package security
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+)
+
+// Status identifies loaded files by digests, which are equal on two nodes if the contents are.
+type Status struct {
+	Certificate       string    `json:"certificate"`
+	CertificateExpiry time.Time `json:"certificate_expiry"`
+	Authorities       string    `json:"authorities"`
+	Users             string    `json:"users"`
+	// ReloadError says why files on disk are not in use.
+	ReloadError string `json:"reload_error,omitempty"`
+}
+
+func newStatus(certificates *Certificates, users *Users) Status {
+	return Status{
+		Certificate: digestCertificates(certificates.leaf), CertificateExpiry: certificates.leaf.NotAfter,
+		Authorities: digestCertificates(certificates.authorities...), Users: formatDigest(users.Format()),
+	}
+}
+
+func digestCertificates(certificates ...*x509.Certificate) string {
+	var data []byte
+	for _, certificate := range certificates {
+		data = append(data, certificate.Raw...)
+	}
+	return formatDigest(data)
+}
+
+func formatDigest(data []byte) string {
+	digest := sha256.Sum256(data)
+	return hex.EncodeToString(digest[:6])
+}
+
+// DescribeDifference returns "" if a node of the named machine with the given status has no invalid file,
+// and uses the content of those files that d holds.
+func (d Directory) DescribeDifference(machineName string, status Status) string {
+	if status.ReloadError != "" {
+		return strings.ReplaceAll(status.ReloadError, "\n", "; ")
+	}
+	if authorities, err := credentials.ReadAuthorities(d.GetAuthorityFile()); err == nil && digestCertificates(authorities...) != status.Authorities {
+		return "differs from " + d.GetAuthorityFile()
+	}
+	if pair, err := readKeyPair(d.GetMachineFile(machineName)); err == nil && digestCertificates(pair.Leaf) != status.Certificate {
+		return "differs from " + d.GetMachineFile(machineName)
+	}
+	if users, err := d.ReadUsers(); err == nil && formatDigest(users.Format()) != status.Users {
+		return "differs from " + d.GetUsersFile()
+	}
+	return ""
+}

@@ -1,0 +1,162 @@
+package security
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/sys/textfile"
+)
+
+const (
+	usersFormatVersion = 1
+	// maxSecretCount allows the current and the previous secret.
+	maxSecretCount = 2
+	// MaxUserCount keeps the users file below credentials.MaxFileSize.
+	MaxUserCount = 2000
+)
+
+// SecretHash is the SHA-256 of a secret. Secrets are generated, with 130 random bits, so a slow hash
+// would add no protection, and a check is cheap enough for the event loop (journal/authentication.md).
+type SecretHash [sha256.Size]byte
+
+// HashSecret returns the hash of secret.
+func HashSecret(secret []byte) SecretHash { return sha256.Sum256(secret) }
+
+// User is one entry of the users file.
+type User struct {
+	Name string
+	Role Role
+	// SecretHashes holds the accepted secrets, the newest first.
+	SecretHashes []SecretHash
+}
+
+// Users is the content of a users file. It is immutable once it is shared.
+type Users struct{ byName map[string]User }
+
+// FindRole returns RoleNone unless hash belongs to a secret of the named user. Its duration reveals
+// neither whether the user exists nor how much of hash matches.
+func (u *Users) FindRole(name string, hash SecretHash) Role {
+	user, matchCount := u.byName[name], 0
+	var candidates [maxSecretCount]SecretHash
+	copy(candidates[:], user.SecretHashes)
+	for index := range candidates {
+		matchCount += subtle.ConstantTimeCompare(candidates[index][:], hash[:])
+	}
+	if matchCount == 0 {
+		return RoleNone
+	}
+	return user.Role
+}
+
+// ListUsers returns the users in the order of their names.
+func (u *Users) ListUsers() []User {
+	var users []User
+	for _, name := range slices.Sorted(maps.Keys(u.byName)) {
+		users = append(users, u.byName[name])
+	}
+	return users
+}
+
+type usersFile struct {
+	FormatVersion int `toml:"format_version"`
+	// UserCount detects a file that is only partly copied.
+	UserCount int `toml:"user_count"`
+	Users     []struct {
+		Name         string   `toml:"name"`
+		Role         string   `toml:"role"`
+		SecretHashes []string `toml:"secret_sha256"`
+	} `toml:"user"`
+}
+
+// ReadUsers reads and validates the users file.
+func (d Directory) ReadUsers() (*Users, error) {
+	data, err := credentials.ReadFile(d.GetUsersFile())
+	if err != nil {
+		return nil, fmt.Errorf("users file: %w", err)
+	}
+	users, err := ParseUsers(data)
+	if err != nil {
+		return nil, fmt.Errorf("users file %s: %w", d.GetUsersFile(), err)
+	}
+	return users, nil
+}
+
+// ParseUsers validates the content of a users file. Errors quote no line, which could hold a pasted secret.
+func ParseUsers(data []byte) (*Users, error) {
+	var file usersFile
+	err := textfile.DecodeTOML(data, &file)
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		return nil, fmt.Errorf("line %d has invalid syntax, an unknown key or a value of the wrong type", line)
+	}
+	switch {
+	case err != nil:
+		return nil, errors.New("it has an unknown or duplicate key")
+	case file.FormatVersion != usersFormatVersion:
+		return nil, fmt.Errorf("format_version %d must be %d", file.FormatVersion, usersFormatVersion)
+	case file.UserCount != len(file.Users):
+		return nil, fmt.Errorf("user_count is %d, but the file has %d [[user]] tables", file.UserCount, len(file.Users))
+	}
+	users := &Users{byName: map[string]User{}}
+	for index, table := range file.Users {
+		if err := users.addParsedUser(table.Name, table.Role, table.SecretHashes); err != nil {
+			return nil, fmt.Errorf("[[user]] table %d: %w", index+1, err)
+		}
+	}
+	return users, users.validateUsers()
+}
+
+func (u *Users) addParsedUser(name, roleName string, hashes []string) error {
+	role, err := ParseRole(roleName)
+	if err := errors.Join(checkName("user", name), err); err != nil {
+		return err
+	}
+	if _, found := u.byName[name]; found {
+		return fmt.Errorf("another user has the name %q", name)
+	}
+	if len(hashes) < 1 || len(hashes) > maxSecretCount {
+		return fmt.Errorf("secret_sha256 has %d elements, expected 1 to %d", len(hashes), maxSecretCount)
+	}
+	user := User{Name: name, Role: role}
+	for _, text := range hashes {
+		hash, err := hex.DecodeString(text)
+		if err != nil || len(hash) != sha256.Size {
+			return fmt.Errorf("each element of secret_sha256 must be %d hexadecimal digits", 2*sha256.Size)
+		}
+		user.SecretHashes = append(user.SecretHashes, SecretHash(hash))
+	}
+	u.byName[name] = user
+	return nil
+}
+
+func (u *Users) validateUsers() error {
+	if len(u.byName) > MaxUserCount {
+		return fmt.Errorf("user count %d must be at most %d", len(u.byName), MaxUserCount)
+	}
+	if !slices.ContainsFunc(u.ListUsers(), func(user User) bool { return user.Role == RoleAdmin }) {
+		return fmt.Errorf("at least one user must have the role %s", RoleAdmin)
+	}
+	return nil
+}
+
+// Format returns the file from which ParseUsers returns equal users.
+func (u *Users) Format() []byte {
+	data := fmt.Appendf(nil, "# Written by leasekv user. Every machine needs the same content.\nformat_version = %d\nuser_count = %d\n",
+		usersFormatVersion, len(u.byName))
+	for _, user := range u.ListUsers() {
+		data = fmt.Appendf(data, "\n[[user]]\nname = %q\nrole = %q\nsecret_sha256 = [\n", user.Name, user.Role)
+		for _, hash := range user.SecretHashes {
+			data = fmt.Appendf(data, "  \"%x\",\n", hash)
+		}
+		data = append(data, "]\n"...)
+	}
+	return data
+}

@@ -1,0 +1,106 @@
+package security
+
+import (
+	"crypto/rand"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// AddUser creates a user, and writes its generated secret to GetSecretFile(name).
+func (d Directory) AddUser(name string, role Role) error {
+	return d.editUsers(func(users *Users) error { return d.addUser(users, name, role) })
+}
+
+func (d Directory) addUser(users *Users, name string, role Role) error {
+	if err := checkName("user", name); err != nil {
+		return err
+	}
+	if _, found := users.byName[name]; found {
+		return fmt.Errorf("user %q exists already", name)
+	}
+	hash, err := d.generateSecret(name)
+	users.byName[name] = User{Name: name, Role: role, SecretHashes: []SecretHash{hash}}
+	return err
+}
+
+// SetRole changes the role of a user.
+func (d Directory) SetRole(name string, role Role) error {
+	return d.editUser(name, func(user *User) error {
+		user.Role = role
+		return nil
+	})
+}
+
+// RotateSecret writes a new secret to GetSecretFile(name). The previous one is valid until RevokePreviousSecret.
+func (d Directory) RotateSecret(name string) error {
+	return d.editUser(name, func(user *User) error {
+		if len(user.SecretHashes) == maxSecretCount {
+			return fmt.Errorf("user %q has %d secrets already: revoke the previous one first", name, maxSecretCount)
+		}
+		hash, err := d.generateSecret(name)
+		user.SecretHashes = []SecretHash{hash, user.SecretHashes[0]}
+		return err
+	})
+}
+
+// RevokePreviousSecret keeps only the newest secret of a user.
+func (d Directory) RevokePreviousSecret(name string) error {
+	return d.editUser(name, func(user *User) error {
+		user.SecretHashes = user.SecretHashes[:1]
+		return nil
+	})
+}
+
+// RemoveUser deletes a user from the users file.
+func (d Directory) RemoveUser(name string) error {
+	return d.editUsers(func(users *Users) error {
+		_, err := users.findUser(name)
+		delete(users.byName, name)
+		return err
+	})
+}
+
+func (u *Users) findUser(name string) (User, error) {
+	user, found := u.byName[name]
+	if !found {
+		return user, fmt.Errorf("user %.70q does not exist", name)
+	}
+	return user, nil
+}
+
+func (d Directory) editUser(name string, edit func(*User) error) error {
+	return d.editUsers(func(users *Users) error {
+		user, err := users.findUser(name)
+		if err == nil {
+			err = edit(&user)
+			users.byName[name] = user
+		}
+		return err
+	})
+}
+
+func (d Directory) editUsers(edit func(*Users) error) error {
+	return d.runLocked(func() error {
+		users, err := d.ReadUsers()
+		if err != nil {
+			return err
+		}
+		if err := edit(users); err != nil {
+			return err
+		}
+		return d.writeUsers(users)
+	})
+}
+
+func (d Directory) writeUsers(users *Users) error {
+	if err := users.validateUsers(); err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(d.GetUsersFile(), users.Format(), privateFileMode)
+}
+
+func (d Directory) generateSecret(name string) (SecretHash, error) {
+	secret := rand.Text()
+	return HashSecret([]byte(secret)), vfs.ReplaceFile(d.GetSecretFile(name), []byte(secret+"\n"), privateFileMode)
+}

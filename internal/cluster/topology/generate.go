@@ -1,0 +1,213 @@
+package topology
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// Values of read_mode, and names of timing profiles.
+const (
+	ReadModeLease  = "lease"
+	ReadModeQuorum = "quorum"
+	ProfileDefault = "default"
+	ProfileFast    = "fast"
+)
+
+// Defaults of optional settings.
+const (
+	DefaultShardCount         = 4
+	DefaultReplicaCount       = 5
+	DefaultBasePort           = 7000
+	DefaultRequestTimeout     = 1500 * time.Millisecond
+	DefaultRequestIDRetention = time.Hour
+	DefaultRebalanceDelay     = 30 * time.Second
+)
+
+// Limits of a cluster.
+const (
+	MaxReplicaCount = 9
+	MaxMachineCount = 4096
+	// MaxMemoryLimitMiB is the maximum and the default of memory_limit_mib.
+	MaxMemoryLimitMiB = kv.MaxMemoryUsage / mebibyte
+	mebibyte          = 1 << 20
+	// PortsPerNode counts the client, peer and admin ports, and room for a machine's monitor port.
+	PortsPerNode = 4
+	maxPort      = 65535
+)
+
+// NewFastTiming returns the profile with a 1 s election timeout. A leader whose event loop lags
+// 300 ms handles each acknowledgement one lag after the send, and the next one another lag
+// later, so its lease must exceed 600 ms. That leaves room for only 50 ms of clock pause.
+func NewFastTiming() raft.Timing {
+	timing := raft.NewDefaultTiming()
+	timing.ElectionTimeout = time.Second
+	timing.LeaseDuration = 900 * time.Millisecond
+	timing.MaxClockPause = 50 * time.Millisecond
+	timing.HeartbeatInterval = 50 * time.Millisecond
+	return timing
+}
+
+// FindProfile returns the timing of the named profile.
+func FindProfile(name string) (raft.Timing, error) {
+	switch name {
+	case ProfileDefault:
+		return raft.NewDefaultTiming(), nil
+	case ProfileFast:
+		return NewFastTiming(), nil
+	}
+	return raft.Timing{}, fmt.Errorf("profile %q must be %q or %q", name, ProfileDefault, ProfileFast)
+}
+
+// Plan is the input of GenerateCluster. A zero field selects its default.
+type Plan struct {
+	ShardCount   int
+	ReplicaCount int
+	// Machines defaults to NewLocalMachines(ReplicaCount).
+	Machines           []Machine
+	BasePort           int
+	Profile            string
+	ReadMode           string
+	RequestIDRetention time.Duration
+	RebalanceDelay     time.Duration
+	MemoryLimitMiB     int64
+	AllowInsecure      bool
+	// UsesTLS sets security_directory to DefaultSecurityDirectory.
+	UsesTLS bool
+	// LeaderMachine, if set, is the preferred leader of every shard that it holds.
+	LeaderMachine string
+}
+
+// NewLocalMachines returns count simulated machines on the loopback address, named m1, m2, ...
+func NewLocalMachines(count int) []Machine {
+	var machines []Machine
+	for index := range count {
+		machines = append(machines, Machine{Name: fmt.Sprintf("m%d", index+1), Host: "127.0.0.1"})
+	}
+	return machines
+}
+
+// GenerateCluster returns a cluster with a random ID. The node at index i has ID i+1 and the ports
+// BasePort+i (client), BasePort+nodeCount+i (peer) and BasePort+2*nodeCount+i (admin).
+// The monitor ports follow.
+func GenerateCluster(plan Plan) (*Cluster, error) {
+	plan.ShardCount = cmp.Or(plan.ShardCount, DefaultShardCount)
+	plan.ReplicaCount = cmp.Or(plan.ReplicaCount, DefaultReplicaCount)
+	plan.BasePort = cmp.Or(plan.BasePort, DefaultBasePort)
+	if plan.Machines == nil {
+		plan.Machines = NewLocalMachines(min(plan.ReplicaCount, MaxReplicaCount))
+	}
+	if err := plan.validatePlan(); err != nil {
+		return nil, err
+	}
+	timing, err := FindProfile(cmp.Or(plan.Profile, ProfileDefault))
+	if err != nil {
+		return nil, err
+	}
+	file := newClusterFile(timing)
+	file.FormatVersion = formatVersion
+	file.ClusterID = strings.ToLower(rand.Text())
+	file.ReadMode = cmp.Or(plan.ReadMode, ReadModeLease)
+	file.RequestIDRetention = cmp.Or(plan.RequestIDRetention, DefaultRequestIDRetention).String()
+	file.RebalanceDelay = cmp.Or(plan.RebalanceDelay, DefaultRebalanceDelay).String()
+	file.MemoryLimitMiB = cmp.Or(plan.MemoryLimitMiB, MaxMemoryLimitMiB)
+	file.AllowInsecure = plan.AllowInsecure
+	if plan.UsesTLS {
+		file.SecurityDirectory = DefaultSecurityDirectory
+	}
+	file.ShardCount, file.ReplicaCount = plan.ShardCount, plan.ReplicaCount
+	for _, machine := range plan.Machines {
+		file.Machines = append(file.Machines, machineTable(machine))
+	}
+	file.MonitorPort = plan.BasePort + (PortsPerNode-1)*plan.ShardCount*plan.ReplicaCount
+	file.Shards = plan.placeNodes()
+	return file.buildCluster()
+}
+
+func (p Plan) validatePlan() error {
+	lastPort := p.BasePort + PortsPerNode*p.ShardCount*p.ReplicaCount - 1
+	switch {
+	case p.ShardCount < 1 || p.ShardCount > slot.Count:
+		return fmt.Errorf("shard count %d must be between 1 and %d", p.ShardCount, slot.Count)
+	case p.ReplicaCount < 1 || p.ReplicaCount > MaxReplicaCount:
+		return fmt.Errorf("replica count %d must be between 1 and %d", p.ReplicaCount, MaxReplicaCount)
+	case len(p.Machines) < p.ReplicaCount:
+		return fmt.Errorf("machine count %d is less than replica count %d: the replicas of a shard must be on different machines; add machines or lower --replicas",
+			len(p.Machines), p.ReplicaCount)
+	case p.BasePort < 1 || p.BasePort > maxPort || lastPort > maxPort:
+		return fmt.Errorf("base port %d needs the ports %d to %d, which must be between 1 and %d", p.BasePort, p.BasePort, lastPort, maxPort)
+	case p.LeaderMachine != "" && !slices.ContainsFunc(p.Machines, func(m Machine) bool { return m.Name == p.LeaderMachine }):
+		return fmt.Errorf("leader machine %q is not the name of a machine", p.LeaderMachine)
+	}
+	return nil
+}
+
+// placeNodes assigns the nodes to the machines round-robin, which balances the node counts and
+// separates the replicas of a shard. Each shard prefers its machine with the fewest leaders.
+func (p Plan) placeNodes() []shardTable {
+	nodeCount := p.ShardCount * p.ReplicaCount
+	leaderCounts := map[string]int{p.LeaderMachine: -p.ShardCount}
+	shards := make([]shardTable, p.ShardCount)
+	for shard := range shards {
+		nodes := make([]nodeTable, p.ReplicaCount)
+		for replica := range nodes {
+			index := shard*p.ReplicaCount + replica
+			port := p.BasePort + index
+			nodes[replica] = nodeTable{
+				ID: int64(index + 1), Machine: p.Machines[index%len(p.Machines)].Name,
+				ClientPort: port, PeerPort: port + nodeCount, AdminPort: port + 2*nodeCount,
+			}
+		}
+		leader := slices.MinFunc(nodes, func(a, b nodeTable) int { return leaderCounts[a.Machine] - leaderCounts[b.Machine] })
+		leaderCounts[leader.Machine]++
+		shards[shard] = shardTable{Index: shard, PreferredLeader: leader.ID, Nodes: nodes}
+	}
+	return shards
+}
+
+// CheckMatch returns an error for each non-zero field of the plan that differs from cluster. Once
+// the members have changed, it ignores the fields that only describe the first placement.
+func (p Plan) CheckMatch(cluster *Cluster) error {
+	if cluster.SumRevisions() > 0 {
+		p.Machines, p.BasePort, p.LeaderMachine = nil, 0, ""
+	}
+	failures := []error{
+		compareSetting("shard count", p.ShardCount, cluster.ShardCount),
+		compareSetting("replica count", p.ReplicaCount, cluster.ReplicaCount),
+		compareSetting("machine count", len(p.Machines), len(cluster.Machines)),
+		compareSetting("base port", p.BasePort, cluster.Nodes[0].ClientPort),
+		compareSetting("TLS", p.UsesTLS, cluster.IsSecured()),
+		compareSetting("read mode", p.ReadMode, cluster.GetReadMode()),
+		compareSetting("request ID retention", p.RequestIDRetention, cluster.RequestIDRetention),
+		compareSetting("rebalance delay", p.RebalanceDelay, cluster.RebalanceDelay),
+		compareSetting("memory_limit_mib", p.MemoryLimitMiB, cluster.MemoryLimit/mebibyte),
+	}
+	if p.Profile != "" {
+		timing, err := FindProfile(p.Profile)
+		failures = append(failures, err, compareSetting("timing of profile "+p.Profile, timing, cluster.Timing))
+	}
+	if p.LeaderMachine != "" {
+		nodes, err := cluster.FindMachineNodes(p.LeaderMachine)
+		if slices.ContainsFunc(nodes, func(node Node) bool { return cluster.GetPreferredLeader(node.Shard) != node.ID }) {
+			err = fmt.Errorf("leader machine %s was requested, but the cluster has other preferred leaders", p.LeaderMachine)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+func compareSetting[T comparable](name string, requested, actual T) error {
+	var zero T
+	if requested == zero || requested == actual {
+		return nil
+	}
+	return fmt.Errorf("%s %+v was requested, but the cluster has %+v", name, requested, actual)
+}

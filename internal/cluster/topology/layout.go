@@ -1,0 +1,232 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// locationVersion is the format version of raft.Member.Location.
+const locationVersion = 1
+
+// Revision identifies one layout of a shard. The zero value stands for the generated layout.
+type Revision struct {
+	// Number increases by 1 with each change.
+	Number uint64 `json:"number"`
+	// LastNodeID is at least the highest ID that the shard has ever had, so that none is reused.
+	LastNodeID raft.NodeID `json:"last_node_id"`
+}
+
+// Layout is the membership of one shard, with everything that other nodes, clients and supervisors
+// need to know about it. The shard's log is its authority; cluster files and hints hold copies.
+type Layout struct {
+	Shard           int         `json:"shard"`
+	Revision        Revision    `json:"revision"`
+	PreferredLeader raft.NodeID `json:"preferred_leader"`
+	Nodes           []Node      `json:"nodes"`
+}
+
+// GetLayout returns the layout of shard. The caller may modify it.
+func (c *Cluster) GetLayout(shard int) Layout {
+	return Layout{Shard: shard, Revision: c.Revisions[shard], PreferredLeader: c.PreferredLeaders[shard], Nodes: slices.Clone(c.GetShardNodes(shard))}
+}
+
+// ListChangedLayouts returns the layouts that have changed since the cluster was generated.
+func (c *Cluster) ListChangedLayouts() []Layout {
+	var layouts []Layout
+	for shard, revision := range c.Revisions {
+		if revision.Number > 0 {
+			layouts = append(layouts, c.GetLayout(shard))
+		}
+	}
+	return layouts
+}
+
+// SumRevisions returns a number that increases with each newer layout.
+func (c *Cluster) SumRevisions() (sum uint64) {
+	for _, revision := range c.Revisions {
+		sum += revision.Number
+	}
+	return sum
+}
+
+// MergeLayouts returns the cluster with those of layouts that are newer than its own, or c itself if none is.
+// Each layout must have passed CheckLayout or DecodeLayout.
+func (c *Cluster) MergeLayouts(layouts ...Layout) *Cluster {
+	newer := map[int]Layout{}
+	for _, layout := range layouts {
+		if layout.Revision.Number > max(c.Revisions[layout.Shard].Number, newer[layout.Shard].Revision.Number) {
+			newer[layout.Shard] = layout
+		}
+	}
+	if len(newer) == 0 {
+		return c
+	}
+	merged := *c
+	merged.Nodes, merged.Machines = make([]Node, 0, len(c.Nodes)+len(newer)), slices.Clone(c.Machines)
+	merged.Revisions, merged.PreferredLeaders = slices.Clone(c.Revisions), slices.Clone(c.PreferredLeaders)
+	for shard := range c.ShardCount {
+		layout, isNewer := newer[shard]
+		if !isNewer {
+			merged.Nodes = append(merged.Nodes, c.GetShardNodes(shard)...)
+			continue
+		}
+		merged.Revisions[shard], merged.PreferredLeaders[shard] = layout.Revision, layout.PreferredLeader
+		for replica, node := range layout.Nodes {
+			node.Shard, node.Replica = shard, replica
+			merged.Nodes = append(merged.Nodes, node)
+			merged.recordMachine(node)
+		}
+	}
+	return &merged
+}
+
+func (c *Cluster) recordMachine(node Node) {
+	index := slices.IndexFunc(c.Machines, func(machine Machine) bool { return machine.Name == node.Machine })
+	if index < 0 {
+		index, c.Machines = len(c.Machines), append(c.Machines, Machine{Name: node.Machine})
+	}
+	c.Machines[index].Host, c.Machines[index].ListenHost = node.Host, node.ListenHost
+}
+
+// CheckLayout returns an error unless layout describes a shard of c, and its preferred leader is a voter.
+func (c *Cluster) CheckLayout(layout Layout) error {
+	if err := c.CheckShards(layout.Shard); err != nil {
+		return err
+	}
+	return layout.checkPreferredLeader()
+}
+
+func (l Layout) checkPreferredLeader() error {
+	if node := l.FindNode(l.PreferredLeader); node == nil || node.IsLearner {
+		return fmt.Errorf("preferred leader %d is not a voter of shard %d", l.PreferredLeader, l.Shard)
+	}
+	return nil
+}
+
+// ValidateChange returns an error unless next, a successor of the shard's layout, gives a valid cluster
+// file. So it has at most one node on a machine, and no machine holds a majority of several voters.
+func (c *Cluster) ValidateChange(next Layout) error {
+	if err := c.CheckLayout(next); err != nil {
+		return err
+	}
+	current := c.GetLayout(next.Shard)
+	if next.CountVoters() == 1 && current.CountVoters() > 1 {
+		return fmt.Errorf("shard %d would have one voter, which puts its majority on one machine", next.Shard)
+	}
+	for _, node := range next.Nodes {
+		if current.FindNode(node.ID) != nil {
+			continue
+		}
+		if node.ID <= current.GetLastNodeID() {
+			return fmt.Errorf("new node ID %d must exceed %d, because IDs are never reused", node.ID, current.GetLastNodeID())
+		}
+		for _, other := range c.Nodes {
+			if NormalizeHost(other.Host) == NormalizeHost(node.Host) && slices.ContainsFunc(other.ListPorts(), func(port int) bool { return slices.Contains(node.ListPorts(), port) }) {
+				return fmt.Errorf("new node %d would share a port with node %d on host %s", node.ID, other.ID, node.Host)
+			}
+		}
+	}
+	return c.checkAlone(next)
+}
+
+// checkAlone applies the rules of the cluster file to a cluster that has layout as its only shard.
+func (c *Cluster) checkAlone(layout Layout) error {
+	alone, shard := *c, layout.Shard
+	alone.ShardCount, alone.Machines, alone.Nodes = 1, nil, nil
+	alone.Revisions, alone.PreferredLeaders, layout.Shard = make([]Revision, 1), make([]raft.NodeID, 1), 0
+	_, err := ParseCluster(alone.MergeLayouts(layout).Format())
+	if invalid, ok := errors.AsType[*valueError](err); ok {
+		// The line and the path are those of a file that exists only in memory.
+		return fmt.Errorf("shard %d: %s = %#v: %s", shard, invalid.key[strings.LastIndex(invalid.key, ".")+1:], invalid.value, invalid.problem)
+	}
+	return err
+}
+
+// NormalizeHost returns the name under which host's ports are counted. All loopback hosts share one.
+func NormalizeHost(host string) string {
+	if IsLoopback(host) {
+		return "localhost"
+	}
+	return strings.ToLower(host)
+}
+
+// ListPorts returns the client, peer and admin ports.
+func (n Node) ListPorts() []int { return []int{n.ClientPort, n.PeerPort, n.AdminPort} }
+
+// FindNode returns a pointer into Nodes, or nil.
+func (l Layout) FindNode(id raft.NodeID) *Node {
+	if index := slices.IndexFunc(l.Nodes, func(node Node) bool { return node.ID == id }); index >= 0 {
+		return &l.Nodes[index]
+	}
+	return nil
+}
+
+// CountVoters returns the number of nodes that are not learners.
+func (l Layout) CountVoters() (count int) {
+	for _, node := range l.Nodes {
+		if !node.IsLearner {
+			count++
+		}
+	}
+	return count
+}
+
+// GetLastNodeID returns an upper bound of the IDs that the shard has ever had.
+func (l Layout) GetLastNodeID() raft.NodeID {
+	last := l.Revision.LastNodeID
+	for _, node := range l.Nodes {
+		last = max(last, node.ID)
+	}
+	return last
+}
+
+// GetNextRevision returns a copy of the layout with the following revision.
+func (l Layout) GetNextRevision() Layout {
+	l.Revision, l.Nodes = Revision{Number: l.Revision.Number + 1, LastNodeID: l.GetLastNodeID()}, slices.Clone(l.Nodes)
+	return l
+}
+
+// GetMembership returns the form in which the log stores the layout. Each Location repeats the revision.
+func (l Layout) GetMembership() raft.Membership {
+	var membership raft.Membership
+	for _, node := range l.Nodes {
+		location := wire.AppendUint(nil, locationVersion)
+		location = wire.AppendUint(wire.AppendUint(location, l.Revision.Number), l.Revision.LastNodeID)
+		location = wire.AppendUint(wire.AppendUint(location, l.PreferredLeader), node.Replaces)
+		location = wire.AppendBool(location, node.IsDrained)
+		for _, text := range []string{node.Machine, node.Host, node.ListenHost} {
+			location = wire.AppendBytes(location, text)
+		}
+		for _, port := range node.ListPorts() {
+			location = wire.AppendUint(location, port)
+		}
+		membership = append(membership, raft.Member{ID: node.ID, IsLearner: node.IsLearner, Location: string(location)})
+	}
+	return membership
+}
+
+// DecodeLayout is the inverse of Layout.GetMembership.
+func DecodeLayout(shard int, membership raft.Membership) (Layout, error) {
+	layout := Layout{Shard: shard}
+	for replica, member := range membership {
+		reader := wire.NewReader([]byte(member.Location))
+		if version := reader.ReadUint(); version != locationVersion {
+			reader.Fail("format version is %d, expected %d", version, locationVersion)
+		}
+		layout.Revision, layout.PreferredLeader = Revision{Number: reader.ReadUint(), LastNodeID: raft.ReadNodeID(&reader)}, raft.ReadNodeID(&reader)
+		layout.Nodes = append(layout.Nodes, Node{
+			ID: member.ID, Shard: shard, Replica: replica, IsLearner: member.IsLearner, Replaces: raft.ReadNodeID(&reader), IsDrained: reader.ReadBool(),
+			Machine: string(reader.ReadBytes()), Host: string(reader.ReadBytes()), ListenHost: string(reader.ReadBytes()),
+			ClientPort: int(reader.ReadBounded(maxPort)), PeerPort: int(reader.ReadBounded(maxPort)), AdminPort: int(reader.ReadBounded(maxPort)),
+		})
+		if err := reader.Finish(); err != nil {
+			return Layout{}, fmt.Errorf("location of node %d: %w", member.ID, err)
+		}
+	}
+	return layout, layout.checkPreferredLeader()
+}

@@ -1,0 +1,122 @@
+// Package diskio implements storage.Executor for a real disk and an event loop, and injects
+// disk faults.
+package diskio
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// maxSubmitSize bounds a write that is submitted on the loop, because io_submit pins every page.
+const maxSubmitSize = 128 << 10
+
+// Executor runs disk work away from an event loop. Call its methods on the loop, or while the loop
+// is not running.
+type Executor struct {
+	loop   *eventloop.Loop
+	aio    *aioContext
+	writes [maxWriteCount]pendingWrite
+	// writeGroup counts the durable writes that run on goroutines.
+	writeGroup sync.WaitGroup
+
+	faults Faults
+	// stalledOperations restart the operations that Faults.IsStalled holds, oldest first.
+	stalledOperations []func()
+	faultCount        uint64
+}
+
+// pendingWrite holds the arguments of WriteDurably. done is nil in a free slot of the AIO context.
+type pendingWrite struct {
+	file   vfs.OSFile
+	data   []byte
+	offset int64
+	done   func(error)
+}
+
+// NewExecutor returns an Executor whose completions run on loop.
+func NewExecutor(loop *eventloop.Loop) (*Executor, error) {
+	aio, err := newAIOContext()
+	if err != nil {
+		return nil, err
+	}
+	e := &Executor{loop: loop, aio: aio}
+	if err := loop.WatchReadable(aio.eventFD, e.finishWrites); err != nil {
+		return nil, errors.Join(err, aio.close())
+	}
+	return e, nil
+}
+
+// Run calls work on a new goroutine, and then done on the loop.
+func (e *Executor) Run(work func() error, done func(error)) {
+	if e.faults.IsStalled {
+		e.stallOperation(func() { e.Run(work, done) })
+		return
+	}
+	go func() { e.postResult(done, work()) }()
+}
+
+func (e *Executor) postResult(done func(error), err error) { e.loop.Post(func() { done(err) }) }
+
+// WriteDurably writes data with the semantics of O_DSYNC, and then calls done on the loop. file must
+// come from vfs.OS. A small write into existing blocks needs no goroutine and one wake-up
+// (journal/log-write-submission.md).
+func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
+	write := pendingWrite{file.(vfs.OSFile), data, offset, done}
+	if e.faults != (Faults{}) {
+		e.writeWithFaults(write)
+		return
+	}
+	slot := slices.IndexFunc(e.writes[:], func(write pendingWrite) bool { return write.done == nil })
+	if slot < 0 || len(data) > maxSubmitSize {
+		e.writeOnGoroutine(write)
+		return
+	}
+	if errno := e.aio.submitWrite(write.file.GetDescriptor(), data, offset, slot); errno != 0 {
+		e.handleFailure(write, errno)
+		return
+	}
+	e.writes[slot] = write
+}
+
+func (e *Executor) writeOnGoroutine(write pendingWrite) {
+	e.writeGroup.Go(func() { e.postResult(write.done, write.file.WriteDurably(write.data, write.offset)) })
+}
+
+// handleFailure repeats a write only if the kernel declined to perform it without blocking. Any
+// other error is final, because a second sync could succeed although the first one lost data.
+func (e *Executor) handleFailure(write pendingWrite, errno unix.Errno) {
+	if errno == unix.EAGAIN || errno == unix.EOPNOTSUPP {
+		e.writeOnGoroutine(write)
+		return
+	}
+	e.postResult(write.done, write.file.WrapError("write", errno))
+}
+
+func (e *Executor) finishWrites() {
+	for _, event := range e.aio.collectCompletions() {
+		write := e.writes[event.tag]
+		e.writes[event.tag] = pendingWrite{}
+		switch {
+		case event.result == int64(len(write.data)):
+			write.done(nil)
+		case event.result < 0:
+			e.handleFailure(write, unix.Errno(-event.result))
+		default:
+			// The blocking call completes a short write, or names the cause.
+			e.writeOnGoroutine(write)
+		}
+	}
+}
+
+// Close waits for the durable writes in flight, without calling their done functions. Call it once,
+// after the loop has stopped and before the files are closed.
+func (e *Executor) Close() error {
+	e.writeGroup.Wait()
+	return e.aio.close()
+}

@@ -1,0 +1,57 @@
+package hints
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const (
+	formatVersion = 2
+	minEntrySize  = 4
+)
+
+type entry struct {
+	shard int
+	hint  Hint
+}
+
+// message is encoded as the format version, isRetry, the entry count, and the shard, leader, term
+// and data of each entry. Numbers are varints.
+type message struct {
+	// isRetry asks the receiver to send its own hints for the same shards, even if it did so before.
+	isRetry bool
+	entries []entry
+}
+
+func appendMessage(buffer []byte, source *message) []byte {
+	buffer = wire.AppendUint(buffer, formatVersion)
+	buffer = wire.AppendBool(buffer, source.isRetry)
+	buffer = wire.AppendUint(buffer, len(source.entries))
+	for _, item := range source.entries {
+		buffer = wire.AppendUint(buffer, item.shard)
+		buffer = wire.AppendUint(buffer, item.hint.Leader)
+		buffer = wire.AppendUint(buffer, item.hint.Term)
+		buffer = wire.AppendBytes(buffer, item.hint.Data)
+	}
+	return buffer
+}
+
+func decodeMessage(payload []byte, shardCount int, target *message) error {
+	reader := wire.NewReader(payload)
+	if version := reader.ReadUint(); version != formatVersion {
+		reader.Fail("format version is %d, expected %d", version, formatVersion)
+	}
+	target.isRetry = reader.ReadBool()
+	target.entries = target.entries[:0]
+	for range reader.ReadCount(minEntrySize) {
+		shard := int(reader.ReadBounded(uint64(shardCount - 1)))
+		leader := raft.ReadNodeID(&reader)
+		target.entries = append(target.entries, entry{shard, Hint{leader, raft.Term(reader.ReadUint()), string(reader.ReadBytes())}})
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode leader hints: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// Limits on the connections of a secured cluster that have not authenticated.
+const (
+	// MaxPendingConnections is separate from Options.MaxConnections.
+	MaxPendingConnections = 1024
+	// AuthenticationTimeout includes the TLS handshake.
+	AuthenticationTimeout  = 10 * time.Second
+	MaxPendingRequestCount = 16
+	MaxPendingInputSize    = 4 << 10
+)
+
+const (
+	// implicitUser is the user of AUTH with one argument, as in Redis.
+	implicitUser     = "default"
+	plaintextRefusal = "-ERR this port requires TLS\r\n"
+)
+
+var (
+	errNoAuthentication = errors.New("AUTH is not enabled on this cluster")
+	errNotAuthenticated = codedError("NOAUTH Authentication required.")
+	errWrongSecret      = codedError("WRONGPASS invalid username-password pair or user is disabled.")
+)
+
+// admissionState is the state of a secured server.
+type admissionState struct {
+	pending                         *admission.PendingSet[*connection]
+	throttle                        admission.Throttle
+	authenticationLog, handshakeLog admission.RefusalLog
+}
+
+// login is what a connection authenticated with. It is checked again when the users change.
+type login struct {
+	user       string
+	secretHash security.SecretHash
+}
+
+// pendingState exists while a connection of a secured server is not authenticated.
+type pendingState struct {
+	deadlineTimer, throttleTimer *eventloop.Timer
+	requestCount, inputSize      int
+	// hasWaited is set when the next request has waited for admission.ThrottleDelay.
+	hasWaited bool
+}
+
+// SetSecurity replaces the certificate for new connections, and the users for all of them.
+func (s *Server) SetSecurity(state *security.State) {
+	if s.admission == nil {
+		s.admission = &admissionState{pending: admission.NewPendingSet[*connection](s.pendingLimit)}
+	}
+	s.options.Security, s.users = state, state.Users
+}
+
+// beginAuthentication removes the connection's role, and starts its deadline.
+func (c *connection) beginAuthentication() {
+	loop := c.socket.GetLoop()
+	c.role, c.users, c.login = roleConnect, nil, login{}
+	c.pending = &pendingState{
+		deadlineTimer: loop.NewTimer(func() { c.closePending(fmt.Sprintf("no AUTH within %v", AuthenticationTimeout)) }),
+		throttleTimer: loop.NewTimer(c.socket.ResumeInput),
+	}
+	c.pending.deadlineTimer.Reset(AuthenticationTimeout)
+	if evicted, hasEvicted := c.server.admission.pending.AddConnection(c, c.socket.GetRemoteAddress().Addr()); hasEvicted {
+		evicted.closePending(fmt.Sprintf("more than %d connections have not authenticated", c.server.pendingLimit))
+	}
+}
+
+func (c *connection) endAuthentication() {
+	if c.pending != nil {
+		c.pending.deadlineTimer.Stop()
+		c.pending.throttleTimer.Stop()
+		c.server.admission.pending.RemoveConnection(c)
+		c.pending = nil
+	}
+}
+
+func (c *connection) closePending(cause string) {
+	s := c.server
+	s.counters.RefusedConnections++
+	s.admission.handshakeLog.LogRefusal(s.options.Logger, "closing an unauthenticated connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
+	c.dropRequests()
+	c.socket.Close()
+}
+
+func (c *connection) logHandshakeFailure(err error) {
+	if s := c.server; errors.Is(err, eventloop.ErrTLS) {
+		s.counters.RefusedConnections++
+		s.admission.handshakeLog.LogRefusal(s.options.Logger, "refused a client connection", "address", c.socket.GetRemoteAddress(), "cause", err)
+	}
+}
+
+// refreshRole applies changed users to the connection, and reports whether it is authenticated. If its secret
+// is revoked it closes without an error reply, so that a client reconnects and sends its current secret.
+func (c *connection) refreshRole() bool {
+	if c.pending != nil {
+		return false
+	}
+	c.users, c.role = c.server.users, c.server.users.FindRole(c.login.user, c.login.secretHash)
+	c.isEnding = c.role == roleConnect
+	return !c.isEnding
+}
+
+// parsePendingRequest is parseRequest for a connection that has not authenticated.
+func (c *connection) parsePendingRequest(input []byte) (consumed int) {
+	pending := c.pending
+	if c.isEnding {
+		return 0
+	}
+	if !pending.hasWaited && c.server.admission.throttle.IsThrottled(c.socket.GetRemoteAddress().Addr(), time.Now()) {
+		pending.hasWaited = true
+		pending.throttleTimer.Reset(admission.ThrottleDelay)
+		c.socket.PauseInput()
+		return 0
+	}
+	allowedSize := MaxPendingInputSize - pending.inputSize
+	if consumed = c.parseRequest(input[:min(len(input), allowedSize)]); consumed > 0 {
+		pending.requestCount, pending.inputSize, pending.hasWaited = pending.requestCount+1, pending.inputSize+consumed, false
+	}
+	isExhausted := pending.requestCount >= MaxPendingRequestCount || consumed == 0 && len(input) >= allowedSize
+	if isExhausted && c.pending != nil && !c.isEnding {
+		c.addError(fmt.Errorf("%w: a connection may send %d requests and %d bytes before AUTH; closing the connection",
+			resp.ErrLimit, MaxPendingRequestCount, MaxPendingInputSize))
+		c.isEnding = true
+	}
+	return consumed
+}
+
+// checkAuthenticated precedes the lookup of a command, so that an unauthenticated client learns nothing from the errors.
+func (c *connection) checkAuthenticated(name []byte) error {
+	if c.pending == nil || isKeyword(name, "auth") || isKeyword(name, "hello") || isKeyword(name, "quit") {
+		return nil
+	}
+	return errNotAuthenticated
+}
+
+func (c *connection) checkRole(command *command, name []byte) error {
+	if c.role >= command.role {
+		return nil
+	}
+	c.server.counters.ForbiddenRequests++
+	return codedError(fmt.Sprintf("NOPERM command %s needs the role %s, but user %s has the role %s", quoteArgument(name), command.role, c.login.user, c.role))
+}
+
+func answerAuth(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
+	switch len(arguments) {
+	case 2:
+		return resp.AppendSimpleString(output, "OK"), c.authenticateUser(implicitUser, arguments[1])
+	case 3:
+		return resp.AppendSimpleString(output, "OK"), c.authenticateUser(string(arguments[1]), arguments[2])
+	}
+	return nil, errSyntax
+}
+
+func (c *connection) authenticateUser(user string, secret []byte) error {
+	s := c.server
+	if s.users == nil {
+		return errNoAuthentication
+	}
+	// Truncating bounds the work. No valid secret is that long.
+	attempt := login{user: user, secretHash: security.HashSecret(secret[:min(len(secret), MaxPendingInputSize)])}
+	role := s.users.FindRole(attempt.user, attempt.secretHash)
+	if role == roleConnect {
+		address := c.socket.GetRemoteAddress()
+		s.counters.FailedAuthentications++
+		s.admission.throttle.RecordFailure(address.Addr(), time.Now())
+		// Without the user name, which may be a misplaced secret.
+		s.admission.authenticationLog.LogRefusal(s.options.Logger, "client authentication failed", "address", address)
+		c.isEnding = c.pending == nil // An authenticated connection is not throttled, so it gets one guess.
+		return errWrongSecret
+	}
+	if c.pending != nil {
+		if err := s.checkConnectionLimit(s.counters.ConnectedClients - s.admission.pending.CountConnections()); err != nil {
+			c.isEnding = true
+			return err
+		}
+	}
+	c.endAuthentication()
+	c.role, c.users, c.login = role, s.users, attempt
+	return nil
+}

@@ -1,0 +1,160 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+type slotMapFormat uint8
+
+const (
+	formatSlots slotMapFormat = iota
+	formatShards
+	formatNodes
+)
+
+type slotMapKey struct {
+	format  slotMapFormat
+	version resp.Version
+}
+
+// slotMapCache holds the encoded maps for one version of the hints and one master of this shard.
+// Some clients fetch a map after every redirect.
+type slotMapCache struct {
+	hintVersion uint64
+	master      *endpoint
+	encodings   map[slotMapKey][]byte
+}
+
+// shardView is one shard of the slot map.
+type shardView struct {
+	slots slot.Range
+	term  raft.Term
+	// nodes starts with the master.
+	nodes []*endpoint
+}
+
+func newSlotMapAnswer(format slotMapFormat) answerFunc {
+	return func(c *connection, output []byte, _ [][]byte) ([]byte, error) {
+		s := c.server
+		// Only an error makes every client ask another node for the map.
+		if s.replica.GetRoute().IsCutOff {
+			return nil, codedError(fmt.Sprintf("CLUSTERDOWN node %d is cut off from shard %d: ask another node for the slot map", s.self.id, s.self.shard))
+		}
+		return append(output, s.getSlotMap(slotMapKey{format, c.version})...), nil
+	}
+}
+
+func (s *Server) getSlotMap(key slotMapKey) []byte {
+	hintVersion, master := s.options.Hints.GetTable().GetVersion(), s.chooseMaster(s.self.shard)
+	if s.slotMaps.hintVersion != hintVersion || s.slotMaps.master != master {
+		s.slotMaps = slotMapCache{hintVersion: hintVersion, master: master, encodings: map[slotMapKey][]byte{}}
+	}
+	encoding, isCached := s.slotMaps.encodings[key]
+	if !isCached {
+		switch shards := s.listShards(); key.format {
+		case formatSlots:
+			encoding = encodeSlots(shards)
+		case formatShards:
+			encoding = encodeShards(shards, key.version)
+		case formatNodes:
+			encoding = encodeNodes(shards, s.self)
+		}
+		s.slotMaps.encodings[key] = encoding
+	}
+	return encoding
+}
+
+func (s *Server) listShards() []shardView {
+	views := make([]shardView, len(s.directory.shards))
+	for shard, members := range s.directory.shards {
+		nodes := []*endpoint{s.chooseMaster(shard)}
+		for _, member := range members {
+			if member != nodes[0] {
+				nodes = append(nodes, member)
+			}
+		}
+		views[shard] = shardView{slots: slot.GetRange(shard, len(views)), term: s.options.Hints.GetTable().GetHint(shard).Term, nodes: nodes}
+	}
+	return views
+}
+
+func appendSlotRange(output []byte, slots slot.Range) []byte {
+	return resp.AppendInteger(resp.AppendInteger(output, int64(slots.First)), int64(slots.Last))
+}
+
+func encodeSlots(shards []shardView) []byte {
+	output := resp.AppendArrayHeader(nil, len(shards))
+	for _, shard := range shards {
+		output = appendSlotRange(resp.AppendArrayHeader(output, 2+len(shard.nodes)), shard.slots)
+		for _, node := range shard.nodes {
+			output = resp.AppendBulk(resp.AppendArrayHeader(output, 3), node.host)
+			output = resp.AppendBulk(resp.AppendInteger(output, int64(node.clientPort)), node.name)
+		}
+	}
+	return output
+}
+
+func encodeShards(shards []shardView, version resp.Version) []byte {
+	output := resp.AppendArrayHeader(nil, len(shards))
+	for _, shard := range shards {
+		output = resp.AppendBulk(resp.AppendMapHeader(output, version, 2), "slots")
+		output = appendSlotRange(resp.AppendArrayHeader(output, 2), shard.slots)
+		output = resp.AppendArrayHeader(resp.AppendBulk(output, "nodes"), len(shard.nodes))
+		nodeRole := "master"
+		for _, node := range shard.nodes {
+			output = appendTextField(resp.AppendMapHeader(output, version, 7), "id", node.name)
+			output = appendIntegerField(output, "port", int64(node.clientPort))
+			output = appendTextField(output, "ip", node.host)
+			output = appendTextField(output, "endpoint", node.host)
+			output = appendTextField(output, "role", nodeRole)
+			output = appendIntegerField(output, "replication-offset", 0)
+			output = appendTextField(output, "health", "online")
+			nodeRole = "replica"
+		}
+	}
+	return output
+}
+
+func encodeNodes(shards []shardView, self *endpoint) []byte {
+	var text []byte
+	for _, shard := range shards {
+		for index, node := range shard.nodes {
+			text = fmt.Appendf(text, "%s %s:%d@%d ", node.name, node.host, node.clientPort, node.peerPort)
+			if node == self {
+				text = append(text, "myself,"...)
+			}
+			if index == 0 {
+				text = fmt.Appendf(text, "master - 0 0 %d connected %d-%d\n", shard.term, shard.slots.First, shard.slots.Last)
+			} else {
+				text = fmt.Appendf(text, "slave %s 0 0 %d connected\n", shard.nodes[0].name, shard.term)
+			}
+		}
+	}
+	return resp.AppendBulk(nil, text)
+}
+
+// isMaster reports whether this node's slot map names the node itself for its shard.
+func (s *Server) isMaster() bool { return s.chooseMaster(s.self.shard) == s.self }
+
+// answerClusterInfo always reports ok: some clients use no shard at all while the state is fail.
+func answerClusterInfo(c *connection, output []byte, _ [][]byte) ([]byte, error) {
+	nodes := c.server.directory
+	return resp.AppendBulk(output, appendInfoFields(nil, []infoField{
+		{"cluster_state", "ok"},
+		{"cluster_slots_assigned", slot.Count},
+		{"cluster_known_nodes", len(nodes.nodes)},
+		{"cluster_size", len(nodes.shards)},
+	})), nil
+}
+
+func answerKeySlot(_ *connection, output []byte, arguments [][]byte) ([]byte, error) {
+	return resp.AppendInteger(output, int64(slot.ComputeSlot(arguments[2]))), nil
+}
+
+func answerNodeName(c *connection, output []byte, _ [][]byte) ([]byte, error) {
+	return resp.AppendBulk(output, c.server.self.name), nil
+}

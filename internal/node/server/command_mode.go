@@ -1,0 +1,76 @@
+package server
+
+import (
+	"errors"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// connectionMode records a refused feature whose commands the client may have sent already.
+type connectionMode uint8
+
+const (
+	modeNormal connectionMode = iota
+	// modeTransaction lasts from MULTI to EXEC or DISCARD. Executing its commands one by one would break
+	// the atomicity that the client expects.
+	modeTransaction
+	// modeCaching lasts for one command after CLIENT CACHING YES. Some clients ignore that command's error
+	// and cache the next reply.
+	modeCaching
+)
+
+var (
+	errTransaction = errors.New("MULTI is not supported: commands are refused until EXEC or DISCARD")
+	errCaching     = errors.New("client-side caching is not supported, because a cached value can be stale")
+)
+
+// checkMode returns an error if the connection's mode refuses the command with the given name.
+func (c *connection) checkMode(name []byte) error {
+	switch {
+	case c.mode == modeNormal || isKeyword(name, "quit") || isKeyword(name, "reset") || isKeyword(name, "multi"):
+		return nil
+	case c.mode == modeCaching:
+		c.mode = modeNormal
+		return errCaching
+	case isKeyword(name, "exec") || isKeyword(name, "discard"):
+		return nil
+	}
+	return errTransaction
+}
+
+func answerMulti(c *connection, _ []byte, _ [][]byte) ([]byte, error) {
+	c.mode = modeTransaction
+	return nil, errTransaction
+}
+
+func answerExec(c *connection, _ []byte, _ [][]byte) ([]byte, error) {
+	if c.mode != modeTransaction {
+		return nil, errors.New("EXEC without MULTI")
+	}
+	c.mode = modeNormal
+	return nil, codedError("EXECABORT transactions are not supported: no command was executed")
+}
+
+func answerDiscard(c *connection, output []byte, _ [][]byte) ([]byte, error) {
+	if c.mode != modeTransaction {
+		return nil, errors.New("DISCARD without MULTI")
+	}
+	c.mode = modeNormal
+	return resp.AppendSimpleString(output, "OK"), nil
+}
+
+// answerTracking accepts the forms that cache nothing by themselves. Some clients cannot connect without ON OPTIN.
+func answerTracking(_ *connection, output []byte, arguments [][]byte) ([]byte, error) {
+	isOptIn := len(arguments) == 4 && isKeyword(arguments[2], "on") && isKeyword(arguments[3], "optin")
+	if isOptIn || len(arguments) == 3 && isKeyword(arguments[2], "off") {
+		return resp.AppendSimpleString(output, "OK"), nil
+	}
+	return nil, errCaching
+}
+
+func answerCaching(c *connection, _ []byte, arguments [][]byte) ([]byte, error) {
+	if isKeyword(arguments[2], "yes") {
+		c.mode = modeCaching
+	}
+	return nil, errCaching
+}

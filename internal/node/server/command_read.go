@@ -1,0 +1,106 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// Units of expiry arguments and replies.
+const (
+	seconds      = time.Second
+	milliseconds = time.Millisecond
+)
+
+const (
+	largeReplySize  = 256 << 10
+	maxBulkOverhead = len("$1048576\r\n\r\n")
+)
+
+var errReplyTooLarge = fmt.Errorf("%w: the maximum reply size is %d bytes", resp.ErrLimit, MaxReplySize)
+
+// In the functions below, r.Arguments excludes the command name. A read that appends nothing has been deferred.
+
+func readGet(output []byte, state *kv.State, r *session.Request) []byte {
+	value, found := state.GetValue(r.Arguments[0])
+	return appendValue(output, r.Version, value, found)
+}
+
+func readMGet(output []byte, state *kv.State, r *session.Request) []byte {
+	start := len(output)
+	output = resp.AppendArrayHeader(output, len(r.Arguments))
+	isMeasured := false
+	for index, key := range r.Arguments {
+		prefetchBatch(state, r.Arguments, index)
+		value, found := state.GetValue(key)
+		// A second lookup costs less than the growth of a large reply, or copying values that are then discarded.
+		if size := len(output) - start; !isMeasured && size+len(value) > largeReplySize {
+			remainingSize := session.SumValueSizes(state, r.Arguments[index:])
+			if size+remainingSize > MaxReplySize {
+				return appendError(output[:start], errReplyTooLarge)
+			}
+			remainingSize += (len(r.Arguments) - index) * maxBulkOverhead
+			if replySize := size + remainingSize; replySize > max(cap(output)-start, eventloop.MaxInlineBufferSize) && r.DeferForBuffer(replySize) {
+				return output[:start]
+			}
+			output, isMeasured = slices.Grow(output, remainingSize), true
+		}
+		if output = appendValue(output, r.Version, value, found); len(output)-start > MaxReplySize {
+			return appendError(output[:start], errReplyTooLarge)
+		}
+	}
+	return output
+}
+
+// prefetchBatch overlaps the cache misses of the next keys, if index is the first of a batch.
+func prefetchBatch(state *kv.State, keys [][]byte, index int) {
+	if index%getBatchSize == 0 && len(keys)-index >= minPrefetchCount {
+		state.PrefetchKeys(keys[index:min(index+getBatchSize, len(keys))])
+	}
+}
+
+func readExists(output []byte, state *kv.State, r *session.Request) []byte {
+	var foundCount int64
+	for index, key := range r.Arguments {
+		prefetchBatch(state, r.Arguments, index)
+		if _, found := state.GetValue(key); found {
+			foundCount++
+		}
+	}
+	return resp.AppendInteger(output, foundCount)
+}
+
+func readLength(output []byte, state *kv.State, r *session.Request) []byte {
+	value, _ := state.GetValue(r.Arguments[0])
+	return resp.AppendInteger(output, int64(len(value)))
+}
+
+func readType(output []byte, state *kv.State, r *session.Request) []byte {
+	if _, found := state.GetValue(r.Arguments[0]); found {
+		return resp.AppendSimpleString(output, "string")
+	}
+	return resp.AppendSimpleString(output, "none")
+}
+
+func newTTLReader(unit time.Duration) func([]byte, *kv.State, *session.Request) []byte {
+	return func(output []byte, state *kv.State, r *session.Request) []byte {
+		ttl, found := state.GetTTL(r.Arguments[0])
+		switch {
+		case !found:
+			return resp.AppendInteger(output, -2)
+		case ttl == kv.NoTTL:
+			return resp.AppendInteger(output, -1)
+		}
+		// Expiry times are rounded up to a millisecond, and the reply must not exceed the TTL that was set.
+		return resp.AppendInteger(output, int64(ttl.Truncate(milliseconds).Round(unit)/unit))
+	}
+}
+
+func readKeyCount(output []byte, state *kv.State, _ *session.Request) []byte {
+	return resp.AppendInteger(output, int64(state.CountKeys()))
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+)
+
+const (
+	defaultScanCount = 10
+	maxScanCount     = 1000
+	maxPatternSize   = 256
+	// A SCAN proceeds in steps of scanStepSize keys, and returns early once the product of the key bytes
+	// and the pattern size reaches maxScanCost. That bounds the time for which it delays other reads.
+	scanStepSize = 16
+	maxScanCost  = 1 << 20
+)
+
+type scanOptions struct {
+	cursor  uint64
+	count   int
+	pattern []byte
+	// matchesType is false if TYPE names anything but string, the only type.
+	matchesType bool
+}
+
+func parseScanOptions(arguments [][]byte) (scanOptions, error) {
+	cursor, err := strconv.ParseUint(string(arguments[0]), 10, 64)
+	options := scanOptions{cursor: cursor, count: defaultScanCount, pattern: []byte("*"), matchesType: true}
+	if err != nil {
+		return options, errors.New("invalid cursor")
+	}
+	for rest := arguments[1:]; len(rest) > 0; rest = rest[2:] {
+		switch {
+		case len(rest) == 1:
+			return options, errSyntax
+		case isKeyword(rest[0], "match"):
+			options.pattern = rest[1]
+		case isKeyword(rest[0], "type"):
+			options.matchesType = isKeyword(rest[1], "string")
+		case isKeyword(rest[0], "count"):
+			count, isValid := resp.ParseInteger(rest[1])
+			if !isValid || count < 1 {
+				return options, fmt.Errorf("COUNT %s is not a positive integer", quoteArgument(rest[1]))
+			}
+			options.count = int(min(count, maxScanCount))
+		default:
+			return options, errSyntax
+		}
+	}
+	return options, checkPatternSize(options.pattern)
+}
+
+func checkPatternSize(pattern []byte) error {
+	if len(pattern) > maxPatternSize {
+		return fmt.Errorf("%w: pattern has %d bytes, the maximum pattern size is %d", resp.ErrLimit, len(pattern), maxPatternSize)
+	}
+	return nil
+}
+
+func readScan(output []byte, state *kv.State, r *session.Request) []byte {
+	options, err := parseScanOptions(r.Arguments)
+	if err != nil {
+		return appendError(output, err)
+	}
+	var encodedKeys []byte
+	var keyCount, cost int
+	visitKey := func(key []byte) {
+		cost += len(key) * len(options.pattern)
+		if options.matchesType && matchGlob(options.pattern, key) {
+			encodedKeys = resp.AppendBulk(encodedKeys, key)
+			keyCount++
+		}
+	}
+	cursor := options.cursor
+	for remainingCount := options.count; remainingCount > 0 && cost < maxScanCost; remainingCount -= scanStepSize {
+		if cursor = state.ScanKeys(cursor, min(remainingCount, scanStepSize), visitKey); cursor == 0 {
+			break
+		}
+	}
+	output = resp.AppendArrayHeader(output, 2)
+	output = resp.AppendBulk(output, strconv.FormatUint(cursor, 10))
+	return append(resp.AppendArrayHeader(output, keyCount), encodedKeys...)
+}

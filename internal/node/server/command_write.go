@@ -1,0 +1,259 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// maxTTL keeps the expiry time of a key within an int64 of nanoseconds.
+const (
+	maxTTLYears = 100
+	maxTTL      = maxTTLYears * 365 * 24 * time.Hour
+)
+
+type writeParser = func(write *kv.Command, arguments [][]byte) error
+
+// parseTTL parses an expiry argument of the named command. It returns 0 for a value that is not positive.
+func parseTTL(commandName, argument []byte, unit time.Duration) (time.Duration, error) {
+	count, isValid := resp.ParseInteger(argument)
+	// Around this bound, Redis finds that the expiry time overflows.
+	maxCount := math.MaxInt64 / 2 / unit.Milliseconds()
+	switch {
+	case !isValid:
+		return 0, errNotInteger
+	case count > maxCount || count < -maxCount:
+		return 0, newExpireTimeError(commandName)
+	case count > int64(maxTTL/unit):
+		return 0, fmt.Errorf("%w: %d exceeds the maximum of %d years", newExpireTimeError(commandName), count, maxTTLYears)
+	}
+	return time.Duration(max(count, 0)) * unit, nil
+}
+
+func parsePositiveTTL(commandName, argument []byte, unit time.Duration) (time.Duration, error) {
+	ttl, err := parseTTL(commandName, argument, unit)
+	if err == nil && ttl == 0 {
+		return 0, newExpireTimeError(commandName)
+	}
+	return ttl, err
+}
+
+func newExpireTimeError(commandName []byte) error {
+	return fmt.Errorf("invalid expire time in '%s' command", bytes.ToLower(commandName))
+}
+
+func parseSet(write *kv.Command, arguments [][]byte) error {
+	write.Op, write.Values = kv.OpSet, append(write.Values, arguments[2])
+	for options := arguments[3:]; len(options) > 0; {
+		size, err := parseSetOption(write, options)
+		if err != nil {
+			return err
+		}
+		options = options[size:]
+	}
+	return nil
+}
+
+// parseSetOption parses the first of options, and returns the number of arguments that it has.
+func parseSetOption(write *kv.Command, options [][]byte) (size int, err error) {
+	name, hasValue := options[0], len(options) > 1
+	allowsCondition := write.Condition == kv.ConditionNone
+	allowsExpiry := write.TTL == 0 && !write.KeepsTTL
+	switch {
+	case isKeyword(name, "get"):
+		write.ReturnsPrevious = true
+	case isKeyword(name, "nx") && allowsCondition:
+		write.Condition = kv.ConditionIfAbsent
+	case isKeyword(name, "xx") && allowsCondition:
+		write.Condition = kv.ConditionIfPresent
+	case isKeyword(name, "ifeq") && allowsCondition && hasValue:
+		write.Condition, write.Expected = kv.ConditionIfEqual, options[1]
+		return 2, nil
+	case isKeyword(name, "keepttl") && allowsExpiry:
+		write.KeepsTTL = true
+	case isKeyword(name, "ex") && allowsExpiry && hasValue:
+		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], seconds)
+		return 2, err
+	case isKeyword(name, "px") && allowsExpiry && hasValue:
+		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], milliseconds)
+		return 2, err
+	case isKeyword(name, "exat") || isKeyword(name, "pxat"):
+		return 0, errors.New("EXAT and PXAT are not supported, because expiry does not use the wall clock: use EX or PX")
+	default:
+		return 0, errSyntax
+	}
+	return 1, nil
+}
+
+func parseSetNX(write *kv.Command, arguments [][]byte) error {
+	write.Condition = kv.ConditionIfAbsent
+	return parseSet(write, arguments)
+}
+
+func newSetExParser(unit time.Duration) writeParser {
+	return func(write *kv.Command, arguments [][]byte) (err error) {
+		write.Op, write.Values = kv.OpSet, append(write.Values, arguments[3])
+		write.TTL, err = parsePositiveTTL(arguments[0], arguments[2], unit)
+		return err
+	}
+}
+
+func parseMSet(write *kv.Command, arguments [][]byte) error {
+	if len(arguments)%2 == 0 {
+		return newArityError("mset")
+	}
+	write.Op = kv.OpMSet
+	for index := 2; index < len(arguments); index += 2 {
+		write.Values = append(write.Values, arguments[index])
+	}
+	return nil
+}
+
+func parseDel(write *kv.Command, _ [][]byte) error {
+	write.Op = kv.OpDel
+	return nil
+}
+
+func parseDelIfEq(write *kv.Command, arguments [][]byte) error {
+	write.Op, write.Expected = kv.OpDelIfEq, arguments[2]
+	return nil
+}
+
+// newIncrementParser parses "name key [amount]"; sign is 1 or -1.
+func newIncrementParser(sign int64) writeParser {
+	return func(write *kv.Command, arguments [][]byte) error {
+		amount, isValid := int64(1), true
+		if len(arguments) > 2 {
+			amount, isValid = resp.ParseInteger(arguments[2])
+		}
+		if !isValid {
+			return errNotInteger
+		}
+		if sign < 0 && amount == math.MinInt64 {
+			return errors.New("decrement would overflow")
+		}
+		write.Op, write.Amount = kv.OpIncrBy, sign*amount
+		return nil
+	}
+}
+
+func newExpireParser(unit time.Duration) writeParser {
+	return func(write *kv.Command, arguments [][]byte) (err error) {
+		write.Op = kv.OpExpire
+		if write.ExpireFlags, err = parseExpireFlags(arguments[3:]); err != nil {
+			return err
+		}
+		write.TTL, err = parseTTL(arguments[0], arguments[2], unit)
+		return err
+	}
+}
+
+func parseExpireFlags(options [][]byte) (flags kv.ExpireFlags, err error) {
+	for _, option := range options {
+		switch {
+		case isKeyword(option, "nx"):
+			flags |= kv.ExpireIfPersistent
+		case isKeyword(option, "xx"):
+			flags |= kv.ExpireIfVolatile
+		case isKeyword(option, "gt"):
+			flags |= kv.ExpireIfGreater
+		case isKeyword(option, "lt"):
+			flags |= kv.ExpireIfLess
+		default:
+			return 0, codedError("ERR Unsupported option " + strings.Trim(quoteArgument(option), `"`))
+		}
+	}
+	if flags&kv.ExpireIfPersistent != 0 && flags != kv.ExpireIfPersistent {
+		return 0, errors.New("NX and XX, GT or LT options at the same time are not compatible")
+	}
+	if flags&kv.ExpireIfGreater != 0 && flags&kv.ExpireIfLess != 0 {
+		return 0, errors.New("GT and LT options at the same time are not compatible")
+	}
+	return flags, nil
+}
+
+func parsePersist(write *kv.Command, _ [][]byte) error {
+	write.Op = kv.OpPersist
+	return nil
+}
+
+func parseDebit(write *kv.Command, arguments [][]byte) error {
+	return parseAmountAndID(write, kv.OpDebit, arguments[2], arguments[3])
+}
+
+func parseCredit(write *kv.Command, arguments [][]byte) error {
+	return parseAmountAndID(write, kv.OpCredit, arguments[2], arguments[3])
+}
+
+// parseFunctionCall parses "FCALL debit|credit 1 key amount request_id".
+func parseFunctionCall(write *kv.Command, arguments [][]byte) error {
+	function, keyCount := arguments[1], arguments[2]
+	switch {
+	case string(keyCount) != "1":
+		return fmt.Errorf("numkeys is %s, expected 1", quoteArgument(keyCount))
+	case isKeyword(function, "debit"):
+		return parseDebit(write, arguments[2:])
+	case isKeyword(function, "credit"):
+		return parseCredit(write, arguments[2:])
+	}
+	return fmt.Errorf("unknown function %s: expected debit or credit", quoteArgument(function))
+}
+
+func parseAmountAndID(write *kv.Command, op kv.Op, amountText, requestID []byte) error {
+	amount, isValid := resp.ParseInteger(amountText)
+	if !isValid || amount <= 0 {
+		return fmt.Errorf("amount %s is not a positive 64-bit integer", quoteArgument(amountText))
+	}
+	// An unset variable in the caller must not make all of its debits duplicates of the first.
+	if len(requestID) == 0 {
+		return errors.New("request_id is empty")
+	}
+	write.Op, write.Amount, write.RequestID = op, amount, requestID
+	return nil
+}
+
+// appendIntegerResult is appendResult for a command with repliesWithInteger.
+func appendIntegerResult(output []byte, version resp.Version, result *kv.Result) []byte {
+	if result.Kind == kv.ResultOK || result.Kind == kv.ResultNil {
+		return appendFlag(output, result.Kind == kv.ResultOK)
+	}
+	return appendResult(output, version, result)
+}
+
+// appendResult appends the reply to an applied write.
+func appendResult(output []byte, version resp.Version, result *kv.Result) []byte {
+	switch result.Kind {
+	case kv.ResultOK:
+		return resp.AppendSimpleString(output, "OK")
+	case kv.ResultNil:
+		return resp.AppendNull(output, version)
+	case kv.ResultInteger:
+		return resp.AppendInteger(output, result.Integer)
+	case kv.ResultBulk:
+		return resp.AppendBulk(output, result.Value)
+	case kv.ResultDecision:
+		return resp.AppendInteger(appendFlag(resp.AppendArrayHeader(output, 2), result.IsApproved), result.Integer)
+	case kv.ResultNotInteger:
+		return appendError(output, errNotInteger)
+	case kv.ResultOverflow:
+		return appendError(output, errOverflow)
+	case kv.ResultNoKey:
+		return resp.AppendError(output, "NOKEY the key does not exist")
+	case kv.ResultIDConflict:
+		return resp.AppendError(output, "IDCONFLICT request_id was already used on this key with another command or amount")
+	}
+	return appendError(output, fmt.Errorf("the state machine refused the command with result kind %d", result.Kind))
+}
+
+func appendFlag(output []byte, isSet bool) []byte {
+	if isSet {
+		return resp.AppendInteger(output, 1)
+	}
+	return resp.AppendInteger(output, 0)
+}

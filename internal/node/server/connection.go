@@ -1,0 +1,221 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// connection is one client connection. A GET that has nothing ahead of it is served from the input
+// buffer. Every other read, and every write, passes through the session, which orders execution and replies.
+type connection struct {
+	server  *Server
+	socket  *eventloop.Conn
+	parser  resp.RequestParser
+	session session.Session
+	version resp.Version
+	mode    connectionMode
+
+	// role is valid while users equals the server's. Both are nil unless the cluster is secured.
+	users   *security.Users
+	role    role
+	login   login
+	pending *pendingState
+
+	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
+	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
+	isEnding bool
+	// isEvicted is set when the loop is about to free the connection's buffers.
+	isEvicted bool
+
+	// quota is the cost that the connection may still incur in the iteration quotaIteration.
+	quota          int
+	quotaIteration uint64
+	hasFullQuota   bool
+
+	keptInputSize, trackedSize int
+	// lastBlockedTime is when the connection was last found at its limit of unread replies.
+	lastBlockedTime time.Time
+	// lastDrainTime is when, at that limit, the unsent size last changed, to lastUnsentSize.
+	lastDrainTime  time.Time
+	lastUnsentSize int
+
+	id   uint64
+	name string
+}
+
+// HandleInput implements eventloop.Handler.
+func (c *connection) HandleInput(input []byte) (consumed int) {
+	for consumed < len(input) && !c.isEnding && c.makeRoom() {
+		if c.users != c.server.users && !c.refreshRole() {
+			size := c.parsePendingRequest(input[consumed:])
+			if consumed += size; size == 0 {
+				break
+			}
+			continue
+		}
+		if c.session.IsEmpty() && c.mode == modeNormal && c.server.sessions.MayHoldLease() {
+			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
+				break
+			}
+		}
+		size := c.parseRequest(input[consumed:])
+		if size == 0 {
+			break
+		}
+		consumed += size
+	}
+	if c.isEnding {
+		consumed = len(input)
+	}
+	c.keptInputSize = len(input) - consumed
+	c.session.FinishInput(len(input), c.keptInputSize, c.isPaused)
+	c.advanceQueue()
+	return consumed
+}
+
+// parseRequest parses and dispatches one request. It returns 0 if input holds no complete request.
+func (c *connection) parseRequest(input []byte) (consumed int) {
+	arguments, consumed, err := c.parser.ParseRequest(input, c.server.arguments)
+	if err != nil {
+		c.addError(err)
+		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
+	} else if len(arguments) > 0 {
+		c.server.arguments = arguments
+		c.dispatchRequest(arguments)
+	}
+	return consumed
+}
+
+// makeRoom reports whether the connection may accept another request, and pauses its input if not.
+func (c *connection) makeRoom() bool {
+	if c.isFull() {
+		c.session.RunQueue()
+	}
+	if c.isFull() || c.SuspendIfOverQuota() {
+		c.pauseInput()
+		return false
+	}
+	return true
+}
+
+func (c *connection) pauseInput() {
+	if !c.isPaused {
+		c.isPaused = true
+		c.session.ReportPause()
+		c.socket.PauseInput()
+	}
+}
+
+func (c *connection) resumeInput() {
+	c.isPaused = false
+	c.session.ReportResume()
+	c.socket.ResumeInput()
+}
+
+func (c *connection) isFull() bool {
+	return c.session.IsFull() || c.IsOutputFull()
+}
+
+// GetInputDelay implements session.Connection.
+func (c *connection) GetInputDelay() (delay, stallDuration time.Duration) {
+	return c.socket.GetInputDelay(), c.socket.GetLoop().GetStallDuration()
+}
+
+// addReply answers the request being parsed, after the requests before it.
+func (c *connection) addReply(reply []byte) {
+	c.SpendQuota(len(reply))
+	c.session.AddReply(reply)
+}
+
+func (c *connection) addError(err error) {
+	c.server.counters.InvalidRequests++
+	c.SpendQuota(errorCost)
+	c.addReply(appendError(nil, err))
+}
+
+// advanceQueue does all work that is possible now. It may call into the replica, so the replica's callbacks
+// use schedule instead.
+func (c *connection) advanceQueue() {
+	if !c.session.IsClosed() {
+		c.session.RunQueue()
+		switch {
+		case c.isEnding && c.session.IsEmpty():
+			c.closeAfterReplies()
+		case c.IsOutputFull():
+			c.pauseInput() // The loop calls HandleDrain only during a pause.
+			c.checkUnreadReplies()
+		case c.isPaused && !c.isFull() && !c.isSuspended:
+			c.resumeInput()
+		}
+	}
+	c.commitOutput()
+}
+
+// FinishCallback ends a callback of the replica.
+func (c *connection) FinishCallback() {
+	if !c.session.IsEmpty() || c.isPaused || c.isEnding {
+		c.ScheduleAdvance()
+	}
+	c.commitOutput()
+}
+
+// commitOutput is the last step of every event. It may close this connection.
+func (c *connection) commitOutput() {
+	if c.socket.CountUnsent() > 0 {
+		c.socket.MarkDirty()
+	}
+	c.trackMemory()
+	if c.server.counters.BufferBytes > c.server.options.MaxBufferMemory {
+		c.server.evictConnections()
+	}
+}
+
+func (c *connection) ScheduleAdvance() {
+	if !c.isScheduled {
+		c.isScheduled = true
+		c.server.scheduled = append(c.server.scheduled, c)
+	}
+}
+
+// SchedulePoll makes the connection advance after a route change, or within pollInterval.
+func (c *connection) SchedulePoll() {
+	if !c.isPolled {
+		c.isPolled = true
+		c.server.polled = append(c.server.polled, c)
+	}
+}
+
+// dropRequests abandons the queue. Proposed writes still take their course.
+func (c *connection) dropRequests() {
+	c.isEnding = true
+	c.session.Close()
+}
+
+func (c *connection) closeAfterReplies() {
+	c.dropRequests()
+	c.socket.CloseAfterFlush()
+}
+
+// HandleDrain implements eventloop.DrainHandler.
+func (c *connection) HandleDrain() { c.ScheduleAdvance() }
+
+// HandleEndOfInput implements eventloop.EndOfInputHandler.
+func (c *connection) HandleEndOfInput() {
+	c.isEnding = true
+	c.advanceQueue()
+}
+
+// HandleClose implements eventloop.Handler.
+func (c *connection) HandleClose(err error) {
+	c.logHandshakeFailure(err)
+	c.endAuthentication()
+	c.dropRequests()
+	c.keptInputSize = 0
+	c.trackMemory()
+	c.server.counters.ConnectedClients--
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// dispatchRequest answers or queues one request. arguments is valid only during the call.
+func (c *connection) dispatchRequest(arguments [][]byte) {
+	if err := c.runCommand(arguments); err != nil {
+		c.addError(err)
+	}
+}
+
+func (c *connection) runCommand(arguments [][]byte) error {
+	if err := c.checkAuthenticated(arguments[0]); err != nil {
+		return err
+	}
+	if err := c.checkMode(arguments[0]); err != nil {
+		return err
+	}
+	command, err := resolveCommand(arguments)
+	if err != nil {
+		return err
+	}
+	if err := c.checkRole(command, arguments[0]); err != nil {
+		return err
+	}
+	if command.answer == nil {
+		return c.queueDataCommand(command, arguments)
+	}
+	c.SpendQuota(command.cost)
+	reply, err := command.answer(c, c.server.reply[:0], arguments)
+	if err == nil {
+		c.server.reply = reply
+		c.addReply(reply)
+	}
+	return err
+}
+
+// queueDataCommand validates a read or write, and queues it unless it belongs to another shard.
+func (c *connection) queueDataCommand(command *command, arguments [][]byte) error {
+	s := c.server
+	write := &s.write
+	*write = kv.Command{
+		Keys: command.keys.appendKeys(write.Keys[:0], arguments), Values: write.Values[:0],
+		Retention: s.options.Cluster.ComputeEffectiveRetention(), HasExactRetention: s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion,
+	}
+	keySlot, err := s.findSlot(write.Keys)
+	if err != nil {
+		return err
+	}
+	if command.parseWrite != nil {
+		if err := command.parseWrite(write, arguments); err != nil {
+			return err
+		}
+		if err := write.Validate(); err != nil {
+			return err
+		}
+	}
+	if !s.slots.Contains(keySlot) {
+		target := s.chooseMaster(slot.FindShard(keySlot, s.options.Cluster.ShardCount))
+		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)
+		c.addReply(s.reply)
+		return nil
+	}
+	if command.parseWrite != nil {
+		return c.session.QueueWrite(&command.execution, c.version, keySlot, write)
+	}
+	c.session.QueueRead(&command.execution, c.version, keySlot, arguments[1:])
+	return nil
+}
+
+func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {
+	last := p.last
+	if last < 0 {
+		last += len(arguments)
+	}
+	for index := p.first; p.step > 0 && index <= last; index += p.step {
+		keys = append(keys, arguments[index])
+	}
+	return keys
+}
+
+// findSlot returns the slot that all keys share. A command without keys addresses this node's shard.
+func (s *Server) findSlot(keys [][]byte) (int, error) {
+	sharedSlot := s.slots.First
+	for index, key := range keys {
+		if len(key) > kv.MaxKeySize {
+			return 0, fmt.Errorf("%w: key has %d bytes, the maximum key size is %d", resp.ErrLimit, len(key), kv.MaxKeySize)
+		}
+		keySlot := slot.ComputeSlot(key)
+		if index > 0 && keySlot != sharedSlot {
+			return 0, errCrossSlot
+		}
+		sharedSlot = keySlot
+	}
+	return sharedSlot, nil
+}

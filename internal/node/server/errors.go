@@ -1,0 +1,41 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// codedError is an error reply that starts with its own code. Every other error gets the code ERR.
+type codedError string
+
+func (e codedError) Error() string { return string(e) }
+
+// Where Redis has the same error, the text is the same, because clients match on it.
+var (
+	errSyntax     = errors.New("syntax error")
+	errNotInteger = errors.New("value is not an integer or out of range")
+	errOverflow   = errors.New("increment or decrement would overflow")
+	errCrossSlot  = codedError("CROSSSLOT Keys in request don't hash to the same slot")
+)
+
+func appendError(output []byte, err error) []byte {
+	if coded, isCoded := errors.AsType[codedError](err); isCoded {
+		return resp.AppendError(output, string(coded))
+	}
+	return resp.AppendError(output, "ERR "+err.Error())
+}
+
+func newArityError(commandName string) error {
+	return fmt.Errorf("wrong number of arguments for '%s' command", commandName)
+}
+
+// quoteArgument makes a client's bytes fit for an error message: short, printable ASCII.
+func quoteArgument(argument []byte) string {
+	const maxSize = 64
+	if len(argument) > maxSize {
+		return fmt.Sprintf("%+q...", argument[:maxSize])
+	}
+	return fmt.Sprintf("%+q", argument)
+}

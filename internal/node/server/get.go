@@ -1,0 +1,78 @@
+package server
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+const (
+	getBatchSize     = 16
+	minPrefetchCount = 4
+)
+
+// getBatch holds consecutive GET requests whose cache misses are overlapped.
+type getBatch struct {
+	keys  [getBatchSize][]byte
+	sizes [getBatchSize]int
+}
+
+func (b *getBatch) parseRequests(parser *resp.RequestParser, input []byte) (requestCount int) {
+	for ; requestCount < getBatchSize; requestCount++ {
+		key, size := parser.ParseGet(input)
+		if size == 0 {
+			break
+		}
+		b.keys[requestCount], b.sizes[requestCount] = key, size
+		input = input[size:]
+	}
+	return requestCount
+}
+
+// serveGets is the fast path. It answers the GET requests at the start of input under one lease check, and
+// returns their size. If the check fails, it leaves the output as it was and returns 0.
+func (c *connection) serveGets(input []byte) (consumed int) {
+	output, consumed, readCount := c.appendGetReplies(input)
+	if readCount == 0 || !c.server.sessions.CheckLease(readCount) {
+		return 0
+	}
+	c.SpendQuota(len(output) - len(c.socket.Output))
+	c.socket.Output = output
+	return consumed
+}
+
+// appendGetReplies returns the connection's output extended by the replies, without storing it.
+func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, readCount int) {
+	s, batch := c.server, &c.server.getBatch
+	state := s.replica.GetState()
+	output = c.socket.Output
+	maxOutputSize := len(output) + min(s.getUnreadReplyLimit()-c.socket.CountUnsent(), c.GetQuota())
+	for requestCount := getBatchSize; requestCount == getBatchSize; {
+		requestCount = batch.parseRequests(&c.parser, input[consumed:])
+		if requestCount >= minPrefetchCount {
+			state.PrefetchKeys(batch.keys[:requestCount])
+		}
+		for index, key := range batch.keys[:requestCount] {
+			// The state holds only valid keys of this shard, so only a miss needs the slot.
+			value, found := state.GetValue(key)
+			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || c.DeferBulkRead(len(value)) {
+				return output, consumed, readCount
+			}
+			output = appendValue(output, c.version, value, found)
+			consumed += batch.sizes[index]
+			readCount++
+		}
+	}
+	return output, consumed, readCount
+}
+
+func (s *Server) ownsKey(key []byte) bool {
+	return len(key) <= kv.MaxKeySize && s.slots.Contains(slot.ComputeSlot(key))
+}
+
+func appendValue(output []byte, version resp.Version, value []byte, found bool) []byte {
+	if !found {
+		return resp.AppendNull(output, version)
+	}
+	return resp.AppendBulk(output, value)
+}

@@ -1,0 +1,120 @@
+package server
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// The loop bounds the input of a connection in one iteration, but a short request can cost much more than
+// its size. So each connection also has a quota of work. One that has spent it and has more to do is
+// suspended. The unit of cost is the time to copy one byte of a reply.
+//
+// Bulk work is also charged to the loop's handler budget, which all connections share. Suspended connections
+// resume in FIFO order while it lasts. While one is suspended or the budget is spent, the others
+// have a reduced quota and start no bulk read. So however many connections do bulk work, they delay a small
+// request by one quota or one reply.
+
+const (
+	quotaSize        = eventloop.BudgetSize
+	reducedQuotaSize = eventloop.BulkSize
+	// laggingQuotaFactor multiplies the quota, and the connections that resume, while the loop lags.
+	laggingQuotaFactor = 8
+	// The costs below are added to the size of a reply.
+	errorCost      = 1 << 10
+	formattingCost = 16 << 10
+	scanCost       = quotaSize
+)
+
+func (c *connection) getQuotaFactor() int {
+	if c.socket.GetLoop().IsLagging() {
+		return laggingQuotaFactor
+	}
+	return 1
+}
+
+// GetQuota returns the cost that the connection may still incur in this iteration. The request that
+// exceeds it is completed.
+func (c *connection) GetQuota() int {
+	if c.isSuspended {
+		return 0
+	}
+	if c.quotaIteration != c.server.iteration {
+		// In a lagging loop a suspension costs two slow iterations, so only the budget decides.
+		loop := c.socket.GetLoop()
+		c.grantQuota(loop.HasHandlerBudget() && (c.server.suspended.GetLength() == 0 || loop.IsLagging()))
+	}
+	return c.quota
+}
+
+func (c *connection) grantQuota(isFull bool) {
+	size := reducedQuotaSize
+	if isFull {
+		size = quotaSize
+	}
+	c.quotaIteration, c.quota, c.hasFullQuota = c.server.iteration, size*c.getQuotaFactor(), isFull
+}
+
+// SpendQuota charges the budget only under a full quota. Otherwise the deficit would have no bound, and
+// suspended connections could starve.
+func (c *connection) SpendQuota(cost int) {
+	if c.quota = c.GetQuota() - cost; cost >= eventloop.BulkSize && c.hasFullQuota {
+		c.socket.GetLoop().SpendHandlerBudget(cost)
+	}
+}
+
+// EndQuota implements session.Connection.
+func (c *connection) EndQuota() { c.quota = 0 }
+
+// HasFullQuota implements session.Connection.
+func (c *connection) HasFullQuota() bool { return c.hasFullQuota }
+
+// DeferBulkRead reports whether a read of this cost must wait for a full quota, and if so ends the reduced one.
+// The caller has called GetQuota in this iteration.
+func (c *connection) DeferBulkRead(cost int) bool {
+	if cost < eventloop.BulkSize || c.hasFullQuota {
+		return false
+	}
+	c.quota = 0
+	return true
+}
+
+// SuspendIfOverQuota is called before more work, and reports whether that work must wait.
+func (c *connection) SuspendIfOverQuota() bool {
+	if c.GetQuota() <= 0 && !c.isSuspended {
+		c.isSuspended = true
+		c.server.suspended.Push(c)
+	}
+	return c.isSuspended
+}
+
+// resumeConnections advances the connections that have been suspended the longest. One that has kept input spends
+// its quota only in the next iteration, so the budget cannot limit the number of those.
+func (s *Server) resumeConnections() {
+	for keptInputCount := 0; s.suspended.GetLength() > 0; {
+		c := *s.suspended.Peek()
+		loop := c.socket.GetLoop()
+		if keptInputCount >= c.getQuotaFactor() || !loop.HasHandlerBudget() {
+			return
+		}
+		if s.suspended.Pop(); c.session.IsClosed() {
+			continue
+		}
+		loop.SpendHandlerBudget(eventloop.BulkSize)
+		if c.resumeWithFullQuota(); c.keptInputSize > 0 {
+			keptInputCount++
+		}
+	}
+}
+
+// resumeWithFullQuota suspends the connection again if its output buffer is not ready.
+func (c *connection) resumeWithFullQuota() {
+	outputSize := max(quotaSize+kv.MaxValueSize, c.session.GetDeferredReplySize())
+	if !c.IsOutputFull() && !c.socket.ReserveOutput(outputSize) {
+		c.server.suspended.Push(c)
+		return
+	}
+	c.isSuspended = false
+	c.session.RestartTimeout()
+	c.grantQuota(true)
+	c.advanceQueue()
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+// findOtherLeader returns the leader of this node's shard if it is known and is another node.
+func (s *Server) findOtherLeader(route replica.Route) *endpoint {
+	if s.sessions.IsRemoved() {
+		return s.chooseFromHint(s.self.shard)
+	}
+	leaderID := route.Leader
+	if hint := s.options.Hints.GetTable().GetHint(s.self.shard); hint.Term > route.Term && leaderID != s.self.id {
+		leaderID = hint.Leader
+	}
+	if leaderID == s.self.id {
+		return nil
+	}
+	return s.directory.findMember(s.self.shard, leaderID)
+}
+
+// chooseMaster returns the node that the slot map and redirects name for shard. If no leader is known, it
+// is a member that will hold or redirect the request.
+func (s *Server) chooseMaster(shard int) *endpoint {
+	if shard == s.self.shard {
+		return cmp.Or(s.findOtherLeader(s.replica.GetRoute()), s.self)
+	}
+	return s.chooseFromHint(shard)
+}
+
+func (s *Server) chooseFromHint(shard int) *endpoint {
+	hint := s.options.Hints.GetTable().GetHint(shard)
+	return cmp.Or(s.directory.findMember(shard, hint.Leader), s.directory.shards[shard][0])
+}
+
+// guessLeader returns the other nodes of this shard in rotation, or nil if there is none.
+func (s *Server) guessLeader() *endpoint {
+	members := s.directory.shards[s.self.shard]
+	if len(members) == 1 {
+		return nil
+	}
+	s.guessCount++
+	return members[(slices.Index(members, s.self)+1+s.guessCount%(len(members)-1))%len(members)]
+}

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// sessionHost implements session.Host.
+type sessionHost struct{ *Server }
+
+func (h sessionHost) Now() clock.Instant { return clock.Instant(time.Since(h.startTime)) }
+
+func (h sessionHost) FindOtherLeader(route replica.Route) string {
+	return h.findOtherLeader(route).getAddress()
+}
+
+func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() }
+
+func (h sessionHost) CheckMemory(command []byte) error {
+	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
+	err := h.replica.CheckMachineMemory()
+	if state.GetMemoryUsage() >= limit {
+		state.BeginSweep()
+		err = fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
+	}
+	if err != nil && !state.IsDuplicateRequest(command) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+)
+
+// role is the permission that a command needs. Each role includes those before it.
+type role = security.Role
+
+const (
+	roleConnect = security.RoleNone
+	roleRead    = security.RoleReadOnly
+	roleWrite   = security.RoleReadWrite
+	roleAdmin   = security.RoleAdmin
+)
+
+// keyPositions locates the keys among the arguments, as COMMAND reports it. A negative last counts from
+// the end, and the zero value means that there are no keys.
+type keyPositions struct{ first, last, step int }
+
+var (
+	singleKey     = keyPositions{1, 1, 1}
+	allKeys       = keyPositions{1, -1, 1}
+	keyValuePairs = keyPositions{1, -1, 2}
+)
+
+// command is a row of the command table. Exactly one of answer, read, parseWrite and subcommands is set;
+// answer may also accompany subcommands, for a request that names none.
+type command struct {
+	name string
+	// arity counts the arguments including the name. A negative value is a minimum.
+	arity int
+	role  role
+	keys  keyPositions
+	// cost is what a read or an answer takes of a connection's quota, apart from its bytes.
+	cost int
+
+	// answer appends the reply to a command that does not use the state machine.
+	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
+	// read appends the reply to r. It has no side effects, because its reply may be discarded.
+	read func(output []byte, state *kv.State, r *session.Request) []byte
+	// parseWrite fills in write, whose Keys are set already.
+	parseWrite  func(write *kv.Command, arguments [][]byte) error
+	subcommands []command
+
+	isAllowedAtMemoryLimit bool
+	// repliesWithInteger turns the results OK and Nil into 1 and 0.
+	repliesWithInteger bool
+
+	// execution is the result of describeExecution.
+	execution session.Command
+}
+
+func (c *command) describeExecution() session.Command {
+	execution := session.Command{AppendRead: c.read, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
+	if c.repliesWithInteger {
+		execution.AppendResult = appendIntegerResult
+	} else if c.parseWrite != nil {
+		execution.AppendResult = appendResult
+	}
+	return execution
+}
+
+var (
+	commands       []command
+	commandsByName = map[string]*command{}
+)
+
+// The table is built in init because COMMAND refers back to it.
+func init() {
+	commands = []command{
+		{name: "get", arity: 2, role: roleRead, keys: singleKey, read: readGet},
+		{name: "mget", arity: -2, role: roleRead, keys: allKeys, read: readMGet},
+		{name: "exists", arity: -2, role: roleRead, keys: allKeys, read: readExists},
+		{name: "strlen", arity: 2, role: roleRead, keys: singleKey, read: readLength},
+		{name: "type", arity: 2, role: roleRead, keys: singleKey, read: readType},
+		{name: "ttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(seconds)},
+		{name: "pttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(milliseconds)},
+		{name: "scan", arity: -2, role: roleRead, cost: scanCost, read: readScan},
+		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount},
+
+		{name: "set", arity: -3, role: roleWrite, keys: singleKey, parseWrite: parseSet},
+		{name: "setnx", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseSetNX, repliesWithInteger: true},
+		{name: "setex", arity: 4, role: roleWrite, keys: singleKey, parseWrite: newSetExParser(seconds)},
+		{name: "psetex", arity: 4, role: roleWrite, keys: singleKey, parseWrite: newSetExParser(milliseconds)},
+		{name: "mset", arity: -3, role: roleWrite, keys: keyValuePairs, parseWrite: parseMSet},
+		{name: "del", arity: -2, role: roleWrite, keys: allKeys, parseWrite: parseDel, isAllowedAtMemoryLimit: true},
+		{name: "unlink", arity: -2, role: roleWrite, keys: allKeys, parseWrite: parseDel, isAllowedAtMemoryLimit: true},
+		{name: "delifeq", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseDelIfEq, isAllowedAtMemoryLimit: true},
+		{name: "incr", arity: 2, role: roleWrite, keys: singleKey, parseWrite: newIncrementParser(1)},
+		{name: "incrby", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newIncrementParser(1)},
+		{name: "decr", arity: 2, role: roleWrite, keys: singleKey, parseWrite: newIncrementParser(-1)},
+		{name: "decrby", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newIncrementParser(-1)},
+		{name: "expire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(seconds), isAllowedAtMemoryLimit: true},
+		{name: "pexpire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(milliseconds), isAllowedAtMemoryLimit: true},
+		{name: "persist", arity: 2, role: roleWrite, keys: singleKey, parseWrite: parsePersist, isAllowedAtMemoryLimit: true},
+		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit},
+		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit},
+		{name: "fcall", arity: 6, role: roleWrite, keys: keyPositions{3, 3, 1}, parseWrite: parseFunctionCall},
+
+		{name: "hello", arity: -1, answer: answerHello},
+		{name: "auth", arity: -2, answer: answerAuth},
+		{name: "ping", arity: -1, answer: answerPing},
+		{name: "echo", arity: 2, answer: answerPing},
+		{name: "quit", arity: -1, answer: answerQuit},
+		{name: "reset", arity: 1, answer: answerReset},
+		{name: "select", arity: 2, answer: answerSelect},
+		{name: "readonly", arity: 1, answer: answerOK},
+		{name: "readwrite", arity: 1, answer: answerOK},
+		{name: "multi", arity: 1, answer: answerMulti},
+		{name: "exec", arity: 1, answer: answerExec},
+		{name: "discard", arity: 1, answer: answerDiscard},
+		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo},
+		{name: "client", arity: -2, subcommands: []command{
+			{name: "id", arity: 2, answer: answerClientID},
+			{name: "getname", arity: 2, answer: answerGetName},
+			{name: "setname", arity: 3, answer: answerSetName},
+			{name: "setinfo", arity: 4, answer: answerOK},
+			{name: "info", arity: 2, answer: answerClientInfo},
+			{name: "tracking", arity: -3, answer: answerTracking},
+			{name: "caching", arity: 3, answer: answerCaching},
+		}},
+		{name: "command", arity: -1, role: roleRead, answer: answerCommandInfo, subcommands: []command{
+			{name: "info", arity: -2, role: roleRead, answer: answerCommandInfo},
+			{name: "count", arity: 2, role: roleRead, answer: answerCommandCount},
+		}},
+		{name: "cluster", arity: -2, role: roleRead, subcommands: []command{
+			{name: "slots", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatSlots)},
+			{name: "shards", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatShards)},
+			{name: "nodes", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatNodes)},
+			{name: "info", arity: 2, role: roleRead, answer: answerClusterInfo},
+			{name: "keyslot", arity: 3, role: roleRead, answer: answerKeySlot},
+			{name: "myid", arity: 2, role: roleRead, answer: answerNodeName},
+		}},
+		{name: "config", arity: -2, role: roleAdmin, subcommands: []command{
+			{name: "get", arity: -3, role: roleAdmin, cost: formattingCost, answer: answerConfigGet},
+		}},
+	}
+	for index := range commands {
+		commands[index].execution = commands[index].describeExecution()
+		commandsByName[commands[index].name] = &commands[index]
+	}
+}
+
+// findCommand returns nil for an unknown name.
+func findCommand(name []byte) *command {
+	var lowerCaseName [16]byte
+	if len(name) > len(lowerCaseName) {
+		return nil
+	}
+	for index, character := range name {
+		lowerCaseName[index] = toLowerCase(character)
+	}
+	return commandsByName[string(lowerCaseName[:len(name)])]
+}
+
+// resolveCommand returns the command or subcommand that arguments name, after checking their number.
+func resolveCommand(arguments [][]byte) (*command, error) {
+	found := findCommand(arguments[0])
+	switch {
+	case found == nil:
+		return nil, fmt.Errorf("unknown command %s", quoteArgument(arguments[0]))
+	case !found.acceptsArgumentCount(len(arguments)):
+		return nil, newArityError(found.name)
+	case found.subcommands == nil || len(arguments) == 1:
+		return found, nil
+	}
+	for index := range found.subcommands {
+		if subcommand := &found.subcommands[index]; isKeyword(arguments[1], subcommand.name) {
+			if !subcommand.acceptsArgumentCount(len(arguments)) {
+				return nil, newArityError(found.name + "|" + subcommand.name)
+			}
+			return subcommand, nil
+		}
+	}
+	return nil, fmt.Errorf("unknown subcommand %s of %s", quoteArgument(arguments[1]), strings.ToUpper(found.name))
+}
+
+func (c *command) acceptsArgumentCount(count int) bool {
+	return count == c.arity || c.arity < 0 && count >= -c.arity
+}
+
+// isKeyword reports whether argument equals the lower-case keyword, ignoring ASCII case.
+func isKeyword(argument []byte, keyword string) bool {
+	if len(argument) != len(keyword) {
+		return false
+	}
+	for index, character := range argument {
+		if toLowerCase(character) != keyword[index] {
+			return false
+		}
+	}
+	return true
+}
+
+func toLowerCase(character byte) byte {
+	if 'A' <= character && character <= 'Z' {
+		return character + 'a' - 'A'
+	}
+	return character
+}

@@ -1,0 +1,85 @@
+package adminclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+)
+
+// ErrAccessDenied reports a wrong secret or an insufficient role, which a retry does not change.
+var ErrAccessDenied = errors.New("access denied")
+
+// GetCredentialSource returns the operator's credentials for cluster, or nil if it is not secured.
+func GetCredentialSource(cluster *topology.Cluster) credentials.Source {
+	if !cluster.IsSecured() {
+		return nil
+	}
+	return adminapi.GetSecurityDirectory(cluster).GetOperatorSource()
+}
+
+// ListCertificateSubjects returns the machines of cluster.
+func ListCertificateSubjects(cluster *topology.Cluster) []security.Machine {
+	var machines []security.Machine
+	for _, machine := range cluster.Machines {
+		machines = append(machines, security.Machine{Name: machine.Name, Host: machine.Host})
+	}
+	return machines
+}
+
+// NewMachineClient is NewClient for the processes of a machine, which hold no secret. On a secured
+// cluster it presents the machine's certificate, and may only read.
+func NewMachineClient(cluster *topology.Cluster, machineName string) *Client {
+	client := NewClient(cluster)
+	if cluster.IsSecured() {
+		client.getCredentials = adminapi.GetSecurityDirectory(cluster).GetMachineSource(machineName)
+	}
+	return client
+}
+
+// CheckCredentials returns an error if the files of the client's credentials are unusable.
+func (c *Client) CheckCredentials() (err error) {
+	if c.getCredentials != nil {
+		_, err = c.getCredentials()
+	}
+	return err
+}
+
+// GetSecurityStatus returns the versions of the security files that node uses.
+func (c *Client) GetSecurityStatus(ctx context.Context, node topology.Node) (security.Status, error) {
+	var status security.Status
+	err := c.sendQuery(ctx, node, adminapi.SecurityPath, &status)
+	return status, err
+}
+
+type tlsConfigKey struct{}
+
+// secureRequest adds the credentials. They are sent only to the holder of the certificate of node's machine.
+func (c *Client) secureRequest(request *http.Request, node topology.Node) (*http.Request, error) {
+	if c.getCredentials == nil {
+		return request, nil
+	}
+	current, err := c.getCredentials()
+	if err != nil {
+		return nil, err
+	}
+	request.URL.Scheme = "https"
+	if current.Secret != "" {
+		request.SetBasicAuth(current.User, current.Secret)
+	}
+	config := current.ConfigureTLS(node.GetAdminAddress())
+	security.RequireIdentity(config, c.cluster.ID, node.Machine)
+	return request.WithContext(context.WithValue(request.Context(), tlsConfigKey{}, config)), nil
+}
+
+// dialTLS has its own timeout, because net/http passes on the values of a request's context but not its end.
+func dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: adminapi.ReadTimeout}, Config: ctx.Value(tlsConfigKey{}).(*tls.Config)}
+	return dialer.DialContext(ctx, network, address)
+}

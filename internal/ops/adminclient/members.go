@@ -1,0 +1,145 @@
+package adminclient
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const (
+	// discoverySampleSize is the number of nodes that DiscoverCluster asks first.
+	discoverySampleSize = 16
+	// discoveryWindow is how long DiscoverCluster waits for further responses after the first.
+	discoveryWindow = 100 * time.Millisecond
+)
+
+// WithCluster returns a client like c for a newer version of its cluster.
+func (c *Client) WithCluster(cluster *topology.Cluster) *Client {
+	client := *c
+	client.cluster = cluster
+	return &client
+}
+
+// FetchCluster returns the client's cluster, merged with the newer layouts that node knows. That node
+// may run on a foreign directory, so a caller that stores the result uses DiscoverCluster.
+func (c *Client) FetchCluster(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
+	view, err := c.fetchNewerLayouts(ctx, node)
+	return view.cluster, err
+}
+
+// FetchShard is FetchCluster for the layout of node's own shard.
+func (c *Client) FetchShard(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
+	view, err := c.fetchLayouts(ctx, node, fmt.Sprintf("?shard=%d", node.Shard))
+	return view.cluster, err
+}
+
+// clusterView is the cluster as one node knows it. origin is LayoutResponse.Origin.
+type clusterView struct {
+	cluster *topology.Cluster
+	origin  *raft.HistoryID
+}
+
+func (c *Client) fetchNewerLayouts(ctx context.Context, node topology.Node) (clusterView, error) {
+	return c.fetchLayouts(ctx, node, fmt.Sprintf("?known=%d", c.cluster.SumRevisions()))
+}
+
+func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query string) (clusterView, error) {
+	var response adminapi.LayoutResponse
+	if err := c.sendQuery(ctx, node, adminapi.MembersPath+query, &response); err != nil {
+		return clusterView{}, err
+	}
+	cluster, err := c.cluster.MergeSet(response.LayoutSet)
+	return clusterView{cluster, response.Origin}, err
+}
+
+// DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
+// no node responds, it returns the client's cluster and an error.
+func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error) {
+	view, err := c.sampleViews(ctx, c.cluster.Nodes)
+	return view.cluster, err
+}
+
+// ReplaceForeignLayouts returns the client's cluster, unless its LayoutOrigin is not the origin of the
+// running nodes. Then it returns base, merged with their layouts.
+func (c *Client) ReplaceForeignLayouts(ctx context.Context, base *topology.Cluster) *topology.Cluster {
+	if c.cluster.LayoutOrigin == 0 {
+		return c.cluster
+	}
+	view, err := c.WithCluster(base).sampleViews(ctx, c.cluster.Nodes)
+	if err != nil || *view.origin == 0 || *view.origin == c.cluster.LayoutOrigin {
+		return c.cluster
+	}
+	return view.cluster
+}
+
+func (c *Client) sampleViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {
+	nodes = slices.Clone(nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	view, err := c.mergeViews(ctx, nodes[:min(len(nodes), discoverySampleSize)])
+	if err != nil && len(nodes) > discoverySampleSize {
+		view, err = c.mergeViews(ctx, nodes[discoverySampleSize:])
+	}
+	return view, err
+}
+
+func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	var views []clusterView
+	err := ForEachNode(nodes, func(node topology.Node) error {
+		view, err := c.fetchNewerLayouts(ctx, node)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			// Newer layouts count only if most nodes share their origin, so the first response does not suffice.
+			if views = append(views, view); view.cluster == c.cluster || 2*len(views) > len(nodes) {
+				time.AfterFunc(discoveryWindow, cancel)
+			}
+		}
+		return err
+	})
+	if len(views) == 0 {
+		return clusterView{cluster: c.cluster}, fmt.Errorf("no node in the cluster file responds: %w", err)
+	}
+	return mergeMajorityViews(c.cluster, views), nil
+}
+
+// mergeMajorityViews merges the views of the origin that most nodes have into merged, or none if there is no such origin.
+func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterView {
+	counts := OriginCounts{}
+	for _, view := range views {
+		if view.origin != nil {
+			counts[*view.origin]++
+		}
+	}
+	expected, err := counts.SelectOrigin()
+	for _, view := range views {
+		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
+			merged = merged.MergeLayoutsOfOrigin(expected, view.cluster.ListChangedLayouts())
+		}
+	}
+	return clusterView{merged, &expected}
+}
+
+// ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.
+func (c *Client) ChangeLayout(ctx context.Context, leader topology.Node, next topology.Layout) error {
+	return c.sendCommand(ctx, leader, adminapi.MembersPath, next)
+}
+
+// ReturnLeadership asks leader to hand over to its shard's preferred leader.
+func (c *Client) ReturnLeadership(ctx context.Context, leader topology.Node) error {
+	return c.sendCommand(ctx, leader, adminapi.RebalancePath, adminapi.EmptyBody{})
+}
+
+// StopNode has the effect of SIGTERM. The node may exit before it responds.
+func (c *Client) StopNode(ctx context.Context, node topology.Node) error {
+	return c.sendCommand(ctx, node, adminapi.StopPath, adminapi.EmptyBody{})
+}

@@ -1,0 +1,123 @@
+package adminclient
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+// GenerateHistoryID returns a random ID.
+func GenerateHistoryID() raft.HistoryID { return raft.ComputeHistoryID([]byte(rand.Text())) }
+
+// assignOrigin gives all nodes, which must be empty, one random origin. The first node keeps the first
+// origin that it receives, so concurrent runs agree. If a node runs a release without histories, the
+// cluster gets no origin.
+func (c *Client) assignOrigin(ctx context.Context, statuses NodeStatuses) error {
+	if slices.ContainsFunc(statuses, func(status adminapi.NodeStatus) bool { return status.Replica.History == nil }) {
+		return nil
+	}
+	first := c.cluster.Nodes[0]
+	if err := c.sendCommand(ctx, first, adminapi.OriginPath, replica.OriginRequest{Origin: GenerateHistoryID(), KeepsExisting: true}); err != nil {
+		return AnnotateError(first, err)
+	}
+	status, err := c.GetStatus(ctx, first)
+	if err != nil {
+		return AnnotateError(first, err)
+	}
+	return ForEachNode(c.cluster.Nodes[1:], func(node topology.Node) error {
+		return c.sendCommand(ctx, node, adminapi.OriginPath, replica.OriginRequest{Origin: status.Replica.GetHistory().Origin})
+	})
+}
+
+// checkSettings returns an error if the client's cluster file contradicts that of node. A backup would
+// omit shards, a restore would misplace keys, and a recover would count the wrong majority.
+func (c *Client) checkSettings(node topology.Node, status *replica.Status) error {
+	if status.History == nil {
+		return nil
+	}
+	if err := c.cluster.GetFixedSettings(node.Shard).CheckMatch(status.History.Settings); err != nil {
+		return fmt.Errorf("this command's cluster file differs from the node's: %w", err)
+	}
+	return nil
+}
+
+// OriginCounts holds the number of nodes of each origin.
+type OriginCounts map[raft.HistoryID]int
+
+// SelectOrigin returns the origin of more than half of the nodes, or 0 if there is no node.
+func (o OriginCounts) SelectOrigin() (raft.HistoryID, error) {
+	var best raft.HistoryID
+	nodeCount := 0
+	for origin, count := range o {
+		if nodeCount += count; count > o[best] {
+			best = origin
+		}
+	}
+	if nodeCount > 0 && 2*o[best] <= nodeCount {
+		return 0, fmt.Errorf("the nodes hold data of different runs of init or restore, and no origin ID has a majority (node counts: %v): "+
+			"stop the nodes that run on the wrong directories", map[raft.HistoryID]int(o))
+	}
+	return best, nil
+}
+
+// ListHistories returns the histories of the nodes that respond and are not empty.
+func (s ClusterStatus) ListHistories() (histories []raft.History) {
+	for _, shard := range s.Shards {
+		for _, member := range shard.Members {
+			if member.Status != nil && member.Status.Replica.Term > 0 {
+				histories = append(histories, member.Status.Replica.GetHistory())
+			}
+		}
+	}
+	return histories
+}
+
+// FindOrigin returns the origin of most of ListHistories.
+func (s ClusterStatus) FindOrigin() (raft.HistoryID, error) {
+	counts := OriginCounts{}
+	for _, history := range s.ListHistories() {
+		counts[history.Origin]++
+	}
+	return counts.SelectOrigin()
+}
+
+// checkOrigins returns an error if the leader of a shard has another origin than the cluster.
+func (s ClusterStatus) checkOrigins() error {
+	expected, err := s.FindOrigin()
+	if err != nil {
+		return err
+	}
+	for _, shard := range s.Shards {
+		if leader := shard.FindLeaderMember(); leader != nil && leader.Status.Replica.GetHistory().Origin != expected {
+			return fmt.Errorf("shard %d runs on the directories of another init or restore: its origin ID %v differs from the cluster's %v",
+				shard.Shard, leader.Status.Replica.GetHistory().Origin, expected)
+		}
+	}
+	return nil
+}
+
+// describeRefusals returns the refusals of the leader or, without one, of the member that refuses the
+// fewest peers. Refusals are mutual, so those of a foreign node name all the others.
+func (s ShardStatus) describeRefusals() (problems []string) {
+	source := s.FindLeaderMember()
+	for index, member := range s.Members {
+		if s.Leader == raft.None && member.Status != nil && len(member.Status.Replica.RefusedPeers) > 0 &&
+			(source == nil || len(member.Status.Replica.RefusedPeers) < len(source.Status.Replica.RefusedPeers)) {
+			source = &s.Members[index]
+		}
+	}
+	if source == nil {
+		return nil
+	}
+	for _, refused := range source.Status.Replica.RefusedPeers {
+		problems = append(problems, fmt.Sprintf("node %d is refused by node %d (%s): start it with the shard's cluster file, on its own directory or an empty one",
+			refused.Peer, source.ID, refused.Cause))
+	}
+	return problems
+}

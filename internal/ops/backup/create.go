@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// The modes keep the keys and values from other users.
+const (
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+// Options holds what all operations on a cluster need.
+type Options struct {
+	Client *adminclient.Client
+	Logger *slog.Logger
+	// Concurrency is the number of shards whose data is copied at a time.
+	Concurrency int
+	// OnShardCopied, if not nil, is called concurrently, once for each shard.
+	OnShardCopied func()
+}
+
+func (o Options) reportCopy() {
+	if o.OnShardCopied != nil {
+		o.OnShardCopied()
+	}
+}
+
+// CreateBackup writes a backup to directory, which must be new or empty. After an error it removes
+// what it has written. If the process is killed, the directory has no manifest.
+func CreateBackup(ctx context.Context, options Options, directory string) (*Manifest, error) {
+	cluster := options.Client.GetCluster()
+	manifest := &Manifest{
+		FormatVersion: formatVersion, ClusterID: cluster.ID, StartTime: time.Now().UTC().Truncate(time.Second),
+		Shards: make([]ShardSummary, cluster.ShardCount),
+	}
+	marker, err := claimDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer marker.Close()
+	origins := make([]raft.HistoryID, cluster.ShardCount)
+	err = runForShards(ctx, slot.ListShards(cluster.ShardCount), options.Concurrency, func(ctx context.Context, shard int) (err error) {
+		download := shardDownload{Options: options, shard: shard, path: getShardPath(directory, shard)}
+		if manifest.Shards[shard], err = download.copyShard(ctx); err == nil {
+			origins[shard] = download.origin
+			options.reportCopy()
+		}
+		return err
+	})
+	if err == nil {
+		err = manifest.setOrigin(origins)
+	}
+	if err == nil {
+		err = publishManifest(marker, manifest)
+	}
+	if err != nil {
+		return nil, errors.Join(err, removeBackup(directory, cluster.ShardCount))
+	}
+	return manifest, nil
+}
+
+// claimDirectory creates the file that marks the backup as incomplete and excludes a second one.
+func claimDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	marker, err := os.OpenFile(filepath.Join(directory, incompleteName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	if errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("%s holds a backup that is in progress or was interrupted", directory)
+	} else if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if name := entry.Name(); name != incompleteName && name != "lost+found" {
+			err = fmt.Errorf("the output directory %s must be new or empty, but contains %q", directory, name)
+			break
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, marker.Close(), os.Remove(marker.Name()))
+	}
+	return marker, nil
+}
+
+// publishManifest completes the backup with one rename. The shard files are already synced.
+func publishManifest(marker *os.File, manifest *Manifest) error {
+	data, err := formatManifest(manifest)
+	if err != nil {
+		return err
+	}
+	if _, err := marker.Write(data); err != nil {
+		return err
+	}
+	directory := filepath.Dir(marker.Name())
+	if err := errors.Join(marker.Sync(), vfs.SyncDirectory(directory), vfs.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
+		return err
+	}
+	if err := os.Rename(marker.Name(), filepath.Join(directory, manifestName)); err != nil {
+		return err
+	}
+	return vfs.SyncDirectory(directory)
+}
+
+// removeBackup removes the manifest first and the marker last.
+func removeBackup(directory string, shardCount int) error {
+	paths := []string{filepath.Join(directory, manifestName)}
+	for shard := range shardCount {
+		paths = append(paths, getShardPath(directory, shard))
+	}
+	for _, path := range append(paths, filepath.Join(directory, incompleteName)) {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/shardfile"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const chunkSize = 256 << 10
+
+// readSlots passes a shard file with the data of slots to consume.
+func (b *Backup) readSlots(ctx context.Context, slots slot.Range, consume func(io.Reader) error) error {
+	first, last := slot.FindShard(slots.First, len(b.Manifest.Shards)), slot.FindShard(slots.Last, len(b.Manifest.Shards))
+	if b.getSlots(first) == slots {
+		file, err := os.Open(getShardPath(b.Directory, first))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		return consume(file)
+	}
+	// Each shard has its own log clock. The merged shard continues the one that is furthest ahead.
+	logTime := slices.MaxFunc(b.Manifest.Shards[first:last+1], func(a, b ShardSummary) int { return cmp.Compare(a.LogTime, b.LogTime) }).LogTime
+	var cursors []*recordCursor
+	for shard := first; shard <= last; shard++ {
+		file, err := os.Open(getShardPath(b.Directory, shard))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		reader, err := shardfile.NewReader(file)
+		if err != nil {
+			return err
+		}
+		cursors = append(cursors, &recordCursor{reader: reader, slots: slots, timeShift: computeTimeShift(reader.Header.LogTime, logTime)})
+	}
+	state := kv.NewState()
+	defer state.Close()
+	state.AdvanceTime(logTime)
+	if err := mergeRecords(ctx, state, cursors); err != nil {
+		return err
+	}
+	return streamState(state, logTime, consume)
+}
+
+// computeTimeShift rounds up, so that expiry times remain whole milliseconds and none is early.
+func computeTimeShift(from, to raft.LogTime) raft.LogTime {
+	const unit = raft.LogTime(time.Millisecond)
+	return (min(to-from, math.MaxInt64-unit) + unit - 1) / unit * unit
+}
+
+// recordCursor yields the records of one shard file that belong to slots, on the merged log clock.
+type recordCursor struct {
+	reader    *shardfile.Reader
+	slots     slot.Range
+	timeShift raft.LogTime
+	// records are those of the current chunk. The last of the file is its trailer.
+	records []kv.Record
+	next    int
+}
+
+// peekRecord returns the next record, which is valid until the following one is returned.
+func (c *recordCursor) peekRecord(ctx context.Context) (*kv.Record, error) {
+	for c.next == len(c.records) {
+		c.records, c.next = c.records[:0], 0
+		chunk, err := c.reader.ReadChunk()
+		if err = cmp.Or(err, context.Cause(ctx)); err == nil {
+			err = kv.DecodeSnapshotChunk(chunk, c.collectRecord)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &c.records[c.next], nil
+}
+
+func (c *recordCursor) collectRecord(record kv.Record) error {
+	if record.Kind == kv.RecordHeader || record.Kind != kv.RecordTrailer && !c.slots.Contains(record.GetSlot()) {
+		return nil
+	}
+	if record.Time != 0 {
+		record.Time += min(c.timeShift, math.MaxInt64-record.Time)
+	}
+	c.records = append(c.records, record)
+	return nil
+}
+
+// getMergeOrder puts the keys first, then the request IDs by expiry time, and the trailer last.
+func getMergeOrder(record *kv.Record) uint64 {
+	switch record.Kind {
+	case kv.RecordKey:
+		return 0
+	case kv.RecordRequest:
+		return uint64(record.Time)
+	}
+	return math.MaxUint64
+}
+
+// mergeRecords adds the request IDs in order of expiry, because a State keeps each one for at
+// least as long as those before it.
+func mergeRecords(ctx context.Context, state *kv.State, cursors []*recordCursor) error {
+	for order := uint64(0); order < math.MaxUint64; {
+		nextOrder := uint64(math.MaxUint64)
+		for _, cursor := range cursors {
+			cursorOrder, err := addRecordsUpTo(ctx, state, cursor, order)
+			if err != nil {
+				return err
+			}
+			nextOrder = min(nextOrder, cursorOrder)
+		}
+		order = nextOrder
+	}
+	return nil
+}
+
+// addRecordsUpTo returns the merge order of the first record that it has left in cursor.
+func addRecordsUpTo(ctx context.Context, state *kv.State, cursor *recordCursor, maxOrder uint64) (uint64, error) {
+	for ; ; cursor.next++ {
+		record, err := cursor.peekRecord(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if order := getMergeOrder(record); order > maxOrder {
+			return order, nil
+		}
+		if err := state.AddRecord(record); err != nil {
+			return 0, err
+		}
+		if state.GetMemoryUsage() > kv.MaxMemoryUsage {
+			return 0, fmt.Errorf("the data needs more than %d bytes of memory, the limit of one shard: use more shards", kv.MaxMemoryUsage)
+		}
+	}
+}
+
+// streamState passes state to consume as a shard file.
+func streamState(state *kv.State, logTime raft.LogTime, consume func(io.Reader) error) error {
+	reader, writer := io.Pipe()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		writer.CloseWithError(writeState(writer, state, shardfile.Header{LogTime: logTime}))
+	}()
+	err := consume(reader)
+	reader.Close()
+	<-done
+	return err
+}
+
+func writeState(output io.Writer, state *kv.State, header shardfile.Header) error {
+	snapshot := state.BeginSnapshot()
+	defer snapshot.Close()
+	var chunk []byte
+	isLast := false
+	return shardfile.WriteChunks(output, header, func() ([]byte, error) {
+		if isLast {
+			return nil, io.EOF
+		}
+		for chunk = chunk[:0]; !isLast && len(chunk) < chunkSize; {
+			chunk, isLast = snapshot.AppendChunk(chunk)
+		}
+		return chunk, nil
+	})
+}

@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// nodeStartTimeout is the wait for the nodes of a cluster that was just started.
+const nodeStartTimeout = 30 * time.Second
+
+var errIncomplete = errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again")
+
+// RestoreShards loads the backup into shards, or into all shards if that is empty, and waits until they
+// serve. All their nodes must be running and hold no data; otherwise it modifies nothing.
+//
+// It fences every shard before it loads any, so that none answers from an empty state meanwhile.
+func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []int) error {
+	shards = selectShards(options.Client.GetCluster(), shards)
+	targets, err := inspectTargets(ctx, options.Client, shards)
+	if err != nil {
+		return err
+	}
+	return b.restoreTargets(ctx, options, shards, targets)
+}
+
+// restoreTargets leaves a shard that has received a write since the inspection serving, with that write.
+func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
+	client := options.Client
+	if err := b.chooseHistories(ctx, client, shards, targets); err != nil {
+		return err
+	}
+	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
+		return targets[shard].fenceShard(ctx, client)
+	})
+	var emptyShards, writtenShards []int
+	for _, shard := range shards {
+		if targets[shard].isWritten {
+			writtenShards = append(writtenShards, shard)
+		} else {
+			emptyShards = append(emptyShards, shard)
+		}
+	}
+	if err == nil {
+		err = b.loadShards(ctx, options, emptyShards, targets)
+	} else {
+		err = errors.Join(err, errIncomplete)
+	}
+	if len(writtenShards) > 0 {
+		err = errors.Join(err, fmt.Errorf("shards %[1]s received writes while the restore began; they keep those writes and were not restored: "+
+			"stop the writers, empty the data directories of these shards, and restore with --shard %[1]s", formatShards(writtenShards)))
+	}
+	return err
+}
+
+func (b *Backup) loadShards(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
+	client := options.Client
+	err := runForShards(ctx, shards, options.Concurrency, func(ctx context.Context, shard int) error {
+		return b.seedShard(ctx, options, targets[shard])
+	})
+	if err != nil {
+		return errors.Join(err, errIncomplete)
+	}
+	return runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
+		return waitForEpoch(ctx, client, targets[shard].layout, targets[shard].epoch)
+	})
+}
+
+// restoreTarget is a shard that receives data. Its epoch is set once its members are fenced.
+type restoreTarget struct {
+	layout  topology.Layout
+	members []Member
+	epoch   raft.Epoch
+	history raft.History
+	// isWritten is true if a member refused the fence because a client's write had arrived.
+	isWritten bool
+}
+
+// fenceShard fences all members. If a write has reached only some of them, the others are fenced
+// and follow no leader any more, so it starts another epoch from the most up-to-date log.
+func (t *restoreTarget) fenceShard(ctx context.Context, client *adminclient.Client) (err error) {
+	if t.epoch, err = fenceMembers(ctx, client, t.members, t.history, true); err == nil {
+		_, err = queryFencedMembers(ctx, client, t.layout, t.members)
+		return err
+	}
+	layout, members := findNewestLayout(ctx, client, t.layout.Shard)
+	if t.isWritten = findFailure(members) == nil && slices.ContainsFunc(members, hasData); !t.isWritten {
+		return err
+	}
+	isFenced := slices.ContainsFunc(members, func(member Member) bool { return member.Inventory.Status.Epoch >= t.epoch })
+	plan := newRecoveryPlan(layout, members, RecoveryOptions{isUnconditional: isFenced})
+	if !plan.IsNeeded || plan.Obstacle != nil {
+		return plan.Obstacle
+	}
+	_, err = plan.ExecutePlan(ctx, client)
+	return err
+}
+
+func hasData(member Member) bool { return member.Inventory.HasData }
+
+func formatShards(shards []int) string {
+	var numbers []string
+	for _, shard := range shards {
+		numbers = append(numbers, strconv.Itoa(shard))
+	}
+	return strings.Join(numbers, ",")
+}
+
+// inspectTargets returns targets indexed by shard, if all members of shards respond and hold no data.
+func inspectTargets(ctx context.Context, client *adminclient.Client, shards []int) ([]restoreTarget, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, nodeStartTimeout, fmt.Errorf("no response within %v", nodeStartTimeout))
+	defer cancel()
+	targets := make([]restoreTarget, client.GetCluster().ShardCount)
+	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
+		return adminclient.RetryUntilSuccess(ctx, func() error {
+			targets[shard].layout, targets[shard].members = findNewestLayout(ctx, client, shard)
+			return findFailure(targets[shard].members)
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("restore needs every node to be running: %w", err)
+	}
+	return targets, checkNoData(targets, shards)
+}
+
+func findFailure(members []Member) error {
+	for _, member := range members {
+		if member.Err != nil {
+			return adminclient.AnnotateError(member.Node, member.Err)
+		}
+	}
+	return nil
+}
+
+func checkNoData(targets []restoreTarget, shards []int) (err error) {
+	var emptyShards []int
+	for _, shard := range shards {
+		index := slices.IndexFunc(targets[shard].members, hasData)
+		if index < 0 {
+			emptyShards = append(emptyShards, shard)
+		} else if member := targets[shard].members[index]; err == nil {
+			err = adminclient.AnnotateError(member.Node, fmt.Errorf("restore never overwrites data, and the node holds %d keys and %d request IDs",
+				member.Inventory.Status.KeyCount, member.Inventory.Status.RequestIDCount))
+		}
+	}
+	if err != nil && len(emptyShards) > 0 {
+		return errors.Join(err, fmt.Errorf("to restore only the shards without data, as after an interruption, add --shard %s", formatShards(emptyShards)))
+	}
+	return err
+}
+
+// seedShard sends the data to the preferred leader, which passes it on to the other members.
+func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
+	seed := *target.layout.FindNode(target.layout.PreferredLeader)
+	err := b.readSlots(ctx, slot.GetRange(target.layout.Shard, options.Client.GetCluster().ShardCount), func(input io.Reader) error {
+		start := adminapi.EpochStart{Epoch: target.epoch, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
+		return adminclient.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
+	})
+	if err == nil {
+		options.reportCopy()
+	}
+	return err
+}

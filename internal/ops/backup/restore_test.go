@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	require.NoError(t, err)
+}
+
+func startEmptyCluster(t *testing.T) (*testcluster.Cluster, *client.Client, Options) {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	store, err := client.Dial(t.Context(), client.Options{Addresses: cluster.GetAddresses()})
+	requireSuccess(t, err)
+	t.Cleanup(func() { store.Close() })
+	return cluster, store, Options{Client: cluster.Admin, Logger: slog.New(slog.DiscardHandler), Concurrency: 2}
+}
+
+func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
+	const keyOfShard0, keyOfShard1 = "b", "a"
+	ctx, directory, shards := testcluster.NewContext(t), t.TempDir(), []int{0, 1}
+	_, sourceStore, options := startEmptyCluster(t)
+	requireSuccess(t, sourceStore.Set(ctx, keyOfShard1, []byte("restored")))
+	_, err := CreateBackup(ctx, options, directory)
+	requireSuccess(t, err)
+	source, err := OpenBackup(ctx, directory)
+	requireSuccess(t, err)
+
+	cluster, store, options := startEmptyCluster(t)
+	targets, err := inspectTargets(ctx, cluster.Admin, shards)
+	requireSuccess(t, err)
+	// The isolated node does not get the write, so it alone accepts the fence.
+	isolated := []topology.Node{cluster.Topology.GetShardNodes(0)[2]}
+	requireSuccess(t, cluster.Faults.ApplyChanges(ctx, isolated, injector.IsolateNodes(cluster.Topology, isolated, faultapi.DirectionIn)))
+	requireSuccess(t, store.Set(ctx, keyOfShard0, []byte("written")))
+	healErrors := make(chan error, 1)
+	go func() {
+		healErrors <- adminclient.RetryUntilSuccess(ctx, func() error {
+			inventory, err := cluster.Admin.GetInventory(ctx, isolated[0])
+			if inventory.Status.Epoch == 0 {
+				return errors.Join(err, errors.New("the isolated node is not fenced"))
+			}
+			return cluster.Faults.HealNodes(ctx, isolated)
+		})
+	}()
+
+	if expected, actual := "restore with --shard 0", fmt.Sprint(source.restoreTargets(ctx, options, shards, targets)); !strings.HasSuffix(actual, expected) {
+		t.Fatalf("expected an error that ends with %q, actual %q", expected, actual)
+	}
+	requireSuccess(t, <-healErrors)
+	for key, expected := range map[string]string{keyOfShard0: "written", keyOfShard1: "restored"} {
+		if actual, _, err := store.Get(ctx, key); string(actual) != expected {
+			t.Errorf("key %s: expected %q, actual %q and error %v", key, expected, actual, err)
+		}
+	}
+}

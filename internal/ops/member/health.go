@@ -1,0 +1,114 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// shardHealth is one observation of a shard that serves.
+type shardHealth struct {
+	adminclient.ShardStatus
+	leader *adminapi.NodeStatus
+}
+
+func observeShard(ctx context.Context, client *adminclient.Client, shard int) (shardHealth, error) {
+	status := client.GetShardStatus(ctx, shard)
+	if !status.IsServing {
+		return shardHealth{}, errors.New(status.DescribeProblems())
+	}
+	return shardHealth{ShardStatus: status, leader: status.FindLeaderMember().Status}, nil
+}
+
+// findRunning returns the status of a member that has answered.
+func (h shardHealth) findRunning(id raft.NodeID) (adminclient.MemberStatus, error) {
+	index := slices.IndexFunc(h.Members, func(member adminclient.MemberStatus) bool { return member.ID == id })
+	if index < 0 {
+		return adminclient.MemberStatus{}, fmt.Errorf("node %d is not a member", id)
+	}
+	member := h.Members[index]
+	if member.Status == nil {
+		return member, fmt.Errorf("node %d is unreachable; leasekv machine must run on %s (%s)", id, member.Machine, member.Error)
+	}
+	return member, nil
+}
+
+func (h shardHealth) checkRunning(id raft.NodeID) error {
+	_, err := h.findRunning(id)
+	return err
+}
+
+// checkVoter returns nil if a quorum can rely on the node.
+func (h shardHealth) checkVoter(id raft.NodeID) error { return h.checkMember(id, 0) }
+
+// checkMember returns nil if the node runs, is caught up, and has applied the entry at index.
+func (h shardHealth) checkMember(id raft.NodeID, index raft.Index) error {
+	switch member, err := h.findRunning(id); {
+	case err != nil:
+		return err
+	case member.Status.IsLoading():
+		return fmt.Errorf("node %d is loading its data", id)
+	case member.Status.Replica.IsRecovering || member.Status.Replica.AppliedIndex < index:
+		return fmt.Errorf("node %d is catching up: it has applied index %d of %d", id, member.Status.Replica.AppliedIndex, h.leader.Replica.CommitIndex)
+	}
+	return h.CheckCaughtUp(id)
+}
+
+// checkQuorum returns an error unless a majority of the voters of layout pass checkVoter.
+func checkQuorum(layout topology.Layout, checkVoter func(id raft.NodeID) error) error {
+	var problems []string
+	for _, node := range layout.Nodes {
+		if node.IsLearner {
+			continue
+		}
+		if err := checkVoter(node.ID); err != nil {
+			problems = append(problems, err.Error())
+		}
+	}
+	voterCount := layout.CountVoters()
+	if availableCount, quorum := voterCount-len(problems), raft.ComputeQuorum(voterCount); availableCount < quorum {
+		return fmt.Errorf("%d of %d voters would be available, and a quorum needs %d: %s", availableCount, voterCount, quorum, strings.Join(problems, "; "))
+	}
+	return nil
+}
+
+// checkQuorumWithout is checkQuorum for a shard whose node absent has stopped.
+func checkQuorumWithout(layout topology.Layout, absent raft.NodeID, checkVoter func(id raft.NodeID) error) error {
+	return checkQuorum(layout, func(id raft.NodeID) error {
+		if id == absent {
+			return fmt.Errorf("node %d would be down", id)
+		}
+		return checkVoter(id)
+	})
+}
+
+// waitUntilCaughtUp waits until node is caught up, and has applied what its leader had committed at the call.
+func (o *Operator) waitUntilCaughtUp(ctx context.Context, node topology.Node) error {
+	var commitIndex raft.Index
+	isMember := true
+	err := o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to catch up", node.ID), func() error {
+		_, err := o.findLeader(ctx, node.Shard)
+		if _, isMember = o.GetCluster().FindNode(node.ID); err != nil || !isMember {
+			return err
+		}
+		health, err := observeShard(ctx, o.getClient(), node.Shard)
+		if err != nil {
+			return err
+		}
+		if commitIndex == 0 {
+			commitIndex = health.leader.Replica.CommitIndex
+		}
+		return health.checkMember(node.ID, commitIndex)
+	})
+	if !isMember {
+		return fmt.Errorf("shard %d: node %d has been removed: %w", node.Shard, node.ID, ErrConcurrentChange)
+	}
+	return err
+}

@@ -1,0 +1,251 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const (
+	// DefaultParallelism bounds the snapshots and the elections that a change causes at one time.
+	DefaultParallelism = 8
+	waitReportInterval = 5 * time.Second
+	// returnTimeout is how long a command tries to move leadership to a preferred leader. After
+	// that, the shard's leader does so by itself once that node is stable.
+	returnTimeout = 5 * time.Second
+)
+
+// ErrConcurrentChange means that a shard's layout differs from the one that the plan expects.
+var ErrConcurrentChange = errors.New("another command has changed the shard; run this one again")
+
+// Options configures an Operator.
+type Options struct {
+	// Parallelism is the number of shards that change at one time.
+	Parallelism int
+	// OnProgress receives one line for each finished step and for each long wait.
+	OnProgress func(line string)
+	// OnChange, if set, receives the cluster after each step that changes it.
+	// The callbacks are never called concurrently.
+	OnChange func(cluster *topology.Cluster)
+}
+
+// Operator carries out plans and rolling restarts.
+type Operator struct {
+	options Options
+
+	mutex                sync.Mutex // guards the following fields and the callbacks
+	client               *adminclient.Client
+	doneCount, stepCount int
+}
+
+// NewOperator learns the current layouts from the nodes, for which the client's cluster may be outdated.
+func NewOperator(ctx context.Context, client *adminclient.Client, options Options) (*Operator, error) {
+	if options.Parallelism < 1 {
+		return nil, fmt.Errorf("parallelism %d must be at least 1", options.Parallelism)
+	}
+	cluster, err := client.DiscoverCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o := &Operator{options: options, client: client}
+	o.mergeCluster(cluster)
+	// Only a leader is certain to know its shard's newest layout. A shard without one fails later, if it has to change.
+	var shards sync.WaitGroup
+	for shard := range cluster.ShardCount {
+		shards.Go(func() { _, _ = o.findLeader(ctx, shard) })
+	}
+	shards.Wait()
+	return o, context.Cause(ctx)
+}
+
+// GetCluster returns the cluster with the newest layouts that the operator has seen.
+func (o *Operator) GetCluster() *topology.Cluster { return o.getClient().GetCluster() }
+
+func (o *Operator) getClient() *adminclient.Client {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.client
+}
+
+func (o *Operator) mergeCluster(other *topology.Cluster) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if merged := o.client.GetCluster().MergeLayouts(other.ListChangedLayouts()...); merged != o.client.GetCluster() {
+		o.client = o.client.WithCluster(merged)
+		if o.options.OnChange != nil {
+			o.options.OnChange(merged)
+		}
+	}
+}
+
+// findLeader also merges the leader's layout.
+func (o *Operator) findLeader(ctx context.Context, shard int) (topology.Node, error) {
+	client := o.getClient()
+	leader, err := client.FindLeader(ctx, shard)
+	if err != nil {
+		return leader, err
+	}
+	cluster, err := client.FetchShard(ctx, leader)
+	if err == nil {
+		o.mergeCluster(cluster)
+	}
+	return leader, err
+}
+
+func (o *Operator) setStepCount(count int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.doneCount, o.stepCount = 0, count
+}
+
+func (o *Operator) reportProgress(finishedCount, shard int, text string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.doneCount += finishedCount
+	o.options.OnProgress(fmt.Sprintf("[%d/%d] shard %d: %s", o.doneCount, o.stepCount, shard, text))
+}
+
+// waitUntil repeats attempt until it succeeds or ctx is done, and reports why it is waiting.
+func (o *Operator) waitUntil(ctx context.Context, shard int, goal string, attempt func() error) error {
+	reportTime := time.Now()
+	err := adminclient.RetryUntilSuccess(ctx, func() error {
+		err := attempt()
+		if err != nil && ctx.Err() == nil && time.Since(reportTime) >= waitReportInterval {
+			reportTime = time.Now()
+			o.reportProgress(0, shard, fmt.Sprintf("waiting for %s: %v", goal, err))
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("shard %d: waiting for %s: %w", shard, goal, err)
+	}
+	return nil
+}
+
+// runLimited is adminclient.RunLimited with the limit Options.Parallelism.
+func (o *Operator) runLimited(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	return adminclient.RunLimited(ctx, count, o.options.Parallelism, run)
+}
+
+// ApplyPlan changes nothing if a shard that has to change has no leader, or would lose its quorum.
+// Otherwise it makes every step, and moves each changed shard to its preferred leader.
+func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
+	steps, err := plan.listSteps()
+	if err != nil {
+		return err
+	}
+	if err := o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error { return o.checkSteps(ctx, shard, steps[shard]) }); err != nil {
+		return fmt.Errorf("refused, and nothing was changed: %w", err)
+	}
+	o.setStepCount(len(slices.Concat(steps...)))
+	return o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error {
+		for _, next := range steps[shard] {
+			if err := o.applyStep(ctx, next); err != nil {
+				return err
+			}
+			o.reportProgress(1, shard, next.description)
+		}
+		if len(steps[shard]) == 0 && !slices.ContainsFunc(plan.targets[shard].Nodes, func(node topology.Node) bool { return node.IsDrained }) {
+			return nil
+		}
+		return o.returnLeadership(ctx, shard)
+	})
+}
+
+// checkSteps assumes that new nodes and learners will be available, because their promotion waits for that.
+func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step) error {
+	if len(steps) == 0 {
+		return nil
+	}
+	// An election that is in progress is no cause for a refusal.
+	const electionAllowance = 3 * time.Second
+	ctx, cancel := context.WithTimeoutCause(ctx, electionAllowance, errors.New("no leader"))
+	defer cancel()
+	var health shardHealth
+	if err := adminclient.RetryUntilSuccess(ctx, func() (err error) {
+		health, err = observeShard(ctx, o.getClient(), shard)
+		return err
+	}); err != nil {
+		return fmt.Errorf("shard %d: %w", shard, err)
+	}
+	current := o.GetCluster().GetLayout(shard)
+	for _, next := range steps {
+		err := checkQuorum(next.layout, func(id raft.NodeID) error {
+			if node := current.FindNode(id); node == nil || node.IsLearner {
+				return nil
+			}
+			return health.checkVoter(id)
+		})
+		if err != nil && next.changesVoters {
+			return fmt.Errorf("shard %d cannot %s: %w", shard, next.description, err)
+		}
+	}
+	return nil
+}
+
+// applyStep returns once the step is committed. The leader accepts each revision once, so repeating
+// a request is harmless.
+func (o *Operator) applyStep(ctx context.Context, next step) error {
+	shard, revision := next.layout.Shard, next.layout.Revision.Number
+	// The new voter may lead at once. The second wait covers the writes made during the first.
+	for pass := 0; next.promoted != nil && pass < 2; pass++ {
+		if err := o.waitUntilCaughtUp(ctx, *next.promoted); err != nil {
+			return err
+		}
+	}
+	var committed topology.Layout
+	err := o.waitUntil(ctx, shard, "the step \""+next.description+"\"", func() error {
+		leader, err := o.findLeader(ctx, shard)
+		if committed = o.GetCluster().GetLayout(shard); err != nil || committed.Revision.Number >= revision {
+			return err
+		}
+		if next.changesVoters {
+			if err := o.checkVoters(ctx, next.layout); err != nil {
+				return err
+			}
+		}
+		if err := o.getClient().ChangeLayout(ctx, leader, next.layout); err != nil {
+			return err
+		}
+		return fmt.Errorf("revision %d is not committed", revision)
+	})
+	if err == nil && (committed.Revision.Number != revision || !isEqual(committed, next.layout)) {
+		return fmt.Errorf("shard %d: %w", shard, ErrConcurrentChange)
+	}
+	return err
+}
+
+// checkVoters is stricter than the leader's own check, for which a node is available until it has
+// been silent for half an election timeout.
+func (o *Operator) checkVoters(ctx context.Context, next topology.Layout) error {
+	health, err := observeShard(ctx, o.getClient(), next.Shard)
+	if err != nil {
+		return err
+	}
+	return checkQuorum(next, health.checkVoter)
+}
+
+// returnLeadership waits until no drained node leads shard, and for at most returnTimeout until the preferred one does.
+func (o *Operator) returnLeadership(ctx context.Context, shard int) error {
+	deadline := time.Now().Add(returnTimeout)
+	return o.waitUntil(ctx, shard, "the leader to hand over", func() error {
+		leader, err := o.findLeader(ctx, shard)
+		preferred := o.GetCluster().GetPreferredLeader(shard)
+		if err != nil || leader.ID == preferred {
+			return err
+		}
+		err = o.getClient().ReturnLeadership(ctx, leader)
+		if leader.IsDrained || time.Now().Before(deadline) {
+			return errors.Join(fmt.Errorf("node %d still leads", leader.ID), err)
+		}
+		o.reportProgress(0, shard, fmt.Sprintf("node %d leads until node %d is caught up and stable", leader.ID, preferred))
+		return nil
+	})
+}

@@ -1,0 +1,96 @@
+package member
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// step is one entry in a shard's log.
+type step struct {
+	layout        topology.Layout
+	description   string
+	changesVoters bool
+	// promoted is the learner that becomes a voter, or nil.
+	promoted *topology.Node
+}
+
+// computeSteps returns the steps from current to target. It completes one replacement before it
+// begins the next, and adds voters before it removes others.
+func computeSteps(current, target topology.Layout) []step {
+	var steps []step
+	for {
+		next := step{layout: current.GetNextRevision()}
+		next.changeOneNode(target)
+		next.copyFlags(target)
+		if isEqual(next.layout, current) {
+			return steps
+		}
+		steps, current = append(steps, next), next.layout
+	}
+}
+
+func (s *step) changeOneNode(target topology.Layout) {
+	layout := &s.layout
+	isRemoved := func(node topology.Node) bool { return target.FindNode(node.ID) == nil }
+	isReplaced := func(node topology.Node) bool {
+		return slices.ContainsFunc(layout.Nodes, func(other topology.Node) bool { return other.Replaces == node.ID && !other.IsLearner })
+	}
+	if node := findFirst(layout.Nodes, func(node topology.Node) bool { return isRemoved(node) && (node.IsLearner || isReplaced(node)) }); node != nil {
+		s.removeMember(*node)
+	} else if node := findFirst(layout.Nodes, func(node topology.Node) bool {
+		return node.IsLearner && !target.FindNode(node.ID).IsLearner
+	}); node != nil {
+		node.IsLearner, s.promoted = false, node
+		s.description, s.changesVoters = fmt.Sprintf("promote node %d on %s", node.ID, node.Machine), true
+	} else if node := findFirst(target.Nodes, func(node topology.Node) bool { return layout.FindNode(node.ID) == nil }); node != nil {
+		learner := *node
+		learner.IsLearner = true
+		layout.Nodes = append(layout.Nodes, learner)
+		s.description = fmt.Sprintf("add learner %d on %s at %s", node.ID, node.Machine, node.GetClientAddress())
+	} else if node := findFirst(layout.Nodes, isRemoved); node != nil {
+		s.removeMember(*node)
+	}
+}
+
+func (s *step) removeMember(node topology.Node) {
+	removeNode(&s.layout, node.ID)
+	s.description, s.changesVoters = fmt.Sprintf("remove node %d on %s", node.ID, node.Machine), !node.IsLearner
+}
+
+// copyFlags takes from target what needs no step of its own.
+func (s *step) copyFlags(target topology.Layout) {
+	layout := &s.layout
+	for index := range layout.Nodes {
+		node := &layout.Nodes[index]
+		node.Replica = index
+		if planned := target.FindNode(node.ID); planned != nil {
+			node.IsDrained = planned.IsDrained
+		}
+		if layout.FindNode(node.Replaces) == nil {
+			node.Replaces = raft.None
+		}
+	}
+	if canLead(layout.FindNode(target.PreferredLeader)) {
+		layout.PreferredLeader = target.PreferredLeader
+	} else if layout.FindNode(layout.PreferredLeader) == nil {
+		layout.PreferredLeader = findFirst(layout.Nodes, func(node topology.Node) bool { return !node.IsLearner }).ID
+	}
+	if s.description == "" {
+		s.description = fmt.Sprintf("prefer node %d on %s as the leader", layout.PreferredLeader, layout.FindNode(layout.PreferredLeader).Machine)
+	}
+}
+
+func findFirst(nodes []topology.Node, isMatch func(topology.Node) bool) *topology.Node {
+	if index := slices.IndexFunc(nodes, isMatch); index >= 0 {
+		return &nodes[index]
+	}
+	return nil
+}
+
+// isEqual ignores the revisions.
+func isEqual(a, b topology.Layout) bool {
+	return a.PreferredLeader == b.PreferredLeader && slices.Equal(a.Nodes, b.Nodes)
+}

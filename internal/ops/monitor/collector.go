@@ -1,0 +1,115 @@
+package monitor
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// NewNodeMetricsHandler returns the handler of /metrics on a node's own admin port.
+func NewNodeMetricsHandler(node topology.Node, getStatus func(context.Context) (adminapi.NodeStatus, error)) http.Handler {
+	return newMetricsHandler(collector(func() []nodeSample { return []nodeSample{sampleNode(node, getStatus)} }))
+}
+
+func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors...)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func newMachineCollector(clusterID, machineName string) prometheus.Collector {
+	return prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, machineName, clusterID, adminapi.GetVersion())
+	})
+}
+
+// collector converts the statuses that it returns to metrics. The nodes change at run time,
+// so it is an unchecked collector, which describes nothing in advance.
+type collector func() []nodeSample
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	for _, sample := range c() {
+		node, status := sample.node, sample.status
+		writer := metricWriter{output, []string{node.Machine, strconv.Itoa(node.Shard), strconv.FormatUint(uint64(node.ID), 10)}}
+		writer.writeFlag(nodeUp, status != nil)
+		writer.writeFlag(nodeReady, describeProblem(status) == "")
+		if status != nil {
+			writer.writeReplica(status)
+			writer.writeFollowers(&status.Replica)
+			writer.writeElections(&status.Metrics)
+			writer.writeCounters(status.Counters)
+			writer.writeSecurity(status.Security)
+			writer.writeProcess(status.ProcessID)
+		}
+	}
+}
+
+// metric is a gauge or a counter with the labels of a node.
+type metric struct {
+	description *prometheus.Desc
+	valueType   prometheus.ValueType
+}
+
+func newDescription(name, help string, extraLabels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("leasekv_"+name, help, append([]string{"machine", "shard", "node"}, extraLabels...), nil)
+}
+
+func newGauge(name, help string, extraLabels ...string) metric {
+	return metric{newDescription(name, help, extraLabels...), prometheus.GaugeValue}
+}
+
+func newCounter(name, help string, extraLabels ...string) metric {
+	return metric{newDescription(name, help, extraLabels...), prometheus.CounterValue}
+}
+
+// metricWriter emits the metrics of one node.
+type metricWriter struct {
+	output chan<- prometheus.Metric
+	labels []string
+}
+
+func (w metricWriter) writeValue(m metric, value float64, extraLabels ...string) {
+	w.output <- prometheus.MustNewConstMetric(m.description, m.valueType, value, slices.Concat(w.labels, extraLabels)...)
+}
+
+func (w metricWriter) writeFlag(m metric, isSet bool, extraLabels ...string) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeValue(m, value, extraLabels...)
+}
+
+func (w metricWriter) writeHistogram(description *prometheus.Desc, histogram *eventloop.Histogram) {
+	buckets, sampleCount := map[float64]uint64{}, uint64(0)
+	for index, count := range histogram.Counts {
+		sampleCount += count
+		if index < len(eventloop.HistogramBounds) {
+			buckets[eventloop.HistogramBounds[index].Seconds()] = sampleCount
+		}
+	}
+	w.output <- prometheus.MustNewConstHistogram(description, sampleCount, histogram.Sum.Seconds(), buckets, w.labels...)
+}
+
+// writeProcess reads /proc, which costs the node nothing. It writes nothing if the process has exited.
+func (w metricWriter) writeProcess(processID int) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return
+	}
+	if stat, err := process.Stat(); err == nil {
+		w.writeValue(residentMemory, float64(stat.ResidentMemory()))
+		w.writeValue(cpuTime, stat.CPUTime())
+	}
+}

@@ -1,0 +1,117 @@
+// Package monitor serves one machine's Prometheus metrics and health checks, and the status page of
+// the whole cluster. It runs in the supervisor, and queries nodes only when a request arrives.
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+)
+
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'"
+
+// Options configures the monitor of one machine.
+type Options struct {
+	Machine topology.Machine
+	// GetClient returns a client for the newest version of the cluster. It is called concurrently.
+	GetClient func() *adminclient.Client
+	// Guard is nil unless the cluster is secured.
+	Guard  *httpguard.Guard
+	Logger *slog.Logger
+}
+
+type handler struct {
+	Options
+	routes   *http.ServeMux
+	samples  cache[[]nodeSample]
+	overview cache[*Overview]
+	watcher  Watcher // guarded by overview
+}
+
+// NewHandler returns the handler of a monitor port.
+func NewHandler(options Options) http.Handler {
+	h := &handler{Options: options, routes: http.NewServeMux()}
+	h.samples.query, h.overview.query = h.queryMachine, h.queryOverview
+	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(options.GetClient().GetCluster().ID, options.Machine.Name), collector(h.samples.getValue)))
+	h.routes.HandleFunc("GET /{$}", h.servePage)
+	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
+	h.routes.Handle("GET /page.js", http.FileServerFS(pageFiles))
+	h.routes.HandleFunc("GET "+adminapi.LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
+	h.routes.HandleFunc("GET "+adminapi.ReadinessPath, h.serveReadiness)
+	return h
+}
+
+func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	header := writer.Header()
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	if err := adminserver.CheckHost(request, h.Machine.Host); err != nil {
+		http.Error(writer, err.Error(), http.StatusForbidden)
+		return
+	}
+	if h.Guard != nil {
+		if statusCode, err := h.Guard.AuthorizeRequest(header, request, findRequiredRole(request.URL.Path)); err != nil {
+			http.Error(writer, err.Error(), statusCode)
+			return
+		}
+	}
+	h.routes.ServeHTTP(writer, request)
+}
+
+// findRequiredRole makes only the health checks public.
+func findRequiredRole(path string) security.Role {
+	if path == adminapi.LivenessPath || path == adminapi.ReadinessPath {
+		return security.RoleNone
+	}
+	return security.RoleReadOnly
+}
+
+func (h *handler) queryMachine() []nodeSample {
+	client := h.GetClient()
+	return queryNodes(client, client.GetCluster().GetMachineNodes(h.Machine.Name))
+}
+
+// queryOverview does not use a request's context, because other requests share the result.
+func (h *handler) queryOverview() *Overview {
+	ctx, client := context.Background(), h.GetClient()
+	h.watcher.refreshOldSample(ctx, client)
+	return h.watcher.QueryOverview(ctx, client)
+}
+
+func (h *handler) servePage(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	if err := renderPage(writer, h.overview.getValue()); err != nil {
+		h.Logger.Debug("the status page was not sent", "cause", err)
+	}
+}
+
+// serveReadiness reports only counts, because it needs no login.
+func (h *handler) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	samples, problemCounts := h.samples.getValue(), map[string]int{}
+	for _, sample := range samples {
+		if problem := describeProblem(sample.status); problem != "" {
+			problemCounts[problem]++
+		}
+	}
+	if len(problemCounts) == 0 {
+		fmt.Fprintf(writer, "ready: %d nodes\n", len(samples))
+		return
+	}
+	var problems []string
+	for _, problem := range slices.Sorted(maps.Keys(problemCounts)) {
+		problems = append(problems, fmt.Sprintf("%s: %d of %d nodes", problem, problemCounts[problem], len(samples)))
+	}
+	http.Error(writer, "not ready\n"+strings.Join(problems, "\n"), http.StatusServiceUnavailable)
+}

@@ -1,0 +1,38 @@
+package monitor_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+)
+
+// TestLaggingFollowerCountsNowhere stalls the disk of a follower, which still answers every heartbeat.
+func TestLaggingFollowerCountsNowhere(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
+	directory, leader, nodes := "--data-dir="+string(cluster.Directory), cluster.WaitForLeader(0), cluster.Topology.GetShardNodes(0)
+	lagging, healthy := nodes[(leader.Replica+1)%len(nodes)], nodes[(leader.Replica+2)%len(nodes)]
+	readinessURL := formatURL(cluster, lagging.Machine, "/readyz")
+	waitForSum(t, cluster, 1, 1, "tolerated_failures")
+
+	testcluster.RequireSuccess(t, "fault", "disk", "--stall", directory, fmt.Sprint("--node=", lagging.ID))
+	executeCommand(t, leader, "SET", "key", "value")
+	waitForSum(t, cluster, 0, 0, "tolerated_failures")
+	waitForResponse(t, readinessURL, http.StatusServiceUnavailable, "lagging")
+	expected := fmt.Sprintf("node %d is lagging", lagging.ID)
+	require.Contains(t, testcluster.RequireSuccess(t, "status", directory), expected)
+	for _, arguments := range [][]string{{"restart", healthy.Machine}, {"member", "remove", fmt.Sprint("--node=", healthy.ID)}, {"drain", healthy.Machine}} {
+		output, err := testcluster.RunCommand(t, append(arguments, directory, "--timeout=3s")...)
+		require.Error(t, err, arguments)
+		require.Contains(t, output, expected, arguments)
+	}
+
+	testcluster.RequireSuccess(t, "fault", "heal", directory)
+	waitForSum(t, cluster, 1, 1, "tolerated_failures")
+	waitForResponse(t, readinessURL, http.StatusOK, "ready")
+}

@@ -1,0 +1,132 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/fault"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	// shutdownTimeout is the time between SIGTERM and SIGKILL.
+	shutdownTimeout  = 5 * time.Second
+	holdPollInterval = 5 * time.Millisecond
+)
+
+// nodeExit describes the end of one process.
+type nodeExit struct {
+	cause  error
+	uptime time.Duration
+	// wasSignaled is true after SIGKILL or SIGTERM, as opposed to a failure of the node itself.
+	wasSignaled bool
+	// hasLoaded is true if the process is known to have loaded its data.
+	hasLoaded bool
+}
+
+// superviseNode keeps one node running until ctx is done. It returns earlier only if the node
+// fails before the supervisor is ready.
+func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) error {
+	if err := fault.RemoveState(s.Directory.GetNodeDirectory(node.ID)); err != nil {
+		return adminclient.AnnotateError(node, err)
+	}
+	var backoff restartBackoff
+	for isRestart := false; ctx.Err() == nil; {
+		if s.EnableFaults && s.Directory.IsHeld(node.ID) {
+			clock.SleepUntilDone(ctx, holdPollInterval)
+			continue
+		}
+		exit := s.runNode(ctx, node, isRestart)
+		isRestart = true
+		if ctx.Err() != nil {
+			break
+		}
+		if !exit.wasSignaled && !s.isReady.Load() {
+			return adminclient.AnnotateError(node, exit.cause)
+		}
+		delay := backoff.computeDelay(exit)
+		s.Logger.Warn("node exited", "node", node.ID, "cause", exit.cause, "restart_delay", delay)
+		clock.SleepUntilDone(ctx, delay)
+	}
+	return ctx.Err()
+}
+
+// runNode runs one process to its end. It waits for the end of the output before it calls Wait,
+// which would otherwise occupy one thread for each running node.
+func (s *supervisor) runNode(ctx context.Context, node topology.Node, isRestart bool) nodeExit {
+	startTime := time.Now()
+	command := s.newNodeCommand(node)
+	output, err := command.StderrPipe()
+	if err == nil {
+		err = startProcess(command)
+	}
+	if err != nil {
+		return nodeExit{cause: fmt.Errorf("start process: %w", err)}
+	}
+	s.processIDs.Store(node.ID, command.Process.Pid)
+	cancelStop := context.AfterFunc(ctx, func() { stopProcess(command.Process, shutdownTimeout) })
+	defer cancelStop()
+	// A first run is no crash loop, so the start of all nodes needs no further requests.
+	stopWatching := func() bool { return true }
+	if isRestart {
+		stopWatching = s.watchLoad(ctx, node)
+	}
+	cause := copyOutput(output, s.Directory.GetLogFile(node.ID))
+	hasLoaded := stopWatching()
+	if err := command.Wait(); command.ProcessState == nil {
+		return nodeExit{cause: err}
+	}
+	status := command.ProcessState.Sys().(syscall.WaitStatus)
+	if cause == "" {
+		cause = command.ProcessState.String()
+	}
+	return nodeExit{
+		cause:       errors.New(cause),
+		uptime:      time.Since(startTime),
+		hasLoaded:   hasLoaded,
+		wasSignaled: status.ExitStatus() == 0 || status.Signal() == syscall.SIGKILL || status.Signal() == syscall.SIGTERM,
+	}
+}
+
+func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
+	command := exec.Command(s.Executable, "node", "--config", s.clusterFile, "--members", s.Directory.GetMembersFile(),
+		"--id", strconv.FormatUint(uint64(node.ID), 10), "--data-dir", s.Directory.GetNodeDirectory(node.ID))
+	if s.EnableFaults {
+		command.Args = append(command.Args, "--enable-faults")
+	}
+	if s.ForcesRecovery && !s.isReady.Load() {
+		command.Args = append(command.Args, "--recover")
+	} else if s.ForcesRecovery {
+		command.Args = append(command.Args, "--after-recover")
+	}
+	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.selectNodes(s.cluster.Load()))) {
+		command.Args = append(command.Args, "--place-by-role")
+	}
+	if s.hasReservedCPUs {
+		command.Args = append(command.Args, "--load-on-all-cpus")
+	}
+	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
+	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
+	command.ExtraFiles = []*os.File{s.lock}
+	if s.counterFile != nil {
+		affinity.PassCounterFile(command, s.counterFile)
+	}
+	return command
+}
+
+// stopProcess sends SIGTERM, and SIGKILL after timeout. It does not wait.
+func stopProcess(process *os.Process, timeout time.Duration) {
+	// These calls fail only if the process has exited. SIGCONT lets a paused process handle SIGTERM.
+	_ = process.Signal(syscall.SIGTERM)
+	_ = process.Signal(syscall.SIGCONT)
+	time.AfterFunc(timeout, func() { _ = process.Kill() })
+}

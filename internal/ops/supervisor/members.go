@@ -1,0 +1,113 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	membersFileName    = "members.json"
+	memberPollInterval = 500 * time.Millisecond
+	// pollsPerSelection is the number of polls that go to the same two nodes, and reuse their connections.
+	pollsPerSelection = 10
+	// removalDelay is the time for which a removed node still redirects its clients.
+	removalDelay = 2 * time.Second
+)
+
+// GetMembersFile returns the path of the layouts that the supervisor has learned from the nodes.
+func (d Directory) GetMembersFile() string { return d.joinPath(membersFileName) }
+
+// nodeSet starts and stops node processes as the members change.
+type nodeSet struct {
+	*supervisor
+	group         *errgroup.Group
+	stopFunctions map[raft.NodeID]context.CancelFunc
+}
+
+// selectNodes returns the nodes of cluster that this supervisor runs.
+func (s *supervisor) selectNodes(cluster *topology.Cluster) []topology.Node {
+	if s.machineName == "" {
+		return cluster.Nodes
+	}
+	return cluster.GetMachineNodes(s.machineName)
+}
+
+func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
+	nodeContext, stop := context.WithCancel(ctx)
+	s.stopFunctions[node.ID] = stop
+	s.group.Go(func() error {
+		if err := s.superviseNode(nodeContext, node); nodeContext.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+// followMembers polls the nodes for new layouts until ctx is done. It alternates between its own
+// nodes and all nodes, so it also works while it has none, or only nodes that are cut off.
+func (s *nodeSet) followMembers(ctx context.Context) {
+	var lastWarningTime time.Time
+	selector := rand.Int()
+	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
+		current := s.cluster.Load()
+		client, nodes := s.client.WithCluster(current), s.selectNodes(current)
+		if pollIndex%2 == 1 || len(nodes) == 0 {
+			nodes = current.Nodes
+		}
+		next, err := client.FetchCluster(ctx, nodes[selector%len(nodes)])
+		if err != nil || pollIndex%pollsPerSelection == 0 {
+			selector = rand.Int()
+		}
+		// A single node may run on a foreign directory, so its newer layouts need confirmation.
+		if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
+			next, err = client.DiscoverCluster(ctx)
+		} else if err != nil {
+			next, err = current, nil // The next poll asks another node.
+		}
+		if err == nil && next != current {
+			err = s.applyCluster(ctx, next)
+		}
+		err = errors.Join(err, s.startMonitors(ctx))
+		if err != nil && ctx.Err() == nil && time.Since(lastWarningTime) >= progressInterval {
+			lastWarningTime = time.Now()
+			s.Logger.Warn("cannot update the members", "cause", err)
+		}
+		clock.SleepUntilDone(ctx, memberPollInterval)
+	}
+}
+
+// applyCluster saves the layouts first, because a new node reads its own ports from them.
+func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) error {
+	err := cluster.SaveMembersFile(s.Directory.GetMembersFile())
+	if err == nil && s.machineName == "" {
+		err = errors.Join(cluster.UpdateClusterFile(s.clusterFile), issueCertificates(cluster))
+	}
+	if err != nil {
+		return err
+	}
+	s.cluster.Store(cluster)
+	nodes := s.selectNodes(cluster)
+	for id, stop := range s.stopFunctions {
+		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.ID == id }) {
+			s.Logger.Info("stopping a removed node; its directory may be deleted", "node", id, "data_dir", s.Directory.GetNodeDirectory(id))
+			time.AfterFunc(removalDelay, stop)
+			delete(s.stopFunctions, id)
+		}
+	}
+	for _, node := range nodes {
+		if s.stopFunctions[node.ID] == nil {
+			s.Logger.Info("starting a new node", "node", node.ID, "shard", node.Shard)
+			s.startNode(ctx, node)
+		}
+	}
+	return nil
+}

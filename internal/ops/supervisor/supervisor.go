@@ -1,0 +1,162 @@
+// Package supervisor runs node processes: all nodes of a cluster (RunLocal) or those of one
+// machine (RunMachine). It restarts nodes that exit, and its nodes never outlive it.
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
+)
+
+// Options are common to RunLocal and RunMachine.
+type Options struct {
+	// Executable is the path of the leasekv binary.
+	Executable   string
+	Directory    Directory
+	EnableFaults bool
+	// IsJoining lets RunMachine start on a machine that has no nodes yet. It is off so that a misspelled
+	// machine name is an error. Turn it on for a machine that leasekv member will fill (journal/switches.md).
+	IsJoining bool
+	// ForcesRecovery starts the nodes with --recover until the supervisor is ready. See node.Options.ForceRecovery.
+	ForcesRecovery bool
+	Logger         *slog.Logger
+	// OnReady is called at most once, on another goroutine.
+	OnReady func(cluster *topology.Cluster)
+}
+
+type supervisor struct {
+	Options
+	clusterFile string
+	client      *adminclient.Client
+	// machineName is empty if the supervisor runs all machines.
+	machineName string
+	// nodes are those that it starts with, and cluster has the newest layouts.
+	nodes    []topology.Node
+	cluster  atomic.Pointer[topology.Cluster]
+	lock     *os.File
+	monitors monitorSet
+	// counterFile holds the affinity.SharedCounters of the nodes. It is nil if it could not be created.
+	counterFile *os.File
+	// processIDs maps each raft.NodeID to the ID of its latest process.
+	processIDs sync.Map
+	isReady    atomic.Bool
+	// hasReservedCPUs is true if it was given all CPUs of the host, and has left some to clients.
+	hasReservedCPUs bool
+}
+
+// RunMachine runs the nodes of the named machine until ctx is done. It is ready once each of
+// them has loaded its data. It never initializes a shard.
+func RunMachine(ctx context.Context, options Options, clusterFile, machineName string) error {
+	cluster, err := topology.LoadCluster(clusterFile)
+	if err != nil {
+		return err
+	}
+	if cluster, err = cluster.MergeMembersFile(options.Directory.GetMembersFile()); err != nil {
+		return err
+	}
+	nodes, err := cluster.FindMachineNodes(machineName)
+	if err != nil && !options.IsJoining && !slices.Contains(cluster.GetMachineNames(), machineName) {
+		return fmt.Errorf("%w; a new machine needs --join", err)
+	}
+	s, err := newSupervisor(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer s.lock.Close()
+	// Once it has logs, the directory is known to be a supervisor's, and may hold other files.
+	if _, err := os.Stat(s.Directory.joinPath(logDirectoryName)); err != nil {
+		if err := s.Directory.checkEntries(machineEntryPattern); err != nil {
+			return err
+		}
+	}
+	s.machineName, s.clusterFile, s.client, s.nodes = machineName, clusterFile, adminclient.NewMachineClient(cluster, machineName), nodes
+	if err := s.client.CheckCredentials(); err != nil {
+		return err
+	}
+	if err := s.replaceForeignMembers(ctx); err != nil {
+		return err
+	}
+	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
+}
+
+// newSupervisor locks the directory. The caller closes the lock.
+func newSupervisor(ctx context.Context, options Options) (*supervisor, error) {
+	path, err := filepath.Abs(string(options.Directory))
+	if err != nil {
+		return nil, err
+	}
+	options.Directory = Directory(path)
+	lock, err := options.Directory.acquireLock(ctx)
+	return &supervisor{Options: options, lock: lock, monitors: monitorSet{}}, err
+}
+
+// runNodes returns after every process has exited. finishStartup runs once all nodes respond.
+func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Context, adminclient.NodeStatuses) error) error {
+	if err := s.Directory.createSubdirectories(s.EnableFaults); err != nil {
+		return err
+	}
+	s.cluster.Store(s.client.GetCluster())
+	defer s.monitors.closeServers()
+	if err := s.startMonitors(ctx); err != nil {
+		return err
+	}
+	if file, err := affinity.CreateCounterFile(); err != nil {
+		s.Logger.Warn("the nodes will neither coalesce wake-ups nor stagger their loads", "error", err)
+	} else {
+		defer file.Close()
+		s.counterFile = file
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}}
+	for _, node := range s.nodes {
+		running.startNode(groupContext, node)
+	}
+	group.Go(func() error {
+		statuses, err := s.waitForOwnNodes(groupContext)
+		if err == nil {
+			group.Go(func() error {
+				running.followMembers(groupContext)
+				return nil
+			})
+			err = finishStartup(groupContext, statuses)
+		}
+		if err == nil {
+			s.isReady.Store(true)
+			s.OnReady(s.client.GetCluster())
+		}
+		return err
+	})
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// waitForOwnNodes also compares process IDs, because the responses could come from a running
+// copy of this directory. In that case our own node fails with "address already in use".
+func (s *supervisor) waitForOwnNodes(ctx context.Context) (statuses adminclient.NodeStatuses, err error) {
+	err = adminclient.RetryUntilSuccess(ctx, func() (err error) {
+		if statuses, err = s.client.WaitForNodes(ctx, s.nodes); err != nil {
+			return err
+		}
+		for index, node := range s.nodes {
+			if expected, _ := s.processIDs.Load(node.ID); expected != statuses[index].ProcessID {
+				return adminclient.AnnotateError(node, fmt.Errorf("process %d responded instead of process %v", statuses[index].ProcessID, expected))
+			}
+		}
+		return nil
+	})
+	return statuses, err
+}

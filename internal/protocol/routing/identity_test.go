@@ -1,0 +1,46 @@
+package routing
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+func TestIdentityVerifier(t *testing.T) {
+	const (
+		withoutOrigin = "cluster_id:blue shard:0 term:4"
+		upgraded      = withoutOrigin + " origin_id:" + zeroOrigin
+		firstInit     = withoutOrigin + " origin_id:00000000000000aa"
+		secondInit    = withoutOrigin + " origin_id:00000000000000bb"
+		empty         = "cluster_id:blue shard:0 term:0 origin_id:" + zeroOrigin
+	)
+	restored := fmt.Sprintf("%s backup_source:%016x", secondInit, ComputeSourceID("blue", "00000000000000aa"))
+	type step struct {
+		info       string
+		shard      int
+		isAccepted bool
+	}
+	for name, steps := range map[string][]step{
+		"rolling upgrade":   {{withoutOrigin, 0, true}, {upgraded, 0, true}, {withoutOrigin, 0, true}, {firstInit, 0, false}},
+		"other cluster":     {{withoutOrigin, 0, true}, {"cluster_id:red shard:0 term:4", AnyShard, false}, {"cluster_enabled:1", 0, false}},
+		"other shard":       {{withoutOrigin, AnyShard, true}, {withoutOrigin, 1, false}},
+		"second init":       {{firstInit, 0, true}, {secondInit, 0, false}, {withoutOrigin, 0, false}},
+		"restore":           {{firstInit, 0, true}, {restored, 0, true}},
+		"foreign restore":   {{upgraded, 0, true}, {restored, 0, false}},
+		"dial before init":  {{empty, AnyShard, true}, {empty, 0, false}, {firstInit, 0, true}, {empty, AnyShard, false}},
+		"other server type": {{"cluster_enabled:1", AnyShard, true}, {"cluster_enabled:1", 3, true}, {firstInit, 0, false}},
+	} {
+		verifier := NewIdentityVerifier("")
+		for index, step := range steps {
+			identity, err := ParseIdentity(resp.Reply{Kind: resp.KindBulk, Bytes: []byte(strings.ReplaceAll(step.info, " ", "\r\n"))})
+			require.NoError(t, err)
+			if err := verifier.VerifyIdentity(identity, step.shard); (err == nil) != step.isAccepted {
+				t.Errorf("%s, step %d: expected acceptance %t, actual error %v", name, index, step.isAccepted, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// keyTable maps keys to values. An expired record stays stored, but invisible, until it is
+// overwritten or swept.
+type keyTable struct {
+	seed  hashSeed
+	now   raft.LogTime
+	index hashIndex
+	cells cellStore
+
+	// live and expired partition the stored records.
+	live, expired totals
+	schedule      expirySchedule
+	isSweeping    bool
+	sweepCursor   reference
+
+	// snapshot, if not nil, must see every cell before it changes.
+	snapshot *keySnapshot
+	scratch  []byte
+}
+
+// keyLookup is the result of a search. It is valid until the table changes.
+type keyLookup struct {
+	hash keyHash
+	// cell and record are set if isStored.
+	cell             reference
+	record           keyRecord
+	isStored, isLive bool
+}
+
+// getVisible returns the value and the expiry time of a live key, and otherwise zero values.
+func (l *keyLookup) getVisible() (value []byte, expiry raft.LogTime) {
+	if !l.isLive {
+		return nil, noExpiry
+	}
+	return l.record.value, l.record.expiry
+}
+
+func (l *keyLookup) hasValue(expected []byte) bool {
+	return l.isLive && bytes.Equal(l.record.value, expected)
+}
+
+func (t *keyTable) readRecord(cell reference, record *keyRecord) {
+	if !record.decodeRecord(t.cells.getCell(cell)) {
+		panic(fmt.Sprintf("kv: cell %d of size class %d holds no valid record", cell.getPosition(), cell.getClass()))
+	}
+}
+
+func (t *keyTable) findKey(key []byte) keyLookup {
+	return t.findHashedKey(key, t.seed.computeHash(key))
+}
+
+func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
+	lookup.hash = hash
+	for cell := range t.index.findReferences(lookup.hash) {
+		if t.readRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
+			lookup.cell, lookup.isStored, lookup.isLive = cell, true, !lookup.record.isExpired(t.now)
+			break
+		}
+	}
+	return lookup
+}
+
+// putRecord stores a record. lookup is the result of find for key. value may alias the old record.
+func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
+	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry)
+	class := findSizeClass(len(t.scratch))
+	cell := lookup.cell
+	if lookup.isStored && cell.getClass() == class {
+		t.retireRecord(lookup)
+	} else {
+		if lookup.isStored {
+			t.removeRecord(lookup)
+		}
+		cell = t.addCell(lookup.hash, class)
+	}
+	t.storeRecord(cell, t.scratch, expiry)
+}
+
+func (t *keyTable) addCell(hash keyHash, class int) reference {
+	cell := t.cells.allocateCell(class)
+	t.index.insertEntry(newIndexEntry(hash, cell))
+	return cell
+}
+
+// storeRecord fills a new or retired cell.
+func (t *keyTable) storeRecord(cell reference, encoded []byte, expiry raft.LogTime) {
+	copy(t.cells.getCell(cell), encoded)
+	record := keyRecord{expiry: expiry, encoded: encoded}
+	t.updateTotals(&record, summarizeRecord(&record))
+}
+
+// removeRecord deletes a stored record, and moves the last record of its size class into the gap.
+func (t *keyTable) removeRecord(lookup *keyLookup) {
+	t.retireRecord(lookup)
+	t.index.removeEntry(newIndexEntry(lookup.hash, lookup.cell))
+	class := lookup.cell.getClass()
+	if last := t.cells.getLastCell(class); last != lookup.cell {
+		var moved keyRecord
+		t.readRecord(last, &moved)
+		t.snapshot.preserveRecord(last, &moved)
+		t.index.replaceReference(t.seed.computeHash(moved.key), last, lookup.cell)
+		copy(t.cells.getCell(lookup.cell), moved.encoded)
+	}
+	t.cells.releaseLastCell(class)
+}
+
+// retireRecord prepares a stored record for being overwritten.
+func (t *keyTable) retireRecord(lookup *keyLookup) {
+	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
+	t.updateTotals(&lookup.record, summarizeRecord(&lookup.record).negateTotals())
+}
+
+func summarizeRecord(record *keyRecord) totals {
+	return totals{count: 1, size: int64(len(record.encoded)), hash: xxhash.Sum64(record.encoded)}
+}
+
+func (t *keyTable) updateTotals(record *keyRecord, change totals) {
+	if record.isExpired(t.now) {
+		t.expired.addTotals(change)
+		return
+	}
+	t.live.addTotals(change)
+	if record.expiry != noExpiry {
+		t.schedule.addTotals(record.expiry, change)
+	}
+}
+
+func (t *keyTable) advanceTime(now raft.LogTime) {
+	t.now = now
+	expired := t.schedule.removeExpired(now)
+	t.live.addTotals(expired.negateTotals())
+	t.expired.addTotals(expired)
+}
+
+// needsSweep reports whether a pass over the cells is in progress or worthwhile. The ratio
+// bounds both the wasted memory and the work for each freed byte.
+func (t *keyTable) needsSweep() bool {
+	const liveToExpiredRatio = 32
+	return t.expired.count > 0 && (t.isSweeping || t.expired.size*liveToExpiredRatio >= t.live.size)
+}
+
+// sweepExpired frees expired records. A unit of budget is about the work of one random memory access.
+func (t *keyTable) sweepExpired(budget int) {
+	// The work is counted in bytes of sequential access.
+	const bytesPerUnit, inspectionCost, removalCost = 512, 64, 3 * 512
+	for remaining := budget * bytesPerUnit; remaining > 0 && t.needsSweep(); remaining -= inspectionCost {
+		class, position := t.sweepCursor.getClass(), t.sweepCursor.getPosition()
+		t.isSweeping = class < len(t.cells.arrays)
+		switch {
+		case !t.isSweeping:
+			t.sweepCursor = 0
+		case position >= t.cells.arrays[class].cellCount:
+			t.sweepCursor = newCellReference(class+1, 0)
+		default:
+			lookup := keyLookup{cell: t.sweepCursor}
+			if t.readRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) {
+				lookup.hash = t.seed.computeHash(lookup.record.key)
+				t.removeRecord(&lookup)
+				remaining -= removalCost + cellSizes[class]
+			} else {
+				t.sweepCursor++
+			}
+		}
+	}
+	t.isSweeping = t.isSweeping && t.expired.count > 0
+}
+
+func (t *keyTable) getMemoryUsage() int64 {
+	return t.index.getMemoryUsage() + t.cells.memoryUsage + t.schedule.getMemoryUsage()
+}
+
+func (t *keyTable) freeMemory() {
+	t.index.freeMemory()
+	t.cells.freeMemory()
+}

@@ -1,0 +1,74 @@
+package kv
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
+
+// requestDigest identifies a request ID on one key: the first 128 bits of a SHA-256 digest.
+// With a billion IDs remembered, a new one collides with a probability below 1e-29.
+type requestDigest [16]byte
+
+func computeRequestDigest(key, requestID []byte) requestDigest {
+	var buffer [256]byte
+	digest := sha256.Sum256(append(wire.AppendBytes(buffer[:0], key), requestID...))
+	return requestDigest(digest[:])
+}
+
+// outcome is the remembered result of a debit or credit. The values are part of the snapshot format.
+type outcome uint8
+
+const (
+	outcomeApproved outcome = iota
+	// outcomeOutOfRange is a declined debit, or a credit that would overflow.
+	outcomeOutOfRange
+	outcomeNoKey
+	outcomeNotInteger
+	outcomeCount
+)
+
+// request is a remembered debit or credit. Memory and snapshots share its encoding:
+//
+//	[16]byte       digest
+//	uint16         slot*outcomeCount + outcome, little endian
+//	zigzag varint  change
+//	zigzag varint  remaining
+type request struct {
+	digest requestDigest
+	// slot is the hash slot of the key, which lets a restore assign the request to another shard.
+	slot    uint16
+	outcome outcome
+	// change is the amount, negated for a debit.
+	change    int64
+	remaining int64
+}
+
+const maxRequestSize = len(requestDigest{}) + 2 + 2*binary.MaxVarintLen64
+
+func appendRequest(buffer []byte, r *request) []byte {
+	buffer = append(buffer, r.digest[:]...)
+	buffer = binary.LittleEndian.AppendUint16(buffer, r.slot*uint16(outcomeCount)+uint16(r.outcome))
+	return binary.AppendVarint(binary.AppendVarint(buffer, r.change), r.remaining)
+}
+
+// decodeRequest decodes the request at the start of data and returns its encoding, or nil if it is malformed.
+func (r *request) decodeRequest(data []byte) (encoded []byte) {
+	const prefixSize = len(r.digest) + 2
+	if len(data) < prefixSize {
+		return nil
+	}
+	change, changeSize := binary.Varint(data[prefixSize:])
+	if changeSize <= 0 {
+		return nil
+	}
+	remaining, remainingSize := binary.Varint(data[prefixSize+changeSize:])
+	if remainingSize <= 0 {
+		return nil
+	}
+	packed := binary.LittleEndian.Uint16(data[len(r.digest):])
+	r.digest, r.slot, r.outcome = requestDigest(data), packed/uint16(outcomeCount), outcome(packed%uint16(outcomeCount))
+	r.change, r.remaining = change, remaining
+	return data[:prefixSize+changeSize+remainingSize]
+}

@@ -1,0 +1,212 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// maxRequestBlockCount is the number of blocks that references can address.
+const maxRequestBlockCount = 1 << referenceBits / requestBlockSize
+
+// requestTable remembers requests in queues that share one index. There is one queue while the
+// retention is constant. A shorter retention adds one, which lasts until the earlier requests expire.
+type requestTable struct {
+	seed   hashSeed
+	index  hashIndex
+	queues []*requestQueue
+	// A reference is an index of blocks times requestBlockSize, plus a position in that block.
+	blocks           []requestBlock
+	freeBlockNumbers []int
+	live             totals
+}
+
+// requestBlock holds the requests of queue from offset start.
+type requestBlock struct {
+	memory region
+	queue  *requestQueue
+	start  queueOffset
+}
+
+// readAt returns the request at target, and its encoding.
+func (t *requestTable) readAt(target reference) (stored request, encoded []byte) {
+	encoded = stored.decodeRequest(t.blocks[target/requestBlockSize].memory.data[target%requestBlockSize:])
+	return stored, encoded
+}
+
+// computeHash needs no SipHash: a digest is already uniform, so one keyed multiplication keeps a
+// client from searching for IDs that collide.
+func (t *requestTable) computeHash(digest requestDigest) keyHash {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(digest[:])^t.seed[0], binary.LittleEndian.Uint64(digest[8:])^t.seed[1])
+	return max(1, keyHash((high^low)>>referenceBits))
+}
+
+// findRequest returns the live request with digest.
+func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
+	for target := range t.index.findReferences(t.computeHash(digest)) {
+		if block := &t.blocks[target/requestBlockSize]; block.start+queueOffset(target%requestBlockSize) < block.queue.live.start {
+			continue
+		}
+		if stored, _ := t.readAt(target); stored.digest == digest {
+			return stored, true
+		}
+	}
+	return request{}, false
+}
+
+// addRequest remembers r until expiry.
+func (t *requestTable) addRequest(r *request, expiry raft.LogTime) {
+	var buffer [maxRequestSize]byte
+	t.addEncodedRequest(appendRequest(buffer[:0], r), expiry)
+}
+
+func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
+	queue := t.selectQueue(expiry)
+	start := int(queue.end % requestBlockSize)
+	if start == 0 {
+		t.addBlock(queue)
+	}
+	target := queue.getReference(queue.end)
+	memory := &t.blocks[target/requestBlockSize].memory
+	if queue.end < requestBlockSize {
+		memory.growMemory(start + len(encoded))
+	} else {
+		memory.growMemory(requestBlockSize)
+	}
+	copy(memory.data[start:], encoded)
+	t.index.insertEntry(newIndexEntry(t.computeHash(requestDigest(encoded)), target))
+
+	change := totals{count: 1, hash: computeRequestHash(encoded, expiry)}
+	queue.extendLiveRange(len(encoded), expiry, change)
+	t.live.addTotals(change)
+}
+
+// computeRequestHash uses an odd factor, which makes the hash depend on expiry and loses none of its bits.
+func computeRequestHash(encoded []byte, expiry raft.LogTime) uint64 {
+	return xxhash.Sum64(encoded) * (2*uint64(expiry) + 1)
+}
+
+// selectQueue returns the queue whose last expiry time is closest to expiry without exceeding it,
+// which minimizes the number of queues. It adds one if necessary.
+func (t *requestTable) selectQueue(expiry raft.LogTime) (selected *requestQueue) {
+	for _, queue := range t.queues {
+		if last := queue.getLastExpiry(); last <= expiry && (selected == nil || last > selected.getLastExpiry()) {
+			selected = queue
+		}
+	}
+	if selected == nil {
+		selected = &requestQueue{}
+		t.queues = append(t.queues, selected)
+	}
+	return selected
+}
+
+func (t *requestTable) addBlock(queue *requestQueue) {
+	number := len(t.blocks)
+	switch last := len(t.freeBlockNumbers) - 1; {
+	case last >= 0:
+		number, t.freeBlockNumbers = t.freeBlockNumbers[last], t.freeBlockNumbers[:last]
+	case number < maxRequestBlockCount:
+		t.blocks = append(t.blocks, requestBlock{})
+	default:
+		panic(fmt.Sprintf("kv: %d bytes of request IDs exceed MaxMemoryUsage", t.getMemoryUsage()))
+	}
+	t.blocks[number] = requestBlock{queue: queue, start: queue.end}
+	queue.blockNumbers = append(queue.blockNumbers, number)
+}
+
+// freeUnusedBlocks frees the blocks and the queues that hold no stored or pinned request.
+func (t *requestTable) freeUnusedBlocks() {
+	for _, queue := range t.queues {
+		for len(queue.blockNumbers) > 0 && (queue.isEmpty() || queue.blockStart+requestBlockSize <= queue.getNeededStart()) {
+			number := queue.blockNumbers[0]
+			t.blocks[number].memory.freeMemory()
+			t.blocks[number].queue = nil
+			t.freeBlockNumbers = append(t.freeBlockNumbers, number)
+			queue.blockNumbers, queue.blockStart = queue.blockNumbers[1:], queue.blockStart+requestBlockSize
+		}
+	}
+	t.queues = slices.DeleteFunc(t.queues, (*requestQueue).isEmpty)
+}
+
+// getNextExpiry returns the earliest expiry time of a live request, or the maximum time if there is none.
+func (t *requestTable) getNextExpiry() raft.LogTime {
+	next := raft.LogTime(math.MaxInt64)
+	for _, queue := range t.queues {
+		if cohorts := queue.live.cohorts; len(cohorts) > 0 {
+			next = min(next, cohorts[0].expiry)
+		}
+	}
+	return next
+}
+
+// getLastExpiry returns the latest expiry time of a live request, or 0 if there is none.
+func (t *requestTable) getLastExpiry() (last raft.LogTime) {
+	for _, queue := range t.queues {
+		last = max(last, queue.getLastExpiry())
+	}
+	return last
+}
+
+func (t *requestTable) advanceTime(now raft.LogTime) {
+	for _, queue := range t.queues {
+		t.live.addTotals(queue.removeExpired(now).negateTotals())
+	}
+}
+
+func (t *requestTable) needsSweep() bool {
+	for _, queue := range t.queues {
+		if queue.needsSweep() {
+			return true
+		}
+	}
+	return false
+}
+
+// sweepExpired frees up to count expired requests.
+func (t *requestTable) sweepExpired(count int) {
+	for count > 0 && t.needsSweep() {
+		queue := t.queues[slices.IndexFunc(t.queues, (*requestQueue).needsSweep)]
+		var addresses prefetchList
+		entries := make([]indexEntry, 0, prefetchBatchSize)
+		for ; count > 0 && queue.needsSweep() && len(entries) < prefetchBatchSize; count-- {
+			entry := t.dequeueRequest(queue)
+			entries = append(entries, entry)
+			addresses.addHome(&t.index, entry.getHash())
+		}
+		addresses.loadAll()
+		for _, entry := range entries {
+			t.index.removeEntry(entry)
+		}
+		t.freeUnusedBlocks()
+	}
+}
+
+// dequeueRequest drops the oldest stored request of queue, and returns the index entry that the caller must remove.
+func (t *requestTable) dequeueRequest(queue *requestQueue) indexEntry {
+	target := queue.getReference(queue.storedStart)
+	stored, encoded := t.readAt(target)
+	queue.storedStart = queue.storedStart.advanceOffset(len(encoded))
+	return newIndexEntry(t.computeHash(stored.digest), target)
+}
+
+func (t *requestTable) getMemoryUsage() int64 {
+	usage := t.index.getMemoryUsage()
+	for _, queue := range t.queues {
+		usage += int64(queue.end - queue.storedStart)
+	}
+	return usage
+}
+
+func (t *requestTable) freeMemory() {
+	t.index.freeMemory()
+	for i := range t.blocks {
+		t.blocks[i].memory.freeMemory()
+	}
+}

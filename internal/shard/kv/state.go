@@ -1,0 +1,161 @@
+// Package kv is the replicated state machine: keys, their expiry, and the request IDs of debits
+// and credits.
+//
+// A State is single-threaded and reads no clock. Its results, counts and hash depend only on the
+// sequence of AdvanceTime and ApplyCommand calls. The hash seed, RunMaintenance and snapshots affect only the
+// memory layout and the order of ScanKeys.
+//
+// Keys (keys.go) and request IDs (requests.go) each have a hash index (index.go) over records in
+// memory that the garbage collector does not manage (region.go).
+package kv
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// NoTTL is the TTL of a key without expiry.
+const NoTTL time.Duration = -1
+
+// MaxMemoryUsage is the value of GetMemoryUsage from which the proposer must refuse commands
+// that add data. Some gigabytes beyond it, the references in the index are exhausted.
+const MaxMemoryUsage = 8 << 30
+
+// State is the state of one replica. Call Close to free its memory.
+type State struct {
+	keys     keyTable
+	requests requestTable
+	// lastRestored is the kind of the last record that RestoreChunk has seen.
+	lastRestored RecordKind
+
+	// These are reused by each ApplyCommand.
+	command       Command
+	previousValue []byte
+}
+
+// NewState returns an empty State with a random hash seed.
+func NewState() *State {
+	var random [16]byte
+	rand.Read(random[:])
+	return newState(hashSeed{binary.LittleEndian.Uint64(random[:]), binary.LittleEndian.Uint64(random[8:])})
+}
+
+// NewSeededState returns an empty State whose layout and scan order depend only on seed and the
+// calls made. A client that knows seed can compute colliding keys, so outside tests it must be random.
+func NewSeededState(seed uint64) *State { return newState(hashSeed{seed, ^seed}) }
+
+func newState(seed hashSeed) *State {
+	return &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}}
+}
+
+// AdvanceTime sets the log time, which expires keys and request IDs. It ignores an earlier time.
+func (s *State) AdvanceTime(now raft.LogTime) {
+	if now > s.keys.now {
+		s.keys.advanceTime(now)
+		s.requests.advanceTime(now)
+	}
+}
+
+// GetValue returns the value of key without allocating. The caller must not modify value, which is
+// valid until the next call of ApplyCommand, RunMaintenance or Close.
+func (s *State) GetValue(key []byte) (value []byte, found bool) {
+	lookup := s.keys.findKey(key)
+	value, _ = lookup.getVisible()
+	return value, lookup.isLive
+}
+
+// PrefetchKeys loads the cache lines that GetValue will need for keys, overlapping the cache misses.
+// It is optional, and useful only for several keys.
+func (s *State) PrefetchKeys(keys [][]byte) {
+	for batch := range slices.Chunk(keys, prefetchBatchSize) {
+		s.keys.prefetchKeys(batch)
+	}
+}
+
+// GetTTL returns the log time that remains until key expires, or NoTTL. Expiry times are
+// rounded up to a millisecond, so the caller rounds ttl down.
+func (s *State) GetTTL(key []byte) (ttl time.Duration, found bool) {
+	lookup := s.keys.findKey(key)
+	if _, expiry := lookup.getVisible(); expiry != noExpiry {
+		return time.Duration(expiry - s.keys.now), true
+	}
+	return NoTTL, lookup.isLive
+}
+
+// ScanKeys visits about count keys, at most about 1,000, from cursor (0 at first), and returns the
+// next cursor (0 at the end), which fits an int64. A whole iteration visits every key that exists
+// throughout. key is valid only during visit, which must not change s.
+//
+// A cursor is a position in hash order, so growth does not affect it, and a fingerprint of the
+// hash seed. A State with another seed, as after a failover, begins again: keys then repeat.
+func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
+	const maxCount = 1000
+	// The swapped seed keeps the fingerprint independent of every key's hash.
+	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (hashBits + 1)
+	var start keyHash
+	if cursor>>hashBits == fingerprint {
+		start = keyHash(cursor % (1 << hashBits))
+	}
+	var record keyRecord
+	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
+		if s.keys.readRecord(cell, &record); !record.isExpired(s.keys.now) {
+			visit(record.key)
+		}
+	})
+	if end == 0 {
+		return 0
+	}
+	return fingerprint<<hashBits | uint64(end)
+}
+
+// CountKeys returns the number of keys that have not expired.
+func (s *State) CountKeys() int { return s.keys.live.count }
+
+// CountRequestIDs returns the number of request IDs that have not expired.
+func (s *State) CountRequestIDs() int { return s.requests.live.count }
+
+// GetMemoryUsage returns the bytes in records and indexes, in constant time. It differs between replicas.
+func (s *State) GetMemoryUsage() int64 { return s.keys.getMemoryUsage() + s.requests.getMemoryUsage() }
+
+// GetNextExpiry returns a lower bound of the next key expiry that is later than the current log
+// time, or false if no key has an expiry time.
+func (s *State) GetNextExpiry() (raft.LogTime, bool) {
+	return s.keys.schedule.nextExpiry, s.keys.schedule.countGroups() > 0
+}
+
+// GetNextRequestExpiry returns the earliest expiry time of a request ID, or false if none is remembered.
+func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
+	return s.requests.getNextExpiry(), s.requests.live.count > 0
+}
+
+// GetHash returns a checksum of the keys, values, request IDs and expiry times, in constant time.
+func (s *State) GetHash() uint64 { return s.keys.live.hash + s.requests.live.hash }
+
+// RunMaintenance frees some expired keys and request IDs, in some tens of microseconds, and reports
+// whether another call would free more.
+func (s *State) RunMaintenance() (hasMore bool) {
+	const budget = 128
+	s.sweepExpired(budget)
+	return s.keys.needsSweep() || s.requests.needsSweep()
+}
+
+// BeginSweep makes RunMaintenance free the expired keys even if they are few. It is for a state at a memory limit.
+func (s *State) BeginSweep() { s.keys.isSweeping = s.keys.expired.count > 0 }
+
+func (s *State) sweepExpired(budget int) {
+	s.keys.sweepExpired(budget)
+	s.requests.sweepExpired(budget)
+}
+
+// Close frees the memory of s and leaves it empty. An open Snapshot may afterwards only be closed.
+func (s *State) Close() {
+	s.keys.freeMemory()
+	s.requests.freeMemory()
+	*s = *newState(s.keys.seed)
+}

@@ -1,0 +1,28 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
+
+// SnapshotVerifier recomputes the state hash from the chunks of a snapshot. A State updates its hash
+// incrementally, so only this finds a record that has changed in memory since it was written.
+type SnapshotVerifier struct {
+	hash uint64
+}
+
+// VerifyChunk takes the chunks in order. With the last one it compares the hash with the trailer's.
+func (v *SnapshotVerifier) VerifyChunk(chunk []byte) error {
+	return decodeChunk(chunk, func(record *Record) error {
+		switch {
+		case record.Kind == RecordKey:
+			v.hash += summarizeRecord(&keyRecord{encoded: record.encoded}).hash
+		case record.Kind == RecordRequest:
+			v.hash += computeRequestHash(record.encoded, record.Time)
+		case record.Kind == RecordTrailer && record.hash != v.hash:
+			return fmt.Errorf("%w: the records have hash %#x, but the state has %#x", wire.ErrMalformed, v.hash, record.hash)
+		}
+		return nil
+	})
+}

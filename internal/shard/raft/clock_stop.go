@@ -1,0 +1,47 @@
+package raft
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// The events of ReportClockState.
+const (
+	EventClockStopped EventKind = "clock-stopped"
+	EventClockResumed EventKind = "clock-resumed"
+)
+
+// clockStop describes the last time that this node saw its clocks stand still.
+type clockStop struct {
+	isActive bool
+	start    clock.Instant
+}
+
+// ReportClockState passes in whether the clocks were just seen to stand still. They then lose an
+// unknown amount of time, so no round that is sent before they run again yields a lease.
+func (c *Core) ReportClockState(isStopped bool) {
+	if isStopped == c.clockStop.isActive {
+		return
+	}
+	c.clockStop = clockStop{isActive: isStopped, start: c.now.Raw}
+	if state := c.leader; state != nil {
+		state.lease, state.firstLeaseRound = lease{}, state.round+1
+	}
+	if isStopped {
+		c.emitEvent(EventClockStopped, None)
+	} else {
+		c.emitEvent(EventClockResumed, None)
+	}
+}
+
+// transferAfterClockStop hands over once the clocks have stood still for the quorum timeout, because
+// this leader has no lease and does not advance log time.
+func (c *Core) transferAfterClockStop() {
+	if !c.clockStop.isActive || c.leader.transfer.target != None || c.now.Raw.Sub(c.clockStop.start) < c.config.Timing.computeQuorumTimeout() {
+		return
+	}
+	for _, follower := range c.leader.followers {
+		if !follower.clock.isStopped && c.TransferLeadership(c.now, follower.id) == nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package raft
+
+import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
+
+// contactWindowDivisor gives, from the election timeout, the silence after which a peer counts
+// as unreachable.
+const contactWindowDivisor = 10
+
+// contact tracks which peers a node without a leader can reach.
+type contact struct {
+	// heard holds the senders of all messages; responders those of responses, which prove both directions.
+	heard, responders nodeTimes
+	leaderlessSince   clock.Instant
+	probeTime         clock.Instant
+	isCutOff          bool
+}
+
+// GetLeader returns the leader of the current term, or None, as of the last call with a clock reading.
+func (c *Core) GetLeader() NodeID {
+	switch {
+	case c.leader != nil:
+		return c.config.ID
+	case c.follower.leader != None && c.isPromised():
+		return c.follower.leader
+	}
+	return None
+}
+
+// IsCutOff reports whether this node has no leader and cannot reach a majority.
+func (c *Core) IsCutOff() bool { return c.contact.isCutOff }
+
+// advanceContact probes the peers while there is no leader or the restart check is in progress.
+// The answers serve that check and show whether this node is cut off.
+func (c *Core) advanceContact() clock.Instant {
+	state := &c.contact
+	if c.GetLeader() != None {
+		state.leaderlessSince, state.isCutOff = clock.Never, false
+		if c.restart == nil || c.now.Raw >= c.getRestartCheckEnd() {
+			return c.promise.until
+		}
+		return min(c.promise.until, c.probePeers())
+	}
+	state.leaderlessSince = min(state.leaderlessSince, c.now.Raw)
+	since := c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
+	state.isCutOff = state.leaderlessSince < since && !c.hasQuorum(state.heard, since)
+	return c.probePeers()
+}
+
+// probePeers sends the probes if they are due, and returns when they next are.
+func (c *Core) probePeers() clock.Instant {
+	state := &c.contact
+	if c.now.Raw >= state.probeTime {
+		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
+		for _, member := range c.log.getMembership() {
+			if member.ID != c.config.ID && !member.IsLearner {
+				c.sendMessage(c.newProbe(member.ID))
+			}
+		}
+	}
+	return state.probeTime
+}

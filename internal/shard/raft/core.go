@@ -1,0 +1,289 @@
+// Package raft is the deterministic consensus core of one replica: elections, promises, the
+// leader lease, replication, recovery and membership. docs/leases.md states the invariants
+// L1-L9 to which the comments refer.
+//
+// The core has no I/O, goroutine, clock or global randomness. Its caller passes in messages,
+// proposals and clock readings, then calls AdvanceTimers, and carries out what TakeMessages,
+// TakeWrite and GetCommitted return. The core holds back each message until the state that the
+// message vouches for is durable, so the caller may send and write in any order.
+package raft
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// Config holds the settings of a Core.
+type Config struct {
+	ID NodeID
+	// Members is the membership until the log or a snapshot supplies one.
+	Members Membership
+	// Settings must match those of every peer.
+	Settings FixedSettings
+	// PreferredLeader has the best rank in elections.
+	PreferredLeader NodeID
+	Timing          Timing
+	// FeatureVersion is the highest that this node supports.
+	FeatureVersion FeatureVersion
+	// RequestTimeout is the time for which a read without a lease waits for its round.
+	RequestTimeout time.Duration
+	// Lock identifies the directory lock that this process holds.
+	Lock LockID
+	// EarlierLocks lists locks on the same directory whose processes have provably ended.
+	EarlierLocks []LockID
+	// Seed must differ between starts of a node, because it yields the recovery nonce.
+	Seed uint64
+	// DeferInterval is the time for which the leader batches entries for followers that the
+	// commit quorum does not need. With 0, every follower receives each entry at once.
+	DeferInterval time.Duration
+	// OnEvent, if not nil, observes events. It must not call the Core.
+	OnEvent func(Event)
+}
+
+// Core is the consensus state of one node. It is not safe for concurrent use.
+type Core struct {
+	config Config
+	// avoided lists the nodes that rank last.
+	avoided []NodeID
+	random  *rand.Rand
+	// now is the clock reading of the call in progress.
+	now clock.Reading
+	// nonce distinguishes this start, or this recovery, from all earlier ones.
+	nonce uint64
+
+	// state is current; writingState is in the write in flight; stableState is durable.
+	state, writingState, stableState HardState
+	isWriting                        bool
+	writeStart                       clock.Instant
+
+	isLoaded bool
+	log      raftLog
+	// leaderFeatureVersion is that of the last append.
+	leaderFeatureVersion FeatureVersion
+
+	promise   promise
+	release   releaseState
+	election  election
+	follower  followerState
+	contact   contact
+	clockStop clockStop
+	directory directoryState
+	// restart is nil once this node is known to hold everything that it ever acknowledged.
+	restart *restartCheck
+	// leader is nil unless this node leads state.Term.
+	leader *leaderState
+	// keptLease is set only by the planted defect LeaseKeptOnRelease.
+	keptLease lease
+
+	outbox []Message
+}
+
+// New returns the core of a node that has just locked its directory and found state there.
+// Until RestoreState, it only releases the promises of a crashed predecessor (L6).
+func New(config Config, state HardState, now clock.Reading) *Core {
+	c := &Core{
+		config:      config,
+		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.ID))),
+		now:         now,
+		state:       state,
+		stableState: state,
+		log:         newLog(SnapshotMetadata{}, config.Members),
+		restart:     &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}},
+	}
+	c.renewNonce()
+	c.promise.until = now.Raw
+	c.contact.leaderlessSince = now.Raw
+	c.assumePromise(state.Promise)
+	if record := state.Promise; record.Leader == config.ID && slices.Contains(config.EarlierLocks, record.Lock) && !state.IsRecovering {
+		c.beginRelease(Release{Leader: config.ID, Term: record.Term}, EventReleaseAfterCrash)
+	}
+	return c
+}
+
+// RestoreState supplies what storage holds. The caller has applied the entries up to commit.
+func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot SnapshotMetadata, entries []Entry, commit Index) {
+	c.now = now
+	c.state, c.stableState = state, state
+	c.log = newLog(snapshot, c.config.Members)
+	c.log.appendEntries(entries...)
+	c.log.markAllStable()
+	c.log.advanceCommit(commit)
+	c.log.applied = c.log.commit
+	c.isLoaded, c.restart.start = true, now.Raw
+	c.contact.leaderlessSince = now.Raw
+	if state.IsRecovering {
+		// Recovery is stricter than the restart check.
+		c.restart = nil
+		c.emitEvent(EventRecoveryStarted, None)
+	}
+}
+
+// HandleMessage handles a message. The caller must read now after the message arrived.
+func (c *Core) HandleMessage(now clock.Reading, message *Message) {
+	c.now = now
+	if message.To != c.config.ID || message.From == c.config.ID || message.From == None {
+		return
+	}
+	if !c.admitGeneration(message) {
+		// A superseded node learns its state only from a leader whose term has reached its own.
+		c.observeTerm(message)
+		return
+	}
+	if message.Type == MessageReleaseResponse {
+		c.handleReleaseResponse(message)
+		return
+	}
+	if !c.isLoaded {
+		return
+	}
+	c.contact.heard.addNode(message.From, now.Raw)
+	if message.Type.isResponse() {
+		c.contact.responders.addNode(message.From, now.Raw)
+	}
+	c.learnRelease(message.Release)
+	c.observeTerm(message)
+	switch message.Type {
+	case MessageAppend:
+		c.handleAppend(message)
+	case MessageAppendResponse:
+		c.handleAppendResponse(message)
+	case MessagePreVote:
+		c.handlePreVote(message)
+	case MessagePreVoteResponse:
+		c.handlePreVoteResponse(message)
+	case MessageVote:
+		c.handleVote(message)
+	case MessageVoteResponse:
+		c.handleVoteResponse(message)
+	case MessageRelease:
+		c.sendMessage(Message{Type: MessageReleaseResponse, To: message.From, RequestTerm: message.Release.Term})
+	case MessageProbe:
+		c.handleProbe(message)
+	case MessageProbeResponse:
+		c.handleProbeResponse(message)
+	case MessageSnapshotResponse:
+		if c.leader != nil && message.Term == c.state.Term && !message.IsRejected {
+			c.recordProgress(message.From)
+		}
+	}
+}
+
+// AdvanceTimers runs the timers and produces the messages that are due. It returns the instant, on
+// the raw clock, by which it must be called again. The caller must read now before the call,
+// because the lease runs from that reading (L2).
+func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
+	c.now = now
+	deadline := clock.Never
+	if c.isLoaded {
+		c.advanceSuspicion()
+		if c.leader == nil {
+			c.advanceFollower()
+			deadline = min(c.advanceElection(), c.getDiskTestTime())
+		}
+		if c.leader != nil {
+			deadline = c.advanceLeader()
+		}
+		deadline = min(deadline, c.advanceContact())
+	}
+	return min(deadline, c.advanceRelease())
+}
+
+// ReportConnected resends at once whatever peer may have missed while it had no connection.
+func (c *Core) ReportConnected(peer NodeID) {
+	c.release.resendTime, c.election.resendTime, c.contact.probeTime = 0, 0, 0
+	if c.leader != nil {
+		if progress := c.leader.findProgress(peer); progress != nil {
+			progress.needsHeartbeat = true
+		}
+	}
+}
+
+// TakeMessages returns the messages to send. They are valid until the next call to the Core.
+func (c *Core) TakeMessages() []Message {
+	messages := c.outbox
+	c.outbox = c.outbox[:0]
+	return messages
+}
+
+// TakeWrite returns the next batch for stable storage, if there is one and none is in flight.
+// The batch is valid until the next call to the Core.
+func (c *Core) TakeWrite(now clock.Reading) (Write, bool) {
+	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < c.getDiskTestTime() {
+		return Write{}, false
+	}
+	c.state.FeatureVersion = max(c.state.FeatureVersion, c.log.getRegistry().FeatureVersion)
+	c.isWriting, c.writingState, c.writeStart = true, c.state, now.Raw
+	write := c.log.takeWrite()
+	write.State = c.state
+	return write, true
+}
+
+// CompleteWrite reports that the batch of the last TakeWrite is durable.
+func (c *Core) CompleteWrite() {
+	c.isWriting, c.stableState = false, c.writingState
+	c.log.stable = c.log.writing
+}
+
+// IsStateDurable reports whether the current HardState is on stable storage.
+func (c *Core) IsStateDurable() bool { return c.state == c.stableState }
+
+// GetCommitted returns the next committed entry that is not applied, or nil.
+func (c *Core) GetCommitted() *Entry {
+	if c.log.applied == c.log.commit {
+		return nil
+	}
+	return c.log.getEntry(c.log.applied + 1)
+}
+
+// MarkApplied reports that the caller has applied the entry that GetCommitted returned.
+func (c *Core) MarkApplied() { c.log.applied++ }
+
+// sendMessage queues a message. Every message relays the newest release that this node knows (L6).
+func (c *Core) sendMessage(message Message) {
+	message.From, message.Term = c.config.ID, c.state.Term
+	if message.Release.Term == 0 && message.Type != MessageAppend && message.Type != MessageAppendResponse {
+		message.Release = c.release.newest
+	}
+	message.History, message.Generation = c.GetHistory(), c.GetGeneration(c.config.ID)
+	c.outbox = append(c.outbox, message)
+}
+
+// adoptTerm moves to a higher term. A promise outlives the change (L1).
+func (c *Core) adoptTerm(term Term) {
+	c.state.Term, c.state.Vote = term, None
+	c.follower = followerState{}
+	c.election.resetForTerm()
+}
+
+func (c *Core) observeTerm(message *Message) {
+	if _, isMember := c.log.getMembership().FindMember(message.From); isMember && message.Type.isResponse() && message.Term > c.state.Term {
+		c.handleHigherTerm(message.Term)
+	}
+}
+
+// handleHigherTerm reacts to a response from a later term. A leader releases and campaigns at
+// once, so that a node with a high term costs one short election (L6).
+func (c *Core) handleHigherTerm(term Term) {
+	if c.leader != nil {
+		c.stepDown(c.config.ID, EventReleaseOnHigherTerm)
+	}
+	c.adoptTerm(term)
+}
+
+// getWriteDuration returns for how long the write in flight has been outstanding.
+func (c *Core) getWriteDuration() time.Duration {
+	if !c.isWriting {
+		return 0
+	}
+	return c.now.Raw.Sub(c.writeStart)
+}
+
+func (c *Core) renewNonce() { c.nonce = c.random.Uint64() | 1 }
+
+// scaleTimeout returns the election timeout divided by divisor.
+func (c *Core) scaleTimeout(divisor int) time.Duration {
+	return c.config.Timing.ElectionTimeout / time.Duration(divisor)
+}

@@ -1,0 +1,64 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// maxDiskProbeAge is the time within which a majority must sync a probe, and the handover must go on.
+const maxDiskProbeAge = time.Second
+
+// diskProbe is an empty entry whose sync proves a working disk. Heartbeats prove none, because they
+// write nothing, and an election needs a majority that can sync its votes.
+type diskProbe struct {
+	index        Index
+	appendTime   clock.Instant
+	hasSucceeded bool
+}
+
+// verifyDisks reports whether the election of target can succeed at once, or this leader has no
+// lease to lose. It appends a probe if there is none, or if the last one is synced but too old.
+func (c *Core) verifyDisks(target *progress) bool {
+	probe, maxAge := &c.leader.transfer.probe, maxDiskProbeAge
+	// The drain has its own timeout.
+	if c.GetLeaseRemaining(c.now) == 0 || probe.hasSucceeded && c.leader.transfer.isDraining {
+		return true
+	}
+	if c.isDiskStalled() {
+		// Slow disks are better than this one (L8).
+		maxAge = diskStallLimit
+	}
+	if probe.index != 0 {
+		if target.match < probe.index || !c.isProbeSynced(probe.index) {
+			return false
+		}
+		if probe.hasSucceeded = c.now.Raw.Sub(probe.appendTime) <= maxAge; probe.hasSucceeded {
+			return true
+		}
+	}
+	*probe = diskProbe{index: c.appendEntry(EntryEmpty, nil), appendTime: c.now.Raw}
+	return false
+}
+
+// isProbeSynced exempts a follower that waits for a snapshot from this node's stalled disk. It can
+// receive no entry before a handover.
+func (c *Core) isProbeSynced(index Index) bool {
+	return c.isMajority(c.log.stable >= index, func(follower *progress) bool {
+		return follower.match >= index || c.isDiskStalled() && c.isBehindLog(follower) && c.isSyncing(follower)
+	})
+}
+
+// isMajority reports whether the voters that isIncluded accepts, and this node if includesSelf, are a majority.
+func (c *Core) isMajority(includesSelf bool, isIncluded func(*progress) bool) bool {
+	voterCount := 0
+	if includesSelf {
+		voterCount = c.countOwnVote()
+	}
+	for _, follower := range c.leader.followers {
+		if follower.isCounted() && isIncluded(follower) {
+			voterCount++
+		}
+	}
+	return voterCount >= c.log.getMembership().CountQuorum()
+}

@@ -1,0 +1,281 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// Election intervals, as divisors of the election timeout (L7).
+const (
+	// rankDelayDivisor gives the delay between the campaigns of consecutive ranks.
+	rankDelayDivisor = 400
+	// resendDivisor gives the interval at which unanswered requests are sent again.
+	resendDivisor = 200
+	// backoffDivisor gives the shortest wait after standing or voting; the longest is twice that.
+	backoffDivisor = 10
+	// diskTestDivisor gives the interval between the tests of an idle disk before an election.
+	diskTestDivisor = 2
+	// preVoteLifetimeDivisor gives the time for which a granted pre-vote counts, and for which any
+	// response shows that a peer is reachable.
+	preVoteLifetimeDivisor = 2
+)
+
+// election is the state of a node's campaign and of its votes. A candidate that starts a new
+// pre-vote remains a candidate, and counts votes until its term changes.
+type election struct {
+	isPreVoting bool
+	preVotes    nodeTimes
+	isCandidate bool
+	votes       nodeTimes
+	resendTime  clock.Instant
+
+	// waitUntil is the earliest start of the next pre-vote.
+	waitUntil clock.Instant
+	// votedUntil is the time up to which the election that this node voted in may finish
+	// undisturbed: it grants no pre-vote before.
+	votedUntil clock.Instant
+	// isSuccessor is true if a release has named this node, which then skips its rank delay.
+	isSuccessor bool
+	// isBlockingCandidate is true if this node, a learner in its own log, has refused a candidate
+	// with an older log that counts it as a voter. That promotion was never committed, but no voter
+	// may be able to win without this node. So it campaigns, without counting its own vote.
+	isBlockingCandidate bool
+	// supporters holds the peers that are able to vote for this node. firstContender is the peer whose
+	// pre-vote requests come first.
+	supporters     nodeTimes
+	firstContender contender
+	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
+	pendingGrant Message
+}
+
+func (e *election) resetForTerm() {
+	e.preVotes, e.votes, e.resendTime = e.preVotes[:0], e.votes[:0], 0
+	e.isCandidate, e.firstContender, e.pendingGrant.To = false, contender{}, None
+}
+
+// cancelCampaign ends the campaign and clears the waits, because a leader exists.
+func (e *election) cancelCampaign() {
+	e.isPreVoting, e.isCandidate, e.isSuccessor = false, false, false
+	e.waitUntil, e.votedUntil, e.isBlockingCandidate = 0, 0, false
+}
+
+func (c *Core) getResendInterval() time.Duration { return c.scaleTimeout(resendDivisor) }
+
+// postponeCampaign abandons the pre-vote in progress and delays the next by a random backoff.
+func (c *Core) postponeCampaign() {
+	backoff := c.scaleTimeout(backoffDivisor)
+	c.election.isPreVoting, c.election.isSuccessor = false, false
+	c.election.waitUntil = c.now.Raw.Add(backoff + time.Duration(c.random.Int64N(int64(backoff)+1)))
+}
+
+func (c *Core) castVote(candidate NodeID) {
+	c.state.Vote = candidate
+	c.election.votedUntil = c.now.Raw.Add(2 * c.scaleTimeout(backoffDivisor))
+	c.postponeCampaign()
+}
+
+// computePriority orders candidates with equal logs; lower is better. The hash spreads the
+// leaders of a failed machine over the others.
+func (c *Core) computePriority(id NodeID) uint64 {
+	hash := uint64(id) * 0x9e3779b97f4a7c15
+	priority := (hash^hash>>29)*0xbf58476d1ce4e5b9>>1 | 1
+	switch {
+	case slices.Contains(c.avoided, id) || c.hasAbandonedTerm(id):
+		return priority | 1<<63
+	case id == c.config.PreferredLeader:
+		return 0
+	}
+	return priority
+}
+
+// hasAbandonedTerm reports whether id has released the current term without naming a successor.
+// It is then loading its data or cut off, so the others must not wait for its campaign.
+func (c *Core) hasAbandonedTerm(id NodeID) bool {
+	return c.release.newest == Release{Leader: id, Term: c.state.Term}
+}
+
+func (c *Core) computeRank() int {
+	rank := 0
+	for _, member := range c.log.getMembership() {
+		if !member.IsLearner && c.computePriority(member.ID) < c.computePriority(c.config.ID) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// getVoteTime returns the instant from which this node may vote for a log that ends at position.
+func (c *Core) getVoteTime(position Position) clock.Instant {
+	if c.state.IsRecovering && !defect.WipedNodeVotes || position.IsBefore(c.log.getLastPosition()) || position.IsBefore(c.state.KnownCommit) {
+		return clock.Never
+	}
+	return max(c.promise.until, c.getRestartVoteTime(position))
+}
+
+// countOwnVote returns what this node adds to a quorum: 1, or 0 if it is not a voter (L9).
+func (c *Core) countOwnVote() int {
+	if c.log.getMembership().IsVoter(c.config.ID) {
+		return 1
+	}
+	return 0
+}
+
+// hasQuorum reports whether this node and those added to peers at or after since are a majority.
+func (c *Core) hasQuorum(peers nodeTimes, since clock.Instant) bool {
+	membership := c.log.getMembership()
+	return c.countOwnVote()+peers.countVoters(membership, since) >= membership.CountQuorum()
+}
+
+// canSyncVote is false while the disk is stalled. Such a node would collect votes and be unable to
+// use them, and its pre-vote would let a candidate that cannot win disrupt every election.
+func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeout(backoffDivisor) }
+
+// getDiskTestTime returns when this node writes an empty batch. A stall shows only in an outstanding
+// write, so the node would otherwise discover it by blocking an election. The tests begin in the second
+// half of a promise, and continue only while the node can be elected, which bounds their number.
+func (c *Core) getDiskTestTime() clock.Instant {
+	if c.isWriting || c.leader != nil {
+		return clock.Never
+	}
+	interval := c.scaleTimeout(diskTestDivisor)
+	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval))
+	if c.now.Raw < testTime {
+		return testTime
+	}
+	hasSupport, isKnown := c.checkSupport()
+	if expectsElection := c.isPromised() || hasSupport && isKnown; !expectsElection || c.getCampaignTime() == clock.Never {
+		return clock.Never
+	}
+	return testTime
+}
+
+// getCampaignTime returns the instant from which this node may ask for pre-votes.
+func (c *Core) getCampaignTime() clock.Instant {
+	start := c.getVoteTime(c.log.getLastPosition())
+	if start == clock.Never || !c.canSyncVote() || c.IsLogObsolete() || c.state.IsRecovering || c.countOwnVote() == 0 && !c.election.isBlockingCandidate {
+		return clock.Never
+	}
+	if c.isSuperseded(c.config.ID, c.state.Generation) {
+		return clock.Never
+	}
+	if !c.election.isSuccessor {
+		start = start.Add(time.Duration(c.computeRank()) * c.scaleTimeout(rankDelayDivisor))
+	}
+	return max(start, c.election.waitUntil)
+}
+
+// advanceElection moves a node that does not lead through pre-vote and vote to leadership.
+func (c *Core) advanceElection() clock.Instant {
+	state := &c.election
+	isVoteDurable := c.stableState.Term == c.state.Term && c.stableState.Vote == c.state.Vote
+	if state.pendingGrant.To != None && isVoteDurable {
+		c.sendMessage(state.pendingGrant)
+		state.pendingGrant.To = None
+	}
+	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
+	// Votes never expire, but a winner that no longer reaches a majority would hold the promises
+	// of the remaining voters until it steps down, and delay the next election by that time.
+	isConnected := c.hasQuorum(c.contact.responders, since)
+	if state.isCandidate && isVoteDurable && isConnected && c.canSyncVote() && c.hasQuorum(state.votes, beginning) {
+		c.becomeLeader()
+		return clock.Never
+	}
+	deadline := c.getCampaignTime()
+	if c.now.Raw < deadline {
+		state.isPreVoting = false
+	} else if !state.isPreVoting {
+		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
+		c.emitEvent(EventPreVoteStarted, None)
+	}
+	if state.isPreVoting && c.hasQuorum(state.preVotes, since) && c.isFirstContender(c.describeOwnContender()) {
+		c.becomeCandidate()
+		deadline = state.waitUntil
+	}
+	if !state.isPreVoting && !state.isCandidate {
+		return deadline
+	}
+	if c.now.Raw >= state.resendTime {
+		c.sendVoteRequests()
+	}
+	return state.resendTime
+}
+
+func (c *Core) becomeCandidate() {
+	c.adoptTerm(c.state.Term + 1)
+	c.castVote(c.config.ID)
+	c.election.isCandidate = true
+	c.emitEvent(EventCampaignStarted, None)
+}
+
+// sendVoteRequests does not wait for the candidate's own vote to be durable. That vote counts
+// only once it is, and a grant counts only for the log position that it was requested with.
+func (c *Core) sendVoteRequests() {
+	state := &c.election
+	state.resendTime = c.now.Raw.Add(c.getResendInterval())
+	for _, member := range c.log.getMembership() {
+		if member.ID == c.config.ID || member.IsLearner {
+			continue
+		}
+		if state.isCandidate && !state.votes.containsNode(member.ID) && c.canSyncVote() {
+			c.sendMessage(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
+		}
+		if state.isPreVoting {
+			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: c.describeOwnContender().precedence})
+		}
+	}
+}
+
+func newVoteResponse(request *Message, isGranted bool) Message {
+	return Message{Type: request.Type + 1, To: request.From, RequestTerm: request.Term, Position: request.Position, IsRejected: !isGranted}
+}
+
+func (c *Core) handlePreVote(message *Message) {
+	state := &c.election
+	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw}
+	c.recordContender(requester)
+	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
+	c.sendMessage(newVoteResponse(message, canVote && c.isFirstContender(requester)))
+	if c.countOwnVote() == 0 && message.Position.IsBefore(c.log.getLastPosition()) {
+		state.isBlockingCandidate = true
+	}
+}
+
+func (c *Core) handlePreVoteResponse(message *Message) {
+	if !c.election.isPreVoting || message.RequestTerm != c.state.Term {
+		return
+	}
+	if message.IsRejected {
+		c.election.preVotes.removeNode(message.From)
+	} else {
+		c.election.preVotes.addNode(message.From, c.now.Raw)
+	}
+}
+
+func (c *Core) handleVote(message *Message) {
+	if c.isPromised() {
+		c.emitEvent(EventVoteRefusedByPromise, message.From)
+		c.sendMessage(newVoteResponse(message, false))
+		return
+	}
+	if message.Term > c.state.Term {
+		c.adoptTerm(message.Term)
+	}
+	isVoteAvailable := message.Term == c.state.Term && (c.state.Vote == None || c.state.Vote == message.From)
+	if !isVoteAvailable || c.now.Raw < c.getVoteTime(message.Position) {
+		c.sendMessage(newVoteResponse(message, false))
+		return
+	}
+	if c.state.Vote == None {
+		c.castVote(message.From)
+	}
+	c.election.pendingGrant = newVoteResponse(message, true)
+}
+
+func (c *Core) handleVoteResponse(message *Message) {
+	if c.election.isCandidate && !message.IsRejected && message.RequestTerm == c.state.Term && message.Position == c.log.getLastPosition() {
+		c.election.votes.addNode(message.From, c.now.Raw)
+	}
+}

@@ -1,0 +1,104 @@
+package raft
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// Random delays cannot prevent split votes when a round trip is as long as the backoff. So the nodes that
+// ask for pre-votes are totally ordered, and a node grants no pre-vote, not even to itself, while one that
+// precedes the requester is asking. Only a node that a majority is able to elect blocks the others.
+
+// Intervals, as divisors of the election timeout.
+const (
+	// contenderTimeoutDivisor gives the time after its last request for which a node counts as asking.
+	contenderTimeoutDivisor = 20
+	// supportTimeoutDivisor gives the time for which the answer to a probe counts. It exceeds a round trip under F1.
+	supportTimeoutDivisor = 5
+)
+
+// Precedence orders the senders of pre-vote requests with equal logs; higher is first. The sender states
+// it, so the order is the same on nodes that disagree about the ranking.
+type Precedence uint8
+
+const (
+	// unknownPrecedence is that of a sender that predates protocol version 3.
+	unknownPrecedence Precedence = 0
+	// unelectablePrecedence is refused, so a node states its precedence for a round trip before it campaigns.
+	unelectablePrecedence Precedence = 1
+	successorPrecedence   Precedence = math.MaxUint8
+)
+
+// contender is a node that asks for pre-votes.
+type contender struct {
+	id         NodeID
+	position   Position
+	precedence Precedence
+	// requestTime is when its last request arrived.
+	requestTime clock.Instant
+}
+
+func (a contender) isAheadOf(b contender) bool {
+	if a.position != b.position {
+		return b.position.IsBefore(a.position)
+	}
+	return cmp.Or(cmp.Compare(a.precedence, b.precedence), cmp.Compare(b.id, a.id)) > 0
+}
+
+func (a contender) isElectable() bool {
+	return a.precedence != unknownPrecedence && a.precedence != unelectablePrecedence
+}
+
+// isBlocking reports whether b must wait for a.
+func (a contender) isBlocking(b contender) bool {
+	return a.isElectable() && a.id != b.id && a.isAheadOf(b)
+}
+
+// recordSupport notes whether the sender of answer could vote for this node once its timeouts have passed.
+func (c *Core) recordSupport(answer *Message) {
+	if answer.IsRejected || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed)) {
+		c.election.supporters.removeNode(answer.From)
+	} else {
+		c.election.supporters.addNode(answer.From, c.now.Raw)
+	}
+}
+
+// checkSupport reports whether a majority could vote for this node, and whether that is known, which
+// requires that the first probes have had time to be answered.
+func (c *Core) checkSupport() (hasSupport, isKnown bool) {
+	since := c.now.Raw.Add(-c.scaleTimeout(supportTimeoutDivisor))
+	return c.hasQuorum(c.election.supporters, since), c.contact.leaderlessSince < since
+}
+
+func (c *Core) describeOwnContender() contender {
+	own := contender{id: c.config.ID, position: c.log.getLastPosition()}
+	switch hasSupport, isKnown := c.checkSupport(); {
+	case isKnown && !hasSupport:
+		own.precedence = unelectablePrecedence
+	case c.election.isSuccessor:
+		own.precedence = successorPrecedence
+	default:
+		own.precedence = successorPrecedence - 1 - Precedence(c.computeRank())
+	}
+	return own
+}
+
+// recordContender keeps the first in the order among the peers that are asking.
+func (c *Core) recordContender(requester contender) {
+	if !c.isBlockedByPeer(requester) && (requester.isElectable() || requester.id == c.election.firstContender.id) {
+		c.election.firstContender = requester
+	}
+}
+
+func (c *Core) isBlockedByPeer(requester contender) bool {
+	first := c.election.firstContender
+	return first.isBlocking(requester) && c.now.Raw.Sub(first.requestTime) < c.scaleTimeout(contenderTimeoutDivisor)
+}
+
+// isFirstContender reports whether requester may be electable, and neither a peer nor this node precedes it.
+func (c *Core) isFirstContender(requester contender) bool {
+	isBlockedBySelf := c.election.isPreVoting && c.describeOwnContender().isBlocking(requester)
+	return requester.precedence != unelectablePrecedence && !isBlockedBySelf && !c.isBlockedByPeer(requester)
+}

@@ -1,0 +1,94 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
+
+// FeatureVersion says what the log of a shard may hold, and which rules all of its members follow.
+// The leader raises it once every member has reported support. Within an epoch it never falls.
+// A member whose build is older receives no entries and counts in no commit.
+type FeatureVersion uint32
+
+// The values are part of the disk and peer formats.
+const (
+	// FeatureVersionBase is that of a new shard, and of the builds that report no version.
+	FeatureVersionBase FeatureVersion = iota
+	// FeatureVersionRegistry means that every member speaks protocol version 3 and keeps the Registry.
+	FeatureVersionRegistry
+	// NewestFeatureVersion is the version that this build supports.
+	NewestFeatureVersion FeatureVersion = iota - 1
+)
+
+// ErrFeatureVersion is the class of the refusals that an upgrade resolves.
+var ErrFeatureVersion = errors.New("unsupported feature version")
+
+func readFeatureVersion(reader *wire.Reader) FeatureVersion {
+	return FeatureVersion(reader.ReadBounded(math.MaxUint32))
+}
+
+// CheckSupport returns an error if a build that supports v cannot hold a log of version required.
+func (v FeatureVersion) CheckSupport(required FeatureVersion) error {
+	if v >= required {
+		return nil
+	}
+	return fmt.Errorf("%w: the shard's log has feature version %d, and the node's build supports only %d: run a newer release of leasekv on it",
+		ErrFeatureVersion, required, v)
+}
+
+// GetFeatureVersion returns the committed feature version. Only that one may be relied on.
+func (c *Core) GetFeatureVersion() FeatureVersion {
+	return c.log.registries.getValueAt(c.log.commit).FeatureVersion
+}
+
+// CheckFeatureSupport returns an error while this build is too old for the log of the last leader.
+func (c *Core) CheckFeatureSupport() error {
+	return c.config.FeatureVersion.CheckSupport(c.leaderFeatureVersion)
+}
+
+// acceptLeaderVersion reports whether this build can follow the sender of an append.
+func (c *Core) acceptLeaderVersion(message *Message) bool {
+	isSupported := message.FeatureVersion <= c.config.FeatureVersion
+	previous := c.leaderFeatureVersion
+	if c.leaderFeatureVersion = message.FeatureVersion; !isSupported && message.FeatureVersion != previous {
+		c.emitEvent(EventUpgradeRequired, message.From)
+	}
+	return isSupported
+}
+
+// acceptFollowerVersion records the version in a follower's response, and reports whether it
+// suffices for this log. A build of FeatureVersionBase cannot tell that by itself.
+func (c *Core) acceptFollowerVersion(follower *progress, version FeatureVersion) bool {
+	isSupported := version >= c.log.getRegistry().FeatureVersion
+	if !isSupported {
+		// A follower that is not responsive is sent no snapshot, and is no target of a transfer.
+		follower.lastResponse = beginning
+	}
+	follower.featureVersion, follower.hasFeatureVersion = version, true
+	return isSupported
+}
+
+// isUpgradeRequired reports whether follower is known to run a build that is too old for this log.
+func (c *Core) isUpgradeRequired(follower *progress) bool {
+	return follower.hasFeatureVersion && follower.featureVersion < c.log.getRegistry().FeatureVersion
+}
+
+// raiseFeatureVersion appends the highest version that all members, learners included, support.
+// The membership must be committed, or a member that lacks the version could return to it.
+func (c *Core) raiseFeatureVersion() {
+	registry, version := c.log.getRegistry(), c.config.FeatureVersion
+	if version <= registry.FeatureVersion || c.log.commit < max(c.leader.firstIndex, c.log.getMembershipIndex()) || c.leader.transfer.target != None {
+		return
+	}
+	for _, follower := range c.leader.followers {
+		if version = min(version, follower.featureVersion); version <= registry.FeatureVersion || !c.isResponsive(follower) {
+			return
+		}
+	}
+	registry.FeatureVersion = version
+	c.appendRegistry(registry)
+	c.emitEvent(EventFeatureVersionRaised, None)
+}

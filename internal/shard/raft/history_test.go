@@ -1,0 +1,80 @@
+package raft
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+func TestAdmitMessage(t *testing.T) {
+	newState := func(epoch Epoch, history History) HardState {
+		return HardState{Term: epoch.getFirstTerm() + 3, History: history}
+	}
+	var (
+		empty       = HardState{IsRecovering: true}
+		initialized = newState(0, History{Origin: 1})
+		restored    = newState(5, History{Origin: 1, EpochID: 50})
+		recovered   = newState(7, History{Origin: 1, EpochID: 70, AncestorLimit: 1})
+		upgraded    = newState(0, History{InitRecordHash: 1})
+		unknown     = newState(0, History{})
+	)
+	const refused, dropped, admitted, adopted = "refused", "dropped", "admitted", "adopted"
+	for name, test := range map[string]struct {
+		receiver, sender HardState
+		// The outcomes are those of a vote request and of an append.
+		expected [2]string
+	}{
+		"same history":                      {initialized, initialized, [2]string{admitted, admitted}},
+		"other init":                        {initialized, newState(0, History{Origin: 2}), [2]string{refused, refused}},
+		"recover of another init":           {initialized, newState(7, History{Origin: 2, AncestorLimit: 1}), [2]string{refused, refused}},
+		"other restore in the same minute":  {restored, newState(5, History{Origin: 1, EpochID: 51}), [2]string{refused, refused}},
+		"missed restore":                    {initialized, restored, [2]string{refused, adopted}},
+		"missed recover":                    {initialized, recovered, [2]string{adopted, adopted}},
+		"recover unaware of receiver epoch": {restored, recovered, [2]string{refused, adopted}},
+		"earlier epoch":                     {recovered, initialized, [2]string{admitted, admitted}},
+		"empty receiver":                    {empty, recovered, [2]string{dropped, adopted}},
+		"other init record":                 {upgraded, newState(0, History{InitRecordHash: 2}), [2]string{refused, refused}},
+		"rolling upgrade":                   {upgraded, unknown, [2]string{admitted, admitted}},
+		"receiver without init record":      {unknown, upgraded, [2]string{admitted, adopted}},
+		"unknown history in a later epoch":  {unknown, newState(5, History{}), [2]string{refused, adopted}},
+		"directory without an origin":       {initialized, upgraded, [2]string{refused, refused}},
+	} {
+		for index, messageType := range []MessageType{MessageVote, MessageAppend} {
+			core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}}, Timing: NewDefaultTiming()}, test.receiver, clock.Reading{})
+			core.RestoreState(clock.Reading{}, test.receiver, SnapshotMetadata{}, nil, 0)
+			before := core.state
+			isAdmitted, cause := core.AdmitMessage(&Message{Type: messageType, From: 2, To: 1, Term: test.sender.Term, History: test.sender.History})
+			actual := admitted
+			switch {
+			case core.state != before:
+				actual = adopted
+				require.Equal(t, test.sender.History, core.GetHistory(), name)
+				require.Equal(t, test.sender.Term.GetEpoch(), core.GetTerm().GetEpoch(), name)
+			case cause != nil:
+				actual = refused
+			case !isAdmitted:
+				actual = dropped
+			}
+			require.Equal(t, test.expected[index], actual, "%s: %v", name, messageType)
+		}
+	}
+}
+
+func TestEmptyNodeRefusesLeaderWithOtherShardCount(t *testing.T) {
+	state := HardState{IsRecovering: true}
+	core := New(Config{ID: 1, Settings: FixedSettings{ShardCount: 4}, Timing: NewDefaultTiming()}, state, clock.Reading{})
+	core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+	_, cause := core.AdmitMessage(&Message{From: 2, To: 1, Term: 1, History: History{Origin: 1, Settings: FixedSettings{ShardCount: 2}}})
+	require.ErrorContains(t, cause, "shard_count is 2 instead of 4")
+}
+
+func TestHistoryEncodingIsStable(t *testing.T) {
+	history := History{Origin: 1, InitRecordHash: 2, BackupSource: 3, EpochID: 4, AncestorLimit: 5, Settings: FixedSettings{ShardCount: 6, FounderHash: 7}}
+	encoded := AppendHistory(nil, history)
+	require.Equal(t, []byte{1, 2, 3, 4, 5, 6, 7}, encoded)
+	reader := wire.NewReader(encoded)
+	require.Equal(t, history, ReadHistory(&reader))
+}

@@ -1,0 +1,167 @@
+package raft
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// ErrNotLeader means that the operation needs a leader and was not started.
+var ErrNotLeader = errors.New("this node is not the leader")
+
+// leaderState exists while a node leads its current term.
+type leaderState struct {
+	followers []*progress
+	// firstIndex is the first entry of the term.
+	firstIndex Index
+	// isStateUnconfirmed is set by SetStateConfirmed.
+	isStateUnconfirmed bool
+
+	// round is the newest round that was sent. sendTimes holds the clock readings before the
+	// last len(sendTimes) rounds.
+	round     Round
+	sendTimes []sendTime
+	// confirmedRound is the newest round that a majority has acknowledged.
+	confirmedRound Round
+	lease          lease
+	quorum         quorumCheck
+	// Rounds before firstLeaseRound yield no lease, because the clocks have stood still since.
+	firstLeaseRound Round
+	// takeoverDeadline is when a leader that has not committed firstIndex steps down, unless a
+	// voter makes progress. Its majority may acknowledge rounds without being able to sync.
+	takeoverDeadline clock.Instant
+	heartbeatTime    clock.Instant
+	// requestedRound is the round that waiting reads need; heartbeatRound is the last one sent to all.
+	requestedRound, heartbeatRound Round
+
+	logClock logClock
+
+	applyProbe applyProbe
+
+	transfer transfer
+	// snapshotJobDuration is for how long a follower's snapshot has been waiting for the disk.
+	snapshotJobDuration time.Duration
+	// diskProgressTime is when the disk last completed an operation that a log write was waiting for.
+	diskProgressTime clock.Instant
+}
+
+func (l *leaderState) findProgress(id NodeID) *progress {
+	for _, follower := range l.followers {
+		if follower.id == id {
+			return follower
+		}
+	}
+	return nil
+}
+
+func (c *Core) becomeLeader() {
+	timing := c.config.Timing
+	c.election.cancelCampaign()
+	c.restart = nil
+	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
+	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
+	c.leader = &leaderState{
+		firstIndex:       c.log.getLastIndex() + 1,
+		quorum:           quorumCheck{time: c.now.Raw},
+		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
+		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
+		diskProgressTime: c.now.Raw,
+		logClock:         logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
+	}
+	c.updateFollowers()
+	if c.log.getMembershipIndex() == 0 {
+		// From here on the log defines the membership, whatever the configuration says.
+		c.appendEntry(EntryMembership, EncodeMembership(c.log.getMembership()))
+	} else {
+		c.appendEntry(EntryEmpty, nil)
+	}
+	c.emitEvent(EventElectionWon, None)
+}
+
+// ProposeEntry appends an entry of commands, or an empty entry if data is empty, and returns its
+// position. The log keeps data.
+func (c *Core) ProposeEntry(now clock.Reading, data []byte) (Position, error) {
+	c.now = now
+	if c.leader == nil {
+		return Position{}, ErrNotLeader
+	}
+	entryType := EntryCommands
+	if len(data) == 0 {
+		entryType = EntryEmpty
+	}
+	return c.log.getPosition(c.appendEntry(entryType, data)), nil
+}
+
+// IsAcceptingWrites reports whether this node leads, has applied an entry of its term, and is
+// not about to hand over.
+func (c *Core) IsAcceptingWrites() bool {
+	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining && !c.leader.isStateUnconfirmed
+}
+
+// IsFirstEntryUnapplied reports whether the first entry of the current term is committed, and this node
+// has not applied it.
+func (c *Core) IsFirstEntryUnapplied() bool {
+	return c.log.getEntry(c.log.applied).Term < c.state.Term && c.log.getEntry(c.log.commit).Term == c.state.Term
+}
+
+func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
+	c.advanceLogClock()
+	index := c.log.getLastIndex() + 1
+	c.log.appendEntries(Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data})
+	return index
+}
+
+func (c *Core) advanceLeader() clock.Instant {
+	state := c.leader
+	isTakeoverStuck := c.log.commit < state.firstIndex && c.now.Raw >= state.takeoverDeadline && state.round >= minUnconfirmedRoundCount
+	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStuck) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
+		c.stepDown(None, EventReleaseWithoutQuorum)
+		c.postponeCampaign()
+		return c.now.Raw
+	}
+	c.updateCommit()
+	c.advanceLogClock()
+	c.transferAfterClockStop()
+	c.advanceTransfer()
+	if c.leader == nil {
+		return c.now.Raw
+	}
+	deadline := c.replicateLog()
+	c.updateLease()
+	return min(deadline, c.getQuorumDeadline())
+}
+
+// recordProgress is called when peer has synced more entries or a chunk of a snapshot.
+func (c *Core) recordProgress(peer NodeID) {
+	if follower := c.leader.findProgress(peer); follower != nil && follower.isCounted() {
+		c.leader.takeoverDeadline = c.now.Raw.Add(c.config.Timing.ElectionTimeout)
+	}
+}
+
+// updateCommit commits what a majority has synced, if it ends in an entry of this term.
+func (c *Core) updateCommit() {
+	index := computeQuorumValue(c, c.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
+	if index >= c.leader.firstIndex {
+		c.log.advanceCommit(index)
+	}
+}
+
+// computeQuorumValue returns the highest value that a majority of the current voters has
+// reached. Learners and recovering nodes never count (L9).
+func computeQuorumValue[T Index | Round](c *Core, own T, getValue func(*progress) T) T {
+	var buffer [MaxMemberCount]T
+	values := append(buffer[:0], own)[:c.countOwnVote()]
+	for _, follower := range c.leader.followers {
+		if follower.isCounted() {
+			values = append(values, getValue(follower))
+		}
+	}
+	quorum := c.log.getMembership().CountQuorum()
+	if len(values) < quorum {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)-quorum]
+}

@@ -1,0 +1,110 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// retainedRoundCount is how many send times the leader keeps before the confirmed round, for
+// the slower followers.
+const retainedRoundCount = 64
+
+// lease is the leader's right to answer reads alone. It ends when either clock reaches its expiry.
+type lease struct {
+	isGranted bool
+	expiry    clock.Reading
+}
+
+func (l lease) computeRemaining(now clock.Reading) time.Duration {
+	if !l.isGranted {
+		return 0
+	}
+	return max(0, min(l.expiry.Raw.Sub(now.Raw), l.expiry.Boot.Sub(now.Boot)))
+}
+
+// GetLeaseRemaining returns for how long after now this node may answer reads from its applied
+// state. The caller must read now after it has read the values, because the process can pause
+// between the two (L3).
+func (c *Core) GetLeaseRemaining(now clock.Reading) time.Duration {
+	if defect.LeaseKeptOnRelease && c.leader == nil {
+		return c.keptLease.computeRemaining(now)
+	}
+	if !c.isStateCurrent() {
+		return 0
+	}
+	return c.leader.lease.computeRemaining(now)
+}
+
+// isStateCurrent reports whether this node leads, has applied every write that an earlier
+// leader acknowledged (L3), and would remember its leadership after a restart (L5).
+func (c *Core) isStateCurrent() bool {
+	return c.leader != nil && (c.log.applied >= c.leader.firstIndex || defect.ReadBeforeApply) && c.isPromiseDurable() && !c.leader.isStateUnconfirmed
+}
+
+// RequestRound schedules a round that has not been sent yet, and returns it. Once it is
+// confirmed, this node was still the leader after the call (L4).
+func (c *Core) RequestRound() (Round, error) {
+	if c.leader == nil {
+		return 0, ErrNotLeader
+	}
+	c.leader.requestedRound = c.leader.round + 1
+	return c.leader.requestedRound, nil
+}
+
+// GetConfirmedRound returns the newest round of the current term whose reads may be answered
+// from the applied state, or 0.
+func (c *Core) GetConfirmedRound() Round {
+	if !c.isStateCurrent() {
+		return 0
+	}
+	return c.leader.confirmedRound
+}
+
+// sendTime holds the clock reading and the logClock.elapsed before a round was sent.
+type sendTime struct {
+	clock.Reading
+	logElapsed time.Duration
+}
+
+// beginRound numbers the messages that the call in progress sends, and records its clock reading.
+func (c *Core) beginRound() {
+	c.leader.round++
+	c.leader.sendTimes = append(c.leader.sendTimes, sendTime{Reading: c.now, logElapsed: c.leader.logClock.elapsed})
+}
+
+func (l *leaderState) findSendTime(round Round) (sendTime, bool) {
+	age := l.round - round
+	if age >= Round(len(l.sendTimes)) {
+		return sendTime{}, false
+	}
+	return l.sendTimes[len(l.sendTimes)-1-int(age)], true
+}
+
+// updateLease derives the lease from the send time of the newest round that a majority of the
+// current voters has acknowledged (L2). Each of them began its promise after that time, so a
+// late acknowledgement cannot extend the lease.
+func (c *Core) updateLease() {
+	state := c.leader
+	round := computeQuorumValue(c, state.round, func(follower *progress) Round { return follower.round })
+	if round == state.confirmedRound {
+		return
+	}
+	state.confirmedRound = round
+	start, found := state.findSendTime(round)
+	if !found {
+		state.lease = lease{}
+		return
+	}
+	if defect.LeaseFromAck {
+		start.Reading = c.now
+	}
+	duration := c.config.Timing.ComputeEffectiveLease()
+	isGranted := round >= state.firstLeaseRound && !c.clockStop.isActive
+	state.lease = lease{isGranted: isGranted, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)}}
+	c.recordQuorum(start.Raw)
+	if excess := len(state.sendTimes) - int(state.round-round) - retainedRoundCount; excess > retainedRoundCount {
+		state.sendTimes = state.sendTimes[:copy(state.sendTimes, state.sendTimes[excess:])]
+	}
+}

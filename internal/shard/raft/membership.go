@@ -1,0 +1,123 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+var (
+	// ErrInvalidMembership means that a membership change can never be made as requested.
+	ErrInvalidMembership = errors.New("invalid membership change")
+	// ErrMembershipNotReady means that a membership change may succeed later.
+	ErrMembershipNotReady = errors.New("membership change is not possible yet")
+)
+
+// GetMembership returns the newest membership in the log, and whether it is committed.
+func (c *Core) GetMembership() (membership Membership, isCommitted bool) {
+	return c.log.getMembership(), c.log.getMembershipIndex() <= c.log.commit
+}
+
+// ChangeMembership appends next, which takes effect at once. It may add and remove learners,
+// and either promote one learner or remove one voter other than the leader (L9).
+func (c *Core) ChangeMembership(now clock.Reading, next Membership) error {
+	c.now = now
+	if c.leader == nil {
+		return ErrNotLeader
+	}
+	if err := c.validateMembership(next); err != nil {
+		return err
+	}
+	if err := c.checkMembershipReady(next); err != nil {
+		return err
+	}
+	c.appendEntry(EntryMembership, EncodeMembership(next))
+	c.updateFollowers()
+	c.updateLease()
+	c.leader.heartbeatTime = now.Raw
+	c.emitEvent(EventMembershipChanged, None)
+	return nil
+}
+
+func (c *Core) validateMembership(next Membership) error {
+	current := c.log.getMembership()
+	if len(next) > MaxMemberCount {
+		return fmt.Errorf("%w: %d members exceed the limit of %d", ErrInvalidMembership, len(next), MaxMemberCount)
+	}
+	if !next.IsVoter(c.config.ID) {
+		return fmt.Errorf("%w: node %d leads and must transfer leadership before it is removed", ErrInvalidMembership, c.config.ID)
+	}
+	changedVoterCount := 0
+	for index, member := range next {
+		previous, wasMember := current.FindMember(member.ID)
+		_, isDuplicate := next[:index].FindMember(member.ID)
+		switch {
+		case member.ID == None || isDuplicate:
+			return fmt.Errorf("%w: node ID %d is zero or repeated", ErrInvalidMembership, member.ID)
+		case !wasMember && !member.IsLearner:
+			return fmt.Errorf("%w: node %d must join as a learner", ErrInvalidMembership, member.ID)
+		case wasMember && !previous.IsLearner && member.IsLearner:
+			return fmt.Errorf("%w: voter %d cannot become a learner", ErrInvalidMembership, member.ID)
+		case previous.IsLearner && !member.IsLearner:
+			changedVoterCount++
+		}
+	}
+	for _, member := range current {
+		if !member.IsLearner && !next.IsVoter(member.ID) {
+			changedVoterCount++
+		}
+	}
+	if changedVoterCount > 1 {
+		return fmt.Errorf("%w: %d voters change, but only one may at a time", ErrInvalidMembership, changedVoterCount)
+	}
+	return nil
+}
+
+func (c *Core) checkMembershipReady(next Membership) error {
+	if required := max(c.leader.firstIndex, c.log.getMembershipIndex()); c.log.commit < required {
+		return fmt.Errorf("%w: entry %d is not committed", ErrMembershipNotReady, required)
+	}
+	if c.leader.transfer.target != None {
+		return fmt.Errorf("%w: leadership is moving to node %d", ErrMembershipNotReady, c.leader.transfer.target)
+	}
+	availableCount := 1
+	for _, follower := range c.leader.followers {
+		if !next.IsVoter(follower.id) {
+			continue
+		}
+		if follower.isLearner && c.isUpgradeRequired(follower) {
+			return fmt.Errorf("%w: node %d cannot become a voter: %w", ErrInvalidMembership, follower.id, follower.featureVersion.CheckSupport(c.log.getRegistry().FeatureVersion))
+		}
+		isAvailable := c.isCaughtUp(follower)
+		if follower.isLearner && (!isAvailable || follower.match < c.log.getMembershipIndex()) {
+			return fmt.Errorf("%w: learner %d has not caught up: it has index %d of %d", ErrMembershipNotReady, follower.id, follower.match, c.log.commit)
+		}
+		if isAvailable {
+			availableCount++
+		}
+	}
+	if availableCount < next.CountQuorum() {
+		return fmt.Errorf("%w: %d voters would be available, and a quorum needs %d", ErrMembershipNotReady, availableCount, next.CountQuorum())
+	}
+	return nil
+}
+
+// updateFollowers matches the leader's progress records to the newest membership. A removed
+// node never receives its own removal: holding it uncommitted, it would refuse to campaign
+// while its longer log kept it from voting.
+func (c *Core) updateFollowers() {
+	state, membership := c.leader, c.log.getMembership()
+	state.followers = slices.DeleteFunc(state.followers, func(follower *progress) bool {
+		_, isMember := membership.FindMember(follower.id)
+		return !isMember
+	})
+	for _, member := range membership {
+		if follower := state.findProgress(member.ID); follower != nil {
+			follower.isLearner = member.IsLearner
+		} else if member.ID != c.config.ID {
+			state.followers = append(state.followers, new(c.newProgress(member.ID)))
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package raft
+
+import (
+	"encoding/hex"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
+
+var sampleMembership = Membership{{ID: 1, Location: "a"}, {ID: 7, IsLearner: true}}
+
+var sampleRegistry = Registry{FeatureVersion: 4, Directories: []DirectoryRecord{{7, Generation{8, 2}}}}
+
+var sampleMessages = []Message{
+	{
+		Type: MessageAppend, From: 1, To: 2, Term: 3, Position: Position{4, 2}, Nonce: 1 << 63, Round: 5, Match: 3, Duration: time.Second,
+		Commit: 4, RecoveryIndex: 2, ReceiverGeneration: Generation{2, 3}, Entries: []Entry{
+			{Index: 5, Term: 3, Time: 9, Type: EntryCommands, Data: []byte("data")},
+			{Index: 6, Term: 3, Time: 9, Type: EntryMembership, Data: appendMembership(nil, sampleMembership)},
+		},
+	},
+	{Type: MessageAppendResponse, From: 2, To: 1, Term: 3, IsRejected: true, Round: 5, Match: 3, Received: 4, IsRecovering: true, SenderTime: -8, FeatureVersion: 4, Generation: PendingGeneration},
+	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, IsStalled: true, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}, Committed: Position{5, 2}},
+	{Type: MessageSnapshot, From: 1, To: 2, Snapshot: SnapshotMetadata{Position: Position{9, 3}, Time: 7, Membership: sampleMembership, Registry: sampleRegistry}, Sequence: 2, Chunk: []byte("chunk"), IsLast: true},
+	{Type: MessagePreVote, From: 2, To: 1, Term: 3, Position: Position{4, 2}, Precedence: successorPrecedence},
+	{Type: MessageProbe, From: 2, To: 1, Term: 3, Position: Position{4, 2}, Previous: Position{3, 2}, RequestsEntries: true},
+	{Type: MessageProbeResponse, From: 1, To: 2, Term: 3, Position: Position{5, 3}, Previous: Position{4, 2}, Entries: []Entry{{Index: 5, Term: 3}}},
+}
+
+func TestMessageRoundTrip(t *testing.T) {
+	for _, expected := range sampleMessages {
+		encoded := AppendMessage(nil, &expected, NewestProtocolVersion)
+		var actual Message
+		require.NoError(t, DecodeMessage(encoded, &actual, NewestProtocolVersion))
+		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
+			t.Errorf("%v (-expected +actual):\n%s", expected.Type, difference)
+		}
+		for size := range encoded {
+			if err := DecodeMessage(encoded[:size], &actual, NewestProtocolVersion); !errors.Is(err, wire.ErrMalformed) {
+				t.Errorf("%v cut to %d bytes: expected ErrMalformed, actual %v", expected.Type, size, err)
+			}
+		}
+	}
+}
+
+// Nodes of different releases share a shard during an upgrade, so these encodings never change.
+func TestMessagesOfProtocolVersion1KeepTheirEncoding(t *testing.T) {
+	for index, expected := range []string{
+		"000102030004028080808080808080800105038094ebdc03040202050309010464617461030902080201000161070100",
+		"010201030100000005030401f8ffffffffffffffff010000",
+		"09020103000000000102030201010203",
+		"0a0102000000000009030702010001610701000201056368756e6b",
+	} {
+		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index], 1)))
+	}
+}
+
+func TestProtocolVersion2AddsTheCommittedEntry(t *testing.T) {
+	expected := sampleMessages[2]
+	require.Equal(t, "090201030000000001020302010102030502", hex.EncodeToString(AppendMessage(nil, &expected, 2)))
+	var actual Message
+	require.NoError(t, DecodeMessage(AppendMessage(nil, &expected, 1), &actual, 1))
+	expected.Committed = Position{}
+	require.Equal(t, expected, actual)
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	for _, message := range sampleMessages {
+		f.Add(AppendMessage(nil, &message, NewestProtocolVersion))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var expected, actual Message
+		if DecodeMessage(data, &expected, NewestProtocolVersion) != nil {
+			return
+		}
+		require.NoError(t, DecodeMessage(AppendMessage(nil, &expected, NewestProtocolVersion), &actual, NewestProtocolVersion))
+		if difference := cmp.Diff(expected, actual, cmpopts.EquateEmpty()); difference != "" {
+			t.Fatalf("(-expected +actual):\n%s", difference)
+		}
+	})
+}

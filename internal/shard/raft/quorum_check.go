@@ -1,0 +1,31 @@
+package raft
+
+import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
+
+// minUnconfirmedRoundCount exceeds the iterations of a round trip between two lagging event loops.
+const minUnconfirmedRoundCount = 6
+
+// quorumCheck records when a majority last confirmed a round in time, and the newest round sent by then.
+type quorumCheck struct {
+	time  clock.Instant
+	round Round
+}
+
+// recordQuorum is called when a majority has confirmed the round of sendTime. A leader keeps its term
+// while rounds are confirmed in time to answer reads, with the lease or by waiting for a round (L4).
+func (c *Core) recordQuorum(sendTime clock.Instant) {
+	if c.now.Raw.Sub(sendTime) < max(c.config.Timing.ComputeEffectiveLease(), c.config.RequestTimeout) {
+		c.leader.quorum = quorumCheck{time: c.now.Raw, round: c.leader.round}
+	}
+}
+
+// getQuorumDeadline returns when the leader steps down unless recordQuorum accepts a newer round (L6). With a
+// short election timeout, a lagging leader can reach the quorum timeout within one round trip. Having sent
+// few rounds, it then waits for as long as a read does.
+func (c *Core) getQuorumDeadline() clock.Instant {
+	check, timeout := c.leader.quorum, c.config.Timing.computeQuorumTimeout()
+	if c.leader.round-check.round < minUnconfirmedRoundCount {
+		timeout = max(timeout, c.config.RequestTimeout)
+	}
+	return check.time.Add(timeout)
+}

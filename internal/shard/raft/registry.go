@@ -1,0 +1,56 @@
+package raft
+
+import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+
+// RegistryProtocolVersion is the first protocol version whose snapshots carry the Registry.
+const RegistryProtocolVersion ProtocolVersion = 3
+
+// Registry is what the log records about the members' builds and directories. It is immutable.
+//
+// An EntryEmpty with data replaces it. Builds of FeatureVersionBase, which reject an unknown entry
+// type, store and replicate such an entry and ignore its data.
+type Registry struct {
+	FeatureVersion FeatureVersion
+	// Directories lists the members whose generation is not zero.
+	Directories []DirectoryRecord
+}
+
+// DirectoryRecord names the newest directory of a member.
+type DirectoryRecord struct {
+	ID         NodeID
+	Generation Generation
+}
+
+func (e *Entry) hasRegistry() bool { return e.Type == EntryEmpty && len(e.Data) > 0 }
+
+// EncodeRegistry returns the encoding of registry. It starts with the feature version in all builds.
+func EncodeRegistry(registry Registry) []byte {
+	buffer := wire.AppendUint(wire.AppendUint(nil, registry.FeatureVersion), len(registry.Directories))
+	for _, record := range registry.Directories {
+		buffer = AppendGeneration(wire.AppendUint(buffer, record.ID), record.Generation)
+	}
+	return buffer
+}
+
+// decodeRegistry ignores trailing bytes, so that a later feature version can append fields.
+func decodeRegistry(data []byte) (Registry, error) {
+	reader := wire.NewReader(data)
+	registry := Registry{FeatureVersion: readFeatureVersion(&reader)}
+	for range reader.ReadBounded(MaxMemberCount) {
+		registry.Directories = append(registry.Directories, DirectoryRecord{ReadNodeID(&reader), ReadGeneration(&reader)})
+	}
+	return registry, reader.Err()
+}
+
+// ReadRegistry reads a length-prefixed value of EncodeRegistry.
+func ReadRegistry(reader *wire.Reader) Registry {
+	registry, err := decodeRegistry(reader.ReadBytes())
+	if err != nil {
+		reader.Fail("registry: %v", err)
+	}
+	return registry
+}
+
+func (c *Core) appendRegistry(registry Registry) Index {
+	return c.appendEntry(EntryEmpty, EncodeRegistry(registry))
+}

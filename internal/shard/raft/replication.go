@@ -1,0 +1,207 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	// maxAppendSize bounds the entries of one message, unless it holds a single larger entry.
+	maxAppendSize = 256 << 10
+	// silenceDivisor gives, from the election timeout, the silence after which a follower is
+	// no longer responsive.
+	silenceDivisor = 2
+)
+
+// progress is the leader's record of one follower.
+type progress struct {
+	id        NodeID
+	isLearner bool
+	// match is the last index that the follower has synced; sent is the last that it was sent.
+	match, sent Index
+	// applied is the applied index in the follower's last response.
+	applied Index
+	// windowStart is the index after which entries count as in flight.
+	windowStart Index
+	delivered   deliveryMeter
+	lag         lagProbe
+	// snapshotIndex is the last index of the snapshot that the follower receives or waits for.
+	snapshotIndex Index
+	// lastProgress is when the follower last stored something, or had nothing to store.
+	lastProgress clock.Instant
+	// round is the newest round that the follower has acknowledged.
+	round Round
+	// Responses to rounds before minRound may predate the follower's loss of state. Rejections
+	// of rounds before rewindRound have been acted on.
+	minRound, rewindRound Round
+
+	needsHeartbeat bool
+	// isPrompt is true if the commit quorum relies on this follower. Others wait for deferUntil.
+	isPrompt   bool
+	deferUntil clock.Instant
+
+	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
+	lastResponse, lastSync clock.Instant
+	// lastSlowSync is the last value of lastSync that was overdue.
+	lastSlowSync clock.Instant
+
+	isRecovering  bool
+	recoveryNonce uint64
+	recoveryIndex Index
+	// isRecoveryAnnounced is true once the follower was told that recoveryIndex is committed.
+	isRecoveryAnnounced bool
+
+	// featureVersion is that of the follower's build, if hasFeatureVersion.
+	featureVersion    FeatureVersion
+	hasFeatureVersion bool
+
+	drift driftMeter
+	clock peerClock
+}
+
+func (c *Core) newProgress(id NodeID) progress {
+	last := c.log.getLastIndex()
+	return progress{
+		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
+		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning, lastSlowSync: beginning,
+		lastProgress: c.now.Raw, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
+	}
+}
+
+// findFollower returns nil unless this node leads and peer is another member.
+func (c *Core) findFollower(peer NodeID) *progress {
+	if c.leader == nil {
+		return nil
+	}
+	return c.leader.findProgress(peer)
+}
+
+func (p *progress) isCounted() bool { return !p.isLearner && !p.isRecovering }
+
+func (c *Core) isResponsive(follower *progress) bool {
+	return follower.lastResponse > c.now.Raw.Add(-c.scaleTimeout(silenceDivisor))
+}
+
+// replicateLog sends the entries and heartbeats that are due, as one round, and returns when the
+// next are.
+func (c *Core) replicateLog() clock.Instant {
+	state := c.leader
+	// Waiting reads share a round: the next one starts when the previous one is confirmed.
+	isReadWaiting := state.requestedRound > state.heartbeatRound && state.confirmedRound >= state.heartbeatRound
+	isHeartbeatDue := c.now.Raw >= state.heartbeatTime || isReadWaiting
+	c.raiseFeatureVersion()
+	c.advanceApplyProbe(isHeartbeatDue)
+	c.selectPromptFollowers()
+	messageCount, deadline := len(c.outbox), clock.Never
+	for _, follower := range state.followers {
+		c.advanceLagProbe(follower)
+		deadline = min(deadline, c.sendEntries(follower))
+		isRecoveryDue := follower.isRecovering && !follower.isRecoveryAnnounced && c.log.commit >= follower.recoveryIndex
+		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue {
+			c.sendAppend(follower, nil)
+			follower.needsHeartbeat = false
+		}
+	}
+	if isHeartbeatDue || len(c.outbox) > messageCount || state.round == 0 {
+		c.beginRound()
+	}
+	if isHeartbeatDue {
+		state.heartbeatTime, state.heartbeatRound = c.now.Raw.Add(c.config.Timing.HeartbeatInterval), state.round
+	}
+	return min(deadline, state.heartbeatTime)
+}
+
+// selectPromptFollowers marks the followers that complete a quorum with the leader: those that
+// have synced the most. A slow one is thus replaced as soon as a deferred one overtakes it.
+func (c *Core) selectPromptFollowers() {
+	followers := c.leader.followers
+	// The sort is stable, so a tie keeps the current choice.
+	slices.SortStableFunc(followers, func(a, b *progress) int { return cmp.Compare(b.match, a.match) })
+	neededCount := c.log.getMembership().CountQuorum() - c.countOwnVote()
+	if c.getWriteDuration() > c.config.DeferInterval {
+		neededCount++
+	}
+	isUrgent := c.log.commit < c.leader.firstIndex || c.leader.transfer.target != None
+	for _, follower := range followers {
+		follower.isPrompt = isUrgent || neededCount > 0 && follower.isCounted()
+		if follower.isPrompt {
+			neededCount--
+		}
+	}
+}
+
+// sendEntries sends follower what the window allows, and returns when deferred entries are due.
+func (c *Core) sendEntries(follower *progress) clock.Instant {
+	if c.isUpgradeRequired(follower) {
+		return clock.Never
+	}
+	last := c.log.getLastIndex()
+	for follower.sent < last && !c.isBehindLog(follower) && c.hasWindowSpace(follower) {
+		if !follower.isPrompt && c.now.Raw < follower.deferUntil && c.log.measureSize(follower.sent, last) < maxAppendSize {
+			return follower.deferUntil
+		}
+		c.sendAppend(follower, c.log.getEntriesAfter(follower.sent, maxAppendSize))
+		follower.deferUntil = c.now.Raw.Add(c.config.DeferInterval)
+	}
+	return clock.Never
+}
+
+// sendAppend sends entries in the round that the call in progress is about to begin.
+func (c *Core) sendAppend(follower *progress, entries []Entry) {
+	message := Message{
+		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
+		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
+		IsLagging:      follower.lastResponse != beginning && c.isLagging(follower),
+		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
+	}
+	if follower.isRecovering && c.log.commit >= follower.recoveryIndex {
+		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
+		follower.isRecoveryAnnounced = true
+	}
+	follower.sent += Index(len(entries))
+	c.sendMessage(message)
+}
+
+func (c *Core) handleAppendResponse(message *Message) {
+	state := c.leader
+	if state == nil || message.Term != c.state.Term || message.Round == 0 || message.Round > state.round ||
+		max(message.Match, message.Received) > c.log.getLastIndex() {
+		return
+	}
+	follower := state.findProgress(message.From)
+	if follower == nil || message.Round < follower.minRound || !c.acceptFollowerVersion(follower, message.FeatureVersion) {
+		return
+	}
+	if message.IsRecovering && message.Nonce != follower.recoveryNonce {
+		c.handleRecoveryRequest(follower, message)
+		c.updateLease()
+		return
+	}
+	c.recordGeneration(c.config.ID, c.state.Generation)
+	c.recordGeneration(follower.id, message.Generation)
+	follower.isRecovering = follower.isRecovering && message.IsRecovering
+	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
+	if message.Match > follower.match || message.Match == message.Received {
+		c.recordSync(follower)
+	}
+	if message.Match > follower.match {
+		c.recordDelivery(follower, c.log.measureSize(min(follower.windowStart, message.Match), message.Match))
+		follower.match = message.Match
+		c.recordProgress(follower.id)
+	} else if follower.match == c.log.getLastIndex() {
+		follower.lastProgress = c.now.Raw
+	}
+	follower.sent = max(follower.sent, message.Received)
+	follower.windowStart = max(follower.windowStart, follower.match)
+	if message.IsRejected && message.Round >= follower.rewindRound {
+		follower.sent = max(c.log.findLastPossibleMatch(message.Position), follower.match)
+		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, state.round+1, 0
+		c.emitEvent(EventAppendRejected, follower.id)
+	}
+	c.measureDrift(follower, message)
+	c.recordPeerClock(follower, message)
+	c.updateCommit()
+	c.updateLease()
+}

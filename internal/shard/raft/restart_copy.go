@@ -1,0 +1,138 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
+
+// A restarted node cannot tell whether a peer's newer log ends in uncommitted entries or in writes that
+// a rollback erased. Instead of waiting for that peer to be elected, it copies the entries from the answers
+// to its probes. If its own log is too far behind for that, it relays them to the possible candidates. The
+// ordinary log comparison then protects those writes, with no timeout (journal/restart-check-copies-logs.md).
+//
+// A log is a prefix of the log of the leader of its last term, so a copy acts as a delayed append of
+// that leader. It is never acknowledged and commits nothing.
+
+// logSuffix is consecutive entries of some log, and the position of the entry before them.
+type logSuffix struct {
+	previous Position
+	entries  []Entry
+	// featureVersion is that of the log.
+	featureVersion FeatureVersion
+}
+
+func (s logSuffix) getLastPosition() Position {
+	if len(s.entries) == 0 {
+		return Position{}
+	}
+	last := &s.entries[len(s.entries)-1]
+	return Position{Index: last.Index, Term: last.Term}
+}
+
+// newProbe requests entries only up to the first answer of peer, because no rollback erased later ones.
+// After that answer, a node that has a leader receives them from the leader.
+func (c *Core) newProbe(peer NodeID) Message {
+	probe := Message{Type: MessageProbe, To: peer, Nonce: c.nonce, Position: c.log.getLastPosition(), Previous: c.log.getPosition(c.log.commit)}
+	if c.restart != nil {
+		peerLog, hasAnswered := c.restart.logs[peer]
+		probe.RequestsEntries = !hasAnswered || probe.Position.IsBefore(peerLog) && c.GetLeader() == None
+	}
+	return probe
+}
+
+// findMissingEntries returns the entries for the answer to probe. Requested entries follow the sender's last
+// entry; its commit index, if the logs diverge; or this node's commit index, if the sender needs a snapshot.
+func (c *Core) findMissingEntries(probe *Message) logSuffix {
+	if c.restart != nil {
+		// The receiver attributes the entries to this node's own log unless they are newer than that log.
+		relayed := c.restart.relayed
+		if !probe.Position.IsBefore(relayed.previous) && pickNewer(probe.Position, c.log.getLastPosition()).IsBefore(relayed.getLastPosition()) {
+			return relayed
+		}
+	}
+	if !probe.RequestsEntries || c.state.IsRecovering || !probe.Position.IsBefore(c.log.getLastPosition()) {
+		return logSuffix{}
+	}
+	for _, previous := range [...]Position{probe.Position, probe.Previous, c.log.getPosition(c.log.commit)} {
+		if previous.Index >= c.log.base.Index && previous.Index < c.log.getLastIndex() && c.log.containsPosition(previous) {
+			return logSuffix{previous, slices.Clone(c.log.getEntriesAfter(previous.Index, maxAppendSize)), c.log.getRegistry().FeatureVersion}
+		}
+	}
+	return logSuffix{}
+}
+
+// copyEntries merges the entries of answer if they are from a newer log, or keeps them for other nodes.
+func (c *Core) copyEntries(answer *Message) {
+	suffix, last := logSuffix{answer.Previous, answer.Entries, answer.FeatureVersion}, c.log.getLastPosition()
+	source := pickNewer(answer.Position, suffix.getLastPosition())
+	canAccept := c.leader == nil && !c.state.IsRecovering && source.Term <= c.state.Term && suffix.featureVersion <= c.config.FeatureVersion
+	if len(suffix.entries) == 0 || !last.IsBefore(source) || !canAccept {
+		return
+	}
+	// A log of an earlier term must not replace entries that this node has acknowledged to a later leader.
+	canMerge := suffix.previous == last || c.log.containsPosition(suffix.previous) && source.Term >= c.state.Promise.Term
+	if !canMerge || c.IsLogObsolete() {
+		if check := c.restart; check != nil && check.relayed.getLastPosition().IsBefore(suffix.getLastPosition()) && check.relayed.getLastPosition().IsBefore(check.best) {
+			check.relayed = logSuffix{suffix.previous, slices.Clone(suffix.entries), suffix.featureVersion}
+		}
+		return
+	}
+	first := slices.IndexFunc(suffix.entries, func(entry Entry) bool { return !c.log.containsPosition(Position{entry.Index, entry.Term}) })
+	if first >= 0 {
+		c.mergeCopy(answer.From, suffix.entries[first:])
+	}
+}
+
+func (c *Core) mergeCopy(peer NodeID, entries []Entry) {
+	if c.log.mergeEntries(entries) {
+		c.emitEvent(EventLogTruncated, peer)
+	}
+	// A suspected rollback has a stricter check, and after an append this process has acknowledged entries itself.
+	if check := c.restart; check != nil && c.follower.leader == None && !c.state.IsRollbackSuspected {
+		check.firstCopiedIndex = min(cmp.Or(check.firstCopiedIndex, entries[0].Index), entries[0].Index)
+	}
+	// A vote counts only for the log that it was granted to.
+	c.election.isCandidate = false
+	c.contact.probeTime = 0
+	c.emitEvent(EventEntriesCopied, peer)
+}
+
+// checkCopiedEntries starts recovery if this node had acknowledged, up to match, an entry that it then
+// had to copy. The copy would otherwise hide the rollback, which may have erased votes too.
+func (c *Core) checkCopiedEntries(match Index) {
+	check := c.restart
+	if check == nil || check.firstCopiedIndex == 0 {
+		return
+	}
+	if match >= check.firstCopiedIndex {
+		c.beginRecovery()
+	}
+	check.firstCopiedIndex = 0
+}
+
+// hasLogCopy is false before protocol version 3. The restart check waits for the log of such a peer instead.
+func (m *Message) hasLogCopy(version ProtocolVersion) bool {
+	return (m.Type == MessageProbe || m.Type == MessageProbeResponse) && version >= 3
+}
+
+func appendLogCopy(buffer []byte, message *Message, version ProtocolVersion) []byte {
+	if !message.hasLogCopy(version) {
+		return buffer
+	}
+	buffer = appendPosition(wire.AppendBool(buffer, message.RequestsEntries), message.Previous)
+	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
+}
+
+func readLogCopy(reader *wire.Reader, message *Message, version ProtocolVersion) {
+	if !message.hasLogCopy(version) {
+		return
+	}
+	message.RequestsEntries, message.Previous = reader.ReadBool(), readPosition(reader)
+	message.Entries = ReadEntries(reader, message.Entries)
+	ReadChecksums(reader, message.Entries)
+	if len(message.Entries) > 0 && message.Entries[0].Index != message.Previous.Index+1 {
+		reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Previous.Index)
+	}
+}

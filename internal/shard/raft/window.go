@@ -1,0 +1,72 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	// MaxWindowSize bounds the unacknowledged bytes for one follower. With one more message, they fit
+	// the send queue of a connection.
+	MaxWindowSize = 12 << 20
+	// burstWindowSize is the least window of a follower without a backlog, so that a burst of writes
+	// need not wait for the window to open.
+	burstWindowSize = 2 << 20
+	// minWindowPeriod is twice the longest round trip at which a follower must get the whole link.
+	minWindowPeriod = 100 * time.Millisecond
+)
+
+// deliveryMeter estimates the bytes that a follower has acknowledged within the last period.
+type deliveryMeter struct {
+	size int
+	time clock.Instant
+}
+
+func (m deliveryMeter) getSize(now clock.Instant, period time.Duration) int {
+	age := min(max(now.Sub(m.time), 0), period)
+	return int(int64(m.size) * (period - age).Microseconds() / period.Microseconds())
+}
+
+// GetWindowPeriod returns the time that a follower needs to acknowledge a fully open window.
+func (c *Core) GetWindowPeriod() time.Duration {
+	return max(c.config.Timing.HeartbeatInterval, minWindowPeriod)
+}
+
+// recordDelivery notes that follower has stored size more bytes of entries or of a snapshot.
+func (c *Core) recordDelivery(follower *progress, size int) {
+	follower.delivered = deliveryMeter{size: follower.delivered.getSize(c.now.Raw, c.GetWindowPeriod()) + size, time: c.now.Raw}
+	follower.lastProgress = c.now.Raw
+}
+
+// computeWindowSize returns how many bytes may await the acknowledgement of follower: one message
+// more than it has acknowledged in the last period. The window thus grows while a round trip is
+// shorter than the period, and a heartbeat waits behind it for about one period on a link of any rate.
+func (c *Core) computeWindowSize(follower *progress) int {
+	return min(maxAppendSize+follower.delivered.getSize(c.now.Raw, c.GetWindowPeriod()), MaxWindowSize)
+}
+
+// hasWindowSpace reports whether follower may be sent more entries. A new leader has measured no
+// link yet, and the shard waits for its first commit.
+func (c *Core) hasWindowSpace(follower *progress) bool {
+	size := c.log.measureSize(follower.windowStart, follower.sent)
+	allowsBurst := c.log.commit < c.leader.firstIndex || !c.isLagging(follower)
+	return allowsBurst && size < burstWindowSize || size < c.computeWindowSize(follower)
+}
+
+// GetWindowSize returns how many bytes of a snapshot may await the acknowledgement of peer.
+func (c *Core) GetWindowSize(peer NodeID) int {
+	if follower := c.findFollower(peer); follower != nil {
+		return c.computeWindowSize(follower)
+	}
+	return 0
+}
+
+// GetNextRound returns the round that follows every message sent so far. The node must lead.
+func (c *Core) GetNextRound() Round { return c.leader.round + 1 }
+
+// HasPeerAcknowledged reports whether this node leads and peer has acknowledged round.
+func (c *Core) HasPeerAcknowledged(peer NodeID, round Round) bool {
+	follower := c.findFollower(peer)
+	return follower != nil && follower.round >= round
+}

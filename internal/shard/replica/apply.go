@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const (
+	// applyStepSize bounds the entry data that one Process applies before reads get their turn.
+	applyStepSize = 16 << 10
+	// maxApplyBacklogSize bounds the committed entries that a follower leaves for later steps. The leader
+	// waits only for a majority, so a slower follower would otherwise accumulate them without limit.
+	maxApplyBacklogSize = 4 << 20
+)
+
+func (r *Replica) applyCommitted() {
+	for size := 0; (size < applyStepSize || r.isApplyUrgent()) && !r.hasFailed; {
+		committed := r.core.GetCommitted()
+		if committed == nil {
+			return
+		}
+		// Callbacks may append to the log, which can move its entries.
+		entry := *committed
+		if r.checkMemoryFailure(entry.VerifyChecksum()) {
+			return
+		}
+		r.refreshHash()
+		size += len(entry.Data) + 1
+		var onResult func()
+		if r.matchBatch(&entry) {
+			onResult = r.completeOldestWrite
+		}
+		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
+			return
+		}
+		r.core.MarkApplied()
+		r.recordHash(&entry)
+		if r.options.OnApply != nil {
+			r.options.OnApply(new(entry))
+		}
+	}
+}
+
+// completeOldestWrite withholds a result that was computed from a state that may have diverged.
+func (r *Replica) completeOldestWrite() {
+	if waiter := r.writes.waiters.Pop(); r.isStateConfirmed() {
+		waiter.CompleteWrite(&r.result, nil)
+	} else {
+		waiter.CompleteWrite(nil, ErrUncertain)
+	}
+}
+
+// isApplyUrgent reports whether applyStepSize is suspended. A new leader answers no read until it and a majority,
+// which confirms its state hash, have applied their backlogs, and the waiting clients make each iteration long. Before
+// its first commit, a long step would only delay its move to the leaders' CPUs (journal/write-overload.md).
+func (r *Replica) isApplyUrgent() bool {
+	return r.core.IsFirstEntryUnapplied() || !r.core.IsLeader() && r.core.GetUnappliedSize() > maxApplyBacklogSize
+}
+
+// matchBatch decides the batches that the committed entry settles, and reports whether it holds
+// the oldest batch, which is then removed. Terms never decrease along the log, so a batch from
+// a term before the entry's cannot be committed after it.
+func (r *Replica) matchBatch(entry *raft.Entry) bool {
+	queue := &r.writes
+	queue.admission.isStalled = false
+	for oldest := queue.batches.Peek(); oldest != nil; oldest = queue.batches.Peek() {
+		switch position := oldest.position; {
+		case position == raft.Position{Index: entry.Index, Term: entry.Term}:
+			r.popCommittedBatch()
+			return true
+		case position.Index == entry.Index || position.Term < entry.Term:
+			queue.failBatch(ErrNotLeader)
+		default:
+			return false
+		}
+	}
+	return false
+}
+
+// applyEntry applies entry to state. If onResult is not nil, it runs after each command.
+func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult func()) error {
+	state.AdvanceTime(entry.Time)
+	if entry.Type != raft.EntryCommands {
+		return nil
+	}
+	if err := state.ApplyBatch(entry.Data, result, onResult); err != nil {
+		return classifyDecodeError(fmt.Errorf("apply log entry %d: %w", entry.Index, err), entry.Index)
+	}
+	return nil
+}

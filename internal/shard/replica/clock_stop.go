@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// stoppedClockStep is the time that a leader attributes to one Process while its clocks stand
+// still, and its longest sleep then.
+const stoppedClockStep = time.Millisecond
+
+// offsetClock adds rawOffset to the raw clock of source.
+type offsetClock struct {
+	source    clock.Clock
+	rawOffset time.Duration
+}
+
+func (c *offsetClock) Now() clock.Reading {
+	now := c.source.Now()
+	now.Raw = now.Raw.Add(c.rawOffset)
+	return now
+}
+
+// probeClock reports whether the clocks run. If they do not, the lease is void.
+func (r *Replica) probeClock() bool {
+	isRunning := r.options.IsClockRunning == nil || r.options.IsClockRunning() || defect.ClockStopIgnored
+	r.core.ReportClockState(!isRunning)
+	return isRunning
+}
+
+// handleClockStop keeps requests from waiting forever while the clocks stand still, and returns
+// the longest time for which the caller of Process may sleep.
+func (r *Replica) handleClockStop() time.Duration {
+	if r.probeClock() {
+		return time.Hour
+	}
+	if r.core.IsLeader() {
+		// Counting iterations keeps heartbeats, batches and timeouts going. It may run fast, which
+		// is safe on a leader: its promise has no end, and log time also needs the boot clock.
+		r.clock.rawOffset += stoppedClockStep
+		return stoppedClockStep
+	}
+	// Any other node times a promise, so its clock must not be advanced.
+	for oldest := r.writes.batches.Peek(); oldest != nil; oldest = r.writes.batches.Peek() {
+		oldest.deadline = r.now
+		r.expireWrites()
+	}
+	return time.Hour
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+)
+
+// ErrHasData is the refusal to restore a backup over keys or request IDs.
+var ErrHasData = errors.New("the node holds data")
+
+// Inventory describes what a replica holds, for the choice of the state that starts an epoch.
+type Inventory struct {
+	Status Status `json:"status"`
+	// LastTerm is the term of the entry at Status.LastIndex.
+	LastTerm raft.Term `json:"last_term"`
+	// KnownCommit is the entry at Status.KnownCommitIndex.
+	KnownCommit raft.Position `json:"known_commit"`
+	// LogTime is that of the last applied entry.
+	LogTime raft.LogTime    `json:"log_time_ns"`
+	Members raft.Membership `json:"members"`
+	// HasData is true if there is a key, a request ID, or a command that is not yet applied.
+	HasData bool `json:"has_data"`
+}
+
+// GetLastPosition returns the position of the last log entry.
+func (i *Inventory) GetLastPosition() raft.Position {
+	return raft.Position{Index: i.Status.LastIndex, Term: i.LastTerm}
+}
+
+// GetInventory returns the current inventory, or ErrLoading.
+func (r *Replica) GetInventory() (Inventory, error) {
+	if !r.isLoaded {
+		return Inventory{}, ErrLoading
+	}
+	members, _ := r.core.GetMembership()
+	return Inventory{
+		Status: r.GetStatus(), LastTerm: r.core.GetLastPosition().Term, LogTime: r.core.DescribeApplied().Time,
+		Members: members, HasData: r.hasData(), KnownCommit: r.core.GetStatus().KnownCommit,
+	}, nil
+}
+
+func (r *Replica) hasData() bool {
+	return r.state.CountKeys()+r.state.CountRequestIDs() > 0 || r.core.HasUnappliedCommands() || r.receiver.current != nil
+}
+
+// FenceRequest holds the parameters of FenceEpoch.
+type FenceRequest struct {
+	Epoch raft.Epoch `json:"epoch"`
+	// DirectoryID is from an Inventory. It keeps a delayed request from making a voter of a node
+	// that has since voted in Epoch and lost its disk.
+	DirectoryID storage.DirectoryID `json:"directory_id"`
+	// RequiresNoData makes a node that holds data refuse.
+	RequiresNoData bool `json:"requires_no_data"`
+	// History is that of the new epoch. It is zero if the command or a member is of a release without histories.
+	History raft.History `json:"history,omitzero"`
+}
+
+// FenceEpoch ends the earlier epochs on this node, and calls done once that is durable.
+func (r *Replica) FenceEpoch(request FenceRequest, done func(error)) {
+	if err := r.applyFence(request); err != nil {
+		done(err)
+		return
+	}
+	r.syncWaiters = append(r.syncWaiters, done)
+}
+
+func (r *Replica) applyFence(request FenceRequest) error {
+	if !r.isLoaded {
+		return ErrLoading
+	}
+	if actual := r.options.Store.GetDirectoryID(); actual != request.DirectoryID {
+		return fmt.Errorf("the directory ID has changed from %v to %v", request.DirectoryID, actual)
+	}
+	if request.RequiresNoData && r.hasData() {
+		return ErrHasData
+	}
+	if local := r.GetHistory(); request.History == (raft.History{}) {
+		request.History = raft.History{Origin: local.Origin, InitRecordHash: local.InitRecordHash}
+	} else if err := request.History.CheckOrigin(local); err != nil && !request.RequiresNoData && r.core.GetLastPosition().Index > 0 {
+		return err
+	}
+	if err := r.core.FenceEpoch(request.Epoch, request.History); err != nil {
+		return err
+	}
+	r.endReceive()
+	return nil
+}
+
+// StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
+// the work has begun; Status.IsLogObsolete is false when it has ended.
+func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID) error {
+	metadata, err := r.core.DescribeEpochStart(epoch, members, fenced)
+	if err != nil {
+		return err
+	}
+	// These writes must not be acknowledged on the strength of a commit by one node.
+	r.abandonWrites()
+	r.core.CommitObsoleteLog()
+	for r.core.GetCommitted() != nil && !r.hasFailed {
+		r.applyCommitted()
+	}
+	metadata.Time = r.core.DescribeApplied().Time
+	r.endSnapshot()
+	r.beginSnapshot(metadata, func() {
+		if err := r.installEpoch(metadata); err != nil {
+			r.options.Logger.Warn("the epoch was not started", "epoch", epoch, "error", err)
+		}
+	})
+	return nil
+}
+
+func (r *Replica) installEpoch(metadata raft.SnapshotMetadata) error {
+	err := r.core.StartEpoch(r.options.Clock.Now(), metadata)
+	if err == nil {
+		r.snapshots.newestIndex = metadata.Index
+	}
+	return err
+}

@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// GetGeneration returns the generation that this node states or, for a peer, that the log records.
+func (r *Replica) GetGeneration(id raft.NodeID) raft.Generation { return r.core.GetGeneration(id) }
+
+// describeExclusion returns Status.ExclusionCause.
+func (r *Replica) describeExclusion() string {
+	if err := cmp.Or(r.core.CheckFeatureSupport(), r.core.CheckGeneration()); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func (r *Replica) logExclusion(event raft.Event) {
+	if event.Kind == raft.EventUpgradeRequired || event.Kind == raft.EventDirectoryRefused {
+		r.options.Logger.Error("this node cannot follow its leader", "leader", event.Peer, "cause", r.describeExclusion())
+	}
+}

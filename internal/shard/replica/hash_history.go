@@ -1,0 +1,27 @@
+package replica
+
+import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+
+// hashHistorySize is the number of entries by which the members of a majority may be apart when the
+// leader compares their hashes.
+const hashHistorySize = 256
+
+// indexedHash is the hash of a state that has applied the log up to index.
+type indexedHash struct {
+	index raft.Index
+	hash  uint64
+}
+
+// hashHistory holds recent hashes of one node. It is indexed by the log index modulo its size.
+type hashHistory [hashHistorySize]indexedHash
+
+func (h *hashHistory) addHash(added indexedHash) { h[added.index%hashHistorySize] = added }
+
+func (h *hashHistory) findHash(index raft.Index) (stored indexedHash, found bool) {
+	stored = h[index%hashHistorySize]
+	return stored, stored.index == index
+}
+
+func (h *hashHistory) containsHash(expected indexedHash) bool {
+	return h[expected.index%hashHistorySize] == expected
+}

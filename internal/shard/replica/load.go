@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+)
+
+// ErrLoading is the refusal of an operation that needs the stored state.
+var ErrLoading = errors.New("the node is still loading its data")
+
+// loadState rebuilds the state machine from storage, away from the event loop.
+func (r *Replica) loadState() {
+	state := r.newState()
+	var contents storage.Contents
+	r.options.Executor.Run(func() (err error) {
+		restoreChunk := func(chunk []byte) error { return classifyDecodeError(state.RestoreChunk(chunk), firstLogIndex) }
+		if contents, err = r.options.Store.LoadContents(restoreChunk); err != nil {
+			return err
+		}
+		if contents.Snapshot.Index == 0 {
+			// Close drops the chunks of a snapshot that proved to be damaged.
+			state.Close()
+		} else if err := state.CheckRestored(); err != nil {
+			return classifyDecodeError(err, firstLogIndex)
+		}
+		var result kv.Result
+		for i := range contents.Commit - contents.Snapshot.Index {
+			if err := applyEntry(state, &contents.Entries[i], &result, nil); err != nil {
+				return err
+			}
+			state.RunMaintenance()
+		}
+		return r.checkLoadedSettings(contents.State, state)
+	}, func(err error) {
+		if r.checkDataFailure(err) {
+			state.Close()
+			return
+		}
+		r.finishLoad(state, &contents)
+	})
+}
+
+// IsLoaded reports whether the state and the log have been read from storage.
+func (r *Replica) IsLoaded() bool { return r.isLoaded }
+
+func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
+	r.state.Close()
+	r.state, r.isLoaded = state, true
+	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
+	r.deriveHistory()
+	if r.options.Store.IsRecoveryRequestRepeated() {
+		r.options.Logger.Warn("--recover was also given at the previous start, so this node waits for every voter: remove the flag unless the volume was rolled back again")
+		r.core.SuspectRollback()
+	}
+	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)
+	if r.options.OnApply != nil {
+		for i := range contents.Commit - contents.Snapshot.Index {
+			r.options.OnApply(&contents.Entries[i])
+		}
+	}
+}

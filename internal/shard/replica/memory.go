@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// These constants are explained in journal/memory-limits.md.
+const (
+	// The reserve of a limit is its size divided by reserveDivisor, and at least minReserveSize unless
+	// that exceeds its size divided by smallReserveDivisor.
+	reserveDivisor      = 16
+	smallReserveDivisor = 4
+	minReserveSize      = 512 << 20
+	maxCriticalSize     = 1 << 30
+	// growthDivisor gives, from the size of the state, how much it may grow while memory is low. Over all
+	// nodes under a limit, that is at most a quarter of the reserve.
+	growthDivisor = 4 * reserveDivisor
+
+	// memoryTimeoutDivisor gives, from the election timeout, the lifetime of a follower's report, and the
+	// bound of the first delay after an abandoned snapshot. That bound doubles up to maxReceiveDelayShift times.
+	memoryTimeoutDivisor = 4
+	maxReceiveDelayShift = 5
+)
+
+// MemoryLimit is a bound, in bytes, on the memory that this process shares with others.
+type MemoryLimit struct {
+	Name                     string
+	TotalSize, AvailableSize int64
+}
+
+// memoryLevel grades the available memory. Each level includes the measures of those before it.
+type memoryLevel int
+
+const (
+	memoryNormal memoryLevel = iota
+	// memoryLow lacks the reserve plus the second copy of the state that a received snapshot needs. The state
+	// may hardly grow, but a workload of constant size continues.
+	memoryLow
+	// memoryCritical receives no snapshot.
+	memoryCritical
+	// memoryExhausted refuses every write that may add data.
+	memoryExhausted
+)
+
+// computeThresholds returns the available sizes below which the levels from memoryLow on begin.
+func (l MemoryLimit) computeThresholds(stateSize int64) [memoryExhausted]int64 {
+	reserveSize := max(l.TotalSize/reserveDivisor, min(minReserveSize, l.TotalSize/smallReserveDivisor))
+	criticalSize := min(reserveSize/2, maxCriticalSize)
+	return [...]int64{reserveSize + stateSize, criticalSize, criticalSize / 2}
+}
+
+// memoryGuard keeps the nodes of a machine from growing until the kernel kills one. It affects only
+// what a leader proposes and when a follower catches up, never the result of a log entry.
+type memoryGuard struct {
+	level memoryLevel
+	// limit is the one that determines level, and requiredSize is its threshold of memoryLow.
+	limit        MemoryLimit
+	requiredSize int64
+	// maxStateSize bounds state at memoryLow.
+	state        *kv.State
+	maxStateSize int64
+
+	fullFollowers []memoryReport
+	// receiveTime is the earliest start of a transfer after abandonCount abandoned ones.
+	receiveTime  clock.Instant
+	abandonCount int
+}
+
+// memoryReport says that a follower cannot grow. It expires, so that a dead follower blocks no write.
+type memoryReport struct {
+	follower raft.NodeID
+	deadline clock.Instant
+}
+
+// SetMemoryLimits takes a new reading. It returns the number of bytes that may be allocated before
+// another reading could require a further measure.
+func (r *Replica) SetMemoryLimits(limits []MemoryLimit) (marginSize int64) {
+	guard, stateSize := &r.memoryGuard, r.state.GetMemoryUsage()
+	previousLevel := guard.level
+	marginSize = guard.updateLevel(limits, stateSize)
+	if guard.state != r.state {
+		guard.abandonCount = 0
+	}
+	if previousLevel == memoryNormal || guard.state != r.state {
+		guard.state, guard.maxStateSize = r.state, stateSize+stateSize/growthDivisor
+	}
+	if r.isOutOfMemory() {
+		r.state.BeginSweep()
+	}
+	if guard.level >= memoryCritical && r.receiver.current != nil {
+		r.abandonReceive()
+	}
+	return marginSize
+}
+
+func (g *memoryGuard) updateLevel(limits []MemoryLimit, stateSize int64) (marginSize int64) {
+	g.level, g.limit, g.requiredSize, marginSize = memoryNormal, MemoryLimit{}, 0, math.MaxInt64
+	for index, limit := range limits {
+		level, thresholds := memoryNormal, limit.computeThresholds(stateSize)
+		for _, threshold := range thresholds {
+			if limit.AvailableSize < threshold {
+				level++
+			}
+		}
+		marginSize = min(marginSize, max(limit.AvailableSize-thresholds[min(level, memoryCritical)], 0))
+		if index == 0 || level > g.level || level == g.level && limit.AvailableSize-thresholds[0] < g.limit.AvailableSize-g.requiredSize {
+			g.level, g.limit, g.requiredSize = level, limit, thresholds[0]
+		}
+	}
+	return marginSize
+}
+
+// abandonReceive frees a partly received snapshot. The random delay makes the nodes of a machine
+// take turns, if their snapshots do not fit together.
+func (r *Replica) abandonReceive() {
+	guard := &r.memoryGuard
+	r.endReceive()
+	maxDelay := r.options.Timing.ElectionTimeout / memoryTimeoutDivisor << min(guard.abandonCount, maxReceiveDelayShift)
+	delay := time.Duration(r.random.Int64N(int64(maxDelay)))
+	guard.receiveTime = r.options.Clock.Now().Raw.Add(delay)
+	guard.abandonCount++
+	r.options.Logger.Warn("abandoned a snapshot from the leader for lack of memory; if this repeats, add memory or move nodes off this machine",
+		"limit", guard.limit.Name, "available_bytes", guard.limit.AvailableSize, "retry_delay", delay)
+}
+
+func (r *Replica) hasMemoryForSnapshot() bool {
+	guard := &r.memoryGuard
+	return guard.level < memoryCritical && (guard.abandonCount == 0 || r.options.Clock.Now().Raw >= guard.receiveTime)
+}
+
+// isOutOfMemory reports whether this node's state must not grow.
+func (r *Replica) isOutOfMemory() bool {
+	guard := &r.memoryGuard
+	return guard.level == memoryExhausted || guard.level >= memoryLow && guard.state == r.state && r.state.GetMemoryUsage() > guard.maxStateSize
+}
+
+func (r *Replica) attachMemoryReport(message *raft.Message) {
+	message.IsOutOfMemory = message.Type == raft.MessageAppendResponse && r.isOutOfMemory()
+}
+
+func (r *Replica) receiveMemoryReport(response *raft.Message) {
+	guard := &r.memoryGuard
+	guard.fullFollowers = slices.DeleteFunc(guard.fullFollowers, func(report memoryReport) bool {
+		return report.follower == response.From || r.now >= report.deadline
+	})
+	if response.IsOutOfMemory {
+		deadline := r.options.Clock.Now().Raw.Add(max(r.options.Timing.ElectionTimeout/memoryTimeoutDivisor, 2*r.options.Timing.HeartbeatInterval))
+		guard.fullFollowers = append(guard.fullFollowers, memoryReport{response.From, deadline})
+	}
+}
+
+// CheckMachineMemory returns an error if the machine of a member lacks the memory for more data. The
+// caller should then refuse the writes that add data.
+func (r *Replica) CheckMachineMemory() error {
+	const remedy = "delete keys, add memory, or move nodes to another machine"
+	guard := &r.memoryGuard
+	if r.isOutOfMemory() {
+		return fmt.Errorf("the machine of node %d is low on memory: %d of %d bytes (%s) are available, and %d must remain; %s",
+			r.options.ID, guard.limit.AvailableSize, guard.limit.TotalSize, guard.limit.Name, guard.requiredSize, remedy)
+	}
+	for _, report := range guard.fullFollowers {
+		if r.now < report.deadline {
+			return fmt.Errorf("the machine of node %d, a follower of this shard, is low on memory; %s", report.follower, remedy)
+		}
+	}
+	return nil
+}
+
+// MemoryStatus describes the limit of the host or a cgroup that is closest to refusing writes.
+type MemoryStatus struct {
+	LimitName      string `json:"limit_name"`
+	AvailableBytes int64  `json:"available_bytes"`
+	// RequiredBytes is the value of AvailableBytes below which the state stops growing.
+	RequiredBytes int64 `json:"required_bytes"`
+	// IsRefusingWrites is true while this node makes its shard refuse the writes that add data.
+	IsRefusingWrites bool `json:"is_refusing_writes"`
+}
+
+func (r *Replica) getMemoryStatus() MemoryStatus {
+	guard := &r.memoryGuard
+	return MemoryStatus{LimitName: guard.limit.Name, AvailableBytes: guard.limit.AvailableSize, RequiredBytes: guard.requiredSize, IsRefusingWrites: r.isOutOfMemory()}
+}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// These are available sizes under a limit of 16 GiB, whose reserve is 1 GiB.
+const normalSize, lowSize, criticalSize, exhaustedSize = 2 << 30, 1 << 30, 400 << 20, 100 << 20
+
+func (n *testNode) setAvailableMemory(size int64) {
+	n.SetMemoryLimits([]MemoryLimit{{"host", 64 << 30, 32 << 30}, {"/cgroup", 16 << 30, size}})
+}
+
+// writeValues writes through the first node.
+func writeValues(t *testing.T, shard []*testNode, valueCount int) {
+	for range valueCount {
+		require.NoError(t, shard[0].proposeValue())
+		runShard(shard, 5*time.Millisecond)
+	}
+	runShard(shard, time.Second)
+}
+
+func startHalfFilledShard(t *testing.T) []*testNode {
+	shard := startTestNodes(t, 3)
+	runShard(shard, 30*time.Second)
+	writeValues(t, shard, testKeyCount/2)
+	return shard
+}
+
+func TestLowMemoryOfAnyMemberStopsGrowth(t *testing.T) {
+	for index, expected := range []string{"node 1 is low on memory: 1073741824 of 17179869184 bytes (/cgroup)", "node 2, a follower"} {
+		shard := startHalfFilledShard(t)
+		leader := shard[0]
+		shard[index].setAvailableMemory(lowSize)
+		leader.writeCount = 0
+		writeValues(t, shard, testKeyCount/2)
+		require.NoError(t, leader.CheckMachineMemory(), "overwrites add no data")
+
+		const addedCount = testKeyCount / growthDivisor
+		for range addedCount {
+			writeValues(t, shard, 1)
+			shard[index].setAvailableMemory(lowSize)
+		}
+		require.ErrorContains(t, leader.CheckMachineMemory(), expected)
+
+		command := kv.Command{Op: kv.OpDel}
+		for keyIndex := range addedCount {
+			command.Keys = append(command.Keys, fmt.Append(nil, keyIndex))
+		}
+		require.NoError(t, leader.ProposeCommand(kv.AppendCommand(nil, &command), leader))
+		runShard(shard, time.Second)
+		require.NoError(t, leader.CheckMachineMemory(), "after deletes")
+
+		shard[index].setAvailableMemory(normalSize)
+		writeValues(t, shard, 4*addedCount)
+		require.NoError(t, leader.CheckMachineMemory(), "with enough memory")
+	}
+}
+
+func TestMemoryReportOfDeadFollowerExpires(t *testing.T) {
+	shard := startHalfFilledShard(t)
+	shard[2].setAvailableMemory(exhaustedSize)
+	runShard(shard, 10*time.Second)
+	require.ErrorContains(t, shard[0].CheckMachineMemory(), "node 3")
+	runShard(shard[:2], 3*time.Second)
+	require.NoError(t, shard[0].CheckMachineMemory())
+}
+
+func TestSnapshotReceptionWaitsForMemory(t *testing.T) {
+	shard := startHalfFilledShard(t)
+	leader, follower := shard[0], shard[2]
+	runShard(shard[:2], time.Minute)
+	writeValues(t, shard[:2], 5*testKeyCount)
+	follower.inbox, follower.time = nil, leader.time
+	for stepCount := 0; follower.receiver.current == nil; stepCount++ {
+		require.Less(t, stepCount, 10_000, "milliseconds until a transfer")
+		runShard(shard, time.Millisecond)
+	}
+	follower.setAvailableMemory(criticalSize)
+	runShard(shard, 10*time.Second)
+	require.Nil(t, follower.receiver.current)
+	require.NotEqual(t, leader.state.GetHash(), follower.state.GetHash())
+	require.NoError(t, leader.CheckMachineMemory(), "a follower that does not grow blocks no write")
+
+	follower.setAvailableMemory(lowSize)
+	runShard(shard, 10*time.Second)
+	follower.setAvailableMemory(lowSize)
+	runShard(shard, time.Second)
+	require.Equal(t, leader.state.GetHash(), follower.state.GetHash())
+	require.NoError(t, leader.CheckMachineMemory(), "growth counts from the installed state")
+}
+
+func TestMemoryLevels(t *testing.T) {
+	const mebibyte, gibibyte = 1 << 20, 1 << 30
+	for name, test := range map[string]struct {
+		totalSize, availableSize, stateSize int64
+		expectedLevel                       memoryLevel
+		expectedMargin                      int64
+	}{
+		"many small nodes":          {128 * gibibyte, 60 * gibibyte, 128 * mebibyte, memoryNormal, 52*gibibyte - 128*mebibyte},
+		"no room for a second copy": {8 * gibibyte, 4 * gibibyte, 4 * gibibyte, memoryLow, 4*gibibyte - 256*mebibyte},
+		"small container":           {256 * mebibyte, 200 * mebibyte, mebibyte, memoryNormal, 135 * mebibyte},
+		"critical":                  {128 * gibibyte, 600 * mebibyte, 0, memoryCritical, 88 * mebibyte},
+		"exhausted":                 {128 * gibibyte, 0, 0, memoryExhausted, 0},
+	} {
+		var guard memoryGuard
+		require.Equal(t, test.expectedMargin, guard.updateLevel([]MemoryLimit{{"host", test.totalSize, test.availableSize}}, test.stateSize), name)
+		require.Equal(t, test.expectedLevel, guard.level, name)
+	}
+}

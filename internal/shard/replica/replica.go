@@ -1,0 +1,319 @@
+// Package replica joins the Raft core, the state machine and storage into one replica of a
+// shard, and owns its pending reads and writes. It reaches the clock, the network and the disk
+// only through interfaces, so the simulator runs the same code as a node.
+//
+// All methods run on one goroutine, the event loop. Callbacks run inside Process.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+// The errors of reads and writes. All but ErrUncertain mean "not executed, and never will be".
+var (
+	ErrNotLeader  = raft.ErrNotLeader
+	ErrNoLease    = errors.New("the leader could not confirm its lease within request_timeout")
+	ErrOverloaded = errors.New("too many writes are waiting to be committed or applied")
+	ErrUncertain  = errors.New("the write is in the log but was not committed within request_timeout")
+)
+
+// Defaults of the tuning fields of Options.
+const (
+	defaultSnapshotLogSize   = 2 << 20
+	defaultRetainedLogSize   = 2 << 20
+	defaultSnapshotChunkSize = 256 << 10
+	defaultMaxBatchInterval  = 16 * time.Millisecond
+	defaultDeferInterval     = 100 * time.Millisecond
+)
+
+// backgroundStepInterval separates the steps of snapshots and of freeing memory, so that they
+// take a fraction of a core and leave the rest to requests.
+const backgroundStepInterval = 200 * time.Microsecond
+
+// Network sends messages to the other members of the shard.
+type Network interface {
+	// Send encodes message before it returns. It may drop it.
+	Send(message *raft.Message)
+}
+
+// Options configures a Replica.
+type Options struct {
+	ID raft.NodeID
+	// Members is the membership from the cluster file, which applies until the log has one.
+	Members         raft.Membership
+	PreferredLeader raft.NodeID
+	Timing          raft.Timing
+	// Shard and Settings are checked against the stored data.
+	Shard    int
+	Settings raft.FixedSettings
+	// IsQuorumRead confirms every read with a round instead of the lease.
+	IsQuorumRead   bool
+	RequestTimeout time.Duration
+
+	Clock    clock.Clock
+	Network  Network
+	Store    *storage.Store
+	Executor storage.Executor
+	// Seed must be random and differ between starts. It yields nonces and hash seeds.
+	Seed   uint64
+	Logger *slog.Logger
+
+	// The fields of this group have defaults.
+	//
+	// SnapshotLogSize is the least size of the stored log at which a snapshot is taken, before the
+	// random factor of isSnapshotDue.
+	SnapshotLogSize int64
+	// RetainedLogSize is the size of the applied entries kept in memory for followers.
+	RetainedLogSize   int
+	SnapshotChunkSize int
+	// MaxBatchInterval bounds the time between entries while writes are concurrent.
+	MaxBatchInterval time.Duration
+	// DeferInterval is raft.Config.DeferInterval.
+	DeferInterval time.Duration
+
+	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
+	OnFatal func(error)
+	// The remaining callbacks may be nil.
+	//
+	// IsClockRunning reports whether Clock advances during the call.
+	IsClockRunning func() bool
+	// OnRouteChange reports that GetRoute has changed.
+	OnRouteChange func()
+	// OnLeaseRead runs when CheckLease passes, before the clock is read again.
+	OnLeaseRead func(term raft.Term)
+	// OnApply runs after each entry is applied.
+	OnApply func(entry *raft.Entry)
+	OnEvent func(raft.Event)
+}
+
+// Replica is one node's copy of a shard.
+type Replica struct {
+	options Options
+	clock   offsetClock
+	random  *rand.Rand
+	core    *raft.Core
+	state   *kv.State
+	// isLoaded is false until state and log have been read from storage.
+	isLoaded  bool
+	hasFailed bool
+	route     Route
+	// now is the raw time at the start of the current or last Process.
+	now clock.Instant
+
+	reads  fifo.Queue[pendingRead]
+	writes writeQueue
+	result kv.Result
+
+	// write is the batch in flight to storage; onWritten completes it.
+	write     raft.Write
+	onWritten func(error)
+	// refusedPeers holds the senders that admitHistory has refused.
+	refusedPeers []RefusedPeer
+	// syncWaiters run once the hard state is durable.
+	syncWaiters []func(error)
+	// stepTime is the earliest time of the next background step.
+	stepTime clock.Instant
+
+	snapshots snapshotter
+	senders   []*snapshotSender
+	// transferCount numbers the snapshot transfers that this process sends.
+	transferCount uint64
+	receiver      snapshotReceiver
+
+	hashes hashComparer
+
+	memoryGuard memoryGuard
+}
+
+// New starts a replica. If its predecessor crashed as the leader, the first Process releases
+// that lease while the data is still loading.
+func New(options Options) *Replica {
+	options.SnapshotLogSize = cmp.Or(options.SnapshotLogSize, defaultSnapshotLogSize)
+	options.RetainedLogSize = cmp.Or(options.RetainedLogSize, defaultRetainedLogSize)
+	options.SnapshotChunkSize = cmp.Or(options.SnapshotChunkSize, defaultSnapshotChunkSize)
+	options.MaxBatchInterval = cmp.Or(options.MaxBatchInterval, defaultMaxBatchInterval)
+	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
+	r.clock.source, r.options.Clock = options.Clock, &r.clock
+	r.state, r.onWritten = r.newState(), r.completeWrite
+	r.core = raft.New(raft.Config{
+		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
+		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
+		Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
+		FeatureVersion: options.Store.GetSupportedFeatureVersion(), RequestTimeout: options.RequestTimeout,
+	}, options.Store.GetHardState(), options.Clock.Now())
+	r.options.Network = historyNetwork{r.options.Network, r}
+	r.deriveHistory()
+	r.loadState()
+	return r
+}
+
+func (r *Replica) newState() *kv.State { return kv.NewSeededState(r.random.Uint64()) }
+
+// Close frees the state machine. The replica must not be used afterwards.
+func (r *Replica) Close() {
+	r.hasFailed = true
+	r.state.Close()
+}
+
+// GetState returns the state machine, for reading. A snapshot from the leader replaces it, so
+// the caller must not keep it across iterations of the event loop.
+func (r *Replica) GetState() *kv.State { return r.state }
+
+// ReceiveMessage handles a message from a peer.
+func (r *Replica) ReceiveMessage(message *raft.Message) {
+	if r.hasFailed || !r.admitHistory(message) {
+		return
+	}
+	r.core.HandleMessage(r.options.Clock.Now(), message)
+	switch message.Type {
+	case raft.MessageAppend:
+		r.receiveAgreedHash(message)
+	case raft.MessageAppendResponse:
+		r.receiveFollowerHash(message)
+		r.receiveMemoryReport(message)
+	case raft.MessageSnapshot:
+		r.receiveSnapshotChunk(message)
+	case raft.MessageSnapshotResponse:
+		r.receiveSnapshotResponse(message)
+	}
+}
+
+// ReportConnected resends what peer may have missed while it had no connection.
+func (r *Replica) ReportConnected(peer raft.NodeID) {
+	r.core.ReportConnected(peer)
+	if sender := r.findSender(peer); sender != nil {
+		sender.resendTime = beginning
+	}
+}
+
+// TransferLeadership starts a handover to target, or to the most up-to-date voter if target is raft.None.
+func (r *Replica) TransferLeadership(target raft.NodeID) error {
+	return r.core.TransferLeadership(r.options.Clock.Now(), target)
+}
+
+// ChangeMembership starts the change to next. GetMembership shows when it is committed.
+func (r *Replica) ChangeMembership(next raft.Membership) error {
+	return r.core.ChangeMembership(r.options.Clock.Now(), next)
+}
+
+// GetMembership returns the newest membership in the log, and whether it is committed.
+func (r *Replica) GetMembership() (membership raft.Membership, isCommitted bool) {
+	return r.core.GetMembership()
+}
+
+// Process does the work that inputs and timers have made due, and returns the longest time for
+// which the caller may sleep. The caller runs it after every batch of calls and completions.
+func (r *Replica) Process() time.Duration {
+	if r.hasFailed {
+		return time.Hour
+	}
+	maxSleep := r.handleClockStop()
+	now := r.options.Clock.Now()
+	r.now = now.Raw
+	// The first pass answers what has been committed. Its callbacks may add reads and writes,
+	// whose round must start after them, so the second pass reads the clock again.
+	if r.completeRequests() {
+		now = r.options.Clock.Now()
+	}
+	if r.isLoaded && r.options.Store.TakeWriteProgress() {
+		r.core.ReportDiskProgress(now)
+	}
+	deadline := min(r.proposeBatch(now), r.proposeTick(now))
+	deadline = min(deadline, r.core.AdvanceTimers(now))
+	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
+		r.attachHash(&messages[i])
+		r.attachMemoryReport(&messages[i])
+		r.options.Network.Send(&messages[i])
+	}
+	r.submitWrite(now)
+	r.core.CompactLog(r.options.RetainedLogSize, int(r.options.Store.GetSnapshotSize()))
+	deadline = min(deadline, r.advanceBackground(), r.getRequestDeadline())
+	if r.hasUnfinishedWork() {
+		return 0
+	}
+	return min(max(0, deadline.Sub(now.Raw)), maxSleep)
+}
+
+// completeRequests applies committed entries, answers waiting requests and publishes the route.
+// It reports whether any callback may have run.
+func (r *Replica) completeRequests() bool {
+	waiterCount := r.reads.GetLength() + r.writes.waiters.GetLength()
+	r.measureRoundTrip()
+	r.applyCommitted()
+	r.expireWrites()
+	r.completeReads()
+	return r.updateRoute() || waiterCount > 0
+}
+
+// hasUnfinishedWork reports whether AdvanceTimers has changed something that completeRequests acts on.
+func (r *Replica) hasUnfinishedWork() bool {
+	return r.core.GetCommitted() != nil || r.isReadDecided() || r.route != r.computeRoute() ||
+		r.writes.openCount > 0 && !r.core.IsLeader()
+}
+
+func (r *Replica) submitWrite(now clock.Reading) {
+	if write, found := r.core.TakeWrite(now); found && r.verifyEntries(write.Entries) {
+		r.write, r.writes.syncStart = write, now.Raw
+		r.options.Store.AppendWrite(&r.write, r.onWritten)
+	}
+}
+
+func (r *Replica) completeWrite(err error) {
+	if r.checkFailure(err) {
+		return
+	}
+	r.core.CompleteWrite()
+	r.updateAverage(&r.writes.syncLatency, r.options.Clock.Now().Raw.Sub(r.writes.syncStart))
+	if r.write.Snapshot != nil {
+		r.snapshots.completeAdoption(r.write.Snapshot.Index, r.now, r.random)
+	}
+	r.write = raft.Write{}
+	r.notifySyncWaiters()
+}
+
+// checkFailure stops the replica if err is not nil, and reports whether it is stopped. After a
+// failed write the contents of the disk are unknown, so nothing more may be acknowledged.
+func (r *Replica) checkFailure(err error) bool {
+	if err != nil && !r.hasFailed {
+		r.hasFailed = true
+		r.options.OnFatal(err)
+	}
+	return r.hasFailed
+}
+
+// advanceBackground makes one small step of each background task, and returns when the next is due.
+func (r *Replica) advanceBackground() clock.Instant {
+	if !r.isLoaded {
+		return clock.Never
+	}
+	deadline := min(r.advanceSenders(), r.advanceReceiver())
+	if r.now < r.stepTime {
+		return min(deadline, r.stepTime)
+	}
+	snapshotTime := r.advanceSnapshot()
+	if r.state.RunMaintenance() || snapshotTime <= r.now {
+		r.stepTime = r.now.Add(backgroundStepInterval)
+		return min(deadline, r.stepTime)
+	}
+	return min(deadline, snapshotTime)
+}
+
+func (r *Replica) reportEvent(event raft.Event) {
+	logEvent(r.options.Logger, event)
+	r.logExclusion(event)
+	if r.options.OnEvent != nil {
+		r.options.OnEvent(event)
+	}
+}

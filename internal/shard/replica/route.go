@@ -1,0 +1,32 @@
+package replica
+
+import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+
+// Route says where a request for this shard belongs.
+type Route struct {
+	// Leader is raft.None if it is unknown, and while this node takes over or hands over.
+	Leader raft.NodeID
+	Term   raft.Term
+	// IsCutOff is true if there is no leader and this node cannot reach a majority.
+	IsCutOff bool
+}
+
+// GetRoute returns the current route. It can change before OnRouteChange reports that.
+func (r *Replica) GetRoute() Route { return r.computeRoute() }
+
+func (r *Replica) computeRoute() Route {
+	route := Route{Leader: r.core.GetLeader(), Term: r.core.GetTerm(), IsCutOff: r.core.IsCutOff()}
+	if r.core.IsLeader() && !r.core.IsAcceptingWrites() {
+		route.Leader = raft.None
+	}
+	return route
+}
+
+func (r *Replica) updateRoute() (isChanged bool) {
+	previous := r.route
+	r.route = r.computeRoute()
+	if r.route != previous && r.options.OnRouteChange != nil {
+		r.options.OnRouteChange()
+	}
+	return r.route != previous
+}

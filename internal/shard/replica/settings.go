@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// ErrSettingsChanged means that the cluster file was edited in a way that would give wrong answers.
+var ErrSettingsChanged = errors.New("the cluster file does not match the data directory")
+
+const (
+	// sampledKeyCount is the number of keys, in hash order, whose slots checkKeySlots examines.
+	sampledKeyCount = 20_000
+	// maxFalseRefusalProbability bounds the chance that uniformly hashed keys suggest a larger shard count.
+	maxFalseRefusalProbability = 1e-18
+)
+
+func wrapSettingsError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w; undo the edit, then use leasekv member to change members, or back up and restore into a new cluster to change shard_count",
+		ErrSettingsChanged, cause)
+}
+
+// CheckStoredSettings returns ErrSettingsChanged if state belongs to data that was written with other settings.
+func CheckStoredSettings(state raft.HardState, settings raft.FixedSettings) error {
+	if state.IsRecovering && state.Term == 0 {
+		return nil
+	}
+	return wrapSettingsError(settings.CheckMatch(state.History.Settings))
+}
+
+// StoreSettings records the settings in a directory that has none. The caller must know that they are
+// the cluster's original ones, since no others are accepted afterwards.
+func (r *Replica) StoreSettings() { r.core.StoreSettings() }
+
+// checkLoadedSettings infers the original settings from the data if the directory does not record them.
+func (r *Replica) checkLoadedSettings(hardState raft.HardState, state *kv.State) error {
+	settings := r.options.Settings
+	if hardState.History.Settings.ShardCount != 0 || settings.ShardCount == 0 {
+		return CheckStoredSettings(hardState, settings)
+	}
+	founderCount := len(r.options.Store.GetInitRecord())
+	if settings.FounderHash != 0 && hardState.Term > 0 && founderCount > 0 && founderCount != len(r.options.Members) {
+		return wrapSettingsError(fmt.Errorf("replica_count is %d instead of %d", len(r.options.Members), founderCount))
+	}
+	return wrapSettingsError(checkKeySlots(state, r.options.Shard, settings.ShardCount))
+}
+
+// checkKeySlots returns an error if the keys were stored under another shard count.
+func checkKeySlots(state *kv.State, shard, shardCount int) error {
+	usedSlots, keyCount := map[int]bool{}, 0
+	used := slot.Range{First: slot.Count, Last: -1}
+	visit := func(key []byte) {
+		keySlot := slot.ComputeSlot(key)
+		usedSlots[keySlot], used = true, slot.Range{First: min(used.First, keySlot), Last: max(used.Last, keySlot)}
+		keyCount++
+	}
+	for cursor := state.ScanKeys(0, sampledKeyCount, visit); cursor != 0 && keyCount < sampledKeyCount; {
+		cursor = state.ScanKeys(cursor, sampledKeyCount, visit)
+	}
+	expected := slot.GetRange(shard, shardCount)
+	// A lower shard count moves the range of every shard but the first, whose range only grows.
+	usedShare := float64(used.Last+1) / float64(expected.Last+1)
+	isTooNarrow := shard == 0 && used.Last <= slot.GetRange(0, shardCount+1).Last && math.Pow(usedShare, float64(len(usedSlots))) < maxFalseRefusalProbability
+	if used.First < expected.First || used.Last > expected.Last || isTooNarrow {
+		return fmt.Errorf("with shard_count %d, shard %d has the slots %d to %d, but its keys have the slots %d to %d",
+			shardCount, shard, expected.First, expected.Last, used.First, used.Last)
+	}
+	return nil
+}

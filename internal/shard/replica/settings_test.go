@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+func TestKeySlotsRevealOtherShardCounts(t *testing.T) {
+	const originalCount, shardKeyCount = 4, 500
+	for shard := range originalCount {
+		state := kv.NewSeededState(1)
+		defer state.Close()
+		for number := 0; state.CountKeys() < shardKeyCount; number++ {
+			if key := fmt.Appendf(nil, "card:%d", number); slot.FindShard(slot.ComputeSlot(key), originalCount) == shard {
+				require.NoError(t, checkKeySlots(state, shard, originalCount))
+				command := kv.Command{Op: kv.OpSet, Keys: [][]byte{key}, Values: [][]byte{key}}
+				require.NoError(t, state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
+			}
+		}
+		for shardCount := shard + 1; shardCount <= 2*originalCount; shardCount++ {
+			require.Equal(t, shardCount == originalCount, checkKeySlots(state, shard, shardCount) == nil, "shard %d of %d", shard, shardCount)
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// chunksPerJob bounds, in units of Options.SnapshotChunkSize, what one disk job of a transfer reads or writes.
+const chunksPerJob = 8
+
+// snapshotSender streams the adopted snapshot file to one follower, within the follower's window.
+// Acknowledgements are cumulative, and a loss is repaired by sending again from the oldest chunk.
+type snapshotSender struct {
+	job
+	reader *storage.SnapshotReader
+	// message holds the fields that all chunks share. Its Sequence is that of chunks[0].
+	message raft.Message
+	// chunks are read and not acknowledged. The first sentCount of them are in flight.
+	chunks    []snapshotChunk
+	sentCount int
+	// isPipelined is false, and only one chunk is in flight, until the follower has said that it queues chunks.
+	isPipelined bool
+	// round follows the last chunk that was sent. Until the follower acknowledges it, the link is only slow.
+	round raft.Round
+	// resendTime is the earliest time of a resend or, if isRejected, of a new transfer.
+	resendTime clock.Instant
+	isRejected bool
+}
+
+type snapshotChunk struct {
+	data   []byte
+	isLast bool
+}
+
+func measureChunks(chunks []snapshotChunk) (size int) {
+	for _, chunk := range chunks {
+		size += len(chunk.data)
+	}
+	return size
+}
+
+func includesLastChunk(chunks []snapshotChunk) bool {
+	return len(chunks) > 0 && chunks[len(chunks)-1].isLast
+}
+
+func (r *Replica) findSender(peer raft.NodeID) *snapshotSender {
+	for _, sender := range r.senders {
+		if sender.message.To == peer {
+			return sender
+		}
+	}
+	return nil
+}
+
+// advanceSenders starts, continues and ends transfers, and returns when it next has to run.
+func (r *Replica) advanceSenders() clock.Instant {
+	r.senders = slices.DeleteFunc(r.senders, func(sender *snapshotSender) bool {
+		// A follower that has installed this snapshot may already need a newer one.
+		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.NeedsSnapshot(sender.message.To) ||
+			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Index) || sender.isRejected && r.now >= sender.resendTime
+		if isObsolete = isObsolete || r.isStateDisputed(); isObsolete {
+			r.endJob(&sender.job)
+		}
+		return isObsolete
+	})
+	if !r.core.IsLeader() || r.isStateDisputed() {
+		return clock.Never
+	}
+	membership, _ := r.core.GetMembership()
+	for _, member := range membership {
+		if r.core.NeedsSnapshot(member.ID) && r.findSender(member.ID) == nil {
+			r.startSender(member.ID)
+		}
+	}
+	r.core.ReportSnapshotJob(r.findOldestJobStart())
+	deadline := clock.Never
+	for _, sender := range r.senders {
+		if !sender.isRejected {
+			r.advanceSender(sender)
+		}
+		if sender.resendTime > r.now {
+			deadline = min(deadline, sender.resendTime)
+		}
+	}
+	return deadline
+}
+
+// advanceSender sends the chunks that the window allows, and reads ahead of it.
+func (r *Replica) advanceSender(sender *snapshotSender) {
+	peer := sender.message.To
+	if r.now >= sender.resendTime && r.core.HasPeerAcknowledged(peer, sender.round) {
+		sender.sentCount = 0
+	}
+	for sender.sentCount < len(sender.chunks) &&
+		(sender.sentCount == 0 || sender.isPipelined && measureChunks(sender.chunks[:sender.sentCount]) < r.core.GetWindowSize(peer)) {
+		message, chunk := sender.message, sender.chunks[sender.sentCount]
+		message.Sequence, message.Chunk, message.IsLast = message.Sequence+uint64(sender.sentCount), chunk.data, chunk.isLast
+		r.options.Network.Send(&message)
+		sender.sentCount++
+		sender.round = r.core.GetNextRound()
+		r.postponeResend(sender)
+	}
+	isExhausted := measureChunks(sender.chunks[sender.sentCount:]) < chunksPerJob*r.options.SnapshotChunkSize
+	if isExhausted && !sender.isBusy && !includesLastChunk(sender.chunks) {
+		r.readChunks(sender)
+	}
+}
+
+// postponeResend waits for at least the window's period, so that a resend starts with the smallest window.
+func (r *Replica) postponeResend(sender *snapshotSender) {
+	sender.resendTime = r.options.Clock.Now().Raw.Add(max(2*r.options.Timing.HeartbeatInterval, r.core.GetWindowPeriod()))
+}
+
+// findOldestJobStart returns the start of the oldest disk job that delays a transfer, or clock.Never.
+func (r *Replica) findOldestJobStart() clock.Instant {
+	start := clock.Never
+	if task := r.snapshots.current; task != nil && task.isBusy && r.snapshots.isRequested {
+		start = task.stepStart
+	}
+	for _, sender := range r.senders {
+		if sender.isBusy {
+			start = min(start, sender.stepStart)
+		}
+	}
+	return start
+}
+
+func (r *Replica) startSender(peer raft.NodeID) {
+	index := r.snapshots.adoptedIndex
+	if base := r.core.GetLogBase(); index < base {
+		r.snapshots.isRequested = true
+		if task := r.snapshots.current; task != nil {
+			index = task.metadata.Index
+		}
+		r.core.ReportSnapshotProgress(peer, max(index, base), 0)
+		return
+	}
+	r.core.ReportSnapshotProgress(peer, index, 0)
+	r.transferCount++
+	sender := &snapshotSender{resendTime: beginning, message: raft.Message{
+		Type: raft.MessageSnapshot, From: r.options.ID, To: peer, Term: r.core.GetTerm(), Nonce: r.transferCount,
+		Snapshot: raft.SnapshotMetadata{Position: raft.Position{Index: index}},
+	}}
+	sender.cleanUp = func() {
+		if sender.reader != nil {
+			_ = sender.reader.Close()
+		}
+	}
+	r.senders = append(r.senders, sender)
+}
+
+func (r *Replica) readChunks(sender *snapshotSender) {
+	index := sender.message.Snapshot.Index
+	var chunks []snapshotChunk
+	r.runStep(&sender.job, func() (err error) {
+		if sender.reader == nil {
+			if sender.reader, err = r.options.Store.OpenSnapshot(index); err != nil {
+				return err
+			}
+		}
+		for !includesLastChunk(chunks) && measureChunks(chunks) < chunksPerJob*r.options.SnapshotChunkSize {
+			data, err := sender.reader.ReadChunk(nil)
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			if err != nil {
+				data = nil
+			}
+			chunks = append(chunks, snapshotChunk{data: data, isLast: err != nil})
+		}
+		return nil
+	}, func(err error) {
+		switch {
+		case errors.Is(err, fs.ErrNotExist) && index < r.snapshots.newestIndex:
+			sender.isRejected = true
+		case !r.checkFailure(err):
+			sender.message.Snapshot, sender.chunks = sender.reader.GetMetadata(), append(sender.chunks, chunks...)
+		}
+	})
+}
+
+// receiveSnapshotResponse drops the chunks up to the acknowledged one. The last chunk gets no
+// response: the transfer ends when the follower acknowledges an append.
+func (r *Replica) receiveSnapshotResponse(response *raft.Message) {
+	sender := r.findSender(response.From)
+	if sender == nil || sender.isRejected || response.Term != sender.message.Term || response.Nonce != sender.message.Nonce ||
+		response.Sequence < sender.message.Sequence || response.Sequence >= sender.message.Sequence+uint64(len(sender.chunks)) {
+		return
+	}
+	count := int(response.Sequence-sender.message.Sequence) + 1
+	if sender.isRejected = response.IsRejected; sender.isRejected || includesLastChunk(sender.chunks[:count]) {
+		return
+	}
+	r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Index, measureChunks(sender.chunks[:count]))
+	sender.chunks, sender.sentCount = slices.Delete(sender.chunks, 0, count), max(sender.sentCount-count, 0)
+	sender.message.Sequence, sender.isPipelined = response.Sequence+1, response.QueuesChunks
+	r.postponeResend(sender)
+}
+
+// beginning precedes every clock reading.
+const beginning = -clock.Never

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// sendFunction adapts a function to Network.
+type sendFunction func(message *raft.Message)
+
+func (f sendFunction) Send(message *raft.Message) { f(message) }
+
+// A follower of protocol version 2 rejects a chunk that arrives before it has stored the previous one.
+func TestChunksArePipelinedOnlyForFollowerThatQueuesThem(t *testing.T) {
+	for _, queuesChunks := range []bool{false, true} {
+		shard, leader := startShardWithLeader(t)
+		follower, isCut := shard[2], true
+		var storedCount, maxInFlightCount uint64
+		leader.options.Network = sendFunction(func(message *raft.Message) {
+			if isCut && message.To == follower.id {
+				return
+			}
+			if message.Type == raft.MessageSnapshot {
+				maxInFlightCount = max(maxInFlightCount, message.Sequence+1-storedCount)
+			}
+			leader.Send(message)
+		})
+		follower.options.Network = sendFunction(func(message *raft.Message) {
+			if message.Type != raft.MessageSnapshotResponse {
+				follower.Send(message)
+				return
+			}
+			message.QueuesChunks, storedCount = queuesChunks, message.Sequence+1
+			leader.ReceiveMessage(message)
+		})
+		offerWrites(leader, leader, 12*time.Second)
+		isCut = false
+		runShard(shard, 5*time.Second)
+		require.Equal(t, leader.GetStatus().StateHash, follower.GetStatus().StateHash)
+		require.NotZero(t, storedCount)
+		require.Equal(t, queuesChunks, maxInFlightCount > 1, "%d chunks in flight", maxInFlightCount)
+	}
+}
+
+func TestLogForStalledFollowerIsBoundedAndThenDropped(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	leader.options.RetainedLogSize = 4 * testValueSize
+	measureLog := func() int { return int(leader.GetStatus().AppliedIndex-leader.core.GetLogBase()) * testValueSize }
+	shard[2].jobDuration = time.Hour
+	for range 30 {
+		offerWrites(leader, leader, time.Second)
+		require.LessOrEqual(t, measureLog(), 16*leader.options.RetainedLogSize+2*int(leader.options.Store.GetSnapshotSize()))
+	}
+	runShard(shard, 31*time.Second)
+	require.LessOrEqual(t, measureLog(), leader.options.RetainedLogSize)
+
+	shard[2].jobDuration = 0
+	offerWrites(leader, leader, 5*time.Second)
+	require.True(t, leader.GetStatus().Peers[1].IsCaughtUp())
+}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+)
+
+// Status describes a replica to operators.
+type Status struct {
+	ID     raft.NodeID `json:"id"`
+	Role   raft.Role   `json:"role"`
+	Term   raft.Term   `json:"term"`
+	Leader raft.NodeID `json:"leader"`
+	// Epoch is that of Term. IsLogObsolete is true until the node has received that epoch's data.
+	Epoch         raft.Epoch `json:"epoch"`
+	IsLogObsolete bool       `json:"is_log_obsolete"`
+	// History is nil from a node of a release without histories.
+	History      *raft.History `json:"history,omitempty"`
+	RefusedPeers []RefusedPeer `json:"refused_peers,omitempty"`
+	// IsEmpty is true if the node was never activated and has never followed a leader.
+	IsEmpty       bool                  `json:"is_empty"`
+	IsRecovering  bool                  `json:"is_recovering"`
+	RecoveryCause string                `json:"recovery_cause,omitempty"`
+	DirectoryID   storage.DirectoryID   `json:"directory_id"`
+	InitRecord    []storage.DirectoryID `json:"init_record,omitempty"`
+	// IsRollbackSuspected is true while a repeated --recover makes the node wait for every voter.
+	IsRollbackSuspected bool `json:"is_rollback_suspected,omitempty"`
+	// Generation is that of the directory. It is superseded if the leader lists a later one in Peers.
+	Generation raft.Generation `json:"generation,omitzero"`
+	// ExclusionCause, unless empty, says why the node cannot follow its leader, and what to do.
+	ExclusionCause string `json:"exclusion_cause,omitempty"`
+	// FeatureVersion is the committed version of the shard, and SupportedFeatureVersion that of this build.
+	FeatureVersion          raft.FeatureVersion `json:"feature_version"`
+	SupportedFeatureVersion raft.FeatureVersion `json:"supported_feature_version"`
+
+	LastIndex     raft.Index `json:"last_index"`
+	CommitIndex   raft.Index `json:"commit_index"`
+	AppliedIndex  raft.Index `json:"applied_index"`
+	SnapshotIndex raft.Index `json:"snapshot_index"`
+	// KnownCommitIndex is a committed index that a peer has reported and the log still lacks. The node votes for no older log.
+	KnownCommitIndex raft.Index `json:"known_commit_index,omitempty"`
+	// IsLagging is true if the leader last reported this follower as raft.PeerStatus.IsLagging.
+	IsLagging bool `json:"is_lagging"`
+	// LeaseRemaining is positive only if the node can serve reads now, in either read mode.
+	LeaseRemaining time.Duration `json:"lease_remaining_ns"`
+
+	KeyCount       int   `json:"key_count"`
+	RequestIDCount int   `json:"request_id_count"`
+	MemoryBytes    int64 `json:"memory_bytes"`
+	// MachineMemory is zero if the node cannot read any limit.
+	MachineMemory MemoryStatus `json:"machine_memory,omitzero"`
+	// StateHash is equal on replicas with the same AppliedIndex.
+	StateHash uint64 `json:"state_hash,string"`
+	// Divergences and Peers are set on a leader.
+	Divergences []Divergence      `json:"divergences,omitempty"`
+	Peers       []raft.PeerStatus `json:"peers,omitempty"`
+}
+
+// GetStatus returns the current status.
+func (r *Replica) GetStatus() Status {
+	core := r.core.GetStatus()
+	status := Status{
+		ID: r.options.ID, Role: core.Role, Term: core.Term, Leader: r.core.GetLeader(), IsRecovering: core.IsRecovering,
+		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex, IsLagging: core.IsLagging,
+		KnownCommitIndex: core.KnownCommit.Index, LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
+		KeyCount: r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
+		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
+		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
+		IsRollbackSuspected: r.core.IsRollbackSuspected(),
+		FeatureVersion:      r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
+		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(),
+	}
+	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
+	status.MachineMemory = r.getMemoryStatus()
+	// While loading, the store belongs to another goroutine.
+	if store := r.options.Store; r.isLoaded {
+		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()
+		if status.IsRecovering {
+			status.RecoveryCause = store.GetRecoveryCause()
+		}
+	}
+	return status
+}
+
+func logEvent(logger *slog.Logger, event raft.Event) {
+	level := slog.LevelInfo
+	switch event.Kind {
+	case raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
+		level = slog.LevelDebug
+	case raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
+		level = slog.LevelWarn
+	}
+	if logger.Enabled(context.Background(), level) {
+		logger.Log(context.Background(), level, string(event.Kind), "term", event.Term, "peer", event.Peer)
+	}
+}

@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+const (
+	// fullBatchSize is the size at which a batch becomes an entry without waiting. It also
+	// bounds the time for which applying one entry delays reads.
+	fullBatchSize = 16 << 10
+	// pipelineDelay is the longest time for which a batch waits for the previous one's commit.
+	pipelineDelay = 20 * time.Millisecond
+	// The time between entries is at least these multiples of the commit latency and of the
+	// duration of this node's log writes. The second is the larger only on a busy disk.
+	commitLatencyFactor = 3
+	syncLatencyFactor   = 6
+	// latencyWeightDivisor gives the weight of the newest sample in an average latency.
+	latencyWeightDivisor = 8
+)
+
+// WriteWaiter receives the outcome of a write.
+type WriteWaiter interface {
+	// CompleteWrite runs right after the command is applied and before the next one is. result
+	// is valid only during the call, and nil if err is ErrNotLeader or ErrUncertain.
+	CompleteWrite(result *kv.Result, err error)
+}
+
+// writeQueue holds the writes that await their outcome, in the order of their proposal. The
+// newest form the open batch, which is not in the log yet.
+type writeQueue struct {
+	waiters   fifo.Queue[WriteWaiter]
+	batches   fifo.Queue[batch]
+	admission admissionControl
+
+	open      []byte
+	openCount int
+	openTerm  raft.Term
+	openTime  clock.Instant
+
+	// lastTime is when the last entry was proposed.
+	lastTime clock.Instant
+	// commitLatency is a moving average of the time from proposing an entry to applying it.
+	commitLatency time.Duration
+	// syncLatency is a moving average of the duration of a log write. The last began at syncStart.
+	syncLatency time.Duration
+	syncStart   clock.Instant
+	// isConcurrent is true if the last batch showed several writes in progress at once.
+	isConcurrent bool
+}
+
+// batch is a run of writes that share an entry. A zero position marks one that missed its term.
+type batch struct {
+	position               raft.Position
+	count                  int
+	size                   int
+	proposalTime, deadline clock.Instant
+}
+
+// ProposeCommand copies command, an output of kv.AppendCommand. It returns ErrNotLeader, ErrFeatureVersion, ErrThrottled or
+// ErrOverloaded, or later calls waiter, in the order of the proposals.
+func (r *Replica) ProposeCommand(command []byte, waiter WriteWaiter) error {
+	return r.ProposePipelinedCommand(command, 0, waiter)
+}
+
+// ProposePipelinedCommand is ProposeCommand for a sender whose commands of precedingSize bytes await their outcome.
+func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, waiter WriteWaiter) error {
+	queue := &r.writes
+	if !r.core.IsAcceptingWrites() || r.hasFailed {
+		return ErrNotLeader
+	}
+	if err := r.checkCommandVersion(command); err != nil {
+		return err
+	}
+	if queue.openCount == 0 {
+		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw
+	}
+	if err := r.admitWrite(max(r.now, queue.openTime), len(command), precedingSize); err != nil {
+		return err
+	}
+	queue.open = wire.AppendBytes(queue.open, command)
+	queue.openCount++
+	queue.waiters.Push(waiter)
+	if len(queue.open) >= fullBatchSize {
+		r.closeBatch(r.options.Clock.Now())
+	}
+	return nil
+}
+
+// proposeBatch closes the open batch if it is due, and otherwise returns when it will be. Each
+// entry costs a sync on a majority, so concurrent writes share one: they wait for the commit of
+// the previous entry and for an interval that grows with the commit latency, which keeps a shared
+// disk below saturation (journal/write-batching.md). A lone writer never waits.
+func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
+	queue := &r.writes
+	if queue.openCount == 0 {
+		return clock.Never
+	}
+	dueTime := now.Raw
+	interval := min(max(commitLatencyFactor*queue.commitLatency, syncLatencyFactor*queue.syncLatency), r.options.MaxBatchInterval)
+	if queue.batches.GetLength() > 0 {
+		queue.isConcurrent = true
+		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(interval))
+	} else if queue.isConcurrent {
+		dueTime = queue.lastTime.Add(interval)
+	}
+	if now.Raw < dueTime && r.core.IsAcceptingWrites() {
+		return dueTime
+	}
+	r.closeBatch(now)
+	return clock.Never
+}
+
+// updateAverage adds sample to a moving average. The limit keeps one stall from outweighing many samples.
+func (r *Replica) updateAverage(average *time.Duration, sample time.Duration) {
+	*average += (min(sample, r.options.MaxBatchInterval) - *average) / latencyWeightDivisor
+}
+
+func (r *Replica) closeBatch(now clock.Reading) {
+	queue := &r.writes
+	closed := batch{count: queue.openCount, size: len(queue.open), proposalTime: now.Raw, deadline: queue.openTime.Add(r.options.RequestTimeout)}
+	if r.core.GetTerm() == queue.openTerm {
+		// The only error is ErrNotLeader, which the zero position records.
+		closed.position, _ = r.core.ProposeEntry(now, bytes.Clone(queue.open))
+	}
+	if closed.position == (raft.Position{}) {
+		closed.deadline = min(closed.deadline, now.Raw)
+	}
+	queue.batches.Push(closed)
+	queue.isConcurrent = queue.openCount > 1
+	queue.open, queue.openCount, queue.lastTime = queue.open[:0], 0, now.Raw
+	if cap(queue.open) > 4*fullBatchSize {
+		queue.open = nil
+	}
+}
+
+// popCommittedBatch removes the oldest batch, whose waiters the caller must then complete.
+func (r *Replica) popCommittedBatch() {
+	committed := r.writes.batches.Pop()
+	latency := r.now.Sub(committed.proposalTime)
+	r.updateAverage(&r.writes.commitLatency, latency)
+	r.recordCommit(committed.size, latency)
+}
+
+// failBatch completes the oldest batch with err.
+func (q *writeQueue) failBatch(err error) {
+	for range q.batches.Pop().count {
+		q.waiters.Pop().CompleteWrite(nil, err)
+	}
+}
+
+// expireWrites completes the batches that never entered the log or whose timeout has passed. A
+// deposed leader keeps waiting until then, because its successor's log decides the outcome.
+func (r *Replica) expireWrites() {
+	queue := &r.writes
+	for oldest := queue.batches.Peek(); oldest != nil && r.now >= oldest.deadline; oldest = queue.batches.Peek() {
+		if oldest.position == (raft.Position{}) {
+			queue.failBatch(ErrNotLeader)
+		} else {
+			queue.admission.isStalled = true
+			queue.failBatch(ErrUncertain)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+package session
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+// Command describes how a read or a write is executed. Exactly one of AppendRead and AppendResult is set.
+type Command struct {
+	// AppendRead appends the reply to a read, or nothing after DeferForBuffer. It has no side
+	// effects, because its reply may be discarded.
+	AppendRead func(output []byte, state *kv.State, r *Request) []byte
+	// Cost is what a read takes of a connection's quota, apart from its bytes.
+	Cost int
+	// AppendResult appends the reply to an applied write.
+	AppendResult           func(output []byte, version resp.Version, result *kv.Result) []byte
+	IsAllowedAtMemoryLimit bool
+}

@@ -1,0 +1,96 @@
+package session
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+// Replica is the part of *replica.Replica that sessions use.
+type Replica interface {
+	GetState() *kv.State
+	GetRoute() replica.Route
+	CheckLease() bool
+	WaitForRead(waiter replica.ReadWaiter) error
+	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
+}
+
+// Host is what sessions need of their node apart from the replica. An address is "host:port", or empty for none.
+type Host interface {
+	// Now returns the monotonic time on which requests are held and refused. No lease depends on it.
+	Now() clock.Instant
+	// FindOtherLeader returns the address of the shard's leader if it is known and is another node.
+	FindOtherLeader(route replica.Route) string
+	// GuessLeader returns the address of another member of the shard.
+	GuessLeader() string
+	// CheckMemory returns the cause of an OOM reply to the encoded kv.Command, or nil.
+	CheckMemory(command []byte) error
+}
+
+// Options configures a Group.
+type Options struct {
+	ID             raft.NodeID
+	Shard          int
+	IsQuorumRead   bool
+	RequestTimeout time.Duration
+	Replica        Replica
+	Host           Host
+	// Counters is incremented by the sessions.
+	Counters *Counters
+}
+
+// Counters describes the outcomes of reads and writes.
+type Counters struct {
+	// LeaseReads were covered by the lease, and QuorumReads by a round or a commit after they arrived.
+	LeaseReads      uint64 `json:"lease_reads"`
+	QuorumReads     uint64 `json:"quorum_reads"`
+	RefusedReads    uint64 `json:"refused_reads"`
+	AppliedWrites   uint64 `json:"applied_writes"`
+	RefusedWrites   uint64 `json:"refused_writes"`
+	UncertainWrites uint64 `json:"uncertain_writes"`
+	Redirects       uint64 `json:"redirects"`
+}
+
+// Group is the state that the sessions of one node share.
+type Group struct {
+	Options
+	// HasReplicaInput is set when a session gives the replica work for its Process. The caller clears it.
+	HasReplicaInput bool
+
+	mayHoldLease, isRemoved bool
+	// throttled sessions wait for the replica to admit their next write.
+	throttled fifo.Queue[*Session]
+}
+
+// HandleRouteChange must be called at the start and whenever the replica's route changes.
+func (g *Group) HandleRouteChange() {
+	// A leader that is handing over reports no leader, but keeps its lease until it releases it.
+	if leader := g.Replica.GetRoute().Leader; leader != raft.None {
+		g.mayHoldLease = leader == g.ID && !g.IsQuorumRead && !g.isRemoved
+	}
+}
+
+// SetRemoved reports whether the node has left its shard. Its sessions then redirect all requests.
+func (g *Group) SetRemoved(isRemoved bool) {
+	g.isRemoved, g.mayHoldLease = isRemoved, g.mayHoldLease && !isRemoved
+}
+
+// IsRemoved returns the argument of the last SetRemoved.
+func (g *Group) IsRemoved() bool { return g.isRemoved }
+
+// MayHoldLease is false if CheckLease is certain to fail, which saves the attempt of a lease read.
+func (g *Group) MayHoldLease() bool { return g.mayHoldLease }
+
+// CheckLease reports whether the lease covers readCount reads, whose values the caller has just taken
+// from the state.
+func (g *Group) CheckLease(readCount int) bool {
+	if !g.Replica.CheckLease() {
+		return false
+	}
+	g.Counters.LeaseReads += uint64(readCount)
+	return true
+}

@@ -1,0 +1,131 @@
+package session
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+type requestState uint8
+
+const (
+	// stateQueued is a read or write that has had no effect.
+	stateQueued requestState = iota
+	// stateProposed is a write whose outcome the replica will report.
+	stateProposed
+	// stateTentative is a read whose reply is valid only if the next write of the connection commits.
+	stateTentative
+	// stateAnswered is a request whose reply waits for the replies before it.
+	stateAnswered
+)
+
+// Request is an element of a session's queue. It owns all of its bytes.
+type Request struct {
+	previous, next *Request
+	session        *Session
+	// command is nil for a request that was answered when it was parsed.
+	command *Command
+	state   requestState
+	// isAbandoned marks a write that was answered while the replica still refers to it.
+	isAbandoned bool
+	Version     resp.Version
+	slot        int
+	sequence    uint64
+	arrivalTime clock.Instant
+	// stallDuration is how long the request may have waited for the loop before arrivalTime.
+	stallDuration time.Duration
+	// data holds the encoded kv.Command of a write, or the arguments of a read.
+	data []byte
+	// Arguments excludes the command name.
+	Arguments [][]byte
+	reply     []byte
+	// replySize is 0 unless the read has been deferred for an output buffer of that size.
+	replySize int
+}
+
+const (
+	maxPooledBufferSize = 16 << 10
+	sliceHeaderSize     = 24
+)
+
+var requestPool = sync.Pool{New: func() any { return new(Request) }}
+
+func (r *Request) isWrite() bool { return r.command != nil && r.command.AppendResult != nil }
+
+func (r *Request) getSize() int {
+	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize
+}
+
+func (r *Request) copyArguments(arguments [][]byte) {
+	totalSize := 0
+	for _, argument := range arguments {
+		totalSize += len(argument)
+	}
+	r.data, r.Arguments = slices.Grow(r.data, totalSize), slices.Grow(r.Arguments, len(arguments))
+	for _, argument := range arguments {
+		r.data = append(r.data, argument...)
+	}
+	rest := r.data
+	for _, argument := range arguments {
+		r.Arguments = append(r.Arguments, rest[:len(argument)])
+		rest = rest[len(argument):]
+	}
+}
+
+func (r *Request) releaseRequest() {
+	if r.isAbandoned {
+		*r = Request{isAbandoned: true}
+	} else if cap(r.data)+cap(r.reply)+cap(r.Arguments)*sliceHeaderSize <= maxPooledBufferSize {
+		*r = Request{data: r.data[:0], Arguments: r.Arguments[:0], reply: r.reply[:0]}
+		requestPool.Put(r)
+	}
+}
+
+// requestQueue holds the unanswered requests of a connection in arrival order.
+type requestQueue struct {
+	head, tail   *Request
+	count, size  int
+	lastSequence uint64
+}
+
+func (q *requestQueue) pushRequest(r *Request) {
+	q.lastSequence++
+	r.sequence, r.previous = q.lastSequence, q.tail
+	if q.tail == nil {
+		q.head = r
+	} else {
+		q.tail.next = r
+	}
+	q.tail = r
+	q.count++
+	q.size += r.getSize()
+}
+
+func (q *requestQueue) popRequest() {
+	r := q.head
+	if q.head = r.next; q.head == nil {
+		q.tail = nil
+	} else {
+		q.head.previous = nil
+	}
+	q.count--
+	q.size -= r.getSize()
+	r.releaseRequest()
+}
+
+// setReply replaces the state and the reply of r, which is in the queue.
+func (q *requestQueue) setReply(r *Request, state requestState, reply []byte) {
+	q.size += len(reply) - len(r.reply)
+	r.state, r.reply = state, reply
+}
+
+// findWrite returns the first write from start onward, or nil.
+func findWrite(start *Request) *Request {
+	for start != nil && !start.isWrite() {
+		start = start.next
+	}
+	return start
+}

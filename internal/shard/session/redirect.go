@@ -1,0 +1,71 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// GuessDelay precedes a redirect to a node that is not known to lead. Some clients follow redirects
+// without a pause or a limit.
+const GuessDelay = 100 * time.Millisecond
+
+// AppendRedirect appends a MOVED reply, and counts it.
+func (g *Group) AppendRedirect(output []byte, keySlot int, address string) []byte {
+	g.Counters.Redirects++
+	return resp.AppendError(output, fmt.Sprintf("MOVED %d %s", keySlot, address))
+}
+
+// redirectOrHold handles the head request, which this node cannot execute now and which is in no log.
+// It reports whether the request was answered.
+func (s *Session) redirectOrHold() bool {
+	g, r := s.group, s.queue.head
+	route, now := g.Replica.GetRoute(), s.group.Host.Now()
+	heldTime := s.getHeldTime(r, now)
+	timeout := g.RequestTimeout
+	target := g.Host.FindOtherLeader(route)
+	if target == "" && route.IsCutOff && heldTime >= min(GuessDelay, timeout) {
+		target = s.chooseGuess(now)
+	}
+	switch {
+	case target != "":
+		if r.isWrite() {
+			s.refusal.extendTo(now)
+		}
+		*s.output = g.AppendRedirect(*s.output, r.slot, target)
+		s.popRequest()
+	case heldTime < timeout:
+		if isQuorumRound := !r.isWrite() && route.Leader == g.ID && g.IsQuorumRead; !isQuorumRound {
+			s.lastHoldTime = now
+		}
+		s.connection.SchedulePoll()
+		return false
+	case route.Leader == g.ID:
+		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d could not confirm its leadership within request_timeout %v", g.Shard, timeout))
+	default:
+		s.refuseHead(fmt.Sprintf("CLUSTERDOWN shard %d had no leader within request_timeout %v", g.Shard, timeout))
+	}
+	return true
+}
+
+// chooseGuess keeps one guess for GuessDelay, so that a client resends a pipeline to one node, in order.
+func (s *Session) chooseGuess(now clock.Instant) string {
+	if now.Sub(s.guessTime) >= GuessDelay {
+		s.guessedAddress, s.guessTime = s.group.Host.GuessLeader(), now
+	}
+	return s.guessedAddress
+}
+
+// refuseHead answers the head request, which was not executed, with a retryable error.
+func (s *Session) refuseHead(message string) {
+	if s.queue.head.isWrite() {
+		s.group.Counters.RefusedWrites++
+		s.refusal.beginRefusal(s.group.Host.Now())
+	} else {
+		s.group.Counters.RefusedReads++
+	}
+	*s.output = resp.AppendError(*s.output, message)
+	s.popRequest()
+}

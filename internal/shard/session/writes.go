@@ -1,0 +1,168 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+const (
+	overloadedMessage       = "TRYAGAIN overloaded: the shard cannot commit this write within request_timeout"
+	pipelinedRefusalMessage = "TRYAGAIN an earlier write on this connection was refused, so this write was not executed"
+	uncertainMessage        = "UNCERTAIN the write may or may not take effect: its commit could not be confirmed"
+)
+
+var (
+	errOutOfMemory = errors.New("OOM")
+
+	overtakenReadMessage = fmt.Sprintf("TRYAGAIN the read could not run before the next write on this connection: "+
+		"a write had an uncertain outcome, or unread replies exceed %d bytes", maxOrderedReplySize)
+)
+
+// runHeadWrite handles a write at the head of the queue, and reports whether it was answered. Writes are
+// refused only here, and a write that is not proposed blocks those behind it, so none overtakes another.
+func (s *Session) runHeadWrite() bool {
+	g, r := s.group, s.queue.head
+	if s.proposedCount > 0 {
+		return false // r was dropped from the log, and the writes behind it are about to be
+	}
+	route := g.Replica.GetRoute()
+	if s.refusal.coversArrival(r.arrivalTime.Add(-r.stallDuration)) {
+		if g.Host.FindOtherLeader(route) != "" || route.IsCutOff {
+			return s.redirectOrHold()
+		}
+		s.failHeadWrite(pipelinedRefusalMessage)
+		return true
+	}
+	if route.Leader != g.ID || g.isRemoved {
+		return s.redirectOrHold()
+	}
+	s.proposalTerm = route.Term
+	switch err := s.proposeNextWrite(); {
+	case err == nil:
+		return s.expireHeldWrite()
+	case errors.Is(err, replica.ErrNotLeader):
+		return s.redirectOrHold()
+	case errors.Is(err, replica.ErrThrottled):
+		return s.holdThrottledWrite()
+	case errors.Is(err, errOutOfMemory):
+		// Clients do not resend after OOM, so the writes behind this one, such as deletes, can proceed.
+		s.failHeadWrite(err.Error())
+	case errors.Is(err, replica.ErrFeatureVersion):
+		s.failHeadWrite("ERR " + err.Error())
+	case errors.Is(err, errHeldTooLong):
+		s.refuseHead(fmt.Sprintf("TRYAGAIN %v %v", err, g.RequestTimeout))
+	default:
+		s.refuseHead(overloadedMessage)
+	}
+	return true
+}
+
+// failHeadWrite answers the head write, which was not executed, without affecting the writes behind it.
+func (s *Session) failHeadWrite(message string) {
+	s.group.Counters.RefusedWrites++
+	*s.output = resp.AppendError(*s.output, message)
+	s.popRequest()
+}
+
+// proposePipelinedWrites proposes the writes behind those in flight, until proposedSize reaches maxProposedSize.
+// It stays within their term: an entry of a later term could commit although an earlier one is dropped.
+func (s *Session) proposePipelinedWrites(maxProposedSize int) {
+	if s.nextWrite == nil || s.proposedCount == 0 || s.connection.IsOutputFull() || s.group.Replica.GetRoute().Term != s.proposalTerm {
+		return
+	}
+	state := s.group.Replica.GetState()
+	for s.nextWrite != nil && s.proposedSize < maxProposedSize && !followsCostlyReads(s.nextWrite, state) && s.proposeNextWrite() == nil {
+	}
+}
+
+func (s *Session) proposeNextWrite() error {
+	g, r := s.group, s.nextWrite
+	if !r.command.IsAllowedAtMemoryLimit {
+		if err := g.Host.CheckMemory(r.data); err != nil {
+			return fmt.Errorf("%w %w", errOutOfMemory, err)
+		}
+	}
+	if s.isHeldTooLong(r) {
+		return errHeldTooLong
+	}
+	if err := g.Replica.ProposePipelinedCommand(r.data, s.proposedSize, r); err != nil {
+		if errors.Is(err, replica.ErrThrottled) {
+			s.throttleWrites()
+		}
+		return err
+	}
+	g.HasReplicaInput = true
+	r.state = stateProposed
+	s.proposedCount++
+	s.proposedSize += len(r.data)
+	s.skipNextWrite()
+	return nil
+}
+
+func (s *Session) endProposal(write *Request) {
+	s.proposedCount--
+	s.proposedSize -= len(write.data)
+}
+
+// skipNextWrite moves nextWrite to the following write in stateQueued.
+func (s *Session) skipNextWrite() {
+	s.isThrottled = false
+	for s.nextWrite = findWrite(s.nextWrite.next); s.nextWrite != nil && s.nextWrite.state != stateQueued; {
+		s.nextWrite = findWrite(s.nextWrite.next)
+	}
+}
+
+// CompleteWrite implements replica.WriteWaiter.
+func (r *Request) CompleteWrite(result *kv.Result, err error) {
+	if r.isAbandoned {
+		return
+	}
+	s := r.session
+	s.endProposal(r)
+	if s.isClosed {
+		return
+	}
+	s.settleReadsBefore(r, err)
+	switch {
+	case err == nil:
+		s.group.Counters.AppliedWrites++
+		if s.isThrottled {
+			s.RestartTimeout()
+		}
+		s.queue.setReply(r, stateAnswered, r.command.AppendResult(r.reply, r.Version, result))
+		next := r.next
+		if s.popAnswered(); next != nil {
+			s.serveReadsAfterWrite()
+		}
+	case errors.Is(err, replica.ErrNotLeader):
+		r.state, s.proposalTerm, s.lastHoldTime = stateQueued, 0, s.group.Host.Now()
+		if s.nextWrite == nil || r.sequence < s.nextWrite.sequence {
+			s.nextWrite = r
+		}
+	default:
+		s.group.Counters.UncertainWrites++
+		s.queue.setReply(r, stateAnswered, resp.AppendError(r.reply, uncertainMessage))
+	}
+	s.connection.FinishCallback()
+}
+
+// settleReadsBefore handles the unanswered reads between write and the write before it, given the outcome of write.
+func (s *Session) settleReadsBefore(write *Request, outcome error) {
+	for r := write.previous; r != nil && !r.isWrite(); r = r.previous {
+		switch {
+		case r.state == stateAnswered:
+		case errors.Is(outcome, replica.ErrNotLeader):
+			s.queue.setReply(r, stateQueued, r.reply[:0])
+		case outcome == nil && r.state == stateTentative:
+			s.group.Counters.QuorumReads++
+			r.state = stateAnswered
+		default:
+			s.group.Counters.RefusedReads++
+			s.queue.setReply(r, stateAnswered, resp.AppendError(r.reply[:0], overtakenReadMessage))
+		}
+	}
+}

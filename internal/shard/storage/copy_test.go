@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// runScript runs script in the parent of the node's directory, which is named "node".
+func (n *testNode) runScript(script string) {
+	n.Helper()
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = filepath.Dir(n.options.Directory)
+	if output, err := command.CombinedOutput(); err != nil {
+		n.Fatalf("%s: %v: %s", script, err, output)
+	}
+}
+
+// newRealNode returns a running node on the real file system, with room for 60 more batches in its
+// segment: between a backup and its restore, nothing else need change.
+func newRealNode(t *testing.T) *testNode {
+	node := newNode(t, 1, vfs.OS, filepath.Join(t.TempDir(), "node"))
+	node.options.SegmentSize = 0
+	require.NoError(t, node.restartIntact())
+	require.NoError(t, node.adoptSnapshot(5, 100))
+	node.executor.runUntilIdle()
+	t.Cleanup(node.stopNode)
+	return node
+}
+
+func TestRealCopyToolsAreDetected(t *testing.T) {
+	for name, tool := range map[string]struct {
+		backup, restore string
+		// needsRestart marks the documented limit: the backup must precede the last manifest update.
+		needsRestart bool
+	}{
+		"cp -a beside":        {backup: "cp -a node backup", restore: "mv node old; mv backup node"},
+		"cp -a after removal": {backup: "cp -a node backup", restore: "rm -r node; cp -a backup node"},
+		"cp -a over":          {backup: "cp -a node backup", restore: "cp -a backup/. node/"},
+		"cp -a of segments":   {backup: "cp -a node backup", restore: "cp -a backup/segment-* node/"},
+		"cp beside":           {backup: "cp -r node backup", restore: "rm -r node; cp -r backup node"},
+		"cp over":             {backup: "cp -a node backup", restore: "cp backup/* node/"},
+		"rsync -a":            {backup: "rsync -a node/ backup/", restore: "rsync -a --delete backup/ node/"},
+		"rsync -r":            {backup: "rsync -a node/ backup/", restore: "rsync -r backup/ node/"},
+		"rsync -a inplace":    {backup: "rsync -a node/ backup/", restore: "rsync -a --inplace backup/ node/"},
+		"rsync -ac delta":     {backup: "rsync -a node/ backup/", restore: "rsync -ac --inplace --no-whole-file backup/ node/"},
+		"rsync -r both":       {backup: "rsync -r node/ backup/", restore: "rsync -rI --inplace backup/ node/"},
+		"rsync -r inplace":    {backup: "rsync -a node/ backup/", restore: "rsync -r --inplace backup/ node/", needsRestart: true},
+		"tar":                 {backup: "tar cf backup.tar node", restore: "tar xf backup.tar"},
+		"tar after removal":   {backup: "tar cf backup.tar --format=posix node", restore: "rm -r node; tar xf backup.tar"},
+		"tar overwrite":       {backup: "tar cf backup.tar node", restore: "tar xmf backup.tar --overwrite"},
+	} {
+		for variant, stop := range map[string]struct{ isBackupSealed, restarts, isClean bool }{
+			"same process":                 {},
+			"earlier process":              {restarts: true},
+			"clean stop and chmod":         {isClean: true},
+			"sealed backup":                {isBackupSealed: true, restarts: true},
+			"sealed backup and clean stop": {isBackupSealed: true, restarts: true, isClean: true},
+		} {
+			if tool.needsRestart && !stop.restarts && !stop.isClean {
+				continue
+			}
+			t.Run(name+"/"+variant, func(t *testing.T) {
+				if _, err := exec.LookPath(strings.Fields(tool.backup)[0]); err != nil {
+					t.Skip(err)
+				}
+				t.Parallel()
+				node := newRealNode(t)
+				if stop.isBackupSealed {
+					node.stopCleanly()
+				}
+				node.runScript(tool.backup)
+				expected := node.acknowledged
+				expected.State.IsRecovering = true
+				if strings.HasPrefix(tool.backup, "rsync") {
+					// rsync skips a file whose size and modification time, in seconds, are unchanged.
+					time.Sleep(1100 * time.Millisecond)
+				}
+				if stop.restarts {
+					node.stopNode()
+					require.NoError(t, node.restartIntact())
+				}
+				require.NoError(t, node.appendEntries(100))
+				expectedCause := "restored copy"
+				if stop.isClean {
+					node.stopCleanly()
+					node.runScript(tool.restore + "; chmod -R g+r node")
+					if name == "cp -a of segments" {
+						// The sealed manifest is genuine, so it names the lost batch and has the newer hard state.
+						expectedCause, expected.State = "lacks the synced batch", node.acknowledged.State
+						expected.State.IsRecovering = true
+					}
+				} else {
+					node.stopNode()
+					node.runScript(tool.restore)
+				}
+				if actual := node.restartRecovering(expectedCause); !isEqual(expected, actual) || !node.store.GetHardState().IsRecovering {
+					t.Fatalf("expected %s from Open and Load, actual %s", describeContents(expected), describeContents(actual))
+				}
+			})
+		}
+	}
+}
+
+func TestRealMaintenanceCommands(t *testing.T) {
+	for script, expectsRecovery := range map[string]bool{
+		"cp -a node backup; tar cf backup.tar node":   false,
+		"mv node moved; mv moved node":                false,
+		"chmod 750 node; touch node/notes.txt":        false,
+		"chmod -R g+r node":                           true,
+		"chown -R $(id -u):$(id -g) node":             true,
+		"mkdir links; ln node/segment-* links":        true,
+		"truncate -s -100 node/snapshot-*; sync node": true,
+	} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			node := newRealNode(t)
+			node.stopNode()
+			// File times advance once per kernel tick.
+			time.Sleep(20 * time.Millisecond)
+			node.runScript(script)
+			if expectsRecovery {
+				node.restartRecovering("")
+			} else {
+				require.NoError(t, node.restartIntact())
+			}
+		})
+	}
+}
+
+func TestRealRestartsAreNotTakenForCopies(t *testing.T) {
+	node := newNode(t, 1, vfs.OS, filepath.Join(t.TempDir(), "node"))
+	for range 10 {
+		require.NoError(t, node.runWorkload(20))
+		// Background jobs are abandoned, as in a kill.
+		require.NoError(t, node.store.Close())
+	}
+}

@@ -1,0 +1,203 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// Contents is the durable state of a node.
+type Contents struct {
+	State    raft.HardState
+	Snapshot raft.SnapshotMetadata
+	// Entries start at Snapshot.Index+1.
+	Entries []raft.Entry
+	// Commit lies between Snapshot.Index and the last index.
+	Commit raft.Index
+}
+
+func (c *Contents) getLastIndex() raft.Index { return c.Snapshot.Index + raft.Index(len(c.Entries)) }
+
+// LoadContents verifies and returns everything that is stored, and passes the chunks of the snapshot to
+// restoreChunk; a chunk is valid only during that call. It blocks. Call it once, before AppendWrite.
+//
+// Damage sets State.IsRecovering. If the snapshot proves damaged after some chunks were delivered,
+// Contents.Snapshot is zero and the caller drops what it restored.
+func (s *Store) LoadContents(restoreChunk func(chunk []byte) error) (contents Contents, err error) {
+	err = s.runUnlessClosed(func() error {
+		contents, err = s.readContents(restoreChunk)
+		return err
+	})
+	return contents, err
+}
+
+func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, error) {
+	m := s.manifest.Load()
+	names, err := s.directory.List()
+	if err != nil {
+		return Contents{}, err
+	}
+	var buffer loadBuffer
+	defer buffer.freeMemory()
+	replay, err := s.replayLog(m, &buffer)
+	if err != nil {
+		return Contents{}, err
+	}
+	if err := replay.absorbDamage(s.checkUnlistedSegments(names, m)); err != nil {
+		return Contents{}, err
+	}
+	snapshot, err := s.restoreSnapshot(replay, &buffer, restoreChunk)
+	if err != nil {
+		return Contents{}, err
+	}
+	contents := replay.buildContents(snapshot)
+	if err := s.omitInvalidData(m, replay, &contents); err != nil {
+		return Contents{}, err
+	}
+	if m.repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
+		contents.State.IsRecovering = true
+		err = s.repairLog(replay, &contents, findNextSequence(names, m))
+	} else {
+		err = s.resumeLog(replay)
+	}
+	if err != nil {
+		return Contents{}, err
+	}
+	s.log.nextSequence = findNextSequence(names, s.manifest.Load())
+	return contents, s.finishLoad(names, &contents)
+}
+
+// checkUnlistedSegments reports a batch in a segment beyond the listed ones: the manifest is stale.
+func (s *Store) checkUnlistedSegments(names []string, m *manifest) error {
+	for _, name := range names {
+		if sequence, isSegment := parseNumberedName(name, segmentPrefix); isSegment && sequence > m.getLastSequence() {
+			hasBatch, err := s.hasFirstBatch(sequence)
+			if hasBatch {
+				return formatDamage("%s holds a batch, but the manifest does not list it", name)
+			}
+			// A crash during the preparation of a segment leaves any header.
+			if err != nil && !isDamage(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) hasFirstBatch(sequence uint64) (bool, error) {
+	record, err := s.readSegmentHeader(sequence)
+	if err != nil {
+		return false, err
+	}
+	file, err := s.directory.Open(record.getName())
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	first, err := new(sectorReader).readSector(file, record.id, firstBatchOffset)
+	return first.kind == sectorValid, err
+}
+
+// restoreSnapshot delivers the snapshot that the newest batch names. If that is damaged, it records
+// the damage in replay and returns the zero value.
+func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreChunk func(chunk []byte) error) (raft.SnapshotMetadata, error) {
+	position := replay.newest.snapshot
+	if position.Index == 0 || s.manifest.Load().isIndexInvalid(position.Index) {
+		return raft.SnapshotMetadata{}, nil
+	}
+	name := formatSnapshotName(position.Index)
+	reader, err := s.openSnapshotFile(name)
+	if err != nil {
+		return raft.SnapshotMetadata{}, replay.absorbDamage(err)
+	}
+	defer reader.Close()
+	if reader.metadata.Position != position {
+		replay.recordDamage(formatDamage("%s ends at %+v instead of %+v", name, reader.metadata.Position, position))
+		return raft.SnapshotMetadata{}, nil
+	}
+	reader.records.buffer = buffer.selectBuffer(reader.records.size, reader.records.buffer)
+	var chunk []byte
+	for {
+		chunk, err = reader.ReadChunk(chunk)
+		if errors.Is(err, io.EOF) {
+			s.snapshots.addFile(snapshotFile{position, reader.records.size})
+			s.snapshotSize.Store(reader.records.size)
+			return reader.metadata, nil
+		}
+		if err != nil {
+			return raft.SnapshotMetadata{}, replay.absorbDamage(err)
+		}
+		if err := restoreChunk(chunk); err != nil {
+			return raft.SnapshotMetadata{}, err
+		}
+	}
+}
+
+// resumeLog continues an undamaged log. It durably erases the sectors of a torn batch before any
+// new batch is written, so that the two can never mix. A crash meanwhile leaves a torn batch again.
+func (s *Store) resumeLog(replay *logReplay) error {
+	activeIndex := slices.Index(replay.segments, replay.tailSegment)
+	s.log.segments, s.log.activeIndex = replay.segments, activeIndex
+	for _, writable := range replay.segments[activeIndex:] {
+		file, err := s.directory.Open(writable.getName())
+		if err != nil {
+			return err
+		}
+		writable.file = file
+		if writable == replay.tornSegment {
+			s.options.Logger.Info("truncating a torn batch", "file", writable.getName(), "offset", replay.tornStart)
+			if err := s.writeZeros(file, replay.tornStart, replay.tornEnd); err != nil {
+				return err
+			}
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	s.log.offset, s.log.nextBatch = replay.tailOffset, replay.nextBatch
+	s.logSize.Store(replay.logSize)
+	s.setRecoveryCause(replay.newest.recoveryCause)
+	return nil
+}
+
+// finishLoad disposes of the files that the log does not need, and records the synced end of the
+// log in a new manifest, whose new inode also invalidates every earlier copy of the directory.
+func (s *Store) finishLoad(names []string, contents *Contents) error {
+	if err := s.disposeUnlistedFiles(names, contents.Snapshot.Index); err != nil {
+		return err
+	}
+	stampChangeTime, err := s.renewStamps(s.manifest.Load())
+	if err != nil {
+		return err
+	}
+	err = s.updateManifest(func(m *manifest) {
+		m.isSealed, m.stampChangeTime, m.wasRecoveryForced = false, stampChangeTime, s.options.ForceRecovery || s.options.FollowsForcedRecovery
+		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
+	})
+	if err == nil {
+		s.log.startWriter(s, contents)
+	}
+	return err
+}
+
+func (s *Store) disposeUnlistedFiles(names []string, snapshotIndex raft.Index) error {
+	m := s.manifest.Load()
+	for _, name := range names {
+		var err error
+		switch {
+		case m.listsSegment(name) || name == formatSnapshotName(snapshotIndex):
+		case isDataName(name) && m.setsAsideUnlisted:
+			newName := damagedPrefix + m.directoryID.String()[:8] + "-" + name
+			s.options.Logger.Warn("setting a file aside", "file", name, "new_name", newName)
+			err = s.renameDurably(name, newName)
+		case isDataName(name) || isTemporaryName(name) && name != temporaryPrefix+manifestName:
+			err = s.directory.Remove(name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package storage
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// manifest is the node's metadata. A segment is listed before its first batch is written, and
+// unlisted before it is deleted or recycled, so a missing segment is always damage.
+type manifest struct {
+	// ownStamp is that of the manifest file itself.
+	ownStamp    inodeStamp
+	directoryID DirectoryID
+	initRecord  []DirectoryID
+	// repairCause is not empty from the detection of a problem until LoadContents has rebuilt the log.
+	repairCause string
+	// invalidIndex, unless 0, is the first index that this repair drops (invalidate.go).
+	invalidIndex raft.Index
+	// setsAsideUnlisted is true from a repair until the files that it replaced are set aside.
+	setsAsideUnlisted bool
+	// stampChangeTime is the change time of the stamp file.
+	stampChangeTime int64
+	// firstBatch numbers the first batch in segments. 0 means unknown.
+	firstBatch uint64
+	// syncedBatch numbers a batch that is known to be synced, and state is its hard state.
+	syncedBatch uint64
+	state       raft.HardState
+	segments    []segmentRecord
+	// isSealed is true from a clean stop until the next load: see seal.go.
+	isSealed bool
+	// wasRecoveryForced is true if the last start that loaded the directory was asked to recover.
+	wasRecoveryForced bool
+	// suspectedBatch numbers the newest batch at the last start that repeated that request. The
+	// request stands until a later batch records it in the hard state.
+	suspectedBatch uint64
+}
+
+// segmentRecord describes one log segment.
+type segmentRecord struct {
+	sequence uint64
+	// id is random. It distinguishes the sectors of this segment from older ones in the same file.
+	id    uint64
+	size  int64
+	stamp inodeStamp
+}
+
+func (r segmentRecord) getName() string { return formatSegmentName(r.sequence) }
+
+func (m *manifest) getLastSequence() uint64 {
+	if len(m.segments) == 0 {
+		return 0
+	}
+	return m.segments[len(m.segments)-1].sequence
+}
+
+func (m *manifest) listsSegment(name string) bool {
+	sequence, isSegment := parseNumberedName(name, segmentPrefix)
+	return isSegment && slices.ContainsFunc(m.segments, func(record segmentRecord) bool { return record.sequence == sequence })
+}
+
+func (m *manifest) appendFields(buffer []byte) []byte {
+	buffer = appendInodeStamp(buffer, m.ownStamp)
+	buffer = wire.AppendUint(append(buffer, m.directoryID[:]...), len(m.initRecord))
+	for _, id := range m.initRecord {
+		buffer = append(buffer, id[:]...)
+	}
+	buffer = wire.AppendBool(wire.AppendBytes(buffer, m.repairCause), m.setsAsideUnlisted)
+	buffer = wire.AppendUint(buffer, m.stampChangeTime)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, m.firstBatch), m.syncedBatch)
+	buffer = wire.AppendUint(raft.AppendHardState(buffer, m.state), len(m.segments))
+	for _, record := range m.segments {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, record.sequence), record.id)
+		buffer = appendInodeStamp(wire.AppendUint(buffer, record.size), record.stamp)
+	}
+	buffer = wire.AppendUint(wire.AppendUint(buffer, m.invalidIndex), m.suspectedBatch)
+	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), m.wasRecoveryForced)
+}
+
+func (m *manifest) readFields(fields *wire.Reader) {
+	m.ownStamp, m.directoryID = readInodeStamp(fields), readDirectoryID(fields)
+	for range fields.ReadBounded(raft.MaxMemberCount) {
+		m.initRecord = append(m.initRecord, readDirectoryID(fields))
+	}
+	m.repairCause, m.setsAsideUnlisted = string(fields.ReadBytes()), fields.ReadBool()
+	m.stampChangeTime = int64(fields.ReadUint())
+	m.firstBatch, m.syncedBatch = fields.ReadUint(), fields.ReadUint()
+	m.state = raft.ReadHardState(fields)
+	const minSegmentRecordSize = 5
+	for range fields.ReadCount(minSegmentRecordSize) {
+		m.segments = append(m.segments, segmentRecord{
+			sequence: fields.ReadBounded(math.MaxInt64),
+			id:       fields.ReadUint(),
+			size:     int64(fields.ReadBounded(math.MaxInt64)),
+			stamp:    readInodeStamp(fields),
+		})
+	}
+	// A manifest of version 1 or 2 ends here.
+	if fields.Len() > 0 {
+		m.invalidIndex, m.suspectedBatch = raft.Index(fields.ReadUint()), fields.ReadUint()
+		m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool()
+	}
+}
+
+func readDirectoryID(fields *wire.Reader) (id DirectoryID) {
+	copy(id[:], fields.ReadFixed(len(id)))
+	return id
+}
+
+func (s *Store) readManifest() (*manifest, vfs.Attributes, error) {
+	m := &manifest{}
+	attributes, err := s.readHeaderStream(manifestName, manifestMagic, math.MaxInt64, m.readFields)
+	return m, attributes, err
+}
+
+// updateManifest applies modify to a copy of the manifest and replaces the file atomically.
+func (s *Store) updateManifest(modify func(*manifest)) error {
+	return s.replaceManifest(modify, vfs.File.Sync)
+}
+
+// replaceManifest is updateManifest with syncFile in place of the sync of the temporary file. A
+// start never reads that file, so what it lists has to be durable only when syncFile returns.
+func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary vfs.File) error) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	updated := *s.manifest.Load()
+	updated.segments = slices.Clone(updated.segments)
+	modify(&updated)
+
+	const temporaryName = temporaryPrefix + manifestName
+	file, err := s.directory.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	attributes, err := file.Stat()
+	if err == nil {
+		updated.ownStamp = getInodeStamp(attributes)
+		err = s.endStep(writeHeaderStream(file, updated.appendFields(appendFileHeader(nil, manifestMagic, s.options.Identity))))
+	}
+	if err == nil {
+		err = s.endStep(syncFile(file))
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := s.renameDurably(temporaryName, manifestName); err != nil {
+		return err
+	}
+	s.manifest.Store(&updated)
+	return nil
+}
+
+func (s *Store) renameDurably(oldName, newName string) error {
+	if err := s.directory.Rename(oldName, newName); err != nil {
+		return err
+	}
+	return s.directory.Sync()
+}

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const (
+	manifestName    = "manifest"
+	stampName       = "stamp"
+	segmentPrefix   = "segment-"
+	snapshotPrefix  = "snapshot-"
+	temporaryPrefix = "temporary-"
+	damagedPrefix   = "damaged-"
+)
+
+// formatNumberedName pads number, so that names sort in numeric order.
+func formatNumberedName(prefix string, number uint64) string {
+	return fmt.Sprintf("%s%020d", prefix, number)
+}
+
+func formatSegmentName(sequence uint64) string { return formatNumberedName(segmentPrefix, sequence) }
+
+func formatSnapshotName(index raft.Index) string {
+	return formatNumberedName(snapshotPrefix, uint64(index))
+}
+
+func parseNumberedName(name, prefix string) (uint64, bool) {
+	digits, found := strings.CutPrefix(name, prefix)
+	if !found || len(digits) != 20 {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(digits, 10, 63)
+	return number, err == nil
+}
+
+// isDataName reports whether name is that of a segment or a snapshot.
+func isDataName(name string) bool {
+	_, isSegment := parseNumberedName(name, segmentPrefix)
+	_, isSnapshot := parseNumberedName(name, snapshotPrefix)
+	return isSegment || isSnapshot
+}
+
+// isTemporaryName reports whether name is that of an uncommitted manifest or snapshot.
+func isTemporaryName(name string) bool {
+	_, isSnapshot := parseNumberedName(name, temporaryPrefix)
+	return isSnapshot || name == temporaryPrefix+manifestName
+}
+
+// isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
+func isAllowedInEmptyDirectory(name string) bool {
+	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix)
+}
+
+// findNextSequence returns a segment sequence number above those in names and in m.
+func findNextSequence(names []string, m *manifest) uint64 {
+	highest := m.getLastSequence()
+	for _, name := range names {
+		if sequence, isSegment := parseNumberedName(name, segmentPrefix); isSegment {
+			highest = max(highest, sequence)
+		}
+	}
+	return highest + 1
+}

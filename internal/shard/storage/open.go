@@ -1,0 +1,208 @@
+package storage
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+const (
+	maxClusterIDSize = 1024
+	emptyCause       = "the data directory was empty"
+	forcedCause      = "recovery was requested with --recover"
+)
+
+// Open locks the directory, checks its identity and stamps, and finds the newest hard state. It
+// reads only the end of the log.
+//
+// ErrLocked, ErrForeignDirectory and ErrUnknownVersion leave the directory unmodified. A directory
+// that is empty, damaged or copied is no error: it durably sets HardState.IsRecovering.
+func Open(options Options) (*Store, error) {
+	s := &Store{options: options}
+	if err := s.options.applyDefaults(); err != nil {
+		return nil, s.wrapError(err)
+	}
+	directory, err := options.FS.LockDirectory(options.Directory)
+	if err != nil {
+		return nil, s.wrapError(err)
+	}
+	s.directory = directory
+	if err := s.inspectDirectory(); err != nil {
+		return nil, s.wrapError(errors.Join(err, directory.Close()))
+	}
+	return s, nil
+}
+
+func (o *Options) applyDefaults() error {
+	o.SegmentSize = cmp.Or(o.SegmentSize, DefaultSegmentSize)
+	if o.SegmentSize%vfs.BlockSize != 0 || o.SegmentSize <= firstBatchOffset {
+		return fmt.Errorf("SegmentSize %d must be a multiple of %d greater than %d", o.SegmentSize, vfs.BlockSize, firstBatchOffset)
+	}
+	if len(o.Identity.ClusterID) > maxClusterIDSize {
+		return fmt.Errorf("cluster ID of %d bytes exceeds the limit of %d", len(o.Identity.ClusterID), maxClusterIDSize)
+	}
+	if o.Random == nil {
+		o.Random = rand.Reader
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	return nil
+}
+
+func (s *Store) inspectDirectory() error {
+	cause, err := s.inspectMetadata()
+	if err != nil {
+		return err
+	}
+	// The previous process may have been killed between a rename and the sync of the directory.
+	if err := s.directory.Sync(); err != nil {
+		return err
+	}
+	m := s.manifest.Load()
+	search, err := s.findNewestBatch(m)
+	if err != nil {
+		return err
+	}
+	newest, damage := search.batch, search.damage
+	if err := s.checkFeatureVersion(newest.state.FeatureVersion); err != nil {
+		return err
+	}
+	if cause == "" && m.repairCause == "" && damage != nil {
+		cause = damage.Error()
+	}
+	if cause == "" && s.options.ForceRecovery && m.wasRecoveryForced {
+		if err := s.updateManifest(func(m *manifest) { m.suspectedBatch = search.batchNumber }); err != nil {
+			return err
+		}
+	}
+	s.isRecoveryRequestRepeated = search.batchNumber != 0 && search.batchNumber <= s.manifest.Load().suspectedBatch
+	if cause == "" && s.options.ForceRecovery && !m.wasRecoveryForced {
+		cause = forcedCause
+	}
+	if cause != "" {
+		if err := s.requireRepair(cause); err != nil {
+			return err
+		}
+	}
+	repairCause := s.manifest.Load().repairCause
+	s.openState = newest.state
+	s.openState.IsRecovering = newest.state.IsRecovering || repairCause != ""
+	s.setRecoveryCause(cmp.Or(repairCause, newest.recoveryCause))
+	return nil
+}
+
+// inspectMetadata sets s.manifest, and returns a cause if it finds a new reason for recovery.
+func (s *Store) inspectMetadata() (cause string, err error) {
+	m, attributes, err := s.readManifest()
+	if isDamage(err) {
+		return s.reconstructManifest(err)
+	}
+	if err != nil {
+		return "", err
+	}
+	s.manifest.Store(m)
+	err = checkInodeStamp(manifestName, m.ownStamp, attributes)
+	if err == nil && m.repairCause == "" {
+		err = s.checkStamps(m)
+	}
+	if isDamage(err) || errors.Is(err, errCopied) {
+		return err.Error(), nil
+	}
+	return "", err
+}
+
+// reconstructManifest builds a manifest from the headers of the other files, which also prove
+// whose directory this is.
+func (s *Store) reconstructManifest(manifestErr error) (cause string, err error) {
+	names, err := s.directory.List()
+	if err != nil {
+		return "", err
+	}
+	m := &manifest{}
+	s.manifest.Store(m)
+	cause = emptyCause
+	isIdentified := false
+	var unrelatedNames []string
+	for _, name := range names {
+		if name == manifestName || name == stampName || isDataName(name) {
+			cause = manifestErr.Error()
+			err := s.inspectHeader(name, m)
+			if err != nil && !isDamage(err) {
+				return "", err
+			}
+			isIdentified = isIdentified || err == nil
+		} else if !isAllowedInEmptyDirectory(name) {
+			unrelatedNames = append(unrelatedNames, name)
+		}
+	}
+	if !isIdentified && len(unrelatedNames) > 0 {
+		return "", fmt.Errorf("%w: it holds the unrelated file %q and no leasekv data", ErrForeignDirectory, unrelatedNames[0])
+	}
+	return cause, nil
+}
+
+// inspectHeader verifies the header of a file, and lists the file in m if it is a segment.
+func (s *Store) inspectHeader(name string, m *manifest) error {
+	if sequence, isSegment := parseNumberedName(name, segmentPrefix); isSegment {
+		record, err := s.readSegmentHeader(sequence)
+		if err == nil {
+			m.segments = append(m.segments, record)
+		}
+		return err
+	}
+	if isDataName(name) {
+		reader, err := s.openSnapshotFile(name)
+		if err != nil {
+			return err
+		}
+		return reader.Close()
+	}
+	_, err := s.readHeaderStream(name, stampMagic, math.MaxInt64, func(*wire.Reader) {})
+	return err
+}
+
+// requireRepair durably records that the node is recovering and that LoadContents must rebuild the log.
+func (s *Store) requireRepair(cause string) error {
+	var id DirectoryID
+	if _, err := io.ReadFull(s.options.Random, id[:]); err != nil {
+		return err
+	}
+	if cause != emptyCause {
+		s.options.Logger.Warn("the node must recover from its peers", "cause", cause)
+	}
+	s.setRecoveryCause(cause)
+	return s.updateManifest(func(m *manifest) { m.repairCause, m.directoryID, m.initRecord = cause, id, nil })
+}
+
+// findNewestBatch returns the last complete batch, or the state in m if that is newer, and the
+// first damage that it encountered.
+func (s *Store) findNewestBatch(m *manifest) (search tailSearch, err error) {
+	for _, record := range slices.Backward(m.segments) {
+		err := search.searchSegment(s.directory, record)
+		if isDamage(err) {
+			search.damage = cmp.Or(search.damage, err)
+		} else if err != nil {
+			return search, err
+		}
+		if search.batchNumber != 0 {
+			break
+		}
+	}
+	if search.batchNumber < m.syncedBatch {
+		search.batch, search.damage = batch{state: m.state}, cmp.Or(search.damage, describeMissingBatch(m.syncedBatch))
+	}
+	return search, nil
+}
+
+func describeMissingBatch(batchNumber uint64) error {
+	return formatDamage("the log lacks the synced batch %d", batchNumber)
+}

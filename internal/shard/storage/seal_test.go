@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+func (n *testNode) stopCleanly() {
+	n.executor.runUntilIdle()
+	require.NoError(n, n.store.SealDirectory())
+	n.stopNode()
+}
+
+func TestAttributeChangesAfterCleanStopCauseNoRecovery(t *testing.T) {
+	for _, script := range []string{"chmod -R g+rwX node", "chgrp -R $(id -g) node", "touch node/*", "mkdir links; ln node/* links"} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			node := newRealNode(t)
+			node.stopCleanly()
+			// File times advance once per kernel tick.
+			time.Sleep(20 * time.Millisecond)
+			node.runScript(script)
+			require.NoError(t, node.restartIntact())
+			// The stamps must be valid again for a start after a crash.
+			node.stopNode()
+			require.NoError(t, node.restartIntact())
+		})
+	}
+}
+
+func TestPowerLossWhileSealingOrUnsealingCausesNoRecovery(t *testing.T) {
+	for seed := range uint64(300) {
+		memory := vfs.NewMemory(seed)
+		node := newNode(t, seed, memory, "node")
+		require.NoError(t, node.runWorkload(10))
+		node.executor.runUntilIdle()
+		memory.StopAtOperation(1 + int(seed%30))
+		if node.store.SealDirectory() == nil {
+			require.NoError(t, node.store.Close())
+			memory.ChangeAttributes("node")
+			if err := node.restartIntact(); err != nil {
+				require.ErrorIs(t, err, vfs.ErrProcessEnded)
+			}
+		}
+		memory.Crash()
+		require.NoError(t, node.restartIntact())
+	}
+}

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// A restored copy is detected by three kinds of stamp, none of which a crash can alter:
+//
+//   - A program that creates files gives them new inode numbers or birth times.
+//   - One that overwrites every file in place moves the change time of the stamp file, which
+//     this package never modifies.
+//   - One that overwrites only modified files, and restores their modification times, leaves a
+//     segment whose change time differs from its modification time. A write sets both alike.
+//
+// A sealed directory needs only the first kind. Device numbers are not part of any stamp, because
+// they may change in a reboot.
+var errCopied = errors.New("the data directory is a restored copy, or its file attributes were changed after an unclean stop")
+
+// IsCopyCause reports whether a cause of recovery is a restored copy or a change of file attributes.
+func IsCopyCause(cause string) bool { return strings.Contains(cause, errCopied.Error()) }
+
+type inodeStamp struct {
+	inode     uint64
+	birthTime int64
+}
+
+func getInodeStamp(attributes vfs.Attributes) inodeStamp {
+	return inodeStamp{inode: attributes.Inode, birthTime: attributes.BirthTime}
+}
+
+func appendInodeStamp(buffer []byte, stamp inodeStamp) []byte {
+	return wire.AppendUint(wire.AppendUint(buffer, stamp.inode), stamp.birthTime)
+}
+
+func readInodeStamp(fields *wire.Reader) inodeStamp {
+	return inodeStamp{inode: fields.ReadUint(), birthTime: int64(fields.ReadUint())}
+}
+
+func checkInodeStamp(name string, expected inodeStamp, attributes vfs.Attributes) error {
+	if getInodeStamp(attributes) != expected {
+		return fmt.Errorf("%w: %s has another inode number or birth time", errCopied, name)
+	}
+	return nil
+}
+
+// createStampFile returns the change time of a new stamp file. The caller syncs the directory.
+func (s *Store) createStampFile() (int64, error) {
+	file, err := s.directory.Create(stampName)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	if err := writeHeaderStream(file, appendFileHeader(nil, stampMagic, s.options.Identity)); err != nil {
+		return 0, err
+	}
+	if err := file.Sync(); err != nil {
+		return 0, err
+	}
+	attributes, err := file.Stat()
+	return attributes.ChangeTime, err
+}
+
+// checkStamps verifies the stamp file, and the existence, size and stamp of each listed segment.
+func (s *Store) checkStamps(m *manifest) error {
+	attributes, err := s.readHeaderStream(stampName, stampMagic, math.MaxInt64, func(*wire.Reader) {})
+	if err != nil {
+		return err
+	}
+	if attributes.ChangeTime != m.stampChangeTime && !m.isSealed {
+		return fmt.Errorf("%w: %s has another change time", errCopied, stampName)
+	}
+	for _, record := range m.segments {
+		if err := s.checkSegmentStamp(record, m.isSealed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) checkSegmentStamp(record segmentRecord, isSealed bool) error {
+	name := record.getName()
+	file, attributes, err := openWithAttributes(s.directory, name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := checkSegmentSize(record, attributes.Size); err != nil {
+		return err
+	}
+	if attributes.ChangeTime != attributes.ModifyTime && !isSealed {
+		return fmt.Errorf("%w: the change time of %s differs from its modification time", errCopied, name)
+	}
+	return checkInodeStamp(name, record.stamp, attributes)
+}

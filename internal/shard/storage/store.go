@@ -1,0 +1,211 @@
+// Package storage keeps one node's write-ahead log, snapshots and metadata in a locked directory.
+// It distinguishes a torn final write, which it truncates, from damage and from a restored copy,
+// which put the node into recovery. docs/storage.md describes the files.
+//
+// The package starts no goroutine and reads no clock, so it is deterministic if its FS, Executor
+// and Random are.
+package storage
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+var (
+	// ErrLocked means that another process uses the directory.
+	ErrLocked = vfs.ErrLocked
+	// ErrForeignDirectory means that the directory holds another node's data, or unrelated files.
+	ErrForeignDirectory = errors.New("foreign directory")
+	// ErrUnknownVersion means that an intact file has a format version that this build cannot read.
+	ErrUnknownVersion = errors.New("unknown format version")
+	// ErrCorrupt is the class of all damage.
+	ErrCorrupt = errors.New("damaged data")
+)
+
+// isDamage reports whether err describes the stored data rather than a failed operation.
+func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
+
+func formatDamage(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+}
+
+// Executor performs disk work away from the event loop. done always runs later, on the event
+// loop, never inside the call. Jobs may run concurrently.
+type Executor interface {
+	// Run calls work, which may block.
+	Run(work func() error, done func(error))
+	// WriteDurably has the effect of file.WriteDurably. data is unchanged until done runs.
+	WriteDurably(file vfs.File, data []byte, offset int64, done func(error))
+}
+
+// Identity names the node that a directory belongs to.
+type Identity struct {
+	ClusterID string
+	Shard     int
+	Node      raft.NodeID
+}
+
+func (i Identity) String() string {
+	return fmt.Sprintf("node %d of shard %d in cluster %q", i.Node, i.Shard, i.ClusterID)
+}
+
+// DirectoryID is random. It is replaced whenever the directory is found empty, damaged or copied,
+// and on Options.ForceRecovery.
+type DirectoryID [16]byte
+
+func (id DirectoryID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText returns the ID in hexadecimal.
+func (id DirectoryID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText parses the output of MarshalText.
+func (id *DirectoryID) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(id) {
+		return fmt.Errorf("directory ID %.64q must be %d hexadecimal digits", text, 2*len(id))
+	}
+	copy(id[:], decoded)
+	return nil
+}
+
+// Options configures Open.
+type Options struct {
+	FS        vfs.FS
+	Executor  Executor
+	Directory string
+	Identity  Identity
+	// ForceRecovery treats the directory as if it might have lost writes, unless IsRecoveryRequestRepeated.
+	ForceRecovery bool
+	// FollowsForcedRecovery marks a restart by a supervisor whose first start had ForceRecovery.
+	FollowsForcedRecovery bool
+	// Random is the source of directory and segment IDs. nil selects crypto/rand.
+	Random io.Reader
+	// SegmentSize is the size up to which log segments grow: a multiple of vfs.BlockSize, at least
+	// two blocks. 0 selects DefaultSegmentSize.
+	SegmentSize int64
+	// FeatureVersion is the highest that the node supports. nil selects raft.NewestFeatureVersion.
+	FeatureVersion *raft.FeatureVersion
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Store is an open data directory. After Open, call LoadContents once, and then AppendWrite.
+type Store struct {
+	options   Options
+	directory vfs.Directory
+	openState raft.HardState
+	snapshots snapshotCatalog
+
+	isRecoveryRequestRepeated bool
+	// log belongs to LoadContents, and afterwards to the event loop.
+	log logWriter
+
+	// manifest points to an immutable copy of the file. manifestMutex serializes its updates and
+	// is held during I/O, so the event loop never takes it.
+	manifest      atomic.Pointer[manifest]
+	manifestMutex sync.Mutex
+
+	recoveryCause atomic.Pointer[string]
+	logSize       atomic.Int64
+	snapshotSize  atomic.Int64
+
+	// closeMutex is held for reading by every job that modifies the directory.
+	closeMutex sync.RWMutex
+	isClosed   bool
+}
+
+// GetHardState returns the newest state that Open found. LoadContents verifies it, and its result prevails.
+func (s *Store) GetHardState() raft.HardState { return s.openState }
+
+// GetLockID returns the ID of this process's lock on the directory.
+func (s *Store) GetLockID() raft.LockID {
+	current, _ := s.directory.GetLockTokens()
+	return raft.LockID(current)
+}
+
+// ListEarlierLocks returns locks on the directory whose holders are known to have ended.
+func (s *Store) ListEarlierLocks() (ids []raft.LockID) {
+	_, earlier := s.directory.GetLockTokens()
+	for _, token := range earlier {
+		ids = append(ids, raft.LockID(token))
+	}
+	return ids
+}
+
+// GetDirectoryID returns the current ID. LoadContents replaces it if it finds damage.
+func (s *Store) GetDirectoryID() DirectoryID { return s.manifest.Load().directoryID }
+
+// GetRecoveryCause returns why the node is recovering, or "" if it is not.
+func (s *Store) GetRecoveryCause() string { return *s.recoveryCause.Load() }
+
+// IsRecoveryRequestRepeated reports whether both this start and the previous one were asked to recover.
+// The store then leaves it to the caller to verify its contents.
+func (s *Store) IsRecoveryRequestRepeated() bool { return s.isRecoveryRequestRepeated }
+
+func (s *Store) setRecoveryCause(cause string) { s.recoveryCause.Store(&cause) }
+
+// GetLogSize returns the disk bytes of log written since the current snapshot was adopted.
+func (s *Store) GetLogSize() int64 { return s.logSize.Load() }
+
+// GetSegmentBytes returns the size of the log's files, which LoadContents reads in full.
+func (s *Store) GetSegmentBytes() (size int64) {
+	for _, record := range s.manifest.Load().segments {
+		size += record.size
+	}
+	return size
+}
+
+// GetSnapshotSize returns the file size of the adopted snapshot.
+func (s *Store) GetSnapshotSize() int64 { return s.snapshotSize.Load() }
+
+// GetInitRecord returns the value of SaveInitRecord, unless the DirectoryID was replaced since.
+func (s *Store) GetInitRecord() []DirectoryID { return slices.Clone(s.manifest.Load().initRecord) }
+
+// SaveInitRecord durably stores the directory IDs of the shard's founding members. It blocks.
+func (s *Store) SaveInitRecord(ids []DirectoryID) error {
+	if len(ids) > raft.MaxMemberCount {
+		return fmt.Errorf("init record of %d IDs exceeds the limit of %d", len(ids), raft.MaxMemberCount)
+	}
+	return s.runUnlessClosed(func() error {
+		return s.updateManifest(func(m *manifest) { m.initRecord = slices.Clone(ids) })
+	})
+}
+
+// runUnlessClosed keeps the directory locked while work runs.
+func (s *Store) runUnlessClosed(work func() error) error {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if s.isClosed {
+		return s.wrapError(fs.ErrClosed)
+	}
+	return s.wrapError(work())
+}
+
+func (s *Store) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("data directory %s: %w", s.options.Directory, err)
+}
+
+// Close waits for running jobs and releases the lock. It writes nothing. Call it on the event loop
+// or after the loop has ended, with no Executor.WriteDurably in flight.
+func (s *Store) Close() error {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	s.isClosed = true
+	return errors.Join(s.log.closeFiles(), s.directory.Close())
+}

@@ -1,0 +1,237 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// OS is the real file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+// osDirectory resolves names relative to the locked inode, so a process never writes into
+// another directory that has taken over its path.
+type osDirectory struct {
+	root *os.Root
+	lock OSFile
+	lockHistory
+}
+
+func (osFS) LockDirectory(path string) (Directory, error) {
+	if err := createDirectory(filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := root.Open(".")
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	directory := &osDirectory{root: root, lock: OSFile{file}}
+	if err := directory.acquireLock(); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+// createDirectory creates path and its missing ancestors, and syncs the parent of each.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parentPath := filepath.Dir(path)
+	if err := createDirectory(parentPath); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDirectory(parentPath)
+}
+
+func (d *osDirectory) acquireLock() error {
+	var status unix.Stat_t
+	err := d.lock.Control("lock", func(descriptor int) error {
+		if err := unix.Fstat(descriptor, &status); err != nil {
+			return err
+		}
+		return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
+	})
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	if err == nil {
+		d.lockHistory = recordLock(status.Dev, status.Ino)
+	}
+	return err
+}
+
+func (d *osDirectory) List() ([]string, error) {
+	file, err := d.root.Open(".")
+	if err != nil {
+		return nil, err
+	}
+	names, err := file.Readdirnames(-1)
+	slices.Sort(names)
+	return names, errors.Join(err, file.Close())
+}
+
+func (d *osDirectory) Create(name string) (File, error) {
+	if err := d.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return d.openFile(name, os.O_CREATE|os.O_EXCL)
+}
+
+func (d *osDirectory) Open(name string) (File, error) { return d.openFile(name, 0) }
+
+func (d *osDirectory) openFile(name string, flags int) (File, error) {
+	file, err := d.root.OpenFile(name, flags|os.O_RDWR|unix.O_DIRECT, 0o600)
+	if errors.Is(err, unix.EINVAL) {
+		return nil, fmt.Errorf("the file system must support O_DIRECT: %w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return OSFile{file}, nil
+}
+
+func (d *osDirectory) Rename(oldName, newName string) error { return d.root.Rename(oldName, newName) }
+
+func (d *osDirectory) Remove(name string) error { return d.root.Remove(name) }
+
+func (d *osDirectory) Sync(files ...File) error {
+	var group errgroup.Group
+	for _, file := range files {
+		group.Go(file.Sync)
+	}
+	err := d.lock.Sync()
+	return errors.Join(err, group.Wait())
+}
+
+// Close unlocks explicitly, because a child between fork and exec shares the descriptor.
+func (d *osDirectory) Close() error {
+	err := d.lock.Control("unlock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) })
+	return errors.Join(err, d.lock.Close(), d.root.Close())
+}
+
+// OSFile is the File of OS.
+type OSFile struct{ file *os.File }
+
+// Control calls systemCall with the descriptor, again after EINTR, and wraps its error.
+func (f OSFile) Control(operation string, systemCall func(descriptor int) error) error {
+	connection, err := f.file.SyscallConn()
+	if err != nil {
+		return f.WrapError(operation, err)
+	}
+	controlErr := connection.Control(func(descriptor uintptr) {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = systemCall(int(descriptor))
+		}
+	})
+	if controlErr != nil {
+		err = controlErr
+	}
+	return f.WrapError(operation, err)
+}
+
+// GetDescriptor returns the descriptor, which is valid until Close.
+func (f OSFile) GetDescriptor() uintptr { return f.file.Fd() }
+
+// WrapError adds the operation and the path to a non-nil err.
+func (f OSFile) WrapError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: operation, Path: f.file.Name(), Err: err}
+}
+
+// ReadAt implements File. It retries a short read only from an aligned offset; any other short
+// read has reached the end of the file.
+func (f OSFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	readSize := 0
+	err := f.Control("read", func(descriptor int) error {
+		for readSize < len(buffer) && readSize%BlockSize == 0 {
+			size, err := unix.Pread(descriptor, buffer[readSize:], offset+int64(readSize))
+			if size <= 0 {
+				return err
+			}
+			readSize += size
+		}
+		return nil
+	})
+	return readSize, err
+}
+
+// WriteAt implements File.
+func (f OSFile) WriteAt(data []byte, offset int64) error {
+	_, err := f.file.WriteAt(data, offset)
+	return err
+}
+
+// WriteDurably implements File. RWF_DSYNC is O_DSYNC for a single write.
+func (f OSFile) WriteDurably(data []byte, offset int64) error {
+	return f.Control("write", func(descriptor int) error {
+		for len(data) > 0 {
+			size, err := unix.Pwritev2(descriptor, [][]byte{data}, offset, unix.RWF_DSYNC)
+			if err != nil {
+				return err
+			}
+			if size == 0 {
+				return io.ErrShortWrite
+			}
+			data, offset = data[size:], offset+int64(size)
+		}
+		return nil
+	})
+}
+
+// Sync implements File.
+func (f OSFile) Sync() error { return f.file.Sync() }
+
+// UpdateTimes implements File. It is futimens(3) with null times, which needs only write permission.
+func (f OSFile) UpdateTimes() error {
+	return f.Control("futimens", func(descriptor int) error {
+		if _, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, uintptr(descriptor), 0, 0, 0, 0, 0); errno != 0 {
+			return errno
+		}
+		return nil
+	})
+}
+
+// Stat implements File.
+func (f OSFile) Stat() (Attributes, error) {
+	var status unix.Statx_t
+	err := f.Control("statx", func(descriptor int) error {
+		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status)
+	})
+	attributes := Attributes{
+		Size:       int64(status.Size),
+		Inode:      status.Ino,
+		ModifyTime: convertTimestamp(status.Mtime),
+		ChangeTime: convertTimestamp(status.Ctime),
+	}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		attributes.BirthTime = convertTimestamp(status.Btime)
+	}
+	return attributes, err
+}
+
+func convertTimestamp(timestamp unix.StatxTimestamp) int64 {
+	return timestamp.Sec*int64(time.Second) + int64(timestamp.Nsec)
+}
+
+// Close implements File.
+func (f OSFile) Close() error { return f.file.Close() }
