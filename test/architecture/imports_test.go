@@ -69,7 +69,10 @@ func TestImportsPointDown(t *testing.T) {
 var nondeterministicPattern = regexp.MustCompile(`^(os|net)\.|^time\.(Now|Since|Until|Sleep|After|Tick|NewTi)|^clock\.System$|^rand\.(N$|Int|Uint|Float|Perm|Shuffle)`)
 
 func TestShardLayerIsDeterministic(t *testing.T) {
-	for name, file := range parseSources(t, "internal/shard") {
+	files := parseSources(t, "internal/shard")
+	// Only test builds contain this file, which reads the name of a defect from the environment.
+	delete(files, "internal/shard/defect/planted.go")
+	for name, file := range files {
 		for node := range ast.Preorder(file) {
 			switch node := node.(type) {
 			case *ast.GoStmt:
