@@ -19,19 +19,18 @@ type members struct {
 	view atomic.Pointer[topology.Cluster]
 	// origin is that of the node's data, for the same goroutines. It is nil while the node is empty.
 	origin atomic.Pointer[raft.HistoryID]
-	// gossip spreads layouts as hints: Term is the revision and Data the encoded membership.
+	// gossip spreads layouts as hints: Version is the revision and Data the encoded membership.
 	gossip        *hints.Gossip
 	gossipVersion uint64
 
 	// configured is the replica's membership while its log has none.
 	configured raft.Membership
-	// newest identifies the newest membership in the log, of which logged is the layout.
-	newest      *raft.Member
+	// newest is the position of the newest membership in the log, of which logged is the layout.
+	newest      raft.Position
 	logged      topology.Layout
 	isCommitted bool
 
-	peers     map[raft.NodeID]bool
-	isRemoved bool
+	peers map[raft.NodeID]bool
 
 	// leaderHintVersion is that of the last table that storeConfirmedSettings examined.
 	leaderHintVersion uint64
@@ -41,7 +40,6 @@ type members struct {
 func newMembers(n *node) *members {
 	cluster := n.options.Cluster
 	m := &members{node: n, configured: cluster.GetMembers(n.self.Shard), logged: cluster.GetLayout(n.self.Shard), isCommitted: true}
-	m.newest = &m.configured[0]
 	m.view.Store(cluster)
 	m.gossip = hints.NewGossip(hints.Options{
 		ShardCount: cluster.ShardCount,
@@ -53,10 +51,11 @@ func newMembers(n *node) *members {
 // getLayout returns the newest committed layout of this node's shard that it knows.
 func (m *members) getLayout() topology.Layout { return m.view.Load().GetLayout(m.node.self.Shard) }
 
-// processChanges runs in every iteration of the loop. Memberships are immutable, so an address identifies one.
+// processChanges runs in every iteration of the loop.
 func (m *members) processChanges() time.Duration {
-	if membership, isCommitted := m.node.replica.GetMembership(); &membership[0] != m.newest || isCommitted != m.isCommitted {
-		m.newest, m.isCommitted = &membership[0], isCommitted
+	membership, isCommitted := m.node.replica.GetMembership()
+	if position := m.node.replica.GetMembershipPosition(); position != m.newest || isCommitted != m.isCommitted {
+		m.newest, m.isCommitted = position, isCommitted
 		m.handleLoggedMembership(membership)
 	}
 	if version := m.gossip.GetTable().GetVersion(); version != m.gossipVersion {
@@ -75,9 +74,9 @@ func (m *members) handleLoggedMembership(membership raft.Membership) {
 		return
 	}
 	m.logged = layout
-	if m.isCommitted && m.newest != &m.configured[0] {
+	if m.isCommitted && m.newest.Index != 0 {
 		m.gossip.PublishHint(layout.Shard, hints.Hint{
-			Leader: layout.PreferredLeader, Term: raft.Term(layout.Revision.Number), Data: string(raft.EncodeMembership(membership)),
+			Leader: layout.PreferredLeader, Version: hints.Version(layout.Revision.Number), Data: string(raft.EncodeMembership(membership)),
 		})
 	}
 	m.updatePeers()
@@ -88,13 +87,13 @@ func (m *members) adoptLayouts() {
 	var layouts []topology.Layout
 	for shard, revision := range view.Revisions {
 		hint := m.gossip.GetTable().GetHint(shard)
-		if uint64(hint.Term) <= revision.Number {
+		if uint64(hint.Version) <= revision.Number {
 			continue
 		}
 		membership, encodingErr := raft.DecodeMembership([]byte(hint.Data))
 		layout, err := topology.DecodeLayout(shard, membership)
 		if err = cmp.Or(encodingErr, err); err != nil {
-			m.node.logger.Warn("ignoring an invalid layout", "layout_shard", shard, "revision", hint.Term, "error", err)
+			m.node.logger.Warn("ignoring an invalid layout", "layout_shard", shard, "revision", hint.Version, "error", err)
 			continue
 		}
 		layouts = append(layouts, layout)
@@ -110,8 +109,8 @@ func (m *members) adoptLayouts() {
 // are never reused, so a later view without it proves that its removal is committed.
 func (m *members) applyView() {
 	n, layout := m.node, m.getLayout()
-	if layout.FindNode(n.self.ID) == nil && !m.isRemoved {
-		m.isRemoved = true
+	if layout.FindNode(n.self.ID) == nil && !n.replica.IsRemoved() {
+		n.replica.MarkRemoved()
 		n.logger.Warn("this node has been removed from its shard, and only redirects clients", "revision", layout.Revision.Number)
 	}
 	var drained []raft.NodeID

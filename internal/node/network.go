@@ -64,18 +64,8 @@ func newNetwork(node *node) *network {
 
 // Send implements replica.Network.
 func (n *network) Send(message *raft.Message) {
-	if !n.isPermitted(message) {
-		return
-	}
 	n.payload = raft.AppendMessage(n.payload[:0], message, n.transport.GetVersion(message.To))
 	n.sendFrame(message.To, transport.ChannelRaft, n.payload)
-}
-
-// isPermitted limits a removed node to its own probes. Their answers name a committed entry that it
-// lacks, which keeps it from voting even if it restarts without the layout of its removal.
-func (n *network) isPermitted(message *raft.Message) bool {
-	isOutbound := message.From == n.node.self.ID
-	return !n.node.members.isRemoved || isOutbound && message.Type == raft.MessageProbe || !isOutbound && message.Type == raft.MessageProbeResponse
 }
 
 func (n *network) handleConnected(id raft.NodeID) {
@@ -137,8 +127,6 @@ func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
 		return fmt.Errorf("message from node %d to node %d arrived on the connection from %d to %d", n.message.From, n.message.To, peer, self)
 	}
 	n.hasHeardLeader = n.hasHeardLeader || n.message.Type == raft.MessageAppend
-	if n.isPermitted(&n.message) {
-		n.node.replica.ReceiveMessage(&n.message)
-	}
+	n.node.replica.ReceiveMessage(&n.message)
 	return nil
 }

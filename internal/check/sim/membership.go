@@ -19,6 +19,26 @@ func (i *injector) changeMembership() {
 		})
 	}
 	i.runFor(i.random.drawUniform(0, 2*i.settings.DiskLatency))
+	i.announceRemovals()
+}
+
+// announceRemovals tells some nodes that their removal is committed, as the spread of layouts does.
+func (i *injector) announceRemovals() {
+	var previous raft.Membership
+	for _, entry := range i.committed {
+		if entry.Type != raft.EntryMembership {
+			continue
+		}
+		current, _ := raft.DecodeMembership(entry.Data) // A node has applied it.
+		for _, member := range previous {
+			if _, remains := current.FindMember(member.ID); !remains && i.random.drawBool(0.5) {
+				removed := i.nodes[member.ID-1]
+				removed.postTask(func() { removed.process.replica.MarkRemoved() })
+				i.countPath(pathRemovalAnnounced)
+			}
+		}
+		previous = current
+	}
 }
 
 // proposeMembership adds a learner, promotes one, or removes a member.

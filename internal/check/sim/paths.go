@@ -18,6 +18,7 @@ const (
 	pathRequestIDRepeated     Path = "client/request-id-repeated-in-log"
 	pathLearnerAdded          Path = "membership/learner-added"
 	pathLearnerPromoted       Path = "membership/learner-promoted"
+	pathRemovalAnnounced      Path = "membership/removal-announced"
 	pathMemberRemoved         Path = "membership/member-removed"
 	pathRankedSuccessor       Path = "membership/transfer-to-ranked-successor"
 	// This is too rare to be required of a short sweep. A script reaches it.
@@ -46,7 +47,7 @@ func listRequiredPaths() []Path {
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated,
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,
-		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,
+		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRemovalAnnounced, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,
 		pathCrashInsideDiskJob, pathExitOnDiskError, pathExitDuringOpen, pathTornBatchTruncated, pathDamageFound, pathFileSetAside,
 		pathHoldersCutAfterRollback,
 	}

@@ -43,9 +43,9 @@ type Counters struct {
 
 // link is the state of the exchange with one peer. Both lists are indexed by shard.
 type link struct {
-	peer                     raft.NodeID
-	sentTerms, receivedTerms []raft.Term
-	retryTime                time.Time // zero if the peer has echoed every hint
+	peer                           raft.NodeID
+	sentVersions, receivedVersions []Version
+	retryTime                      time.Time // zero if the peer has echoed every hint
 }
 
 // Gossip floods hints. A node sends each new hint once over every link, including the one on which it
@@ -81,13 +81,13 @@ func (g *Gossip) GetCounters() Counters { return g.counters }
 // PublishLeader records that leader won term in shard. It ignores raft.None and terms that are already known.
 func (g *Gossip) PublishLeader(shard int, leader raft.NodeID, term raft.Term) {
 	hadChanges := g.hasChanges
-	g.PublishHint(shard, Hint{Leader: leader, Term: term})
+	g.PublishHint(shard, Hint{Leader: leader, Version: Version(term)})
 	if g.options.DelaysPublish && g.hasChanges && !hadChanges {
 		g.nextSendTime = g.options.Now().Add(sendInterval)
 	}
 }
 
-// PublishHint is PublishLeader for a hint with Data.
+// PublishHint records hint, unless its version or a later one is known.
 func (g *Gossip) PublishHint(shard int, hint Hint) {
 	if g.table.updateHint(shard, hint) {
 		g.hasChanges = true
@@ -113,7 +113,7 @@ func (g *Gossip) findOrAddLink(peer raft.NodeID) *link {
 		}
 	}
 	shardCount := g.options.ShardCount
-	added := &link{peer: peer, sentTerms: make([]raft.Term, shardCount), receivedTerms: make([]raft.Term, shardCount)}
+	added := &link{peer: peer, sentVersions: make([]Version, shardCount), receivedVersions: make([]Version, shardCount)}
 	g.links = append(g.links, added)
 	g.hasChanges = true
 	return added
@@ -129,9 +129,9 @@ func (g *Gossip) ReceiveMessage(peer raft.NodeID, payload []byte) error {
 	source := g.findOrAddLink(peer)
 	for _, item := range g.message.entries {
 		g.PublishHint(item.shard, item.hint)
-		source.receivedTerms[item.shard] = max(source.receivedTerms[item.shard], item.hint.Term)
+		source.receivedVersions[item.shard] = max(source.receivedVersions[item.shard], item.hint.Version)
 		if g.message.isRetry {
-			source.sentTerms[item.shard] = 0
+			source.sentVersions[item.shard] = 0
 			g.hasChanges = true
 		}
 	}
@@ -177,13 +177,13 @@ func (g *Gossip) updateLink(target *link, now time.Time) {
 	isEchoMissing, dataSize := false, 0
 	g.message = message{entries: g.message.entries[:0]}
 	for shard, hint := range g.table.hints {
-		isEchoed := target.receivedTerms[shard] >= hint.Term
-		isSent := target.sentTerms[shard] >= hint.Term
+		isEchoed := target.receivedVersions[shard] >= hint.Version
+		isSent := target.sentVersions[shard] >= hint.Version
 		isRetry := isRetryDue && isSent && !isEchoed
 		if !isSent || isRetry {
 			g.message.entries = append(g.message.entries, entry{shard, hint})
 			g.message.isRetry = g.message.isRetry || isRetry
-			target.sentTerms[shard] = hint.Term
+			target.sentVersions[shard] = hint.Version
 			dataSize += len(hint.Data)
 		}
 		if dataSize >= fullDataSize {

@@ -76,8 +76,8 @@ func (n *network) startNode(id raft.NodeID) {
 func (n *network) electLeader(shard int) {
 	members := slices.DeleteFunc(slices.Clone(n.cluster.GetShardNodes(shard)), func(node topology.Node) bool { return n.nodes[node.ID] == nil })
 	leader := members[n.random.IntN(len(members))].ID
-	n.expected[shard] = Hint{Leader: leader, Term: n.expected[shard].Term + 1}
-	n.nodes[leader].PublishLeader(shard, leader, n.expected[shard].Term)
+	n.expected[shard] = Hint{Leader: leader, Version: n.expected[shard].Version + 1}
+	n.nodes[leader].PublishLeader(shard, leader, n.expected[shard].GetTerm())
 }
 
 // runStep reports whether the cluster is idle.
@@ -192,16 +192,16 @@ func TestLostMessagesAreRepairedAndTrafficEnds(t *testing.T) {
 func TestHighestTermWins(t *testing.T) {
 	gossip := NewGossip(Options{ShardCount: 1})
 	for _, hint := range []Hint{{1, 4, ""}, {2, 5, ""}, {3, 4, ""}, {raft.None, 9, ""}} {
-		gossip.PublishLeader(0, hint.Leader, hint.Term)
+		gossip.PublishLeader(0, hint.Leader, hint.GetTerm())
 	}
-	if expected, actual := (Hint{Leader: 2, Term: 5}), gossip.GetTable().GetHint(0); actual != expected || gossip.GetTable().GetVersion() != 2 {
+	if expected, actual := (Hint{Leader: 2, Version: 5}), gossip.GetTable().GetHint(0); actual != expected || gossip.GetTable().GetVersion() != 2 {
 		t.Fatalf("expected %v at version 2, actual %v at version %d", expected, actual, gossip.GetTable().GetVersion())
 	}
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{Leader: 2, Term: 3}}}}))
-	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{Leader: 2, Term: 3}}, {4, Hint{Leader: 2, Term: 3}}}}))
+	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{Leader: 2, Version: 3}}}}))
+	f.Add(appendMessage(nil, &message{entries: []entry{{1, Hint{Leader: 2, Version: 3}}, {4, Hint{Leader: 2, Version: 3}}}}))
 	f.Add([]byte{formatVersion + 1, 0, 0})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		gossip := NewGossip(Options{ShardCount: 4, Send: func(raft.NodeID, []byte) {}})

@@ -32,7 +32,7 @@ func appendMessage(buffer []byte, source *message) []byte {
 	for _, item := range source.entries {
 		buffer = wire.AppendUint(buffer, item.shard)
 		buffer = wire.AppendUint(buffer, item.hint.Leader)
-		buffer = wire.AppendUint(buffer, item.hint.Term)
+		buffer = wire.AppendUint(buffer, item.hint.Version)
 		buffer = wire.AppendBytes(buffer, item.hint.Data)
 	}
 	return buffer
@@ -48,7 +48,7 @@ func decodeMessage(payload []byte, shardCount int, target *message) error {
 	for range reader.ReadCount(minEntrySize) {
 		shard := int(reader.ReadBounded(uint64(shardCount - 1)))
 		leader := raft.ReadNodeID(&reader)
-		target.entries = append(target.entries, entry{shard, Hint{leader, raft.Term(reader.ReadUint()), string(reader.ReadBytes())}})
+		target.entries = append(target.entries, entry{shard, Hint{leader, Version(reader.ReadUint()), string(reader.ReadBytes())}})
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode leader hints: %w", err)

@@ -5,15 +5,21 @@ package hints
 
 import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
 
-// Hint says that Leader won Term. The zero value means that no leader is known.
+// Version orders the hints of one shard. 0 stands for no hint.
+type Version uint64
+
+// Hint is one version of a fact about a shard: its leader, or its preferred leader and its layout.
 type Hint struct {
-	Leader raft.NodeID
-	Term   raft.Term
-	// Data is empty in a leader hint. PublishHint spreads it with any Term that orders its versions.
+	Leader  raft.NodeID
+	Version Version
+	// Data is empty in a leader hint.
 	Data string
 }
 
-// Table holds the hint with the highest term for each shard.
+// GetTerm returns the term of a hint from PublishLeader.
+func (h Hint) GetTerm() raft.Term { return raft.Term(h.Version) }
+
+// Table holds the hint with the highest version for each shard.
 type Table struct {
 	hints   []Hint
 	version uint64
@@ -25,9 +31,9 @@ func (t *Table) GetHint(shard int) Hint { return t.hints[shard] }
 // GetVersion returns a number that increases whenever a hint changes.
 func (t *Table) GetVersion() uint64 { return t.version }
 
-// updateHint stores hint if it names a leader of a higher term, and reports whether it did.
+// updateHint stores hint if it names a leader and has a higher version, and reports whether it did.
 func (t *Table) updateHint(shard int, hint Hint) bool {
-	if hint.Leader == raft.None || hint.Term <= t.hints[shard].Term {
+	if hint.Leader == raft.None || hint.Version <= t.hints[shard].Version {
 		return false
 	}
 	t.hints[shard] = hint

@@ -77,7 +77,7 @@ func (s *Server) listShards() []shardView {
 				nodes = append(nodes, member)
 			}
 		}
-		views[shard] = shardView{slots: slot.GetRange(shard, len(views)), term: s.options.Hints.GetTable().GetHint(shard).Term, nodes: nodes}
+		views[shard] = shardView{slots: slot.GetRange(shard, len(views)), term: s.options.Hints.GetTable().GetHint(shard).GetTerm(), nodes: nodes}
 	}
 	return views
 }

@@ -13,7 +13,7 @@ func (s *Server) findOtherLeader(route replica.Route) *endpoint {
 		return s.chooseFromHint(s.self.shard)
 	}
 	leaderID := route.Leader
-	if hint := s.options.Hints.GetTable().GetHint(s.self.shard); hint.Term > route.Term && leaderID != s.self.id {
+	if hint := s.options.Hints.GetTable().GetHint(s.self.shard); hint.GetTerm() > route.Term && leaderID != s.self.id {
 		leaderID = hint.Leader
 	}
 	if leaderID == s.self.id {

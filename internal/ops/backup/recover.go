@@ -13,7 +13,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
-	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
 // RecoveryPlan says how a shard without a majority can be restarted, and at what risk.
@@ -194,7 +193,7 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 			if member.Err != nil {
 				unreachable = append(unreachable, id)
 			}
-			if storage.IsCopyCause(member.Inventory.Status.RecoveryCause) {
+			if member.Inventory.Status.IsRestoredCopy {
 				copies = append(copies, id)
 			}
 			// A fenced node no longer knows whether it was recovering.

@@ -59,8 +59,8 @@ type Core struct {
 	isWriting                        bool
 	writeStart                       clock.Instant
 
-	isLoaded bool
-	log      raftLog
+	isLoaded, isRemoved bool
+	log                 raftLog
 	// leaderFeatureVersion is that of the last append.
 	leaderFeatureVersion FeatureVersion
 
@@ -124,7 +124,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 // HandleMessage handles a message. The caller must read now after the message arrived.
 func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	c.now = now
-	if message.To != c.config.ID || message.From == c.config.ID || message.From == None {
+	if message.To != c.config.ID || message.From == c.config.ID || message.From == None || !c.IsPermitted(message) {
 		return
 	}
 	if !c.admitGeneration(message) {
@@ -187,6 +187,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 			deadline = c.advanceLeader()
 		}
 		deadline = min(deadline, c.advanceContact())
+		c.checkInvariants()
 	}
 	return min(deadline, c.advanceRelease())
 }
@@ -223,6 +224,9 @@ func (c *Core) TakeWrite(now clock.Reading) (Write, bool) {
 
 // CompleteWrite reports that the batch of the last TakeWrite is durable.
 func (c *Core) CompleteWrite() {
+	if !c.isWriting {
+		c.failInvariant("CompleteWrite was called without a write in flight")
+	}
 	c.isWriting, c.stableState = false, c.writingState
 	c.log.stable = c.log.writing
 }
@@ -248,11 +252,16 @@ func (c *Core) sendMessage(message Message) {
 		message.Release = c.release.newest
 	}
 	message.History, message.Generation = c.GetHistory(), c.GetGeneration(c.config.ID)
-	c.outbox = append(c.outbox, message)
+	if c.IsPermitted(&message) {
+		c.outbox = append(c.outbox, message)
+	}
 }
 
 // adoptTerm moves to a higher term. A promise outlives the change (L1).
 func (c *Core) adoptTerm(term Term) {
+	if term <= c.state.Term || c.leader != nil {
+		c.failInvariant("term %d is not higher, or a leader has not stepped down for it", term)
+	}
 	c.state.Term, c.state.Vote = term, None
 	c.follower = followerState{}
 	c.election.resetForTerm()

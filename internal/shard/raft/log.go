@@ -41,8 +41,8 @@ func newLog(snapshot SnapshotMetadata, configured Membership) raftLog {
 	return raftLog{
 		base:        Entry{Index: snapshot.Index, Term: snapshot.Term, Time: snapshot.Time},
 		offsets:     []int{0},
-		memberships: timeline[Membership]{{snapshot.Index, membership}},
-		registries:  timeline[Registry]{{snapshot.Index, snapshot.Registry}},
+		memberships: timeline[Membership]{{snapshot.Index, snapshot.Term, membership}},
+		registries:  timeline[Registry]{{snapshot.Index, snapshot.Term, snapshot.Registry}},
 		commit:      snapshot.Index,
 		applied:     snapshot.Index,
 		submitted:   snapshot.Index,
@@ -97,6 +97,9 @@ func (l *raftLog) appendEntries(entries ...Entry) {
 	for _, entry := range entries {
 		if expected := l.getLastIndex() + 1; entry.Index != expected {
 			panic(fmt.Sprintf("appended entry has index %d, expected %d", entry.Index, expected))
+		}
+		if previous := l.getEntry(entry.Index - 1); entry.Term < previous.Term {
+			panic(fmt.Sprintf("appended entry %d has term %d, after term %d", entry.Index, entry.Term, previous.Term))
 		}
 		entry.ensureChecksum()
 		l.entries = append(l.entries, entry)

@@ -20,6 +20,12 @@ func (c *Core) GetMembership() (membership Membership, isCommitted bool) {
 	return c.log.getMembership(), c.log.getMembershipIndex() <= c.log.commit
 }
 
+// GetMembershipPosition returns the entry or snapshot that holds the newest membership, or zero for Config.Members.
+func (c *Core) GetMembershipPosition() Position {
+	newest := c.log.memberships.getNewest()
+	return Position{Index: newest.index, Term: newest.term}
+}
+
 // ChangeMembership appends next, which takes effect at once. It may add and remove learners,
 // and either promote one learner or remove one voter other than the leader (L9).
 func (c *Core) ChangeMembership(now clock.Reading, next Membership) error {

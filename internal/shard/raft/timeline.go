@@ -8,6 +8,7 @@ type timeline[T any] []indexedValue[T]
 
 type indexedValue[T any] struct {
 	index Index
+	term  Term
 	value T
 }
 
@@ -35,5 +36,5 @@ func (t timeline[T]) appendDecoded(entry *Entry, decode func([]byte) (T, error))
 	if err != nil {
 		panic(fmt.Sprintf("the entry at index %d passed validation but does not decode: %v", entry.Index, err))
 	}
-	return append(t, indexedValue[T]{entry.Index, value})
+	return append(t, indexedValue[T]{entry.Index, entry.Term, value})
 }

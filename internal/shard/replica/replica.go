@@ -173,7 +173,7 @@ func (r *Replica) GetState() *kv.State { return r.state }
 
 // ReceiveMessage handles a message from a peer.
 func (r *Replica) ReceiveMessage(message *raft.Message) {
-	if r.hasFailed || !r.admitHistory(message) {
+	if r.hasFailed || !r.core.IsPermitted(message) || !r.admitHistory(message) {
 		return
 	}
 	r.core.HandleMessage(r.options.Clock.Now(), message)
@@ -201,16 +201,6 @@ func (r *Replica) ReportConnected(peer raft.NodeID) {
 // TransferLeadership starts a handover to target, or to the most up-to-date voter if target is raft.None.
 func (r *Replica) TransferLeadership(target raft.NodeID) error {
 	return r.core.TransferLeadership(r.options.Clock.Now(), target)
-}
-
-// ChangeMembership starts the change to next. GetMembership shows when it is committed.
-func (r *Replica) ChangeMembership(next raft.Membership) error {
-	return r.core.ChangeMembership(r.options.Clock.Now(), next)
-}
-
-// GetMembership returns the newest membership in the log, and whether it is committed.
-func (r *Replica) GetMembership() (membership raft.Membership, isCommitted bool) {
-	return r.core.GetMembership()
 }
 
 // Process does the work that inputs and timers have made due, and returns the longest time for

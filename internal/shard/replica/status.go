@@ -22,11 +22,12 @@ type Status struct {
 	History      *raft.History `json:"history,omitempty"`
 	RefusedPeers []RefusedPeer `json:"refused_peers,omitempty"`
 	// IsEmpty is true if the node was never activated and has never followed a leader.
-	IsEmpty       bool                  `json:"is_empty"`
-	IsRecovering  bool                  `json:"is_recovering"`
-	RecoveryCause string                `json:"recovery_cause,omitempty"`
-	DirectoryID   storage.DirectoryID   `json:"directory_id"`
-	InitRecord    []storage.DirectoryID `json:"init_record,omitempty"`
+	IsEmpty        bool                  `json:"is_empty"`
+	IsRecovering   bool                  `json:"is_recovering"`
+	RecoveryCause  string                `json:"recovery_cause,omitempty"`
+	IsRestoredCopy bool                  `json:"is_restored_copy,omitempty"`
+	DirectoryID    storage.DirectoryID   `json:"directory_id"`
+	InitRecord     []storage.DirectoryID `json:"init_record,omitempty"`
 	// IsRollbackSuspected is true while a repeated --recover makes the node wait for every voter.
 	IsRollbackSuspected bool `json:"is_rollback_suspected,omitempty"`
 	// Generation is that of the directory. It is superseded if the leader lists a later one in Peers.
@@ -80,7 +81,7 @@ func (r *Replica) GetStatus() Status {
 	if store := r.options.Store; r.isLoaded {
 		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()
 		if status.IsRecovering {
-			status.RecoveryCause = store.GetRecoveryCause()
+			status.RecoveryCause, status.IsRestoredCopy = store.GetRecoveryCause(), store.IsRestoredCopy()
 		}
 	}
 	return status

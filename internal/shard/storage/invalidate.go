@@ -25,7 +25,7 @@ func (s *Store) omitInvalidData(m *manifest, replay *logReplay, contents *Conten
 		contents.Entries = contents.Entries[:m.invalidIndex-1-contents.Snapshot.Index]
 		contents.Commit = min(contents.Commit, contents.getLastIndex())
 	}
-	return s.requireRepair(m.repairCause)
+	return s.requireRepair(errors.New(m.repairCause))
 }
 
 func (m *manifest) isIndexInvalid(index raft.Index) bool {

@@ -173,6 +173,7 @@ func (s *Store) finishLoad(names []string, contents *Contents) error {
 		return err
 	}
 	err = s.updateManifest(func(m *manifest) {
+		m.isRestoredCopy = m.isRestoredCopy && contents.State.IsRecovering
 		m.isSealed, m.stampChangeTime, m.wasRecoveryForced = false, stampChangeTime, s.options.ForceRecovery || s.options.FollowsForcedRecovery
 		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
 	})

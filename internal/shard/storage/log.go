@@ -134,7 +134,7 @@ func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) erro
 		if b.recoveryCause = w.store.GetRecoveryCause(); b.recoveryCause == "" {
 			b.recoveryCause = reportedCause
 			if b.state.IsRollbackSuspected {
-				b.recoveryCause = forcedCause
+				b.recoveryCause = errForced.Error()
 			}
 		}
 	}

@@ -19,6 +19,8 @@ type manifest struct {
 	initRecord  []DirectoryID
 	// repairCause is not empty from the detection of a problem until LoadContents has rebuilt the log.
 	repairCause string
+	// isRestoredCopy is true if the last repairCause was errCopied.
+	isRestoredCopy bool
 	// invalidIndex, unless 0, is the first index that this repair drops (invalidate.go).
 	invalidIndex raft.Index
 	// setsAsideUnlisted is true from a repair until the files that it replaced are set aside.
@@ -78,6 +80,7 @@ func (m *manifest) appendFields(buffer []byte) []byte {
 		buffer = appendInodeStamp(wire.AppendUint(buffer, record.size), record.stamp)
 	}
 	buffer = wire.AppendUint(wire.AppendUint(buffer, m.invalidIndex), m.suspectedBatch)
+	buffer = wire.AppendBool(buffer, m.isRestoredCopy)
 	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), m.wasRecoveryForced)
 }
 
@@ -102,7 +105,7 @@ func (m *manifest) readFields(fields *wire.Reader) {
 	// A manifest of version 1 or 2 ends here.
 	if fields.Len() > 0 {
 		m.invalidIndex, m.suspectedBatch = raft.Index(fields.ReadUint()), fields.ReadUint()
-		m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool()
+		m.isRestoredCopy, m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool(), fields.ReadBool()
 	}
 }
 

@@ -14,10 +14,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-const (
-	maxClusterIDSize = 1024
-	emptyCause       = "the data directory was empty"
-	forcedCause      = "recovery was requested with --recover"
+const maxClusterIDSize = 1024
+
+// Causes of recovery, besides damage and errCopied.
+var (
+	errEmpty  = errors.New("the data directory was empty")
+	errForced = errors.New("recovery was requested with --recover")
 )
 
 // Open locks the directory, checks its identity and stamps, and finds the newest hard state. It
@@ -76,19 +78,19 @@ func (s *Store) inspectDirectory() error {
 	if err := s.checkFeatureVersion(newest.state.FeatureVersion); err != nil {
 		return err
 	}
-	if cause == "" && m.repairCause == "" && damage != nil {
-		cause = damage.Error()
+	if cause == nil && m.repairCause == "" && damage != nil {
+		cause = damage
 	}
-	if cause == "" && s.options.ForceRecovery && m.wasRecoveryForced {
+	if cause == nil && s.options.ForceRecovery && m.wasRecoveryForced {
 		if err := s.updateManifest(func(m *manifest) { m.suspectedBatch = search.batchNumber }); err != nil {
 			return err
 		}
 	}
 	s.isRecoveryRequestRepeated = search.batchNumber != 0 && search.batchNumber <= s.manifest.Load().suspectedBatch
-	if cause == "" && s.options.ForceRecovery && !m.wasRecoveryForced {
-		cause = forcedCause
+	if cause == nil && s.options.ForceRecovery && !m.wasRecoveryForced {
+		cause = errForced
 	}
-	if cause != "" {
+	if cause != nil {
 		if err := s.requireRepair(cause); err != nil {
 			return err
 		}
@@ -101,13 +103,13 @@ func (s *Store) inspectDirectory() error {
 }
 
 // inspectMetadata sets s.manifest, and returns a cause if it finds a new reason for recovery.
-func (s *Store) inspectMetadata() (cause string, err error) {
+func (s *Store) inspectMetadata() (cause, err error) {
 	m, attributes, err := s.readManifest()
 	if isDamage(err) {
 		return s.reconstructManifest(err)
 	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	s.manifest.Store(m)
 	err = checkInodeStamp(manifestName, m.ownStamp, attributes)
@@ -115,29 +117,29 @@ func (s *Store) inspectMetadata() (cause string, err error) {
 		err = s.checkStamps(m)
 	}
 	if isDamage(err) || errors.Is(err, errCopied) {
-		return err.Error(), nil
+		return err, nil
 	}
-	return "", err
+	return nil, err
 }
 
 // reconstructManifest builds a manifest from the headers of the other files, which also prove
 // whose directory this is.
-func (s *Store) reconstructManifest(manifestErr error) (cause string, err error) {
+func (s *Store) reconstructManifest(manifestErr error) (cause, err error) {
 	names, err := s.directory.List()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	m := &manifest{}
 	s.manifest.Store(m)
-	cause = emptyCause
+	cause = errEmpty
 	isIdentified := false
 	var unrelatedNames []string
 	for _, name := range names {
 		if name == manifestName || name == stampName || isDataName(name) {
-			cause = manifestErr.Error()
+			cause = manifestErr
 			err := s.inspectHeader(name, m)
 			if err != nil && !isDamage(err) {
-				return "", err
+				return nil, err
 			}
 			isIdentified = isIdentified || err == nil
 		} else if !isAllowedInEmptyDirectory(name) {
@@ -145,7 +147,7 @@ func (s *Store) reconstructManifest(manifestErr error) (cause string, err error)
 		}
 	}
 	if !isIdentified && len(unrelatedNames) > 0 {
-		return "", fmt.Errorf("%w: it holds the unrelated file %q and no leasekv data", ErrForeignDirectory, unrelatedNames[0])
+		return nil, fmt.Errorf("%w: it holds the unrelated file %q and no leasekv data", ErrForeignDirectory, unrelatedNames[0])
 	}
 	return cause, nil
 }
@@ -171,16 +173,18 @@ func (s *Store) inspectHeader(name string, m *manifest) error {
 }
 
 // requireRepair durably records that the node is recovering and that LoadContents must rebuild the log.
-func (s *Store) requireRepair(cause string) error {
+func (s *Store) requireRepair(cause error) error {
 	var id DirectoryID
 	if _, err := io.ReadFull(s.options.Random, id[:]); err != nil {
 		return err
 	}
-	if cause != emptyCause {
+	if !errors.Is(cause, errEmpty) {
 		s.options.Logger.Warn("the node must recover from its peers", "cause", cause)
 	}
-	s.setRecoveryCause(cause)
-	return s.updateManifest(func(m *manifest) { m.repairCause, m.directoryID, m.initRecord = cause, id, nil })
+	s.setRecoveryCause(cause.Error())
+	return s.updateManifest(func(m *manifest) {
+		m.repairCause, m.isRestoredCopy, m.directoryID, m.initRecord = cause.Error(), errors.Is(cause, errCopied), id, nil
+	})
 }
 
 // findNewestBatch returns the last complete batch, or the state in m if that is newer, and the

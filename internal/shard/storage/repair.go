@@ -12,7 +12,7 @@ import (
 func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64) error {
 	m := s.manifest.Load()
 	if m.repairCause == "" {
-		if err := s.requireRepair(cmp.Or(replay.damage, describeMissingBatch(m.firstBatch)).Error()); err != nil {
+		if err := s.requireRepair(cmp.Or(replay.damage, describeMissingBatch(m.firstBatch))); err != nil {
 			return err
 		}
 	}

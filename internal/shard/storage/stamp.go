@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -22,8 +21,9 @@ import (
 // they may change in a reboot.
 var errCopied = errors.New("the data directory is a restored copy, or its file attributes were changed after an unclean stop")
 
-// IsCopyCause reports whether a cause of recovery is a restored copy or a change of file attributes.
-func IsCopyCause(cause string) bool { return strings.Contains(cause, errCopied.Error()) }
+// IsRestoredCopy reports whether the last recovery that this store began was caused by a restored copy
+// or a change of file attributes.
+func (s *Store) IsRestoredCopy() bool { return s.manifest.Load().isRestoredCopy }
 
 type inodeStamp struct {
 	inode     uint64

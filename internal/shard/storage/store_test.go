@@ -62,7 +62,7 @@ func TestOpenRefusesUnrelatedFiles(t *testing.T) {
 
 	node.memory.Wipe(testDirectory)
 	node.writeHeaderFile("lost+found", nil)
-	node.restartRecovering(emptyCause)
+	node.restartRecovering(errEmpty.Error())
 }
 
 func TestOpenRefusesUnknownVersion(t *testing.T) {
@@ -85,7 +85,7 @@ func TestForceRecoveryKeepsDataAndDropsInitRecord(t *testing.T) {
 
 	expected := node.acknowledged
 	expected.State.IsRecovering, node.options.ForceRecovery = true, true
-	if actual := node.restartRecovering(forcedCause); !isEqual(expected, actual) {
+	if actual := node.restartRecovering(errForced.Error()); !isEqual(expected, actual) {
 		t.Errorf("expected %s, actual %s", describeContents(expected), describeContents(actual))
 	}
 	if id, record := node.store.GetDirectoryID(), node.store.GetInitRecord(); id == expectedRecord[0] || len(record)+len(node.listFiles(damagedPrefix)) > 0 {
