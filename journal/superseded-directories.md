@@ -39,9 +39,17 @@ The leader records any generation that its log lacks, which repairs what 84f4b83
 that was no member of its own newest membership had no record to write, and appended entries without end: 1 seed in
 25,000 of the simulator. It now records members only.
 
+Two recovering processes with one ID made the leader append an entry for each response, a busy loop in the simulator.
+The leader now ignores the replaced nonce while the later process responds.
+
+A directory that 84f4b83 had recovered kept generation zero, like its predecessor, which could still lose a debit after
+a complete upgrade. When the feature version rises, each directory in use now takes a generation without a recovery. It
+states it only once it is durable, so that a power loss cannot leave a majority superseded.
+
 ## Limits
 
 - Two block-level copies of one directory have one generation until one of them recovers.
-- A directory that 84f4b83 recovered has generation zero, like its predecessor, until its next recovery.
+- A directory that 84f4b83 recovered supersedes its predecessor only once the other members hold its record,
+  a few heartbeats after the feature version rises.
 - A node that is rolled back to before the entry lacks the record, so its restart check accepts the old directory's answer.
-- Two processes that are both recovering evict each other until one has finished.
+- Two processes that are both recovering evict each other's connections until one has finished.

@@ -74,8 +74,20 @@ func (c *Core) GetGeneration(id NodeID) Generation {
 		return c.log.getRegistry().getGeneration(id)
 	case c.state.IsRecovering:
 		return PendingGeneration
+	case c.stableState.IsRecovering:
+		return c.state.Generation
 	}
-	return c.state.Generation
+	// The log must not record a generation that a crash could take back.
+	return c.stableState.Generation
+}
+
+// assignFirstGeneration distinguishes the directories in use from those that a build of FeatureVersionBase
+// replaced without a record, as soon as the leader's log has version. The node remains a voter, and
+// recordGeneration then supersedes the others. No such build has ever joined a history with an origin.
+func (c *Core) assignFirstGeneration(version FeatureVersion, commit Index) {
+	if version >= FeatureVersionRegistry && c.state.Generation == (Generation{}) && c.state.History.Origin == 0 && !c.state.IsRecovering {
+		c.state.Generation = Generation{Index: commit, Term: c.state.Term}
+	}
 }
 
 // CheckGeneration returns ErrSuperseded while the last leader refuses this node's directory.
@@ -118,6 +130,7 @@ func (c *Core) acceptOwnGeneration(message *Message) bool {
 		c.beginRecovery()
 	}
 	state.successor = Generation{}
+	c.assignFirstGeneration(message.FeatureVersion, message.Commit)
 	return true
 }
 

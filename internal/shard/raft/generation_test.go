@@ -31,6 +31,41 @@ func TestSupersededDirectoryElectsNoLeader(t *testing.T) {
 	}
 }
 
+func TestUpgradeSupersedesDirectoryThatWasReplacedWithoutARecord(t *testing.T) {
+	network, original := supersedeNode3(t)
+	network.nodes[0].core.appendRegistry(Registry{})
+	network.nodes[2].state.Generation = Generation{}
+	network.runScript("restart 3", "heal all all", "advance 1s")
+	require.Zero(t, network.nodes[1].core.GetGeneration(3))
+	network.restartWithVersion("1,2,3", FeatureVersionRegistry)
+	require.NotNil(t, network.findLeader())
+	original.featureVersion = FeatureVersionRegistry
+	network.runScript("kill 1,3", "advance 20s")
+	*network.nodes[2] = original
+	network.runScript("restart 3", "advance 60s")
+	require.Nil(t, network.findLeader())
+}
+
+func TestTwoRecoveringProcessesDoNotRestartEachOther(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 3", "kill 3")
+	leader := network.nodes[0].core
+	sendRequest := func(nonce uint64) {
+		network.runScript("advance 250ms")
+		network.deliverMessage(&Message{
+			Type: MessageAppendResponse, From: 3, To: 1, Term: 1, Round: leader.leader.round, IsRecovering: true, Nonce: nonce, Generation: PendingGeneration,
+		})
+	}
+	for range 5 {
+		sendRequest(1)
+		sendRequest(3)
+	}
+	require.EqualValues(t, 3, leader.log.getLastIndex())
+	network.runScript("advance 6s")
+	sendRequest(1)
+	require.EqualValues(t, 4, leader.log.getLastIndex(), "the later process is silent")
+}
+
 func TestReplacedProcessIsRefusedUntilItsRestart(t *testing.T) {
 	network, original := supersedeNode3(t)
 	*network.nodes[2] = original
@@ -88,7 +123,7 @@ func TestEpochSupersedesOtherDirectoriesOfFencedNodes(t *testing.T) {
 	require.NoError(t, seed.FenceEpoch(1, History{}))
 	snapshot, err := seed.DescribeEpochStart(1, network.members, []NodeID{1, 2})
 	require.NoError(t, err)
-	fenced := seed.GetGeneration(1)
+	fenced := seed.state.Generation
 	require.Equal(t, []DirectoryRecord{{1, fenced}, {2, fenced}, {3, Generation{Index: 2, Term: 1}}}, snapshot.Registry.Directories)
 	require.True(t, seed.GetGeneration(3).IsBefore(fenced))
 }

@@ -29,7 +29,13 @@ func (c *Core) finishRecovery() {
 
 // handleRecoveryRequest forgets what a follower acknowledged before it lost its state.
 func (c *Core) handleRecoveryRequest(follower *progress, request *Message) {
+	if request.Nonce == follower.replacedNonce && c.isResponsive(follower) {
+		// Two processes have this ID. The later request prevails, or each would restart the other's recovery.
+		return
+	}
+	replacedNonce := follower.recoveryNonce
 	*follower = c.newProgress(follower.id)
+	follower.replacedNonce = replacedNonce
 	follower.isRecovering, follower.recoveryNonce = true, request.Nonce
 	follower.minRound = c.leader.round + 1
 	follower.lastResponse = c.now.Raw

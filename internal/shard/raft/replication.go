@@ -50,6 +50,8 @@ type progress struct {
 	isRecovering  bool
 	recoveryNonce uint64
 	recoveryIndex Index
+	// replacedNonce is the recoveryNonce before the current one.
+	replacedNonce uint64
 	// isRecoveryAnnounced is true once the follower was told that recoveryIndex is committed.
 	isRecoveryAnnounced bool
 
@@ -179,7 +181,8 @@ func (c *Core) handleAppendResponse(message *Message) {
 		c.updateLease()
 		return
 	}
-	c.recordGeneration(c.config.ID, c.state.Generation)
+	c.assignFirstGeneration(c.log.getRegistry().FeatureVersion, c.log.commit)
+	c.recordGeneration(c.config.ID, c.GetGeneration(c.config.ID))
 	c.recordGeneration(follower.id, message.Generation)
 	follower.isRecovering = follower.isRecovering && message.IsRecovering
 	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
