@@ -129,12 +129,10 @@ func TestRestoreOfReleasedBackup(t *testing.T) {
 		source.stopMachine(machine)
 	}
 
-	for name, operatorBinary := range map[string]binaryPath{"released CLI": released, "current CLI": current} {
-		t.Run(name, func(t *testing.T) {
-			target := startCluster(t, current)
-			target.requireSuccess(operatorBinary, "restore", "--input", backupDirectory)
-			load.requireAccounts(target)
-			target.waitForNewestFeatureVersion()
-		})
-	}
+	target := startCluster(t, current)
+	_, err := target.runCommand(released, "restore", "--input", backupDirectory)
+	require.ErrorContains(t, err, "need a leasekv program at least as new as this node")
+	target.requireSuccess(current, "restore", "--input", backupDirectory)
+	load.requireAccounts(target)
+	target.waitForNewestFeatureVersion()
 }

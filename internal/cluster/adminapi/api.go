@@ -21,7 +21,9 @@ const (
 	// TargetHeader names the node that a request is for, so that a wrong cluster file cannot
 	// modify the node of another cluster on the same port. Only GET requests may omit it.
 	TargetHeader = "Leasekv-Target"
-	ContentType  = "application/json"
+	// HistoryHeader marks the request of a program that gives each epoch a history.
+	HistoryHeader = "Leasekv-Assigns-History"
+	ContentType   = "application/json"
 	// MaxBodySize bounds requests and responses, in bytes.
 	MaxBodySize = 1 << 20
 )

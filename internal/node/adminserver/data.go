@@ -3,6 +3,7 @@ package adminserver
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -40,9 +41,9 @@ func (h *handler) addDataRoutes() {
 	}))
 	h.routes.Handle("POST "+adminapi.ExportPath, handleParameters(h.exportSnapshot))
 	h.routes.Handle("GET "+adminapi.InventoryPath, handleQuery(func(ctx context.Context) (replica.Inventory, error) { return h.Backend.GetInventory(ctx) }))
-	h.routes.Handle("POST "+adminapi.FencePath, handleCommand(func(ctx context.Context, request replica.FenceRequest) error {
+	h.routes.Handle("POST "+adminapi.FencePath, requireHistory(handleCommand(func(ctx context.Context, request replica.FenceRequest) error {
 		return h.Backend.FenceEpoch(ctx, request)
-	}))
+	})))
 	h.routes.Handle("POST "+adminapi.StartEpochPath, handleCommand(func(ctx context.Context, start adminapi.EpochStart) error { return h.Backend.StartEpoch(ctx, start) }))
 	h.routes.Handle("POST "+adminapi.ImportPath, handleParameters(h.importSnapshot))
 }
@@ -97,4 +98,15 @@ func (w *streamWriter) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return w.writer.Write(data)
+}
+
+// requireHistory refuses a program that would start an epoch without the origin ID of the other shards.
+func requireHistory(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(adminapi.HistoryHeader) == "" {
+			writeError(writer, http.StatusConflict, errors.New("restore and recover need a leasekv program at least as new as this node"))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -80,4 +82,8 @@ func TestHandlerChecksQueries(t *testing.T) {
 			t.Errorf("GET %s with %s: %s: expected status %d, actual %d", test.path, test.header, test.value, test.expected, actual)
 		}
 	}
+}
+
+func TestFenceWithoutHistorySupportIsRefused(t *testing.T) {
+	require.Equal(t, http.StatusConflict, serveRequest(&transferBackend{}, http.MethodPost, adminapi.FencePath, `{"epoch":1}`, adminapi.HistoryHeader, ""))
 }

@@ -104,6 +104,7 @@ func (c *Client) newRequest(ctx context.Context, node topology.Node, method, pat
 		return nil, err
 	}
 	request.Header.Set("Content-Type", adminapi.ContentType)
+	request.Header.Set(adminapi.HistoryHeader, "true")
 	request.Header.Set(adminapi.TargetHeader, adminapi.FormatTarget(c.cluster.ID, node.ID))
 	return c.secureRequest(request, node)
 }
