@@ -36,7 +36,8 @@ Seconds until a key with a TTL of 10 s expired. Real processes, bare majority, u
 | None | 10.09 | 10.09 |
 | Both clocks of the leader step 5 s | 5.09 | 10.09 |
 | Both run at twice the rate | 5.60 | 10.06 |
-| The clocks of the only running follower freeze | 10.06 | 13.98 |
 
-The cost is late expiry. A pause of the leader or of all followers is lost to log time. In the last row the leader
-waits E/2 for the silent follower before it relies on its own clocks.
+The cost is late expiry. A pause of the leader or of all followers is lost to log time. Log time also
+waits while the clocks of all responding followers stand still. The first version trusted the leader in that case.
+With the weight of the clock faults raised to 25, 13 of 39,941 seeds then gained up to 10 s: to a fast leader, healthy
+followers look silent or frozen.

@@ -68,23 +68,16 @@ func (c *Core) computeLogClock(now clock.Reading) logClock {
 }
 
 // computeElapsedLimit returns the highest logClock.elapsed that another voter supports at localElapsed.
-// The leader's clocks decide alone if it is the only voter, or if other voters respond and the
-// clocks of all those stand still.
+// A leader that is the only voter relies on its own clocks.
 func (c *Core) computeElapsedLimit(localElapsed time.Duration) time.Duration {
-	var limit time.Duration
-	var hasStoppedPeer, hasRunningPeer bool
-	for _, follower := range c.leader.followers {
-		if !follower.isCounted() {
-			continue
-		}
-		peer := &follower.clock
-		limit = max(limit, peer.confirmed+min(localElapsed-peer.receiveTime, c.getMaxClockInterval()))
-		if c.isResponsive(follower) {
-			hasStoppedPeer, hasRunningPeer = hasStoppedPeer || peer.isStopped, hasRunningPeer || !peer.isStopped
-		}
-	}
-	if hasStoppedPeer && !hasRunningPeer || c.countOwnVote() >= c.log.getMembership().CountQuorum() || defect.LogTimeUnconfirmed {
+	if c.countOwnVote() >= c.log.getMembership().CountQuorum() || defect.LogTimeUnconfirmed {
 		return localElapsed
+	}
+	var limit time.Duration
+	for _, follower := range c.leader.followers {
+		if peer := &follower.clock; follower.isCounted() {
+			limit = max(limit, peer.confirmed+min(localElapsed-peer.receiveTime, c.getMaxClockInterval()))
+		}
 	}
 	return limit
 }
