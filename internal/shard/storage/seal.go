@@ -47,10 +47,11 @@ func (s *Store) equalizeTimes(name string) (vfs.Attributes, error) {
 		return attributes, err
 	}
 	defer file.Close()
-	if attributes.ChangeTime == attributes.ModifyTime {
-		return attributes, nil
+	if attributes.ChangeTime != attributes.ModifyTime {
+		err = file.UpdateTimes()
 	}
-	if err := errors.Join(file.UpdateTimes(), file.Sync()); err != nil {
+	// Equal times may be from a process that was killed before this sync.
+	if err := errors.Join(err, file.Sync()); err != nil {
 		return attributes, err
 	}
 	return file.Stat()

@@ -46,6 +46,11 @@ func TestPowerLossWhileSealingOrUnsealingCausesNoRecovery(t *testing.T) {
 				require.ErrorIs(t, err, vfs.ErrProcessEnded)
 			}
 		}
+		if seed/30%2 == 0 {
+			// The next start finds timestamps that were never synced.
+			memory.Kill()
+			require.NoError(t, node.restartIntact())
+		}
 		memory.Crash()
 		require.NoError(t, node.restartIntact())
 	}
