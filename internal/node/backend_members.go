@@ -36,7 +36,7 @@ func (n *node) changeLayout(next topology.Layout) error {
 		return fmt.Errorf("revision %d is already in the log", logged.Revision.Number)
 	}
 	if next.FindNode(n.self.ID) == nil {
-		if err := n.balancer.handOver(func(successor topology.Node) bool { return next.FindNode(successor.ID) != nil }); err != nil {
+		if err := n.replica.HandOver(raft.None); err != nil {
 			return fmt.Errorf("the leader must hand over before it is removed, but %w", err)
 		}
 		return fmt.Errorf("%w: the leader is handing over before it is removed", raft.ErrMembershipNotReady)
@@ -46,7 +46,7 @@ func (n *node) changeLayout(next topology.Layout) error {
 }
 
 func (b adminBackend) ReturnLeadership(ctx context.Context) error {
-	return b.runOperation(ctx, func(done func(error)) { done(b.node.balancer.returnLeadership()) })
+	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.ReturnLeadership()) })
 }
 
 func (b adminBackend) StopNode() { b.node.loop.Post(b.node.beginStop) }

@@ -122,7 +122,6 @@ func (m *members) applyView() {
 	m.publishOrigin()
 	n.replica.SetRanking(layout.PreferredLeader, drained)
 	m.updatePeers()
-	n.balancer.scheduleCheck()
 }
 
 // updatePeers links this node to the members of its shard, including those of a membership that is

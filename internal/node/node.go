@@ -82,9 +82,8 @@ type node struct {
 	hostCounters *affinity.SharedCounters
 	coalescer    *coalescer
 
-	members  *members
-	balancer *balancer
-	stopper  *stopper // nil until the node is asked to stop
+	members *members
+	stopper *stopper // nil until the node is asked to stop
 
 	fatalErr error
 	// closeFunctions run in reverse order, after the loop has stopped.
@@ -171,7 +170,7 @@ func (n *node) openInjector() (err error) {
 }
 
 func (n *node) bindPorts() error {
-	n.members, n.balancer = newMembers(n), newBalancer(n)
+	n.members = newMembers(n)
 	n.network = newNetwork(n)
 	if err := n.listenOnPort("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.AcceptConnection); err != nil {
 		return err
@@ -216,6 +215,9 @@ func (n *node) startReplica() error {
 		OnRouteChange:   n.handleRouteChange,
 		OnLeaseRead:     onLeaseRead,
 		OnEvent:         n.countEvent,
+
+		RebalanceDelay:   cluster.RebalanceDelay,
+		GetConnectionAge: n.network.getConnectionAge,
 	})
 	n.server = server.New(server.Options{
 		Cluster:       cluster,
@@ -289,7 +291,6 @@ func (n *node) handleRouteChange() {
 	if n.placer != nil {
 		n.placer.updatePlacement()
 	}
-	n.balancer.handleRouteChange()
 }
 
 func (n *node) handleFatalError(err error) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -37,6 +36,7 @@ func (n *node) beginStop() {
 		return
 	}
 	n.logger.Info("node is stopping")
+	n.replica.StopBalancing()
 	n.stopper = &stopper{node: n, deadline: time.Now().Add(stopTimeout), activityTime: time.Now(), redirectCount: n.server.GetCounters().Redirects}
 	n.stopper.timer = n.loop.NewTimer(n.stopper.advanceStop)
 	n.stopper.advanceStop()
@@ -55,12 +55,12 @@ func (s *stopper) isNeeded(now time.Time) bool {
 	hasPeers := n.network.isShardConnected()
 	if n.replica.IsLeader() {
 		// Without a successor the check is repeated, because a follower may be about to catch up.
-		_ = n.balancer.handOver(func(candidate topology.Node) bool { return candidate.ID != s.successor })
+		_ = n.replica.HandOver(s.successor)
 		s.hasLed, s.activityTime = true, now
 		return hasPeers
 	}
 	// A follower has no clients that matter, and must not stay available as a successor.
-	if !s.hasLed && now.Sub(n.balancer.ledTime) > stopTimeout {
+	if !s.hasLed && !n.replica.HasLedWithin(stopTimeout) {
 		return false
 	}
 	leader := n.replica.GetRoute().Leader

@@ -13,6 +13,7 @@ func (c *cluster) endFaults() {
 	c.writeTrace("FAULTS END")
 	c.healLinks()
 	c.endDuplicates()
+	c.setRanking(c.settings.PreferredLeader)
 	for _, n := range c.nodes {
 		n.setDiskFull(false)
 		n.upgradeBuild()

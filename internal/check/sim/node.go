@@ -172,7 +172,7 @@ func (n *node) startProcess() {
 	n.process, n.forcesRecovery, p.store = p, false, store
 	p.replica = replica.New(replica.Options{
 		ID: n.id, Members: n.members, PreferredLeader: c.settings.PreferredLeader, Timing: n.timing,
-		IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout,
+		IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout, RebalanceDelay: c.settings.RebalanceDelay,
 		Clock: &n.clock, IsClockRunning: n.clock.isRunning, Network: n, Store: store, Executor: p, Seed: c.random.Uint64(),
 		SnapshotLogSize: c.settings.SnapshotLogSize, RetainedLogSize: c.settings.RetainedLogSize, SnapshotChunkSize: c.settings.SnapshotChunkSize,
 		OnFatal: func(err error) { p.failure = err },

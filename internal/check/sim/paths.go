@@ -62,6 +62,7 @@ func listRequiredPaths() []Path {
 		paths = append(paths, getEventPath(kind))
 	}
 	paths = append(paths, divergencePaths...)
+	paths = append(paths, leadershipPaths...)
 	for _, injected := range faults {
 		paths = append(paths, getFaultPath(injected))
 	}

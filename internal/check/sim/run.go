@@ -82,6 +82,9 @@ func Run(seed uint64, options Options) Result {
 		if c.random.drawBool(0.1) {
 			c.checkReadsUnderLag()
 		}
+		if c.random.drawBool(rebalanceCheckProbability) {
+			c.checkRebalancing()
+		}
 		if c.random.drawBool(disasterProbability) {
 			faults.simulateDisaster().injectFaults()
 			result.ResumeTime = max(result.ResumeTime, c.checkReadsResume())

@@ -14,6 +14,7 @@ type settings struct {
 	Timing          raft.Timing
 	IsQuorumRead    bool
 	RequestTimeout  time.Duration
+	RebalanceDelay  time.Duration
 
 	// Without faults, a message or a disk job takes between its latency and Jitter times more.
 	LinkLatency, DiskLatency time.Duration
@@ -46,6 +47,7 @@ func drawSettings(seed uint64) settings {
 		RetainedLogSize:   drawElement(random, 1, 200, 1000, 1<<20),
 		SnapshotChunkSize: drawElement(random, 1, 500, 1<<16),
 		ChangesMembership: random.drawBool(0.15),
+		RebalanceDelay:    drawElement(random, 0, timing.ElectionTimeout/2, 3*timing.ElectionTimeout),
 	}
 }
 

@@ -32,16 +32,3 @@ func (c *Core) ReportClockState(isStopped bool) {
 		c.emitEvent(EventClockResumed, None)
 	}
 }
-
-// transferAfterClockStop hands over once the clocks have stood still for the quorum timeout, because
-// this leader has no lease and does not advance log time.
-func (c *Core) transferAfterClockStop() {
-	if !c.clockStop.isActive || c.leader.transfer.target != None || c.now.Raw.Sub(c.clockStop.start) < c.config.Timing.computeQuorumTimeout() {
-		return
-	}
-	for _, follower := range c.leader.followers {
-		if !follower.clock.isStopped && c.TransferLeadership(c.now, follower.id) == nil {
-			return
-		}
-	}
-}

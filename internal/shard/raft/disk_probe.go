@@ -1,13 +1,10 @@
 package raft
 
 import (
-	"time"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
-
-// maxDiskProbeAge is the time within which a majority must sync a probe, and the handover must go on.
-const maxDiskProbeAge = time.Second
 
 // diskProbe is an empty entry whose sync proves a working disk. Heartbeats prove none, because they
 // write nothing, and an election needs a majority that can sync its votes.
@@ -20,14 +17,10 @@ type diskProbe struct {
 // verifyDisks reports whether the election of target can succeed at once, or this leader has no
 // lease to lose. It appends a probe if there is none, or if the last one is synced but too old.
 func (c *Core) verifyDisks(target *progress) bool {
-	probe, maxAge := &c.leader.transfer.probe, maxDiskProbeAge
+	probe, maxAge := &c.leader.transfer.probe, c.leader.transfer.options.MaxProbeAge
 	// The drain has its own timeout.
 	if c.GetLeaseRemaining(c.now) == 0 || probe.hasSucceeded && c.leader.transfer.isDraining {
 		return true
-	}
-	if c.isDiskStalled() {
-		// Slow disks are better than this one (L8).
-		maxAge = diskStallLimit
 	}
 	if probe.index != 0 {
 		if target.match < probe.index || !c.isProbeSynced(probe.index) {
@@ -41,11 +34,9 @@ func (c *Core) verifyDisks(target *progress) bool {
 	return false
 }
 
-// isProbeSynced exempts a follower that waits for a snapshot from this node's stalled disk. It can
-// receive no entry before a handover.
 func (c *Core) isProbeSynced(index Index) bool {
 	return c.isMajority(c.log.stable >= index, func(follower *progress) bool {
-		return follower.match >= index || c.isDiskStalled() && c.isBehindLog(follower) && c.isSyncing(follower)
+		return follower.match >= index || slices.Contains(c.leader.transfer.options.ProbeExemptions, follower.id)
 	})
 }
 

@@ -3,7 +3,6 @@ package raft
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -41,10 +40,6 @@ type leaderState struct {
 	applyProbe applyProbe
 
 	transfer transfer
-	// snapshotJobDuration is for how long a follower's snapshot has been waiting for the disk.
-	snapshotJobDuration time.Duration
-	// diskProgressTime is when the disk last completed an operation that a log write was waiting for.
-	diskProgressTime clock.Instant
 }
 
 func (l *leaderState) findProgress(id NodeID) *progress {
@@ -67,7 +62,6 @@ func (c *Core) becomeLeader() {
 		quorum:           quorumCheck{time: c.now.Raw},
 		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
 		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
-		diskProgressTime: c.now.Raw,
 		logClock:         logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
 	}
 	c.updateFollowers()
@@ -123,7 +117,6 @@ func (c *Core) advanceLeader() clock.Instant {
 	}
 	c.updateCommit()
 	c.advanceLogClock()
-	c.transferAfterClockStop()
 	c.advanceTransfer()
 	if c.leader == nil {
 		return c.now.Raw

@@ -10,10 +10,20 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
+// HandoverPolicy is the part of leadership.Policy that the scenarios use.
+type HandoverPolicy interface {
+	ApplyRules(now clock.Reading)
+	TransferLeadership(now clock.Reading, target NodeID) error
+}
+
+// NewHandoverPolicy is set by the external test package, because package leadership imports this one.
+var NewHandoverPolicy func(*Core, Config) HandoverPolicy
+
 // testNode is a Core with an in-memory disk and clocks.
 type testNode struct {
-	id   NodeID
-	core *Core
+	id     NodeID
+	core   *Core
+	policy HandoverPolicy
 	// rawLoss is the time for which the raw clock has stood still.
 	rawLoss  time.Duration
 	deadline time.Duration
@@ -73,6 +83,7 @@ func (n *testNetwork) startNode(node *testNode) {
 			}
 		},
 	}, node.state, n.readClock(node))
+	node.policy = NewHandoverPolicy(node.core, node.core.config)
 }
 
 func (n *testNetwork) loadNode(node *testNode) {
@@ -92,6 +103,7 @@ func (n *testNetwork) processNode(node *testNode) (isActive bool) {
 	for !node.isApplyStalled && core.GetCommitted() != nil {
 		core.MarkApplied()
 	}
+	node.policy.ApplyRules(now)
 	deadline := core.AdvanceTimers(now)
 	node.deadline = n.now + min(deadline.Sub(now.Raw), time.Hour)
 	for _, message := range core.TakeMessages() {

@@ -44,8 +44,6 @@ type progress struct {
 
 	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
 	lastResponse, lastSync clock.Instant
-	// lastSlowSync is the last value of lastSync that was overdue.
-	lastSlowSync clock.Instant
 
 	isRecovering  bool
 	recoveryNonce uint64
@@ -67,7 +65,7 @@ func (c *Core) newProgress(id NodeID) progress {
 	last := c.log.getLastIndex()
 	return progress{
 		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
-		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning, lastSlowSync: beginning,
+		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning,
 		lastProgress: c.now.Raw, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
 	}
 }
@@ -187,7 +185,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	follower.isRecovering = follower.isRecovering && message.IsRecovering
 	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
 	if message.Match > follower.match || message.Match == message.Received {
-		c.recordSync(follower)
+		follower.lastSync = c.now.Raw
 	}
 	if message.Match > follower.match {
 		c.recordDelivery(follower, c.log.measureSize(min(follower.windowStart, message.Match), message.Match))

@@ -110,7 +110,7 @@ func (n *testNetwork) runLeaderCommand(name string, node *testNode, arguments []
 		}
 		_, err = node.core.ProposeEntry(now, make([]byte, size))
 	case "transfer":
-		err = node.core.TransferLeadership(now, NodeID(n.parseInteger(arguments[0])))
+		err = node.policy.TransferLeadership(now, NodeID(n.parseInteger(arguments[0])))
 	case "request-round":
 		var round Round
 		round, err = node.core.RequestRound()

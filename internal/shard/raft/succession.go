@@ -1,14 +1,13 @@
 package raft
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// readyHeartbeatCount is the number of heartbeat intervals within which a successor has responded.
-const readyHeartbeatCount = 3
+// This file holds what package leadership observes to decide when, and to whom, a leader hands over.
 
 // SetRanking replaces Config.PreferredLeader, and ranks the nodes in avoided last. The ranking only
 // orders candidates and transfer targets, so nodes that disagree about it are still safe.
@@ -16,29 +15,63 @@ func (c *Core) SetRanking(preferred NodeID, avoided []NodeID) {
 	c.config.PreferredLeader, c.avoided = preferred, slices.Clone(avoided)
 }
 
-// ListSuccessors returns the voters that could take over from this leader without a delay, best
-// rank first: they have responded recently, sync their logs, and lack at most two messages of entries.
-func (c *Core) ListSuccessors(now clock.Reading) []NodeID {
-	c.now = now
-	if c.leader == nil || !c.hasSyncingMajority() {
-		return nil
-	}
-	var successors []NodeID
-	since := now.Raw.Add(-readyHeartbeatCount * c.config.Timing.HeartbeatInterval)
-	for _, follower := range c.leader.followers {
-		hasShortBacklog := follower.match >= max(c.leader.firstIndex, c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= 2*maxAppendSize
-		if c.isSyncing(follower) && follower.lastResponse > since && c.isCaughtUp(follower) && hasShortBacklog {
-			successors = append(successors, follower.id)
-		}
-	}
-	slices.SortFunc(successors, func(a, b NodeID) int { return cmp.Compare(c.computePriority(a), c.computePriority(b)) })
-	return successors
+// GetPreferredLeader returns the node that ranks first, or None.
+func (c *Core) GetPreferredLeader() NodeID { return c.config.PreferredLeader }
+
+// IsAvoided reports whether SetRanking has ranked id last.
+func (c *Core) IsAvoided(id NodeID) bool { return slices.Contains(c.avoided, id) }
+
+// LeaderView is a leader's view of itself.
+type LeaderView struct {
+	QuorumSize int
+	IsVoter    bool
+	// CanServe is false until the takeover is complete.
+	CanServe bool
+	// IsClockStopped is true once the clocks have stood still for the quorum timeout.
+	IsClockStopped bool
+	// WriteDuration is the age of the log write in flight, or 0.
+	WriteDuration time.Duration
 }
 
-// isBetterTarget orders the targets of a transfer that names none.
-func (c *Core) isBetterTarget(follower, best *progress) bool {
-	if isAvoided := slices.Contains(c.avoided, follower.id); isAvoided != slices.Contains(c.avoided, best.id) {
-		return !isAvoided
+// GetLeaderView describes this node, which must lead.
+func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
+	c.now = now
+	return LeaderView{
+		QuorumSize: c.log.getMembership().CountQuorum(), IsVoter: c.countOwnVote() > 0, CanServe: c.isStateCurrent(),
+		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.computeQuorumTimeout(),
+		WriteDuration:  c.getWriteDuration(),
 	}
-	return follower.match > best.match
+}
+
+// VoterView is a leader's view of a follower that counts in its quorums.
+type VoterView struct {
+	ID NodeID
+	// Priority is that of the ranking; lower is better.
+	Priority uint64
+	Match    Index
+	// LastResponse and LastSync are when the follower last answered, and last showed a working disk.
+	LastResponse, LastSync clock.Instant
+	IsResponsive           bool
+	// IsUpToDate is true if the follower is caught up and lacks at most two messages of entries.
+	IsUpToDate bool
+	// IsBehindLog is true if only a snapshot can catch the follower up.
+	IsBehindLog    bool
+	IsClockStopped bool
+}
+
+// AppendVoterViews appends the other voters that are not recovering. The node must lead.
+func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterView {
+	c.now = now
+	for _, follower := range c.leader.followers {
+		if !follower.isCounted() {
+			continue
+		}
+		hasShortBacklog := follower.match >= max(c.leader.firstIndex, c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= 2*maxAppendSize
+		views = append(views, VoterView{
+			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
+			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
+			IsUpToDate: hasShortBacklog && c.isCaughtUp(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
+		})
+	}
+	return views
 }

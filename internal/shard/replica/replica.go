@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/leadership"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -59,6 +60,9 @@ type Options struct {
 	// IsQuorumRead confirms every read with a round instead of the lease.
 	IsQuorumRead   bool
 	RequestTimeout time.Duration
+	// RebalanceDelay and GetConnectionAge are those of leadership.Options.
+	RebalanceDelay   time.Duration
+	GetConnectionAge func(peer raft.NodeID) time.Duration
 
 	Clock    clock.Clock
 	Network  Network
@@ -102,6 +106,7 @@ type Replica struct {
 	clock   offsetClock
 	random  *rand.Rand
 	core    *raft.Core
+	policy  *leadership.Policy
 	state   *kv.State
 	// isLoaded is false until state and log have been read from storage.
 	isLoaded  bool
@@ -154,6 +159,7 @@ func New(options Options) *Replica {
 		FeatureVersion: options.Store.GetSupportedFeatureVersion(), RequestTimeout: options.RequestTimeout,
 	}, options.Store.GetHardState(), options.Clock.Now())
 	r.options.Network = historyNetwork{r.options.Network, r}
+	r.policy = r.newPolicy()
 	r.deriveHistory()
 	r.loadState()
 	return r
@@ -198,11 +204,6 @@ func (r *Replica) ReportConnected(peer raft.NodeID) {
 	}
 }
 
-// TransferLeadership starts a handover to target, or to the most up-to-date voter if target is raft.None.
-func (r *Replica) TransferLeadership(target raft.NodeID) error {
-	return r.core.TransferLeadership(r.options.Clock.Now(), target)
-}
-
 // Process does the work that inputs and timers have made due, and returns the longest time for
 // which the caller may sleep. The caller runs it after every batch of calls and completions.
 func (r *Replica) Process() time.Duration {
@@ -218,9 +219,10 @@ func (r *Replica) Process() time.Duration {
 		now = r.options.Clock.Now()
 	}
 	if r.isLoaded && r.options.Store.TakeWriteProgress() {
-		r.core.ReportDiskProgress(now)
+		r.policy.ReportDiskProgress(now)
 	}
 	deadline := min(r.proposeBatch(now), r.proposeTick(now))
+	r.policy.ApplyRules(now)
 	deadline = min(deadline, r.core.AdvanceTimers(now))
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])

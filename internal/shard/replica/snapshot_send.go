@@ -78,7 +78,7 @@ func (r *Replica) advanceSenders() clock.Instant {
 			r.startSender(member.ID)
 		}
 	}
-	r.core.ReportSnapshotJob(r.findOldestJobStart())
+	r.policy.ReportSnapshotJob(r.now.Sub(min(r.findOldestJobStart(), r.now)))
 	deadline := clock.Never
 	for _, sender := range r.senders {
 		if !sender.isRejected {

@@ -1,24 +1,26 @@
-package node
+package leadership
 
 import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // listReturns checks once a second for secondCount seconds, and returns the seconds of the returns.
 func listReturns(secondCount int, isReady func(second int) bool) []int {
-	policy, start := returnPolicy{delay: 10 * time.Second}, time.Now()
+	timer, start := newReturnTimer(10*time.Second), clock.Instant(0)
 	var seconds []int
 	for second := range secondCount {
-		if policy.recordCheck(start.Add(time.Duration(second)*time.Second), isReady(second)) {
+		if timer.recordCheck(start.Add(time.Duration(second)*time.Second), isReady(second)) {
 			seconds = append(seconds, second)
 		}
 	}
 	return seconds
 }
 
-func TestReturnPolicy(t *testing.T) {
+func TestReturnTimer(t *testing.T) {
 	for _, test := range []struct {
 		name     string
 		isReady  func(second int) bool

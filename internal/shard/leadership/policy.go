@@ -1,0 +1,141 @@
+// Package leadership decides when, and to which voter, a leader hands over. Package raft carries out
+// the transfer, and is safe whatever this package decides.
+//
+// The package has no I/O, goroutine or clock: its caller passes in clock readings.
+package leadership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// The events that name the cause of a handover. Their peer is its target.
+const (
+	EventReturnStarted raft.EventKind = "return-to-preferred-leader"
+	EventLeaderDrained raft.EventKind = "leader-drained"
+)
+
+// beginning is earlier than every clock reading.
+const beginning = -clock.Never
+
+// Options configures a Policy.
+type Options struct {
+	ID     raft.NodeID
+	Timing raft.Timing
+	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
+	// With 0, it returns only through ReturnLeadership.
+	RebalanceDelay time.Duration
+	// GetConnectionAge returns 0 if there is no connection to peer. If it is nil, every connection is stable.
+	GetConnectionAge func(peer raft.NodeID) time.Duration
+	OnEvent          func(raft.Event)
+}
+
+// Policy starts and steers the transfers of one raft.Core. It is not safe for concurrent use.
+type Policy struct {
+	options Options
+	core    *raft.Core
+
+	// now and leader are the observations of the call in progress.
+	now         clock.Reading
+	leader      raft.LeaderView
+	voterBuffer []raft.VoterView
+
+	// term is the last term that this node led, and leaderTime the last time at which it did.
+	term       raft.Term
+	leaderTime clock.Instant
+	// transferTime is when the transfer in progress was last requested.
+	transferTime clock.Instant
+
+	disk     diskMonitor
+	balancer balancer
+}
+
+// NewPolicy returns the policy for core.
+func NewPolicy(core *raft.Core, options Options) *Policy {
+	if options.GetConnectionAge == nil {
+		options.GetConnectionAge = func(raft.NodeID) time.Duration { return stableConnectionAge }
+	}
+	return &Policy{options: options, core: core, leaderTime: beginning, balancer: balancer{timer: newReturnTimer(options.RebalanceDelay)}}
+}
+
+// ApplyRules must precede each raft.Core.AdvanceTimers. It needs no timer, because a leader runs
+// at least once per heartbeat interval.
+func (p *Policy) ApplyRules(now clock.Reading) {
+	if !p.observeLeader(now) {
+		return
+	}
+	p.recordSlowSyncs()
+	for _, applyRule := range [...]func(*Policy){(*Policy).handOverIfClockStopped, (*Policy).handOverIfStalled, (*Policy).handOverIfNotVoter} {
+		if !p.isTransferring() {
+			applyRule(p)
+		}
+	}
+	p.checkBalance()
+	if p.isTransferring() {
+		p.updateTransfer()
+	}
+}
+
+// HasLedSince reports whether this node was the leader at or after since.
+func (p *Policy) HasLedSince(since clock.Instant) bool { return p.leaderTime >= since }
+
+// observeLeader begins each call, and reports whether this node leads.
+func (p *Policy) observeLeader(now clock.Reading) (isLeader bool) {
+	if !p.core.IsLeader() {
+		return false
+	}
+	p.now, p.leaderTime, p.leader = now, now.Raw, p.core.GetLeaderView(now)
+	if term := p.core.GetTerm(); term != p.term {
+		p.term, p.disk = term, diskMonitor{progressTime: now.Raw}
+		p.balancer.restartChecks()
+	}
+	return true
+}
+
+// listVoters returns the other voters that are not recovering. The result is valid until the next call.
+func (p *Policy) listVoters() []raft.VoterView {
+	p.voterBuffer = p.core.AppendVoterViews(p.voterBuffer[:0], p.now)
+	return p.voterBuffer
+}
+
+// isMajority reports whether the voters that isIncluded accepts, and this node if includesSelf, are a majority.
+func (p *Policy) isMajority(includesSelf bool, isIncluded func(raft.VoterView) bool) bool {
+	voterCount := 0
+	if includesSelf && p.leader.IsVoter {
+		voterCount++
+	}
+	for _, voter := range p.listVoters() {
+		if isIncluded(voter) {
+			voterCount++
+		}
+	}
+	return voterCount >= p.leader.QuorumSize
+}
+
+// reportHandover reports the cause of the transfer that has just started.
+func (p *Policy) reportHandover(cause raft.EventKind) {
+	p.options.OnEvent(raft.Event{Kind: cause, Term: p.term, Peer: p.core.GetTransferTarget()})
+}
+
+// handOverIfNotVoter ends the leadership of a learner once it has repaired the voters' logs.
+func (p *Policy) handOverIfNotVoter() {
+	if !p.leader.IsVoter && p.leader.CanServe {
+		// Without an eligible target, the next call tries again.
+		_ = p.startTransfer(raft.None)
+	}
+}
+
+// handOverIfClockStopped ends the leadership of a node that has no lease and does not advance log time.
+func (p *Policy) handOverIfClockStopped() {
+	if !p.leader.IsClockStopped {
+		return
+	}
+	for _, voter := range slices.Clone(p.listVoters()) {
+		if !voter.IsClockStopped && p.startTransfer(voter.ID) == nil {
+			return
+		}
+	}
+}
