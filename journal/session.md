@@ -27,3 +27,18 @@ server: it runs only while the session is empty, and shares `Group.CheckLease`.
 |---|---|---|---|---|
 | 1 | 192-207 | 172-211 | 606-654 | 522-675 |
 | 16 | 170-181 | 138-175 | 316-427 | 294-359 |
+
+## In the simulator
+
+Every simulated request now runs through a session. The workload sends pipelines of reads and writes, split into inputs at random times. The connection
+checks that each reply belongs to the oldest request, that the versions at which its requests execute never decrease, and that no write succeeds behind a refused one.
+
+| Planted defect | Found by |
+|---|---|
+| `read-overtaken` | The ordinary faults, at seed 23 |
+| `refusal-overtaken` | The ordinary faults only at seed 1,043, so `held-pipelines` was added |
+| `read-without-commit` | None of the ordinary faults in 25 s. It needs a deposed leader that accepts a read and a write, and learns of the first write's commit before that times out. `pause-inside-pipeline` builds that |
+| Pipelining across terms | Nothing in 25 s, so it is not kept. A leader accepts writes only after it has applied its first entry, which settles all of its earlier proposals: the session's own rule is a second guard |
+
+A session fetches values and checks the lease in one call, so the pause between the two became a coroutine (`iter.Pull`). Scripts and liveness probes use a client that
+disconnects when a node without leadership holds its request; their expected outputs did not change.

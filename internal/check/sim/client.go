@@ -3,25 +3,21 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
-// clients holds the requests' shared state. Clients reach every node without delay, so each
-// request spans the shortest possible interval, which is the strictest for linearizability.
-type clients struct {
-	// replies are checked after the iteration that produced them, when the model is up to date.
-	replies []func()
-}
-
-func (c *clients) checkReplies() {
-	for _, check := range c.replies {
-		check()
-	}
-	c.replies = c.replies[:0]
+// request is a read or a write attempt. Clients reach every node without delay, so each request spans
+// the shortest possible interval, which is the strictest for linearizability.
+type request interface {
+	// queueOn adds the request to the session of k.
+	queueOn(k *connection)
+	// checkReply runs in the order of the connection. actual is valid if err is nil.
+	checkReply(k *connection, actual result, err error)
 }
 
 // write is one command, with all attempts to execute it.
@@ -49,73 +45,57 @@ func (c *cluster) registerWrite(command kv.Command) *write {
 	return c.writes[string(encoded)]
 }
 
-// writeAttempt implements replica.WriteWaiter.
+// writeAttempt is one request to execute a write.
 type writeAttempt struct {
 	write *write
-	node  *node
-	// isFollowedByRead queues a read behind the write, as on one pipelined connection.
-	isFollowedByRead bool
-	onReply          func(outcome, error)
-	startVersion     version
-	// precedingSize is the size of the unanswered writes of the same client.
-	precedingSize int
+	// node is the target of sendWrite.
+	node *node
+	// onReply may be nil.
+	onReply      func(outcome, error)
+	startVersion version
+	// followsRefusal is true if a write before it on its connection was refused while it was unanswered.
+	followsRefusal bool
 }
 
 // sendWrite loses the attempt, without a reply, if its process ends before it is read.
 func (c *cluster) sendWrite(attempt *writeAttempt) {
-	attempt.node.postTask(func() { c.proposeWrite(attempt) })
+	attempt.node.postTask(func() { attempt.node.process.receiveSingleRequest(attempt) })
 }
 
-// proposeWrite runs on the node's event loop.
-func (c *cluster) proposeWrite(attempt *writeAttempt) (isAdmitted bool) {
-	p := attempt.node.process
-	attempt.write.attemptCount++
-	attempt.startVersion = c.getLastVersion()
-	if err := p.replica.ProposePipelinedCommand(attempt.write.encoded, attempt.precedingSize, attempt); err != nil {
-		c.finishWrite(attempt, outcome{}, err)
-		return false
-	}
-	p.pendingWrites = append(p.pendingWrites, attempt)
-	return true
-}
-
-func (a *writeAttempt) CompleteWrite(result *kv.Result, err error) {
-	c, p := a.node.cluster, a.node.process
-	if slices.Index(p.pendingWrites, a) != 0 {
-		c.reportViolation(CheckLinearizability, "%v completes %v twice or out of order", a.node, a.write)
-	}
-	p.pendingWrites = p.pendingWrites[1:]
-	var actual outcome
-	if err == nil {
-		actual = outcome{kind: result.Kind, integer: result.Integer, isApproved: result.IsApproved}
-	} else if !errors.Is(err, replica.ErrUncertain) {
-		c.countPath(pathAcceptedWriteRefused)
-	}
-	c.replies = append(c.replies, func() { c.finishWrite(a, actual, err) })
-	if a.isFollowedByRead {
-		(&read{node: a.node}).fetchValues()
+func (a *writeAttempt) queueOn(k *connection) {
+	a.write.attemptCount++
+	a.startVersion = k.cluster.getLastVersion()
+	command := &session.Command{AppendResult: func(output []byte, _ resp.Version, applied *kv.Result) []byte {
+		return k.appendResult(output, result{request: a, outcome: outcome{kind: applied.Kind, integer: applied.Integer, isApproved: applied.IsApproved}})
+	}}
+	if err := k.session.QueueWrite(command, resp.Version2, 0, &a.write.command); err != nil {
+		k.cluster.reportViolation(CheckProcessFailure, "%v is invalid: %v", a.write, err)
 	}
 }
 
-func (c *cluster) finishWrite(attempt *writeAttempt, actual outcome, err error) {
-	c.writeTrace("%v %v: %+v, error %v", attempt.node, attempt.write, actual, err)
+func (a *writeAttempt) checkReply(k *connection, actual result, err error) {
+	c := k.cluster
+	c.writeTrace("%v %v: %+v, error %v", k, a.write, actual.outcome, err)
 	switch {
 	case err == nil:
 		c.countPath(pathWriteAcknowledged)
-		c.checkWrite(attempt, actual)
+		c.checkWrite(a, actual.outcome)
+		k.checkWriteOrder(a)
 	case errors.Is(err, replica.ErrUncertain):
 		c.countPath(pathWriteUncertain)
 	default:
-		attempt.write.refusalCount++
-		c.checkExecutionCount(attempt.write)
+		a.write.refusalCount++
+		c.checkExecutionCount(a.write)
+		k.recordRefusal()
 	}
-	if attempt.onReply != nil {
-		attempt.onReply(actual, err)
+	if a.onReply != nil {
+		a.onReply(actual.outcome, err)
 	}
 }
 
-// read returns all of modelKeys at once. It implements replica.ReadWaiter.
+// read returns all of modelKeys at once.
 type read struct {
+	// node is the target of sendRead.
 	node *node
 	// pause stops the process between fetching the values and checking the lease.
 	pause time.Duration
@@ -124,64 +104,33 @@ type read struct {
 	startVersion version
 }
 
-func (c *cluster) sendRead(request *read) { request.node.postTask(request.fetchValues) }
-
-// fetchValues and confirmValues make the calls that the server makes for a read.
-func (r *read) fetchValues() {
-	c, p := r.node.cluster, r.node.process
-	r.startVersion = c.observedVersion
-	values := readModelKeys(p.replica.GetState())
-	if r.pause == 0 {
-		r.confirmValues(values)
-		return
-	}
-	wasServing := r.node.isServing()
-	r.node.pauseFor(r.pause)
-	p.inbox = slices.Insert(p.inbox, 0, input{run: func() {
-		if wasServing && !r.node.isServing() {
-			c.countPath(pathLeaseEndedDuringRead)
-		}
-		r.confirmValues(values)
-	}})
-}
-
-func (r *read) confirmValues(values modelState) {
-	c, p := r.node.cluster, r.node.process
-	if p.replica.CheckLease() {
-		c.countPath(pathReadByLease)
-		r.queueReply(values, nil)
-	} else if err := p.replica.WaitForRead(r); err != nil {
-		r.queueReply(modelState{}, err)
-	} else {
-		p.pendingReadCount++
-	}
-}
-
-func (r *read) CompleteRead(err error) {
-	c, p := r.node.cluster, r.node.process
-	p.pendingReadCount--
-	switch {
-	case err == nil && c.settings.IsQuorumRead:
-		c.countPath(pathReadByQuorum)
-	case err == nil:
-		c.countPath(pathReadAfterRenewal)
-	case errors.Is(err, replica.ErrNoLease):
-		c.countPath(pathReadTimedOut)
-	default:
-		c.countPath(pathWaitingReadRedirected)
-	}
-	r.queueReply(readModelKeys(p.replica.GetState()), err)
-}
-
-func (r *read) queueReply(values modelState, err error) {
-	c := r.node.cluster
-	c.replies = append(c.replies, func() {
-		c.writeTrace("%v read: %q, error %v", r.node, values, err)
-		if err == nil {
-			c.observedVersion = max(c.observedVersion, c.checkRead(r.node, r.startVersion, values))
-		}
-		if r.onReply != nil {
-			r.onReply(values, err)
-		}
+func (c *cluster) sendRead(r *read) {
+	r.node.postTask(func() {
+		p := r.node.process
+		p.runWithLeaseCheckPause(r.pause, func() { p.receiveSingleRequest(r) })
 	})
+}
+
+func (r *read) queueOn(k *connection) {
+	r.startVersion = k.cluster.observedVersion
+	command := &session.Command{AppendRead: func(output []byte, state *kv.State, _ *session.Request) []byte {
+		return k.appendResult(output, result{request: r, values: readModelKeys(state)})
+	}}
+	var keys [len(modelKeys)][]byte
+	for index, key := range modelKeys {
+		keys[index] = []byte(key)
+	}
+	k.session.QueueRead(command, resp.Version2, 0, keys[:])
+}
+
+func (r *read) checkReply(k *connection, actual result, err error) {
+	c := k.cluster
+	c.writeTrace("%v read: %q, error %v", k, actual.values, err)
+	if err == nil {
+		k.version = c.checkRead(k.process.node, max(r.startVersion, k.version), actual.values)
+		c.observedVersion = max(c.observedVersion, k.version)
+	}
+	if r.onReply != nil {
+		r.onReply(actual.values, err)
+	}
 }

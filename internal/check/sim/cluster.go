@@ -36,7 +36,6 @@ type cluster struct {
 	duplicates []*node
 	network
 	checker
-	clients
 	paths map[Path]int
 	// onEvent, if not nil, observes the events of all nodes.
 	onEvent func(*node, raft.Event)
@@ -58,7 +57,7 @@ func newCluster(seed uint64, settings settings, options Options) *cluster {
 func (c *cluster) closeNodes() {
 	for _, n := range c.listMachines() {
 		if n.process != nil {
-			n.process.replica.Close()
+			n.process.closeReplica()
 		}
 	}
 }

@@ -24,6 +24,8 @@ var faults = []fault{
 	{"power-loss-of-many", 3, (*injector).cutPowerOfMany},
 	{"pause", 2, (*injector).pauseProcess},
 	{"pause-inside-read", 1, (*injector).pauseInsideRead},
+	{"pause-inside-pipeline", 1, (*injector).pauseInsidePipeline},
+	{"held-pipelines", 1, (*injector).holdPipelines},
 	{"memory-exhaustion", 2, (*injector).exhaustMemory},
 	{"shorter-retention", 2, (*injector).shortenRetention},
 	{"loop-lag", 2, (*injector).lagEventLoop},

@@ -141,7 +141,7 @@ func (c *cluster) checkConvergence() {
 	request := c.registerWrite(newSetCommand("x", fmt.Appendf(nil, "last-%d", len(c.writes))))
 	sendAttempt := func() bool {
 		if leader := c.findLeader(); leader != nil && !isAcknowledged && request.attemptCount == request.refusalCount {
-			c.sendWrite(&writeAttempt{write: request, node: leader, isFollowedByRead: true, onReply: func(_ outcome, err error) { isAcknowledged = err == nil }})
+			c.sendWrite(&writeAttempt{write: request, node: leader, onReply: func(_ outcome, err error) { isAcknowledged = err == nil }})
 		}
 		return isAcknowledged
 	}
@@ -173,7 +173,7 @@ func (c *cluster) hasConverged() bool {
 		return status.IsRecovering || status.AppliedIndex < leaderStatus.AppliedIndex
 	}
 	hasWaiters := func(n *node) bool {
-		return n.process != nil && len(n.process.pendingWrites)+n.process.pendingReadCount > 0
+		return n.process != nil && len(n.process.connections)+n.process.countWaiters() > 0
 	}
 	return !slices.ContainsFunc(members, isBehind) && !slices.ContainsFunc(c.nodes, hasWaiters)
 }

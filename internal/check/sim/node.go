@@ -66,6 +66,7 @@ type process struct {
 	// failure is the argument of OnFatal.
 	failure error
 	diskJobs
+	sessions
 
 	hasLoaded bool
 	// isLastToRecover is true once a recovery has begun after the end of all other processes with this ID.
@@ -74,9 +75,6 @@ type process struct {
 	wonTerm raft.Term
 	// wasServing is the result of the last lease check.
 	wasServing bool
-	// pendingWrites and pendingReadCount track the waiters that the replica has yet to call.
-	pendingWrites    []*writeAttempt
-	pendingReadCount int
 }
 
 // exitKind says how a process ends.
@@ -178,7 +176,10 @@ func (n *node) startProcess() {
 		OnFatal: func(err error) { p.failure = err },
 		OnApply: func(entry *raft.Entry) { c.checkApplied(n, entry) },
 		OnEvent: func(event raft.Event) { c.checkEvent(n, event) },
+
+		OnRouteChange: p.handleRouteChange,
 	})
+	p.startSessions()
 	c.reportConnections(n)
 }
 
@@ -189,9 +190,9 @@ func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 	n.process, n.startTime, n.hasDiskFault = nil, min(never, c.now+downtime), false
 	if p != nil {
 		p.interruptWrite()
-		p.replica.Close()
-		for _, attempt := range p.pendingWrites {
-			c.finishWrite(attempt, outcome{}, replica.ErrUncertain)
+		p.closeReplica()
+		for _, k := range p.connections {
+			k.failRequests(replica.ErrUncertain)
 		}
 	}
 	switch kind {
@@ -243,7 +244,7 @@ func (n *node) runIteration() {
 	}
 	p.wakeTime = n.clock.computeWakeTime(p.replica.Process())
 	c.checkLease(n)
-	c.checkReplies()
+	p.runSessions()
 	if p.failure != nil {
 		n.exitOnDiskFault(p.failure)
 	} else if n.isDamaged && !n.mayBeSuperseded && !n.hasDiskFault && n.isLoaded() && p.isDurableVoter() {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,38 +8,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
-
-// maxBulkPipelineSize is the size of the unanswered writes of a bulkLoader.
-const maxBulkPipelineSize = 4 << 20
 
 // bulkLoader is a pipelining client that always has more writes than the leader admits.
 type bulkLoader struct {
 	*cluster
-	leader    *node
-	valueSize int
-	// next is the write that the leader did not admit.
-	next                          *write
-	pendingSize, acknowledgedSize int
+	leader                      *node
+	connection                  *connection
+	valueSize, acknowledgedSize int
 }
 
 func (l *bulkLoader) fillPipeline() {
-	for l.pendingSize < maxBulkPipelineSize {
-		if l.next == nil {
-			l.next = l.registerWrite(newSetCommand("filler-0", fmt.Appendf(make([]byte, l.valueSize), "%d", len(l.writes))))
-		}
-		attempt := &writeAttempt{write: l.next, node: l.leader, precedingSize: l.pendingSize, onReply: func(_ outcome, err error) {
-			if l.pendingSize -= l.valueSize; err == nil {
-				l.acknowledgedSize += l.valueSize
-			} else if !errors.Is(err, replica.ErrThrottled) {
+	for !l.connection.session.IsFull() {
+		next := l.registerWrite(newSetCommand("filler-0", fmt.Appendf(make([]byte, l.valueSize), "%d", len(l.writes))))
+		l.connection.receiveRequests(&writeAttempt{write: next, onReply: func(_ outcome, err error) {
+			if l.acknowledgedSize += l.valueSize; err != nil {
 				l.reportViolation(CheckLiveness, "a bulk write failed without a fault: %v", err)
 			}
-		}}
-		if l.pendingSize += l.valueSize; !l.proposeWrite(attempt) {
-			return
-		}
-		l.next = nil
+		}})
 	}
 }
 
@@ -72,7 +57,8 @@ func runOverload(t *testing.T, seed uint64, linkLatency time.Duration, run func(
 	require.Nil(t, c.catchViolation(func() {
 		c.initializeShard()
 		c.checkConvergence()
-		run(&bulkLoader{cluster: c, leader: c.findLeader(), valueSize: drawElement(c.random, 1<<10, 10<<10, 100<<10)})
+		leader := c.findLeader()
+		run(&bulkLoader{cluster: c, leader: leader, connection: leader.process.openConnection(), valueSize: drawElement(c.random, 1<<10, 10<<10, 100<<10)})
 		c.checkConvergence()
 	}))
 }

@@ -9,6 +9,8 @@ const (
 	pathReadByLease           Path = "client/read-by-lease"
 	pathReadByQuorum          Path = "client/read-by-quorum"
 	pathReadAfterRenewal      Path = "client/read-after-renewal"
+	pathReadByNextWrite       Path = "client/read-confirmed-by-next-write"
+	pathWriteBehindRefusal    Path = "client/write-behind-refused-write"
 	pathReadTimedOut          Path = "client/read-timed-out"
 	pathWaitingReadRedirected Path = "client/waiting-read-redirected"
 	pathLeaseEndedDuringRead  Path = "client/lease-ended-between-fetch-and-check"
@@ -45,7 +47,7 @@ func (c *cluster) countPath(path Path) { c.paths[path]++ }
 func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
-		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated,
+		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated, pathReadByNextWrite, pathWriteBehindRefusal,
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,
 		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRemovalAnnounced, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,
 		pathCrashInsideDiskJob, pathExitOnDiskError, pathExitDuringOpen, pathTornBatchTruncated, pathDamageFound, pathFileSetAside,

@@ -18,6 +18,7 @@ type Check string
 const (
 	CheckLeaseOverlap    Check = "lease-overlap"
 	CheckLinearizability Check = "linearizability"
+	CheckConnectionOrder Check = "connection-order"
 	CheckDurability      Check = "durability"
 	CheckExactlyOnce     Check = "exactly-once"
 	CheckEqualState      Check = "equal-state"

@@ -52,22 +52,59 @@ func (w *workload) scheduleReads(count int, span time.Duration) {
 	}
 }
 
-// scheduleWrites spreads count writes over span.
+// scheduleWrites spreads count writes over span. Some share a pipeline.
 func (w *workload) scheduleWrites(count int, span time.Duration) {
-	for range count {
-		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendAttempt(w.registerWrite(w.drawCommand()), 0) })
+	for count > 0 {
+		writeCount := drawElement(w.random, 1, 1+w.random.IntN(count))
+		count -= writeCount
+		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendPipeline(w.drawPipeline(writeCount), span) })
 	}
 }
 
-// sendAttempt retries a request with an ID after every error, and sometimes after a success, as
-// a client does that has lost the reply.
-func (w *workload) sendAttempt(request *write, retryCount int) {
-	w.sendWrite(&writeAttempt{write: request, node: w.pickServer(), isFollowedByRead: w.random.drawBool(0.2), onReply: func(_ outcome, err error) {
-		if request.command.RequestID != nil && retryCount < maxRetryCount && (err != nil || w.random.drawBool(0.1)) {
-			delay := w.random.drawLogUniform(w.settings.LinkLatency, w.scaleTimeout(1.5))
-			w.scheduleRequest(delay, func() { w.sendAttempt(request, retryCount+1) })
+// drawPipeline returns writeCount new writes, with reads around them.
+func (w *workload) drawPipeline(writeCount int) (requests []request) {
+	for ; ; writeCount-- {
+		for w.random.drawBool(0.4) {
+			requests = append(requests, &read{})
 		}
-	}})
+		if writeCount == 0 {
+			return requests
+		}
+		requests = append(requests, w.newAttempt(w.registerWrite(w.drawCommand()), 0))
+	}
+}
+
+// sendPipeline sends requests on one new connection, without waiting for replies. They arrive
+// as one or more inputs, at most maxGap apart.
+func (w *workload) sendPipeline(requests []request, maxGap time.Duration) {
+	if p := w.pickServer().process; p != nil {
+		w.sendInputs(p.openConnection(), requests, maxGap)
+	}
+}
+
+func (w *workload) sendInputs(k *connection, requests []request, maxGap time.Duration) {
+	n := k.process.node
+	if n.process != k.process {
+		w.sendPipeline(requests, maxGap)
+		return
+	}
+	count := drawElement(w.random, len(requests), 1+w.random.IntN(len(requests)))
+	n.postTask(func() { k.receiveRequests(requests[:count]...) })
+	if count < len(requests) {
+		gap := w.random.drawUniform(0, drawElement(w.random, maxGap, min(maxGap, w.settings.LinkLatency+w.settings.DiskLatency)))
+		w.scheduleRequest(gap, func() { w.sendInputs(k, requests[count:], maxGap) })
+	}
+}
+
+// newAttempt retries a write with an ID after every error, and sometimes after a success, as
+// a client does that has lost the reply.
+func (w *workload) newAttempt(command *write, retryCount int) *writeAttempt {
+	return &writeAttempt{write: command, onReply: func(_ outcome, err error) {
+		if command.command.RequestID != nil && retryCount < maxRetryCount && (err != nil || w.random.drawBool(0.1)) {
+			delay := w.random.drawLogUniform(w.settings.LinkLatency, w.scaleTimeout(1.5))
+			w.scheduleRequest(delay, func() { w.sendPipeline([]request{w.newAttempt(command, retryCount+1)}, 0) })
+		}
+	}}
 }
 
 // drawCommand returns a command that differs from all earlier ones.

@@ -35,6 +35,12 @@ var (
 	WipedNodeVotes bool
 	// SupersededNodeCounts counts the votes and acknowledgements of a directory that a recovery has replaced.
 	SupersededNodeCounts bool
+	// ReadWithoutCommit answers a read between two pipelined writes without a lease or the commit of the second.
+	ReadWithoutCommit bool
+	// ReadOvertaken keeps a read queued although the next write of its connection may execute.
+	ReadOvertaken bool
+	// RefusalOvertaken executes a write that was pipelined behind a refused one.
+	RefusalOvertaken bool
 	// NoDeduplication applies a repeated request ID again.
 	NoDeduplication bool
 	// NoFrameChecksum accepts a peer frame whatever its checksums.
@@ -59,6 +65,9 @@ var Switches = map[string]*bool{
 	"history-unchecked":      &HistoryUnchecked,
 	"wiped-node-votes":       &WipedNodeVotes,
 	"superseded-node-counts": &SupersededNodeCounts,
+	"read-without-commit":    &ReadWithoutCommit,
+	"read-overtaken":         &ReadOvertaken,
+	"refusal-overtaken":      &RefusalOvertaken,
 	"no-deduplication":       &NoDeduplication,
 	"no-frame-checksum":      &NoFrameChecksum,
 	"no-entry-checksum":      &NoEntryChecksum,

@@ -19,6 +19,9 @@ const (
 	HistoryUnchecked     = false
 	WipedNodeVotes       = false
 	SupersededNodeCounts = false
+	ReadWithoutCommit    = false
+	ReadOvertaken        = false
+	RefusalOvertaken     = false
 	NoDeduplication      = false
 	NoFrameChecksum      = false
 	NoEntryChecksum      = false

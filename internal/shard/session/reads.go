@@ -3,6 +3,8 @@ package session
 import (
 	"math"
 	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
 // runHeadReads handles a read at the head of the queue, and reports whether it was answered.
@@ -116,6 +118,9 @@ func (s *Session) serveReadsAfterWrite() {
 	for r := s.queue.head; !r.isWrite() && s.connection.CountUnsent()+s.queue.size < maxOrderedReplySize; r = r.next {
 		if r.state == stateQueued {
 			s.queue.setReply(r, stateTentative, r.command.AppendRead(r.reply[:0], state, r))
+			if defect.ReadWithoutCommit {
+				r.state = stateAnswered
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -22,7 +23,7 @@ type writeRefusal struct {
 }
 
 func (w *writeRefusal) coversArrival(arrivalTime clock.Instant) bool {
-	return arrivalTime < w.endTime
+	return arrivalTime < w.endTime && !defect.RefusalOvertaken
 }
 
 func (w *writeRefusal) beginRefusal(now clock.Instant) {

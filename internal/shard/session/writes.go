@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -155,7 +156,7 @@ func (s *Session) settleReadsBefore(write *Request, outcome error) {
 	for r := write.previous; r != nil && !r.isWrite(); r = r.previous {
 		switch {
 		case r.state == stateAnswered:
-		case errors.Is(outcome, replica.ErrNotLeader):
+		case errors.Is(outcome, replica.ErrNotLeader) || defect.ReadOvertaken:
 			s.queue.setReply(r, stateQueued, r.reply[:0])
 		case outcome == nil && r.state == stateTentative:
 			s.group.Counters.QuorumReads++
