@@ -36,26 +36,7 @@ func (s *State) executeCommand(command *Command) Result {
 	if command.Validate() != nil {
 		return Result{Kind: ResultInvalid}
 	}
-	switch command.Op {
-	case OpSet:
-		return s.executeSet(command)
-	case OpMSet:
-		return s.executeMSet(command)
-	case OpDel:
-		return s.executeDel(command)
-	case OpDelIfEq:
-		return s.executeDelIfEq(command)
-	case OpIncrBy:
-		return s.executeIncrBy(command)
-	case OpExpire:
-		return s.executeExpire(command)
-	case OpPersist:
-		return s.executePersist(command)
-	default:
-		var prepared preparedRequest
-		s.prepareRequest(command, &prepared)
-		return s.executeRequest(&prepared)
-	}
+	return getOperation(command.Op).execute(s, command)
 }
 
 func newIntegerResult(value int64) Result { return Result{Kind: ResultInteger, Integer: value} }
@@ -198,14 +179,11 @@ type preparedRequest struct {
 	hasExactRetention bool
 }
 
-func (s *State) prepareRequest(command *Command, prepared *preparedRequest) {
+func (s *State) prepareRequest(command *Command, sign int64, prepared *preparedRequest) {
 	key := command.Keys[0]
 	prepared.key, prepared.keyHash = key, s.keys.seed.computeHash(key)
 	prepared.digest = computeRequestDigest(key, command.RequestID)
-	prepared.change, prepared.retention, prepared.hasExactRetention = command.Amount, command.Retention, command.HasExactRetention
-	if command.Op == OpDebit {
-		prepared.change = -command.Amount
-	}
+	prepared.change, prepared.retention, prepared.hasExactRetention = sign*command.Amount, command.Retention, command.HasExactRetention
 }
 
 // executeRequest executes a debit or a credit, unless its request ID is remembered.

@@ -46,7 +46,7 @@ func (s *State) prepareCommands(commands []batchCommand) {
 			continue
 		}
 		if current.isRequest = s.command.isValidRequest(); current.isRequest {
-			s.prepareRequest(&s.command, &current.request)
+			s.prepareRequest(&s.command, getOperation(s.command.Op).requestSign, &current.request)
 			addresses.addHome(&s.requests.index, s.requests.computeHash(current.request.digest))
 			keyHashes = append(keyHashes, current.request.keyHash)
 		} else {

@@ -1,13 +1,9 @@
 package kv
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"time"
-
-	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 )
 
 // Size limits, in bytes.
@@ -25,7 +21,7 @@ var ErrInvalidCommand = errors.New("invalid command")
 // Op is the operation of a Command. The values are part of the log format.
 type Op uint8
 
-// Each operation lists the fields of Command that it uses, and its results.
+// Each operation lists the fields of Command that it uses, and its results. It has a row in operations.
 const (
 	// OpSet uses Keys[0], Values[0], Condition, Expected, ReturnsPrevious, KeepsTTL and TTL
 	// (0 for none). It returns OK, or Nil if Condition does not hold. With ReturnsPrevious it
@@ -98,27 +94,24 @@ type Command struct {
 	HasExactRetention bool
 }
 
-// Validate returns an error if a field that the operation uses is out of range. ApplyCommand answers
-// such a command with ResultInvalid and changes nothing.
+// Validate returns an error if the operation is unknown, or a field that it uses is out of range. ApplyCommand
+// answers the latter with ResultInvalid and changes nothing.
 func (c *Command) Validate() error {
+	operation := getOperation(c.Op)
+	if operation.execute == nil {
+		return fmt.Errorf("%w: operation %d is unknown", ErrInvalidCommand, c.Op)
+	}
+	if operation.validate != nil {
+		if err := operation.validate(c); err != nil {
+			return err
+		}
+	}
 	expectedKeyCount, expectedValueCount := 1, 0
-	switch c.Op {
-	case OpSet:
-		expectedValueCount = 1
-		if c.TTL < 0 || c.TTL > 0 && c.KeepsTTL {
-			return fmt.Errorf("%w: TTL %v must not be negative or be combined with KEEPTTL", ErrInvalidCommand, c.TTL)
-		}
-	case OpMSet:
-		expectedKeyCount, expectedValueCount = len(c.Keys), len(c.Keys)
-	case OpDel:
+	if operation.isMultiKey {
 		expectedKeyCount = len(c.Keys)
-	case OpDebit, OpCredit:
-		if c.Amount <= 0 || c.Retention <= 0 {
-			return fmt.Errorf("%w: amount %d and retention %v must be positive", ErrInvalidCommand, c.Amount, c.Retention)
-		}
-		if len(c.RequestID) > MaxRequestIDSize {
-			return fmt.Errorf("%w: request ID of %d bytes exceeds the limit of %d", ErrInvalidCommand, len(c.RequestID), MaxRequestIDSize)
-		}
+	}
+	if operation.hasValues {
+		expectedValueCount = expectedKeyCount
 	}
 	if len(c.Keys) != expectedKeyCount || len(c.Values) != expectedValueCount {
 		return fmt.Errorf("%w: operation %d has %d keys and %d values, expected %d and %d",
@@ -130,8 +123,25 @@ func (c *Command) Validate() error {
 	return checkSizes("value", c.Values, MaxValueSize)
 }
 
+func (c *Command) validateSet() error {
+	if c.TTL < 0 || c.TTL > 0 && c.KeepsTTL {
+		return fmt.Errorf("%w: TTL %v must not be negative or be combined with KEEPTTL", ErrInvalidCommand, c.TTL)
+	}
+	return nil
+}
+
+func (c *Command) validateRequest() error {
+	if c.Amount <= 0 || c.Retention <= 0 {
+		return fmt.Errorf("%w: amount %d and retention %v must be positive", ErrInvalidCommand, c.Amount, c.Retention)
+	}
+	if len(c.RequestID) > MaxRequestIDSize {
+		return fmt.Errorf("%w: request ID of %d bytes exceeds the limit of %d", ErrInvalidCommand, len(c.RequestID), MaxRequestIDSize)
+	}
+	return nil
+}
+
 func (c *Command) isValidRequest() bool {
-	return (c.Op == OpDebit || c.Op == OpCredit) && c.Validate() == nil
+	return getOperation(c.Op).requestSign != 0 && c.Validate() == nil
 }
 
 func checkSizes(name string, items [][]byte, limit int) error {
@@ -141,88 +151,4 @@ func checkSizes(name string, items [][]byte, limit int) error {
 		}
 	}
 	return nil
-}
-
-// AppendCommand appends the encoding of command, without the fields that its Op does not use.
-func AppendCommand(buffer []byte, command *Command) []byte {
-	encodedOp := command.Op
-	if command.HasExactRetention && (encodedOp == OpDebit || encodedOp == OpCredit) {
-		encodedOp += opExactDebit - OpDebit
-	}
-	buffer = appendList(wire.AppendUint(buffer, encodedOp), command.Keys)
-	switch command.Op {
-	case OpSet:
-		buffer = appendList(buffer, command.Values)
-		buffer = wire.AppendUint(buffer, command.Condition)
-		buffer = wire.AppendBytes(buffer, command.Expected)
-		buffer = wire.AppendBool(buffer, command.ReturnsPrevious)
-		buffer = wire.AppendBool(buffer, command.KeepsTTL)
-		buffer = binary.AppendVarint(buffer, int64(command.TTL))
-	case OpMSet:
-		buffer = appendList(buffer, command.Values)
-	case OpDelIfEq:
-		buffer = wire.AppendBytes(buffer, command.Expected)
-	case OpIncrBy:
-		buffer = binary.AppendVarint(buffer, command.Amount)
-	case OpExpire:
-		buffer = wire.AppendUint(buffer, command.ExpireFlags)
-		buffer = binary.AppendVarint(buffer, int64(command.TTL))
-	case OpDebit, OpCredit:
-		buffer = binary.AppendVarint(buffer, command.Amount)
-		buffer = wire.AppendBytes(buffer, command.RequestID)
-		buffer = binary.AppendVarint(buffer, int64(command.Retention))
-	}
-	return buffer
-}
-
-// DecodeCommand decodes a value of AppendCommand. It reuses the lists of command, and the
-// byte strings of the result alias data.
-func DecodeCommand(data []byte, command *Command) error {
-	reader := wire.NewReader(data)
-	*command = Command{Op: Op(reader.ReadBounded(math.MaxUint8)), Keys: command.Keys[:0], Values: command.Values[:0]}
-	if command.Op == opExactDebit || command.Op == opExactCredit {
-		command.Op, command.HasExactRetention = command.Op-(opExactDebit-OpDebit), true
-	}
-	command.Keys = readList(&reader, command.Keys)
-	switch command.Op {
-	case OpSet:
-		command.Values = readList(&reader, command.Values)
-		command.Condition = Condition(reader.ReadBounded(uint64(conditionLimit - 1)))
-		command.Expected = reader.ReadBytes()
-		command.ReturnsPrevious = reader.ReadBool()
-		command.KeepsTTL = reader.ReadBool()
-		command.TTL = time.Duration(reader.ReadInt())
-	case OpMSet:
-		command.Values = readList(&reader, command.Values)
-	case OpDel, OpPersist:
-	case OpDelIfEq:
-		command.Expected = reader.ReadBytes()
-	case OpIncrBy:
-		command.Amount = reader.ReadInt()
-	case OpExpire:
-		command.ExpireFlags = ExpireFlags(reader.ReadBounded(uint64(expireFlagsLimit - 1)))
-		command.TTL = time.Duration(reader.ReadInt())
-	case OpDebit, OpCredit:
-		command.Amount = reader.ReadInt()
-		command.RequestID = reader.ReadBytes()
-		command.Retention = time.Duration(reader.ReadInt())
-	default:
-		reader.Fail("operation %d is not between 1 and %d", command.Op, opLimit-1)
-	}
-	return reader.Finish()
-}
-
-func appendList(buffer []byte, items [][]byte) []byte {
-	buffer = wire.AppendUint(buffer, len(items))
-	for _, item := range items {
-		buffer = wire.AppendBytes(buffer, item)
-	}
-	return buffer
-}
-
-func readList(reader *wire.Reader, items [][]byte) [][]byte {
-	for range reader.ReadCount(1) {
-		items = append(items, reader.ReadBytes())
-	}
-	return items
 }

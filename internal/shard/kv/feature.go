@@ -9,15 +9,15 @@ import (
 const ExactRetentionVersion = raft.FeatureVersionRegistry
 
 // GetRequiredVersion returns the feature version from which every member of a shard can apply
-// command, a value of AppendCommand. No shard accepts an operation that is not listed here.
+// command, a value of AppendCommand. For an unknown operation it returns a version that no shard has.
 func GetRequiredVersion(command []byte) raft.FeatureVersion {
 	reader := wire.NewReader(command)
-	switch Op(reader.ReadBounded(uint64(opLimit))) {
-	case OpSet, OpMSet, OpDel, OpDelIfEq, OpIncrBy, OpExpire, OpPersist, OpDebit, OpCredit:
-		return raft.FeatureVersionBase
-	case opExactDebit, opExactCredit:
-		return ExactRetentionVersion
-	default:
-		return raft.NewestFeatureVersion + 1
+	encodedOp := readOp(&reader)
+	if baseOp := baseOps[encodedOp]; baseOp != 0 {
+		return max(getOperation(baseOp).version, ExactRetentionVersion)
 	}
+	if operation := getOperation(encodedOp); operation.execute != nil {
+		return operation.version
+	}
+	return raft.NewestFeatureVersion + 1
 }
