@@ -136,9 +136,10 @@ func (c *connection) parsePendingRequest(input []byte) (consumed int) {
 	return consumed
 }
 
-// checkAuthenticated precedes the lookup of a command, so that an unauthenticated client learns nothing from the errors.
-func (c *connection) checkAuthenticated(name []byte) error {
-	if c.pending == nil || isKeyword(name, "auth") || isKeyword(name, "hello") || isKeyword(name, "quit") {
+// checkAuthenticated precedes the other checks of a command, which is nil if it is unknown, so that an
+// unauthenticated client learns nothing from the errors.
+func (c *connection) checkAuthenticated(command *command) error {
+	if c.pending == nil || command != nil && command.isAllowedUnauthenticated {
 		return nil
 	}
 	return errNotAuthenticated

@@ -10,13 +10,15 @@ import (
 type connectionMode uint8
 
 const (
-	modeNormal connectionMode = iota
+	modeNormal connectionMode = 0
 	// modeTransaction lasts from MULTI to EXEC or DISCARD. Executing its commands one by one would break
 	// the atomicity that the client expects.
-	modeTransaction
+	modeTransaction connectionMode = 1 << 0
 	// modeCaching lasts for one command after CLIENT CACHING YES. Some clients ignore that command's error
 	// and cache the next reply.
-	modeCaching
+	modeCaching connectionMode = 1 << 1
+
+	allModes = modeTransaction | modeCaching
 )
 
 var (
@@ -24,16 +26,14 @@ var (
 	errCaching     = errors.New("client-side caching is not supported, because a cached value can be stale")
 )
 
-// checkMode returns an error if the connection's mode refuses the command with the given name.
-func (c *connection) checkMode(name []byte) error {
+// checkMode returns an error if the connection's mode refuses command, which is nil if it is unknown.
+func (c *connection) checkMode(command *command) error {
 	switch {
-	case c.mode == modeNormal || isKeyword(name, "quit") || isKeyword(name, "reset") || isKeyword(name, "multi"):
+	case c.mode == modeNormal || command != nil && command.allowedModes&c.mode != 0:
 		return nil
 	case c.mode == modeCaching:
 		c.mode = modeNormal
 		return errCaching
-	case isKeyword(name, "exec") || isKeyword(name, "discard"):
-		return nil
 	}
 	return errTransaction
 }

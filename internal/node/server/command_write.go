@@ -191,20 +191,6 @@ func parseCredit(write *kv.Command, arguments [][]byte) error {
 	return parseAmountAndID(write, kv.OpCredit, arguments[2], arguments[3])
 }
 
-// parseFunctionCall parses "FCALL debit|credit 1 key amount request_id".
-func parseFunctionCall(write *kv.Command, arguments [][]byte) error {
-	function, keyCount := arguments[1], arguments[2]
-	switch {
-	case string(keyCount) != "1":
-		return fmt.Errorf("numkeys is %s, expected 1", quoteArgument(keyCount))
-	case isKeyword(function, "debit"):
-		return parseDebit(write, arguments[2:])
-	case isKeyword(function, "credit"):
-		return parseCredit(write, arguments[2:])
-	}
-	return fmt.Errorf("unknown function %s: expected debit or credit", quoteArgument(function))
-}
-
 func parseAmountAndID(write *kv.Command, op kv.Op, amountText, requestID []byte) error {
 	amount, isValid := resp.ParseInteger(amountText)
 	if !isValid || amount <= 0 {

@@ -16,18 +16,24 @@ func (c *connection) dispatchRequest(arguments [][]byte) {
 }
 
 func (c *connection) runCommand(arguments [][]byte) error {
-	if err := c.checkAuthenticated(arguments[0]); err != nil {
+	found := findCommand(arguments[0])
+	if err := c.checkAuthenticated(found); err != nil {
 		return err
 	}
-	if err := c.checkMode(arguments[0]); err != nil {
+	if err := c.checkMode(found); err != nil {
 		return err
 	}
-	command, err := resolveCommand(arguments)
+	command, err := resolveCommand(found, arguments)
 	if err != nil {
 		return err
 	}
 	if err := c.checkRole(command, arguments[0]); err != nil {
 		return err
+	}
+	if command.callsFunction {
+		if command, arguments, err = resolveFunction(arguments); err != nil {
+			return err
+		}
 	}
 	if command.answer == nil {
 		return c.queueDataCommand(command, arguments)

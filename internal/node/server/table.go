@@ -29,7 +29,7 @@ var (
 	keyValuePairs = keyPositions{1, -1, 2}
 )
 
-// command is a row of the command table. Exactly one of answer, read, parseWrite and subcommands is set;
+// command is a row of the command table. Exactly one of answer, read, parseWrite, subcommands and callsFunction is set;
 // answer may also accompany subcommands, for a request that names none.
 type command struct {
 	name string
@@ -47,8 +47,13 @@ type command struct {
 	// parseWrite fills in write, whose Keys are set already.
 	parseWrite  func(write *kv.Command, arguments [][]byte) error
 	subcommands []command
+	// callsFunction executes the command that the first argument names, which must have isFunction.
+	callsFunction, isFunction bool
 
-	isAllowedAtMemoryLimit bool
+	isAllowedUnauthenticated bool
+	isAllowedAtMemoryLimit   bool
+	// allowedModes are the modes that do not refuse the command, besides modeNormal.
+	allowedModes connectionMode
 	// repliesWithInteger turns the results OK and Nil into 1 and 0.
 	repliesWithInteger bool
 
@@ -99,22 +104,22 @@ func init() {
 		{name: "expire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(seconds), isAllowedAtMemoryLimit: true},
 		{name: "pexpire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(milliseconds), isAllowedAtMemoryLimit: true},
 		{name: "persist", arity: 2, role: roleWrite, keys: singleKey, parseWrite: parsePersist, isAllowedAtMemoryLimit: true},
-		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit},
-		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit},
-		{name: "fcall", arity: 6, role: roleWrite, keys: keyPositions{3, 3, 1}, parseWrite: parseFunctionCall},
+		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true},
+		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit, isFunction: true},
+		{name: "fcall", arity: 6, role: roleWrite, keys: keyPositions{3, 3, 1}, callsFunction: true},
 
-		{name: "hello", arity: -1, answer: answerHello},
-		{name: "auth", arity: -2, answer: answerAuth},
+		{name: "hello", arity: -1, answer: answerHello, isAllowedUnauthenticated: true},
+		{name: "auth", arity: -2, answer: answerAuth, isAllowedUnauthenticated: true},
 		{name: "ping", arity: -1, answer: answerPing},
 		{name: "echo", arity: 2, answer: answerPing},
-		{name: "quit", arity: -1, answer: answerQuit},
-		{name: "reset", arity: 1, answer: answerReset},
+		{name: "quit", arity: -1, answer: answerQuit, isAllowedUnauthenticated: true, allowedModes: allModes},
+		{name: "reset", arity: 1, answer: answerReset, allowedModes: allModes},
 		{name: "select", arity: 2, answer: answerSelect},
 		{name: "readonly", arity: 1, answer: answerOK},
 		{name: "readwrite", arity: 1, answer: answerOK},
-		{name: "multi", arity: 1, answer: answerMulti},
-		{name: "exec", arity: 1, answer: answerExec},
-		{name: "discard", arity: 1, answer: answerDiscard},
+		{name: "multi", arity: 1, answer: answerMulti, allowedModes: allModes},
+		{name: "exec", arity: 1, answer: answerExec, allowedModes: modeTransaction},
+		{name: "discard", arity: 1, answer: answerDiscard, allowedModes: modeTransaction},
 		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo},
 		{name: "client", arity: -2, subcommands: []command{
 			{name: "id", arity: 2, answer: answerClientID},
@@ -159,9 +164,8 @@ func findCommand(name []byte) *command {
 	return commandsByName[string(lowerCaseName[:len(name)])]
 }
 
-// resolveCommand returns the command or subcommand that arguments name, after checking their number.
-func resolveCommand(arguments [][]byte) (*command, error) {
-	found := findCommand(arguments[0])
+// resolveCommand returns found, a result of findCommand, or its subcommand, after checking the number of arguments.
+func resolveCommand(found *command, arguments [][]byte) (*command, error) {
 	switch {
 	case found == nil:
 		return nil, fmt.Errorf("unknown command %s", quoteArgument(arguments[0]))
