@@ -31,12 +31,14 @@ func (c *cluster) lagAllNodes(lag time.Duration) {
 	}
 }
 
-// endLagOnSnapshot ends the lag on both nodes of a snapshot transfer to a node outside minority. The
-// majority may have to wait for that transfer, whose round trips grow with the data and so have no bound.
+// endLagOnSnapshot ends the lag on both nodes of a snapshot transfer that the leader's quorum may have to
+// wait for, because its round trips grow with the data and so have no bound. Only a leader that is
+// itself in minority can depend on a node of minority.
 func (c *cluster) endLagOnSnapshot(minority []*node) {
 	c.interceptMessage = func(message *raft.Message, _ []byte) bool {
-		if message.Type == raft.MessageSnapshot && !slices.Contains(minority, c.nodes[message.To-1]) {
-			c.nodes[message.From-1].laggingUntil, c.nodes[message.To-1].laggingUntil = 0, 0
+		sender, receiver := c.nodes[message.From-1], c.nodes[message.To-1]
+		if message.Type == raft.MessageSnapshot && (slices.Contains(minority, sender) || !slices.Contains(minority, receiver)) {
+			sender.laggingUntil, receiver.laggingUntil = 0, 0
 		}
 		return false
 	}

@@ -30,7 +30,7 @@ func (c *Core) GetLeader() NodeID {
 func (c *Core) IsCutOff() bool { return c.contact.isCutOff }
 
 // advanceContact probes the peers while there is no leader or the restart check is in progress.
-// The answers serve that check and show whether this node is cut off.
+// The answers serve that check, and show whether this node is cut off and whether it can be elected.
 func (c *Core) advanceContact() clock.Instant {
 	state := &c.contact
 	if c.GetLeader() != None {

@@ -34,8 +34,8 @@ type election struct {
 
 	// waitUntil is the earliest start of the next pre-vote.
 	waitUntil clock.Instant
-	// votedUntil is the time up to which the election that this node voted in may finish
-	// undisturbed: it grants no pre-vote before.
+	// votedUntil is the time up to which the election that this node voted in may finish,
+	// which takes up to 0.18 E under F1. The node grants no pre-vote before.
 	votedUntil clock.Instant
 	// isSuccessor is true if a release has named this node, which then skips its rank delay.
 	isSuccessor bool
@@ -215,15 +215,18 @@ func (c *Core) becomeCandidate() {
 func (c *Core) sendVoteRequests() {
 	state := &c.election
 	state.resendTime = c.now.Raw.Add(c.getResendInterval())
+	own := c.describeOwnContender()
+	// A candidacy that has outlasted its backoff would win just as the first contender raises the term.
+	requestsVotes := state.isCandidate && c.canSyncVote() && (!state.isPreVoting || !c.isBlockedByPeer(own))
 	for _, member := range c.log.getMembership() {
 		if member.ID == c.config.ID || member.IsLearner {
 			continue
 		}
-		if state.isCandidate && !state.votes.containsNode(member.ID) && c.canSyncVote() {
+		if requestsVotes && !state.votes.containsNode(member.ID) {
 			c.sendMessage(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
 		}
 		if state.isPreVoting {
-			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: c.describeOwnContender().precedence})
+			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: own.precedence})
 		}
 	}
 }
