@@ -111,7 +111,7 @@ supervisor waited for the directory lock, and the start failed. The wait is now 
 After SIGTERM to `leasekv local`, the next start took 10.2 or 10.3 s in 5 of 8 runs, two of them without staggered loads, and otherwise 2.0 or 2.1 s. In the one run that we
 inspected, 63 shards had a leader after 2 s. In the other, the stopping leader had handed over, and its successor won the next term 7 ms after its own SIGTERM.
 After the start only the successor released its term. Probably the other nodes still had the stored promise to the first leader, which that release does not end.
-It costs time but no answer, and was not changed.
+It costs time but no answer, and was [fixed later](restart-check-copies-logs.md#the-start-after-a-clean-stop).
 
 ## Tried without a gain
 

@@ -56,6 +56,12 @@ func (a contender) isBlocking(b contender) bool {
 	return a.isElectable() && a.id != b.id && a.isAheadOf(b)
 }
 
+// canSupportContenders is false while this node would vote for no log, whatever time passes. A contender
+// that counted on it would block the others without being able to win.
+func (c *Core) canSupportContenders() bool {
+	return c.canSyncVote() && c.getVoteTime(Position{Term: math.MaxInt64}) != clock.Never
+}
+
 // recordSupport notes whether the sender of answer could vote for this node once its timeouts have passed.
 func (c *Core) recordSupport(answer *Message) {
 	if answer.IsRejected || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed)) {

@@ -121,7 +121,7 @@ type Message struct {
 	RequestTerm Term
 	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock.
 	Promise PromiseRecord
-	// IsStalled says, in a ProbeResponse, that the sender's disk keeps it from campaigning.
+	// IsStalled says, in a ProbeResponse, that the sender cannot vote, for example because its disk is stalled.
 	IsStalled bool
 	// Committed is, in a ProbeResponse, the newest entry that the sender knows to be committed.
 	Committed Position

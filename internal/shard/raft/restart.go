@@ -80,7 +80,7 @@ func (c *Core) handleProbe(message *Message) {
 	missing := c.findMissingEntries(message)
 	c.sendMessage(Message{
 		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(),
-		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSyncVote(),
+		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSupportContenders(),
 		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),
 		Previous:  missing.previous, Entries: missing.entries, FeatureVersion: missing.featureVersion,
 	})
