@@ -41,3 +41,7 @@ The cost is late expiry. A pause of the leader or of all followers is lost to lo
 waits while the clocks of all responding followers stand still. The first version trusted the leader in that case.
 With the weight of the clock faults raised to 25, 13 of 39,941 seeds then gained up to 10 s: to a fast leader, healthy
 followers look silent or frozen.
+
+With two followers of 84f4b83 and the leader at twice the rate, the key expired after 10.08 s. Without a fault, `PTTL`
+after 9 s predicted 10.10-10.12 s in four runs. An earlier run took 16.16 s, minutes before a load average of 300 was
+seen on the host; the cause was not traced.

@@ -93,8 +93,12 @@ func (c *nodeClock) measureFrozenTime(window time.Duration) time.Duration {
 // computeWakeTime returns the true time at which the raw clock has advanced by sleep.
 func (c *nodeClock) computeWakeTime(sleep time.Duration) time.Duration {
 	const iterationTime = time.Microsecond
-	if sleep == 0 || !c.isRunning() {
-		return *c.now + sleep + iterationTime
+	if sleep == 0 {
+		return *c.now + iterationTime
+	}
+	if !c.isRunning() {
+		// As in package fault, the loop does not spin on a deadline that the stopped clock never reaches.
+		return *c.now + max(sleep, time.Millisecond)
 	}
 	return max(*c.now, c.raw.baseTime) + scaleDuration(sleep, 1/c.raw.rate) + iterationTime
 }
