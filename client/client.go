@@ -32,7 +32,6 @@ import (
 const (
 	defaultMaxPendingCount = 1 << 17
 	defaultMaxPendingSize  = 64 << 20
-	monitorInterval        = 50 * time.Millisecond
 	// slotMapRefreshInterval is the least time between refreshes. One follows each loss or change of a leader,
 	// and they repeat while a shard has been without a leader for that long.
 	slotMapRefreshInterval = time.Second
@@ -144,8 +143,6 @@ func (c *Client) CountShards() int { return len(c.layout.Load().shards) }
 // FindShard returns the number of the shard that holds key.
 func (c *Client) FindShard(key string) int { return c.layout.Load().table.FindShard([]byte(key)) }
 
-func (c *Client) readClock() time.Duration { return time.Since(c.startTime) }
-
 func (c *Client) newLayout(table *routing.Table) *layout {
 	result := &layout{table: table}
 	for index, description := range table.Shards {
@@ -155,7 +152,7 @@ func (c *Client) newLayout(table *routing.Table) *layout {
 }
 
 func (c *Client) monitorShards() {
-	ticker := time.NewTicker(monitorInterval)
+	ticker := time.NewTicker(routing.MonitorInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -163,7 +160,7 @@ func (c *Client) monitorShards() {
 			return
 		case <-ticker.C:
 			for _, shard := range c.layout.Load().shards {
-				shard.checkTimeouts()
+				shard.runLocked(shard.checkTimeouts)
 			}
 		}
 	}
@@ -209,7 +206,7 @@ func (c *Client) adoptTable(table *routing.Table) {
 	}
 	c.layout.Store(&layout{table: table, shards: previous.shards})
 	for index, shard := range previous.shards {
-		shard.setMembers(table.Shards[index].Addresses)
+		shard.runLocked(func() { shard.router.SetMembers(table.Shards[index].Addresses) })
 	}
 }
 

@@ -2,67 +2,48 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
-	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
 const (
-	// maxInFlightCount bounds the requests that one lost connection leaves unanswered.
-	maxInFlightCount = 4096
 	// maxBatchSize is the size in bytes at which a write takes no further requests.
 	maxBatchSize = 64 << 10
 	// maxRetainedBatchSize is the largest batch buffer that is reused.
 	maxRetainedBatchSize = 4 * maxBatchSize
 )
 
-var errLeaderChanged = errors.New("another node became the leader")
-
-// connection carries one pipeline's requests to one node. Its writer goroutine sends everything
-// that is queued in one write, and its reader goroutine matches replies to requests in order.
-// The shard's mutex guards all mutable fields.
+// connection implements routing.Socket. Its writer goroutine sends everything that is queued in one
+// write, and its reader goroutine passes the replies to the router. The shard's mutex guards all mutable fields.
 type connection struct {
 	shard       *shard
-	pipeline    *pipeline
-	address     string
+	route       *routing.Connection[*request]
 	closeSocket context.CancelFunc
 	canWrite    sync.Cond
-
-	inFlight fifo.Queue[*request]
-	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
-	silence     time.Duration
-	isConnected bool
+	batch       []byte // the next write
+	isFilling   bool   // the writer is taking requests from the router
 	isClosed    bool
 }
 
-// openConnection requires the mutex. It dials address if socket is nil.
-func openConnection(shard *shard, pipeline *pipeline, address string, socket net.Conn) *connection {
-	ctx, cancel := context.WithCancel(shard.ctx)
-	c := &connection{shard: shard, pipeline: pipeline, address: address, closeSocket: cancel}
-	c.canWrite.L = &shard.mutex
-	shard.connections = append(shard.connections, c)
-	shard.client.goroutines.Go(func() {
-		var err error
-		if socket == nil {
-			socket, err = c.dialVerified(ctx)
-		}
+// OpenSocket requires the mutex.
+func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &connection{shard: s, route: route, closeSocket: cancel}
+	c.canWrite.L = &s.mutex
+	s.client.goroutines.Go(func() {
+		socket, err := c.dialVerified(ctx)
 		if err == nil {
 			context.AfterFunc(ctx, func() { socket.Close() })
-			shard.client.goroutines.Go(func() { c.writeRequests(socket) })
+			s.runLocked(route.HandleOpen)
+			s.client.goroutines.Go(func() { c.writeRequests(socket) })
 			err = c.readReplies(socket)
 		}
-		shard.mutex.Lock()
-		defer shard.unlockAndDeliver()
-		c.close(err)
+		s.runLocked(func() { route.HandleClose(err) })
 	})
 	return c
 }
@@ -70,12 +51,9 @@ func openConnection(shard *shard, pipeline *pipeline, address string, socket net
 // dialVerified gives the dial and the verification a timeout each.
 func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 	client := c.shard.client
-	verified := respconn.Conn{Address: c.address, Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := client.options.DialConnection(ctx, address)
-		c.shard.mutex.Lock()
-		defer c.shard.mutex.Unlock()
-		c.silence = 0
-		return socket, err
+	verified := respconn.Conn{Address: c.route.GetAddress(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		defer c.shard.runLocked(c.route.HandleProgress)
+		return client.options.DialConnection(ctx, address)
 	}}
 	err := client.connectVerified(ctx, &verified, c.shard.index)
 	return verified.DetachSocket(), err
@@ -96,29 +74,16 @@ func (c *connection) writeRequests(socket net.Conn) {
 	}
 }
 
-// waitForBatch appends at least one request to batch, or returns nil if the connection is closed.
-func (c *connection) waitForBatch(batch []byte) []byte {
+// waitForBatch exchanges emptyBuffer for at least one request, or returns nil if the connection is closed.
+func (c *connection) waitForBatch(emptyBuffer []byte) (batch []byte) {
 	c.shard.mutex.Lock()
 	defer c.shard.mutex.Unlock()
-	c.isConnected = true
 	for !c.isClosed {
-		for len(batch) < maxBatchSize && c.pipeline.hasUnsent() && c.acceptsRequests() {
-			request := c.pipeline.popUnsent()
-			if request.isFinished {
-				c.pipeline.releaseRequest(request)
-				continue
-			}
-			if c.inFlight.GetLength() == 0 {
-				c.silence = 0
-			}
-			request.isInFlight = true
-			c.inFlight.Push(request)
-			if len(batch) == 0 && len(request.data) > maxRetainedBatchSize {
-				return request.data // too large for the writer or a pool to reuse, so nothing modifies it
-			}
-			batch = append(batch, request.data...)
-		}
-		if len(batch) > 0 {
+		c.isFilling = true
+		c.route.ResumeSending()
+		c.isFilling = false
+		if len(c.batch) > 0 {
+			batch, c.batch = c.batch, emptyBuffer
 			return batch
 		}
 		c.canWrite.Wait()
@@ -138,6 +103,9 @@ func (c *connection) readReplies(socket net.Conn) error {
 		replies, err := reader.ReadReplies(socket)
 		c.shard.mutex.Lock()
 		completions = c.matchReplies(replies, completions[:0])
+		if err == nil {
+			c.route.HandleProgress()
+		}
 		c.shard.unlockAndDeliver()
 		for index := range completions {
 			current := &completions[index]
@@ -155,100 +123,52 @@ func (c *connection) readReplies(socket net.Conn) error {
 
 // The remaining methods require the mutex.
 
-func (c *connection) isRetired() bool { return c.pipeline.connection != c }
-
-func (c *connection) isWaiting() bool { return !c.isConnected || c.inFlight.GetLength() > 0 }
-
-func (c *connection) isSilent() bool { return c.isWaiting() && c.silence >= routing.SuspicionTimeout }
-
-func (c *connection) acceptsRequests() bool {
-	_, isUsable := c.shard.locator.GetLeader()
-	return isUsable && !c.isRetired() && !c.isSilent() && !c.pipeline.isBackingOff && c.inFlight.GetLength() < maxInFlightCount
-}
-
 func (c *connection) matchReplies(replies []Reply, completions []completion) []completion {
-	c.silence = 0
-	for _, reply := range replies {
-		if c.inFlight.GetLength() == 0 {
-			c.close(fmt.Errorf("%w: a reply arrived without a request", resp.ErrProtocol))
-			break
-		}
-		request := c.inFlight.Pop()
-		if reply.Kind == resp.KindError {
-			c.handleErrorReply(request, reply.Bytes)
+	for index := range replies {
+		reply := &replies[index]
+		routed, hasResult := c.route.HandleReply(reply)
+		if !hasResult || !c.shard.releaseRequest(routed.Payload) {
 			continue
 		}
-		c.pipeline.refusalCount = 0
-		if c.pipeline.releaseRequest(request) {
-			completions = append(completions, completion{request: request, reply: reply})
+		result := completion{request: routed.Payload, reply: *reply}
+		if reply.Kind == resp.KindError {
+			// NOKEY and IDCONFLICT are decided by the log and hold for every attempt. Any other error
+			// may have been raised before the log, and then says nothing about an earlier attempt.
+			cause := &ServerError{Message: string(reply.Bytes)}
+			result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil
+			result.reply, result.err = Reply{}, result.request.describeFailure(cause)
 		}
+		completions = append(completions, result)
 	}
-	if c.isRetired() {
-		c.retireConnection()
-	}
-	c.shard.dispatchRequests(c.pipeline)
 	return completions
 }
 
-func (c *connection) handleErrorReply(request *request, text []byte) {
-	cause := &ServerError{Message: string(text)}
-	class := routing.ClassifyError(text)
-	if class != routing.Final {
-		c.shard.retryRequest(c.pipeline, request, class == routing.Uncertain, cause)
-		if class == routing.Moved && !c.isRetired() {
-			redirect, _ := routing.ParseMoved(text, c.address)
-			c.shard.reportFailure(c.address, redirect)
-		}
-		return
-	}
-	c.pipeline.refusalCount = 0
-	request.isInFlight = false
-	// NOKEY and IDCONFLICT are decided by the log and hold for every attempt. Any other error
-	// may have been raised before the log, and then says nothing about an earlier attempt.
-	request.isUncertain = request.isUncertain && cause.Unwrap() == nil
-	c.shard.failRequest(c.pipeline, request, cause)
-}
-
-func (c *connection) checkSilence() {
-	if !c.isWaiting() {
-		return
-	}
-	c.silence += monitorInterval
-	switch {
-	case c.isRetired():
-		c.retireConnection()
-	case c.silence >= c.pipeline.replyTimeout || !c.isConnected && c.silence >= routing.ReadTimeout:
-		c.close(fmt.Errorf("no reply for %v", c.silence))
+func (c *connection) SendRequest(routed *routedRequest) {
+	request := routed.Payload
+	request.mayBeExecuted = true
+	if len(c.batch) == 0 && len(request.data) > maxRetainedBatchSize {
+		// It is too large for the writer or a pool to reuse, so nothing modifies it.
+		c.batch = request.data[:len(request.data):len(request.data)]
+	} else {
+		c.batch = append(c.batch, request.data...)
 	}
 }
 
-// retireConnection sends no more requests to a former leader, and closes the connection unless replies still arrive.
-func (c *connection) retireConnection() {
-	if !c.isRetired() {
-		c.pipeline.connection = nil
-	}
-	if c.inFlight.GetLength() == 0 || c.isSilent() {
-		c.close(errLeaderChanged)
-	}
+func (c *connection) SendCommand(arguments ...string) {
+	c.batch = resp.AppendCommand(c.batch, arguments...)
+	c.canWrite.Signal()
 }
 
-func (c *connection) close(cause error) {
-	if c.isClosed {
-		return
+// CanSend leaves the requests to the writer, so that callers on other CPUs do not touch the batch.
+func (c *connection) CanSend() bool {
+	if !c.isFilling {
+		c.canWrite.Signal()
 	}
+	return c.isFilling && len(c.batch) < maxBatchSize
+}
+
+func (c *connection) Close() {
 	c.isClosed = true
 	c.closeSocket()
 	c.canWrite.Signal()
-	shard, pipeline := c.shard, c.pipeline
-	shard.connections = slices.DeleteFunc(shard.connections, func(other *connection) bool { return other == c })
-	cause = fmt.Errorf("connection to %s: %w", c.address, cause)
-	for c.inFlight.GetLength() > 0 {
-		shard.retryRequest(pipeline, c.inFlight.Pop(), true, cause)
-	}
-	if !c.isRetired() {
-		pipeline.connection = nil
-		shard.lastFailure = cause
-		shard.backOff(pipeline) // bounds the dial rate if a node answers probes but drops connections
-		shard.reportFailure(c.address, "")
-	}
 }

@@ -23,7 +23,7 @@ var (
 	// ErrOverloaded reports that Options.MaxPendingCount or Options.MaxPendingSize is reached.
 	ErrOverloaded = errors.New("the shard's pending requests have reached MaxPendingCount or MaxPendingSize")
 	// ErrRetryTimeout reports that no leader accepted the request within Options.RetryTimeout.
-	ErrRetryTimeout = errors.New("no leader accepted the request within RetryTimeout")
+	ErrRetryTimeout = routing.ErrRetryTimeout
 	// ErrWrongNode reports that Dial found a node of another cluster at one of Options.Addresses.
 	ErrWrongNode = routing.ErrWrongNode
 	// ErrClosed reports that the Client is closed.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // Reply is a RESP reply. The elements of an array are read with its PopElement method.
@@ -34,31 +35,20 @@ type HandlerFunc func(reply Reply, err error)
 // HandleReply calls f.
 func (f HandlerFunc) HandleReply(reply Reply, err error) { f(reply, err) }
 
-// commandClass decides on which connection a command travels and whether it may be resent.
-type commandClass uint8
-
-const (
-	classRead commandClass = iota
-	classDeduplicatedWrite
-	// classPlainWrite includes SET and DEL: a second execution could undo another client's write.
-	classPlainWrite
-)
-
 // maxPooledSize is the largest request buffer that is reused.
 const maxPooledSize = 4 << 10
 
 // request is one command in progress. From shard.submit until isFinished is set, the shard's mutex guards it.
 type request struct {
 	data          []byte // the encoded command
-	class         commandClass
-	requestIDSize int // of the last argument, for classDeduplicatedWrite
+	class         routing.Class
+	requestIDSize int // of the last argument, for routing.DeduplicatedWrite
 	handler       Handler
 	deadline      time.Duration
 	isPooled      bool
 
-	isInFlight  bool
-	isUncertain bool // an earlier attempt may have taken effect
-	isFinished  bool // the result is decided, or the caller's context has ended
+	mayBeExecuted bool // an attempt is in flight, or an earlier one may have taken effect
+	isFinished    bool // the result is decided, or the caller's context has ended
 }
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
@@ -71,11 +61,11 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 	*r = request{data: r.data[:0]}
 	switch string(arguments[0]) {
 	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL":
-		r.class = classRead
+		r.class = routing.Read
 	case "DEBIT", "CREDIT":
-		r.class, r.requestIDSize = classDeduplicatedWrite, len(arguments[len(arguments)-1])
+		r.class, r.requestIDSize = routing.DeduplicatedWrite, len(arguments[len(arguments)-1])
 	case "SET", "SETNX", "SETEX", "PSETEX", "MSET", "DEL", "UNLINK", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST":
-		r.class = classPlainWrite
+		r.class = routing.PlainWrite
 	default:
 		return nil, newArgumentError("%.32q is not the upper-case name of a command with a key", string(arguments[0]))
 	}
@@ -108,7 +98,7 @@ func getLastArgument(data []byte, size int) []byte {
 
 // describeFailure returns the error for a request that ends with cause.
 func (r *request) describeFailure(cause error) error {
-	if r.class == classRead || !r.isUncertain && !r.isInFlight {
+	if r.class == routing.Read || !r.mayBeExecuted {
 		return notExecutedError{cause}
 	}
 	return &UnknownOutcomeError{RequestID: string(getLastArgument(r.data, r.requestIDSize)), Cause: cause}
@@ -178,7 +168,7 @@ func (c *Client) Execute(ctx context.Context, arguments ...string) (Reply, error
 // readShard runs a read command that has no key.
 func readShard(ctx context.Context, shard *shard, arguments ...string) (Reply, error) {
 	call := callPool.Get().(*call)
-	call.request = request{data: resp.AppendCommand(call.request.data[:0], arguments...), class: classRead}
+	call.request = request{data: resp.AppendCommand(call.request.data[:0], arguments...), class: routing.Read}
 	if len(call.request.data) > resp.MaxRequestSize {
 		return Reply{}, newArgumentError("the request has %d bytes, the maximum request size is %d", len(call.request.data), resp.MaxRequestSize)
 	}

@@ -14,23 +14,14 @@ func (o *Options) newConn(address string) *respconn.Conn {
 func (c *connection) beginAuthentication() {
 	current, err := c.driver.options.GetCredentials()
 	if err != nil {
-		c.closeConnection(err)
+		c.route.HandleClose(err)
 		return
 	}
 	if current.TLS != nil {
-		c.socket.ConnectTLS(current.ConfigureTLS(c.address))
+		c.socket.ConnectTLS(current.ConfigureTLS(c.route.GetAddress()))
 	}
 	c.isAuthenticating = true
-	c.pipeline.dialingCount++
-	c.socket.Output = resp.AppendCommand(c.socket.Output, respconn.ListAuthArguments(current)...)
-	c.socket.MarkDirty()
-}
-
-func (c *connection) endAuthentication() {
-	if c.isAuthenticating {
-		c.isAuthenticating = false
-		c.pipeline.dialingCount--
-	}
+	c.SendCommand(respconn.ListAuthArguments(current)...)
 }
 
 func (c *connection) handleAuthReply(input []byte) (consumed int) {
@@ -39,13 +30,12 @@ func (c *connection) handleAuthReply(input []byte) (consumed int) {
 		err = respconn.CheckAuthReply(reply)
 	}
 	if err != nil {
-		c.closeConnection(err)
+		c.route.HandleClose(err)
 		return len(input)
 	}
 	if consumed > 0 {
-		c.silence = 0
-		c.endAuthentication()
-		c.offerWindow()
+		c.isAuthenticating = false
+		c.route.HandleOpen()
 	}
 	return consumed
 }

@@ -2,9 +2,7 @@ package bench
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -23,62 +21,70 @@ const (
 	debitAmount = "$1\r\n1\r\n"
 )
 
-var errLeaderChanged = errors.New("another node became the leader")
+// maxUnsentSize bounds the bytes of one write, so that a burst of large values does not delay the reads.
+const maxUnsentSize = 32 << 10
 
-// connection carries requests of one pipeline to one node, and matches replies to them in order.
+// connection implements routing.Socket on the event loop.
 type connection struct {
-	driver   *loopDriver
-	pipeline *pipeline
-	address  string
-	socket   *eventloop.Conn // nil while dialing
-	inFlight fifo.Queue[request]
-	// sendTimes has one element for each write in inFlight.
+	driver *loopDriver
+	route  *routing.Connection[request]
+	socket *eventloop.Conn // nil while dialing
+	// sendTimes has one element for each unanswered write.
 	sendTimes fifo.Queue[time.Duration]
-	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
-	silence time.Duration
 
-	isAvailable bool // is in pipeline.available
-	isRetired   bool // takes no further request
-	isClosed    bool
+	isDeferred bool // is in driver.deferred
+	isClosed   bool
 	// isAuthenticating lasts until the reply to AUTH.
 	isAuthenticating bool
 }
 
-func openConnection(p *pipeline, address string) {
-	c := &connection{driver: p.driver, pipeline: p, address: address}
-	p.connections = append(p.connections, c)
-	p.activeCount++
-	p.dialingCount++
-	p.driver.loop.Dial(address, routing.ReadTimeout, eventloop.PriorityClient, c.finishDial)
+func (r *route) OpenSocket(routed *routing.Connection[request]) routing.Socket[request] {
+	c := &connection{driver: r.driver, route: routed}
+	r.driver.loop.Dial(routed.GetAddress(), routing.ReadTimeout, eventloop.PriorityClient, c.finishDial)
+	return c
 }
 
 func (c *connection) finishDial(socket *eventloop.Conn, err error) eventloop.Handler {
-	c.pipeline.dialingCount--
 	if err != nil {
-		c.closeConnection(err)
+		c.route.HandleClose(err)
 	}
 	if c.isClosed {
 		return nil
 	}
 	c.socket = socket
 	if c.driver.options.GetCredentials != nil {
+		c.route.HandleProgress()
 		c.beginAuthentication()
 	} else {
-		c.offerWindow()
+		c.route.HandleOpen()
 	}
 	return c
 }
 
-func (c *connection) offerWindow() {
-	if p := c.pipeline; !c.isAvailable && !c.isRetired && c.inFlight.GetLength() < p.window {
-		c.isAvailable = true
-		p.available.Push(c)
+// CanSend also arranges that sending resumes after the loop's next write.
+func (c *connection) CanSend() bool {
+	isFull := c.socket.CountUnsent() >= maxUnsentSize
+	if isFull && !c.isDeferred {
+		c.isDeferred = true
+		c.driver.deferred.Push(c)
 	}
-	c.pipeline.dispatchRequests()
+	return !isFull
 }
 
-func (c *connection) sendRequest(req *request) {
-	d := c.driver
+func (c *connection) Close() {
+	if c.isClosed = true; c.socket != nil {
+		c.socket.Close()
+	}
+}
+
+func (c *connection) SendCommand(arguments ...string) {
+	c.socket.Output = resp.AppendCommand(c.socket.Output, arguments...)
+	c.socket.MarkDirty()
+}
+
+func (c *connection) SendRequest(routed *routedRequest) {
+	d, req := c.driver, &routed.Payload
+	req.isUncertain = routed.IsUncertain
 	d.beginAttempt(req)
 	output := c.socket.Output
 	switch {
@@ -95,7 +101,6 @@ func (c *connection) sendRequest(req *request) {
 	}
 	c.socket.Output = output
 	c.socket.MarkDirty()
-	c.inFlight.Push(*req)
 	if req.op == opWrite {
 		c.sendTimes.Push(d.load.getTime())
 	}
@@ -113,119 +118,53 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 		return c.handleAuthReply(input)
 	}
 	now := c.driver.readClock()
-	c.silence = 0
 	for consumed < len(input) {
 		reply, size, err := resp.ParseReply(input[consumed:])
-		if err == nil && size > 0 && c.inFlight.GetLength() == 0 {
-			err = fmt.Errorf("%w: the reply %.100q arrived without a request", resp.ErrProtocol, input[consumed:consumed+size])
-		}
 		if err != nil {
-			c.closeConnection(err)
+			c.route.HandleClose(err)
 			return len(input)
 		}
 		if size == 0 {
 			break
 		}
 		consumed += size
-		req, sendTime := c.inFlight.Pop(), time.Duration(0)
-		if req.op == opWrite {
-			sendTime = c.sendTimes.Pop()
-		}
-		if reply.Kind == resp.KindError {
-			c.handleError(&req, reply.Bytes, sendTime, now)
-		} else {
-			c.handleAnswer(&req, &reply, now)
-		}
+		c.handleReply(&reply, now)
 	}
-	if c.isRetired {
-		c.retireConnection()
-	}
-	c.offerWindow()
+	c.route.HandleProgress()
 	return consumed
 }
 
-func (c *connection) handleAnswer(req *request, reply *resp.Reply, now time.Duration) {
-	c.driver.pendingCount--
-	c.pipeline.refusalCount = 0
-	if c.driver.completeReply(req, reply, now) {
-		c.pipeline.submitRequest(req, now)
+func (c *connection) handleReply(reply *resp.Reply, now time.Duration) {
+	d, isError := c.driver, reply.Kind == resp.KindError
+	if c.sendTimes.GetLength() > 0 {
+		if sendTime := c.sendTimes.Pop(); isError && routing.ClassifyError(reply.Bytes) == routing.Refused {
+			d.writeRefusals.Record(now - sendTime)
+		}
+	}
+	routed, hasResult := c.route.HandleReply(reply)
+	if !hasResult {
+		return
+	}
+	d.pendingCount--
+	if req := &routed.Payload; isError {
+		c.handleFinalError(req, reply.Bytes, now)
+	} else if d.completeReply(req, reply, now) {
+		d.routes[req.shard].submitRequest(req, now)
 	}
 }
 
-func (c *connection) handleError(req *request, text []byte, sendTime, now time.Duration) {
-	d, p := c.driver, c.pipeline
-	switch class := routing.ClassifyError(text); {
-	case class != routing.Final:
-		if class == routing.Refused && req.op == opWrite {
-			d.writeRefusals.Record(now - sendTime)
-		}
-		p.retryRequest(req, class == routing.Uncertain, now)
-		if _, isUsable := p.route.locator.GetLeader(); class == routing.Moved && isUsable && !c.isRetired {
-			redirect, _ := routing.ParseMoved(text, c.address)
-			p.route.reportFailure(c.address, redirect)
-		}
+func (c *connection) handleFinalError(req *request, text []byte, now time.Duration) {
+	switch d := c.driver; {
 	case bytes.HasPrefix(text, []byte("NOKEY")):
-		d.pendingCount--
 		d.rejectAnswer(req, LostWrite, ErrKeyMissing.Error(), now)
 	case bytes.HasPrefix(text, []byte("IDCONFLICT")):
-		d.pendingCount--
 		d.rejectAnswer(req, WrongValue, errIDConflict.Error(), now)
 	default:
 		req.isUncertain = req.op == opWrite // an unknown error promises nothing
-		d.recordError(fmt.Errorf("%s replied %.200q", c.address, text))
-		p.abandonRequest(req, FailureError, now)
+		d.recordError(fmt.Errorf("%s replied %.200q", c.route.GetAddress(), text))
+		d.failRequest(req, FailureError, now)
 	}
 }
 
 // HandleClose implements eventloop.Handler.
-func (c *connection) HandleClose(err error) { c.closeConnection(err) }
-
-func (c *connection) isSilent() bool { return c.silence >= routing.SuspicionTimeout }
-
-// checkSilence runs every monitorInterval.
-func (c *connection) checkSilence() {
-	if c.inFlight.GetLength() == 0 && !c.isAuthenticating {
-		return
-	}
-	c.silence += monitorInterval
-	if c.isRetired {
-		c.retireConnection()
-	} else if c.silence >= [operationCount]time.Duration{routing.ReadTimeout, routing.WriteTimeout}[c.pipeline.op] {
-		c.closeConnection(fmt.Errorf("no reply for %v", c.silence))
-	}
-}
-
-// retireConnection sends no more requests to a former leader, and closes the connection unless replies still arrive.
-func (c *connection) retireConnection() {
-	if !c.isRetired {
-		c.isRetired = true
-		c.pipeline.activeCount--
-	}
-	if c.inFlight.GetLength() == 0 || c.isSilent() {
-		c.closeConnection(errLeaderChanged)
-	}
-}
-
-func (c *connection) closeConnection(cause error) {
-	if c.isClosed {
-		return
-	}
-	c.isClosed = true
-	c.endAuthentication()
-	d, p := c.driver, c.pipeline
-	if c.socket != nil {
-		c.socket.Close()
-	}
-	p.connections = slices.DeleteFunc(p.connections, func(other *connection) bool { return other == c })
-	for now := d.readClock(); c.inFlight.GetLength() > 0; {
-		p.retryRequest(new(c.inFlight.Pop()), true, now)
-	}
-	if !c.isRetired {
-		c.isRetired = true
-		p.activeCount--
-		d.lastFailure = fmt.Errorf("connection to %s: %w", c.address, cause)
-		d.recordError(d.lastFailure)
-		p.beginBackOff() // bounds the dial rate if a node answers probes but drops connections
-		p.route.reportFailure(c.address, "")
-	}
-}
+func (c *connection) HandleClose(err error) { c.route.HandleClose(err) }

@@ -17,15 +17,14 @@ import (
 
 const (
 	// maxBacklogCount bounds the unsent reads, and the unsent writes, of all shards together:
-	// 20 s of peak load, in 256 MiB. A shard gets its share, or minBacklogLimit.
+	// 20 s of peak load, in 384 MiB. A shard gets its share, or minBacklogLimit.
 	maxBacklogCount = 1 << 23
 	minBacklogLimit = 1 << 16
 	// readConnectionFraction of Options.ConnectionCount carry reads, if there are reads and writes.
 	readConnectionFraction = 0.5
-	monitorInterval        = 50 * time.Millisecond
 	deferralDelay          = 20 * time.Microsecond
 	connectTimeout         = 30 * time.Second
-	// spareProcessorCount lets probes and progress reports run while every loop holds a processor.
+	// spareProcessorCount lets progress reports run while every loop holds a processor.
 	spareProcessorCount = 2
 	// From minRawWaitRate requests a second for each loop, none is idle enough to park. Below it all must
 	// park, because a mixture adds up to 20 ms of lag (journal/bench-driver.md).
@@ -33,16 +32,19 @@ const (
 )
 
 // loopDriver sends one worker's requests from an event loop. Except where noted, its methods and
-// those of its routes, pipelines and connections run on that loop.
+// those of its routes and connections run on that loop.
 type loopDriver struct {
 	*worker
 	loop    *eventloop.Loop
 	routes  []*route // by shard; nil for the shards of other threads
 	monitor *eventloop.Timer
+	// The routers' clock starts at createTime, and reads loadStartTime when the load's clock starts.
+	createTime    time.Time
+	loadStartTime time.Duration
 
 	isRunning    bool
 	pendingCount int
-	deferred     fifo.Queue[*pipeline]
+	deferred     fifo.Queue[*connection] // were full in the last iteration
 	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
 	issued      []request
 	argument    []byte // scratch space for a value or request ID
@@ -93,7 +95,7 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 		loop.DisableRawWait()
 	}
 	d := &loopDriver{
-		worker: w, loop: loop, routes: make([]*route, len(table.Shards)),
+		worker: w, loop: loop, routes: make([]*route, len(table.Shards)), createTime: time.Now(),
 		issued:    make([]request, 0, maxIssueCount),
 		connected: make(chan struct{}), stopped: make(chan struct{}),
 	}
@@ -107,9 +109,6 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 		defer loop.Close()
 		if d.loopErr = pinThread(index, w.options.ThreadCount); d.loopErr == nil {
 			d.loopErr = loop.Run(d.issueRequests)
-		}
-		for _, shard := range d.shards {
-			d.routes[shard].closeProbes()
 		}
 	}()
 	return d, nil
@@ -137,7 +136,7 @@ func pinThread(index, threadCount int) error {
 
 // runLoad does not run on the loop.
 func (d *loopDriver) runLoad(ctx context.Context) error {
-	d.loop.Post(func() { d.isRunning = true })
+	d.loop.Post(func() { d.isRunning, d.loadStartTime = true, d.load.startTime.Sub(d.createTime) })
 	select {
 	case <-d.stopped:
 		return d.loopErr
@@ -183,12 +182,12 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 	}
 	for index := range d.issued {
 		req := &d.issued[index]
-		d.routes[req.shard].pipelines[req.op].submitRequest(req, now)
+		d.routes[req.shard].submitRequest(req, now)
 	}
 	for range d.deferred.GetLength() {
-		p := d.deferred.Pop()
-		p.isDeferred = false
-		p.dispatchRequests()
+		c := d.deferred.Pop()
+		c.isDeferred = false
+		c.route.ResumeSending()
 	}
 	if len(d.issued) > 0 {
 		return 0 // a sleep would begin only after the writes
@@ -203,10 +202,10 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 }
 
 func (d *loopDriver) checkRoutes() {
-	now, isConnected := d.readClock(), true
+	isConnected := true
 	for _, shard := range d.shards {
-		d.routes[shard].checkTimeouts(now)
-		isConnected = isConnected && d.routes[shard].isConnected()
+		d.routes[shard].router.CheckTimeouts()
+		isConnected = isConnected && d.routes[shard].router.IsConnected()
 	}
 	select {
 	case <-d.connected:
@@ -215,5 +214,5 @@ func (d *loopDriver) checkRoutes() {
 			close(d.connected)
 		}
 	}
-	d.monitor.Reset(monitorInterval)
+	d.monitor.Reset(routing.MonitorInterval)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // Driver selects the code that sends the load.
@@ -173,7 +174,7 @@ func (o *Options) Validate() error {
 	require(o.ThreadCount >= 1 && o.ThreadCount <= maxThreadCount, "threads", o.ThreadCount, "from 1 to %d", maxThreadCount)
 	require(o.ConnectionCount >= 0 && o.ConnectionCount <= maxConnectionCount, "connections", o.ConnectionCount, "from 0 to %d", maxConnectionCount)
 	require(o.ConnectionCount == 0 || o.Driver == DriverLoop, "connections", o.ConnectionCount, "0 with driver %q", o.Driver)
-	require(o.PipelineDepth >= 1 && o.PipelineDepth <= pipelinedWindow, "pipeline-depth", o.PipelineDepth, "from 1 to %d", pipelinedWindow)
+	require(o.PipelineDepth >= 1 && o.PipelineDepth <= routing.MaxWindow, "pipeline-depth", o.PipelineDepth, "from 1 to %d", routing.MaxWindow)
 	require(o.PipelineDepth <= 1 || o.ConnectionCount != 0, "pipeline-depth", o.PipelineDepth, "1 unless connections is set")
 	require(o.SeriesInterval >= time.Millisecond, "series-interval", o.SeriesInterval, "at least 1ms")
 	require(o.MinGap > 0, "min-gap", o.MinGap, "positive")

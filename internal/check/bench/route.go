@@ -1,119 +1,81 @@
 package bench
 
 import (
-	"context"
-	"slices"
+	"errors"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
-	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
-// route is one loopDriver's path to the leader of one shard.
-type route struct {
-	driver    *loopDriver
-	locator   *routing.Locator
-	pipelines [operationCount]*pipeline
+type routedRequest = routing.Request[request]
 
-	probeKey   string
-	probeTimer *eventloop.Timer
-	idleProbes map[string]*respconn.Conn // by address
-	createTime time.Time
+// route runs one loopDriver's router of one shard, as its routing.Host.
+type route struct {
+	driver       *loopDriver
+	router       *routing.Router[request]
+	backlogLimit int // of the reads, and of the writes
 }
 
 func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *apportioner) *route {
-	r := &route{
-		driver: d, locator: routing.NewLocator(shard.Addresses),
-		probeKey: shard.ProbeKey, idleProbes: map[string]*respconn.Conn{}, createTime: time.Now(),
-	}
-	r.probeTimer = d.loop.NewTimer(r.searchLeader)
 	readFraction := readConnectionFraction
 	if d.options.ReadRate == 0 {
 		readFraction = 0
 	} else if !d.options.hasWrites() {
 		readFraction = 1
 	}
-	for op, fraction := range [operationCount]float64{readFraction, 1 - readFraction} {
-		connectionCount := 0
-		if fraction > 0 {
-			connectionCount = max(connections.takeShare(weight*fraction), 1)
+	configurePipeline := func(op operation, fraction float64) routing.PipelineOptions {
+		options := routing.PipelineOptions{Window: d.options.PipelineDepth, RetryTimeout: d.options.getTimeout(op)}
+		if d.options.ConnectionCount == 0 {
+			options.Window = routing.MaxWindow
 		}
-		r.pipelines[op] = newPipeline(r, operation(op), connectionCount, max(int(weight*maxBacklogCount), minBacklogLimit))
+		if fraction > 0 {
+			options.ConnectionCount = max(connections.takeShare(weight*fraction), 1)
+		}
+		return options
 	}
+	r := &route{driver: d, backlogLimit: max(int(weight*maxBacklogCount), minBacklogLimit)}
+	r.router = routing.NewRouter(r, shard, routing.Options{
+		Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true,
+	})
 	return r
 }
 
-func (r *route) isConnected() bool {
-	return r.pipelines[opRead].isConnected() && r.pipelines[opWrite].isConnected()
-}
-
-// checkTimeouts runs every monitorInterval.
-func (r *route) checkTimeouts(now time.Duration) {
-	isSuspected := false
-	for _, p := range r.pipelines {
-		isSuspected = p.checkTimeouts(now) || isSuspected
+func (r *route) submitRequest(req *request, now time.Duration) {
+	d, class := r.driver, routing.PlainWrite
+	if req.op == opRead {
+		class = routing.Read
+	} else if d.load.hasRequestIDs && d.options.ValueSize == 0 {
+		class = routing.DeduplicatedWrite
 	}
-	r.locator.SetSuspected(isSuspected)
-	if r.locator.IsSearching() {
-		r.searchLeader()
-	} else {
-		r.closeProbes()
-	}
-}
-
-func (r *route) reportFailure(address, redirect string) {
-	if leader, isUsable := r.locator.GetLeader(); isUsable && leader == address {
-		r.locator.ReportFailure(address, redirect)
-		r.searchLeader()
-	}
-}
-
-// searchLeader sends the probe that is due, if any, from another goroutine.
-func (r *route) searchLeader() {
-	if !r.locator.IsSearching() {
+	if r.router.CountUnsent(class) >= r.backlogLimit {
+		d.failRequest(req, FailureBacklog, now)
 		return
 	}
-	address, delay := r.locator.BeginProbe(time.Since(r.createTime))
-	r.probeTimer.Reset(delay)
-	if address == "" {
-		return
-	}
-	probe := r.idleProbes[address]
-	delete(r.idleProbes, address)
-	if probe == nil {
-		probe = r.driver.options.newConn(address)
-	}
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), routing.ReadTimeout)
-		defer cancel()
-		reply, _ := probe.Execute(ctx, "EXISTS", r.probeKey) // an error leaves reply empty, which proves nothing
-		redirect, _ := routing.ParseMoved(reply.Bytes, address)
-		if r.driver.loop.Call(context.Background(), func() { r.endProbe(probe, reply.Kind == resp.KindInteger, redirect) }) != nil {
-			probe.Close()
-		}
-	}()
+	d.pendingCount++
+	r.router.SubmitRequest(routedRequest{Payload: *req, StartTime: d.loadStartTime + req.intendedTime, Class: class})
 }
 
-func (r *route) endProbe(probe *respconn.Conn, isLeader bool, redirect string) {
-	r.idleProbes[probe.Address] = probe
-	if r.locator.EndProbe(probe.Address, isLeader, redirect) {
-		for _, p := range r.pipelines {
-			for _, c := range slices.Backward(p.connections) {
-				if c.address != probe.Address {
-					c.retireConnection()
-				}
-			}
-			p.dispatchRequests()
-		}
+func (r *route) ReadClock() time.Duration { return time.Since(r.driver.createTime) }
+
+func (r *route) NewTimer(expire func()) routing.Timer { return r.driver.loop.NewTimer(expire) }
+
+func (r *route) IsCancelled(*request) bool { return false }
+
+func (r *route) FailRequest(routed routedRequest, err error) {
+	cause := FailureNotResent
+	if errors.Is(err, routing.ErrRetryTimeout) {
+		cause = FailureTimeout
 	}
-	r.searchLeader()
+	routed.Payload.isUncertain = routed.IsUncertain
+	r.driver.pendingCount--
+	r.driver.failRequest(&routed.Payload, cause, r.driver.readClock())
 }
 
-func (r *route) closeProbes() {
-	for _, probe := range r.idleProbes {
-		probe.Close()
+func (r *route) RecordRetry(routedRequest) { r.driver.retryCount++ }
+
+func (r *route) RecordLeaderChange(cause error) {
+	if cause != nil {
+		r.driver.lastFailure = cause
+		r.driver.recordError(cause)
 	}
-	clear(r.idleProbes)
 }

@@ -64,3 +64,8 @@ func joinAddress(host string, port int64, senderAddress string) (address string,
 	}
 	return address, true
 }
+
+// RefusalError is an error reply that is not Final.
+type RefusalError struct{ Message string }
+
+func (e *RefusalError) Error() string { return e.Message }

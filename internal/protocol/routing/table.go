@@ -1,5 +1,3 @@
-// Package routing decides where a request goes and when it is sent again. It performs no I/O:
-// it holds the slot map, the meaning of error replies and the policy for finding a new leader.
 package routing
 
 import (

@@ -1,0 +1,197 @@
+package routing
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+var (
+	errLeaderChanged = errors.New("another node became the leader")
+	errUnused        = errors.New("the connection is no longer needed")
+)
+
+// Connection is the router's state of one socket. It matches replies to requests in order.
+// The host reports the socket's events to it. After HandleClose, it ignores them.
+type Connection[P any] struct {
+	router   *Router[P]
+	pipeline *pipeline[P] // nil while it has carried only probes
+	address  string
+	socket   Socket[P]
+
+	inFlight      fifo.Queue[Request[P]]
+	answeredCount int // requests that have left inFlight
+	commands      fifo.Queue[command]
+	onOpen        func() // may be nil
+	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
+	silence time.Duration
+
+	isOpen      bool
+	isActive    bool // leads to the leader and takes new requests
+	isAvailable bool // is in pipeline.available
+	isRetired   bool // was active, and only awaits replies
+	isClosed    bool
+}
+
+// command is an unanswered command of the router itself.
+type command struct {
+	precedingCount int // requests that the connection sent before it
+	handleReply    func(resp.Reply)
+}
+
+func (r *Router[P]) openConnection(address string) *Connection[P] {
+	c := &Connection[P]{router: r, address: address}
+	r.connections = append(r.connections, c)
+	c.socket = r.host.OpenSocket(c)
+	return c
+}
+
+// GetAddress returns the host and port of the node.
+func (c *Connection[P]) GetAddress() string { return c.address }
+
+// HandleOpen reports that the socket is ready for requests.
+func (c *Connection[P]) HandleOpen() {
+	if c.isClosed {
+		return
+	}
+	c.isOpen = true
+	if c.isActive {
+		c.pipeline.dialingCount--
+	}
+	if c.onOpen != nil {
+		c.onOpen()
+	}
+	c.HandleProgress()
+}
+
+// HandleReply takes the next reply. If hasResult is true, reply ends request: it is an answer or a Final error.
+func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasResult bool) {
+	if c.isClosed {
+		return request, false
+	}
+	if next := c.commands.Peek(); next != nil && next.precedingCount == c.answeredCount {
+		c.silence = 0
+		c.commands.Pop().handleReply(*reply)
+		return request, false
+	}
+	if c.inFlight.GetLength() == 0 {
+		c.HandleClose(fmt.Errorf("%w: a reply of type %q arrived without a request", resp.ErrProtocol, reply.Kind))
+		return request, false
+	}
+	request = c.inFlight.Pop()
+	c.answeredCount++
+	if reply.Kind == resp.KindError && ClassifyError(reply.Bytes) != Final {
+		c.handleRefusal(request, reply.Bytes)
+		return request, false
+	}
+	c.pipeline.refusalCount = 0
+	c.pipeline.pendingCount--
+	return request, true
+}
+
+// HandleProgress reports that the node has sent something: a step of the handshake, a part of a
+// reply, or replies that HandleReply has just taken.
+func (c *Connection[P]) HandleProgress() {
+	c.silence = 0
+	if c.isRetired {
+		c.retireConnection()
+	}
+	c.ResumeSending()
+}
+
+// ResumeSending reports that Socket.CanSend may be true again.
+func (c *Connection[P]) ResumeSending() {
+	if c.isActive && c.isOpen {
+		c.pipeline.offerConnection(c)
+	}
+	if c.pipeline != nil {
+		c.pipeline.dispatchRequests()
+	}
+}
+
+// HandleClose closes the socket because of cause, and retries or fails the requests in flight.
+func (c *Connection[P]) HandleClose(cause error) {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.socket.Close()
+	r, p := c.router, c.pipeline
+	r.connections = slices.DeleteFunc(r.connections, func(other *Connection[P]) bool { return other == c })
+	cause = fmt.Errorf("connection to %s: %w", c.address, cause)
+	for c.inFlight.GetLength() > 0 {
+		p.retryRequest(c.inFlight.Pop(), true, cause)
+	}
+	if c.isActive || errors.Is(cause, ErrWrongNode) {
+		r.lastFailure = cause
+	}
+	if c.isActive {
+		p.deactivateConnection(c)
+		p.beginBackOff() // bounds the dial rate if a node answers probes but drops connections
+		r.search.reportFailure(c.address, "", cause)
+	}
+	r.search.removeProbe(c)
+}
+
+// sendCommand requires an open connection. handleReply is not called if the connection closes first.
+func (c *Connection[P]) sendCommand(handleReply func(resp.Reply), arguments ...string) {
+	c.commands.Push(command{precedingCount: c.countSent(), handleReply: handleReply})
+	c.socket.SendCommand(arguments...)
+}
+
+// runWhenOpen calls task now, or else once the connection is open.
+func (c *Connection[P]) runWhenOpen(task func()) {
+	if c.isOpen {
+		task()
+	} else {
+		c.onOpen = task
+	}
+}
+
+func (c *Connection[P]) handleRefusal(request Request[P], text []byte) {
+	class := ClassifyError(text)
+	c.pipeline.retryRequest(request, class == Uncertain, &RefusalError{Message: string(text)})
+	if _, isUsable := c.router.locator.GetLeader(); class == Moved && c.isActive && isUsable {
+		redirect, _ := ParseMoved(text, c.address)
+		c.router.search.reportFailure(c.address, redirect, nil)
+	}
+}
+
+func (c *Connection[P]) countSent() int { return c.answeredCount + c.inFlight.GetLength() }
+
+func (c *Connection[P]) isWaiting() bool {
+	return !c.isOpen || c.inFlight.GetLength()+c.commands.GetLength() > 0
+}
+
+func (c *Connection[P]) isSilent() bool { return c.silence >= SuspicionTimeout }
+
+// checkSilence runs every MonitorInterval.
+func (c *Connection[P]) checkSilence() {
+	if !c.isWaiting() {
+		return
+	}
+	c.silence += MonitorInterval
+	timeout := ReadTimeout
+	if c.isActive && c.isOpen {
+		timeout = c.pipeline.replyTimeout
+	}
+	if c.isRetired {
+		c.retireConnection()
+	} else if c.silence >= timeout {
+		c.HandleClose(fmt.Errorf("no reply for %v", c.silence))
+	}
+}
+
+// retireConnection sends no more requests to a former leader, and closes the connection unless replies still arrive.
+func (c *Connection[P]) retireConnection() {
+	if c.isRetired = true; c.isActive {
+		c.pipeline.deactivateConnection(c)
+	}
+	if c.inFlight.GetLength() == 0 || c.isSilent() {
+		c.HandleClose(errLeaderChanged)
+	}
+}

@@ -1,0 +1,192 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+// MaxWindow bounds the requests that one lost connection leaves unanswered.
+const MaxWindow = 4096
+
+// PipelineOptions configures either the reads or the writes of a Router.
+type PipelineOptions struct {
+	// ConnectionCount connections to the leader carry at most Window unanswered requests each.
+	ConnectionCount, Window int
+	// RetryTimeout is the age from which a request is no longer sent or resent.
+	RetryTimeout time.Duration
+}
+
+// pipeline holds either the reads or the writes of a shard, so that a read never waits for a commit.
+type pipeline[P any] struct {
+	PipelineOptions
+	router       *Router[P]
+	replyTimeout time.Duration
+
+	// unsent is ordered by start time. retries is unordered, bounded by the windows, and sent first.
+	unsent, retries fifo.Queue[Request[P]]
+	pendingCount    int // includes the requests in flight
+
+	// available holds every connection that accepts requests, and some that no longer do.
+	available fifo.Queue[*Connection[P]]
+	// activeCount counts the active connections, of which dialingCount are not open yet.
+	activeCount, dialingCount int
+
+	backOffTimer Timer
+	isBackingOff bool
+	refusalCount int // back-off periods since the last result
+}
+
+// maxDialCount bounds a pipeline's concurrent dials, which must fit in the server's listen queue.
+const maxDialCount = 16
+
+func (p *pipeline[P]) initialize(router *Router[P], options PipelineOptions, replyTimeout time.Duration) {
+	p.PipelineOptions, p.router, p.replyTimeout = options, router, replyTimeout
+	p.backOffTimer = router.host.NewTimer(func() {
+		p.isBackingOff = false
+		p.dispatchRequests()
+	})
+}
+
+func (p *pipeline[P]) isConnected() bool { return p.activeCount-p.dialingCount == p.ConnectionCount }
+
+func (p *pipeline[P]) hasQueued() bool { return p.unsent.GetLength()+p.retries.GetLength() > 0 }
+
+func (p *pipeline[P]) selectQueue() *fifo.Queue[Request[P]] {
+	if p.retries.GetLength() > 0 {
+		return &p.retries
+	}
+	return &p.unsent
+}
+
+// dispatchRequests starts whatever the queued requests need next: a search, a dial or a send.
+func (p *pipeline[P]) dispatchRequests() {
+	r := p.router
+	if r.isClosed || !r.isEager && !p.hasQueued() {
+		return
+	}
+	leader, isUsable := r.locator.GetLeader()
+	if !isUsable {
+		r.search.startSearch()
+	}
+	if !isUsable || p.isBackingOff {
+		return
+	}
+	for p.activeCount < p.ConnectionCount && p.dialingCount < maxDialCount {
+		p.activateConnection(r.openConnection(leader))
+	}
+	for p.available.GetLength() > 0 {
+		c := *p.available.Peek()
+		if c.isActive && !c.isSilent() {
+			if p.sendRequests(c, p.Window); c.inFlight.GetLength() < p.Window {
+				return
+			}
+		}
+		p.available.Pop().isAvailable = false
+	}
+}
+
+// sendRequests moves queued requests to c until window requests are in flight or its socket takes no more.
+func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
+	for p.hasQueued() && c.inFlight.GetLength() < window && c.socket.CanSend() {
+		if queue := p.selectQueue(); p.isAbandoned(queue.Peek()) {
+			p.failRequest(queue.Pop(), context.Canceled)
+		} else {
+			c.socket.SendRequest(queue.Peek())
+			c.inFlight.Push(queue.Pop())
+		}
+	}
+}
+
+// activateConnection makes c, a connection to the leader, carry new requests.
+func (p *pipeline[P]) activateConnection(c *Connection[P]) {
+	c.pipeline, c.isActive = p, true
+	p.activeCount++
+	if c.isOpen {
+		p.offerConnection(c)
+	} else {
+		p.dialingCount++
+	}
+}
+
+func (p *pipeline[P]) deactivateConnection(c *Connection[P]) {
+	c.isActive = false
+	p.activeCount--
+	if !c.isOpen {
+		p.dialingCount--
+	}
+}
+
+func (p *pipeline[P]) offerConnection(c *Connection[P]) {
+	if !c.isAvailable {
+		c.isAvailable = true
+		p.available.Push(c)
+	}
+}
+
+func (p *pipeline[P]) isAbandoned(request *Request[P]) bool {
+	return p.router.host.IsCancelled(&request.Payload)
+}
+
+func (p *pipeline[P]) isExpired(request *Request[P], now time.Duration) bool {
+	return now-request.StartTime >= p.RetryTimeout
+}
+
+func (p *pipeline[P]) failRequest(request Request[P], cause error) {
+	p.pendingCount--
+	p.router.host.FailRequest(request, cause)
+}
+
+// retryRequest queues a request again after an attempt that brought no result, unless that is unsafe.
+func (p *pipeline[P]) retryRequest(request Request[P], mayBeExecuted bool, cause error) {
+	request.IsUncertain = request.IsUncertain || mayBeExecuted && request.Class != Read
+	p.router.lastFailure = cause
+	switch {
+	case request.IsUncertain && request.Class == PlainWrite:
+		p.failRequest(request, cause)
+	case p.isExpired(&request, p.router.host.ReadClock()):
+		p.failRequest(request, p.describeRetryTimeout())
+	default:
+		p.router.host.RecordRetry(request)
+		p.retries.Push(request)
+		p.beginBackOff()
+	}
+}
+
+// beginBackOff suspends the whole pipeline, so that a refusing node sees one burst for each delay.
+func (p *pipeline[P]) beginBackOff() {
+	if !p.isBackingOff {
+		p.isBackingOff = true
+		p.refusalCount++
+		p.backOffTimer.Reset(ComputeRetryDelay(p.refusalCount))
+	}
+}
+
+func (p *pipeline[P]) describeRetryTimeout() error {
+	if p.router.lastFailure == nil {
+		return fmt.Errorf("%w (%v)", ErrRetryTimeout, p.RetryTimeout)
+	}
+	// The last failure may be another request's, so it is text and not a wrapped cause.
+	return fmt.Errorf("%w (%v); last failure on the shard: %s", ErrRetryTimeout, p.RetryTimeout, p.router.lastFailure.Error())
+}
+
+// expireRequests removes queued requests that are abandoned or older than RetryTimeout.
+func (p *pipeline[P]) expireRequests() {
+	if !p.hasQueued() {
+		return
+	}
+	now, cause := p.router.host.ReadClock(), p.describeRetryTimeout()
+	mustEnd := func(request *Request[P]) bool { return p.isAbandoned(request) || p.isExpired(request, now) }
+	for range p.retries.GetLength() {
+		if mustEnd(p.retries.Peek()) {
+			p.failRequest(p.retries.Pop(), cause)
+		} else {
+			p.retries.Push(p.retries.Pop())
+		}
+	}
+	for p.unsent.GetLength() > 0 && mustEnd(p.unsent.Peek()) {
+		p.failRequest(p.unsent.Pop(), cause)
+	}
+}

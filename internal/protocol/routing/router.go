@@ -1,0 +1,118 @@
+// Package routing decides where a request goes and when it is sent again. It holds the slot map, the
+// meaning of error replies, and a Router for each shard. It has no I/O, goroutine or clock of its own,
+// so the Go client runs it under a mutex and the load generator on an event loop.
+package routing
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// MonitorInterval is the period at which the host calls Router.CheckTimeouts.
+const MonitorInterval = 50 * time.Millisecond
+
+// ErrRetryTimeout is the cause with which a request fails after PipelineOptions.RetryTimeout.
+var ErrRetryTimeout = errors.New("no leader accepted the request within RetryTimeout")
+
+// Options configures a Router.
+type Options struct {
+	Reads, Writes PipelineOptions
+	// IsEager makes the router open its connections, and search for a lost leader, with no request pending.
+	IsEager bool
+}
+
+// Router holds the pending requests and the connections of one shard. It sends each request to the
+// leader, and resends it if that is safe. Every request ends once: as a result of
+// Connection.HandleReply, or in Host.FailRequest. A Router is not safe for concurrent use.
+type Router[P any] struct {
+	host    Host[P]
+	isEager bool
+
+	reads, writes pipeline[P]
+	search        leaderSearch[P]
+	locator       *Locator
+	connections   []*Connection[P] // all that are not closed
+	lastFailure   error            // explains a retry timeout
+	isClosed      bool
+}
+
+// NewRouter returns a router that assumes that shard.Addresses[0] leads.
+func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
+	r := &Router[P]{host: host, isEager: options.IsEager, locator: NewLocator(shard.Addresses)}
+	r.reads.initialize(r, options.Reads, ReadTimeout)
+	r.writes.initialize(r, options.Writes, WriteTimeout)
+	r.search.initialize(r, shard.ProbeKey)
+	return r
+}
+
+// SubmitRequest queues request, and sends it if a connection takes it.
+func (r *Router[P]) SubmitRequest(request Request[P]) {
+	p := r.selectPipeline(request.Class)
+	p.pendingCount++
+	p.unsent.Push(request)
+	p.dispatchRequests()
+}
+
+// CountUnsent returns the number of reads, or of writes, that have had no attempt yet.
+func (r *Router[P]) CountUnsent(class Class) int { return r.selectPipeline(class).unsent.GetLength() }
+
+// IsConnected reports whether all connections that Options asks for are open.
+func (r *Router[P]) IsConnected() bool { return r.reads.isConnected() && r.writes.isConnected() }
+
+// GetLeader returns the address of the last known leader.
+func (r *Router[P]) GetLeader() string {
+	leader, _ := r.locator.GetLeader()
+	return leader
+}
+
+// GetSearchDuration returns for how long the router has been searching for a leader, or 0.
+func (r *Router[P]) GetSearchDuration() time.Duration { return r.search.duration }
+
+// SetMembers replaces the shard's addresses with those of a newer slot map.
+func (r *Router[P]) SetMembers(addresses []string) { r.locator.SetMembers(addresses) }
+
+// CheckTimeouts ends the requests and connections that have timed out, and starts a search if the
+// leader is silent or refuses requests.
+func (r *Router[P]) CheckTimeouts() {
+	isSuspected := false
+	for _, c := range slices.Backward(r.connections) { // a connection may remove itself
+		c.checkSilence()
+		isSuspected = isSuspected || c.isActive && c.isSilent()
+	}
+	for _, p := range r.getPipelines() {
+		p.expireRequests()
+		p.dispatchRequests()
+		isSuspected = isSuspected || p.refusalCount > 0 && p.pendingCount > 0
+	}
+	r.locator.SetSuspected(isSuspected)
+	if r.search.isNeeded() {
+		r.search.duration += MonitorInterval
+		r.search.startSearch()
+	} else {
+		r.search.duration = 0
+		r.search.closeProbes()
+	}
+}
+
+// Close closes all connections and fails all requests with cause. No request may be submitted afterwards.
+func (r *Router[P]) Close(cause error) {
+	r.isClosed = true
+	for _, c := range slices.Backward(r.connections) {
+		c.HandleClose(cause)
+	}
+	for _, p := range r.getPipelines() {
+		for p.hasQueued() {
+			p.failRequest(p.selectQueue().Pop(), cause)
+		}
+	}
+}
+
+func (r *Router[P]) getPipelines() [2]*pipeline[P] { return [2]*pipeline[P]{&r.reads, &r.writes} }
+
+func (r *Router[P]) selectPipeline(class Class) *pipeline[P] {
+	if class == Read {
+		return &r.reads
+	}
+	return &r.writes
+}
