@@ -8,11 +8,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/check/launcher"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
@@ -50,27 +49,22 @@ func Example() {
 }
 
 func startExampleCluster() (address string, stop func()) {
-	directory, directoryErr := os.MkdirTemp("", "leasekv-example-")
-	ports, portsErr := supervisor.ReservePorts(topology.PortsPerNode)
-	if err := errors.Join(directoryErr, portsErr); err != nil {
+	directory, err := os.MkdirTemp("", "leasekv-example-")
+	if err != nil {
 		log.Fatal(err)
 	}
 	binary := filepath.Join(directory, "leasekv")
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "../cmd/leasekv").CombinedOutput(); err != nil {
 		log.Fatalf("%v: %s", err, output)
 	}
-	port := strconv.Itoa(ports.BasePort)
-	process, err := supervisor.StartCommand(exec.Command(binary, "local", "--shards", "1", "--replicas", "1",
-		"--data-dir", filepath.Join(directory, "data"), "--base-port", port))
-	if err == nil {
-		err = process.WaitUntilReady(context.Background())
-	}
+	cluster, err := launcher.LaunchCluster(context.Background(), launcher.Options{
+		Executable: binary, Directory: supervisor.Directory(filepath.Join(directory, "data")), ShardCount: 1, ReplicaCount: 1, DisableFaults: true,
+	})
 	if err != nil {
 		log.Fatal(err)
 	}
-	return "127.0.0.1:" + port, func() {
-		process.Kill()
-		ports.Release()
+	return cluster.GetAddresses()[0], func() {
+		cluster.Close()
 		os.RemoveAll(directory)
 	}
 }

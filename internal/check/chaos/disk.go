@@ -108,7 +108,7 @@ func (c *localCluster) getBackupPath(node topology.Node) string {
 func replaceDisk(description string, change diskChange) faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		backup := cluster.getBackupPath(node)
-		return errors.Join(change(ctx, cluster.directory.GetNodeDirectory(node.ID), backup), os.RemoveAll(backup))
+		return errors.Join(change(ctx, cluster.Directory.GetNodeDirectory(node.ID), backup), os.RemoveAll(backup))
 	}
 	return faultKind{description: description, begin: begin, replacesDisk: true}
 }
@@ -121,7 +121,7 @@ func loseWrites(description string, change diskChange) func(*script) {
 		target, holders := supporters[0], append([]topology.Node{s.leader}, supporters[1:]...)
 		down := s.beginFault(keepDown(), target)
 		s.runStep("copy the data directory", func(ctx context.Context) error {
-			return runProgram(ctx, "cp", "-a", s.local.directory.GetNodeDirectory(target.ID), s.local.getBackupPath(target))
+			return runProgram(ctx, "cp", "-a", s.local.Directory.GetNodeDirectory(target.ID), s.local.getBackupPath(target))
 		})
 		s.endFault(down)
 		s.waitUntilHealthy(s.shard)
@@ -190,8 +190,8 @@ func raiseTerm() faultKind {
 	begin := func(_ context.Context, cluster *localCluster, node topology.Node) (err error) {
 		executor := &inlineExecutor{}
 		store, err := storage.Open(storage.Options{
-			FS: vfs.OS, Executor: executor, Directory: cluster.directory.GetNodeDirectory(node.ID),
-			Identity: storage.Identity{ClusterID: cluster.topology.ID, Shard: node.Shard, Node: node.ID},
+			FS: vfs.OS, Executor: executor, Directory: cluster.Directory.GetNodeDirectory(node.ID),
+			Identity: storage.Identity{ClusterID: cluster.Topology.ID, Shard: node.Shard, Node: node.ID},
 		})
 		if err != nil {
 			return err

@@ -33,7 +33,7 @@ func markOutage(kind faultKind) faultKind {
 func changeSettings(change injector.Change) nodeAction {
 	return func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		// The node may be restarting.
-		return adminclient.RetryUntilSuccess(ctx, func() error { return cluster.injector.ApplyChanges(ctx, []topology.Node{node}, change) })
+		return adminclient.RetryUntilSuccess(ctx, func() error { return cluster.Faults.ApplyChanges(ctx, []topology.Node{node}, change) })
 	}
 }
 
@@ -41,15 +41,15 @@ func changeSettings(change injector.Change) nodeAction {
 func applyAndConfirm(ctx context.Context, cluster *localCluster, node topology.Node, change injector.Change,
 	checkEffect func(before, after faultapi.Counters) error,
 ) error {
-	before, err := cluster.admin.GetFaults(ctx, node)
+	before, err := cluster.Admin.GetFaults(ctx, node)
 	if err == nil {
-		err = cluster.injector.ApplyChanges(ctx, []topology.Node{node}, change)
+		err = cluster.Faults.ApplyChanges(ctx, []topology.Node{node}, change)
 	}
 	if err != nil {
 		return err
 	}
 	return adminclient.RetryUntilSuccess(ctx, func() error {
-		after, err := cluster.admin.GetFaults(ctx, node)
+		after, err := cluster.Admin.GetFaults(ctx, node)
 		if err != nil {
 			return err
 		}
@@ -137,7 +137,7 @@ func freezeClocks(duration time.Duration) faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		startTime := time.Now()
 		return applyAndConfirm(ctx, cluster, node, apply, func(before, after faultapi.Counters) error {
-			maxDrift := time.Duration(cluster.topology.Timing.MaxClockDrift * float64(time.Since(startTime)))
+			maxDrift := time.Duration(cluster.Topology.Timing.MaxClockDrift * float64(time.Since(startTime)))
 			if loss := before.RawClockOffset - after.RawClockOffset; loss <= maxDrift {
 				return fmt.Errorf("the clock has lost only %v", loss)
 			}
@@ -157,14 +157,14 @@ func stallDisk() faultKind {
 // failDisk fails one write or sync. Its effect is that the process is replaced.
 func failDisk() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		failedID, err := cluster.admin.FindProcessID(node)
+		failedID, err := cluster.Admin.FindProcessID(node)
 		if err != nil {
 			return err
 		}
 		// The process may exit before it replies.
-		applyErr := cluster.injector.ApplyChanges(ctx, []topology.Node{node}, func(settings *faultapi.Settings) { settings.Disk.IsFailing = true })
+		applyErr := cluster.Faults.ApplyChanges(ctx, []topology.Node{node}, func(settings *faultapi.Settings) { settings.Disk.IsFailing = true })
 		return adminclient.RetryUntilSuccess(ctx, func() error {
-			if id, _ := cluster.admin.FindProcessID(node); id == failedID {
+			if id, _ := cluster.Admin.FindProcessID(node); id == failedID {
 				return errors.Join(fmt.Errorf("process %d still runs", id), applyErr)
 			}
 			return nil
@@ -183,25 +183,25 @@ func dropUnsyncedWrites() faultKind {
 
 func pauseProcess() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		if err := cluster.injector.PauseNodes([]topology.Node{node}); err != nil {
+		if err := cluster.Faults.PauseNodes([]topology.Node{node}); err != nil {
 			return err
 		}
 		return adminclient.RetryUntilSuccess(ctx, func() error {
-			if !cluster.injector.IsPaused(node) {
+			if !cluster.Faults.IsPaused(node) {
 				return errors.New("the process has not stopped")
 			}
 			return nil
 		})
 	}
 	end := func(_ context.Context, cluster *localCluster, node topology.Node) error {
-		return cluster.injector.ResumeNodes([]topology.Node{node})
+		return cluster.Faults.ResumeNodes([]topology.Node{node})
 	}
 	return faultKind{description: "paused", begin: begin, end: end}
 }
 
 func waitForProcess(ctx context.Context, cluster *localCluster, node topology.Node) error {
 	return adminclient.RetryUntilSuccess(ctx, func() error {
-		_, err := cluster.admin.GetStatus(ctx, node)
+		_, err := cluster.Admin.GetStatus(ctx, node)
 		return err
 	})
 }
@@ -209,7 +209,7 @@ func waitForProcess(ctx context.Context, cluster *localCluster, node topology.No
 // killProcess lets the supervisor restart the node at once.
 func killProcess() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		return cluster.injector.KillNodes(ctx, []topology.Node{node})
+		return cluster.Faults.KillNodes(ctx, []topology.Node{node})
 	}
 	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess}
 }
@@ -217,10 +217,10 @@ func killProcess() faultKind {
 // keepDown kills the node, and lets it restart only when the fault ends.
 func keepDown() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		return cluster.injector.KillAndHold(ctx, []topology.Node{node})
+		return cluster.Faults.KillAndHold(ctx, []topology.Node{node})
 	}
 	end := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		if err := cluster.directory.ReleaseNode(node.ID); err != nil {
+		if err := cluster.Directory.ReleaseNode(node.ID); err != nil {
 			return err
 		}
 		return waitForProcess(ctx, cluster, node)
@@ -233,7 +233,7 @@ func receiveLeadership() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		// The leader refuses until it has heard that the node has caught up. Accepted requests must succeed.
 		return adminclient.RetryUntilSuccess(ctx, func() error {
-			_, err := cluster.admin.TransferLeadership(ctx, node.Shard, node.ID)
+			_, err := cluster.Admin.TransferLeadership(ctx, node.Shard, node.ID)
 			if errors.Is(err, adminclient.ErrTransferFailed) {
 				return adminclient.MarkPermanent(err)
 			}

@@ -98,15 +98,15 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
-	defer func() { err = errors.Join(err, local.close()) }()
+	defer func() { err = errors.Join(err, local.removeCluster()) }()
 	if scenario.isIdle {
 		options.Load.WriteRate = 0
 	}
 	if scenario.needsClientDriver {
 		options.Load.Driver = bench.DriverClient
 	}
-	s := newSession(scenario.Name, local.topology, options)
-	s.local, s.run.HasServingIntervals = local, !local.topology.IsQuorumRead
+	s := newSession(scenario.Name, local.Topology, options)
+	s.local, s.run.HasServingIntervals = local, !local.Topology.IsQuorumRead
 	s.isPlanned = scenario.isPlanned
 	return s.recordHistory(ctx, func() error {
 		s.workload.areWritesPaused.Store(scenario.isIdle)

@@ -117,7 +117,7 @@ func (s *script) sleepTimeouts(factor float64) { s.sleepFor(s.scaleTimeout(facto
 
 func (s *script) getStatus(node topology.Node) (status adminapi.NodeStatus) {
 	s.retryStep("get a status", func(ctx context.Context) (err error) {
-		status, err = s.local.admin.GetStatus(ctx, node)
+		status, err = s.local.Admin.GetStatus(ctx, node)
 		return adminclient.AnnotateError(node, err)
 	})
 	return status
@@ -126,7 +126,7 @@ func (s *script) getStatus(node topology.Node) (status adminapi.NodeStatus) {
 // findRoles sets leader, term and followers.
 func (s *script) findRoles() {
 	s.runStep("find the leader", func(ctx context.Context) error {
-		leader, err := s.local.admin.WaitForLeader(ctx, s.shard)
+		leader, err := s.local.Admin.WaitForLeader(ctx, s.shard)
 		if err != nil {
 			return err
 		}
@@ -147,7 +147,7 @@ func (s *script) splitFollowers() (supporters, others []topology.Node) {
 func (s *script) waitUntilHealthy(shard int) {
 	var commitIndex raft.Index
 	s.retryStep(fmt.Sprintf("wait until shard %d is healthy", shard), func(ctx context.Context) error {
-		status := s.local.admin.GetShardStatus(ctx, shard)
+		status := s.local.Admin.GetShardStatus(ctx, shard)
 		if problems := status.DescribeProblems(); problems != "" {
 			return errors.New(problems)
 		}

@@ -102,7 +102,7 @@ func (s *session) sampleProcesses(ctx context.Context, soak *history.Soak) {
 				process.Samples = append(process.Samples, s.local.measureNode(node))
 			}
 		}
-		supervisor[0].Samples = append(supervisor[0].Samples, measureProcess(s.local.process.GetProcessID()))
+		supervisor[0].Samples = append(supervisor[0].Samples, measureProcess(s.local.Process.GetProcessID()))
 		soak.IntervalCount++
 	}
 }
@@ -122,11 +122,11 @@ func (s *session) recordSoakLatencies(soak *history.Soak) {
 
 // measureNode returns the zero value if the node does not run.
 func (c *localCluster) measureNode(node topology.Node) (usage history.ResourceUsage) {
-	if processID, err := c.admin.FindProcessID(node); err == nil {
+	if processID, err := c.Admin.FindProcessID(node); err == nil {
 		usage = measureProcess(processID)
 	}
 	if usage.ProcessID != 0 {
-		usage.DiskSize = measureDirectory(c.directory.GetNodeDirectory(node.ID))
+		usage.DiskSize = measureDirectory(c.Directory.GetNodeDirectory(node.ID))
 	}
 	return usage
 }

@@ -62,10 +62,10 @@ func restartCluster(s *script) {
 	isStopped := false
 	restart := s.beginFault(markOutage(faultKind{description: "stopped and started", begin: waitForProcess, end: waitForProcess}), s.cluster.Nodes...)
 	s.runStep("stop the cluster", func(context.Context) error {
-		err := s.local.process.Stop()
+		err := s.local.Process.Stop()
 		isStopped = true
 		return errors.Join(err, adminclient.ForEachNode(s.cluster.Nodes, func(node topology.Node) error {
-			if id, err := s.local.admin.FindProcessID(node); !errors.Is(err, adminclient.ErrNoProcess) {
+			if id, err := s.local.Admin.FindProcessID(node); !errors.Is(err, adminclient.ErrNoProcess) {
 				return errors.Join(fmt.Errorf("process %d still runs", id), err)
 			}
 			return nil
@@ -75,10 +75,10 @@ func restartCluster(s *script) {
 		s.err = errors.Join(s.err, s.collectServingIntervals())
 	}
 	if isStopped {
-		s.err = errors.Join(s.err, s.local.startSupervisor(s.options.Environment))
+		s.err = errors.Join(s.err, s.local.StartSupervisor())
 	}
 	s.endFault(restart)
-	s.runStep("wait for the supervisor", s.local.waitUntilReady)
+	s.runStep("wait for the supervisor", s.local.WaitUntilReady)
 }
 
 func returnWithHighTerm(s *script) {

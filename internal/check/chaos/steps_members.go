@@ -66,7 +66,7 @@ func (s *script) runOperation(description string, onProgress func(string), opera
 	defer cancel()
 	record := history.Fault{Description: description, Shards: s.listShards()}
 	record.Start = s.readClock()
-	operator, err := member.NewOperator(ctx, s.local.admin, member.Options{Parallelism: member.DefaultParallelism, OnProgress: onProgress, OnChange: s.adoptCluster})
+	operator, err := member.NewOperator(ctx, s.local.Admin, member.Options{Parallelism: member.DefaultParallelism, OnProgress: onProgress, OnChange: s.adoptCluster})
 	if err == nil {
 		err = operate(ctx, operator)
 	}
@@ -81,8 +81,8 @@ func (s *script) logProgress(line string) { s.options.Logger.Debug(line) }
 
 // adoptCluster probes the new nodes too. Removed nodes are probed to the end.
 func (s *script) adoptCluster(cluster *topology.Cluster) {
-	previous := s.local.admin.GetCluster()
-	s.local.setCluster(cluster)
+	previous := s.local.Admin.GetCluster()
+	s.local.SetMembers(cluster)
 	for _, node := range cluster.Nodes {
 		if _, isKnown := previous.FindNode(node.ID); !isKnown {
 			s.workload.startProbe(node)
@@ -125,7 +125,7 @@ func (s *script) findLeaders() (leaders []topology.Node, terms []raft.Term) {
 	leaders, terms = make([]topology.Node, s.cluster.ShardCount), make([]raft.Term, s.cluster.ShardCount)
 	for shard := range leaders {
 		s.runStep("find the leader", func(ctx context.Context) (err error) {
-			leaders[shard], err = s.local.admin.WaitForLeader(ctx, shard)
+			leaders[shard], err = s.local.Admin.WaitForLeader(ctx, shard)
 			return err
 		})
 		terms[shard] = s.getStatus(leaders[shard]).Replica.Term
@@ -143,14 +143,14 @@ func (s *script) expectStableTerms(steps func()) {
 
 // expectEvenLeaders waits for the preferred leaders, and expects them to be even over the machines that may lead.
 func (s *script) expectEvenLeaders() {
-	cluster, counts := s.local.admin.GetCluster(), map[string]int{}
+	cluster, counts := s.local.Admin.GetCluster(), map[string]int{}
 	for _, node := range cluster.Nodes {
 		if node.ID != cluster.GetPreferredLeader(node.Shard) {
 			continue
 		}
 		counts[node.Machine]++
 		s.retryStep("wait for the preferred leader", func(ctx context.Context) error {
-			leader, err := s.local.admin.FindLeader(ctx, node.Shard)
+			leader, err := s.local.Admin.FindLeader(ctx, node.Shard)
 			if err == nil && leader.ID != node.ID {
 				return fmt.Errorf("node %d leads, expected node %d", leader.ID, node.ID)
 			}
@@ -224,14 +224,14 @@ func replaceDeadMachine(s *script) {
 		interrupt(nil)
 	}
 	s.endFault(down)
-	cluster := s.local.admin.GetCluster()
+	cluster := s.local.Admin.GetCluster()
 	s.recordExpectation(history.Expectations, interruptionCount >= 2 && len(cluster.GetMachineNodes(name)) == 0 && len(cluster.Nodes) == len(s.cluster.Nodes),
 		"after %d interruptions, %s has no node and the cluster has %d; it has %d", interruptionCount, name, len(s.cluster.Nodes), len(cluster.Nodes))
 }
 
 func growCluster(s *script) {
 	s.changeMembers("grow", func(plan *member.Plan) error { return plan.GrowCluster(s.listNewMachines(len(s.cluster.Machines))) })
-	cluster := s.local.admin.GetCluster()
+	cluster := s.local.Admin.GetCluster()
 	var counts []int
 	for _, machine := range cluster.Machines {
 		counts = append(counts, len(cluster.GetMachineNodes(machine.Name)))
@@ -258,11 +258,11 @@ func returnRemovedNodes(s *script) {
 
 // startWithFirstClusterFile runs a node without the supervisor, which would know of its removal.
 func (s *script) startWithFirstClusterFile() faultKind {
-	clusterFile := filepath.Join(string(s.local.directory), "first.toml") // security_directory is relative to it
+	clusterFile := filepath.Join(string(s.local.Directory), "first.toml") // security_directory is relative to it
 	s.err = errors.Join(s.err, os.WriteFile(clusterFile, s.cluster.Format(), 0o600))
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		command := exec.Command(s.options.Executable, "node", "--enable-faults", "--config", clusterFile,
-			"--id", fmt.Sprint(node.ID), "--data-dir", cluster.directory.GetNodeDirectory(node.ID))
+			"--id", fmt.Sprint(node.ID), "--data-dir", cluster.Directory.GetNodeDirectory(node.ID))
 		command.Env = append(os.Environ(), s.options.Environment...)
 		process, err := supervisor.StartCommand(command)
 		if err != nil {
@@ -273,10 +273,10 @@ func (s *script) startWithFirstClusterFile() faultKind {
 	}
 	end := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		return adminclient.RetryUntilSuccess(ctx, func() error {
-			if _, err := cluster.admin.FindProcessID(node); errors.Is(err, adminclient.ErrNoProcess) {
+			if _, err := cluster.Admin.FindProcessID(node); errors.Is(err, adminclient.ErrNoProcess) {
 				return nil
 			}
-			return errors.Join(errors.New("the node still runs"), cluster.admin.StopNode(ctx, node))
+			return errors.Join(errors.New("the node still runs"), cluster.Admin.StopNode(ctx, node))
 		})
 	}
 	return faultKind{description: "removed, and started with the first cluster file", begin: begin, end: end}
@@ -307,7 +307,7 @@ func addTwoVoters(s *script) {
 		}
 		return err
 	})
-	others := slices.DeleteFunc(slices.Clone(s.local.admin.GetCluster().Nodes), func(node topology.Node) bool { return supporters[node.ID] })
+	others := slices.DeleteFunc(slices.Clone(s.local.Admin.GetCluster().Nodes), func(node topology.Node) bool { return supporters[node.ID] })
 	s.beginFault(markOutage(cutLinks(faultapi.DirectionBoth, others...)), firstMajority...)
 	s.endFault(isolation)
 	s.workload.areWritesPaused.Store(false)

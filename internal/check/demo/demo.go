@@ -6,17 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
 	"github.com/bellhaven-pay/leasekv/internal/check/bench/console"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/check/launcher"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 )
 
 const (
@@ -42,8 +38,7 @@ type Options struct {
 
 type demo struct {
 	Options
-	directory supervisor.Directory
-	admin     *adminclient.Client
+	cluster *launcher.Cluster
 
 	displayMutex sync.Mutex
 	display      *console.ProgressDisplay
@@ -59,20 +54,10 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, removeDirectory()) }()
-	ports, err := supervisor.ReservePorts(topology.PortsPerNode * replicaCount * options.ShardCount)
-	if err != nil {
-		return err
-	}
-	defer ports.Release()
 
-	d := &demo{Options: options, directory: supervisor.Directory(path), display: console.NewProgressDisplay(options.Messages)}
-	d.printStep("Starting %d shards x %d nodes, one process each, in %s", d.ShardCount, replicaCount, path)
-	process, err := d.startCluster(ports.BasePort)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = process.Stop() }() // its failure has already failed the demonstration
-	if err = d.waitUntilReady(ctx, process); err == nil {
+	d := &demo{Options: options, display: console.NewProgressDisplay(options.Messages)}
+	if err = d.startCluster(ctx, path); err == nil {
+		defer d.cluster.Close() // A failure of the supervisor has already failed the demonstration.
 		err = d.runLoad(ctx)
 	}
 	d.display.ClearLine()
@@ -82,50 +67,23 @@ func Run(ctx context.Context, options Options) (err error) {
 	return err
 }
 
-// startCluster starts leasekv local, which inherits the cluster's CPUs, and then moves this process to the generator's.
-func (d *demo) startCluster(basePort int) (*supervisor.Process, error) {
-	loadCPUs, clusterCPUs, err := d.splitCPUs()
-	if err != nil {
-		return nil, err
-	}
-	if err := affinity.ConfineProcess(&clusterCPUs); err != nil {
-		return nil, err
-	}
-	command := exec.Command(d.Executable, "local", "--enable-faults", "--data-dir", string(d.directory),
-		"--shards", strconv.Itoa(d.ShardCount), "--replicas", strconv.Itoa(replicaCount), "--base-port", strconv.Itoa(basePort))
-	if d.Profile != "" {
-		command.Args = append(command.Args, "--profile", d.Profile)
-	}
-	process, err := supervisor.StartCommand(command)
-	if err != nil {
-		return nil, err
-	}
-	if err := affinity.ConfineProcess(&loadCPUs); err != nil {
-		process.Kill()
-		return nil, err
-	}
-	return process, nil
-}
-
-func (d *demo) waitUntilReady(ctx context.Context, process *supervisor.Process) error {
+func (d *demo) startCluster(ctx context.Context, directory string) (err error) {
+	d.printStep("Starting %d shards x %d nodes, one process each, in %s", d.ShardCount, replicaCount, directory)
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	if err := process.WaitUntilReady(ctx); err != nil {
+	d.cluster, err = launcher.LaunchCluster(ctx, launcher.Options{
+		Executable: d.Executable, Directory: supervisor.Directory(directory), ShardCount: d.ShardCount, ReplicaCount: replicaCount, Profile: d.Profile,
+		SeparatesCPUs: d.hasGeneratorCPUs(), ClientCPUCount: d.ThreadCount,
+	})
+	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
-	cluster, err := topology.LoadCluster(d.directory.GetClusterFile())
-	if err != nil {
-		return err
-	}
-	d.admin = adminclient.NewClient(cluster)
 	d.printStep("Every shard holds a lease after %.1f s", time.Since(startTime).Seconds())
 	return nil
 }
 
 func (d *demo) runLoad(ctx context.Context) error {
 	options := d.getLoadOptions()
-	options.Addresses = []string{d.admin.GetCluster().Nodes[replicaCount].GetClientAddress()}
+	options.Addresses = []string{d.cluster.Topology.Nodes[replicaCount].GetClientAddress()}
 	options.OnProgress = func(progress bench.Progress) {
 		d.displayMutex.Lock()
 		defer d.displayMutex.Unlock()

@@ -36,19 +36,19 @@ func (d *demo) cutOffLeader(ctx context.Context, startTime time.Time, cutTime ti
 	}
 	ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
 	defer cancel()
-	leader, err := d.admin.WaitForLeader(ctx, faultShard)
+	leader, err := d.cluster.Admin.WaitForLeader(ctx, faultShard)
 	if err != nil {
 		return nil, err
 	}
 	d.printStep("Cutting off node %d, the leader of shard %d, from its peers; clients can still reach it", leader.ID, faultShard)
-	faults, isolated := injector.New(d.admin, d.directory), []topology.Node{leader}
+	faults, isolated := d.cluster.Faults, []topology.Node{leader}
 	times := &failover{cutTime: time.Since(startTime)}
-	if err := faults.ApplyChanges(ctx, isolated, injector.IsolateNodes(d.admin.GetCluster(), isolated, faultapi.DirectionBoth)); err != nil {
+	if err := faults.ApplyChanges(ctx, isolated, injector.IsolateNodes(d.cluster.Admin.GetCluster(), isolated, faultapi.DirectionBoth)); err != nil {
 		return nil, fmt.Errorf("cut off node %d: %w", leader.ID, err)
 	}
 	var successor topology.Node
 	err = adminclient.RetryUntilSuccess(ctx, func() (err error) {
-		if successor, err = d.admin.FindLeader(ctx, faultShard); err == nil && successor.ID == leader.ID {
+		if successor, err = d.cluster.Admin.FindLeader(ctx, faultShard); err == nil && successor.ID == leader.ID {
 			err = fmt.Errorf("node %d still serves", leader.ID)
 		}
 		return err

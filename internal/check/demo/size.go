@@ -7,8 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
-
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
 )
 
@@ -56,13 +54,7 @@ func (s Size) getLoadOptions() bench.Options {
 	return options
 }
 
-// splitCPUs gives the first ThreadCount CPUs of this process to the generator and the others to the
-// cluster. With few CPUs, both get all of them.
-func (s Size) splitCPUs() (loadCPUs, clusterCPUs unix.CPUSet, err error) {
-	clusterCPUs, err = affinity.GetAllowed()
-	if err != nil || s.ThreadCount == 1 || clusterCPUs.Count() < loadCPUDivisor*s.ThreadCount {
-		return clusterCPUs, clusterCPUs, err
-	}
-	loadCPUs, clusterCPUs = affinity.SplitCPUs(clusterCPUs, s.ThreadCount)
-	return loadCPUs, clusterCPUs, nil
+// hasGeneratorCPUs reports whether there are enough CPUs to reserve ThreadCount for the generator.
+func (s Size) hasGeneratorCPUs() bool {
+	return s.ThreadCount > 1 && runtime.NumCPU() >= loadCPUDivisor*s.ThreadCount
 }

@@ -7,13 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/launcher"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
@@ -35,57 +35,33 @@ type Options struct {
 
 // Cluster is a running leasekv local.
 type Cluster struct {
-	Topology  *topology.Cluster
-	Directory supervisor.Directory
-	Admin     *adminclient.Client
-	Faults    *injector.Injector
-	// Process is the supervisor. Call its Stop or Kill before Reopen.
-	Process *supervisor.Process
-
-	t         testing.TB
-	arguments []string
+	*launcher.Cluster
+	t testing.TB
 }
 
 // Start runs leasekv local on free ports and waits until it is ready. The test's cleanup stops
 // it, and logs the nodes' output if the test has failed.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	shardCount, replicaCount := cmp.Or(options.ShardCount, 1), cmp.Or(options.ReplicaCount, 3)
-	c := &Cluster{t: t, Directory: supervisor.Directory(cmp.Or(options.Directory, t.TempDir()))}
-	c.arguments = append([]string{
-		"local", "--data-dir", string(c.Directory), "--profile", cmp.Or(options.Profile, topology.ProfileFast),
-		"--shards", strconv.Itoa(shardCount), "--replicas", strconv.Itoa(replicaCount),
-		"--base-port", strconv.Itoa(ReservePorts(t, shardCount*replicaCount)),
-		"--tls=" + strconv.FormatBool(options.UsesTLS),
-		"--enable-faults=" + strconv.FormatBool(!options.DisableFaults),
-	}, options.Arguments...)
-	t.Cleanup(c.logNodeOutput)
-	c.Reopen()
-	var err error
-	if c.Topology, err = topology.LoadCluster(c.Directory.GetClusterFile()); err != nil {
-		t.Fatal(err)
-	}
-	c.Admin = adminclient.NewClient(c.Topology)
-	c.Faults = injector.New(c.Admin, c.Directory)
-	return c
+	directory, executable := supervisor.Directory(cmp.Or(options.Directory, t.TempDir())), GetBinary(t)
+	t.Cleanup(func() { logNodeOutput(t, directory) })
+	cluster, err := launcher.LaunchCluster(NewContext(t), launcher.Options{
+		Executable: executable, Directory: directory, ShardCount: cmp.Or(options.ShardCount, 1), ReplicaCount: cmp.Or(options.ReplicaCount, 3),
+		Profile: cmp.Or(options.Profile, topology.ProfileFast), UsesTLS: options.UsesTLS, DisableFaults: options.DisableFaults, Arguments: options.Arguments,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = cluster.Close() }) // Tests that depend on the exit status call Process.Stop.
+	stopOnCleanup(t, cluster.Process, "local")
+	return &Cluster{cluster, t}
 }
 
-// Reopen runs leasekv local again on the same directory and waits until it is ready.
+// Reopen runs leasekv local again on the same directory and waits until it is ready. Call Stop or
+// Kill of Process first.
 func (c *Cluster) Reopen() {
 	c.t.Helper()
-	c.Process = StartCommand(c.t, c.arguments...)
-	if err := c.Process.WaitUntilReady(NewContext(c.t)); err != nil {
-		c.t.Fatal(err)
-	}
-}
-
-// GetAddresses returns the client address of every node.
-func (c *Cluster) GetAddresses() []string {
-	var addresses []string
-	for _, node := range c.Topology.Nodes {
-		addresses = append(addresses, node.GetClientAddress())
-	}
-	return addresses
+	require.NoError(c.t, c.StartSupervisor())
+	stopOnCleanup(c.t, c.Process, "local")
+	require.NoError(c.t, c.WaitUntilReady(NewContext(c.t)))
 }
 
 // WaitForLeader returns the node that serves shard.
@@ -98,15 +74,15 @@ func (c *Cluster) WaitForLeader(shard int) topology.Node {
 	return leader
 }
 
-func (c *Cluster) logNodeOutput() {
+func logNodeOutput(t testing.TB, directory supervisor.Directory) {
 	const maxLoggedSize = 4 << 10
-	if !c.t.Failed() {
+	if !t.Failed() {
 		return
 	}
-	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(c.Directory.GetLogFile(0)), "*.log"))
+	paths, _ := filepath.Glob(filepath.Join(filepath.Dir(directory.GetLogFile(0)), "*.log"))
 	for _, path := range paths {
 		if output, err := os.ReadFile(path); err == nil {
-			c.t.Logf("end of %s:\n%s", filepath.Base(path), output[max(0, len(output)-maxLoggedSize):])
+			t.Logf("end of %s:\n%s", filepath.Base(path), output[max(0, len(output)-maxLoggedSize):])
 		}
 	}
 }
@@ -115,16 +91,18 @@ func (c *Cluster) logNodeOutput() {
 func StartCommand(t testing.TB, arguments ...string) *supervisor.Process {
 	t.Helper()
 	process, err := supervisor.StartCommand(exec.Command(GetBinary(t), arguments...))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
+	stopOnCleanup(t, process, arguments...)
+	return process
+}
+
+func stopOnCleanup(t testing.TB, process *supervisor.Process, arguments ...string) {
 	t.Cleanup(func() {
 		_ = process.Stop() // Tests that depend on the exit status call Stop themselves.
 		if t.Failed() {
 			t.Logf("output of leasekv %q:\n%s", arguments, process.GetOutput())
 		}
 	})
-	return process
 }
 
 // RunCommand runs leasekv with arguments and returns its standard output and standard error.
