@@ -63,11 +63,11 @@ func (b adminBackend) TransferLeadership(ctx context.Context, target raft.NodeID
 }
 
 func (b adminBackend) GetFaults(ctx context.Context) (faultapi.Status, error) {
-	return fetchResult(ctx, b, func(done func(faultapi.Status, error)) { done(b.node.injector.GetStatus(), nil) })
+	return fetchResult(ctx, b, func(done func(faultapi.Status, error)) { done(b.node.faults.GetStatus(), nil) })
 }
 
 func (b adminBackend) SetFaults(ctx context.Context, settings faultapi.Settings) error {
-	return b.node.injector.SetSettings(ctx, settings)
+	return b.node.faults.SetSettings(ctx, settings)
 }
 
 // fetchResult calls start on the loop, and waits for the result that it passes to done.

@@ -10,8 +10,8 @@ func (n *node) selectClockProbe() func() bool {
 		n.logger.Warn("the kernel's clock source is too coarse for lease reads, so this node confirms every read with a majority; " +
 			"select a hardware counter in /sys/devices/system/clocksource and restart the node")
 		return nil
-	case n.injector != nil:
-		return n.injector.GetClock().IsRunning
+	case n.faults != nil:
+		return n.faults.GetClock().IsRunning
 	default:
 		return system.IsRunning
 	}

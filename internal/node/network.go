@@ -41,8 +41,8 @@ func newNetwork(node *node) *network {
 		Send:          func(peer raft.NodeID, payload []byte) { n.sendGossip(peer, transport.ChannelHints, payload) },
 	})
 	receiveFrame := n.receiveFrame
-	if node.injector != nil {
-		receiveFrame = node.injector.FilterInbound(receiveFrame)
+	if node.faults != nil {
+		receiveFrame = node.faults.FilterInbound(receiveFrame)
 	}
 	n.transport = transport.New(transport.Options{
 		Loop:            node.loop,
@@ -56,8 +56,8 @@ func newNetwork(node *node) *network {
 		Logger:          node.logger,
 	})
 	n.sendFrame = n.transport.SendFrame
-	if node.injector != nil {
-		n.sendFrame = node.injector.FilterOutbound(n.sendFrame)
+	if node.faults != nil {
+		n.sendFrame = node.faults.FilterOutbound(n.sendFrame)
 	}
 	return n
 }

@@ -71,8 +71,8 @@ type node struct {
 	executor *diskio.Executor
 	meter    *meter
 	store    *storage.Store
-	injector *fault.Injector // nil without EnableFaults
-	security *security.Store // nil unless the cluster is secured
+	faults   *fault.Interceptor // nil without EnableFaults
+	security *security.Store    // nil unless the cluster is secured
 	network  *network
 	replica  *replica.Replica
 	server   *server.Server
@@ -110,7 +110,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openInjector, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -158,13 +158,13 @@ func (n *node) sealStorage() error {
 	return n.store.SealDirectory()
 }
 
-func (n *node) openInjector() (err error) {
+func (n *node) openFaultInterceptor() (err error) {
 	if !n.options.EnableFaults {
 		return nil
 	}
-	n.injector, err = fault.NewInjector(fault.Options{Loop: n.loop, DataDirectory: n.options.DataDirectory, Disk: n.executor, Seed: rand.Uint64()})
+	n.faults, err = fault.NewInterceptor(fault.Options{Loop: n.loop, DataDirectory: n.options.DataDirectory, Disk: n.executor, Seed: rand.Uint64()})
 	if err == nil {
-		n.closeFunctions = append(n.closeFunctions, n.injector.Close)
+		n.closeFunctions = append(n.closeFunctions, n.faults.Close)
 	}
 	return err
 }
@@ -191,8 +191,8 @@ func (n *node) startReplica() error {
 	cluster := n.options.Cluster
 	var nodeClock clock.Clock = clock.System{}
 	var onLeaseRead func(raft.Term)
-	if n.injector != nil {
-		nodeClock, onLeaseRead = n.injector.GetClock(), n.injector.RecordLeaseRead
+	if n.faults != nil {
+		nodeClock, onLeaseRead = n.faults.GetClock(), n.faults.RecordLeaseRead
 	}
 	isClockRunning := n.selectClockProbe()
 	n.replica = replica.New(replica.Options{
@@ -267,11 +267,11 @@ func (n *node) runLoop(ctx context.Context) error {
 	cancelStop := context.AfterFunc(ctx, func() { n.loop.Post(n.beginStop) })
 	defer cancelStop()
 	process := n.processIteration
-	if n.injector != nil {
-		process = n.injector.WrapProcess(process)
+	if n.faults != nil {
+		process = n.faults.WrapProcess(process)
 	}
 	// Most iterations of a leader answer only lease reads, which change nothing that process acts on.
-	n.loop.SkipProcessWhile(func() bool { return (n.injector == nil || !n.injector.IsLagging()) && n.server.FinishIdleIteration() })
+	n.loop.SkipProcessWhile(func() bool { return (n.faults == nil || !n.faults.IsLagging()) && n.server.FinishIdleIteration() })
 	err := n.loop.Run(process)
 	return cmp.Or(n.fatalErr, err)
 }

@@ -29,39 +29,39 @@ type testDisk struct{ settings faultapi.DiskSettings }
 func (d *testDisk) SetFaults(faults diskio.Faults) { d.settings = faultapi.DiskSettings(faults) }
 func (d *testDisk) CountFaultedOperations() uint64 { return 0 }
 
-type testInjector struct {
-	*Injector
+type testInterceptor struct {
+	*Interceptor
 	loop *looptest.Loop
 	disk testDisk
 }
 
 func newDataDirectory(t *testing.T) string { return filepath.Join(t.TempDir(), "node-1") }
 
-func startInjector(t *testing.T, dataDirectory string) *testInjector {
-	injector := &testInjector{loop: looptest.Start(t)}
+func startInterceptor(t *testing.T, dataDirectory string) *testInterceptor {
+	interceptor := &testInterceptor{loop: looptest.Start(t)}
 	var err error
-	if injector.Injector, err = NewInjector(Options{Loop: injector.loop.Loop, DataDirectory: dataDirectory, Disk: &injector.disk, Seed: 1}); err != nil {
+	if interceptor.Interceptor, err = NewInterceptor(Options{Loop: interceptor.loop.Loop, DataDirectory: dataDirectory, Disk: &interceptor.disk, Seed: 1}); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { injector.Close() })
-	return injector
+	t.Cleanup(func() { interceptor.Close() })
+	return interceptor
 }
 
-func startWithSettings(t *testing.T, dataDirectory string, settings faultapi.Settings) *testInjector {
-	injector := startInjector(t, dataDirectory)
-	require.NoError(t, injector.SetSettings(t.Context(), settings))
-	return injector
+func startWithSettings(t *testing.T, dataDirectory string, settings faultapi.Settings) *testInterceptor {
+	interceptor := startInterceptor(t, dataDirectory)
+	require.NoError(t, interceptor.SetSettings(t.Context(), settings))
+	return interceptor
 }
 
 func TestCutSelectsPeerAndDirection(t *testing.T) {
-	injector := startWithSettings(t, newDataDirectory(t), faultapi.Settings{Links: []faultapi.LinkRule{
+	interceptor := startWithSettings(t, newDataDirectory(t), faultapi.Settings{Links: []faultapi.LinkRule{
 		{Peers: []raft.NodeID{2}, Direction: faultapi.DirectionIn, IsCut: true},
 		{Peers: []raft.NodeID{3}, Direction: faultapi.DirectionOut, IsCut: true},
 		{Peers: []raft.NodeID{4}, IsCut: true},
 	}})
 	var received, sent []raft.NodeID
-	receive := injector.FilterInbound(func(peer raft.NodeID, _ transport.Channel, _ []byte) { received = append(received, peer) })
-	send := injector.FilterOutbound(func(peer raft.NodeID, _ transport.Channel, _ []byte) { sent = append(sent, peer) })
+	receive := interceptor.FilterInbound(func(peer raft.NodeID, _ transport.Channel, _ []byte) { received = append(received, peer) })
+	send := interceptor.FilterOutbound(func(peer raft.NodeID, _ transport.Channel, _ []byte) { sent = append(sent, peer) })
 	for peer := raft.NodeID(2); peer <= 5; peer++ {
 		receive(peer, transport.ChannelRaft, nil)
 		send(peer, transport.ChannelHints, nil)
@@ -69,7 +69,7 @@ func TestCutSelectsPeerAndDirection(t *testing.T) {
 	if !slices.Equal(received, []raft.NodeID{3, 5}) || !slices.Equal(sent, []raft.NodeID{2, 5}) {
 		t.Errorf("expected frames from [3 5] and to [2 5], actual %v and %v", received, sent)
 	}
-	if expected, actual := (faultapi.Counters{Inbound: faultapi.LinkCounters{Cut: 2}, Outbound: faultapi.LinkCounters{Cut: 2}}), injector.GetStatus().Counters; expected != actual {
+	if expected, actual := (faultapi.Counters{Inbound: faultapi.LinkCounters{Cut: 2}, Outbound: faultapi.LinkCounters{Cut: 2}}), interceptor.GetStatus().Counters; expected != actual {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
 }
@@ -78,23 +78,23 @@ const frameCount = 200
 
 // sendNumberedFrames returns the numbers in their order of delivery, and the counters.
 func sendNumberedFrames(t *testing.T, rule faultapi.LinkRule) (delivered []byte, counters faultapi.LinkCounters) {
-	injector := startWithSettings(t, newDataDirectory(t), faultapi.Settings{Links: []faultapi.LinkRule{rule}})
+	interceptor := startWithSettings(t, newDataDirectory(t), faultapi.Settings{Links: []faultapi.LinkRule{rule}})
 	start := time.Now()
-	send := injector.FilterOutbound(func(_ raft.NodeID, _ transport.Channel, payload []byte) {
+	send := interceptor.FilterOutbound(func(_ raft.NodeID, _ transport.Channel, payload []byte) {
 		if elapsed := time.Since(start); elapsed < rule.Delay {
 			t.Errorf("expected a delay of %v, actual %v", rule.Delay, elapsed)
 		}
 		delivered = append(delivered, payload...)
 	})
-	injector.loop.Execute(func() {
+	interceptor.loop.Execute(func() {
 		payload := make([]byte, 1)
 		for number := range frameCount {
 			payload[0] = byte(number)
 			send(2, transport.ChannelRaft, payload)
 		}
 	})
-	injector.loop.WaitUntil("no frame is held", func() bool { return injector.outbound.heldSize == 0 })
-	return delivered, injector.GetStatus().Counters.Outbound
+	interceptor.loop.WaitUntil("no frame is held", func() bool { return interceptor.outbound.heldSize == 0 })
+	return delivered, interceptor.GetStatus().Counters.Outbound
 }
 
 func countDistinct(values []byte) int {
@@ -124,24 +124,24 @@ func TestLossAndDuplicationAreCounted(t *testing.T) {
 }
 
 func TestHeldFramesAreBounded(t *testing.T) {
-	injector := startWithSettings(t, newDataDirectory(t), faultapi.Settings{Links: []faultapi.LinkRule{{Delay: time.Minute}}})
-	send := injector.FilterOutbound(func(raft.NodeID, transport.Channel, []byte) {})
-	injector.loop.Execute(func() {
+	interceptor := startWithSettings(t, newDataDirectory(t), faultapi.Settings{Links: []faultapi.LinkRule{{Delay: time.Minute}}})
+	send := interceptor.FilterOutbound(func(raft.NodeID, transport.Channel, []byte) {})
+	interceptor.loop.Execute(func() {
 		for range 20 {
 			send(2, transport.ChannelRaft, make([]byte, maxHeldSize/16))
 		}
 	})
-	if expected, actual := (faultapi.LinkCounters{Delayed: 15, Lost: 5}), injector.GetStatus().Counters.Outbound; expected != actual {
+	if expected, actual := (faultapi.LinkCounters{Delayed: 15, Lost: 5}), interceptor.GetStatus().Counters.Outbound; expected != actual {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
 }
 
 func TestProcessIsLaggedAndItsSleepConverted(t *testing.T) {
 	const lag = 10 * time.Millisecond
-	injector := startWithSettings(t, newDataDirectory(t), faultapi.Settings{LoopLag: lag, RawClock: faultapi.ClockSettings{Skew: 1}})
+	interceptor := startWithSettings(t, newDataDirectory(t), faultapi.Settings{LoopLag: lag, RawClock: faultapi.ClockSettings{Skew: 1}})
 	start := time.Now()
-	sleep := injector.WrapProcess(func() time.Duration { return time.Second })()
-	if elapsed := time.Since(start); sleep != time.Second/2-lag || elapsed < lag || injector.GetStatus().Counters.LaggedIterations != 1 {
+	sleep := interceptor.WrapProcess(func() time.Duration { return time.Second })()
+	if elapsed := time.Since(start); sleep != time.Second/2-lag || elapsed < lag || interceptor.GetStatus().Counters.LaggedIterations != 1 {
 		t.Errorf("expected a sleep of 490ms after one lag of %v, actual %v after %v", lag, sleep, elapsed)
 	}
 }
@@ -157,7 +157,7 @@ func TestSettingsSurviveRestartUntilRemoved(t *testing.T) {
 		t.Errorf("expected %+v, actual %+v", expected.Disk, actual)
 	}
 	expected.Disk.IsFailing = false
-	restarted := startInjector(t, dataDirectory+"/")
+	restarted := startInterceptor(t, dataDirectory+"/")
 	if actual := restarted.GetStatus().Settings; !reflect.DeepEqual(expected, actual) || restarted.disk.settings != expected.Disk {
 		t.Errorf("expected %+v, actual %+v", expected, actual)
 	}
@@ -165,13 +165,13 @@ func TestSettingsSurviveRestartUntilRemoved(t *testing.T) {
 	if _, err := ReadServingIntervals(dataDirectory); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("expected no record, actual %v", err)
 	}
-	if actual := startInjector(t, dataDirectory).GetStatus().Settings; !actual.IsZero() {
+	if actual := startInterceptor(t, dataDirectory).GetStatus().Settings; !actual.IsZero() {
 		t.Errorf("expected no faults, actual %+v", actual)
 	}
 }
 
 func TestInvalidSettingsChangeNothing(t *testing.T) {
-	injector := startInjector(t, newDataDirectory(t))
+	interceptor := startInterceptor(t, newDataDirectory(t))
 	for expected, settings := range map[string]faultapi.Settings{
 		"raw_clock skew -2":    {RawClock: faultapi.ClockSettings{Skew: -2}},
 		"boot_clock step -1s":  {BootClock: faultapi.ClockSettings{Step: -time.Second}},
@@ -180,23 +180,23 @@ func TestInvalidSettingsChangeNothing(t *testing.T) {
 		`direction "sideways"`: {Links: []faultapi.LinkRule{{Direction: "sideways"}}},
 		"number of links 257":  {Links: make([]faultapi.LinkRule, faultapi.MaxLinkRuleCount+1)},
 	} {
-		if actual := injector.SetSettings(t.Context(), settings); !errors.Is(actual, faultapi.ErrInvalidSettings) || !strings.Contains(actual.Error(), expected) {
+		if actual := interceptor.SetSettings(t.Context(), settings); !errors.Is(actual, faultapi.ErrInvalidSettings) || !strings.Contains(actual.Error(), expected) {
 			t.Errorf("expected an error with %q, actual %v", expected, actual)
 		}
 	}
-	if actual := injector.GetStatus().Settings; !actual.IsZero() {
+	if actual := interceptor.GetStatus().Settings; !actual.IsZero() {
 		t.Errorf("expected no faults, actual %+v", actual)
 	}
 }
 
 func TestRecordHoldsHostInstantOfTheClockReading(t *testing.T) {
 	dataDirectory := newDataDirectory(t)
-	injector := startWithSettings(t, dataDirectory, faultapi.Settings{RawClock: faultapi.ClockSettings{Step: time.Hour, IsFrozen: true}})
+	interceptor := startWithSettings(t, dataDirectory, faultapi.Settings{RawClock: faultapi.ClockSettings{Step: time.Hour, IsFrozen: true}})
 	before := clock.System{}.Now().Raw
-	injector.GetClock().Now()
+	interceptor.GetClock().Now()
 	after := clock.System{}.Now().Raw
 	time.Sleep(time.Millisecond) // a pause between the lease check and the record
-	injector.RecordLeaseRead(3)
+	interceptor.RecordLeaseRead(3)
 	if actual, err := ReadServingIntervals(dataDirectory); err != nil || len(actual) != 1 || actual[0].Start < before || actual[0].End > after {
 		t.Errorf("expected one interval within %d to %d, actual %+v, error %v", before, after, actual, err)
 	}
@@ -205,7 +205,7 @@ func TestRecordHoldsHostInstantOfTheClockReading(t *testing.T) {
 func TestRecordSurvivesKillAndRestart(t *testing.T) {
 	const variable = "LEASEKV_TEST_RECORD_DIRECTORY"
 	if dataDirectory := os.Getenv(variable); dataDirectory != "" {
-		record := startInjector(t, dataDirectory).record
+		record := startInterceptor(t, dataDirectory).record
 		record.addCheck(2, 10)
 		record.addCheck(2, 20)
 		record.addCheck(5, 30)
@@ -217,7 +217,7 @@ func TestRecordSurvivesKillAndRestart(t *testing.T) {
 	if err := child.Run(); err == nil || !strings.Contains(err.Error(), "killed") {
 		t.Fatalf("expected the child to be killed, actual %v", err)
 	}
-	startInjector(t, dataDirectory).record.addCheck(6, 40)
+	startInterceptor(t, dataDirectory).record.addCheck(6, 40)
 	expected := []ServingInterval{{2, 10, 20, 2}, {5, 30, 30, 1}, {6, 40, 40, 1}}
 	if actual, err := ReadServingIntervals(dataDirectory); err != nil || !slices.Equal(expected, actual) {
 		t.Errorf("expected %v, actual %v, error %v", expected, actual, err)
@@ -226,7 +226,7 @@ func TestRecordSurvivesKillAndRestart(t *testing.T) {
 
 func TestIncompleteRecordIsAnError(t *testing.T) {
 	dataDirectory := newDataDirectory(t)
-	record := startInjector(t, dataDirectory).record
+	record := startInterceptor(t, dataDirectory).record
 	for term := range raft.Term(maxIntervalCount + 2) {
 		record.addCheck(term+1, 1)
 	}

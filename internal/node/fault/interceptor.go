@@ -24,7 +24,7 @@ type Disk interface {
 	CountFaultedOperations() uint64
 }
 
-// Options configure an Injector.
+// Options configure an Interceptor.
 type Options struct {
 	Loop *eventloop.Loop
 	// DataDirectory must be locked by this process.
@@ -33,8 +33,8 @@ type Options struct {
 	Seed          uint64
 }
 
-// Injector applies the Settings of one node. Its methods run on the event loop, except SetSettings.
-type Injector struct {
+// Interceptor applies the Settings of one node. Its methods run on the event loop, except SetSettings.
+type Interceptor struct {
 	options           Options
 	settings          faultapi.Settings
 	clock             *clock.Faulty
@@ -45,8 +45,8 @@ type Injector struct {
 	updateMutex sync.Mutex
 }
 
-// NewInjector applies the settings that the node's previous process stored, if any.
-func NewInjector(options Options) (*Injector, error) {
+// NewInterceptor applies the settings that the node's previous process stored, if any.
+func NewInterceptor(options Options) (*Interceptor, error) {
 	settings, err := loadSettings(options.DataDirectory)
 	if err != nil {
 		return nil, err
@@ -55,22 +55,22 @@ func NewInjector(options Options) (*Injector, error) {
 	if err != nil {
 		return nil, err
 	}
-	injector := &Injector{
+	interceptor := &Interceptor{
 		options:  options,
 		clock:    clock.NewFaulty(clock.System{}, settings.RawClock, settings.BootClock),
 		inbound:  newLinkFilter(options.Loop, faultapi.DirectionIn, options.Seed),
 		outbound: newLinkFilter(options.Loop, faultapi.DirectionOut, ^options.Seed),
 		record:   record,
 	}
-	injector.applySettings(settings)
-	return injector, nil
+	interceptor.applySettings(settings)
+	return interceptor, nil
 }
 
 // Close releases the serving record. The loop must have stopped.
-func (i *Injector) Close() error { return i.record.close() }
+func (i *Interceptor) Close() error { return i.record.close() }
 
 // SetSettings validates, stores and applies settings. It must not be called on the event loop.
-func (i *Injector) SetSettings(ctx context.Context, settings faultapi.Settings) error {
+func (i *Interceptor) SetSettings(ctx context.Context, settings faultapi.Settings) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (i *Injector) SetSettings(ctx context.Context, settings faultapi.Settings) 
 	return i.options.Loop.Call(ctx, func() { i.applySettings(settings) })
 }
 
-func (i *Injector) applySettings(settings faultapi.Settings) {
+func (i *Interceptor) applySettings(settings faultapi.Settings) {
 	i.settings = settings
 	i.clock.SetDistortions(settings.RawClock, settings.BootClock)
 	i.inbound.rules, i.outbound.rules = settings.Links, settings.Links
@@ -90,7 +90,7 @@ func (i *Injector) applySettings(settings faultapi.Settings) {
 }
 
 // GetStatus returns the settings and their effects.
-func (i *Injector) GetStatus() faultapi.Status {
+func (i *Interceptor) GetStatus() faultapi.Status {
 	counters := faultapi.Counters{
 		LaggedIterations:      i.laggedIterations,
 		FaultedDiskOperations: i.options.Disk.CountFaultedOperations(),
@@ -102,21 +102,21 @@ func (i *Injector) GetStatus() faultapi.Status {
 }
 
 // GetClock returns the node's distorted clock.
-func (i *Injector) GetClock() *clock.Faulty { return i.clock }
+func (i *Interceptor) GetClock() *clock.Faulty { return i.clock }
 
 // FilterInbound returns a function that passes received frames to receive as the link rules permit.
-func (i *Injector) FilterInbound(receive transport.FrameFunc) transport.FrameFunc {
+func (i *Interceptor) FilterInbound(receive transport.FrameFunc) transport.FrameFunc {
 	return i.inbound.wrapDelivery(receive)
 }
 
 // FilterOutbound returns a function that passes frames to send as the link rules permit.
-func (i *Injector) FilterOutbound(send transport.FrameFunc) transport.FrameFunc {
+func (i *Interceptor) FilterOutbound(send transport.FrameFunc) transport.FrameFunc {
 	return i.outbound.wrapDelivery(send)
 }
 
 // WrapProcess returns a process function for Loop.Run that adds the loop lag to process, and
 // converts its sleep from the node's clock to the host's.
-func (i *Injector) WrapProcess(process func() time.Duration) func() time.Duration {
+func (i *Interceptor) WrapProcess(process func() time.Duration) func() time.Duration {
 	return func() time.Duration {
 		sleep := process()
 		if rate := max(i.settings.RawClock.GetRate(), i.settings.BootClock.GetRate()); rate > 1 {
@@ -136,10 +136,10 @@ func (i *Injector) WrapProcess(process func() time.Duration) func() time.Duratio
 }
 
 // IsLagging reports whether WrapProcess delays each iteration.
-func (i *Injector) IsLagging() bool { return i.settings.LoopLag > 0 }
+func (i *Interceptor) IsLagging() bool { return i.settings.LoopLag > 0 }
 
 // RecordLeaseRead records that a lease check of term passed on the last reading of GetClock.
 // The clock must not be read between that check and this call.
-func (i *Injector) RecordLeaseRead(term raft.Term) {
+func (i *Interceptor) RecordLeaseRead(term raft.Term) {
 	i.record.addCheck(term, i.clock.GetLastHostReading().Raw)
 }
