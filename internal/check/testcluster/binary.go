@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -17,9 +18,13 @@ import (
 var getBinaryOnce = sync.OnceValues(buildBinary)
 
 // GetBinary returns the path of a leasekv binary built from this checkout, or the value of the
-// environment variable LEASEKV_TEST_BINARY.
+// environment variable LEASEKV_TEST_BINARY. Under go test -race the binary has the race detector too,
+// and its reports fail the test.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	if hasRaceDetector() {
+		failOnRaceReports(t)
+	}
 	if path := os.Getenv("LEASEKV_TEST_BINARY"); path != "" {
 		return path
 	}
@@ -47,7 +52,10 @@ func buildBinary() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(root, "bin", "test", "leasekv")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/leasekv")
+	if hasRaceDetector() {
+		path = filepath.Join(root, "bin", "test", "race", "leasekv")
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", "-race="+strconv.FormatBool(hasRaceDetector()), "-o", path, "./cmd/leasekv")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w: %s", err, output)
