@@ -116,7 +116,7 @@ func (c *cluster) checkLease(n *node) {
 			c.reportViolation(CheckLeaseOverlap, "%v and %v both hold a lease", n, other)
 		}
 	}
-	if !wasServing {
+	if !wasServing && !n.process.hasPendingModelKey() {
 		c.checkRead(n, c.observedVersion, readModelKeys(n.process.replica.GetState()))
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -99,6 +100,8 @@ type read struct {
 	node *node
 	// pause stops the process between fetching the values and checking the lease.
 	pause time.Duration
+	// acceptsAnyNode lets a follower answer.
+	acceptsAnyNode bool
 	// onReply may be nil.
 	onReply      func(modelState, error)
 	startVersion version
@@ -133,4 +136,8 @@ func (r *read) checkReply(k *connection, actual result, err error) {
 	if r.onReply != nil {
 		r.onReply(actual.values, err)
 	}
+}
+
+func (p *process) hasPendingModelKey() bool {
+	return slices.ContainsFunc(modelKeys[:], func(key string) bool { return p.replica.IsKeyPending([]byte(key)) })
 }

@@ -47,6 +47,7 @@ var faults = []fault{
 	{"held-messages", 3, (*injector).holdMessages},
 	{"unreliable-links", 3, (*injector).degradeLinks},
 	{"dropped-message-type", 3, (*injector).dropMessageType},
+	{"unconfirmed-commit", 4, (*injector).interruptConfirmation},
 	{"majority-switch", 2, (*injector).switchMajority},
 	{"bit-flips-in-frames", 2, (*injector).corruptLinks},
 	{"bit-flip-in-entry", 2, (*injector).corruptEntry},

@@ -49,6 +49,7 @@ func (w *workload) scheduleRequest(delay time.Duration, send func()) {
 func (w *workload) scheduleReads(count int, span time.Duration) {
 	for range count {
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendRead(&read{node: w.pickServer()}) })
+		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendReadChain(drawElement(w.random, w.nodes...), 3) })
 	}
 }
 
@@ -139,4 +140,14 @@ func newSetCommand(key string, value []byte) kv.Command {
 // newRequestCommand returns a debit or a credit of the key "limit".
 func newRequestCommand(op kv.Op, amount int64, requestID []byte) kv.Command {
 	return kv.Command{Op: op, Keys: [][]byte{[]byte("limit")}, Amount: amount, RequestID: requestID, Retention: requestIDRetention}
+}
+
+// sendReadChain reads from n, and right after each answer from another node, which exposes a value
+// that one node reveals while another still serves its predecessor.
+func (w *workload) sendReadChain(n *node, length int) {
+	w.sendRead(&read{node: n, acceptsAnyNode: true, onReply: func(_ modelState, err error) {
+		if err == nil && length > 1 && !w.isStopped {
+			w.sendReadChain(drawElement(w.random, w.pickServer(), drawElement(w.random, w.nodes...)), length-1)
+		}
+	}})
 }

@@ -41,6 +41,20 @@ var (
 	ReadOvertaken bool
 	// RefusalOvertaken executes a write that was pipelined behind a refused one.
 	RefusalOvertaken bool
+	// ApplyBeforeConfirmation applies entries as soon as they are committed.
+	ApplyBeforeConfirmation bool
+	// UnsyncedCommitAck acknowledges the commit of entries that are not synced.
+	UnsyncedCommitAck bool
+	// QueryIgnoresCommits counts answers whose commit index is not applied.
+	QueryIgnoresCommits bool
+	// RestartedNodeAnswers answers queries with the commit index that a restart found.
+	RestartedNodeAnswers bool
+	// EarlierQueryCounts counts the answers to earlier queries.
+	EarlierQueryCounts bool
+	// RelayKeepsTerm accepts relayed entries without the sender's term.
+	RelayKeepsTerm bool
+	// LeaseIgnoresPending serves lease reads that a committed, unapplied entry affects.
+	LeaseIgnoresPending bool
 	// NoDeduplication applies a repeated request ID again.
 	NoDeduplication bool
 	// NoFrameChecksum accepts a peer frame whatever its checksums.
@@ -53,25 +67,32 @@ var (
 
 // Switches maps the name of each defect to its switch.
 var Switches = map[string]*bool{
-	"lease-from-ack":         &LeaseFromAck,
-	"no-drift-margin":        &NoDriftMargin,
-	"no-pause-margin":        &NoPauseMargin,
-	"clock-stop-ignored":     &ClockStopIgnored,
-	"log-time-unconfirmed":   &LogTimeUnconfirmed,
-	"promise-forgotten":      &PromiseForgotten,
-	"lease-kept-on-transfer": &LeaseKeptOnRelease,
-	"read-before-apply":      &ReadBeforeApply,
-	"reply-before-sync":      &ReplyBeforeSync,
-	"history-unchecked":      &HistoryUnchecked,
-	"wiped-node-votes":       &WipedNodeVotes,
-	"superseded-node-counts": &SupersededNodeCounts,
-	"read-without-commit":    &ReadWithoutCommit,
-	"read-overtaken":         &ReadOvertaken,
-	"refusal-overtaken":      &RefusalOvertaken,
-	"no-deduplication":       &NoDeduplication,
-	"no-frame-checksum":      &NoFrameChecksum,
-	"no-entry-checksum":      &NoEntryChecksum,
-	"unconfirmed-state":      &UnconfirmedState,
+	"lease-from-ack":            &LeaseFromAck,
+	"no-drift-margin":           &NoDriftMargin,
+	"no-pause-margin":           &NoPauseMargin,
+	"clock-stop-ignored":        &ClockStopIgnored,
+	"log-time-unconfirmed":      &LogTimeUnconfirmed,
+	"promise-forgotten":         &PromiseForgotten,
+	"lease-kept-on-transfer":    &LeaseKeptOnRelease,
+	"read-before-apply":         &ReadBeforeApply,
+	"reply-before-sync":         &ReplyBeforeSync,
+	"history-unchecked":         &HistoryUnchecked,
+	"wiped-node-votes":          &WipedNodeVotes,
+	"superseded-node-counts":    &SupersededNodeCounts,
+	"read-without-commit":       &ReadWithoutCommit,
+	"read-overtaken":            &ReadOvertaken,
+	"refusal-overtaken":         &RefusalOvertaken,
+	"no-deduplication":          &NoDeduplication,
+	"no-frame-checksum":         &NoFrameChecksum,
+	"no-entry-checksum":         &NoEntryChecksum,
+	"unconfirmed-state":         &UnconfirmedState,
+	"apply-before-confirmation": &ApplyBeforeConfirmation,
+	"unsynced-commit-ack":       &UnsyncedCommitAck,
+	"query-ignores-commits":     &QueryIgnoresCommits,
+	"restarted-node-answers":    &RestartedNodeAnswers,
+	"earlier-query-counts":      &EarlierQueryCounts,
+	"relay-keeps-term":          &RelayKeepsTerm,
+	"lease-ignores-pending":     &LeaseIgnoresPending,
 }
 
 func init() {

@@ -7,23 +7,30 @@ package defect
 
 // The switches. See planted.go for the effect of each.
 const (
-	LeaseFromAck         = false
-	NoDriftMargin        = false
-	NoPauseMargin        = false
-	ClockStopIgnored     = false
-	LogTimeUnconfirmed   = false
-	PromiseForgotten     = false
-	LeaseKeptOnRelease   = false
-	ReadBeforeApply      = false
-	ReplyBeforeSync      = false
-	HistoryUnchecked     = false
-	WipedNodeVotes       = false
-	SupersededNodeCounts = false
-	ReadWithoutCommit    = false
-	ReadOvertaken        = false
-	RefusalOvertaken     = false
-	NoDeduplication      = false
-	NoFrameChecksum      = false
-	NoEntryChecksum      = false
-	UnconfirmedState     = false
+	LeaseFromAck            = false
+	NoDriftMargin           = false
+	NoPauseMargin           = false
+	ClockStopIgnored        = false
+	LogTimeUnconfirmed      = false
+	PromiseForgotten        = false
+	LeaseKeptOnRelease      = false
+	ReadBeforeApply         = false
+	ReplyBeforeSync         = false
+	HistoryUnchecked        = false
+	WipedNodeVotes          = false
+	SupersededNodeCounts    = false
+	ReadWithoutCommit       = false
+	ReadOvertaken           = false
+	RefusalOvertaken        = false
+	NoDeduplication         = false
+	NoFrameChecksum         = false
+	NoEntryChecksum         = false
+	UnconfirmedState        = false
+	ApplyBeforeConfirmation = false
+	UnsyncedCommitAck       = false
+	QueryIgnoresCommits     = false
+	RestartedNodeAnswers    = false
+	EarlierQueryCounts      = false
+	RelayKeepsTerm          = false
+	LeaseIgnoresPending     = false
 )

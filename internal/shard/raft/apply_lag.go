@@ -30,7 +30,7 @@ type applyProbe struct {
 func (c *Core) IsApplyLagging() bool { return c.leader != nil && c.leader.applyProbe.isLate }
 
 // GetUnappliedSize returns the size of the committed entries that this node has not applied.
-func (c *Core) GetUnappliedSize() int { return c.log.measureSize(c.log.applied, c.log.commit) }
+func (c *Core) GetUnappliedSize() int { return c.log.measureSize(c.log.applied, c.log.confirmed) }
 
 // advanceApplyProbe evaluates the probe, and starts the next one with a heartbeat once it has succeeded.
 func (c *Core) advanceApplyProbe(isHeartbeatDue bool) {
@@ -38,10 +38,10 @@ func (c *Core) advanceApplyProbe(isHeartbeatDue bool) {
 	applied := computeQuorumValue(c, c.log.applied, func(follower *progress) Index { return follower.applied })
 	if applied >= probe.index {
 		if probe.isLate = false; isHeartbeatDue {
-			probe.index, probe.sendTime = c.log.commit, c.now.Raw
+			probe.index, probe.sendTime = c.log.confirmed, c.now.Raw
 		}
 		return
 	}
 	confirmedTime, found := c.GetConfirmedSendTime()
-	probe.isLate = found && confirmedTime.Sub(probe.sendTime) >= maxApplyDelay && c.log.measureSize(applied, c.log.commit) >= minApplyLagSize
+	probe.isLate = found && confirmedTime.Sub(probe.sendTime) >= maxApplyDelay && c.log.measureSize(applied, c.log.confirmed) >= minApplyLagSize
 }

@@ -71,6 +71,8 @@ type Core struct {
 	contact   contact
 	clockStop clockStop
 	directory directoryState
+	query     queryState
+	reports   []peerReport
 	// restart is nil once this node is known to hold everything that it ever acknowledged.
 	restart *restartCheck
 	// leader is nil unless this node leads state.Term.
@@ -111,7 +113,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 	c.log.appendEntries(entries...)
 	c.log.markAllStable()
 	c.log.advanceCommit(commit)
-	c.log.applied = c.log.commit
+	c.log.confirmed, c.log.applied = c.log.commit, c.log.commit
 	c.isLoaded, c.restart.start = true, now.Raw
 	c.contact.leaderlessSince = now.Raw
 	if state.IsRecovering {
@@ -164,6 +166,10 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		c.handleProbe(message)
 	case MessageProbeResponse:
 		c.handleProbeResponse(message)
+	case MessageQuery:
+		c.handleQuery(message)
+	case MessageQueryResponse:
+		c.handleQueryResponse(message)
 	case MessageSnapshotResponse:
 		if c.leader != nil && message.Term == c.state.Term && !message.IsRejected {
 			c.recordProgress(message.From)
@@ -186,7 +192,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		if c.leader != nil {
 			deadline = c.advanceLeader()
 		}
-		deadline = min(deadline, c.advanceContact())
+		deadline = min(deadline, c.advanceContact(), c.advanceQuery())
 		c.checkInvariants()
 	}
 	return min(deadline, c.advanceRelease())
@@ -234,9 +240,9 @@ func (c *Core) CompleteWrite() {
 // IsStateDurable reports whether the current HardState is on stable storage.
 func (c *Core) IsStateDurable() bool { return c.state == c.stableState }
 
-// GetCommitted returns the next committed entry that is not applied, or nil.
+// GetCommitted returns the next committed and confirmed entry that is not applied, or nil.
 func (c *Core) GetCommitted() *Entry {
-	if c.log.applied == c.log.commit {
+	if c.log.applied == c.log.confirmed {
 		return nil
 	}
 	return c.log.getEntry(c.log.applied + 1)

@@ -96,6 +96,7 @@ func (c *Core) CommitObsoleteLog() {
 		panic(fmt.Sprintf("the log ends at %+v, which is not obsolete in term %d", c.log.getLastPosition(), c.state.Term))
 	}
 	c.log.advanceCommit(c.log.getLastIndex())
+	c.log.advanceConfirmed(c.log.commit)
 }
 
 // StartEpoch is InstallSnapshot for a result of DescribeEpochStart. A majority must be fenced.

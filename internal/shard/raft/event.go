@@ -20,6 +20,8 @@ const (
 	EventTransferAbandoned       EventKind = "transfer-abandoned"
 	EventDiskStalled             EventKind = "disk-stalled"
 	EventAppendRejected          EventKind = "append-rejected"
+	EventEntriesRelayed          EventKind = "entries-relayed"
+	EventConfirmedByPeers        EventKind = "confirmed-by-peers"
 	EventLogTruncated            EventKind = "log-truncated"
 	EventEntriesCopied           EventKind = "entries-copied"
 	EventSnapshotTaken           EventKind = "snapshot-taken"

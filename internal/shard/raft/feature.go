@@ -19,6 +19,8 @@ const (
 	FeatureVersionBase FeatureVersion = iota
 	// FeatureVersionRegistry means that every member speaks protocol version 3 and keeps the Registry.
 	FeatureVersionRegistry
+	// FeatureVersionConfirmedCommits means that no member applies an entry before it is confirmed.
+	FeatureVersionConfirmedCommits
 	// NewestFeatureVersion is the version that this build supports.
 	NewestFeatureVersion FeatureVersion = iota - 1
 )

@@ -7,9 +7,11 @@ type followerState struct {
 	round Round
 	// received is the highest index at which the log is known to match the leader's.
 	received Index
-	// reported is the Match of the last response.
-	reported      Index
-	isResponseDue bool
+	// reported and reportedAck are the Match and the CommitAck of the last response.
+	reported, reportedAck Index
+	// leaderConfirmed is the index up to which the leader needs no CommitAck.
+	leaderConfirmed Index
+	isResponseDue   bool
 	// isLagging is that of the last append.
 	isLagging bool
 	// isRejecting is true if the last append did not connect to the log.
@@ -49,7 +51,7 @@ func (c *Core) handleAppend(message *Message) {
 	c.renewPromise(message.From, message.Duration)
 	state := &c.follower
 	state.leader, state.round = message.From, max(state.round, message.Round)
-	state.isLagging = message.IsLagging
+	state.isLagging, state.leaderConfirmed = message.IsLagging, message.Confirmed
 	state.isRejecting = !c.log.containsPosition(message.Position)
 	if message.Match > c.log.getLastIndex() || state.isRejecting && message.Position.Index <= message.Match {
 		c.beginRecovery()
@@ -84,6 +86,7 @@ func (c *Core) acceptEntries(message *Message) {
 	}
 	state.received = max(state.received, message.Position.Index+Index(len(message.Entries)))
 	c.log.advanceCommit(min(message.Commit, state.received))
+	c.log.advanceConfirmed(message.Confirmed)
 	// New entries are answered once, after their sync. A heartbeat never waits for the disk (L5).
 	if len(message.Entries) == 0 || state.received <= state.reported {
 		state.isResponseDue = true
@@ -105,17 +108,19 @@ func (c *Core) advanceFollower() {
 	if c.state.IsRecovering && state.recoveryIndex != 0 && match >= state.recoveryIndex {
 		c.finishRecovery()
 	}
-	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && match <= state.reported {
+	commitAck := c.getCommitAck()
+	hasNews := match > state.reported || commitAck > max(state.reportedAck, state.leaderConfirmed)
+	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && !hasNews {
 		return
 	}
 	response := Message{
 		Type: MessageAppendResponse, To: state.leader, Round: state.round, Match: match, Received: state.received,
 		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
-		FeatureVersion: c.config.FeatureVersion,
+		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck,
 	}
 	if state.isRejecting && state.hint.Index >= c.log.base.Index {
 		response.IsRejected, response.Position = true, state.hint
 	}
 	c.sendMessage(response)
-	state.reported, state.isResponseDue, state.isRejecting = match, false, false
+	state.reported, state.reportedAck, state.isResponseDue, state.isRejecting = match, commitAck, false, false
 }

@@ -13,8 +13,8 @@ func (c *Core) failInvariant(format string, arguments ...any) {
 func (c *Core) checkInvariants() {
 	log, last := &c.log, c.log.getLastIndex()
 	switch {
-	case log.base.Index > log.applied || log.applied > log.commit || log.commit > last:
-		c.failInvariant("base %d, applied %d, commit %d and last index %d are out of order", log.base.Index, log.applied, log.commit, last)
+	case log.base.Index > log.applied || log.applied > log.confirmed || log.confirmed > log.commit || log.commit > last:
+		c.failInvariant("base %d, applied %d, confirmed %d, commit %d and last index %d are out of order", log.base.Index, log.applied, log.confirmed, log.commit, last)
 	case log.stable > log.writing || log.writing > log.submitted || log.submitted > last:
 		c.failInvariant("stable %d, writing %d, submitted %d and last index %d are out of order", log.stable, log.writing, log.submitted, last)
 	case len(log.offsets) != len(log.entries)+1:

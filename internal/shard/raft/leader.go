@@ -38,6 +38,8 @@ type leaderState struct {
 	logClock logClock
 
 	applyProbe applyProbe
+	// confirmationStart is since when the oldest unconfirmed commit has been waiting.
+	confirmationStart clock.Instant
 
 	transfer transfer
 }
@@ -136,9 +138,13 @@ func (c *Core) recordProgress(peer NodeID) {
 // updateCommit commits what a majority has synced, if it ends in an entry of this term.
 func (c *Core) updateCommit() {
 	index := computeQuorumValue(c, c.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
+	if c.log.confirmed == c.log.commit {
+		c.leader.confirmationStart = c.now.Raw
+	}
 	if index >= c.leader.firstIndex {
 		c.log.advanceCommit(index)
 	}
+	c.updateConfirmed()
 }
 
 // computeQuorumValue returns the highest value that a majority of the current voters has

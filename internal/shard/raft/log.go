@@ -24,7 +24,8 @@ type raftLog struct {
 	memberships timeline[Membership]
 	registries  timeline[Registry]
 
-	commit, applied Index
+	// applied <= confirmed <= commit.
+	commit, confirmed, applied Index
 	// stable is the last durable index; it becomes writing when the write in flight completes.
 	// submitted is the last index that needs no further write.
 	stable, writing, submitted Index
@@ -44,6 +45,7 @@ func newLog(snapshot SnapshotMetadata, configured Membership) raftLog {
 		memberships: timeline[Membership]{{snapshot.Index, snapshot.Term, membership}},
 		registries:  timeline[Registry]{{snapshot.Index, snapshot.Term, snapshot.Registry}},
 		commit:      snapshot.Index,
+		confirmed:   snapshot.Index,
 		applied:     snapshot.Index,
 		submitted:   snapshot.Index,
 	}
@@ -150,6 +152,7 @@ func (l *raftLog) advanceCommit(index Index) {
 		panic(fmt.Sprintf("commit index %d exceeds last index %d", index, l.getLastIndex()))
 	}
 	l.commit = max(l.commit, index)
+	l.advanceConfirmed(l.getUnconfirmedLimit())
 }
 
 func (l *raftLog) getMembership() Membership { return l.memberships.getNewest().value }
@@ -176,7 +179,7 @@ func (l *raftLog) hasUnsubmitted() bool {
 }
 
 func (l *raftLog) takeWrite() Write {
-	write := Write{Commit: l.commit, Snapshot: l.pendingSnapshot, DiscardsLog: l.discardsLog, Entries: l.entries[l.submitted-l.base.Index:]}
+	write := Write{Commit: l.confirmed, Snapshot: l.pendingSnapshot, DiscardsLog: l.discardsLog, Entries: l.entries[l.submitted-l.base.Index:]}
 	l.pendingSnapshot, l.discardsLog = nil, false
 	l.submitted, l.writing = l.getLastIndex(), l.getLastIndex()
 	return write

@@ -17,7 +17,7 @@ var (
 
 // GetMembership returns the newest membership in the log, and whether it is committed.
 func (c *Core) GetMembership() (membership Membership, isCommitted bool) {
-	return c.log.getMembership(), c.log.getMembershipIndex() <= c.log.commit
+	return c.log.getMembership(), c.log.getMembershipIndex() <= c.log.confirmed
 }
 
 // GetMembershipPosition returns the entry or snapshot that holds the newest membership, or zero for Config.Members.
@@ -82,7 +82,7 @@ func (c *Core) validateMembership(next Membership) error {
 }
 
 func (c *Core) checkMembershipReady(next Membership) error {
-	if required := max(c.leader.firstIndex, c.log.getMembershipIndex()); c.log.commit < required {
+	if required := max(c.leader.firstIndex, c.log.getMembershipIndex()); c.log.confirmed < required {
 		return fmt.Errorf("%w: entry %d is not committed", ErrMembershipNotReady, required)
 	}
 	if c.leader.transfer.target != None {

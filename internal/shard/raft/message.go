@@ -41,12 +41,16 @@ const (
 	// MessageSnapshot carries one chunk of a snapshot. The core leaves the transfer to its caller.
 	MessageSnapshot
 	MessageSnapshotResponse
+	// MessageQuery asks for the receiver's commit index. Only members of a shard with
+	// FeatureVersionConfirmedCommits send it.
+	MessageQuery
+	MessageQueryResponse
 	messageTypeCount
 )
 
 var messageTypeNames = [messageTypeCount]string{
 	"Append", "AppendResponse", "PreVote", "PreVoteResponse", "Vote", "VoteResponse",
-	"Release", "ReleaseResponse", "Probe", "ProbeResponse", "Snapshot", "SnapshotResponse",
+	"Release", "ReleaseResponse", "Probe", "ProbeResponse", "Snapshot", "SnapshotResponse", "Query", "QueryResponse",
 }
 
 func (t MessageType) String() string { return messageTypeNames[t] }
@@ -125,6 +129,13 @@ type Message struct {
 	IsStalled bool
 	// Committed is, in a ProbeResponse, the newest entry that the sender knows to be committed.
 	Committed Position
+
+	// Confirmed is the sender's confirmed index, in an Append, a Query and its response.
+	Confirmed Index
+	// CommitAck is the last index that the sender has synced and knows to be committed.
+	CommitAck Index
+	// Query numbers a Query and its response. It is 0 in a response that only reports a sync.
+	Query QueryNumber
 	// RequestsEntries asks, in a Probe, for the entries that the sender lacks. Previous is the entry
 	// at the sender's commit index in a Probe, and the entry before Entries in a ProbeResponse.
 	RequestsEntries bool
@@ -164,7 +175,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.Commit)
 		buffer = wire.AppendUint(buffer, message.RecoveryIndex)
 		if version >= 3 {
-			buffer = wire.AppendBool(buffer, message.IsLagging)
+			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsLagging), message.Confirmed)
 		}
 		buffer = AppendEntries(buffer, message.Entries)
 		if version >= ChecksumProtocolVersion {
@@ -178,9 +189,11 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendBool(buffer, message.IsRecovering)
 		buffer = wire.AppendUint(buffer, message.SenderTime)
 		if version >= RegistryProtocolVersion {
-			buffer = wire.AppendBool(buffer, message.IsOutOfMemory)
+			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsOutOfMemory), message.CommitAck)
 		}
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
+	case MessageQuery, MessageQueryResponse:
+		return appendReport(buffer, message)
 	case MessageSnapshot, MessageSnapshotResponse:
 		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
 		if version >= RegistryProtocolVersion {
@@ -238,7 +251,9 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.Round, message.Match = Round(reader.ReadUint()), readIndex(&reader)
 		message.Duration = readPromiseDuration(&reader)
 		message.Commit, message.RecoveryIndex = readIndex(&reader), readIndex(&reader)
-		message.IsLagging = version >= 3 && reader.ReadBool()
+		if message.Confirmed = message.Commit; version >= 3 {
+			message.IsLagging, message.Confirmed = reader.ReadBool(), readIndex(&reader)
+		}
 		message.Entries = ReadEntries(&reader, message.Entries)
 		if version >= ChecksumProtocolVersion {
 			ReadChecksums(&reader, message.Entries)
@@ -250,8 +265,12 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 	case MessageAppendResponse:
 		message.Round, message.Match, message.Received = Round(reader.ReadUint()), readIndex(&reader), readIndex(&reader)
 		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
-		message.IsOutOfMemory = version >= RegistryProtocolVersion && reader.ReadBool()
+		if version >= RegistryProtocolVersion {
+			message.IsOutOfMemory, message.CommitAck = reader.ReadBool(), readIndex(&reader)
+		}
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
+	case MessageQuery, MessageQueryResponse:
+		readReport(&reader, message)
 	case MessageSnapshot, MessageSnapshotResponse:
 		message.Snapshot = ReadSnapshotMetadata(&reader)
 		if version >= RegistryProtocolVersion {

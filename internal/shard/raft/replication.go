@@ -21,6 +21,8 @@ type progress struct {
 	isLearner bool
 	// match is the last index that the follower has synced; sent is the last that it was sent.
 	match, sent Index
+	// commitAck is the highest that the follower has reported, and announcedCommit the last that it was sent.
+	commitAck, announcedCommit Index
 	// applied is the applied index in the follower's last response.
 	applied Index
 	// windowStart is the index after which entries count as in flight.
@@ -95,11 +97,14 @@ func (c *Core) replicateLog() clock.Instant {
 	c.advanceApplyProbe(isHeartbeatDue)
 	c.selectPromptFollowers()
 	messageCount, deadline := len(c.outbox), clock.Never
+	if overdueTime := c.getConfirmationDeadline(); c.now.Raw < overdueTime {
+		deadline = overdueTime
+	}
 	for _, follower := range state.followers {
 		c.advanceLagProbe(follower)
 		deadline = min(deadline, c.sendEntries(follower))
-		isRecoveryDue := follower.isRecovering && !follower.isRecoveryAnnounced && c.log.commit >= follower.recoveryIndex
-		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue {
+		isRecoveryDue := follower.isRecovering && !follower.isRecoveryAnnounced && c.log.confirmed >= follower.recoveryIndex
+		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue || c.isCommitAnnouncementDue(follower) {
 			c.sendAppend(follower, nil)
 			follower.needsHeartbeat = false
 		}
@@ -123,7 +128,7 @@ func (c *Core) selectPromptFollowers() {
 	if c.getWriteDuration() > c.config.DeferInterval {
 		neededCount++
 	}
-	isUrgent := c.log.commit < c.leader.firstIndex || c.leader.transfer.target != None
+	isUrgent := c.log.confirmed < c.leader.firstIndex || c.leader.transfer.target != None || c.now.Raw >= c.getConfirmationDeadline()
 	for _, follower := range followers {
 		follower.isPrompt = isUrgent || neededCount > 0 && follower.isCounted()
 		if follower.isPrompt {
@@ -153,14 +158,16 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 	message := Message{
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
+		Confirmed:      c.log.confirmed,
 		IsLagging:      follower.lastResponse != beginning && c.isLagging(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
 	}
-	if follower.isRecovering && c.log.commit >= follower.recoveryIndex {
+	if follower.isRecovering && c.log.confirmed >= follower.recoveryIndex {
 		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
 		follower.isRecoveryAnnounced = true
 	}
 	follower.sent += Index(len(entries))
+	follower.announcedCommit = min(follower.sent, c.log.commit)
 	c.sendMessage(message)
 }
 
@@ -194,7 +201,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	} else if follower.match == c.log.getLastIndex() {
 		follower.lastProgress = c.now.Raw
 	}
-	follower.sent = max(follower.sent, message.Received)
+	follower.sent, follower.commitAck = max(follower.sent, message.Received), max(follower.commitAck, message.CommitAck)
 	follower.windowStart = max(follower.windowStart, follower.match)
 	if message.IsRejected && message.Round >= follower.rewindRound {
 		follower.sent = max(c.log.findLastPossibleMatch(message.Position), follower.match)

@@ -153,7 +153,7 @@ type HardState struct {
 // Write is one batch for stable storage, to be made durable atomically.
 type Write struct {
 	State HardState
-	// Commit is a lower bound of the commit index, no greater than the last index of the log
+	// Commit is a lower bound of the confirmed index, no greater than the last index of the log
 	// after this batch. It only saves work after a restart.
 	Commit Index
 	// Snapshot, if not nil, names a complete snapshot file that becomes the base of the log.

@@ -14,15 +14,19 @@ type ReadWaiter interface {
 }
 
 type pendingRead struct {
-	waiter   ReadWaiter
-	term     raft.Term
-	round    raft.Round
+	waiter ReadWaiter
+	// A leader's read waits for round of term, unless it is 0, and for index to be applied.
+	term  raft.Term
+	round raft.Round
+	index raft.Index
+	// query is set instead for a read without a leader.
+	query    raft.QueryNumber
 	deadline clock.Instant
 }
 
 // CheckLease reports whether values that the caller has just read from GetState may be returned
 // to a client. It reads the clock, so the caller must call it after reading them, and without
-// returning to the event loop in between (L3). One check covers any number of reads.
+// returning to the event loop in between (L3). One check covers any number of reads that no pending entry affects.
 func (r *Replica) CheckLease() bool {
 	if r.options.IsQuorumRead || r.hasFailed || r.core.GetLeaseRemaining(r.options.Clock.Now()) == 0 || !r.probeClock() {
 		return false
@@ -33,15 +37,39 @@ func (r *Replica) CheckLease() bool {
 	return true
 }
 
-// WaitForRead returns ErrNotLeader, or later calls waiter, in the order of the calls. A majority
-// must acknowledge a round sent after this call, which needs no clock and also renews the lease (L4).
-func (r *Replica) WaitForRead(waiter ReadWaiter) error {
-	round, err := r.core.RequestRound()
-	if err != nil {
-		return err
+// WaitForRead returns ErrNotLeader, or later calls waiter, in the order of the calls, once the pending
+// entries are applied. Without a lease, a majority must also acknowledge a round sent after this call,
+// which needs no clock and renews the lease (L4).
+func (r *Replica) WaitForRead(waiter ReadWaiter) (err error) {
+	read := pendingRead{waiter: waiter, term: r.core.GetTerm(), deadline: r.options.Clock.Now().Raw.Add(r.options.RequestTimeout)}
+	_, read.index = r.core.GetUnappliedRange()
+	if !r.CheckLease() {
+		if read.round, err = r.core.RequestRound(); err != nil {
+			return err
+		}
 	}
-	deadline := r.options.Clock.Now().Raw.Add(r.options.RequestTimeout)
-	r.reads.Push(pendingRead{waiter: waiter, term: r.core.GetTerm(), round: round, deadline: deadline})
+	r.reads.Push(read)
+	return nil
+}
+
+// CanReadWithoutLeader reports whether WaitForLeaderlessRead would accept a read. Like a leader, the node
+// must have seen its state hash agree with a majority's.
+func (r *Replica) CanReadWithoutLeader() bool {
+	if r.hasFailed || !r.core.CanQuery() {
+		return false
+	}
+	r.refreshHash()
+	return r.hashes.confirmed.index != 0 && r.isStateConfirmed()
+}
+
+// WaitForLeaderlessRead is WaitForRead on any node. It needs answers from a majority, but no leader or
+// clock. It returns ErrNotLeader if this node cannot serve such reads.
+func (r *Replica) WaitForLeaderlessRead(waiter ReadWaiter) error {
+	if !r.CanReadWithoutLeader() {
+		return ErrNotLeader
+	}
+	now := r.options.Clock.Now()
+	r.reads.Push(pendingRead{waiter: waiter, query: r.core.RequestQuery(now), deadline: now.Raw.Add(r.options.RequestTimeout)})
 	return nil
 }
 
@@ -50,9 +78,13 @@ func (r *Replica) decideRead() (isDecided bool, err error) {
 	switch read := r.reads.Peek(); {
 	case read == nil:
 		return false, nil
+	case read.query != 0 && r.core.GetAnsweredQuery() >= read.query && r.CanReadWithoutLeader():
+		return true, nil
+	case read.query != 0:
+		return r.now >= read.deadline, ErrNoLease
 	case !r.core.IsLeader() || r.core.GetTerm() != read.term:
 		return true, ErrNotLeader
-	case r.core.GetConfirmedRound() >= read.round:
+	case r.core.GetConfirmedRound() >= max(read.round, 1) && r.core.GetStatus().AppliedIndex >= read.index:
 		return true, nil
 	default:
 		return r.now >= read.deadline, ErrNoLease

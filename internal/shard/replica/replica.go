@@ -115,9 +115,10 @@ type Replica struct {
 	// now is the raw time at the start of the current or last Process.
 	now clock.Instant
 
-	reads  fifo.Queue[pendingRead]
-	writes writeQueue
-	result kv.Result
+	reads   fifo.Queue[pendingRead]
+	pending pendingEntries
+	writes  writeQueue
+	result  kv.Result
 
 	// write is the batch in flight to storage; onWritten completes it.
 	write     raft.Write

@@ -90,7 +90,7 @@ func (r *Replica) GetStatus() Status {
 func logEvent(logger *slog.Logger, event raft.Event) {
 	level := slog.LevelInfo
 	switch event.Kind {
-	case raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
+	case raft.EventEntriesRelayed, raft.EventConfirmedByPeers, raft.EventAppendRejected, raft.EventLateAppendIgnored, raft.EventVoteRefusedByPromise, raft.EventPreVoteStarted:
 		level = slog.LevelDebug
 	case raft.EventDirectorySuperseded, raft.EventClockStopped, raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventReleaseWithoutQuorum, raft.EventEpochFenced, raft.EventEpochStarted:
 		level = slog.LevelWarn

@@ -1,0 +1,67 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// An index is confirmed once a majority has synced it and knows that it is committed. From
+// FeatureVersionConfirmedCommits on, no node applies an entry before that. So every majority holds a
+// node that knows of each entry that a client may have seen, which lets query.go read without a leader.
+
+// confirmationDelay is the time after which a commit that is still unconfirmed goes to the deferred
+// followers too. Reads of its keys wait meanwhile.
+const confirmationDelay = 2 * time.Millisecond
+
+// getUnconfirmedLimit returns the last index that needs no confirmation, because it does not follow
+// the entry that raised the feature version.
+func (l *raftLog) getUnconfirmedLimit() Index {
+	for _, registry := range l.registries {
+		if registry.value.FeatureVersion >= FeatureVersionConfirmedCommits && !defect.ApplyBeforeConfirmation {
+			return registry.index
+		}
+	}
+	return l.getLastIndex()
+}
+
+func (l *raftLog) advanceConfirmed(index Index) { l.confirmed = max(l.confirmed, min(index, l.commit)) }
+
+// getCommitAck returns the last index that this node has synced and knows to be committed.
+func (c *Core) getCommitAck() Index {
+	switch {
+	case c.state.IsRecovering || c.stableState.IsRecovering || c.stableState.Term != c.state.Term || c.IsLogObsolete():
+		return 0
+	case defect.UnsyncedCommitAck:
+		return c.log.commit
+	}
+	return min(c.log.commit, c.log.getDurableIndex())
+}
+
+// GetEntry returns the entry at index, which must be between the applied and the last index.
+func (c *Core) GetEntry(index Index) *Entry { return c.log.getEntry(index) }
+
+// GetUnappliedRange returns the applied and the commit index. Other nodes may have revealed the entries between them.
+func (c *Core) GetUnappliedRange() (applied, commit Index) { return c.log.applied, c.log.commit }
+
+func (c *Core) updateConfirmed() {
+	previous := c.log.confirmed
+	c.log.advanceConfirmed(computeQuorumValue(c, c.getCommitAck(), func(follower *progress) Index { return follower.commitAck }))
+	if c.log.confirmed > previous {
+		c.leader.confirmationStart = c.now.Raw
+	}
+}
+
+// getConfirmationDeadline returns when the oldest unconfirmed commit is overdue, or clock.Never.
+func (c *Core) getConfirmationDeadline() clock.Instant {
+	if c.log.confirmed == c.log.commit {
+		return clock.Never
+	}
+	return c.leader.confirmationStart.Add(confirmationDelay)
+}
+
+// isCommitAnnouncementDue reports whether follower can help to confirm a commit that it was not told of.
+func (c *Core) isCommitAnnouncementDue(follower *progress) bool {
+	return follower.isPrompt && follower.isCounted() && min(follower.sent, c.log.commit) > max(c.log.confirmed, follower.announcedCommit)
+}

@@ -1,0 +1,168 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// Any node can answer a read without a leader, a lease or a clock. After the read has arrived, it asks
+// the voters for their commit indexes. Once a majority has answered with no more than its own applied
+// index, its state holds every entry that any node had applied by then (journal/leaderless-reads.md).
+
+// QueryNumber numbers the queries of one process, from 1.
+type QueryNumber uint64
+
+// queryState holds the newest query. Concurrent reads share one, and the next starts when it is answered.
+type queryState struct {
+	sent, answered, requested QueryNumber
+	// answers holds the first answer of each voter to query sent. Later ones could rise forever.
+	answers []queryAnswer
+	// deadline is when the last read that requested a query times out.
+	resendTime, deadline clock.Instant
+
+	// A restart or a recovery loses the commit index. The node abstains until it has commitFloor, the end
+	// of its log when a leader first caught it up, and until its commit index has reached that again.
+	commitFloor    Index
+	hasCommitFloor bool
+}
+
+type queryAnswer struct {
+	sender
+	commit Index
+}
+
+// sender identifies the directory that an answer came from. It may prove superseded afterwards.
+type sender struct {
+	id         NodeID
+	generation Generation
+}
+
+func (c *Core) isCountedIn(membership Membership, from sender) bool {
+	return membership.IsVoter(from.id) && !c.isSuperseded(from.id, from.generation)
+}
+
+// CanQuery reports whether this node has caught up, and all members confirm their commits.
+func (c *Core) CanQuery() bool {
+	return !c.isAbstaining() && c.log.registries.getValueAt(c.log.applied).FeatureVersion >= FeatureVersionConfirmedCommits
+}
+
+// RequestQuery schedules a query that has not been sent yet, and returns its number.
+func (c *Core) RequestQuery(now clock.Reading) QueryNumber {
+	state := &c.query
+	state.requested, state.deadline = state.sent+1, now.Raw.Add(c.config.RequestTimeout)
+	return state.requested
+}
+
+// GetAnsweredQuery returns the newest query whose reads may be answered from the applied state.
+func (c *Core) GetAnsweredQuery() QueryNumber {
+	state := &c.query
+	if state.answered == state.sent || !c.CanQuery() {
+		return state.answered
+	}
+	membership, count := c.log.memberships.getValueAt(c.log.applied), 0
+	for _, answer := range state.answers {
+		if (answer.commit <= c.log.applied || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
+			count++
+		}
+	}
+	if count >= membership.CountQuorum() {
+		state.answered = state.sent
+	}
+	return state.answered
+}
+
+func (c *Core) isQueryInProgress() bool {
+	return c.query.answered < c.query.sent && c.now.Raw < c.query.deadline
+}
+
+// isAbstaining reports whether this node may have acknowledged a commit that it has forgotten.
+func (c *Core) isAbstaining() bool {
+	if !c.isLoaded || c.isRemoved || c.state.IsRecovering || c.IsLogObsolete() || c.directory.successor != (Generation{}) {
+		return true
+	}
+	return (!c.query.hasCommitFloor || c.log.commit < c.query.commitFloor) && !defect.RestartedNodeAnswers
+}
+
+func (c *Core) updateCommitFloor() {
+	state := &c.query
+	switch {
+	case c.state.IsRecovering || c.state.IsRollbackSuspected || c.IsLogObsolete() || c.log.getLastPosition().IsBefore(c.state.KnownCommit):
+		state.hasCommitFloor = false
+	case state.hasCommitFloor:
+		state.commitFloor = min(state.commitFloor, c.log.getLastIndex())
+	case c.GetLeader() != None && c.log.getEntry(c.log.commit).Term == c.state.Term && (c.restart == nil || c.now.Raw >= c.getRestartCheckEnd()):
+		state.commitFloor, state.hasCommitFloor = c.log.getLastIndex(), true
+	}
+}
+
+// advanceQuery starts or repeats a query, and returns when it next has to.
+func (c *Core) advanceQuery() clock.Instant {
+	state := &c.query
+	c.updateCommitFloor()
+	c.advanceRelay()
+	if c.now.Raw >= state.deadline {
+		return clock.Never
+	}
+	if state.requested > state.sent && c.GetAnsweredQuery() == state.sent {
+		state.sent, state.answers, state.resendTime = state.requested, state.answers[:0], beginning
+	}
+	if state.answered == state.sent {
+		return clock.Never
+	}
+	if c.now.Raw >= state.resendTime {
+		state.resendTime = c.now.Raw.Add(c.getResendInterval())
+		for i := range c.reports {
+			c.reports[i].exchangedCommitSum = 0
+		}
+		if !c.isAbstaining() {
+			c.recordAnswer(queryAnswer{sender{c.config.ID, c.state.Generation}, c.log.commit})
+		}
+		for _, member := range c.log.memberships.getValueAt(c.log.commit) {
+			if member.ID != c.config.ID && !member.IsLearner {
+				c.sendQuery(member.ID, c.log.commit)
+			}
+		}
+	}
+	return state.resendTime
+}
+
+// sendQuery also relays the committed entries after peerCommit.
+func (c *Core) sendQuery(peer NodeID, peerCommit Index) {
+	c.sendReport(Message{Type: MessageQuery, To: peer, Nonce: c.nonce, Query: c.query.sent}, peerCommit)
+}
+
+func (c *Core) recordAnswer(answer queryAnswer) {
+	state := &c.query
+	index := slices.IndexFunc(state.answers, func(other queryAnswer) bool { return other.id == answer.id })
+	if index < 0 {
+		state.answers = append(state.answers, answer)
+	} else if state.answers[index].generation.IsBefore(answer.generation) {
+		state.answers[index] = answer
+	}
+}
+
+func (c *Core) handleQuery(message *Message) {
+	report := c.receiveReport(message)
+	c.sendReport(Message{Type: MessageQueryResponse, To: message.From, Nonce: message.Nonce, Query: message.Query}, message.Committed.Index)
+	if c.getCommitAck() < c.log.commit {
+		report.awaitedAck = c.log.commit
+	}
+}
+
+func (c *Core) handleQueryResponse(message *Message) {
+	report := c.receiveReport(message)
+	if !c.isQueryInProgress() {
+		return
+	}
+	peerCommit := message.Committed.Index
+	if message.Nonce == c.nonce && (message.Query == c.query.sent || defect.EarlierQueryCounts) && !message.IsRejected {
+		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, peerCommit})
+	}
+	// A further exchange brings the two to one commit index. It is repeated only after progress.
+	if sum := c.log.commit + peerCommit; peerCommit != c.log.commit && sum > report.exchangedCommitSum && c.log.confirmed < max(c.log.commit, peerCommit) {
+		report.exchangedCommitSum = sum
+		c.sendQuery(message.From, peerCommit)
+	}
+}

@@ -1,0 +1,131 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+)
+
+// A leader may fail between a commit and its confirmation. So each query and each answer reports how far
+// its sender has come, and carries committed entries that the receiver lacks. The remaining nodes thus
+// confirm the commit among themselves. These messages renew no promise.
+
+// peerReport is what the queries and answers of a peer have said.
+type peerReport struct {
+	sender
+	commitAck Index
+	// awaitedAck, unless 0, is the index whose sync the peer is to be told of.
+	awaitedAck Index
+	// exchangedCommitSum is this node's commit index plus the peer's at the last repetition of a query.
+	exchangedCommitSum Index
+}
+
+// sendReport completes a query or an answer, with the committed entries after peerCommit.
+func (c *Core) sendReport(message Message, peerCommit Index) {
+	log := &c.log
+	message.Committed, message.CommitAck, message.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
+	message.IsRejected, message.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
+	if peerCommit >= log.base.Index && peerCommit < log.commit {
+		entries := log.getEntriesAfter(peerCommit, maxAppendSize)
+		message.Position, message.Entries = log.getPosition(peerCommit), slices.Clone(entries[:min(len(entries), int(log.commit-peerCommit))])
+	}
+	c.sendMessage(message)
+}
+
+// receiveReport handles the part that queries and answers share.
+func (c *Core) receiveReport(message *Message) *peerReport {
+	index := slices.IndexFunc(c.reports, func(report peerReport) bool { return report.id == message.From })
+	if index < 0 {
+		// Former members are evicted first.
+		c.reports = append(c.reports[max(0, len(c.reports)-2*MaxMemberCount):], peerReport{})
+		index = len(c.reports) - 1
+	}
+	report := &c.reports[index]
+	report.sender, report.commitAck = sender{message.From, message.Generation}, 0
+	if c.leader != nil || message.FeatureVersion > c.config.FeatureVersion {
+		return report
+	}
+	// The leader of an earlier term must not overwrite what a later one has committed.
+	if message.Committed.Index > c.log.commit && message.Term > c.state.Term && !defect.RelayKeepsTerm {
+		c.adoptTerm(message.Term)
+	}
+	if !c.state.IsRecovering && !c.IsLogObsolete() && message.Committed.Term.GetEpoch() == c.state.Term.GetEpoch() {
+		report.commitAck = message.CommitAck
+		c.acceptCommitted(message)
+	}
+	return report
+}
+
+func (c *Core) acceptCommitted(message *Message) {
+	// Entries from a peer would hide from the leader that a rollback has erased them.
+	if len(message.Entries) > 0 && c.query.hasCommitFloor && c.log.containsPosition(message.Position) {
+		last := c.log.getLastPosition()
+		if c.log.mergeEntries(message.Entries) {
+			c.emitEvent(EventLogTruncated, message.From)
+		}
+		if c.log.getLastPosition() != last {
+			// A vote counts only for the log that it was granted to.
+			c.election.isCandidate = false
+			c.emitEvent(EventEntriesRelayed, message.From)
+		}
+		c.log.advanceCommit(message.Position.Index + Index(len(message.Entries)))
+	}
+	if c.log.containsPosition(message.Committed) {
+		c.log.advanceCommit(message.Committed.Index)
+	}
+	c.log.advanceConfirmed(message.Confirmed)
+}
+
+// advanceRelay reports the syncs that peers wait for, and confirms what the reports allow.
+func (c *Core) advanceRelay() {
+	if len(c.reports) == 0 {
+		return
+	}
+	ownAck := c.getCommitAck()
+	c.confirmByReports(ownAck)
+	for i := range c.reports {
+		report := &c.reports[i]
+		c.confirmByReports(min(report.commitAck, c.log.commit))
+		if report.awaitedAck != 0 && ownAck >= report.awaitedAck {
+			report.awaitedAck = 0
+			c.sendReport(Message{Type: MessageQueryResponse, To: report.id}, c.log.commit)
+		}
+	}
+}
+
+// confirmByReports confirms index, which is committed, if a majority of the membership at index has acknowledged that.
+func (c *Core) confirmByReports(index Index) {
+	if index <= c.log.confirmed {
+		return
+	}
+	membership, count := c.log.memberships.getValueAt(index), 0
+	if c.getCommitAck() >= index && c.isCountedIn(membership, sender{c.config.ID, c.state.Generation}) {
+		count++
+	}
+	for _, report := range c.reports {
+		if report.commitAck >= index && c.isCountedIn(membership, report.sender) {
+			count++
+		}
+	}
+	if count >= membership.CountQuorum() {
+		c.log.advanceConfirmed(index)
+		c.emitEvent(EventConfirmedByPeers, None)
+	}
+}
+
+func appendReport(buffer []byte, message *Message) []byte {
+	buffer = appendPosition(wire.AppendUint(buffer, message.Query), message.Committed)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, message.CommitAck), message.Confirmed)
+	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
+}
+
+func readReport(reader *wire.Reader, message *Message) {
+	message.Query, message.Committed = QueryNumber(reader.ReadUint()), readPosition(reader)
+	message.CommitAck, message.Confirmed = readIndex(reader), readIndex(reader)
+	message.Entries = ReadEntries(reader, message.Entries)
+	ReadChecksums(reader, message.Entries)
+	if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
+		reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
+	}
+}

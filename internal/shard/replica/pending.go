@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// A pending entry is committed and not applied. Followers may have confirmed it among themselves and
+// served its values, so the lease covers only reads that no pending entry affects.
+
+type pendingEntries struct {
+	keys *kv.PendingKeys
+	// addedIndex is the last entry that keys holds.
+	addedIndex raft.Index
+}
+
+// HasPendingEntries reports whether a read that depends on the whole state, or on log time, needs WaitForRead.
+func (r *Replica) HasPendingEntries() bool {
+	applied, commit := r.core.GetUnappliedRange()
+	return applied < commit && !defect.LeaseIgnoresPending
+}
+
+// IsKeyPending reports whether a read of the value of key needs WaitForRead.
+func (r *Replica) IsKeyPending(key []byte) bool {
+	if !r.HasPendingEntries() {
+		return false
+	}
+	pending := &r.pending
+	if pending.keys == nil {
+		pending.keys = new(kv.PendingKeys)
+	}
+	applied, commit := r.core.GetUnappliedRange()
+	for pending.addedIndex = max(pending.addedIndex, applied); pending.addedIndex < commit; pending.addedIndex++ {
+		pending.keys.AddEntry(r.core.GetEntry(pending.addedIndex + 1))
+	}
+	return pending.keys.IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time)
+}
