@@ -42,3 +42,13 @@ checks that each reply belongs to the oldest request, that the versions at which
 
 A session fetches values and checks the lease in one call, so the pause between the two became a coroutine (`iter.Pull`). Scripts and liveness probes use a client that
 disconnects when a node without leadership holds its request; their expected outputs did not change.
+
+## Reads between pipelined writes, with confirmed commits
+
+Such a read used to be evaluated right after the first write, kept as tentative, and released by the commit of the second. Followers can now reveal an entry that the
+leader has not applied. If that entry lies between the two writes, the tentative value is stale (`read-after-first-write`, which `pipeline-behind-pending-write` finds).
+
+The read is now evaluated right before the second write is applied (`WriteWaiter.PrepareApply`), unless the lease has covered it earlier. That write was proposed after
+the read arrived, so it follows everything that was revealed by then. The tentative state and the special case after each write are gone.
+
+A command's default is to wait for every pending entry. Only commands marked `ReadsOnlyValues` check their keys instead, so a forgotten mark costs time and never a stale answer.

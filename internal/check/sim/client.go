@@ -102,6 +102,8 @@ type read struct {
 	pause time.Duration
 	// acceptsAnyNode lets a follower answer.
 	acceptsAnyNode bool
+	// dependsOnWholeState makes the session treat the read like SCAN.
+	dependsOnWholeState bool
 	// onReply may be nil.
 	onReply      func(modelState, error)
 	startVersion version
@@ -123,6 +125,8 @@ func (r *read) queueOn(k *connection) {
 	for index, key := range modelKeys {
 		keys[index] = []byte(key)
 	}
+	command.ReadsOnlyValues = !r.dependsOnWholeState
+	k.session.SetFollowerReads(r.acceptsAnyNode)
 	k.session.QueueRead(command, resp.Version2, 0, keys[:])
 }
 

@@ -53,7 +53,8 @@ func (k *connection) String() string { return fmt.Sprintf("%v/%d", k.process.nod
 // r nor passes it to the replica, so the outcome describes the node at this instant.
 func (p *process) receiveSingleRequest(r request) {
 	k, waiterCount := p.openConnection(), p.countWaiters()
-	k.needsLeader = true
+	singleRead, isRead := r.(*read)
+	k.needsLeader = !isRead || !singleRead.acceptsAnyNode
 	if k.receiveRequests(r); p.countWaiters() == waiterCount {
 		k.failRequests(errHeld)
 	}

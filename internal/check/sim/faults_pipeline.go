@@ -42,3 +42,42 @@ func (i *injector) holdPipelines(*node, time.Duration) bool {
 	}
 	return true
 }
+
+// extendPendingPipeline keeps a leader from confirming the writes of two connections, while the followers
+// reveal them. The first connection then sends a read and another write.
+func (i *injector) extendPendingPipeline(*node, time.Duration) bool {
+	leader := i.findLeader()
+	if leader == nil {
+		return false
+	}
+	k, span := leader.process.openConnection(), 8*(i.settings.LinkLatency+i.settings.DiskLatency)
+	i.sendInputs(k, i.drawPipeline(1), 0)
+	i.sendInputs(leader.process.openConnection(), i.drawPipeline(1), 0)
+	i.runUntil(span, func() bool { return leader.process == nil || leader.process.replica.HasPendingEntries() })
+	i.partitionSide([]*node{leader}, span)
+	for _, n := range i.nodes {
+		i.sendReadChain(n, 3)
+	}
+	i.runFor(span)
+	i.sendInputs(k, append([]request{&read{}}, i.drawPipeline(1)...), 0)
+	return true
+}
+
+// delayReadConfirmation delays the answers that confirm a read on n, until a write has committed without n and the
+// connection has sent another read.
+func (i *injector) delayReadConfirmation(n *node, _ time.Duration) bool {
+	if n.process == nil {
+		return false
+	}
+	k, span := n.process.openConnection(), 8*(i.settings.LinkLatency+i.settings.DiskLatency)
+	i.cutLinks(span, func(from, to *node) bool { return to == n && from.isLeader() })
+	for _, peer := range i.nodes {
+		route := &i.links[peer.id][n.id]
+		route.heldUntil = max(route.heldUntil, i.now+span)
+	}
+	i.sendInputs(k, []request{&read{acceptsAnyNode: true}}, 0)
+	i.scheduleWrites(2, i.settings.LinkLatency)
+	i.runFor(span)
+	i.sendInputs(k, []request{&read{acceptsAnyNode: true}}, 0)
+	return true
+}

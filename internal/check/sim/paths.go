@@ -11,6 +11,8 @@ const (
 	pathReadAfterRenewal      Path = "client/read-after-renewal"
 	pathReadByNextWrite       Path = "client/read-confirmed-by-next-write"
 	pathWriteBehindRefusal    Path = "client/write-behind-refused-write"
+	pathReadAfterPendingEntry Path = "client/read-after-pending-entry"
+	pathReadWithoutLeader     Path = "client/read-without-leader"
 	pathReadTimedOut          Path = "client/read-timed-out"
 	pathWaitingReadRedirected Path = "client/waiting-read-redirected"
 	pathLeaseEndedDuringRead  Path = "client/lease-ended-between-fetch-and-check"
@@ -47,6 +49,7 @@ func (c *cluster) countPath(path Path) { c.paths[path]++ }
 func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
+		pathReadAfterPendingEntry, pathReadWithoutLeader,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated, pathReadByNextWrite, pathWriteBehindRefusal,
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,
 		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRemovalAnnounced, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,

@@ -136,7 +136,20 @@ func (r observedReplica) CheckLease() bool {
 }
 
 func (r observedReplica) WaitForRead(waiter replica.ReadWaiter) error {
-	err := r.Replica.WaitForRead(observedRead{waiter, r.process})
+	path := pathReadAfterRenewal
+	if r.process.group.IsQuorumRead {
+		path = pathReadByQuorum
+	} else if r.Replica.CheckLease() {
+		path = pathReadAfterPendingEntry
+	}
+	return r.countReadWaiter(r.Replica.WaitForRead(observedRead{waiter, r.process, path}))
+}
+
+func (r observedReplica) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {
+	return r.countReadWaiter(r.Replica.WaitForLeaderlessRead(observedRead{waiter, r.process, pathReadWithoutLeader}))
+}
+
+func (r observedReplica) countReadWaiter(err error) error {
 	if err == nil {
 		r.process.readWaiterCount++
 	}
@@ -154,17 +167,16 @@ func (r observedReplica) ProposePipelinedCommand(command []byte, precedingSize i
 
 type observedRead struct {
 	replica.ReadWaiter
-	process *process
+	process     *process
+	successPath Path
 }
 
 func (r observedRead) CompleteRead(err error) {
 	c := r.process.node.cluster
 	r.process.readWaiterCount--
 	switch {
-	case err == nil && c.settings.IsQuorumRead:
-		c.countPath(pathReadByQuorum)
 	case err == nil:
-		c.countPath(pathReadAfterRenewal)
+		c.countPath(r.successPath)
 	case errors.Is(err, replica.ErrNoLease):
 		c.countPath(pathReadTimedOut)
 	default:
@@ -187,8 +199,13 @@ func (w *observedWrite) CompleteWrite(applied *kv.Result, err error) {
 	if err != nil && !errors.Is(err, replica.ErrUncertain) {
 		c.countPath(pathAcceptedWriteRefused)
 	}
-	readCount := p.group.Counters.QuorumReads
-	if w.WriteWaiter.CompleteWrite(applied, err); p.group.Counters.QuorumReads > readCount {
-		c.countPath(pathReadByNextWrite)
+	w.WriteWaiter.CompleteWrite(applied, err)
+}
+
+func (w *observedWrite) PrepareApply() {
+	counters := w.process.group.Counters
+	readCount := counters.QuorumReads
+	if w.WriteWaiter.PrepareApply(); counters.QuorumReads > readCount {
+		w.process.node.cluster.countPath(pathReadByNextWrite)
 	}
 }

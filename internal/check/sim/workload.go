@@ -66,7 +66,7 @@ func (w *workload) scheduleWrites(count int, span time.Duration) {
 func (w *workload) drawPipeline(writeCount int) (requests []request) {
 	for ; ; writeCount-- {
 		for w.random.drawBool(0.4) {
-			requests = append(requests, &read{})
+			requests = append(requests, &read{acceptsAnyNode: w.random.drawBool(0.5), dependsOnWholeState: w.random.drawBool(0.2)})
 		}
 		if writeCount == 0 {
 			return requests

@@ -158,3 +158,11 @@ func answerKeySlot(_ *connection, output []byte, arguments [][]byte) ([]byte, er
 func answerNodeName(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	return resp.AppendBulk(output, c.server.self.name), nil
 }
+
+// newFollowerReadsAnswer answers READONLY or READWRITE. Unlike in Redis, a follower's reads are linearizable.
+func newFollowerReadsAnswer(isAccepted bool) answerFunc {
+	return func(c *connection, output []byte, _ [][]byte) ([]byte, error) {
+		c.session.SetFollowerReads(isAccepted)
+		return resp.AppendSimpleString(output, "OK"), nil
+	}
+}

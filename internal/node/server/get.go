@@ -44,7 +44,7 @@ func (c *connection) serveGets(input []byte) (consumed int) {
 // appendGetReplies returns the connection's output extended by the replies, without storing it.
 func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, readCount int) {
 	s, batch := c.server, &c.server.getBatch
-	state := s.replica.GetState()
+	state, hasPendingEntries := s.replica.GetState(), s.replica.HasPendingEntries()
 	output = c.socket.Output
 	maxOutputSize := len(output) + min(s.getUnreadReplyLimit()-c.socket.CountUnsent(), c.GetQuota())
 	for requestCount := getBatchSize; requestCount == getBatchSize; {
@@ -55,7 +55,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 		for index, key := range batch.keys[:requestCount] {
 			// The state holds only valid keys of this shard, so only a miss needs the slot.
 			value, found := state.GetValue(key)
-			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || c.DeferBulkRead(len(value)) {
+			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
 				return output, consumed, readCount
 			}
 			output = appendValue(output, c.version, value, found)

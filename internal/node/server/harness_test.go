@@ -49,6 +49,9 @@ type fakeReplica struct {
 	maxProposalCount int
 	proposals        []proposal
 	readWaiters      []replica.ReadWaiter
+	// pendingKey, unless empty, is written by a pending entry.
+	pendingKey           string
+	canReadWithoutLeader bool
 }
 
 func (f *fakeReplica) GetState() *kv.State                  { return f.state }
@@ -61,6 +64,17 @@ func (f *fakeReplica) GetStatus() replica.Status { return replica.Status{} }
 func (f *fakeReplica) CheckLease() bool {
 	f.leaseCheckCount++
 	return f.hasLease && (f.route.Leader == selfID || f.isHandingOver)
+}
+
+func (f *fakeReplica) HasPendingEntries() bool      { return f.pendingKey != "" }
+func (f *fakeReplica) IsKeyPending(key []byte) bool { return f.pendingKey == string(key) }
+
+func (f *fakeReplica) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {
+	if !f.canReadWithoutLeader {
+		return replica.ErrNotLeader
+	}
+	f.readWaiters = append(f.readWaiters, waiter)
+	return nil
 }
 
 func (f *fakeReplica) WaitForRead(waiter replica.ReadWaiter) error {
@@ -92,6 +106,7 @@ func (f *fakeReplica) completeWrites(count int, outcome error) {
 	for _, completed := range f.proposals[:count] {
 		var result kv.Result
 		if outcome == nil {
+			completed.waiter.PrepareApply()
 			if err := f.state.ApplyCommand(completed.command, &result); err != nil {
 				panic(err)
 			}

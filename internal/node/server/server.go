@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
@@ -196,6 +197,7 @@ func (s *Server) Process() time.Duration {
 	}
 	clear(s.scheduled)
 	s.scheduled = s.scheduled[:0]
+	s.cancelIdlePolls()
 	switch {
 	case s.sessions.HasReplicaInput || s.suspended.GetLength() > 0:
 		return 0
@@ -203,4 +205,15 @@ func (s *Server) Process() time.Duration {
 		return s.nextPollTime.Sub(now)
 	}
 	return eventloop.Forever
+}
+
+// cancelIdlePolls drops the newest polls of connections that no longer wait. Each short wait of a read
+// would otherwise disable FinishIdleIteration for a whole pollInterval.
+func (s *Server) cancelIdlePolls() {
+	for index, c := range slices.Backward(s.polled) {
+		if !c.session.IsEmpty() || c.isPaused {
+			return
+		}
+		c.isPolled, s.polled = false, slices.Delete(s.polled, index, index+1)
+	}
 }

@@ -44,6 +44,8 @@ type command struct {
 	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
 	// read appends the reply to r. It has no side effects, because its reply may be discarded.
 	read func(output []byte, state *kv.State, r *session.Request) []byte
+	// readsOnlyValues is session.Command.ReadsOnlyValues.
+	readsOnlyValues bool
 	// parseWrite fills in write, whose Keys are set already.
 	parseWrite  func(write *kv.Command, arguments [][]byte) error
 	subcommands []command
@@ -62,7 +64,7 @@ type command struct {
 }
 
 func (c *command) describeExecution() session.Command {
-	execution := session.Command{AppendRead: c.read, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
+	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
 	if c.repliesWithInteger {
 		execution.AppendResult = appendIntegerResult
 	} else if c.parseWrite != nil {
@@ -79,11 +81,11 @@ var (
 // The table is built in init because COMMAND refers back to it.
 func init() {
 	commands = []command{
-		{name: "get", arity: 2, role: roleRead, keys: singleKey, read: readGet},
-		{name: "mget", arity: -2, role: roleRead, keys: allKeys, read: readMGet},
-		{name: "exists", arity: -2, role: roleRead, keys: allKeys, read: readExists},
-		{name: "strlen", arity: 2, role: roleRead, keys: singleKey, read: readLength},
-		{name: "type", arity: 2, role: roleRead, keys: singleKey, read: readType},
+		{name: "get", arity: 2, role: roleRead, keys: singleKey, read: readGet, readsOnlyValues: true},
+		{name: "mget", arity: -2, role: roleRead, keys: allKeys, read: readMGet, readsOnlyValues: true},
+		{name: "exists", arity: -2, role: roleRead, keys: allKeys, read: readExists, readsOnlyValues: true},
+		{name: "strlen", arity: 2, role: roleRead, keys: singleKey, read: readLength, readsOnlyValues: true},
+		{name: "type", arity: 2, role: roleRead, keys: singleKey, read: readType, readsOnlyValues: true},
 		{name: "ttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(seconds)},
 		{name: "pttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(milliseconds)},
 		{name: "scan", arity: -2, role: roleRead, cost: scanCost, read: readScan},
@@ -115,8 +117,8 @@ func init() {
 		{name: "quit", arity: -1, answer: answerQuit, isAllowedUnauthenticated: true, allowedModes: allModes},
 		{name: "reset", arity: 1, answer: answerReset, allowedModes: allModes},
 		{name: "select", arity: 2, answer: answerSelect},
-		{name: "readonly", arity: 1, answer: answerOK},
-		{name: "readwrite", arity: 1, answer: answerOK},
+		{name: "readonly", arity: 1, answer: newFollowerReadsAnswer(true)},
+		{name: "readwrite", arity: 1, answer: newFollowerReadsAnswer(false)},
 		{name: "multi", arity: 1, answer: answerMulti, allowedModes: allModes},
 		{name: "exec", arity: 1, answer: answerExec, allowedModes: modeTransaction},
 		{name: "discard", arity: 1, answer: answerDiscard, allowedModes: modeTransaction},

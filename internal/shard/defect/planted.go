@@ -55,6 +55,10 @@ var (
 	RelayKeepsTerm bool
 	// LeaseIgnoresPending serves lease reads that a committed, unapplied entry affects.
 	LeaseIgnoresPending bool
+	// WaitCoversLaterReads answers reads with a confirmation that was requested before they arrived.
+	WaitCoversLaterReads bool
+	// ReadAfterFirstWrite evaluates a read between two pipelined writes right after the first.
+	ReadAfterFirstWrite bool
 	// NoDeduplication applies a repeated request ID again.
 	NoDeduplication bool
 	// NoFrameChecksum accepts a peer frame whatever its checksums.
@@ -82,6 +86,8 @@ var Switches = map[string]*bool{
 	"read-without-commit":       &ReadWithoutCommit,
 	"read-overtaken":            &ReadOvertaken,
 	"refusal-overtaken":         &RefusalOvertaken,
+	"wait-covers-later-reads":   &WaitCoversLaterReads,
+	"read-after-first-write":    &ReadAfterFirstWrite,
 	"no-deduplication":          &NoDeduplication,
 	"no-frame-checksum":         &NoFrameChecksum,
 	"no-entry-checksum":         &NoEntryChecksum,

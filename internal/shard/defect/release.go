@@ -22,6 +22,8 @@ const (
 	ReadWithoutCommit       = false
 	ReadOvertaken           = false
 	RefusalOvertaken        = false
+	WaitCoversLaterReads    = false
+	ReadAfterFirstWrite     = false
 	NoDeduplication         = false
 	NoFrameChecksum         = false
 	NoEntryChecksum         = false

@@ -12,6 +12,8 @@ import (
 // outcomeCounts is a WriteWaiter that accepts errors.
 type outcomeCounts map[error]int
 
+func (outcomeCounts) PrepareApply() {}
+
 func (c outcomeCounts) CompleteWrite(_ *kv.Result, err error) { c[err]++ }
 
 // proposeUntilError proposes values of 1 KiB, and returns the size that was admitted.

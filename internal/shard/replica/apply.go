@@ -31,6 +31,7 @@ func (r *Replica) applyCommitted() {
 		var onResult func()
 		if r.matchBatch(&entry) {
 			onResult = r.completeOldestWrite
+			r.prepareOldestWrite()
 		}
 		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
 			return
@@ -49,6 +50,14 @@ func (r *Replica) completeOldestWrite() {
 		waiter.CompleteWrite(&r.result, nil)
 	} else {
 		waiter.CompleteWrite(nil, ErrUncertain)
+	}
+	r.writes.applyingCount--
+	r.prepareOldestWrite()
+}
+
+func (r *Replica) prepareOldestWrite() {
+	if r.writes.applyingCount > 0 && r.isStateConfirmed() {
+		(*r.writes.waiters.Peek()).PrepareApply()
 	}
 }
 

@@ -53,6 +53,8 @@ func TestRoundSentBeforeClocksResumeYieldsNoLease(t *testing.T) {
 
 type writeErrorRecorder struct{ err error }
 
+func (*writeErrorRecorder) PrepareApply() {}
+
 func (w *writeErrorRecorder) CompleteWrite(_ *kv.Result, err error) { w.err = err }
 
 func TestWriteEndsWhenLeaderStepsDownWithStoppedClocks(t *testing.T) {

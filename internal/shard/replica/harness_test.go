@@ -41,7 +41,9 @@ type testJob struct {
 	run       func()
 }
 
-func (n *testNode) Now() clock.Reading                    { return clock.Reading{Raw: n.time, Boot: n.time} }
+func (n *testNode) Now() clock.Reading { return clock.Reading{Raw: n.time, Boot: n.time} }
+func (*testNode) PrepareApply()        {}
+
 func (n *testNode) CompleteWrite(_ *kv.Result, err error) { require.NoError(n.t, err) }
 
 func (n *testNode) Send(message *raft.Message) {

@@ -27,6 +27,8 @@ const (
 
 // WriteWaiter receives the outcome of a write.
 type WriteWaiter interface {
+	// PrepareApply runs right before the command is applied. GetState then holds all commands before it.
+	PrepareApply()
 	// CompleteWrite runs right after the command is applied and before the next one is. result
 	// is valid only during the call, and nil if err is ErrNotLeader or ErrUncertain.
 	CompleteWrite(result *kv.Result, err error)
@@ -38,6 +40,8 @@ type writeQueue struct {
 	waiters   fifo.Queue[WriteWaiter]
 	batches   fifo.Queue[batch]
 	admission admissionControl
+	// applyingCount is the number of waiters that remain of the entry being applied.
+	applyingCount int
 
 	open      []byte
 	openCount int
@@ -143,6 +147,7 @@ func (r *Replica) closeBatch(now clock.Reading) {
 // popCommittedBatch removes the oldest batch, whose waiters the caller must then complete.
 func (r *Replica) popCommittedBatch() {
 	committed := r.writes.batches.Pop()
+	r.writes.applyingCount = committed.count
 	latency := r.now.Sub(committed.proposalTime)
 	r.updateAverage(&r.writes.commitLatency, latency)
 	r.recordCommit(committed.size, latency)

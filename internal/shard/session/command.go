@@ -10,6 +10,9 @@ type Command struct {
 	// AppendRead appends the reply to a read, or nothing after DeferForBuffer. It has no side
 	// effects, because its reply may be discarded.
 	AppendRead func(output []byte, state *kv.State, r *Request) []byte
+	// ReadsOnlyValues is true if all arguments of a read are keys, and its reply depends only on their values.
+	// Otherwise the read waits for every pending entry, because each one advances log time.
+	ReadsOnlyValues bool
 	// Cost is what a read takes of a connection's quota, apart from its bytes.
 	Cost int
 	// AppendResult appends the reply to an applied write.

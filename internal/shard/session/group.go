@@ -15,7 +15,10 @@ type Replica interface {
 	GetState() *kv.State
 	GetRoute() replica.Route
 	CheckLease() bool
+	HasPendingEntries() bool
+	IsKeyPending(key []byte) bool
 	WaitForRead(waiter replica.ReadWaiter) error
+	WaitForLeaderlessRead(waiter replica.ReadWaiter) error
 	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
 }
 
@@ -45,7 +48,7 @@ type Options struct {
 
 // Counters describes the outcomes of reads and writes.
 type Counters struct {
-	// LeaseReads were covered by the lease, and QuorumReads by a round or a commit after they arrived.
+	// LeaseReads were covered by the lease, and QuorumReads by a round, a query or a commit after they arrived.
 	LeaseReads      uint64 `json:"lease_reads"`
 	QuorumReads     uint64 `json:"quorum_reads"`
 	RefusedReads    uint64 `json:"refused_reads"`
@@ -93,4 +96,14 @@ func (g *Group) CheckLease(readCount int) bool {
 	}
 	g.Counters.LeaseReads += uint64(readCount)
 	return true
+}
+
+func (g *Group) holdsLease() bool { return g.mayHoldLease && g.Replica.CheckLease() }
+
+func (g *Group) countReads(readCount int, isLeased bool) {
+	if isLeased {
+		g.Counters.LeaseReads += uint64(readCount)
+	} else {
+		g.Counters.QuorumReads += uint64(readCount)
+	}
 }

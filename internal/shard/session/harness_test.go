@@ -50,6 +50,9 @@ type harness struct {
 	hasLease    bool
 	proposals   []proposal
 	readWaiters []replica.ReadWaiter
+	// pendingKey, unless empty, is written by a pending entry.
+	pendingKey           string
+	canReadWithoutLeader bool
 	// admissionErr is the result of a proposal while maxProposalCount are in flight.
 	admissionErr     error
 	maxProposalCount int
@@ -67,6 +70,17 @@ func newHarness(t *testing.T) *harness {
 func (h *harness) GetState() *kv.State     { return h.state }
 func (h *harness) GetRoute() replica.Route { return h.route }
 func (h *harness) CheckLease() bool        { return h.hasLease && h.route.Leader == selfID }
+
+func (h *harness) HasPendingEntries() bool      { return h.pendingKey != "" }
+func (h *harness) IsKeyPending(key []byte) bool { return h.pendingKey == string(key) }
+
+func (h *harness) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {
+	if !h.canReadWithoutLeader {
+		return replica.ErrNotLeader
+	}
+	h.readWaiters = append(h.readWaiters, waiter)
+	return nil
+}
 
 func (h *harness) WaitForRead(waiter replica.ReadWaiter) error {
 	if h.route.Leader != selfID {
@@ -133,6 +147,7 @@ func (h *harness) completeWrites(count int, outcome error) {
 	for _, completed := range h.proposals[:count] {
 		var result kv.Result
 		if outcome == nil {
+			completed.waiter.PrepareApply()
 			require.NoError(h.t, h.state.ApplyCommand(completed.command, &result))
 		}
 		completed.waiter.CompleteWrite(&result, outcome)

@@ -26,6 +26,15 @@ func (s *Session) getHeldTime(r *Request, now clock.Instant) time.Duration {
 	return min(now.Sub(r.arrivalTime), now.Sub(s.timeoutStartTime))
 }
 
+// holdHead leaves the head request queued. The usual wait of a read for a round trip does not count as a hold.
+func (s *Session) holdHead(isRoundTrip bool) {
+	r, now := s.queue.head, s.group.Host.Now()
+	if !isRoundTrip || s.getHeldTime(r, now) >= s.group.RequestTimeout/commitTimeDivisor {
+		s.lastHoldTime = now
+	}
+	s.connection.SchedulePoll()
+}
+
 func (s *Session) wasHeld(r *Request) bool { return r.arrivalTime <= s.lastHoldTime }
 
 func (s *Session) isHeldTooLong(r *Request) bool {
@@ -47,6 +56,6 @@ func (s *Session) expireHeldWrite() bool {
 	r.isAbandoned = true
 	s.endProposal(r)
 	s.group.Counters.UncertainWrites++
-	s.queue.setReply(r, stateAnswered, resp.AppendError(r.reply, uncertainMessage))
+	s.queue.setReply(r, resp.AppendError(r.reply, uncertainMessage))
 	return true
 }

@@ -16,8 +16,6 @@ const (
 	stateQueued requestState = iota
 	// stateProposed is a write whose outcome the replica will report.
 	stateProposed
-	// stateTentative is a read whose reply is valid only if the next write of the connection commits.
-	stateTentative
 	// stateAnswered is a request whose reply waits for the replies before it.
 	stateAnswered
 )
@@ -31,10 +29,12 @@ type Request struct {
 	state   requestState
 	// isAbandoned marks a write that was answered while the replica still refers to it.
 	isAbandoned bool
-	Version     resp.Version
-	slot        int
-	sequence    uint64
-	arrivalTime clock.Instant
+	// acceptsFollower is that of the session when the request arrived.
+	acceptsFollower bool
+	Version         resp.Version
+	slot            int
+	sequence        uint64
+	arrivalTime     clock.Instant
 	// stallDuration is how long the request may have waited for the loop before arrivalTime.
 	stallDuration time.Duration
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
@@ -116,10 +116,10 @@ func (q *requestQueue) popRequest() {
 	r.releaseRequest()
 }
 
-// setReply replaces the state and the reply of r, which is in the queue.
-func (q *requestQueue) setReply(r *Request, state requestState, reply []byte) {
+// setReply answers r, which is in the queue.
+func (q *requestQueue) setReply(r *Request, reply []byte) {
 	q.size += len(reply) - len(r.reply)
-	r.state, r.reply = state, reply
+	r.state, r.reply = stateAnswered, reply
 }
 
 // findWrite returns the first write from start onward, or nil.

@@ -7,33 +7,44 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
+// readLimits says where a run of reads ends, besides at a write.
+type readLimits struct {
+	lastSequence           uint64
+	maxUnsentSize, maxCost int
+	// defersBulkReads exempts a held read, because a suspension would restart its timeout.
+	defersBulkReads bool
+	// excludesPending ends the run at a read that a pending entry affects.
+	excludesPending bool
+	// excludesLeaderReads ends it at a read that does not accept a follower.
+	excludesLeaderReads bool
+}
+
+func (s *Session) getReadLimits() readLimits {
+	return readLimits{lastSequence: math.MaxUint64, maxUnsentSize: s.connection.GetUnsentLimit(), maxCost: s.connection.GetQuota()}
+}
+
 // runHeadReads handles a read at the head of the queue, and reports whether it was answered.
 func (s *Session) runHeadReads() bool {
-	g := s.group
-	if s.serveLeaseReads(s.connection.GetUnsentLimit(), s.connection.GetQuota()) {
+	switch {
+	case s.serveLeaseReads():
 		return true
-	}
-	if s.connection.SuspendIfOverQuota() { // The read was deferred.
+	case s.connection.SuspendIfOverQuota(): // The read was deferred.
 		return false
+	case s.proposedCount > 0: // The outcome of the next write decides.
+		return defect.ReadWithoutCommit && s.serveReads(s.getReadLimits()) > 0
 	}
-	if s.redirectOrHold() {
-		return true
-	}
-	// A wait covers only the reads that arrived before it. If it is refused, polling repeats it.
-	isCovered := len(s.readWaits) > 0 && s.readWaits[len(s.readWaits)-1] == s.queue.lastSequence
-	if !isCovered && g.Replica.WaitForRead(s) == nil {
-		s.readWaits = append(s.readWaits, s.queue.lastSequence)
-		g.HasReplicaInput = true
-	}
-	return false
+	return s.waitOrRedirect()
 }
 
 // serveLeaseReads answers the reads at the head of the queue under one lease check, and reports whether it did.
-func (s *Session) serveLeaseReads(maxUnsentSize, maxCost int) bool {
+func (s *Session) serveLeaseReads() bool {
 	if !s.group.mayHoldLease {
 		return false
 	}
-	output, end, readCount := s.appendQueuedReads(math.MaxUint64, maxUnsentSize, maxCost, !s.connection.HasFullQuota() && s.proposedCount == 0)
+	limits := s.getReadLimits()
+	limits.defersBulkReads = !s.connection.HasFullQuota() && s.proposedCount == 0 && len(s.readWaits) == 0
+	limits.excludesPending = s.group.Replica.HasPendingEntries()
+	output, end, readCount := s.appendQueuedReads(limits)
 	if readCount == 0 || !s.group.CheckLease(readCount) {
 		return false
 	}
@@ -41,24 +52,37 @@ func (s *Session) serveLeaseReads(maxUnsentSize, maxCost int) bool {
 	return true
 }
 
+// serveReads answers reads that the present state is known to be current for, and returns their number.
+func (s *Session) serveReads(limits readLimits) (readCount int) {
+	output, end, readCount := s.appendQueuedReads(limits)
+	s.acceptReads(output, end)
+	return readCount
+}
+
+// isAffectedByPending reports whether the pending entries, which must exist, may change the reply to a read.
+func (r *Request) isAffectedByPending(source Replica) bool {
+	return !r.command.ReadsOnlyValues || slices.ContainsFunc(r.Arguments, source.IsKeyPending)
+}
+
 // appendQueuedReads returns the connection's output extended by the replies from the head of the queue up
-// to end, without storing it. It stops at a write, after lastSequence, at maxUnsentSize or maxCost,
-// or at a bulk read if defersBulkReads is set. A held read is exempt, because a suspension would restart its timeout.
+// to end, without storing it.
 //
 // A read in stateQueued never follows the execution of a later write of its connection, because the
 // completion of a write settles the reads before it.
-func (s *Session) appendQueuedReads(lastSequence uint64, maxUnsentSize, maxCost int, defersBulkReads bool) (output []byte, end *Request, readCount int) {
+func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Request, readCount int) {
 	state := s.group.Replica.GetState()
 	output = *s.output
-	maxOutputSize := len(output) - s.connection.CountUnsent() + maxUnsentSize
+	maxOutputSize := len(output) - s.connection.CountUnsent() + limits.maxUnsentSize
 	requestCost := 0
 	for end = s.queue.head; end != nil; end = end.next {
 		switch {
-		case end.state == stateAnswered:
+		case end.state == stateAnswered || defect.ReadAfterFirstWrite && len(end.reply) > 0:
 			output = append(output, end.reply...)
-		case end.state != stateQueued || end.isWrite() || end.sequence > lastSequence,
-			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= maxCost,
-			defersBulkReads && !s.wasHeld(end) && s.connection.DeferBulkRead(end.measureCost(state)):
+		case end.isWrite() || end.sequence > limits.lastSequence,
+			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= limits.maxCost,
+			limits.excludesLeaderReads && !end.acceptsFollower,
+			limits.excludesPending && end.isAffectedByPending(s.group.Replica),
+			limits.defersBulkReads && !s.wasHeld(end) && s.connection.DeferBulkRead(end.measureCost(state)):
 			return output, end, readCount
 		default:
 			size := len(output)
@@ -82,45 +106,16 @@ func (s *Session) acceptReads(output []byte, end *Request) {
 	s.connection.SpendQuota(cost)
 }
 
-// CompleteRead implements replica.ReadWaiter. After an error the reads stay queued: they are redirected
-// or time out like any held request.
-func (s *Session) CompleteRead(err error) {
-	g := s.group
-	lastSequence := s.readWaits[0]
-	s.readWaits = slices.Delete(s.readWaits, 0, 1)
-	if s.isClosed {
-		return
-	}
-	if err == nil {
-		// A deferred read would need another round, and could be deferred again.
-		output, end, readCount := s.appendQueuedReads(lastSequence, s.connection.GetUnsentLimit(), s.connection.GetQuota(), false)
-		g.Counters.QuorumReads += uint64(readCount)
-		s.acceptReads(output, end)
-	}
-	s.connection.FinishCallback()
-}
-
-// serveReadsAfterWrite runs the reads at the head of the queue, between the application of the write
-// before them and that of the next one.
+// PrepareApply implements replica.WriteWaiter. It answers the reads that still wait before the write r.
 //
-// Without a lease, the commit of the connection's next write can confirm them instead. That write was
-// proposed after they arrived, and in the same term as the write just applied. If it commits, no later
-// leader had been elected when they arrived, so the present state includes all writes acknowledged by then.
-func (s *Session) serveReadsAfterWrite() {
-	if s.proposedCount == 0 {
-		s.serveLeaseReads(s.connection.GetUnsentLimit(), s.connection.GetQuota())
+// They need no lease. r was proposed after they arrived, so its entry follows every entry that any node
+// had revealed by then, and the state now holds all entries before it.
+func (r *Request) PrepareApply() {
+	if r.isAbandoned || r.previous == nil || r.session.isClosed || defect.ReadOvertaken {
 		return
 	}
-	if s.serveLeaseReads(maxOrderedReplySize, math.MaxInt) {
-		return
-	}
-	state := s.group.Replica.GetState()
-	for r := s.queue.head; !r.isWrite() && s.connection.CountUnsent()+s.queue.size < maxOrderedReplySize; r = r.next {
-		if r.state == stateQueued {
-			s.queue.setReply(r, stateTentative, r.command.AppendRead(r.reply[:0], state, r))
-			if defect.ReadWithoutCommit {
-				r.state = stateAnswered
-			}
-		}
+	s, g := r.session, r.session.group
+	if readCount := s.serveReads(readLimits{lastSequence: r.sequence, maxUnsentSize: maxOrderedReplySize, maxCost: math.MaxInt}); readCount > 0 {
+		g.countReads(readCount, g.holdsLease())
 	}
 }

@@ -33,14 +33,12 @@ func (s *Session) redirectOrHold() bool {
 	case target != "":
 		if r.isWrite() {
 			s.refusal.extendTo(now)
+			s.redirectedSequence = s.queue.lastSequence
 		}
 		*s.output = g.AppendRedirect(*s.output, r.slot, target)
 		s.popRequest()
 	case heldTime < timeout:
-		if isQuorumRound := !r.isWrite() && route.Leader == g.ID && g.IsQuorumRead; !isQuorumRound {
-			s.lastHoldTime = now
-		}
-		s.connection.SchedulePoll()
+		s.holdHead(!r.isWrite() && route.Leader == g.ID && (g.IsQuorumRead || g.Replica.HasPendingEntries()))
 		return false
 	case route.Leader == g.ID:
 		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d could not confirm its leadership within request_timeout %v", g.Shard, timeout))

@@ -87,10 +87,12 @@ type Session struct {
 	// isThrottled is true while nextWrite waits for admission, and isAwaitingTurn while Group.throttled holds the session.
 	isThrottled, isAwaitingTurn bool
 
-	// readWaits holds, for each outstanding WaitForRead, the last sequence number that it covers.
-	readWaits      []uint64
-	guessedAddress string
-	guessTime      clock.Instant
+	readWaits       []readWait
+	acceptsFollower bool
+	// redirectedSequence is the last request that was queued when a write was redirected.
+	redirectedSequence uint64
+	guessedAddress     string
+	guessTime          clock.Instant
 }
 
 // Init prepares a session that appends its replies to *output. The session must not be copied afterwards.
@@ -154,7 +156,7 @@ func (s *Session) newRequest(command *Command, version resp.Version, keySlot int
 	s.measureArrival()
 	r := requestPool.Get().(*Request)
 	r.session, r.command, r.Version, r.slot = s, command, version, keySlot
-	r.arrivalTime, r.stallDuration = s.arrivalTime, s.stallDuration
+	r.arrivalTime, r.stallDuration, r.acceptsFollower = s.arrivalTime, s.stallDuration, s.acceptsFollower
 	return r
 }
 
@@ -175,7 +177,7 @@ func (s *Session) runHead() bool {
 		return true
 	case r.state == stateProposed:
 		return s.expireHeldWrite()
-	case r.state != stateQueued || s.connection.IsOutputFull():
+	case s.connection.IsOutputFull():
 		return false
 	case r.isWrite():
 		return s.runHeadWrite()

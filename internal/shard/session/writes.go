@@ -127,18 +127,20 @@ func (r *Request) CompleteWrite(result *kv.Result, err error) {
 	if s.isClosed {
 		return
 	}
-	s.settleReadsBefore(r, err)
+	if !errors.Is(err, replica.ErrNotLeader) && !defect.ReadOvertaken {
+		s.refuseReadsBefore(r)
+	}
 	switch {
 	case err == nil:
 		s.group.Counters.AppliedWrites++
 		if s.isThrottled {
 			s.RestartTimeout()
 		}
-		s.queue.setReply(r, stateAnswered, r.command.AppendResult(r.reply, r.Version, result))
-		next := r.next
-		if s.popAnswered(); next != nil {
-			s.serveReadsAfterWrite()
+		s.queue.setReply(r, r.command.AppendResult(r.reply, r.Version, result))
+		if next := r.next; defect.ReadAfterFirstWrite && s.proposedCount > 0 && next.state == stateQueued && !next.isWrite() {
+			next.reply = next.command.AppendRead(next.reply, s.group.Replica.GetState(), next)
 		}
+		s.popAnswered()
 	case errors.Is(err, replica.ErrNotLeader):
 		r.state, s.proposalTerm, s.lastHoldTime = stateQueued, 0, s.group.Host.Now()
 		if s.nextWrite == nil || r.sequence < s.nextWrite.sequence {
@@ -146,24 +148,17 @@ func (r *Request) CompleteWrite(result *kv.Result, err error) {
 		}
 	default:
 		s.group.Counters.UncertainWrites++
-		s.queue.setReply(r, stateAnswered, resp.AppendError(r.reply, uncertainMessage))
+		s.queue.setReply(r, resp.AppendError(r.reply, uncertainMessage))
 	}
 	s.connection.FinishCallback()
 }
 
-// settleReadsBefore handles the unanswered reads between write and the write before it, given the outcome of write.
-func (s *Session) settleReadsBefore(write *Request, outcome error) {
+// refuseReadsBefore refuses the unanswered reads between write, which may have executed, and the write before it.
+func (s *Session) refuseReadsBefore(write *Request) {
 	for r := write.previous; r != nil && !r.isWrite(); r = r.previous {
-		switch {
-		case r.state == stateAnswered:
-		case errors.Is(outcome, replica.ErrNotLeader) || defect.ReadOvertaken:
-			s.queue.setReply(r, stateQueued, r.reply[:0])
-		case outcome == nil && r.state == stateTentative:
-			s.group.Counters.QuorumReads++
-			r.state = stateAnswered
-		default:
+		if r.state == stateQueued {
 			s.group.Counters.RefusedReads++
-			s.queue.setReply(r, stateAnswered, resp.AppendError(r.reply[:0], overtakenReadMessage))
+			s.queue.setReply(r, resp.AppendError(r.reply[:0], overtakenReadMessage))
 		}
 	}
 }

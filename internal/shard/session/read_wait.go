@@ -1,0 +1,87 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+// readWait is an outstanding call of WaitForRead or WaitForLeaderlessRead.
+type readWait struct {
+	// lastSequence is the last request that had arrived at the call. The wait covers no later one.
+	lastSequence uint64
+	// isLeased is true if the lease stood at the call, so that only pending entries delay the reads.
+	isLeased            bool
+	excludesLeaderReads bool
+}
+
+// SetFollowerReads sets whether a follower answers the reads that are queued from now on.
+func (s *Session) SetFollowerReads(isAccepted bool) { s.acceptsFollower = isAccepted }
+
+// waitOrRedirect handles a head read that the lease does not cover, and reports whether it was answered.
+// If the replica refuses a wait, polling repeats it.
+func (s *Session) waitOrRedirect() bool {
+	if s.mayReadOnFollower(s.group.Replica.GetRoute()) && (s.waitOnLeader() || s.waitWithoutLeader()) {
+		s.holdHead(true)
+		return false
+	}
+	if s.redirectOrHold() {
+		return true
+	}
+	s.waitOnLeader()
+	return false
+}
+
+// mayReadOnFollower reports whether the head read stays on this node even if it does not lead. A read behind
+// a redirected write follows that write, so that the client resends both in their order.
+func (s *Session) mayReadOnFollower(route replica.Route) bool {
+	g, r := s.group, s.queue.head
+	return r.acceptsFollower && r.sequence > s.redirectedSequence && !g.isRemoved && !route.IsCutOff &&
+		s.getHeldTime(r, g.Host.Now()) < g.RequestTimeout
+}
+
+// waitOnLeader reports whether a wait covers all queued reads, after beginning one if this node leads.
+func (s *Session) waitOnLeader() bool {
+	if len(s.readWaits) > 0 && s.readWaits[len(s.readWaits)-1].lastSequence == s.queue.lastSequence {
+		return true
+	}
+	if s.group.Replica.WaitForRead(s) != nil {
+		return false
+	}
+	s.addReadWait(readWait{isLeased: s.group.holdsLease()})
+	return true
+}
+
+func (s *Session) waitWithoutLeader() bool {
+	if s.group.Replica.WaitForLeaderlessRead(s) != nil {
+		return false
+	}
+	s.addReadWait(readWait{excludesLeaderReads: true})
+	return true
+}
+
+func (s *Session) addReadWait(wait readWait) {
+	wait.lastSequence = s.queue.lastSequence
+	s.readWaits, s.group.HasReplicaInput = append(s.readWaits, wait), true
+}
+
+// CompleteRead implements replica.ReadWaiter. After an error the reads stay queued: they are redirected
+// or time out like any held request.
+func (s *Session) CompleteRead(err error) {
+	wait := s.readWaits[0]
+	s.readWaits = slices.Delete(s.readWaits, 0, 1)
+	if s.isClosed {
+		return
+	}
+	if err == nil {
+		// No read is deferred: it would need another wait, and could be deferred again.
+		limits := s.getReadLimits()
+		limits.lastSequence, limits.excludesLeaderReads = wait.lastSequence, wait.excludesLeaderReads
+		if defect.WaitCoversLaterReads {
+			limits.lastSequence = s.queue.lastSequence
+		}
+		s.group.countReads(s.serveReads(limits), wait.isLeased)
+	}
+	s.connection.FinishCallback()
+}
