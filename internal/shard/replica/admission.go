@@ -28,7 +28,7 @@ const (
 	// a smaller window would not shorten, and at most the maximum latency, request_timeout / maxLatencyDivisor.
 	// The rest is a margin: a log write that needs a new segment takes several times as long as the others.
 	queueDelayDivisor    = 12
-	commitRoundTripCount = 2
+	commitRoundTripCount = 4
 	maxLatencyDivisor    = 2
 	// largeWriteLatencyFactor multiplies the target for a single large write, whose own transfer may take that long.
 	largeWriteLatencyFactor = 2
