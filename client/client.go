@@ -1,9 +1,10 @@
 // Package client is the Go client of leasekv.
 //
 // A [Client] is safe for concurrent use. It routes each request to the leader of the key's shard,
-// pipelines concurrent requests, and keeps reads and writes on separate connections. During a
-// failover it holds requests until the new leader is known. It resends only reads, writes that
-// were refused, and DEBIT and CREDIT, which the cluster deduplicates by request ID.
+// pipelines concurrent requests, and keeps reads and writes on separate connections. While the leader
+// is overdue, another replica answers the reads, which stay linearizable, and writes wait for a leader.
+// It resends only reads, writes that were refused, and DEBIT and CREDIT, which the cluster
+// deduplicates by request ID.
 //
 // A client stays with the cluster that Dial found. It verifies the cluster and the shard of each new
 // connection before it sends a request.
@@ -37,7 +38,8 @@ const (
 	slotMapRefreshInterval = time.Second
 	// idleRefreshInterval keeps an idle client's addresses current while machines are replaced.
 	idleRefreshInterval = 10 * time.Second
-	nodeQueryTimeout    = 5 * time.Second
+	// minNodeQueryTimeout limits the first attempt of a refresh. It doubles after each failure, up to RetryTimeout.
+	minNodeQueryTimeout = 5 * time.Second
 	// seedComparisonTimeout is the time after the first answer for which Dial waits for the other addresses.
 	seedComparisonTimeout = 200 * time.Millisecond
 )
@@ -169,6 +171,7 @@ func (c *Client) monitorShards() {
 // refreshSlotMap is the only goroutine that replaces the layout, so it also closes the last one.
 func (c *Client) refreshSlotMap() {
 	defer func() { c.layout.Load().close(ErrClosed) }()
+	timeout := minNodeQueryTimeout
 	for {
 		select {
 		case <-c.ctx.Done():
@@ -178,14 +181,22 @@ func (c *Client) refreshSlotMap() {
 		}
 		current := c.layout.Load()
 		candidates := []string{pickRandom(current.shards).getLeader(), pickRandom(pickRandom(current.table.Shards).Addresses)}
-		table, err := c.fetchFirstTable(c.ctx, append(candidates, pickRandom(c.options.Addresses)), 0)
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+		table, err := c.fetchFirstTable(ctx, append(candidates, pickRandom(c.options.Addresses)), 0)
+		cancel()
 		if err == nil {
+			timeout = minNodeQueryTimeout
 			c.adoptTable(table)
 		} else {
+			timeout = min(2*timeout, c.getMaxQueryTimeout())
 			c.requestRefresh()
 		}
 		clock.SleepUntilDone(c.ctx, slotMapRefreshInterval)
 	}
+}
+
+func (c *Client) getMaxQueryTimeout() time.Duration {
+	return max(c.options.RetryTimeout, minNodeQueryTimeout)
 }
 
 func (c *Client) requestRefresh() {
@@ -231,7 +242,7 @@ func (c *Client) fetchFirstTable(ctx context.Context, addresses []string, compar
 func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, comparisonTimeout time.Duration,
 	query func(context.Context, *respconn.Conn) (T, error),
 ) (value T, err error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getMaxQueryTimeout())
 	defer cancel()
 	type result struct {
 		value T

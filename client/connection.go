@@ -48,7 +48,7 @@ func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*
 	return c
 }
 
-// dialVerified gives the dial and the verification a timeout each.
+// dialVerified reports the end of the dial as progress.
 func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 	client := c.shard.client
 	verified := respconn.Conn{Address: c.route.GetAddress(), Dial: func(ctx context.Context, address string) (net.Conn, error) {

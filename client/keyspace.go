@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // maxConcurrentShardCount bounds the requests in flight, and the buffered pages, of one call on all shards.
@@ -25,7 +27,7 @@ func (c *Client) visitShards(ctx context.Context, visit func(context.Context, *s
 func (c *Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
 	var total atomic.Int64
 	err = c.visitShards(ctx, func(ctx context.Context, shard *shard) error {
-		count, err := getInteger(readShard(ctx, shard, "DBSIZE"))
+		count, err := getInteger(readShard(ctx, shard, routing.Read, "DBSIZE"))
 		total.Add(count)
 		return err
 	})
@@ -63,7 +65,7 @@ func (c *Client) ScanKeys(ctx context.Context, pattern string) iter.Seq2[string,
 // scanShard sends the keys of each SCAN reply to pages. It decodes them, since one goroutine consumes all shards.
 func scanShard(ctx context.Context, shard *shard, pattern string, pages chan<- []string) error {
 	for cursor, isDone := "0", false; !isDone; isDone = cursor == "0" {
-		reply, err := readShard(ctx, shard, "SCAN", cursor, "MATCH", pattern, "COUNT", "1000")
+		reply, err := readShard(ctx, shard, routing.Scan, "SCAN", cursor, "MATCH", pattern, "COUNT", "1000")
 		if err != nil {
 			return err
 		}

@@ -98,7 +98,7 @@ func getLastArgument(data []byte, size int) []byte {
 
 // describeFailure returns the error for a request that ends with cause.
 func (r *request) describeFailure(cause error) error {
-	if r.class == routing.Read || !r.mayBeExecuted {
+	if !r.class.IsWrite() || !r.mayBeExecuted {
 		return notExecutedError{cause}
 	}
 	return &UnknownOutcomeError{RequestID: string(getLastArgument(r.data, r.requestIDSize)), Cause: cause}
@@ -166,9 +166,9 @@ func (c *Client) Execute(ctx context.Context, arguments ...string) (Reply, error
 }
 
 // readShard runs a read command that has no key.
-func readShard(ctx context.Context, shard *shard, arguments ...string) (Reply, error) {
+func readShard(ctx context.Context, shard *shard, class routing.Class, arguments ...string) (Reply, error) {
 	call := callPool.Get().(*call)
-	call.request = request{data: resp.AppendCommand(call.request.data[:0], arguments...), class: routing.Read}
+	call.request = request{data: resp.AppendCommand(call.request.data[:0], arguments...), class: class}
 	if len(call.request.data) > resp.MaxRequestSize {
 		return Reply{}, newArgumentError("the request has %d bytes, the maximum request size is %d", len(call.request.data), resp.MaxRequestSize)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestDefaultRetryTimeoutIsWithinEveryRetention(t *testing.T) {
-	if actual := routing.DefaultRetryTimeout + routing.WriteTimeout; actual >= topology.MinRequestIDRetention {
+	if actual := 2 * routing.DefaultRetryTimeout; actual >= topology.MinRequestIDRetention {
 		t.Fatalf("expected the last attempt to end before %v, actual %v", topology.MinRequestIDRetention, actual)
 	}
 }

@@ -29,7 +29,7 @@ type routedRequest = routing.Request[*request]
 func newShard(client *Client, index int, description routing.Shard) *shard {
 	s := &shard{client: client, index: index}
 	pipeline := routing.PipelineOptions{ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout}
-	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Writes: pipeline})
+	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
 	return s
 }
 
@@ -90,7 +90,7 @@ func (s *shard) unlockAndDeliver() {
 }
 
 func (s *shard) selectTotals(request *request) *pendingTotals {
-	if request.class == routing.Read {
+	if !request.class.IsWrite() {
 		return &s.reads
 	}
 	return &s.writes

@@ -11,7 +11,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-const discoveryTimeout = 5 * time.Second
+// minDiscoveryTimeout doubles for each further pass over the addresses, up to Options.ReadTimeout.
+const minDiscoveryTimeout = 5 * time.Second
 
 // clusterStore is the BatchStore of a leasekv cluster or of any other Redis Cluster, through the public client.
 type clusterStore struct {
@@ -36,19 +37,23 @@ func connectCluster(ctx context.Context, options *Options) (*clusterStore, error
 
 // discoverCluster asks the first address that answers for the slot map and whether it knows DEBIT.
 func (s *clusterStore) discoverCluster(ctx context.Context) error {
-	var errs []error
-	for _, address := range s.options.Addresses {
-		err := s.queryNode(ctx, address)
-		if err == nil {
-			return nil
+	for timeout := minDiscoveryTimeout; ; timeout *= 2 {
+		var errs []error
+		for _, address := range s.options.Addresses {
+			err := s.queryNode(ctx, address, timeout)
+			if err == nil {
+				return nil
+			}
+			errs = append(errs, fmt.Errorf("%s: %w", address, err))
 		}
-		errs = append(errs, fmt.Errorf("%s: %w", address, err))
+		if err := errors.Join(errs...); timeout >= s.options.ReadTimeout || !errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("no address returned a slot map: %w", err)
+		}
 	}
-	return fmt.Errorf("no address returned a slot map: %w", errors.Join(errs...))
 }
 
-func (s *clusterStore) queryNode(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+func (s *clusterStore) queryNode(ctx context.Context, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connection := s.options.newConn(address)
 	defer connection.Close()

@@ -24,6 +24,9 @@ const (
 // maxUnsentSize bounds the bytes of one write, so that a burst of large values does not delay the reads.
 const maxUnsentSize = 32 << 10
 
+// dialTimeout only ends a dial that the router has abandoned.
+const dialTimeout = routing.DefaultRetryTimeout
+
 // connection implements routing.Socket on the event loop.
 type connection struct {
 	driver *loopDriver
@@ -40,7 +43,7 @@ type connection struct {
 
 func (r *route) OpenSocket(routed *routing.Connection[request]) routing.Socket[request] {
 	c := &connection{driver: r.driver, route: routed}
-	r.driver.loop.Dial(routed.GetAddress(), routing.ReadTimeout, eventloop.PriorityClient, c.finishDial)
+	r.driver.loop.Dial(routed.GetAddress(), dialTimeout, eventloop.PriorityClient, c.finishDial)
 	return c
 }
 

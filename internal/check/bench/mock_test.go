@@ -120,6 +120,8 @@ func (m *mockCluster) routeRequest(request mockRequest) []byte {
 	switch name := request.arguments[0]; {
 	case name == "CLUSTER":
 		return m.formatSlots()
+	case name == "READONLY":
+		return []byte("+OK\r\n")
 	case name == "INFO":
 		return []byte("$0\r\n\r\n")
 	case name == "COMMAND" && m.hasDebit:

@@ -25,6 +25,8 @@ type Connection[P any] struct {
 
 	inFlight      fifo.Queue[Request[P]]
 	answeredCount int // requests that have left inFlight
+	hedgedCount   int // requests, from the first, that need no further copy
+	wait          waitMeter
 	commands      fifo.Queue[command]
 	onOpen        func() // may be nil
 	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
@@ -88,6 +90,10 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 		c.handleRefusal(request, reply.Bytes)
 		return request, false
 	}
+	if !c.pipeline.hedges.claimResult(request.hedgeID) {
+		return Request[P]{}, false
+	}
+	c.pipeline.resultCount++
 	c.pipeline.refusalCount = 0
 	c.pipeline.pendingCount--
 	return request, true
@@ -131,10 +137,13 @@ func (c *Connection[P]) HandleClose(cause error) {
 	}
 	if c.isActive {
 		p.deactivateConnection(c)
-		p.beginBackOff() // bounds the dial rate if a node answers probes but drops connections
+		if p.replica == nil {
+			p.beginBackOff() // bounds the dial rate if a node answers probes but drops connections
+		}
 		r.search.reportFailure(c.address, "", cause)
 	}
 	r.search.removeProbe(c)
+	r.fallback.removeCandidate(c)
 }
 
 // sendCommand requires an open connection. handleReply is not called if the connection closes first.
@@ -158,6 +167,8 @@ func (c *Connection[P]) handleRefusal(request Request[P], text []byte) {
 	if _, isUsable := c.router.locator.GetLeader(); class == Moved && c.isActive && isUsable {
 		redirect, _ := ParseMoved(text, c.address)
 		c.router.search.reportFailure(c.address, redirect, nil)
+	} else if c == c.pipeline.replica {
+		c.router.search.continueSearch() // an election may be under way
 	}
 }
 
@@ -175,16 +186,34 @@ func (c *Connection[P]) checkSilence() {
 		return
 	}
 	c.silence += MonitorInterval
-	timeout := ReadTimeout
-	if c.isActive && c.isOpen {
-		timeout = c.pipeline.replyTimeout
-	}
-	if c.isRetired {
+	switch {
+	case c.isRetired:
 		c.retireConnection()
-	} else if c.silence >= timeout {
-		c.HandleClose(fmt.Errorf("no reply for %v", c.silence))
+	case !c.isTimedOut():
+	case c.silence >= c.getMaxSilence():
+		c.closeAfterSilence()
+	default:
+		c.router.search.handleTimeout(c)
 	}
 }
+
+// isTimedOut reports whether c is either broken or leads to a slow node. A second connection shows which.
+func (c *Connection[P]) isTimedOut() bool {
+	if c.isActive && c.isOpen {
+		return c.silence >= c.pipeline.replyTimeout
+	}
+	return c.silence >= ReadTimeout
+}
+
+// getMaxSilence returns the time after which a reply is useless. A dial or a probe also serves later requests.
+func (c *Connection[P]) getMaxSilence() time.Duration {
+	if c.inFlight.GetLength() > 0 {
+		return c.pipeline.RetryTimeout
+	}
+	return max(c.router.reads.RetryTimeout, c.router.writes.RetryTimeout, DefaultRetryTimeout)
+}
+
+func (c *Connection[P]) closeAfterSilence() { c.HandleClose(fmt.Errorf("no reply for %v", c.silence)) }
 
 // retireConnection sends no more requests to a former leader, and closes the connection unless replies still arrive.
 func (c *Connection[P]) retireConnection() {

@@ -6,13 +6,18 @@ import "time"
 type Class uint8
 
 const (
-	// Read is a request that changes nothing.
+	// Read is a request that changes nothing, and that any replica may answer.
 	Read Class = iota
+	// Scan is a read that stays with the leader, because another node would restart its cursor.
+	Scan
 	// DeduplicatedWrite is a write with a request ID, which the cluster applies once.
 	DeduplicatedWrite
 	// PlainWrite includes SET and DEL: a second execution could undo another client's write.
 	PlainWrite
 )
+
+// IsWrite reports whether a request of the class may change a value.
+func (c Class) IsWrite() bool { return c == DeduplicatedWrite || c == PlainWrite }
 
 // Request is one command across all its attempts. P is the host's description of the command.
 type Request[P any] struct {
@@ -22,6 +27,7 @@ type Request[P any] struct {
 	Class     Class
 	// IsUncertain means that an earlier attempt of this write may have taken effect.
 	IsUncertain bool
+	hedgeID     hedgeID
 }
 
 // Host performs the I/O of a Router and receives its failed requests. It serializes all calls of the
@@ -38,7 +44,7 @@ type Host[P any] interface {
 	IsCancelled(payload *P) bool
 	// FailRequest ends a request without a reply.
 	FailRequest(request Request[P], cause error)
-	// RecordRetry reports that request is queued for another attempt.
+	// RecordRetry reports that request is queued for another attempt, or that a copy of it is.
 	RecordRetry(request Request[P])
 	// RecordLeaderChange reports that the leader was lost or found. cause is nil unless a connection failed.
 	RecordLeaderChange(cause error)

@@ -40,11 +40,7 @@ func ParseIdentity(reply resp.Reply) (Identity, error) {
 	if reply.Kind == resp.KindError {
 		return Identity{}, fmt.Errorf("the server replied %.200q to INFO", reply.Bytes)
 	}
-	fields := map[string]string{}
-	for line := range strings.SplitSeq(string(reply.Bytes), "\r\n") {
-		name, value, _ := strings.Cut(line, ":")
-		fields[name] = value
-	}
+	fields := parseInfoFields(reply.Bytes)
 	identity := Identity{clusterID: fields["cluster_id"], shard: fields["shard"], origin: cmp.Or(fields["origin_id"], zeroOrigin)}
 	if identity.origin == zeroOrigin && fields["term"] == "0" {
 		identity.origin = ""
@@ -54,6 +50,15 @@ func ParseIdentity(reply resp.Reply) (Identity, error) {
 		return Identity{}, fmt.Errorf("backup_source in INFO: %w", err)
 	}
 	return identity, nil
+}
+
+func parseInfoFields(text []byte) map[string]string {
+	fields := map[string]string{}
+	for line := range strings.SplitSeq(string(text), "\r\n") {
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = value
+	}
+	return fields
 }
 
 // ComputeSourceID identifies a cluster as the source of a backup. The result is stored, and is not 0.

@@ -8,10 +8,10 @@ import (
 // The retry and silent-leader policy. journal/client-failover.md gives the reasons for the values.
 const (
 	// SuspicionTimeout is the time without a reply after which a connection gets no further
-	// requests and the other members of its shard are probed. Suspicion fails no request.
+	// writes and the other members of its shard are probed. Suspicion fails no request.
 	SuspicionTimeout = 200 * time.Millisecond
-	// ReadTimeout is the time without a reply after which a read connection is closed.
-	// It also limits a dial and a probe.
+	// ReadTimeout is the time without a reply after which a second connection to the node is tried. The
+	// first is closed only if the second answers sooner, so a node that is merely slow stays available.
 	ReadTimeout = 900 * time.Millisecond
 	// WriteTimeout is ReadTimeout for a write connection. It is longer because closing the
 	// connection leaves the outcome of its writes unknown.
@@ -33,7 +33,7 @@ func ComputeRetryDelay(failureCount int) time.Duration {
 // Locator tracks the leader of one shard. When the leader fails, requests wait while probes look
 // for its successor, so the load on a shard without a leader is independent of the request rate.
 // A probe is a read of Shard.ProbeKey on a connection of its own. Only a node that answers
-// a probe without an error becomes the leader; a redirect only selects the next node to probe.
+// a probe as the leader becomes the leader; a redirect only selects the next node to probe.
 //
 // Times are readings of one monotonic clock. A Locator is not safe for concurrent use.
 type Locator struct {
@@ -42,6 +42,8 @@ type Locator struct {
 	leader      string
 	isFailed    bool
 	isSuspected bool
+	// isTimedOut means that a connection to the suspected leader may be broken.
+	isTimedOut bool
 
 	redirect      string // the member to probe next, without a delay
 	followedCount int    // redirects followed since the last probe in rotation order
@@ -71,6 +73,9 @@ func (l *Locator) SetSuspected(isSuspected bool) {
 	}
 	l.isSuspected = isSuspected
 }
+
+// SetTimedOut states whether a connection to the leader has timed out, so that a search probes the leader too.
+func (l *Locator) SetTimedOut(isTimedOut bool) { l.isTimedOut = isTimedOut }
 
 // ReportFailure records that the connection to address failed, or that address redirected a
 // request to redirect (otherwise empty). It has no effect unless address is the usable leader.
@@ -131,13 +136,17 @@ func (l *Locator) EndProbe(address string, isLeader bool, redirect string) (hasC
 	return false
 }
 
+func (l *Locator) listFollowers() []string {
+	return slices.DeleteFunc(slices.Clone(l.members), func(address string) bool { return address == l.leader })
+}
+
 func (l *Locator) beginSearch() {
 	l.redirect, l.followedCount, l.probeCount, l.nextProbeTime = "", 0, 0, 0
 }
 
 // canProbe excludes a leader that is only suspected: its own connections show when it recovers.
 func (l *Locator) canProbe(address string) bool {
-	return address != "" && !l.probing[address] && (l.isFailed || address != l.leader)
+	return address != "" && !l.probing[address] && (l.isFailed || l.isTimedOut || address != l.leader)
 }
 
 func (l *Locator) selectNextMember() string {

@@ -11,7 +11,7 @@ import (
 // MaxWindow bounds the requests that one lost connection leaves unanswered.
 const MaxWindow = 4096
 
-// PipelineOptions configures either the reads or the writes of a Router.
+// PipelineOptions configures the reads, the scans or the writes of a Router.
 type PipelineOptions struct {
 	// ConnectionCount connections to the leader carry at most Window unanswered requests each.
 	ConnectionCount, Window int
@@ -19,15 +19,21 @@ type PipelineOptions struct {
 	RetryTimeout time.Duration
 }
 
-// pipeline holds either the reads or the writes of a shard, so that a read never waits for a commit.
+// pipeline holds the reads, the scans or the writes of a shard, so that a read never waits for a commit.
 type pipeline[P any] struct {
 	PipelineOptions
-	router       *Router[P]
-	replyTimeout time.Duration
+	router *Router[P]
+	// replyTimeout doubles whenever it closes a connection, so that a slow request is eventually answered.
+	replyTimeout, minReplyTimeout time.Duration
 
 	// unsent is ordered by start time. retries is unordered, bounded by the windows, and sent first.
 	unsent, retries fifo.Queue[Request[P]]
 	pendingCount    int // includes the requests in flight
+	resultCount     int
+
+	// replica, unless nil, takes the requests instead of the leader. Only reads have a replica or hedges.
+	replica *Connection[P]
+	hedges  hedgeLedger
 
 	// available holds every connection that accepts requests, and some that no longer do.
 	available fifo.Queue[*Connection[P]]
@@ -42,8 +48,12 @@ type pipeline[P any] struct {
 // maxDialCount bounds a pipeline's concurrent dials, which must fit in the server's listen queue.
 const maxDialCount = 16
 
+// replyTimeoutDecay is subtracted from a raised reply timeout in each MonitorInterval.
+const replyTimeoutDecay = MonitorInterval / 50
+
 func (p *pipeline[P]) initialize(router *Router[P], options PipelineOptions, replyTimeout time.Duration) {
-	p.PipelineOptions, p.router, p.replyTimeout = options, router, replyTimeout
+	p.PipelineOptions, p.router, p.hedges = options, router, newHedgeLedger()
+	p.replyTimeout, p.minReplyTimeout = replyTimeout, replyTimeout
 	p.backOffTimer = router.host.NewTimer(func() {
 		p.isBackingOff = false
 		p.dispatchRequests()
@@ -71,15 +81,21 @@ func (p *pipeline[P]) dispatchRequests() {
 	if !isUsable {
 		r.search.startSearch()
 	}
-	if !isUsable || p.isBackingOff {
+	if p.isBackingOff {
 		return
 	}
-	for p.activeCount < p.ConnectionCount && p.dialingCount < maxDialCount {
+	for isUsable && p.activeCount < p.ConnectionCount && p.dialingCount < maxDialCount {
 		p.activateConnection(r.openConnection(leader))
 	}
-	for p.available.GetLength() > 0 {
+	if p.replica != nil {
+		p.sendRequests(p.replica, MaxWindow)
+		return
+	}
+	for isUsable && p.available.GetLength() > 0 {
 		c := *p.available.Peek()
-		if c.isActive && !c.isSilent() {
+		// A write on a silent connection risks an unknown outcome. A read risks nothing, and holding
+		// it back would double its latency on a slow node.
+		if c.isActive && (p != &r.writes || !c.isSilent()) {
 			if p.sendRequests(c, p.Window); c.inFlight.GetLength() < p.Window {
 				return
 			}
@@ -127,7 +143,7 @@ func (p *pipeline[P]) offerConnection(c *Connection[P]) {
 }
 
 func (p *pipeline[P]) isAbandoned(request *Request[P]) bool {
-	return p.router.host.IsCancelled(&request.Payload)
+	return p.hedges.isObsolete(request.hedgeID) || p.router.host.IsCancelled(&request.Payload)
 }
 
 func (p *pipeline[P]) isExpired(request *Request[P], now time.Duration) bool {
@@ -135,13 +151,18 @@ func (p *pipeline[P]) isExpired(request *Request[P], now time.Duration) bool {
 }
 
 func (p *pipeline[P]) failRequest(request Request[P], cause error) {
-	p.pendingCount--
-	p.router.host.FailRequest(request, cause)
+	if p.hedges.claimResult(request.hedgeID) {
+		p.pendingCount--
+		p.router.host.FailRequest(request, cause)
+	}
 }
 
 // retryRequest queues a request again after an attempt that brought no result, unless that is unsafe.
 func (p *pipeline[P]) retryRequest(request Request[P], mayBeExecuted bool, cause error) {
-	request.IsUncertain = request.IsUncertain || mayBeExecuted && request.Class != Read
+	if p.hedges.isObsolete(request.hedgeID) {
+		return
+	}
+	request.IsUncertain = request.IsUncertain || mayBeExecuted && request.Class.IsWrite()
 	p.router.lastFailure = cause
 	switch {
 	case request.IsUncertain && request.Class == PlainWrite:

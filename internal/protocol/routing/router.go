@@ -12,37 +12,46 @@ import (
 // MonitorInterval is the period at which the host calls Router.CheckTimeouts.
 const MonitorInterval = 50 * time.Millisecond
 
+// quietTimeout is the time without a search or an overdue read after which connections to followers are closed.
+const quietTimeout = time.Minute
+
 // ErrRetryTimeout is the cause with which a request fails after PipelineOptions.RetryTimeout.
 var ErrRetryTimeout = errors.New("no leader accepted the request within RetryTimeout")
 
 // Options configures a Router.
 type Options struct {
-	Reads, Writes PipelineOptions
+	Reads, Scans, Writes PipelineOptions
 	// IsEager makes the router open its connections, and search for a lost leader, with no request pending.
 	IsEager bool
 }
 
 // Router holds the pending requests and the connections of one shard. It sends each request to the
-// leader, and resends it if that is safe. Every request ends once: as a result of
-// Connection.HandleReply, or in Host.FailRequest. A Router is not safe for concurrent use.
+// leader, or a read to a replica while the leader is overdue, and resends it if that is safe. Every request
+// ends once: as a result of Connection.HandleReply, or in Host.FailRequest.
+// A Router is not safe for concurrent use.
 type Router[P any] struct {
-	host    Host[P]
-	isEager bool
+	host     Host[P]
+	isEager  bool
+	probeKey string
 
-	reads, writes pipeline[P]
-	search        leaderSearch[P]
-	locator       *Locator
-	connections   []*Connection[P] // all that are not closed
-	lastFailure   error            // explains a retry timeout
-	isClosed      bool
+	reads, scans, writes pipeline[P]
+	fallback             readFallback[P]
+	search               leaderSearch[P]
+	locator              *Locator
+	connections          []*Connection[P] // all that are not closed
+	lastFailure          error            // explains a retry timeout
+	quietDuration        time.Duration
+	isClosed             bool
 }
 
 // NewRouter returns a router that assumes that shard.Addresses[0] leads.
 func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
-	r := &Router[P]{host: host, isEager: options.IsEager, locator: NewLocator(shard.Addresses)}
+	r := &Router[P]{host: host, isEager: options.IsEager, probeKey: shard.ProbeKey, locator: NewLocator(shard.Addresses)}
 	r.reads.initialize(r, options.Reads, ReadTimeout)
 	r.writes.initialize(r, options.Writes, WriteTimeout)
-	r.search.initialize(r, shard.ProbeKey)
+	r.scans.initialize(r, options.Scans, ReadTimeout)
+	r.search.initialize(r)
+	r.fallback.initialize(r)
 	return r
 }
 
@@ -51,6 +60,9 @@ func (r *Router[P]) SubmitRequest(request Request[P]) {
 	p := r.selectPipeline(request.Class)
 	p.pendingCount++
 	p.unsent.Push(request)
+	if request.Class == Read {
+		r.fallback.scheduleCheck()
+	}
 	p.dispatchRequests()
 }
 
@@ -67,31 +79,38 @@ func (r *Router[P]) GetLeader() string {
 }
 
 // GetSearchDuration returns for how long the router has been searching for a leader, or 0.
-func (r *Router[P]) GetSearchDuration() time.Duration { return r.search.duration }
+func (r *Router[P]) GetSearchDuration() time.Duration {
+	if !r.search.isNeeded() {
+		return 0
+	}
+	return r.search.duration
+}
 
 // SetMembers replaces the shard's addresses with those of a newer slot map.
 func (r *Router[P]) SetMembers(addresses []string) { r.locator.SetMembers(addresses) }
 
 // CheckTimeouts ends the requests and connections that have timed out, and starts a search if the
-// leader is silent or refuses requests.
+// leader is silent, overdue or refuses requests.
 func (r *Router[P]) CheckTimeouts() {
-	isSuspected := false
+	isSuspected, isTimedOut := r.reads.replica != nil, false
 	for _, c := range slices.Backward(r.connections) { // a connection may remove itself
-		c.checkSilence()
-		isSuspected = isSuspected || c.isActive && c.isSilent()
+		if c.checkSilence(); c.isActive {
+			isSuspected, isTimedOut = isSuspected || c.isSilent(), isTimedOut || c.isTimedOut()
+		}
 	}
 	for _, p := range r.getPipelines() {
+		p.replyTimeout = max(p.replyTimeout-replyTimeoutDecay, p.minReplyTimeout)
 		p.expireRequests()
 		p.dispatchRequests()
 		isSuspected = isSuspected || p.refusalCount > 0 && p.pendingCount > 0
 	}
+	r.reads.hedges.updateBudget()
 	r.locator.SetSuspected(isSuspected)
-	if r.search.isNeeded() {
-		r.search.duration += MonitorInterval
-		r.search.startSearch()
-	} else {
-		r.search.duration = 0
+	r.locator.SetTimedOut(isTimedOut)
+	r.search.checkSearch()
+	if r.quietDuration += MonitorInterval; r.quietDuration >= quietTimeout {
 		r.search.closeProbes()
+		r.fallback.closeCandidates()
 	}
 }
 
@@ -108,11 +127,17 @@ func (r *Router[P]) Close(cause error) {
 	}
 }
 
-func (r *Router[P]) getPipelines() [2]*pipeline[P] { return [2]*pipeline[P]{&r.reads, &r.writes} }
+func (r *Router[P]) getPipelines() [3]*pipeline[P] {
+	return [3]*pipeline[P]{&r.reads, &r.scans, &r.writes}
+}
 
 func (r *Router[P]) selectPipeline(class Class) *pipeline[P] {
-	if class == Read {
+	switch class {
+	case Read:
 		return &r.reads
+	case Scan:
+		return &r.scans
+	default:
+		return &r.writes
 	}
-	return &r.writes
 }

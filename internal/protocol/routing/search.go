@@ -3,29 +3,44 @@ package routing
 import (
 	"slices"
 	"time"
-
-	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
+
+// maxRelaxedProbeDelay bounds the time between probes while a replica answers the reads. Only writes
+// then wait for the search, and the probes of many clients would delay that replica.
+const maxRelaxedProbeDelay = 100 * time.Millisecond
 
 // leaderSearch sends the probes that the Locator asks for, and moves the pipelines to the leader that they find.
 type leaderSearch[P any] struct {
-	router      *Router[P]
-	probeKey    string
-	probes      map[string]*Connection[P] // by address
+	router *Router[P]
+	probes map[string]*Connection[P] // by address
+	// slowProbes holds the oldest timed-out probe of each address. It stays open beside the newer ones,
+	// which all time out if the node is slow.
+	slowProbes  map[string]*Connection[P]
 	timer       Timer
 	isScheduled bool
 	duration    time.Duration // in monitor intervals
 }
 
-func (s *leaderSearch[P]) initialize(router *Router[P], probeKey string) {
-	s.router, s.probeKey, s.probes = router, probeKey, map[string]*Connection[P]{}
+func (s *leaderSearch[P]) initialize(router *Router[P]) {
+	s.router, s.probes, s.slowProbes = router, map[string]*Connection[P]{}, map[string]*Connection[P]{}
 	s.timer = router.host.NewTimer(s.continueSearch)
 }
 
 // isNeeded is false for an idle shard, which sends no probes.
 func (s *leaderSearch[P]) isNeeded() bool {
 	r := s.router
-	return r.locator.IsSearching() && !r.isClosed && (r.isEager || r.reads.pendingCount+r.writes.pendingCount > 0)
+	isInUse := r.isEager || r.fallback.isScheduled || r.scans.pendingCount+r.writes.pendingCount > 0
+	return isInUse && r.locator.IsSearching() && !r.isClosed
+}
+
+// checkSearch runs every MonitorInterval.
+func (s *leaderSearch[P]) checkSearch() {
+	if s.isNeeded() {
+		s.duration += MonitorInterval
+		s.startSearch()
+	} else if !s.router.locator.IsSearching() {
+		s.closeProbes()
+	}
 }
 
 func (s *leaderSearch[P]) reportFailure(address, redirect string, cause error) {
@@ -46,7 +61,11 @@ func (s *leaderSearch[P]) continueSearch() {
 		return
 	}
 	address, delay := s.router.locator.BeginProbe(s.router.host.ReadClock())
+	if s.router.reads.replica != nil && s.router.reads.refusalCount == 0 {
+		delay = max(delay, min(s.duration/10, maxRelaxedProbeDelay))
+	}
 	s.timer.Reset(delay)
+	s.router.quietDuration = 0
 	if address == "" {
 		return
 	}
@@ -54,16 +73,30 @@ func (s *leaderSearch[P]) continueSearch() {
 		s.probes[address] = s.router.openConnection(address)
 	}
 	c := s.probes[address]
-	c.runWhenOpen(func() {
-		c.sendCommand(func(reply resp.Reply) {
-			redirect, _ := ParseMoved(reply.Bytes, address)
-			s.endProbe(c, reply.Kind == resp.KindInteger, redirect)
-		}, "EXISTS", s.probeKey)
-	})
+	c.sendProbe(func(result probeResult) { s.endProbe(c, result) })
 }
 
-func (s *leaderSearch[P]) endProbe(c *Connection[P], isLeader bool, redirect string) {
-	if s.router.locator.EndProbe(c.address, isLeader, redirect) {
+// handleTimeout lets the node of c, a timed-out connection, be probed again if c carries a probe.
+func (s *leaderSearch[P]) handleTimeout(c *Connection[P]) {
+	switch {
+	case s.probes[c.address] != c:
+	case s.slowProbes[c.address] == nil:
+		s.removeProbe(c)
+		s.slowProbes[c.address] = c
+	default:
+		c.closeAfterSilence()
+	}
+}
+
+func (s *leaderSearch[P]) endProbe(c *Connection[P], result probeResult) {
+	if s.slowProbes[c.address] == c {
+		if newer := s.probes[c.address]; newer != nil {
+			newer.HandleClose(errUnused)
+		}
+		delete(s.slowProbes, c.address)
+		s.probes[c.address] = c
+	}
+	if s.router.locator.EndProbe(c.address, result.isLeader, result.redirect) {
 		s.adoptLeader(c)
 	}
 	s.continueSearch()
@@ -76,12 +109,17 @@ func (s *leaderSearch[P]) adoptLeader(probe *Connection[P]) {
 	for _, c := range slices.Backward(r.connections) { // a connection may remove itself
 		if c.isActive && c.address != probe.address {
 			c.retireConnection()
+		} else if c.isActive && c.isTimedOut() {
+			c.pipeline.replyTimeout = min(2*c.pipeline.replyTimeout, max(c.pipeline.RetryTimeout, c.pipeline.minReplyTimeout))
+			c.pipeline.deactivateConnection(c)
+			c.closeAfterSilence()
 		}
 	}
 	if r.reads.activeCount < r.reads.ConnectionCount {
 		delete(s.probes, probe.address)
 		r.reads.activateConnection(probe)
 	}
+	r.fallback.redirectReads(nil)
 	for _, p := range r.getPipelines() {
 		p.dispatchRequests()
 	}
@@ -90,13 +128,20 @@ func (s *leaderSearch[P]) adoptLeader(probe *Connection[P]) {
 }
 
 func (s *leaderSearch[P]) closeProbes() {
+	s.duration = 0
 	for _, c := range s.probes {
+		c.HandleClose(errUnused)
+	}
+	for _, c := range s.slowProbes {
 		c.HandleClose(errUnused)
 	}
 }
 
 // removeProbe forgets c, a closed connection, if it carried probes.
 func (s *leaderSearch[P]) removeProbe(c *Connection[P]) {
+	if s.slowProbes[c.address] == c {
+		delete(s.slowProbes, c.address)
+	}
 	if s.probes[c.address] == c {
 		delete(s.probes, c.address)
 		s.router.locator.EndProbe(c.address, false, "")

@@ -30,6 +30,9 @@ func (q *Queue[T]) Peek() *T {
 	return &q.elements[q.head]
 }
 
+// PeekAt is Peek for the element that index others precede. index must be less than GetLength.
+func (q *Queue[T]) PeekAt(index int) *T { return &q.elements[(q.head+index)&(len(q.elements)-1)] }
+
 // Pop removes and returns the oldest element. It panics if there is none.
 func (q *Queue[T]) Pop() (element T) {
 	oldest := q.Peek()

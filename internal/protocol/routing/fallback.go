@@ -1,0 +1,218 @@
+package routing
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+const (
+	// The leader gets the reads back after this many consecutive timely probes. The number doubles
+	// whenever it is overdue again within relapseWindow.
+	minRecoveryCount, maxRecoveryCount = 2, 128
+	relapseWindow                      = time.Second
+	// slowProbePeriod is the number of checks between probes once each replica has had two.
+	slowProbePeriod = 5
+)
+
+// readFallback sends a shard's reads to one replica while the leader is overdue. On a connection that
+// has sent READONLY, a replica answers linearizably by querying a majority, so a false suspicion costs only time.
+type readFallback[P any] struct {
+	router      *Router[P]
+	detector    overdueDetector
+	timer       Timer
+	isScheduled bool
+	resultCount int // reads.resultCount at the last check
+
+	candidates map[string]*Connection[P] // READONLY connections by address, including reads.replica
+	// probeCount and overdueCount count the probes and the checks since the current node became overdue.
+	probeCount, overdueCount int
+	isAwaitingReplica        bool // no replica has answered since then
+
+	timelyCount, recoveryCount int
+	relapseEndTime             time.Duration
+}
+
+func (f *readFallback[P]) initialize(router *Router[P]) {
+	f.router, f.candidates, f.detector.interval = router, map[string]*Connection[P]{}, minCheckInterval
+	f.timer = router.host.NewTimer(f.checkReads)
+}
+
+func (f *readFallback[P]) scheduleCheck() {
+	if !f.isScheduled {
+		f.isScheduled = true
+		f.timer.Reset(f.detector.interval)
+	}
+}
+
+// receivesReads reports whether new reads go to c.
+func (f *readFallback[P]) receivesReads(c *Connection[P]) bool {
+	reads := &f.router.reads
+	return c == reads.replica || reads.replica == nil && c.pipeline == reads && c.isActive
+}
+
+// checkReads runs once in each detector interval while reads are pending.
+func (f *readFallback[P]) checkReads() {
+	r, reads, checkCount := f.router, &f.router.reads, 0
+	if f.isScheduled = false; r.isClosed {
+		return
+	}
+	for _, c := range r.connections {
+		if c.pipeline == reads {
+			if c.wait.recordCheck(c.countSent(), c.answeredCount); f.receivesReads(c) {
+				checkCount = max(checkCount, c.wait.checkCount)
+			}
+		}
+	}
+	newResultCount := reads.resultCount - f.resultCount
+	f.resultCount = reads.resultCount
+	reads.hedges.budget += newResultCount
+	// The first dial is no stall. Otherwise clients that start together would dial every replica.
+	isStarting := reads.resultCount == 0 && !r.locator.IsSearching()
+	f.detector.recordCheck(checkCount, reads.pendingCount > 0 && !isStarting, newResultCount > 0)
+	if f.detector.isOverdue() {
+		f.probeNextReplica()
+	} else {
+		f.probeCount, f.overdueCount = 0, 0
+	}
+	if reads.replica != nil {
+		f.probeLeader()
+	}
+	f.hedgeOverdueReads()
+	if reads.pendingCount > 0 {
+		f.scheduleCheck()
+	}
+}
+
+// hedgeOverdueReads copies the reads that other nodes still hold to the node that now receives the reads.
+func (f *readFallback[P]) hedgeOverdueReads() {
+	r := f.router
+	for _, c := range r.connections {
+		if c.wait.checkCount >= overdueCheckCount && !f.receivesReads(c) {
+			r.reads.hedgeRequests(c)
+		}
+	}
+	r.reads.dispatchRequests()
+}
+
+// compareReplicas orders addresses by rendezvous hashing. All clients thus prefer the same replica, where
+// their reads share queries, and the shards of a failed machine spread over the other machines.
+func (f *readFallback[P]) compareReplicas(left, right string) int {
+	leftHash, rightHash := sha256.Sum256([]byte(f.router.probeKey+left)), sha256.Sum256([]byte(f.router.probeKey+right))
+	return bytes.Compare(leftHash[:], rightHash[:])
+}
+
+// probeNextReplica probes one more replica, unless so many probes are under way that one must reach a live node.
+func (f *readFallback[P]) probeNextReplica() {
+	r, probingCount := f.router, 0
+	r.quietDuration = 0
+	f.overdueCount++
+	for _, c := range f.candidates {
+		if c != r.reads.replica && c.isWaiting() && c.silence < ReadTimeout {
+			probingCount++
+		}
+	}
+	followers := r.locator.listFollowers()
+	if probingCount >= max(2, len(followers)/2) || f.probeCount >= 2*len(followers) && f.overdueCount%slowProbePeriod != 0 {
+		return
+	}
+	slices.SortFunc(followers, f.compareReplicas)
+	for range followers {
+		address := followers[f.probeCount%len(followers)]
+		f.probeCount++
+		if c := f.candidates[address]; c == nil || c != r.reads.replica && !c.isWaiting() {
+			f.probeReplica(address)
+			return
+		}
+	}
+}
+
+func (f *readFallback[P]) probeReplica(address string) {
+	if f.candidates[address] == nil {
+		f.candidates[address] = f.router.openConnection(address)
+	}
+	c := f.candidates[address]
+	f.isAwaitingReplica = true
+	c.runWhenOpen(func() {
+		c.sendCommand(func(resp.Reply) {}, "READONLY") // the probe shows whether it took effect
+		c.sendProbe(func(result probeResult) {
+			if result.isLinearizable {
+				f.handleReplicaAnswer(c, result.latency)
+			}
+		})
+	})
+}
+
+// handleReplicaAnswer takes the first replica that answers, and later a preferred one that is timely.
+func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Duration) {
+	if f.isAwaitingReplica {
+		f.isAwaitingReplica = false
+		f.detector.recordReplicaLatency(latency)
+	}
+	current := f.router.reads.replica
+	isPreferred := current != nil && latency < f.detector.interval && f.compareReplicas(c.address, current.address) < 0
+	if !f.detector.isOverdue() && !isPreferred {
+		return
+	}
+	if current == nil {
+		f.timelyCount, f.recoveryCount = 0, min(2*f.recoveryCount, maxRecoveryCount)
+		if f.router.host.ReadClock() >= f.relapseEndTime {
+			f.recoveryCount = minRecoveryCount
+		}
+	}
+	c.pipeline = &f.router.reads
+	f.redirectReads(c)
+}
+
+// probeLeader tests whether the leader is timely again, once it has answered all its reads.
+func (f *readFallback[P]) probeLeader() {
+	r := f.router
+	var leader *Connection[P]
+	for _, c := range r.connections {
+		if c.isActive && c.pipeline == &r.reads {
+			if leader = c; c.isWaiting() {
+				return
+			}
+		}
+	}
+	if leader == nil {
+		return
+	}
+	leader.sendProbe(func(result probeResult) {
+		if f.timelyCount++; !result.isLeader || result.latency > f.detector.getOverdueLatency() {
+			f.timelyCount = 0
+		}
+		if f.timelyCount >= f.recoveryCount && r.reads.replica != nil {
+			f.relapseEndTime = r.host.ReadClock() + relapseWindow
+			f.redirectReads(nil)
+		}
+	})
+}
+
+// redirectReads sends new reads to replica, or to the leader if replica is nil.
+func (f *readFallback[P]) redirectReads(replica *Connection[P]) {
+	if reads := &f.router.reads; reads.replica != replica {
+		reads.replica, reads.isBackingOff = replica, false
+		f.detector.resetWait()
+		f.hedgeOverdueReads()
+	}
+}
+
+func (f *readFallback[P]) closeCandidates() {
+	for _, c := range f.candidates {
+		c.HandleClose(errUnused)
+	}
+}
+
+// removeCandidate forgets c, a closed connection, if it led to a replica.
+func (f *readFallback[P]) removeCandidate(c *Connection[P]) {
+	if f.candidates[c.address] == c {
+		delete(f.candidates, c.address)
+	}
+	if reads := &f.router.reads; reads.replica == c {
+		reads.replica = nil
+	}
+}

@@ -1,0 +1,59 @@
+package routing
+
+import "time"
+
+// A read is late once it has waited for one whole check interval, and overdue after two.
+// journal/hedged-reads.md gives the reasons for the values.
+const (
+	overdueCheckCount = 2
+	minCheckInterval  = 10 * time.Millisecond
+	maxCheckInterval  = time.Second
+)
+
+// waitMeter measures for how many checks the oldest request of a connection has waited. It reads no
+// clock, so it adds nothing to a request, and a pause of this process counts as one check.
+type waitMeter struct {
+	sentCounts [overdueCheckCount]int // at the last checks, newest first
+	checkCount int
+}
+
+func (m *waitMeter) recordCheck(sentCount, answeredCount int) {
+	for m.checkCount = 0; m.checkCount < overdueCheckCount && m.sentCounts[m.checkCount] > answeredCount; {
+		m.checkCount++
+	}
+	copy(m.sentCounts[1:], m.sentCounts[:])
+	m.sentCounts[0] = sentCount
+}
+
+// overdueDetector decides whether the node that receives a shard's reads is overdue. Its interval grows
+// if the replicas are slow too, so a distant or uniformly slow cluster is not suspected.
+type overdueDetector struct {
+	interval time.Duration
+	// stallCount counts consecutive checks with pending reads and no result. It covers the reads that are
+	// refused or have no connection.
+	stallCount int
+	waitCount  int // the checks for which a read had waited at the last check
+}
+
+func (d *overdueDetector) isOverdue() bool { return d.waitCount >= overdueCheckCount }
+
+func (d *overdueDetector) getOverdueLatency() time.Duration { return overdueCheckCount * d.interval }
+
+// recordCheck takes the largest waitMeter.checkCount of the node's connections.
+func (d *overdueDetector) recordCheck(checkCount int, hasPending, hasResults bool) {
+	if d.stallCount++; hasResults || !hasPending {
+		d.stallCount = 0
+	}
+	wasLate := d.waitCount > 0
+	if d.waitCount = max(checkCount, d.stallCount); hasResults && !wasLate && d.waitCount == 0 {
+		d.interval = max(d.interval*3/4, minCheckInterval)
+	}
+}
+
+// recordReplicaLatency at most doubles the interval, so that one slow probe does not delay the next detection.
+func (d *overdueDetector) recordReplicaLatency(latency time.Duration) {
+	d.interval = min(max(d.interval, latency), 2*d.interval, maxCheckInterval)
+}
+
+// resetWait starts over for another node.
+func (d *overdueDetector) resetWait() { d.stallCount, d.waitCount = 0, 0 }

@@ -1,0 +1,39 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// probeResult is what a read of Shard.ProbeKey and the following INFO reveal about a node.
+type probeResult struct {
+	// isLeader means that the node answered the read and states that it leads. The answer alone
+	// proves nothing, because followers also answer reads.
+	isLeader bool
+	// isLinearizable means that a leasekv node answered the read. The replicas of other
+	// Redis Cluster servers answer with stale values.
+	isLinearizable bool
+	redirect       string // the address in a MOVED reply, or empty
+	latency        time.Duration
+}
+
+// sendProbe probes the node once c is open. handleResult is not called if c closes first.
+func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
+	c.runWhenOpen(func() {
+		var result probeResult
+		isAnswered, sendTime := false, c.router.host.ReadClock()
+		c.sendCommand(func(reply resp.Reply) {
+			isAnswered = reply.Kind == resp.KindInteger
+			result.redirect, _ = ParseMoved(reply.Bytes, c.address)
+		}, "EXISTS", c.router.probeKey)
+		c.sendCommand(func(reply resp.Reply) {
+			if isAnswered && reply.Kind != resp.KindError {
+				role, isLeaseKV := parseInfoFields(reply.Bytes)["raft_role"]
+				result.isLeader, result.isLinearizable = role == "leader" || !isLeaseKV, isLeaseKV
+			}
+			result.latency = c.router.host.ReadClock() - sendTime
+			handleResult(result)
+		}, "INFO", "replication")
+	})
+}
