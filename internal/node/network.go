@@ -36,9 +36,10 @@ func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
 	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}}
 	n.gossip = hints.NewGossip(hints.Options{
-		ShardCount:    cluster.ShardCount,
-		DelaysPublish: node.options.PlacesByRole,
-		Send:          func(peer raft.NodeID, payload []byte) { n.sendGossip(peer, transport.ChannelHints, payload) },
+		ShardCount:           cluster.ShardCount,
+		AcceptsSubstitutions: func(peer raft.NodeID) bool { return n.transport.GetVersion(peer) >= hints.SubstitutionProtocolVersion },
+		DelaysPublish:        node.options.PlacesByRole,
+		Send:                 func(peer raft.NodeID, payload []byte) { n.sendGossip(peer, transport.ChannelHints, payload) },
 	})
 	receiveFrame := n.receiveFrame
 	if node.faults != nil {
@@ -81,6 +82,7 @@ func (n *network) handleDisconnected(id raft.NodeID) {
 	n.gossip.HandleDisconnected(id)
 	n.node.members.gossip.HandleDisconnected(id)
 	delete(n.connectionTimes, id)
+	n.node.replica.ReportDisconnected(id)
 }
 
 // getConnectionAge returns 0 if there is no connection to the peer.

@@ -64,7 +64,7 @@ func (n *node) startPlacer() error {
 // election, which a migration would delay.
 func (p *placer) updatePlacement() {
 	switch route := p.node.replica.GetRoute(); {
-	case route.Leader == p.node.self.ID:
+	case route.Leader == p.node.self.ID || route.Substitute == p.node.self.ID:
 		p.scheduleMove(&p.leaderCPUs)
 	case route.Leader != raft.None || route.IsCutOff:
 		p.scheduleMove(&p.followerCPUs)

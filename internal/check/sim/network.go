@@ -142,3 +142,12 @@ func (c *cluster) reportConnections(n *node) {
 		}
 	})
 }
+
+// reportDisconnections tells the peers of n that its kernel has reset their connections.
+func (c *cluster) reportDisconnections(n *node) {
+	c.forEachLink(func(from, to *node, route *link) {
+		if from == n && c.now >= route.cutUntil {
+			to.postTask(func() { to.process.replica.ReportDisconnected(n.id) })
+		}
+	})
+}

@@ -198,6 +198,7 @@ func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 	switch kind {
 	case exitKill:
 		n.disk.Kill()
+		c.reportDisconnections(n)
 		return
 	case exitReboot:
 		n.disk.Reboot()

@@ -24,6 +24,8 @@ type Options struct {
 	ShardCount int
 	// Send transmits payload to a peer. It copies payload before it returns, and may drop it.
 	Send func(peer raft.NodeID, payload []byte)
+	// AcceptsSubstitutions reports whether peer can decode them. If it is nil, none is sent.
+	AcceptsSubstitutions func(peer raft.NodeID) bool
 	// DelaysPublish holds a hint from PublishLeader for one sendInterval. A flood wakes every node, so on
 	// a host with many nodes it would delay the elections that other shards hold at the same time.
 	// It is off elsewhere, where it would only delay the hint (journal/failover-time.md).
@@ -41,7 +43,7 @@ type Counters struct {
 	RetriedMessages  uint64 `json:"retried_messages"`
 }
 
-// link is the state of the exchange with one peer. Both lists are indexed by shard.
+// link is the state of the exchange with one peer. Both lists are indexed like the table.
 type link struct {
 	peer                           raft.NodeID
 	sentVersions, receivedVersions []Version
@@ -69,7 +71,7 @@ func NewGossip(options Options) *Gossip {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	return &Gossip{options: options, table: Table{hints: make([]Hint, options.ShardCount)}}
+	return &Gossip{options: options, table: Table{hints: make([]Hint, 2*options.ShardCount)}}
 }
 
 // GetTable returns the table that the Gossip keeps up to date.
@@ -112,8 +114,8 @@ func (g *Gossip) findOrAddLink(peer raft.NodeID) *link {
 			return candidate
 		}
 	}
-	shardCount := g.options.ShardCount
-	added := &link{peer: peer, sentVersions: make([]Version, shardCount), receivedVersions: make([]Version, shardCount)}
+	hintCount := len(g.table.hints)
+	added := &link{peer: peer, sentVersions: make([]Version, hintCount), receivedVersions: make([]Version, hintCount)}
 	g.links = append(g.links, added)
 	g.hasChanges = true
 	return added
@@ -121,17 +123,17 @@ func (g *Gossip) findOrAddLink(peer raft.NodeID) *link {
 
 // ReceiveMessage handles a payload from peer. A malformed payload changes nothing.
 func (g *Gossip) ReceiveMessage(peer raft.NodeID, payload []byte) error {
-	if err := decodeMessage(payload, g.options.ShardCount, &g.message); err != nil {
+	if err := decodeMessage(payload, len(g.table.hints), &g.message); err != nil {
 		return err
 	}
 	g.counters.ReceivedMessages++
 	g.counters.ReceivedBytes += uint64(len(payload))
 	source := g.findOrAddLink(peer)
 	for _, item := range g.message.entries {
-		g.PublishHint(item.shard, item.hint)
-		source.receivedVersions[item.shard] = max(source.receivedVersions[item.shard], item.hint.Version)
+		g.PublishHint(item.index, item.hint)
+		source.receivedVersions[item.index] = max(source.receivedVersions[item.index], item.hint.Version)
 		if g.message.isRetry {
-			source.sentVersions[item.shard] = 0
+			source.sentVersions[item.index] = 0
 			g.hasChanges = true
 		}
 	}
@@ -176,14 +178,18 @@ func (g *Gossip) updateLink(target *link, now time.Time) {
 	isRetryDue := !target.retryTime.IsZero() && !now.Before(target.retryTime)
 	isEchoMissing, dataSize := false, 0
 	g.message = message{entries: g.message.entries[:0]}
-	for shard, hint := range g.table.hints {
-		isEchoed := target.receivedVersions[shard] >= hint.Version
-		isSent := target.sentVersions[shard] >= hint.Version
+	shared := g.table.hints
+	if g.options.AcceptsSubstitutions == nil || !g.options.AcceptsSubstitutions(target.peer) {
+		shared = shared[:g.options.ShardCount]
+	}
+	for index, hint := range shared {
+		isEchoed := target.receivedVersions[index] >= hint.Version
+		isSent := target.sentVersions[index] >= hint.Version
 		isRetry := isRetryDue && isSent && !isEchoed
 		if !isSent || isRetry {
-			g.message.entries = append(g.message.entries, entry{shard, hint})
+			g.message.entries = append(g.message.entries, entry{index, hint})
 			g.message.isRetry = g.message.isRetry || isRetry
-			target.sentVersions[shard] = hint.Version
+			target.sentVersions[index] = hint.Version
 			dataSize += len(hint.Data)
 		}
 		if dataSize >= fullDataSize {

@@ -39,7 +39,7 @@ func newNetwork(t *testing.T, shardCount, replicaCount int) *network {
 	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: shardCount, ReplicaCount: replicaCount})
 	require.NoError(t, err)
 	n := &network{
-		t: t, cluster: cluster, now: time.Unix(1, 0), random: rand.New(rand.NewPCG(1, 2)), expected: make([]Hint, shardCount),
+		t: t, cluster: cluster, now: time.Unix(1, 0), random: rand.New(rand.NewPCG(1, 2)), expected: make([]Hint, 2*shardCount),
 		nodes: make([]*Gossip, len(cluster.Nodes)+1), peers: make([][]raft.NodeID, len(cluster.Nodes)+1),
 	}
 	for _, node := range cluster.Nodes {
@@ -56,8 +56,9 @@ func newNetwork(t *testing.T, shardCount, replicaCount int) *network {
 
 func (n *network) startNode(id raft.NodeID) {
 	n.nodes[id] = NewGossip(Options{
-		ShardCount: n.cluster.ShardCount,
-		Now:        func() time.Time { return n.now },
+		ShardCount:           n.cluster.ShardCount,
+		Now:                  func() time.Time { return n.now },
+		AcceptsSubstitutions: func(raft.NodeID) bool { return true },
 		Send: func(peer raft.NodeID, payload []byte) {
 			n.sentCount++
 			if n.random.Float64() >= n.lossRate {

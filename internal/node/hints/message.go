@@ -13,11 +13,11 @@ const (
 )
 
 type entry struct {
-	shard int
+	index int
 	hint  Hint
 }
 
-// message is encoded as the format version, isRetry, the entry count, and the shard, leader, term
+// message is encoded as the format version, isRetry, the entry count, and the index, leader, version
 // and data of each entry. Numbers are varints.
 type message struct {
 	// isRetry asks the receiver to send its own hints for the same shards, even if it did so before.
@@ -30,7 +30,7 @@ func appendMessage(buffer []byte, source *message) []byte {
 	buffer = wire.AppendBool(buffer, source.isRetry)
 	buffer = wire.AppendUint(buffer, len(source.entries))
 	for _, item := range source.entries {
-		buffer = wire.AppendUint(buffer, item.shard)
+		buffer = wire.AppendUint(buffer, item.index)
 		buffer = wire.AppendUint(buffer, item.hint.Leader)
 		buffer = wire.AppendUint(buffer, item.hint.Version)
 		buffer = wire.AppendBytes(buffer, item.hint.Data)
@@ -38,7 +38,7 @@ func appendMessage(buffer []byte, source *message) []byte {
 	return buffer
 }
 
-func decodeMessage(payload []byte, shardCount int, target *message) error {
+func decodeMessage(payload []byte, hintCount int, target *message) error {
 	reader := wire.NewReader(payload)
 	if version := reader.ReadUint(); version != formatVersion {
 		reader.Fail("format version is %d, expected %d", version, formatVersion)
@@ -46,9 +46,9 @@ func decodeMessage(payload []byte, shardCount int, target *message) error {
 	target.isRetry = reader.ReadBool()
 	target.entries = target.entries[:0]
 	for range reader.ReadCount(minEntrySize) {
-		shard := int(reader.ReadBounded(uint64(shardCount - 1)))
+		index := int(reader.ReadBounded(uint64(hintCount - 1)))
 		leader := raft.ReadNodeID(&reader)
-		target.entries = append(target.entries, entry{shard, Hint{leader, Version(reader.ReadUint()), string(reader.ReadBytes())}})
+		target.entries = append(target.entries, entry{index, Hint{leader, Version(reader.ReadUint()), string(reader.ReadBytes())}})
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode leader hints: %w", err)

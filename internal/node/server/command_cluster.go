@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -40,8 +41,8 @@ type shardView struct {
 func newSlotMapAnswer(format slotMapFormat) answerFunc {
 	return func(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 		s := c.server
-		// Only an error makes every client ask another node for the map.
-		if s.replica.GetRoute().IsCutOff {
+		// Only an error makes every client ask another node for the map. Some ignore the address in a redirect.
+		if route := s.replica.GetRoute(); route.IsCutOff || s.hasGuessed && s.findOtherLeader(route) == nil {
 			return nil, codedError(fmt.Sprintf("CLUSTERDOWN node %d is cut off from shard %d: ask another node for the slot map", s.self.id, s.self.shard))
 		}
 		return append(output, s.getSlotMap(slotMapKey{format, c.version})...), nil
@@ -72,8 +73,9 @@ func (s *Server) listShards() []shardView {
 	views := make([]shardView, len(s.directory.shards))
 	for shard, members := range s.directory.shards {
 		nodes := []*endpoint{s.chooseMaster(shard)}
+		unreachable := s.options.Hints.GetTable().GetSubstitution(shard).Unreachable
 		for _, member := range members {
-			if member != nodes[0] {
+			if member != nodes[0] && (member == s.self || !slices.Contains(unreachable, member.id)) {
 				nodes = append(nodes, member)
 			}
 		}

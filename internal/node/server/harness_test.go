@@ -57,6 +57,7 @@ type fakeReplica struct {
 func (f *fakeReplica) GetState() *kv.State                  { return f.state }
 func (f *fakeReplica) GetRoute() replica.Route              { return f.route }
 func (*fakeReplica) GetFeatureVersion() raft.FeatureVersion { return raft.NewestFeatureVersion }
+func (f *fakeReplica) ListUnreachable() []raft.NodeID       { return []raft.NodeID{f.route.Leader} }
 func (*fakeReplica) CheckMachineMemory() error              { return nil }
 
 func (f *fakeReplica) GetStatus() replica.Status { return replica.Status{} }

@@ -7,14 +7,17 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
-// findOtherLeader returns the leader of this node's shard if it is known and is another node.
+// findOtherLeader returns the leader of this node's shard, or its substitute, if it is known and is another node.
 func (s *Server) findOtherLeader(route replica.Route) *endpoint {
 	if s.sessions.IsRemoved() {
 		return s.chooseFromHint(s.self.shard)
 	}
-	leaderID := route.Leader
-	if hint := s.options.Hints.GetTable().GetHint(s.self.shard); hint.GetTerm() > route.Term && leaderID != s.self.id {
+	leaderID, table := route.Leader, s.options.Hints.GetTable()
+	if hint := table.GetHint(s.self.shard); hint.GetTerm() > route.Term && leaderID != s.self.id {
 		leaderID = hint.Leader
+	}
+	if route.IsLeaderSilent {
+		leaderID = cmp.Or(route.Substitute, table.GetSubstitution(s.self.shard).Substitute, leaderID)
 	}
 	if leaderID == s.self.id {
 		return nil
@@ -32,8 +35,9 @@ func (s *Server) chooseMaster(shard int) *endpoint {
 }
 
 func (s *Server) chooseFromHint(shard int) *endpoint {
-	hint := s.options.Hints.GetTable().GetHint(shard)
-	return cmp.Or(s.directory.findMember(shard, hint.Leader), s.directory.shards[shard][0])
+	table := s.options.Hints.GetTable()
+	masterID := cmp.Or(table.GetSubstitution(shard).Substitute, table.GetHint(shard).Leader)
+	return cmp.Or(s.directory.findMember(shard, masterID), s.directory.shards[shard][0])
 }
 
 // guessLeader returns the other nodes of this shard in rotation, or nil if there is none.
@@ -43,5 +47,6 @@ func (s *Server) guessLeader() *endpoint {
 		return nil
 	}
 	s.guessCount++
+	s.hasGuessed = true
 	return members[(slices.Index(members, s.self)+1+s.guessCount%(len(members)-1))%len(members)]
 }

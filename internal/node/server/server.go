@@ -30,6 +30,7 @@ type Replica interface {
 	GetStatus() replica.Status
 	GetFeatureVersion() raft.FeatureVersion
 	CheckMachineMemory() error
+	ListUnreachable() []raft.NodeID
 }
 
 // Options configures a Server.
@@ -83,6 +84,9 @@ type Server struct {
 
 	sessions   session.Group
 	guessCount int
+	// hasGuessed is true if guessLeader has run since the route changed.
+	hasGuessed bool
+	publisher  substitutionPublisher
 	slotMaps   slotMapCache
 
 	// scheduled connections advance in the next Process, and polled ones at nextPollTime.
@@ -153,6 +157,7 @@ func (s *Server) HandleRouteChange() {
 		s.options.Hints.PublishLeader(s.self.shard, route.Leader, route.Term)
 	}
 	s.sessions.HandleRouteChange()
+	s.hasGuessed, s.publisher.isSettled = false, false
 	s.nextPollTime = time.Time{}
 }
 
@@ -175,6 +180,7 @@ func (s *Server) FinishIdleIteration() bool {
 func (s *Server) Process() time.Duration {
 	s.iteration++
 	s.sessions.HasReplicaInput = false
+	s.publishSubstitution()
 	if !s.hasWaitingConnections() {
 		return eventloop.Forever
 	}

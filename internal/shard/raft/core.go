@@ -69,6 +69,7 @@ type Core struct {
 	election  election
 	follower  followerState
 	contact   contact
+	outage    outageDetector
 	clockStop clockStop
 	directory directoryState
 	query     queryState
@@ -141,6 +142,10 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	if !c.isLoaded {
 		return
 	}
+	if message.Type == MessageSuspicion || message.Type == MessageSuspicionDenial {
+		c.handleSuspicion(message)
+		return
+	}
 	c.contact.heard.addNode(message.From, now.Raw)
 	if message.Type.isResponse() {
 		c.contact.responders.addNode(message.From, now.Raw)
@@ -192,7 +197,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		if c.leader != nil {
 			deadline = c.advanceLeader()
 		}
-		deadline = min(deadline, c.advanceContact(), c.advanceQuery())
+		deadline = min(deadline, c.advanceContact(), c.advanceQuery(), c.advanceOutage())
 		c.checkInvariants()
 	}
 	return min(deadline, c.advanceRelease())

@@ -49,6 +49,7 @@ func (c *Core) handleAppend(message *Message) {
 	}
 	c.election.cancelCampaign()
 	c.renewPromise(message.From, message.Duration)
+	c.recordLeaderContact(message.From)
 	state := &c.follower
 	state.leader, state.round = message.From, max(state.round, message.Round)
 	state.isLagging, state.leaderConfirmed = message.IsLagging, message.Confirmed

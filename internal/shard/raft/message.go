@@ -45,12 +45,17 @@ const (
 	// FeatureVersionConfirmedCommits send it.
 	MessageQuery
 	MessageQueryResponse
+	// MessageSuspicion says that the sender hears no leader, and its denial that it does. Like a query, they
+	// need FeatureVersionConfirmedCommits.
+	MessageSuspicion
+	MessageSuspicionDenial
 	messageTypeCount
 )
 
 var messageTypeNames = [messageTypeCount]string{
 	"Append", "AppendResponse", "PreVote", "PreVoteResponse", "Vote", "VoteResponse",
 	"Release", "ReleaseResponse", "Probe", "ProbeResponse", "Snapshot", "SnapshotResponse", "Query", "QueryResponse",
+	"Suspicion", "SuspicionDenial",
 }
 
 func (t MessageType) String() string { return messageTypeNames[t] }
@@ -76,7 +81,7 @@ type Message struct {
 	// Generation is that of the sender's directory.
 	// ReceiverGeneration is, in an Append, the one that the leader's log records for the receiver.
 	Generation, ReceiverGeneration Generation
-	// IsRejected marks a negative response, and the ProbeResponse of a recovering node.
+	// IsRejected marks a negative response, the ProbeResponse of a recovering node, and the Suspicion of an isolated one.
 	IsRejected bool
 	// Position is, by type:
 	//   - Append: the entry before Entries;

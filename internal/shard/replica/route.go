@@ -9,13 +9,20 @@ type Route struct {
 	Term   raft.Term
 	// IsCutOff is true if there is no leader and this node cannot reach a majority.
 	IsCutOff bool
+	raft.Outage
 }
 
 // GetRoute returns the current route. It can change before OnRouteChange reports that.
 func (r *Replica) GetRoute() Route { return r.computeRoute() }
 
+// ListUnreachable returns, while the route has a substitute, the members that take no part in reads.
+func (r *Replica) ListUnreachable() []raft.NodeID { return r.core.ListUnreachable() }
+
+// ReportDisconnected reports the end of the connection to peer, which may be a leader that has failed.
+func (r *Replica) ReportDisconnected(peer raft.NodeID) { r.core.ReportDisconnected(peer) }
+
 func (r *Replica) computeRoute() Route {
-	route := Route{Leader: r.core.GetLeader(), Term: r.core.GetTerm(), IsCutOff: r.core.IsCutOff()}
+	route := Route{Leader: r.core.GetLeader(), Term: r.core.GetTerm(), IsCutOff: r.core.IsCutOff(), Outage: r.core.GetOutage()}
 	if r.core.IsLeader() && !r.core.IsAcceptingWrites() {
 		route.Leader = raft.None
 	}

@@ -26,7 +26,7 @@ type Replica interface {
 type Host interface {
 	// Now returns the monotonic time on which requests are held and refused. No lease depends on it.
 	Now() clock.Instant
-	// FindOtherLeader returns the address of the shard's leader if it is known and is another node.
+	// FindOtherLeader returns the address of the shard's leader, or its substitute, if it is known and is another node.
 	FindOtherLeader(route replica.Route) string
 	// GuessLeader returns the address of another member of the shard.
 	GuessLeader() string

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -22,7 +23,7 @@ func (s *Session) SetFollowerReads(isAccepted bool) { s.acceptsFollower = isAcce
 // waitOrRedirect handles a head read that the lease does not cover, and reports whether it was answered.
 // If the replica refuses a wait, polling repeats it.
 func (s *Session) waitOrRedirect() bool {
-	if s.mayReadOnFollower(s.group.Replica.GetRoute()) && (s.waitOnLeader() || s.waitWithoutLeader()) {
+	if route := s.group.Replica.GetRoute(); s.mayReadOnFollower(route) && (s.waitOnLeader() || s.waitWithoutLeader(route)) {
 		s.holdHead(true)
 		return false
 	}
@@ -37,8 +38,12 @@ func (s *Session) waitOrRedirect() bool {
 // a redirected write follows that write, so that the client resends both in their order.
 func (s *Session) mayReadOnFollower(route replica.Route) bool {
 	g, r := s.group, s.queue.head
-	return r.acceptsFollower && r.sequence > s.redirectedSequence && !g.isRemoved && !route.IsCutOff &&
-		s.getHeldTime(r, g.Host.Now()) < g.RequestTimeout
+	return (r.acceptsFollower || !hasActiveLeader(route)) && r.sequence > s.redirectedSequence &&
+		!g.isRemoved && !route.IsCutOff && !route.IsIsolated && s.getHeldTime(r, g.Host.Now()) < g.RequestTimeout
+}
+
+func hasActiveLeader(route replica.Route) bool {
+	return route.Leader != raft.None && !route.IsLeaderSilent
 }
 
 // waitOnLeader reports whether a wait covers all queued reads, after beginning one if this node leads.
@@ -53,11 +58,11 @@ func (s *Session) waitOnLeader() bool {
 	return true
 }
 
-func (s *Session) waitWithoutLeader() bool {
+func (s *Session) waitWithoutLeader(route replica.Route) bool {
 	if s.group.Replica.WaitForLeaderlessRead(s) != nil {
 		return false
 	}
-	s.addReadWait(readWait{excludesLeaderReads: true})
+	s.addReadWait(readWait{excludesLeaderReads: hasActiveLeader(route)})
 	return true
 }
 

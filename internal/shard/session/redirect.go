@@ -26,7 +26,9 @@ func (s *Session) redirectOrHold() bool {
 	heldTime := s.getHeldTime(r, now)
 	timeout := g.RequestTimeout
 	target := g.Host.FindOtherLeader(route)
-	if target == "" && route.IsCutOff && heldTime >= min(GuessDelay, timeout) {
+	// The followers of an isolated leader answer the reads that it cannot confirm.
+	isPeerBetter := route.IsCutOff || route.IsIsolated && route.Leader == g.ID && !r.isWrite()
+	if target == "" && isPeerBetter && heldTime >= min(GuessDelay, timeout) {
 		target = s.chooseGuess(now)
 	}
 	switch {
@@ -37,11 +39,15 @@ func (s *Session) redirectOrHold() bool {
 		}
 		*s.output = g.AppendRedirect(*s.output, r.slot, target)
 		s.popRequest()
+	case route.Substitute == g.ID && r.isWrite() && s.lastReadSequence > r.sequence:
+		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d is unreachable, and holding this write would delay the read behind it", g.Shard))
 	case heldTime < timeout:
 		s.holdHead(!r.isWrite() && route.Leader == g.ID && (g.IsQuorumRead || g.Replica.HasPendingEntries()))
 		return false
 	case route.Leader == g.ID:
 		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d could not confirm its leadership within request_timeout %v", g.Shard, timeout))
+	case route.Substitute == g.ID: // After CLUSTERDOWN, some clients suspend their reads too.
+		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d was unreachable for request_timeout %v", g.Shard, timeout))
 	default:
 		s.refuseHead(fmt.Sprintf("CLUSTERDOWN shard %d had no leader within request_timeout %v", g.Shard, timeout))
 	}

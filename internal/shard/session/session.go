@@ -91,6 +91,7 @@ type Session struct {
 	acceptsFollower bool
 	// redirectedSequence is the last request that was queued when a write was redirected.
 	redirectedSequence uint64
+	lastReadSequence   uint64
 	guessedAddress     string
 	guessTime          clock.Instant
 }
@@ -126,6 +127,7 @@ func (s *Session) QueueRead(command *Command, version resp.Version, keySlot int,
 	r := s.newRequest(command, version, keySlot)
 	r.copyArguments(arguments)
 	s.queue.pushRequest(r)
+	s.lastReadSequence = r.sequence
 }
 
 // QueueWrite adds a valid write, unless its encoding exceeds kv.MaxCommandSize.

@@ -1,0 +1,60 @@
+package hints
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// Each shard has a second hint, at the index shard count + shard, which can change within a term. Its Data
+// is the term and the unreachable nodes as varints, or empty once the leader has withdrawn it.
+
+// SubstitutionProtocolVersion is the first version whose nodes accept that hint.
+const SubstitutionProtocolVersion raft.ProtocolVersion = 3
+
+// publisherBits is the part of a version that holds the ID of its publisher, so that no two hints share one.
+const publisherBits = 32
+
+// Substitution says that Substitute stands in for the silent leader of a shard. The zero value means that none does.
+type Substitution struct {
+	Substitute  raft.NodeID
+	Unreachable []raft.NodeID
+}
+
+func (t *Table) getSubstitutionIndex(shard int) int { return len(t.hints)/2 + shard }
+
+// GetSubstitution returns the substitution for the newest known leader of shard.
+func (t *Table) GetSubstitution(shard int) Substitution {
+	hint := t.hints[t.getSubstitutionIndex(shard)]
+	if hint.Data == "" {
+		return Substitution{}
+	}
+	reader := wire.NewReader([]byte(hint.Data))
+	term, decoded := raft.Term(reader.ReadUint()), Substitution{Substitute: hint.Leader}
+	for range reader.ReadCount(1) {
+		decoded.Unreachable = append(decoded.Unreachable, raft.ReadNodeID(&reader))
+	}
+	if reader.Finish() != nil || term < t.GetHint(shard).GetTerm() {
+		return Substitution{}
+	}
+	return decoded
+}
+
+// PublishSubstitution is called on the substitute. The leader of a later term ends the substitution.
+func (g *Gossip) PublishSubstitution(shard int, substitution Substitution) {
+	data := wire.AppendUint(wire.AppendUint(nil, g.table.GetHint(shard).GetTerm()), len(substitution.Unreachable))
+	for _, id := range substitution.Unreachable {
+		data = wire.AppendUint(data, id)
+	}
+	g.replaceSubstitution(shard, substitution.Substitute, string(data))
+}
+
+// WithdrawSubstitution is called on a leader that is heard again.
+func (g *Gossip) WithdrawSubstitution(shard int, leader raft.NodeID) {
+	g.replaceSubstitution(shard, leader, "")
+}
+
+func (g *Gossip) replaceSubstitution(shard int, publisher raft.NodeID, data string) {
+	index := g.table.getSubstitutionIndex(shard)
+	counter := g.table.hints[index].Version>>publisherBits + 1
+	g.PublishHint(index, Hint{Leader: publisher, Version: counter<<publisherBits | Version(publisher), Data: data})
+}

@@ -1,0 +1,192 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// Followers cannot vote for an election timeout after their leader has failed, but they can answer reads.
+// This file detects that period, and picks the node to which clients go meanwhile. It affects only
+// routing: a false suspicion costs reads a round trip, and nothing here changes a term, a vote or a log.
+
+const (
+	// A leader is silent after silentHeartbeatCount heartbeat intervals, and no sooner than
+	// minSilenceTimeout: a shorter delay is no reason to change the slot map of every client.
+	silentHeartbeatCount = 2
+	minSilenceTimeout    = 400 * time.Millisecond
+	// suspicionResendDivisor gives, from the silence timeout, the interval between two reports of a suspicion.
+	suspicionResendDivisor = 4
+	// substituteDelay is how long a majority waits for the reports of the other voters, which may rank higher.
+	substituteDelay = 20 * time.Millisecond
+)
+
+// Outage describes a shard whose leader is not heard. It is zero otherwise.
+type Outage struct {
+	// IsLeaderSilent is true if this node or a majority hears no leader, or this leader hears no majority.
+	IsLeaderSilent bool
+	// IsIsolated is true if this node also reaches no majority that could confirm a read.
+	IsIsolated bool
+	// Substitute, unless None, is the reachable voter of the best rank, while a majority hears no leader.
+	Substitute NodeID
+}
+
+type outageDetector struct {
+	Outage
+	// leader sent the last append, in term, at contactTime. A lost connection resets contactTime to beginning.
+	leader      NodeID
+	term        Term
+	contactTime clock.Instant
+	// suspecting holds the peers whose last message was a suspicion, and reachable also those that denied one.
+	// connected holds those of reachable that are not isolated.
+	suspecting, reachable, connected nodeTimes
+	// isSuspecting is true from suspicionStart, while this node reports a suspicion at each resendTime.
+	isSuspecting               bool
+	suspicionStart, resendTime clock.Instant
+	// hasMajority is true from majorityStart, while a majority suspects the leader.
+	hasMajority   bool
+	majorityStart clock.Instant
+}
+
+// GetOutage returns the result of the last AdvanceTimers. A node that is loading hears no leader.
+func (c *Core) GetOutage() Outage {
+	if !c.isLoaded {
+		return Outage{IsLeaderSilent: true}
+	}
+	return c.outage.Outage
+}
+
+// ListUnreachable returns, while there is a substitute, the members that take no part in reads.
+func (c *Core) ListUnreachable() (unreachable []NodeID) {
+	for _, member := range c.log.getMembership() {
+		if !c.isReachable(member.ID) {
+			unreachable = append(unreachable, member.ID)
+		}
+	}
+	return unreachable
+}
+
+// ReportDisconnected makes this node suspect its leader at once, if that is peer.
+func (c *Core) ReportDisconnected(peer NodeID) {
+	if peer == c.outage.leader {
+		c.outage.contactTime = beginning
+	}
+}
+
+func (c *Core) getSilenceTimeout() time.Duration {
+	return max(silentHeartbeatCount*c.config.Timing.HeartbeatInterval, minSilenceTimeout)
+}
+
+func (c *Core) isReachable(id NodeID) bool {
+	return id == c.config.ID || id != c.outage.leader && c.outage.connected.containsNode(id)
+}
+
+func (c *Core) recordLeaderContact(leader NodeID) {
+	state := &c.outage
+	if state.term != c.state.Term {
+		state.suspecting = state.suspecting[:0]
+	}
+	state.leader, state.term, state.contactTime = leader, c.state.Term, c.now.Raw
+}
+
+// handleSuspicion handles a MessageSuspicion or a MessageSuspicionDenial.
+func (c *Core) handleSuspicion(message *Message) {
+	state := &c.outage
+	if message.Type == MessageSuspicion && !state.isSuspecting && c.CanQuery() {
+		c.sendMessage(Message{Type: MessageSuspicionDenial, To: message.From})
+	}
+	if message.Term < state.term {
+		return
+	}
+	state.reachable.addNode(message.From, c.now.Raw)
+	if state.suspecting.removeNode(message.From); message.Type == MessageSuspicion {
+		state.suspecting.addNode(message.From, c.now.Raw)
+	}
+	if state.connected.removeNode(message.From); !message.IsRejected {
+		state.connected.addNode(message.From, c.now.Raw)
+	}
+}
+
+// advanceOutage updates the Outage, and returns when it next has to.
+func (c *Core) advanceOutage() clock.Instant {
+	state, timeout := &c.outage, c.getSilenceTimeout()
+	since := c.now.Raw.Add(-timeout)
+	state.suspecting.removeBefore(since)
+	state.reachable.removeBefore(since)
+	state.connected.removeBefore(since)
+	if c.leader != nil {
+		isIsolated := state.term == c.state.Term && !c.hasQuorum(c.contact.responders, since)
+		if !isIsolated {
+			c.recordLeaderContact(c.config.ID)
+		}
+		state.Outage, state.hasMajority = Outage{IsLeaderSilent: isIsolated, IsIsolated: isIsolated}, false
+		return c.reportSuspicion(isIsolated)
+	}
+	// A leader that hears nobody suspects itself, because its appends may still arrive.
+	isSilent := state.leader == None || state.contactTime <= since || state.suspecting.containsNode(state.leader)
+	deadline := min(c.reportSuspicion(isSilent), c.chooseSubstitute())
+	state.IsLeaderSilent = isSilent || state.hasMajority
+	state.IsIsolated = state.isSuspecting && c.now.Raw.Sub(state.suspicionStart) >= timeout/2 && !c.hasQuorum(state.reachable, since)
+	if !isSilent {
+		deadline = min(deadline, state.contactTime.Add(timeout))
+	}
+	return deadline
+}
+
+// reportSuspicion repeats a suspicion to all members, and withdraws it once. Only a node that can
+// take part in reads reports one.
+func (c *Core) reportSuspicion(isSilent bool) clock.Instant {
+	state := &c.outage
+	wasSuspecting := state.isSuspecting
+	if state.isSuspecting = isSilent && c.CanQuery(); !state.isSuspecting {
+		if wasSuspecting {
+			c.broadcastMessage(MessageSuspicionDenial)
+		}
+		return clock.Never
+	}
+	if !wasSuspecting {
+		state.suspicionStart, state.resendTime = c.now.Raw, c.now.Raw
+	}
+	if c.now.Raw >= state.resendTime {
+		state.resendTime = c.now.Raw.Add(c.getSilenceTimeout() / suspicionResendDivisor)
+		c.broadcastMessage(MessageSuspicion)
+	}
+	return state.resendTime
+}
+
+func (c *Core) broadcastMessage(messageType MessageType) {
+	for _, member := range c.log.getMembership() {
+		if member.ID != c.config.ID {
+			c.sendMessage(Message{Type: messageType, To: member.ID, IsRejected: messageType == MessageSuspicion && c.outage.IsIsolated})
+		}
+	}
+}
+
+// chooseSubstitute returns the end of substituteDelay if it waits for that, and otherwise clock.Never.
+func (c *Core) chooseSubstitute() clock.Instant {
+	state, membership := &c.outage, c.log.getMembership()
+	suspicionCount := state.suspecting.countVoters(membership, beginning)
+	if state.isSuspecting {
+		suspicionCount += c.countOwnVote()
+	}
+	if !state.hasMajority {
+		state.majorityStart = c.now.Raw
+	}
+	if state.Substitute, state.hasMajority = None, suspicionCount >= membership.CountQuorum(); !state.hasMajority {
+		return clock.Never
+	}
+	best, delayEnd := None, state.majorityStart.Add(substituteDelay)
+	for _, member := range membership {
+		switch {
+		case member.IsLearner || member.ID == state.leader:
+		case !c.isReachable(member.ID):
+			if c.now.Raw < delayEnd {
+				return delayEnd
+			}
+		case best == None || c.computePriority(member.ID) < c.computePriority(best):
+			best = member.ID
+		}
+	}
+	state.Substitute = best
+	return clock.Never
+}
