@@ -94,11 +94,6 @@ func TestIdleConnectionsExcludeNobodyAndExpire(t *testing.T) {
 		}
 	}
 	c.openSession(leader, "writer").expectReplies("SET key value", "OK")
-	status, err := c.Admin.GetStatus(t.Context(), leader)
-	require.NoError(t, err)
-	if limit, actual := uint64(server.MaxPendingConnections+2), status.Counters["connected_clients"]; actual > limit {
-		t.Errorf("expected at most %d connections, actual %d", limit, actual)
-	}
 	for _, socket := range idle {
 		if _, err := io.ReadAll(socket); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Fatalf("expected %v to close an idle connection, actual %v", socket.RemoteAddr(), err)

@@ -13,7 +13,7 @@ import (
 
 // Limits on the connections of a secured cluster that have not authenticated.
 const (
-	// MaxPendingConnections is separate from Options.MaxConnections.
+	// MaxPendingConnections bounds those whose handshake has started. It is separate from Options.MaxConnections.
 	MaxPendingConnections = 1024
 	// AuthenticationTimeout includes the TLS handshake.
 	AuthenticationTimeout  = 10 * time.Second
@@ -35,7 +35,8 @@ var (
 
 // admissionState is the state of a secured server.
 type admissionState struct {
-	pending                         *admission.PendingSet[*connection]
+	pending                         *admission.HandshakeScheduler[*connection]
+	handshakeTimer                  *eventloop.Timer
 	throttle                        admission.Throttle
 	authenticationLog, handshakeLog admission.RefusalLog
 }
@@ -57,13 +58,13 @@ type pendingState struct {
 // SetSecurity replaces the certificate for new connections, and the users for all of them.
 func (s *Server) SetSecurity(state *security.State) {
 	if s.admission == nil {
-		s.admission = &admissionState{pending: admission.NewPendingSet[*connection](s.pendingLimit)}
+		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit)}
 	}
 	s.options.Security, s.users = state, state.Users
 }
 
-// beginAuthentication removes the connection's role, and starts its deadline.
-func (c *connection) beginAuthentication() {
+// requireAuthentication removes the connection's role, and starts its deadline.
+func (c *connection) requireAuthentication() {
 	loop := c.socket.GetLoop()
 	c.role, c.users, c.login = roleConnect, nil, login{}
 	c.pending = &pendingState{
@@ -71,8 +72,13 @@ func (c *connection) beginAuthentication() {
 		throttleTimer: loop.NewTimer(c.socket.ResumeInput),
 	}
 	c.pending.deadlineTimer.Reset(AuthenticationTimeout)
-	if evicted, hasEvicted := c.server.admission.pending.AddConnection(c, c.socket.GetRemoteAddress().Addr()); hasEvicted {
-		evicted.closePending(fmt.Sprintf("more than %d connections have not authenticated", c.server.pendingLimit))
+}
+
+// beginAuthentication makes an authenticated connection pending again.
+func (c *connection) beginAuthentication() {
+	c.requireAuthentication()
+	if evicted, hasEvicted := c.server.admission.pending.AddStartedConnection(c, c.socket.GetRemoteAddress().Addr(), time.Now()); hasEvicted {
+		evicted.closeAtPendingLimit()
 	}
 }
 
@@ -82,6 +88,7 @@ func (c *connection) endAuthentication() {
 		c.pending.throttleTimer.Stop()
 		c.server.admission.pending.RemoveConnection(c)
 		c.pending = nil
+		c.server.startHandshakes()
 	}
 }
 

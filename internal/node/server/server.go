@@ -140,8 +140,7 @@ func (s *Server) AcceptConnection(socket *eventloop.Conn) eventloop.Handler {
 	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
 	c.session.Init(&s.sessions, c, &socket.Output)
 	if s.admission != nil {
-		socket.AcceptTLS(s.options.Security.Certificates.ClientPort, plaintextRefusal)
-		c.beginAuthentication()
+		c.beginHandshake()
 	}
 	return c
 }

@@ -8,9 +8,22 @@ import (
 	"net"
 )
 
-// maxHandshakeSize bounds the input of a TLS handshake, and with it the memory of a connection that
-// has not authenticated.
-const maxHandshakeSize = 32 << 10
+const (
+	// maxHandshakeSize bounds the input of a TLS handshake, and with it the memory of a connection that
+	// has not authenticated.
+	maxHandshakeSize = 32 << 10
+	// maxQueuedInputSize bounds the input that waits for StartHandshake. A ClientHello has up to about 2 KiB.
+	maxQueuedInputSize = 8 << 10
+)
+
+// HandshakeHandler is an optional extension of Handler that decides when the handshake of AcceptTLS
+// starts. Without it, the first input does.
+type HandshakeHandler interface {
+	// HandleHandshakeRequest is called for each input until the handler calls StartHandshake.
+	HandleHandshakeRequest()
+	// HandleHandshakeStep is called when the handshake has processed its input, unless the connection is closed.
+	HandleHandshakeStep()
+}
 
 // ErrTLS is wrapped by the cause of a close after a failed handshake, an alert or an invalid record.
 var ErrTLS = errors.New("TLS failed")
@@ -54,6 +67,35 @@ func (c *Conn) isInHandshake() bool { return c.tls != nil && c.tls.handshake != 
 func (c *Conn) isHandshakeRunning() bool { return c.isInHandshake() && c.tls.handshake.isRunning }
 
 func (c *Conn) hasTLSSession() bool { return c.tls != nil && c.tls.handshake == nil }
+
+// StartHandshake must be called at most once, during or after HandleHandshakeRequest.
+func (c *Conn) StartHandshake() {
+	if c.state != stateClosed {
+		c.continueHandshake()
+	}
+}
+
+func (c *Conn) handleHandshakeInput() {
+	t, h := c.tls, c.tls.handshake
+	handler, hasHandler := c.handler.(HandshakeHandler)
+	if h.isStarted || !hasHandler {
+		c.continueHandshake()
+		return
+	}
+	switch handler.HandleHandshakeRequest(); {
+	case h.isStarted:
+	case len(t.input) > maxQueuedInputSize:
+		c.closeWithCause(fmt.Errorf("%w: the input of a queued handshake exceeds %d bytes", ErrTLS, maxQueuedInputSize))
+	default:
+		t.input = bytes.Clone(t.input)
+	}
+}
+
+func (c *Conn) reportHandshakeStep() {
+	if handler, ok := c.handler.(HandshakeHandler); ok {
+		handler.HandleHandshakeStep()
+	}
+}
 
 // continueHandshake passes the tlsLayer, with new input, to the goroutine.
 func (c *Conn) continueHandshake() {
@@ -111,6 +153,7 @@ func (c *Conn) suspendHandshake() {
 	if c.state == stateClosed {
 		return
 	}
+	c.reportHandshakeStep()
 	h := c.tls.handshake
 	if h.inputSize > maxHandshakeSize {
 		c.closeWithCause(fmt.Errorf("%w: the handshake exceeds %d bytes", ErrTLS, maxHandshakeSize))
@@ -125,6 +168,7 @@ func (c *Conn) finishHandshake(err error) {
 	if c.state == stateClosed {
 		return
 	}
+	c.reportHandshakeStep()
 	t, h := c.tls, c.tls.handshake
 	t.handshake = nil
 	if err == nil {

@@ -96,7 +96,7 @@ func (c *Conn) decryptInput(ciphertext []byte) {
 	}
 	t.input = ciphertext
 	if t.handshake != nil {
-		c.continueHandshake()
+		c.handleHandshakeInput()
 		return
 	}
 	// The session may hold the start of one record from an earlier read.

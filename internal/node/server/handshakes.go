@@ -1,0 +1,55 @@
+package server
+
+import (
+	"fmt"
+	"time"
+)
+
+// beginHandshake admits a new connection of a secured server. Until its handshake starts, it may use a
+// descriptor that authenticated connections leave free.
+func (c *connection) beginHandshake() {
+	s := c.server
+	if s.admission.handshakeTimer == nil {
+		s.admission.handshakeTimer = c.socket.GetLoop().NewTimer(s.startHandshakes)
+	}
+	c.socket.AcceptTLS(s.options.Security.Certificates.ClientPort, plaintextRefusal)
+	c.requireAuthentication()
+	s.admission.pending.AddIdleConnection(c, c.socket.GetRemoteAddress().Addr())
+	if limit := s.options.MaxConnections + s.pendingLimit; s.counters.ConnectedClients > limit {
+		if evicted, hasEvicted := s.admission.pending.EvictUnstarted(); hasEvicted {
+			evicted.closePending(fmt.Sprintf("more than %d connections are open", limit))
+		}
+	}
+}
+
+// HandleHandshakeRequest implements eventloop.HandshakeHandler.
+func (c *connection) HandleHandshakeRequest() {
+	c.server.admission.pending.QueueHandshake(c, c.socket.GetRemoteAddress().Addr())
+	c.server.startHandshakes()
+}
+
+// HandleHandshakeStep implements eventloop.HandshakeHandler.
+func (c *connection) HandleHandshakeStep() {
+	c.server.admission.pending.FinishComputation(c, time.Now())
+	c.server.startHandshakes()
+}
+
+func (s *Server) startHandshakes() {
+	for {
+		start, retryDelay, found := s.admission.pending.StartHandshake(time.Now())
+		if retryDelay > 0 {
+			s.admission.handshakeTimer.Reset(retryDelay)
+		}
+		if !found {
+			return
+		}
+		if start.HasEvicted {
+			start.Evicted.closeAtPendingLimit()
+		}
+		start.Connection.socket.StartHandshake()
+	}
+}
+
+func (c *connection) closeAtPendingLimit() {
+	c.closePending(fmt.Sprintf("more than %d connections have started a handshake and not authenticated", c.server.pendingLimit))
+}
