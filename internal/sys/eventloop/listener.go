@@ -18,6 +18,10 @@ const (
 	maxAcceptCount = 16
 	// acceptRetryDelay is the pause after an error such as EMFILE, which leaves the listener readable.
 	acceptRetryDelay = 100 * time.Millisecond
+	// An accepted connection is closed when its remote host has acknowledged nothing, or kept its receive
+	// window closed, for unreachableTimeout. Keep-alive probes start after keepAliveTimeout without traffic.
+	unreachableTimeout = time.Minute
+	keepAliveTimeout   = 30 * time.Second
 )
 
 // Listener accepts TCP connections on a Loop.
@@ -63,6 +67,9 @@ func (s *Listener) openSocket(address string) error {
 }
 
 func bindSocket(fd int, address unix.Sockaddr) (netip.AddrPort, error) {
+	if err := setFailureTimeouts(fd, unreachableTimeout, keepAliveTimeout); err != nil {
+		return netip.AddrPort{}, err
+	}
 	if err := unix.Bind(fd, address); err != nil {
 		return netip.AddrPort{}, err
 	}
@@ -120,7 +127,7 @@ func (s *Listener) acceptConns(uint32) {
 	}
 }
 
-// acceptConn accepts one connection, which inherits TCP_NODELAY from the listener.
+// acceptConn accepts one connection, which inherits TCP_NODELAY and the failure timeouts from the listener.
 func (s *Listener) acceptConn() error {
 	fd, remoteAddress, err := unix.Accept4(s.fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 	if err != nil {

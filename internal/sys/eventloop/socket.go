@@ -60,11 +60,15 @@ func getSocketError(fd int, fallback error) error {
 // wakes neither process, and closes the connection if there is no answer. The kernel counts
 // idleTimeout in whole seconds.
 func (c *Conn) SetFailureTimeouts(ackTimeout, idleTimeout time.Duration) error {
+	return setFailureTimeouts(c.fd, ackTimeout, idleTimeout)
+}
+
+func setFailureTimeouts(fd int, ackTimeout, idleTimeout time.Duration) error {
 	if err := errors.Join(
-		unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds())),
-		unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, max(1, int(idleTimeout/time.Second))),
-		unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1),
-		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)); err != nil {
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds())),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, max(1, int(idleTimeout/time.Second))),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)); err != nil {
 		return fmt.Errorf("set ackTimeout %v and idleTimeout %v: %w", ackTimeout, idleTimeout, err)
 	}
 	return nil

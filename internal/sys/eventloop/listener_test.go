@@ -1,0 +1,81 @@
+package eventloop
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+type closeRecorder chan error
+
+func (closeRecorder) HandleInput(input []byte) int { return len(input) }
+func (r closeRecorder) HandleClose(err error)      { r <- err }
+
+// dropInboundPackets makes socket answer nothing, like one on a host that has lost power.
+func dropInboundPackets(t *testing.T, socket net.Conn) {
+	raw, err := socket.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}})
+	}))
+	require.NoError(t, err)
+}
+
+// divideFailureTimeouts shortens the timeouts that a connection has inherited, and enables none.
+func divideFailureTimeouts(t *testing.T, conn *Conn, divisor int) {
+	for _, option := range []int{unix.TCP_USER_TIMEOUT, unix.TCP_KEEPIDLE} {
+		value, err := unix.GetsockoptInt(conn.fd, unix.IPPROTO_TCP, option)
+		assert.NoError(t, err)
+		assert.NoError(t, unix.SetsockoptInt(conn.fd, unix.IPPROTO_TCP, option, value/divisor))
+	}
+}
+
+func TestOnlyConnectionsOfUnreachableHostsAreClosed(t *testing.T) {
+	t.Parallel()
+	loop, err := New()
+	require.NoError(t, err)
+	accepted, closeErrors := make(chan *Conn, 3), make(closeRecorder, 3)
+	listener, err := loop.Listen("127.0.0.1:0", PriorityClient, func(conn *Conn) Handler {
+		divideFailureTimeouts(t, conn, 30)
+		accepted <- conn
+		return closeErrors
+	})
+	require.NoError(t, err)
+	go func() { assert.NoError(t, loop.Run(func() time.Duration { return Forever })) }()
+	defer loop.Stop()
+	dialListener := func() (net.Conn, *Conn) {
+		socket, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", listener.GetAddress())
+		require.NoError(t, err)
+		t.Cleanup(func() { socket.Close() })
+		return socket, <-accepted
+	}
+	sendReply := func(conn *Conn) {
+		loop.Post(func() {
+			conn.Output = append(conn.Output, 1)
+			conn.MarkDirty()
+		})
+	}
+	reachableSocket, reachableConn := dialListener()
+	idleSocket, _ := dialListener()
+	busySocket, busyConn := dialListener()
+	dropInboundPackets(t, idleSocket)
+	dropInboundPackets(t, busySocket)
+	sendReply(busyConn)
+
+	for closeCount := range 2 {
+		select {
+		case err := <-closeErrors:
+			require.ErrorIs(t, err, unix.ETIMEDOUT)
+		case <-time.After(20 * time.Second):
+			t.Fatalf("expected 2 closed connections, actual %d", closeCount)
+		}
+	}
+	sendReply(reachableConn)
+	_, err = io.ReadFull(reachableSocket, make([]byte, 1))
+	require.NoError(t, err)
+}
