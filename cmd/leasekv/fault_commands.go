@@ -24,10 +24,16 @@ func registerDirectionFlag(command *cobra.Command, direction *faultapi.Direction
 
 func (f *faultFlags) newIsolateCommand() *cobra.Command {
 	var direction faultapi.Direction
+	var cutsClients bool
 	command := f.newInjectionCommand("isolate", "Cut the links between the selected nodes and all other nodes",
 		func(ctx context.Context, target faultTarget) error {
-			return target.ApplyChanges(ctx, target.nodes, injector.IsolateNodes(target.client.GetCluster(), target.nodes, direction))
+			changes := []injector.Change{injector.IsolateNodes(target.client.GetCluster(), target.nodes, direction)}
+			if cutsClients {
+				changes = append(changes, injector.CutClients(true))
+			}
+			return target.ApplyChanges(ctx, target.nodes, changes...)
 		})
+	command.Flags().BoolVar(&cutsClients, "clients", false, "also drop the packets of clients, in both directions")
 	registerDirectionFlag(command, &direction)
 	return command
 }

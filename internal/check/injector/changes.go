@@ -26,6 +26,11 @@ func IsolateNodes(cluster *topology.Cluster, nodes []topology.Node, direction fa
 	return AddLinkRule(faultapi.LinkRule{Peers: others, Direction: direction, IsCut: true})
 }
 
+// CutClients stops or resumes the traffic of the client port.
+func CutClients(areCut bool) Change {
+	return func(settings *faultapi.Settings) { settings.AreClientsCut = areCut }
+}
+
 // GetNodeIDs returns the IDs of nodes.
 func GetNodeIDs(nodes []topology.Node) []raft.NodeID {
 	var ids []raft.NodeID

@@ -36,6 +36,8 @@ type Settings struct {
 	// Links apply to peer frames, hints included, and never to clients or the admin port.
 	// The effects of all rules that match a frame add up.
 	Links []LinkRule `json:"links,omitempty"`
+	// AreClientsCut silently stops all traffic of the client port.
+	AreClientsCut bool `json:"are_clients_cut,omitzero"`
 }
 
 // ClockSettings distorts one clock source.
@@ -84,7 +86,7 @@ func (r *LinkRule) MatchesFrame(peer raft.NodeID, direction Direction) bool {
 
 // IsZero reports whether the settings inject nothing.
 func (s Settings) IsZero() bool {
-	return s.RawClock == ClockSettings{} && s.BootClock == ClockSettings{} && s.LoopLag == 0 && s.Disk == DiskSettings{} && len(s.Links) == 0
+	return s.RawClock == ClockSettings{} && s.BootClock == ClockSettings{} && s.LoopLag == 0 && s.Disk == DiskSettings{} && len(s.Links) == 0 && !s.AreClientsCut
 }
 
 // Validate returns an error that names each value that is out of range.

@@ -86,6 +86,7 @@ func (i *Interceptor) applySettings(settings faultapi.Settings) {
 	i.settings = settings
 	i.clock.SetDistortions(settings.RawClock, settings.BootClock)
 	i.inbound.rules, i.outbound.rules = settings.Links, settings.Links
+	i.options.Loop.SetClientsCut(settings.AreClientsCut)
 	i.options.Disk.SetFaults(diskio.Faults(settings.Disk))
 }
 

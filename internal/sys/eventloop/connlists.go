@@ -26,7 +26,9 @@ func (l *Loop) presentResumedInput() {
 // flushConns ends an iteration. Whatever a handler does here is completed by the next one.
 func (l *Loop) flushConns() {
 	drainConns(&l.dirtyConns[PriorityPeer], (*Conn).writeOrDeferOutput)
-	drainConns(&l.dirtyConns[PriorityClient], (*Conn).writeOrDeferOutput)
+	if !l.areClientsCut {
+		drainConns(&l.dirtyConns[PriorityClient], (*Conn).writeOrDeferOutput)
+	}
 	l.writeDeferredOutput()
 	l.closeDeferredDescriptor()
 	if len(l.closedConns) > 0 || len(l.resumedConns) > 0 || l.hasDeferredWork() {

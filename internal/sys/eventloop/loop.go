@@ -101,6 +101,7 @@ type Loop struct {
 	spareSize int
 	// hasPendingWork makes the next iteration start without a wait.
 	hasPendingWork bool
+	areClientsCut  bool
 	// canSkipProcess is nil unless SkipProcessWhile has set it.
 	canSkipProcess   func() bool
 	coalescingPeriod time.Duration
@@ -323,6 +324,9 @@ func (l *Loop) registerDescriptor(fd int, events uint32, source source) error {
 		l.sources = slices.Grow(l.sources, missing)[:fd+1]
 	}
 	l.sources[fd] = source
+	if l.areClientsCut && source.priority == PriorityClient {
+		setPacketsDropped(fd, true)
+	}
 	return nil
 }
 
