@@ -12,8 +12,8 @@ func newDemoCommand() *cobra.Command {
 	var options demo.Options
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Start a cluster, cut off a leader under a checked load, and clean up",
-		Long: `Start a cluster, cut off a leader under a checked load, print the result, and clean up.
+		Short: "Start a cluster, kill a machine under a checked load, and clean up",
+		Long: `Start a cluster, kill a machine under a checked load, print the result, and clean up.
 
 The cluster is sized to this machine: 64 shards x 5 nodes at peak load on 32 CPUs.
 It uses free loopback ports and a directory in $TMPDIR.`,
@@ -29,7 +29,7 @@ It uses free loopback ports and a directory in $TMPDIR.`,
 			return demo.Run(command.Context(), options)
 		},
 	}
-	command.Flags().DurationVar(&options.SteadyDuration, "duration", demo.DefaultSteadyDuration, "measured time before the cut")
+	command.Flags().DurationVar(&options.SteadyDuration, "duration", demo.DefaultSteadyDuration, "measured time before the kill")
 	command.Flags().StringVar(&options.Profile, "profile", "", "timing: default (10s election timeout) or fast (1s)")
 	return command
 }

@@ -22,11 +22,23 @@ type Histogram struct {
 	buckets [bucketCount]int64
 }
 
-// Record adds one latency.
-func (h *Histogram) Record(latency time.Duration) {
+func findBucket(latency time.Duration) int {
 	microseconds := uint32(min(max(latency/time.Microsecond, 0), math.MaxUint32))
 	shift := max(bits.Len32(microseconds)-subBucketBits-1, 0)
-	h.buckets[shift<<subBucketBits+int(microseconds>>shift)]++
+	return shift<<subBucketBits + int(microseconds>>shift)
+}
+
+// CountAtLeast returns the number of latencies from the bucket of latency upward.
+func (h *Histogram) CountAtLeast(latency time.Duration) (sum int64) {
+	for _, count := range h.buckets[findBucket(latency):] {
+		sum += count
+	}
+	return sum
+}
+
+// Record adds one latency.
+func (h *Histogram) Record(latency time.Duration) {
+	h.buckets[findBucket(latency)]++
 	h.count++
 	h.maximum = max(h.maximum, latency)
 }

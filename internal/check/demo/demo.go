@@ -1,4 +1,4 @@
-// Package demo starts a temporary cluster, cuts off a leader under a checked load, and reports the result.
+// Package demo starts a temporary cluster, kills a machine under a checked load, and reports the result.
 package demo
 
 import (
@@ -83,7 +83,7 @@ func (d *demo) startCluster(ctx context.Context, directory string) (err error) {
 
 func (d *demo) runLoad(ctx context.Context) error {
 	options := d.getLoadOptions()
-	options.Addresses = []string{d.cluster.Topology.Nodes[replicaCount].GetClientAddress()}
+	options.Addresses, options.ReadTimeout = d.cluster.GetAddresses()[:replicaCount], readDeadline
 	options.OnProgress = func(progress bench.Progress) {
 		d.displayMutex.Lock()
 		defer d.displayMutex.Unlock()
@@ -104,7 +104,7 @@ func (d *demo) runLoad(ctx context.Context) error {
 	var faultRunner sync.WaitGroup
 	faultRunner.Go(func() {
 		defer load.Stop()
-		fault, faultErr = d.cutOffLeader(faultContext, load.WaitForStart(), options.WarmUp+d.SteadyDuration)
+		fault, faultErr = d.killMachine(faultContext, load.WaitForStart(), options.WarmUp+d.SteadyDuration)
 	})
 	result, err := load.Run(ctx)
 	cancelFault()

@@ -36,7 +36,7 @@ func TestComputeSize(t *testing.T) {
 
 // startDemo starts the smallest demonstration, and returns it with its temporary directory's parent.
 func startDemo(t *testing.T, duration string) (*supervisor.Process, string) {
-	command := exec.Command(testcluster.GetBinary(t), "demo", "--profile", "fast", "--duration", duration)
+	command := exec.Command(testcluster.GetBinary(t), "demo", "--duration", duration)
 	parentDirectory := t.TempDir()
 	command.Env = append(os.Environ(), "TMPDIR="+parentDirectory, "GOMAXPROCS=2")
 	process, err := supervisor.StartCommand(command)
@@ -57,12 +57,13 @@ func findLeftoverResources(parentDirectory string) []string {
 	return remains
 }
 
-func TestDemoReportsGapAndVerdict(t *testing.T) {
+// The default election timeout exceeds the read deadline, so followers must answer.
+func TestDemoLosesNoReadWithAMachine(t *testing.T) {
 	process, parentDirectory := startDemo(t, "1s")
 	if err := process.WaitForExit(testcluster.NewContext(t)); err != nil {
 		t.Fatalf("%v\n%s", err, process.GetOutput())
 	}
-	for _, expected := range []string{"2 shards x 5 nodes", "All shards before the cut", "read gap:", "verdict:   no violation"} {
+	for _, expected := range []string{"2 shards x 5 nodes", "All shards before the kill", "reads:     0 of", "verdict:   no violation"} {
 		if actual := process.GetOutput(); !strings.Contains(actual, expected) {
 			t.Errorf("expected %q in the output, actual:\n%s", expected, actual)
 		}
