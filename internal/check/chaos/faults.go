@@ -70,13 +70,18 @@ func newSettingsFault[T comparable](description string, apply, undo injector.Cha
 	return faultKind{description: description, begin: begin, end: changeSettings(undo)}
 }
 
-func disturbLinks(description string, rule faultapi.LinkRule) faultKind {
-	undo := func(settings *faultapi.Settings) {
+func removeLinkRule(rule faultapi.LinkRule) injector.Change {
+	return func(settings *faultapi.Settings) {
 		settings.Links = slices.DeleteFunc(settings.Links, func(other faultapi.LinkRule) bool { return reflect.DeepEqual(other, rule) })
 	}
-	return newSettingsFault(description, injector.AddLinkRule(rule), undo, func(counters faultapi.Counters) [2]faultapi.LinkCounters {
-		return [2]faultapi.LinkCounters{counters.Inbound, counters.Outbound}
-	})
+}
+
+func getLinkCounters(counters faultapi.Counters) [2]faultapi.LinkCounters {
+	return [2]faultapi.LinkCounters{counters.Inbound, counters.Outbound}
+}
+
+func disturbLinks(description string, rule faultapi.LinkRule) faultKind {
+	return newSettingsFault(description, injector.AddLinkRule(rule), removeLinkRule(rule), getLinkCounters)
 }
 
 // cutLinks drops the frames to or from peers, or every peer if there are none.
@@ -90,6 +95,18 @@ func cutLinks(direction faultapi.Direction, peers ...topology.Node) faultKind {
 
 // isolateNodes cuts every link. Nodes on one machine belong to different shards, so this also cuts off a machine.
 func isolateNodes() faultKind { return cutLinks(faultapi.DirectionBoth) }
+
+// cutPeersAndClients leaves the node running, but reachable only through its admin port.
+func cutPeersAndClients() faultKind {
+	rule := faultapi.LinkRule{Direction: faultapi.DirectionBoth, IsCut: true}
+	combineChanges := func(linkChange injector.Change, areClientsCut bool) injector.Change {
+		return func(settings *faultapi.Settings) {
+			linkChange(settings)
+			settings.AreClientsCut = areClientsCut
+		}
+	}
+	return newSettingsFault("cut from peers and clients", combineChanges(injector.AddLinkRule(rule), true), combineChanges(removeLinkRule(rule), false), getLinkCounters)
+}
 
 func delayLinks(direction faultapi.Direction, delay time.Duration) faultKind {
 	return disturbLinks(fmt.Sprintf("delay (%s) of %v", direction, delay), faultapi.LinkRule{Direction: direction, Delay: delay})

@@ -1,7 +1,10 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"iter"
 	"net"
 	"sync/atomic"
 	"time"
@@ -20,15 +23,19 @@ const (
 	// timeouts. The other nodes are probed ten times in each election timeout.
 	leaderProbeInterval = 10 * time.Millisecond
 	leaderProbeTimeouts = 3
-	maxPendingProbes    = 4096
+	// readOnlyProbeSpacing times the shard count is the interval of READONLY probes, if above leaderProbeInterval.
+	readOnlyProbeSpacing = time.Millisecond
+	maxPendingProbes     = 4096
 )
 
 // prober reads a sampled key from one node and follows no redirect. It sends without waiting for
 // replies: a paused leader's answer is provably stale only if the read was sent after the new
-// leader's write, and so during the pause.
+// leader's write, and so during the pause. INFO follows each GET, and tells whether a leader answered.
 type prober struct {
 	*shardWorkload
 	node topology.Node
+	// isReadOnly means that each connection begins with READONLY, after which followers answer too.
+	isReadOnly bool
 	// leaderDeadline is the time until which the node counts as a current or deposed leader.
 	leaderDeadline atomic.Int64
 	// becameLeader ends a follower's probe interval early, which would otherwise count as a read gap.
@@ -36,8 +43,8 @@ type prober struct {
 }
 
 // probeNode calls waitForStart after each dial, before it reads the session's clock.
-func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, waitForStart func()) {
-	p := &prober{shardWorkload: w, node: node, becameLeader: make(chan struct{}, 1)}
+func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, isReadOnly bool, waitForStart func()) {
+	p := &prober{shardWorkload: w, node: node, isReadOnly: isReadOnly, becameLeader: make(chan struct{}, 1)}
 	dial := respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(w.session.cluster))
 	for ctx.Err() == nil {
 		dialContext, cancel := context.WithTimeout(ctx, routing.ReadTimeout)
@@ -52,6 +59,9 @@ func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, waitF
 }
 
 func (p *prober) getInterval() time.Duration {
+	if p.isReadOnly {
+		return min(max(leaderProbeInterval, time.Duration(len(p.shards))*readOnlyProbeSpacing), p.session.scaleTimeout(0.1))
+	}
 	if p.session.readClock() < time.Duration(p.leaderDeadline.Load()) {
 		return leaderProbeInterval
 	}
@@ -73,11 +83,16 @@ func (p *prober) probeConnection(ctx context.Context, socket net.Conn) {
 
 func (p *prober) sendProbes(ctx context.Context, socket net.Conn, pending chan<- history.Operation) {
 	defer close(pending)
-	for ctx.Err() == nil {
-		operation := history.Operation{Command: history.Get, Key: p.getRegister(), Node: p.node.ID}
+	var requests []byte
+	if p.isReadOnly {
+		requests = resp.AppendCommand(requests, "READONLY")
+	}
+	for ; ctx.Err() == nil; requests = requests[:0] {
+		operation := history.Operation{Command: history.Get, Key: p.getRegister(), Node: p.node.ID, IsReadOnly: p.isReadOnly}
 		operation.Start = p.session.readClock()
 		pending <- operation
-		if _, err := socket.Write(resp.AppendCommand(nil, "GET", operation.Key)); err != nil {
+		requests = resp.AppendCommand(resp.AppendCommand(requests, "GET", operation.Key), "INFO", "replication")
+		if _, err := socket.Write(requests); err != nil {
 			return
 		}
 		select {
@@ -97,26 +112,57 @@ func (p *prober) extendLeaderDeadline(now time.Duration) {
 	}
 }
 
-func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operation) {
-	var reader respconn.Reader
-	replyTimeout := p.session.scaleTimeout(leaderProbeTimeouts) + p.session.cluster.RequestTimeout
-	for socket.SetReadDeadline(time.Now().Add(replyTimeout)) == nil {
-		replies, err := reader.ReadReplies(socket)
-		now := p.session.readClock()
-		for _, reply := range replies {
-			operation, isOpen := <-pending
-			if !isOpen {
+// readReplies yields each reply with the time of its arrival, until the connection fails.
+func (p *prober) readReplies(socket net.Conn) iter.Seq2[resp.Reply, time.Duration] {
+	return func(yield func(resp.Reply, time.Duration) bool) {
+		var reader respconn.Reader
+		replyTimeout := p.session.scaleTimeout(leaderProbeTimeouts) + p.session.cluster.RequestTimeout
+		for socket.SetReadDeadline(time.Now().Add(replyTimeout)) == nil {
+			replies, err := reader.ReadReplies(socket)
+			now := p.session.readClock()
+			for _, reply := range replies {
+				if !yield(reply, now) {
+					return
+				}
+			}
+			if err != nil {
 				return
 			}
-			operation.End = max(now, operation.Start)
-			decodeReply(&operation, reply)
-			if operation.Outcome == history.Answered {
-				p.extendLeaderDeadline(now)
-			}
-			p.recorder.Record(p.shard, operation)
-		}
-		if err != nil {
-			return
 		}
 	}
+}
+
+func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operation) {
+	readReply, stopReading := iter.Pull2(p.readReplies(socket))
+	defer stopReading()
+	if p.isReadOnly {
+		readReply() // After an error no follower answers, and the run is inconclusive.
+	}
+	for reply, now, isOpen := readReply(); isOpen; reply, now, isOpen = readReply() {
+		operation, isPending := <-pending
+		if !isPending {
+			return
+		}
+		operation.End = max(now, operation.Start)
+		decodeReply(&operation, reply)
+		info, _, hasInfo := readReply()
+		if operation.Outcome == history.Answered {
+			// The connection can fail between the two replies. The answer then counts for the fewer checks.
+			operation.IsFromFollower = !hasInfo || !bytes.Contains(info.Bytes, []byte("raft_role:leader\r"))
+			if p.isReadOnly {
+				p.readOnlyAnswers.Store(p.node.ID, operation.Start)
+			} else {
+				p.extendLeaderDeadline(now)
+			}
+		}
+		p.recorder.Record(p.shard, operation)
+	}
+}
+
+// checkReadOnlyAnswer returns an error unless node has answered a READONLY probe that was sent after start.
+func (w *workload) checkReadOnlyAnswer(node topology.Node, start time.Duration) error {
+	if sendTime, found := w.readOnlyAnswers.Load(node.ID); !found || sendTime.(time.Duration) < start {
+		return fmt.Errorf("node %d has answered no READONLY probe since %.3f s", node.ID, start.Seconds())
+	}
+	return nil
 }

@@ -28,9 +28,9 @@ type Options struct {
 	Load bench.Options
 	// Duration applies to the random schedule, to the soak and to Observe.
 	Duration time.Duration
-	// TrialCount applies to the failover measurement.
+	// TrialCount applies to the failover and availability measurements.
 	TrialCount int
-	// Events selects rows of the failover measurement by name. Empty means all.
+	// Events selects rows of those measurements by name. Empty means all.
 	Events []string
 	Logger *slog.Logger
 	// OnStart, if set, is called once the load runs and faults may begin.
@@ -56,15 +56,27 @@ func (o *Options) ValidateScenarioOptions(scenarios []Scenario) error {
 	switch {
 	case o.ShardCount < int(shardGroupCount) && slices.ContainsFunc(scenarios, func(scenario Scenario) bool { return scenario.isSoak }):
 		return fmt.Errorf("shard count %d must be at least %d for the scenario soak", o.ShardCount, shardGroupCount)
-	case o.ShardCount < 1 || o.TrialCount < 1 || o.Duration <= 0:
-		return fmt.Errorf("shard count %d, trial count %d and duration %v must be positive", o.ShardCount, o.TrialCount, o.Duration)
+	case o.Duration <= 0:
+		return fmt.Errorf("duration %v must be positive", o.Duration)
+	}
+	return errors.Join(o.validateEvents(ListFailoverEvents()), o.validateCluster())
+}
+
+func (o *Options) validateEvents(knownEvents []string) error {
+	for _, event := range o.Events {
+		if !slices.Contains(knownEvents, event) {
+			return fmt.Errorf("event %q must be one of %v", event, knownEvents)
+		}
+	}
+	return nil
+}
+
+func (o *Options) validateCluster() error {
+	switch {
+	case o.ShardCount < 1 || o.TrialCount < 1:
+		return fmt.Errorf("shard count %d and trial count %d must be positive", o.ShardCount, o.TrialCount)
 	case o.ReplicaCount < 3 || o.ReplicaCount%2 == 0:
 		return fmt.Errorf("replica count %d must be odd and at least 3", o.ReplicaCount)
-	}
-	for _, event := range o.Events {
-		if !slices.Contains(ListFailoverEvents(), event) {
-			return fmt.Errorf("event %q must be one of %v", event, ListFailoverEvents())
-		}
 	}
 	if o.RequestIDRetention != 0 && o.RequestIDRetention < minRequestIDRetention {
 		return fmt.Errorf("request ID retention %v must be at least %v, so that no repeated debit outlives its ID", o.RequestIDRetention, minRequestIDRetention)
@@ -133,7 +145,7 @@ func ObserveCluster(ctx context.Context, cluster *topology.Cluster, options Opti
 func newSession(name string, cluster *topology.Cluster, options Options) *session {
 	s := &session{
 		options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)),
-		run: history.Run{Scenario: name, Seed: options.Seed, ElectionTimeout: cluster.Timing.ElectionTimeout},
+		run: history.Run{Scenario: name, Seed: options.Seed, ElectionTimeout: cluster.Timing.ElectionTimeout, HasReadOnlyProbes: true},
 	}
 	s.run.Shards = make([]history.Shard, cluster.ShardCount)
 	for _, node := range cluster.Nodes {

@@ -86,6 +86,14 @@ func (s *session) newScript(ctx context.Context) *script {
 
 func (s *session) listShards() []int { return slot.ListShards(s.cluster.ShardCount) }
 
+func listNodeShards(nodes []topology.Node) (shards []int) {
+	for _, node := range nodes {
+		shards = append(shards, node.Shard)
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
 // getStepTimeout is far above any promised duration: exceeding it means that the cluster makes no progress.
 func (s *session) getStepTimeout() time.Duration { return s.scaleTimeout(9) + 30*time.Second }
 
@@ -166,11 +174,7 @@ func (s *script) waitUntilHealthy(shard int) {
 // beginFault injects a fault and waits until it has been observed on every node.
 func (s *script) beginFault(kind faultKind, nodes ...topology.Node) *activeFault {
 	record := history.Fault{Description: kind.description, Nodes: injector.GetNodeIDs(nodes), IsOutage: kind.isOutage, ReplacesDisk: kind.replacesDisk}
-	for _, node := range nodes {
-		record.Shards = append(record.Shards, node.Shard)
-	}
-	slices.Sort(record.Shards)
-	record.Shards = slices.Compact(record.Shards)
+	record.Shards = listNodeShards(nodes)
 	current := &activeFault{record: record, end: func(ctx context.Context) error {
 		if kind.end == nil {
 			return nil

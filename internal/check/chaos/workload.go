@@ -47,6 +47,8 @@ type workload struct {
 	client          *client.Client
 	shards          []*shardWorkload
 	areWritesPaused atomic.Bool
+	// readOnlyAnswers maps each raft.NodeID to the start of the last READONLY probe that it answered.
+	readOnlyAnswers sync.Map
 	// startProbe is set by connectClients.
 	startProbe func(node topology.Node)
 }
@@ -98,12 +100,14 @@ func (w *workload) connectClients(ctx context.Context) (start, stop func()) {
 	var goroutines, dials sync.WaitGroup
 	started := make(chan struct{})
 	w.startProbe = func(node topology.Node) {
-		dials.Add(1)
-		waitForStart := sync.OnceFunc(func() {
-			dials.Done()
-			<-started
-		})
-		goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node, waitForStart) })
+		for _, isReadOnly := range []bool{false, true} {
+			dials.Add(1)
+			waitForStart := sync.OnceFunc(func() {
+				dials.Done()
+				<-started
+			})
+			goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node, isReadOnly, waitForStart) })
+		}
 	}
 	for _, shard := range w.shards {
 		if shard.shard > 0 {

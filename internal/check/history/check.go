@@ -25,8 +25,8 @@ const (
 
 // tally counts the evidence.
 type tally struct {
-	keys, reads, writes, probeAnswers, probeRefusals, repeatedDebits int
-	excludedProbes                                                   map[Promise]int
+	keys, reads, writes, probeAnswers, followerAnswers, probeRefusals, repeatedDebits int
+	excludedProbes                                                                    map[Promise]int
 }
 
 // Check reads the history in directory and checks every promise. timeout limits the search for
@@ -88,6 +88,9 @@ func (r *Report) checkShard(shard int, operations []Operation, timeout time.Dura
 		c.addFinding(Validity, Inconclusive, r.Run.Duration, "too little traffic: %d reads, %d probes, %d writes and %d repeated debits were answered, expected %d of each",
 			counts.reads, counts.probeAnswers, counts.writes, counts.repeatedDebits, minAnswerCount)
 	}
+	if r.Run.HasReadOnlyProbes && len(r.Run.Shards[shard].Nodes) > 1 && counts.followerAnswers < minAnswerCount {
+		c.addFinding(Validity, Inconclusive, r.Run.Duration, "followers answered %d probes, expected at least %d", counts.followerAnswers, minAnswerCount)
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -95,6 +98,7 @@ func (r *Report) checkShard(shard int, operations []Operation, timeout time.Dura
 	r.totals.reads += counts.reads
 	r.totals.writes += counts.writes
 	r.totals.probeAnswers += counts.probeAnswers
+	r.totals.followerAnswers += counts.followerAnswers
 	r.totals.probeRefusals += counts.probeRefusals
 	r.totals.repeatedDebits += counts.repeatedDebits
 	for promise, count := range counts.excludedProbes {
@@ -173,10 +177,11 @@ func (r *Report) summarizeEvidence() {
 	gap := r.LongestGap
 	expectations := slices.DeleteFunc(slices.Clone(run.Expectations), func(e Expectation) bool { return e.Promise != Expectations })
 	r.setEvidence(P1, totals.writes > 0, "%d writes on %d sampled keys; %d other keys read back", totals.writes, totals.keys, run.Load.ReadBackKeyCount)
-	r.setEvidence(P2, totals.reads > 0, "%d sampled reads, %d of them probes; %d other answers", totals.reads, totals.probeAnswers, run.Load.CheckedAnswerCount)
+	r.setEvidence(P2, totals.reads > 0, "%d sampled reads, with %d probes of leaders and %d of followers; %d other answers",
+		totals.reads, totals.probeAnswers, totals.followerAnswers, run.Load.CheckedAnswerCount)
 	r.setEvidence(P3, run.HasServingIntervals, "%d serving intervals", intervalCount)
 	r.setEvidence(P4, totals.probeRefusals+totals.excludedProbes[P4] > 0, "%d refusals; %d probes of isolated leaders", totals.probeRefusals, totals.excludedProbes[P4])
-	r.setEvidence(P5, !run.IsExternal, "longest read gap %s (shard %d, from %s)", formatDuration(gap.GetDuration()), gap.Shard, formatTime(gap.Start))
+	r.setEvidence(P5, !run.IsExternal, "longest gap of leader reads %s (shard %d, from %s)", formatDuration(gap.GetDuration()), gap.Shard, formatTime(gap.Start))
 	r.setEvidence(P6, diskFaultCount > 0, "%d replaced directories; %d probes of nodes that lacked writes", diskFaultCount, totals.excludedProbes[P6])
 	r.setEvidence(P7, totals.repeatedDebits > 0, "%d repeated request IDs on sampled keys, %d on others", totals.repeatedDebits, run.Load.DuplicateCount)
 	r.setEvidence(Validity, true, "%d injected faults", len(run.Faults))

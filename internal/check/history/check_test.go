@@ -225,6 +225,39 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 	}
 }
 
+func TestCheckJudgesTheAnswersOfFollowers(t *testing.T) {
+	removeAnswers := func(span Span, isFromFollower bool) func(*sample) {
+		return func(s *sample) {
+			s.operations = slices.DeleteFunc(s.operations, func(o Operation) bool {
+				return o.Node != 0 && o.IsFromFollower == isFromFollower && span.Contains(o.End)
+			})
+		}
+	}
+	for name, test := range map[string]struct {
+		modify   func(*sample)
+		expected failures
+	}{
+		"answers during the leader's lease": {func(*sample) {}, failures{}},
+		"no answer":                         {removeAnswers(newSpan(0, 10), true), failures{Validity: Inconclusive}},
+		"no leader":                         {removeAnswers(newSpan(2, 4.1), false), failures{P5: Violated}},
+		"isolated follower":                 {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(0, 3), P4, 0, 2}} }, failures{P4: Violated}},
+		"stale answer": {func(s *sample) {
+			s.addOperation(5, 5.1, Operation{Key: "base", Command: Get, Node: 2, IsReadOnly: true, IsFromFollower: true, Value: 99})
+		}, failures{P2: Violated}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newValidSample()
+			s.HasReadOnlyProbes = true
+			for start := 0.0; start < 10; start += 0.5 {
+				s.addOperation(start, start+0.001, Operation{Key: "key", Command: Get, Node: 2, IsReadOnly: true, IsFromFollower: true, Value: Missing})
+				s.addRead(start, start+0.001, Missing)
+			}
+			test.modify(s)
+			checkFailures(t, s.checkHistory(t, DefaultTimeout), test.expected)
+		})
+	}
+}
+
 func TestCheckFailsOnATimeout(t *testing.T) {
 	s := newValidSample()
 	for value := range int64(40) { // 2^40 subsets, none of which explains the final read

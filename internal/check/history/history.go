@@ -24,6 +24,8 @@ type Run struct {
 	Shards   []Shard       `json:"shards"`
 	// IsExternal means that faults were injected by other means, so Faults is empty.
 	IsExternal bool `json:"is_external"`
+	// HasReadOnlyProbes means that followers were read too, and must have answered.
+	HasReadOnlyProbes bool `json:"has_read_only_probes"`
 	// HasServingIntervals is false for nodes on other hosts, and for quorum reads.
 	HasServingIntervals bool          `json:"has_serving_intervals"`
 	Faults              []Fault       `json:"faults"`
@@ -160,6 +162,10 @@ type Operation struct {
 	RequestID string  `json:"request_id,omitzero"`
 	// Node is set for a probe, which reads from that node directly.
 	Node raft.NodeID `json:"node,omitzero"`
+	// IsReadOnly marks a probe on a connection that has sent READONLY.
+	IsReadOnly bool `json:"is_read_only,omitzero"`
+	// IsFromFollower marks the answer to a probe from a node that did not lead, and so used no lease.
+	IsFromFollower bool `json:"is_from_follower,omitzero"`
 	// IsFinal marks a read after all faults have ended.
 	IsFinal bool `json:"is_final,omitzero"`
 
@@ -167,4 +173,9 @@ type Operation struct {
 	Value      int64   `json:"value,omitzero"`
 	IsApproved bool    `json:"is_approved,omitzero"`
 	Error      string  `json:"error,omitzero"`
+}
+
+// isLeaderAnswer reports whether o is a probe that a leader answered. Any replica may answer the client.
+func (o *Operation) isLeaderAnswer() bool {
+	return o.Node != 0 && o.Outcome == Answered && !o.IsFromFollower
 }

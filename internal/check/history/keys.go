@@ -59,7 +59,9 @@ func (c *shardChecker) countOperation(operation *Operation) {
 		c.totals.probeRefusals++
 	case operation.Outcome == Answered && isRead:
 		c.totals.reads++
-		if isProbe {
+		if operation.IsFromFollower {
+			c.totals.followerAnswers++
+		} else if isProbe {
 			c.totals.probeAnswers++
 		}
 	case operation.Outcome == Answered:

@@ -30,7 +30,7 @@ func (c *shardChecker) checkServingIntervals() {
 }
 
 // checkIntervalCoverage compares the intervals, which the nodes write themselves, with the probes.
-// An answer outside its node's intervals is valid only if a majority confirmed it after it arrived.
+// A leader's answer outside its intervals is valid only if a majority confirmed it after it arrived.
 // That is impossible while another node holds the lease. And a confirmation within half an election
 // timeout renews the lease, so the next read is covered unless the node loses its term first.
 func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
@@ -42,7 +42,7 @@ func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 	uncovered := map[raft.NodeID]sequence{} // quick answers, each sent after the previous one
 	for index := range c.operations {
 		probe := &c.operations[index]
-		if probe.Node == 0 || probe.Outcome != Answered {
+		if !probe.isLeaderAnswer() {
 			continue
 		}
 		tolerance := probe.End / 1000 // for the slewing of the recorder's clock against the raw clock
@@ -81,7 +81,9 @@ func (c *shardChecker) checkExclusions() {
 			if probe.Node != exclusion.Node || !exclusion.Contains(probe.Start) {
 				continue
 			}
-			probeCount++
+			if !probe.IsReadOnly {
+				probeCount++
+			}
 			if probe.Outcome == Answered && exclusion.Contains(probe.End) {
 				c.addFinding(exclusion.Promise, Violated, probe.End, "%s, but that node must not answer from %s to %s", probe, formatTime(exclusion.Start), formatTime(exclusion.End))
 				break
@@ -94,12 +96,13 @@ func (c *shardChecker) checkExclusions() {
 	}
 }
 
-// checkReadGaps checks P5, and returns the longest time between two answered reads.
+// checkReadGaps checks P5, and returns the longest time between two answers of a leader. The answers
+// of followers do not count, because they would hide a shard that elects no leader.
 func (c *shardChecker) checkReadGaps() (longest Span) {
 	run := c.report.Run
 	answerTimes := []time.Duration{0, run.Duration}
 	for index := range c.operations {
-		if read := &c.operations[index]; read.Command == Get && read.Outcome == Answered && read.End < run.Duration {
+		if read := &c.operations[index]; read.isLeaderAnswer() && read.End < run.Duration {
 			answerTimes = append(answerTimes, read.End)
 		}
 	}
@@ -133,7 +136,7 @@ func (c *shardChecker) checkLongGap(gap Span) {
 			return fault.IsOutage && fault.Contains(part.Start) && fault.Contains(part.End)
 		})
 		if !isOutage && part.GetDuration() > 2*run.ElectionTimeout {
-			c.addFinding(P5, Violated, part.Start, "a majority was connected, but no read was answered for %s", formatDuration(part.GetDuration()))
+			c.addFinding(P5, Violated, part.Start, "a majority was connected, but no leader answered a read for %s", formatDuration(part.GetDuration()))
 		}
 	}
 }

@@ -37,7 +37,7 @@ var promiseTitles = []Verdict{
 	{Promise: P2, Title: "reads are linearizable"},
 	{Promise: P3, Title: "leases never overlap"},
 	{Promise: P4, Title: "no lease, no answer"},
-	{Promise: P5, Title: "reads resume within 2 E"},
+	{Promise: P5, Title: "leader reads resume within 2 E"},
 	{Promise: P6, Title: "a bad disk catches up first"},
 	{Promise: P7, Title: "a debit is applied once"},
 	{Promise: Validity, Title: "the test is valid"},
@@ -91,7 +91,7 @@ func (f Finding) String() string {
 	return fmt.Sprintf("shard %d at %s: %s", f.Shard, formatTime(f.Time), f.Detail)
 }
 
-// Gap is a span in which a shard answered no sampled read.
+// Gap is a span in which no leader of a shard answered a probe.
 type Gap struct {
 	Span
 	Shard int
