@@ -36,7 +36,7 @@ compare_system() {
 
 print_usage() {
 	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | tls | one-shard | quorum | client | overload | saturation" \
-		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover" >&2
+		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover | availability [--events EVENT,...]" >&2
 	exit 2
 }
 
@@ -87,5 +87,6 @@ leader-changes) measure_system leasekv "--flags=--keys 10000000 --duration 8s" 4
 sweep) measure_repeatedly "$small_flags --duration 4s" "$@" ;;
 scale) measure_repeatedly "$small_flags $short" --shards "${1:?scale needs a shard count}" "${@:2}" leasekv idle 400000 1200000 4000000 ;;
 failover) bin/leasekv chaos failover --shards 64 --trials 20 "$@" ;;
+availability) bin/leasekv chaos availability --shards 64 --output "chaos-results/$(date +%Y%m%d-%H%M%S)" "$@" ;;
 *) print_usage ;;
 esac

@@ -22,13 +22,21 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-// chaosFlags are common to chaos and chaos observe.
+// chaosFlags are common to chaos and its subcommands.
 type chaosFlags struct {
 	options      chaos.Options
 	checkTimeout time.Duration
 }
 
+// registerFlags defines the flags of a run that records a history.
 func (f *chaosFlags) registerFlags(flags *pflag.FlagSet) {
+	f.registerLoadFlags(flags)
+	load := &f.options.Load
+	flags.StringVar((*string)(&load.Driver), "driver", string(load.Driver), "driver of the background load: loop or client")
+	flags.DurationVar(&f.checkTimeout, "check-timeout", history.DefaultTimeout, checkTimeoutUsage)
+}
+
+func (f *chaosFlags) registerLoadFlags(flags *pflag.FlagSet) {
 	f.options.Load = bench.NewDefaultOptions()
 	load := &f.options.Load
 	load.ReadRate, load.WriteRate, load.KeyCount = 0, 0, 0
@@ -39,8 +47,18 @@ func (f *chaosFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&load.KeyCount, "keys", 0, "keys of the background load (default 156,250 for each shard)")
 	flags.StringVar(&load.KeyPrefix, "key-prefix", load.KeyPrefix, "first six bytes of the background load's keys")
 	flags.IntVar(&load.ThreadCount, "threads", load.ThreadCount, "threads of the background load")
-	flags.StringVar((*string)(&load.Driver), "driver", string(load.Driver), "driver of the background load: loop or client")
-	flags.DurationVar(&f.checkTimeout, "check-timeout", history.DefaultTimeout, checkTimeoutUsage)
+}
+
+func (f *chaosFlags) registerClusterFlags(flags *pflag.FlagSet) {
+	options := &f.options
+	flags.IntVar(&options.ShardCount, "shards", topology.DefaultShardCount, "number of shards")
+	flags.IntVar(&options.ReplicaCount, "replicas", topology.DefaultReplicaCount, "nodes per shard: odd, at least 3")
+	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, "timing: default (10s election timeout) or fast (1s)")
+	flags.StringVar(&options.ReadMode, "read-mode", topology.ReadModeLease, "lease or quorum")
+	flags.BoolVar(&options.UsesTLS, "tls", false, "require TLS and authentication on every port")
+	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")
+	flags.StringArrayVar(&options.Environment, "node-env", nil, "`NAME=VALUE` for the nodes' environment, applied after initialization")
+	flags.DurationVar(&options.RequestIDRetention, "request-id-retention", 0, "how long request IDs are remembered, at least 2m (default 1h; for soak, 1/12 of --duration)")
 }
 
 // completeOptions applies the defaults that depend on the shard count, and validates the load.
@@ -88,18 +106,11 @@ clients see, and check the promises P1 to P7. The name "all" selects every stand
 	}
 	flags, options := command.Flags(), &f.options
 	f.registerFlags(flags)
-	flags.IntVar(&options.ShardCount, "shards", topology.DefaultShardCount, "number of shards")
-	flags.IntVar(&options.ReplicaCount, "replicas", topology.DefaultReplicaCount, "nodes per shard: odd, at least 3")
-	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, "timing: default (10s election timeout) or fast (1s)")
-	flags.StringVar(&options.ReadMode, "read-mode", topology.ReadModeLease, "lease or quorum")
-	flags.BoolVar(&options.UsesTLS, "tls", false, "require TLS and authentication on every port")
-	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")
-	flags.StringArrayVar(&options.Environment, "node-env", nil, "`NAME=VALUE` for the nodes' environment, applied after initialization")
+	f.registerClusterFlags(flags)
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the scenarios random and soak")
-	flags.DurationVar(&options.RequestIDRetention, "request-id-retention", 0, "how long request IDs are remembered, at least 2m (default 1h; for soak, 1/12 of --duration)")
 	flags.IntVar(&options.TrialCount, "trials", 20, "trials of each event of the scenario failover")
 	flags.StringSliceVar(&options.Events, "events", nil, "events of the scenario failover (default all): "+strings.Join(chaos.ListFailoverEvents(), ", "))
-	command.AddCommand(newChaosListCommand(), newChaosObserveCommand())
+	command.AddCommand(newChaosListCommand(), newChaosObserveCommand(), newChaosAvailabilityCommand())
 	return command
 }
 

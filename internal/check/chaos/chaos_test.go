@@ -56,7 +56,7 @@ func checkStatus(t *testing.T, report *history.Report, expected history.Status, 
 }
 
 func TestScenariosKeepThePromises(t *testing.T) {
-	for _, name := range []string{"f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over"} {
+	for _, name := range []string{"f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "machine-cut", "two-machines", "pause-leader-2s", "stale-follower"} {
 		t.Run(name, func(t *testing.T) {
 			report := runAndCheck(t, name, newTestOptions(t))
 			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7)
@@ -95,8 +95,9 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		scenario string
 		expected history.Promise
 	}{
-		"lease-from-ack":   {"late-acks", history.P3},
-		"no-deduplication": {"transfer", history.P7},
+		"lease-from-ack":        {"late-acks", history.P3},
+		"query-ignores-commits": {"stale-follower", history.P2},
+		"no-deduplication":      {"transfer", history.P7},
 	} {
 		t.Run(defect, func(t *testing.T) {
 			options := newTestOptions(t)
@@ -131,14 +132,15 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 	})
 }
 
-func TestFailoverMeasuresTheGapOfAPausedLeader(t *testing.T) {
+func TestFailoverMeasuresGapsAndTheOtherShards(t *testing.T) {
 	options := newTestOptions(t)
-	options.ShardCount, options.ReplicaCount, options.Events = 2, 3, []string{"leader-paused"}
+	options.ShardCount, options.ReplicaCount, options.Events = 2, 3, []string{"leader-paused", "all-restart"}
 	rows := runAndCheck(t, "failover", options).Run.Failovers
-	// No successor can serve before the promises end, so the gap has a lower bound on any machine.
-	if len(rows) != 1 || len(rows[0].Gaps) != options.TrialCount || rows[0].Gaps[0] < 500*time.Millisecond || rows[0].UnaffectedP99 == 0 {
-		t.Errorf("expected one row with %d gaps of about one election timeout and a p99, actual %+v", options.TrialCount, rows)
-	}
+	require.Len(t, rows, 2)
+	require.Len(t, rows[0].Gaps, options.TrialCount)
+	require.NotZero(t, rows[0].UnaffectedP99)
+	// After a crash of all nodes none can answer before the promises end, so that gap has a lower bound on any machine.
+	require.GreaterOrEqual(t, rows[1].Gaps[0], 500*time.Millisecond)
 }
 
 func TestSoakSamplesEveryGroupAndSparesTheReferenceShards(t *testing.T) {
@@ -206,6 +208,7 @@ func TestChaosCommandRejectsBadInput(t *testing.T) {
 		`no scenario is named "f9"`:        {"chaos", "f9"},
 		"replica count 4":                  {"chaos", "cut-leader", "--replicas", "4"},
 		`event "flood"`:                    {"chaos", "failover", "--events", "flood"},
+		`event "transfer"`:                 {"chaos", "availability", "--events", "transfer"},
 		`profile "slow"`:                   {"chaos", "cut-leader", "--profile", "slow"},
 		"at least 3 for the scenario soak": {"chaos", "soak", "--shards", "2"},
 		"retention 30s must be at least":   {"chaos", "random", "--request-id-retention", "30s"},
