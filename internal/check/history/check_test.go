@@ -241,6 +241,9 @@ func TestCheckJudgesTheAnswersOfFollowers(t *testing.T) {
 		"no answer":                         {removeAnswers(newSpan(0, 10), true), failures{Validity: Inconclusive}},
 		"no leader":                         {removeAnswers(newSpan(2, 4.1), false), failures{P5: Violated}},
 		"isolated follower":                 {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(0, 3), P4, 0, 2}} }, failures{P4: Violated}},
+		"deposed leader answers as a follower": {func(s *sample) {
+			s.addOperation(5, 6, Operation{Key: "key", Command: Get, Node: 2, IsReadOnly: true, Value: Missing})
+		}, failures{}},
 		"stale answer": {func(s *sample) {
 			s.addOperation(5, 5.1, Operation{Key: "base", Command: Get, Node: 2, IsReadOnly: true, IsFromFollower: true, Value: 99})
 		}, failures{P2: Violated}},

@@ -61,7 +61,7 @@ func (c *shardChecker) countOperation(operation *Operation) {
 		c.totals.reads++
 		if operation.IsFromFollower {
 			c.totals.followerAnswers++
-		} else if isProbe {
+		} else if operation.isLeaderAnswer() {
 			c.totals.probeAnswers++
 		}
 	case operation.Outcome == Answered:
