@@ -6,6 +6,9 @@ import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
 // as unreachable.
 const contactWindowDivisor = 10
 
+// earlyProbeDivisor gives the last part of a promise, in which a node finds out whether it can be elected.
+const earlyProbeDivisor = supportTimeoutDivisor - 1
+
 // contact tracks which peers a node without a leader can reach.
 type contact struct {
 	// heard holds the senders of all messages; responders those of responses, which prove both directions.
@@ -29,14 +32,16 @@ func (c *Core) GetLeader() NodeID {
 // IsCutOff reports whether this node has no leader and cannot reach a majority.
 func (c *Core) IsCutOff() bool { return c.contact.isCutOff }
 
-// advanceContact probes the peers while there is no leader or the restart check is in progress.
+// advanceContact probes the peers while there is no leader, the promise is about to end, or the restart check is in progress.
 // The answers serve that check, and show whether this node is cut off and whether it can be elected.
 func (c *Core) advanceContact() clock.Instant {
 	state := &c.contact
 	if c.GetLeader() != None {
 		state.leaderlessSince, state.isCutOff = clock.Never, false
-		if c.restart == nil || c.now.Raw >= c.getRestartCheckEnd() {
-			return c.promise.until
+		startTime := c.promise.until.Add(-c.state.Promise.Duration / earlyProbeDivisor)
+		if c.now.Raw < startTime && (c.restart == nil || c.now.Raw >= c.getRestartCheckEnd()) {
+			state.probingSince = clock.Never
+			return startTime
 		}
 		return min(c.promise.until, c.probePeers())
 	}
@@ -49,6 +54,7 @@ func (c *Core) advanceContact() clock.Instant {
 // probePeers sends the probes if they are due, and returns when they next are.
 func (c *Core) probePeers() clock.Instant {
 	state := &c.contact
+	state.probingSince = min(state.probingSince, c.now.Raw)
 	if c.now.Raw >= state.probeTime {
 		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
 		for _, member := range c.log.getMembership() {

@@ -116,7 +116,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 	c.log.advanceCommit(commit)
 	c.log.confirmed, c.log.applied = c.log.commit, c.log.commit
 	c.isLoaded, c.restart.start = true, now.Raw
-	c.contact.leaderlessSince = now.Raw
+	c.contact.leaderlessSince, c.contact.probingSince = now.Raw, now.Raw
 	if state.IsRecovering {
 		// Recovery is stricter than the restart check.
 		c.restart = nil

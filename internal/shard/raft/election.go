@@ -47,6 +47,8 @@ type election struct {
 	// pre-vote requests come first.
 	supporters     nodeTimes
 	firstContender contender
+	// peerLogs holds the last entries of the peers that have answered a probe since there was a leader.
+	peerLogs map[NodeID]Position
 	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
 	pendingGrant Message
 }
@@ -59,7 +61,7 @@ func (e *election) resetForTerm() {
 // cancelCampaign ends the campaign and clears the waits, because a leader exists.
 func (e *election) cancelCampaign() {
 	e.isPreVoting, e.isCandidate, e.isSuccessor = false, false, false
-	e.waitUntil, e.votedUntil, e.isBlockingCandidate = 0, 0, false
+	e.waitUntil, e.votedUntil, e.isBlockingCandidate, e.peerLogs = 0, 0, false, nil
 }
 
 func (c *Core) getResendInterval() time.Duration { return c.scaleTimeout(resendDivisor) }
@@ -180,7 +182,9 @@ func (c *Core) advanceElection() clock.Instant {
 	// of the remaining voters until it steps down, and delay the next election by that time.
 	isConnected := c.hasQuorum(c.contact.responders, since)
 	if state.isCandidate && isVoteDurable && isConnected && c.canSyncVote() && c.hasQuorum(state.votes, beginning) {
+		peerLogs := state.peerLogs
 		c.becomeLeader()
+		c.rewindFollowers(peerLogs)
 		return clock.Never
 	}
 	deadline := c.getCampaignTime()

@@ -64,6 +64,10 @@ func (c *Core) canSupportContenders() bool {
 
 // recordSupport notes whether the sender of answer could vote for this node once its timeouts have passed.
 func (c *Core) recordSupport(answer *Message) {
+	if c.election.peerLogs == nil {
+		c.election.peerLogs = map[NodeID]Position{}
+	}
+	c.election.peerLogs[answer.From] = answer.Position
 	if answer.IsRejected || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed)) {
 		c.election.supporters.removeNode(answer.From)
 	} else {
@@ -75,7 +79,7 @@ func (c *Core) recordSupport(answer *Message) {
 // requires that the first probes have had time to be answered.
 func (c *Core) checkSupport() (hasSupport, isKnown bool) {
 	since := c.now.Raw.Add(-c.scaleTimeout(supportTimeoutDivisor))
-	return c.hasQuorum(c.election.supporters, since), c.contact.leaderlessSince < since
+	return c.hasQuorum(c.election.supporters, since), c.contact.probingSince < since
 }
 
 func (c *Core) describeOwnContender() contender {

@@ -72,6 +72,18 @@ func (c *Core) newProgress(id NodeID) progress {
 	}
 }
 
+// rewindFollowers starts a new leader's appends where the logs of its followers end, which saves the round trip
+// of a rejection. A position may be outdated, so it never causes a snapshot.
+func (c *Core) rewindFollowers(peerLogs map[NodeID]Position) {
+	for _, follower := range c.leader.followers {
+		if position, found := peerLogs[follower.id]; found {
+			if index := c.log.findLastPossibleMatch(position); index >= c.log.base.Index {
+				follower.sent, follower.windowStart = index, index
+			}
+		}
+	}
+}
+
 // findFollower returns nil unless this node leads and peer is another member.
 func (c *Core) findFollower(peer NodeID) *progress {
 	if c.leader == nil {
