@@ -223,5 +223,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	c.measureDrift(follower, message)
 	c.recordPeerClock(follower, message)
 	c.updateCommit()
+	// After an election, this brings the followers to one applied index, at which their state hashes are comparable.
+	c.log.advanceConfirmed(min(message.Applied, message.CommitAck))
 	c.updateLease()
 }

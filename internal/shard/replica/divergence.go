@@ -34,6 +34,8 @@ type leaderHashes struct {
 	followers []*followerHashes
 	// requiredIndex is the index that confirmed must reach before the leader serves.
 	requiredIndex raft.Index
+	// inheritedIndex is changeIndex at the election. Later entries are compared after they are served, as in the whole term.
+	inheritedIndex raft.Index
 	// hasTakenOver is true once an entry of term is applied.
 	hasTakenOver bool
 }
@@ -62,7 +64,8 @@ func (r *Replica) getLeaderHashes() *leaderHashes {
 		return nil
 	}
 	if term := r.core.GetTerm(); r.hashes.leader.term != term {
-		r.hashes.leader = leaderHashes{term: term}
+		r.refreshHash()
+		r.hashes.leader = leaderHashes{term: term, inheritedIndex: r.hashes.changeIndex}
 	}
 	return &r.hashes.leader
 }
@@ -91,8 +94,8 @@ func (r *Replica) recordHash(entry *raft.Entry) {
 		return
 	}
 	if !leader.hasTakenOver && entry.Term == leader.term {
-		// Followers that have applied changeIndex confirm it with the responses that commit entry.
-		leader.hasTakenOver, leader.requiredIndex = true, max(leader.requiredIndex, comparer.changeIndex)
+		// Followers that have applied inheritedIndex confirm it with the responses that commit or confirm entry.
+		leader.hasTakenOver, leader.requiredIndex = true, max(leader.requiredIndex, leader.inheritedIndex)
 	}
 	r.tallyHash(leader, current, true)
 }
