@@ -14,8 +14,9 @@ type contact struct {
 	// heard holds the senders of all messages; responders those of responses, which prove both directions.
 	heard, responders nodeTimes
 	leaderlessSince   clock.Instant
-	probeTime         clock.Instant
-	isCutOff          bool
+	// probingSince is clock.Never while this node sends no probes.
+	probingSince, probeTime clock.Instant
+	isCutOff                bool
 }
 
 // GetLeader returns the leader of the current term, or None, as of the last call with a clock reading.
