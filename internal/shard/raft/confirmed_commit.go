@@ -15,6 +15,9 @@ import (
 // followers too. Reads of its keys wait meanwhile.
 const confirmationDelay = 2 * time.Millisecond
 
+// stuckConfirmationDivisor gives, from the election timeout, the limit of isConfirmationStuck.
+const stuckConfirmationDivisor = 4
+
 // getUnconfirmedLimit returns the last index that needs no confirmation, because it does not follow
 // the entry that raised the feature version.
 func (l *raftLog) getUnconfirmedLimit() Index {
@@ -59,6 +62,16 @@ func (c *Core) getConfirmationDeadline() clock.Instant {
 		return clock.Never
 	}
 	return c.leader.confirmationStart.Add(confirmationDelay)
+}
+
+// isConfirmationStuck reports whether the majority that acknowledges this leader's rounds makes no progress toward
+// a confirmation. Reads of the pending keys would fail without end, although another majority may have working disks.
+func (c *Core) isConfirmationStuck() bool {
+	if c.log.confirmed == c.log.commit {
+		return false
+	}
+	sendTime, found := c.GetConfirmedSendTime()
+	return found && sendTime.Sub(max(c.leader.confirmationStart, c.leader.progressTime)) >= c.scaleTimeout(stuckConfirmationDivisor)
 }
 
 // isCommitAnnouncementDue reports whether follower can help to confirm a commit that it was not told of.

@@ -28,10 +28,10 @@ type leaderState struct {
 	quorum         quorumCheck
 	// Rounds before firstLeaseRound yield no lease, because the clocks have stood still since.
 	firstLeaseRound Round
-	// takeoverDeadline is when a leader that has not committed firstIndex steps down, unless a
-	// voter makes progress. Its majority may acknowledge rounds without being able to sync.
-	takeoverDeadline clock.Instant
-	heartbeatTime    clock.Instant
+	// progressTime is when a voter last came closer to an entry that reads wait for. A majority may
+	// acknowledge rounds without being able to sync.
+	progressTime  clock.Instant
+	heartbeatTime clock.Instant
 	// requestedRound is the round that waiting reads need; heartbeatRound is the last one sent to all.
 	requestedRound, heartbeatRound Round
 
@@ -60,11 +60,11 @@ func (c *Core) becomeLeader() {
 	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
 	c.leader = &leaderState{
-		firstIndex:       c.log.getLastIndex() + 1,
-		quorum:           quorumCheck{time: c.now.Raw},
-		takeoverDeadline: c.now.Raw.Add(timing.ElectionTimeout),
-		heartbeatTime:    c.now.Raw.Add(timing.HeartbeatInterval),
-		logClock:         logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
+		firstIndex:    c.log.getLastIndex() + 1,
+		quorum:        quorumCheck{time: c.now.Raw},
+		progressTime:  c.now.Raw,
+		heartbeatTime: c.now.Raw.Add(timing.HeartbeatInterval),
+		logClock:      logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
 	}
 	c.updateFollowers()
 	if c.log.getMembershipIndex() == 0 {
@@ -111,8 +111,8 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
-	isTakeoverStuck := c.log.commit < state.firstIndex && c.now.Raw >= state.takeoverDeadline && state.round >= minUnconfirmedRoundCount
-	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStuck) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
+	isTakeoverStuck := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.scaleTimeout(1) && state.round >= minUnconfirmedRoundCount
+	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStuck || c.isConfirmationStuck()) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)
 		c.postponeCampaign()
 		return c.now.Raw
@@ -128,10 +128,10 @@ func (c *Core) advanceLeader() clock.Instant {
 	return min(deadline, c.getQuorumDeadline())
 }
 
-// recordProgress is called when peer has synced more entries or a chunk of a snapshot.
+// recordProgress is called when peer has synced more entries or a chunk of a snapshot, before its match rises.
 func (c *Core) recordProgress(peer NodeID) {
-	if follower := c.leader.findProgress(peer); follower != nil && follower.isCounted() {
-		c.leader.takeoverDeadline = c.now.Raw.Add(c.config.Timing.ElectionTimeout)
+	if follower := c.leader.findProgress(peer); follower != nil && follower.isCounted() && follower.match < max(c.leader.firstIndex, c.log.commit) {
+		c.leader.progressTime = c.now.Raw
 	}
 }
 

@@ -208,8 +208,8 @@ func (c *Core) handleAppendResponse(message *Message) {
 	}
 	if message.Match > follower.match {
 		c.recordDelivery(follower, c.log.measureSize(min(follower.windowStart, message.Match), message.Match))
-		follower.match = message.Match
 		c.recordProgress(follower.id)
+		follower.match = message.Match
 	} else if follower.match == c.log.getLastIndex() {
 		follower.lastProgress = c.now.Raw
 	}
