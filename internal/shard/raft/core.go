@@ -239,7 +239,7 @@ func (c *Core) CompleteWrite() {
 		c.failInvariant("CompleteWrite was called without a write in flight")
 	}
 	c.isWriting, c.stableState = false, c.writingState
-	c.log.stable = c.log.writing
+	c.log.stable, c.election.awaitsDiskTest = c.log.writing, false
 }
 
 // IsStateDurable reports whether the current HardState is on stable storage.

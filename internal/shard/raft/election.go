@@ -31,6 +31,8 @@ type election struct {
 	isCandidate bool
 	votes       nodeTimes
 	resendTime  clock.Instant
+	// precedence is that with which a candidate won its pre-vote.
+	precedence Precedence
 
 	// waitUntil is the earliest start of the next pre-vote.
 	waitUntil clock.Instant
@@ -47,6 +49,8 @@ type election struct {
 	// pre-vote requests come first.
 	supporters     nodeTimes
 	firstContender contender
+	// awaitsDiskTest withholds pre-votes until the next write has completed.
+	awaitsDiskTest bool
 	// peerLogs holds the last entries of the peers that have answered a probe since there was a leader.
 	peerLogs map[NodeID]Position
 	// pendingGrant is a vote that is sent once it is durable, unless its To is None.
@@ -142,6 +146,9 @@ func (c *Core) getDiskTestTime() clock.Instant {
 	if c.isWriting || c.leader != nil {
 		return clock.Never
 	}
+	if c.election.awaitsDiskTest {
+		return c.now.Raw
+	}
 	interval := c.scaleTimeout(diskTestDivisor)
 	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval))
 	if c.now.Raw < testTime {
@@ -208,6 +215,7 @@ func (c *Core) advanceElection() clock.Instant {
 }
 
 func (c *Core) becomeCandidate() {
+	c.election.precedence = c.describeOwnContender().precedence
 	c.adoptTerm(c.state.Term + 1)
 	c.castVote(c.config.ID)
 	c.election.isCandidate = true
@@ -227,7 +235,7 @@ func (c *Core) sendVoteRequests() {
 			continue
 		}
 		if requestsVotes && !state.votes.containsNode(member.ID) {
-			c.sendMessage(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition()})
+			c.sendMessage(Message{Type: MessageVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: state.precedence})
 		}
 		if state.isPreVoting {
 			c.sendMessage(Message{Type: MessagePreVote, To: member.ID, Position: c.log.getLastPosition(), Precedence: own.precedence})
@@ -244,7 +252,12 @@ func (c *Core) handlePreVote(message *Message) {
 	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw}
 	c.recordContender(requester)
 	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
-	c.sendMessage(newVoteResponse(message, canVote && c.isFirstContender(requester)))
+	canVote = canVote && c.isFirstContender(requester)
+	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleTimeout(1) {
+		// The periodic tests have stopped, because this node cannot be elected itself.
+		state.awaitsDiskTest = true
+	}
+	c.sendMessage(newVoteResponse(message, canVote && !state.awaitsDiskTest))
 	if c.countOwnVote() == 0 && message.Position.IsBefore(c.log.getLastPosition()) {
 		state.isBlockingCandidate = true
 	}
@@ -268,6 +281,10 @@ func (c *Core) handleVote(message *Message) {
 		return
 	}
 	if message.Term > c.state.Term {
+		if c.isBlockedByPeer(contender{id: message.From, position: message.Position, precedence: message.Precedence}) {
+			// That peer may be about to campaign for the same term. The candidate repeats its request.
+			return
+		}
 		c.adoptTerm(message.Term)
 	}
 	isVoteAvailable := message.Term == c.state.Term && (c.state.Vote == None || c.state.Vote == message.From)

@@ -124,7 +124,7 @@ type Message struct {
 	// IsOutOfMemory says, in an AppendResponse, that the follower's state must not grow. The core leaves it to its caller.
 	IsOutOfMemory bool
 
-	// Precedence is set in a PreVote.
+	// Precedence is set in a PreVote and a Vote.
 	Precedence Precedence
 	// RequestTerm is the term of the vote request or release that a response answers.
 	RequestTerm Term
@@ -229,7 +229,7 @@ func (m *Message) hasCommitted(version ProtocolVersion) bool {
 }
 
 func (m *Message) hasPrecedence(version ProtocolVersion) bool {
-	return m.Type == MessagePreVote && version > 2
+	return (m.Type == MessagePreVote || m.Type == MessageVote) && version > 2
 }
 
 // DecodeMessage decodes data into message, whose Entries slice it reuses. The result does not
