@@ -40,7 +40,7 @@ func (c *Core) advanceContact() clock.Instant {
 	if c.GetLeader() != None {
 		state.leaderlessSince, state.isCutOff = clock.Never, false
 		startTime := c.promise.until.Add(-c.state.Promise.Duration / earlyProbeDivisor)
-		if c.now.Raw < startTime && (c.restart == nil || c.now.Raw >= c.getRestartCheckEnd()) {
+		if c.now.Raw < startTime && !c.isRestartCheckRunning() {
 			state.probingSince = clock.Never
 			return startTime
 		}

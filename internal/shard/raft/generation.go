@@ -101,15 +101,12 @@ func (c *Core) isSuperseded(id NodeID, generation Generation) bool {
 
 // admitGeneration reports whether message counts. Requests always do, because this node's record may be
 // an entry that was never committed. If it was, the term and the log of a superseded sender refuse it.
+// A release states that a lease has ended, which is true whatever directory it comes from.
 func (c *Core) admitGeneration(message *Message) bool {
-	if c.GetLeader() != None && !c.state.IsRecovering && c.log.getEntry(c.log.commit).Term == c.state.Term && !c.isSuperseded(c.config.ID, c.state.Generation) {
+	if !c.directory.wasCurrent && c.hasCaughtUpWithLeader() && !c.isSuperseded(c.config.ID, c.state.Generation) {
 		c.directory.wasCurrent = true
 	}
-	if !c.isSuperseded(message.From, message.Generation) {
-		return true
-	}
-	message.Release = Release{}
-	return !message.Type.isResponse() && message.Type != MessageRelease
+	return !message.Type.isResponse() || !c.isSuperseded(message.From, message.Generation)
 }
 
 // acceptOwnGeneration reports whether this node may follow the sender of an append. If its directory

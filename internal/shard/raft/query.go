@@ -92,7 +92,7 @@ func (c *Core) updateCommitFloor() {
 		state.hasCommitFloor = false
 	case state.hasCommitFloor:
 		state.commitFloor = min(state.commitFloor, c.log.getLastIndex())
-	case c.GetLeader() != None && c.log.getEntry(c.log.commit).Term == c.state.Term && (c.restart == nil || c.now.Raw >= c.getRestartCheckEnd()):
+	case c.hasCaughtUpWithLeader():
 		state.commitFloor, state.hasCommitFloor = c.log.getLastIndex(), true
 	}
 }

@@ -25,6 +25,16 @@ func (c *Core) getRestartCheckEnd() clock.Instant {
 	return c.restart.start.Add(3 * c.scaleTimeout(2))
 }
 
+// hasCaughtUpWithLeader reports whether this node knows a commit of its leader's term. During the restart
+// check that proves nothing, because the append may be a delayed one.
+func (c *Core) hasCaughtUpWithLeader() bool {
+	return c.GetLeader() != None && !c.state.IsRecovering && c.log.getEntry(c.log.commit).Term == c.state.Term && !c.isRestartCheckRunning()
+}
+
+func (c *Core) isRestartCheckRunning() bool {
+	return c.restart != nil && c.now.Raw < c.getRestartCheckEnd()
+}
+
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
 // that ends at position: once all voters have answered or the election timeout has passed, and
 // for a log older than the best answer only after 1.5 election timeouts.
