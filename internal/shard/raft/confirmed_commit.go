@@ -67,7 +67,7 @@ func (c *Core) getConfirmationDeadline() clock.Instant {
 // isConfirmationStuck reports whether the majority that acknowledges this leader's rounds makes no progress toward
 // a confirmation. Reads of the pending keys would fail without end, although another majority may have working disks.
 func (c *Core) isConfirmationStuck() bool {
-	if c.log.confirmed == c.log.commit {
+	if c.log.confirmed == c.log.commit || c.log.commit < c.leader.firstIndex {
 		return false
 	}
 	sendTime, found := c.GetConfirmedSendTime()
