@@ -2,6 +2,7 @@ package raft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -126,4 +127,23 @@ func TestEpochSupersedesOtherDirectoriesOfFencedNodes(t *testing.T) {
 	fenced := seed.state.Generation
 	require.Equal(t, []DirectoryRecord{{1, fenced}, {2, fenced}, {3, Generation{Index: 2, Term: 1}}}, snapshot.Registry.Directories)
 	require.True(t, seed.GetGeneration(3).IsBefore(fenced))
+}
+
+func TestReleaseCountsDespiteUncommittedSupersession(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 3", "advance 1s")
+	follower := network.nodes[1].core
+	registry := Registry{Directories: []DirectoryRecord{{ID: 1, Generation: Generation{Index: 2, Term: 1}}}}
+	follower.log.appendEntries(Entry{Index: 2, Term: 1, Data: EncodeRegistry(registry)})
+	network.deliverMessage(&Message{Type: MessageRelease, From: 1, To: 2, Term: 1, Release: Release{Leader: 1, Term: 1}})
+	require.False(t, follower.isPromised())
+}
+
+func TestDelayedAppendDoesNotKeepRestartedDirectoryFromRecovering(t *testing.T) {
+	network, original := supersedeNode3(t)
+	*network.nodes[2] = original
+	network.runScript("split 1,2 3", "restart 3")
+	network.deliverMessage(&Message{Type: MessageAppend, From: 1, To: 3, Term: 1, Round: 1, Duration: time.Second, Position: Position{Index: 1, Term: 1}, Commit: 1})
+	network.runScript("heal all all", "advance 1s")
+	require.NoError(t, network.nodes[2].core.CheckGeneration())
 }
