@@ -26,7 +26,8 @@ func (c *Core) sendReport(message Message, peerCommit Index) {
 	log := &c.log
 	message.Committed, message.CommitAck, message.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
 	message.IsRejected, message.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
-	if peerCommit >= log.base.Index && peerCommit < log.commit {
+	// The peer may hold the compacted entries without knowing of their commit.
+	if peerCommit = max(peerCommit, log.base.Index); peerCommit < log.commit {
 		entries := log.getEntriesAfter(peerCommit, maxAppendSize)
 		message.Position, message.Entries = log.getPosition(peerCommit), slices.Clone(entries[:min(len(entries), int(log.commit-peerCommit))])
 	}

@@ -43,7 +43,7 @@ func (c *Core) newProbe(peer NodeID) Message {
 }
 
 // findMissingEntries returns the entries for the answer to probe. Requested entries follow the sender's last
-// entry; its commit index, if the logs diverge; or this node's commit index, if the sender needs a snapshot.
+// entry; its commit index, if the logs diverge; or this node's confirmed index, if the sender needs a snapshot.
 func (c *Core) findMissingEntries(probe *Message) logSuffix {
 	if c.restart != nil {
 		// The receiver attributes the entries to this node's own log unless they are newer than that log.
@@ -55,7 +55,7 @@ func (c *Core) findMissingEntries(probe *Message) logSuffix {
 	if !probe.RequestsEntries || c.state.IsRecovering || !probe.Position.IsBefore(c.log.getLastPosition()) {
 		return logSuffix{}
 	}
-	for _, previous := range [...]Position{probe.Position, probe.Previous, c.log.getPosition(c.log.commit)} {
+	for _, previous := range [...]Position{probe.Position, probe.Previous, c.log.getPosition(c.log.confirmed)} {
 		if previous.Index >= c.log.base.Index && previous.Index < c.log.getLastIndex() && c.log.containsPosition(previous) {
 			return logSuffix{previous, slices.Clone(c.log.getEntriesAfter(previous.Index, maxAppendSize)), c.log.getRegistry().FeatureVersion}
 		}
