@@ -56,8 +56,7 @@ func TestLoadOutlastsKilledLeader(t *testing.T) {
 	if killErr := <-killed; killErr != nil || err != nil || result.Check(false) != nil {
 		t.Fatalf("expected a clean check, actual %v, %v and %v", killErr, err, result.Check(false))
 	}
-	// The survivors' promises last for most of the election timeout of 1 s.
-	if expected, actual := 500*time.Millisecond, bench.FindLongestGap(result.Gaps); actual.GetDuration() < expected {
-		t.Errorf("expected a gap of at least %v, actual %+v", expected, actual)
-	}
+	// The survivors' promises last for most of the election timeout of 1 s. Only writes wait for them.
+	require.GreaterOrEqual(t, result.Writes.Max, 500*time.Millisecond)
+	require.Less(t, bench.FindLongestGap(result.Gaps).GetDuration(), result.Writes.Max*3/4)
 }
