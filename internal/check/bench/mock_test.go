@@ -82,7 +82,7 @@ func (m *mockCluster) serveConnection(socket net.Conn, node int) {
 	buffer, isSilent, isReader := make([]byte, 16<<10), false, false
 	for size, err := socket.Read(buffer); err == nil; size, err = socket.Read(buffer) {
 		input, output = append(input, buffer[:size]...), output[:0]
-		for depth := 1; !isSilent; depth++ {
+		for depth := 0; !isSilent; {
 			arguments, consumed, err := parser.ParseRequest(input, nil)
 			if err != nil || consumed == 0 {
 				break
@@ -92,6 +92,9 @@ func (m *mockCluster) serveConnection(socket net.Conn, node int) {
 				request.arguments = append(request.arguments, string(argument))
 			}
 			input = input[consumed:]
+			if request.arguments[0] != "CLIENT" { // A lease probe accompanies a read.
+				depth++
+			}
 			m.mutex.Lock()
 			if request.arguments[0] == "GET" {
 				m.maxPipelineDepth = max(m.maxPipelineDepth, depth)

@@ -25,6 +25,8 @@ func newTestOptions(t *testing.T) Options {
 	return Options{
 		OutputDirectory: t.TempDir(), DataDirectory: t.TempDir(), Executable: testcluster.GetBinary(t), Seed: 1, Load: load,
 		ShardCount: 1, ReplicaCount: 5, Profile: topology.ProfileFast, TrialCount: 2, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
+		// The probes keep no timer, so only this mode lets them test the leader's lease.
+		ReadMode: topology.ReadModeLease,
 	}
 }
 
@@ -84,6 +86,12 @@ func TestUnboundedFreezeBreaksLeaseReadsButNotQuorumReads(t *testing.T) {
 	report := runAndCheck(t, "unbounded-freeze", options)
 	checkStatus(t, report, history.Passed, history.P2, history.P4)
 	checkStatus(t, report, history.NotChecked, history.P3)
+}
+
+func TestUnboundedFreezeBreaksNoReadOfTheFastProfile(t *testing.T) {
+	options := newTestOptions(t)
+	options.ReadMode = ""
+	checkStatus(t, runAndCheck(t, "unbounded-freeze", options), history.Passed, history.P2, history.P4)
 }
 
 func TestScenariosDetectPlantedDefects(t *testing.T) {

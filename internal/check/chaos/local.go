@@ -40,7 +40,7 @@ func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay tim
 		Executable: options.Executable, Directory: supervisor.Directory(filepath.Join(c.rootDirectory, "cluster")),
 		ShardCount: options.ShardCount, ReplicaCount: options.ReplicaCount, Profile: options.Profile, UsesTLS: options.UsesTLS, SeparatesCPUs: true,
 		Arguments: []string{
-			"--read-mode", cmp.Or(options.ReadMode, topology.ReadModeLease),
+			"--read-mode", options.ReadMode,
 			"--rebalance-delay", cmp.Or(rebalanceDelay, disabledRebalanceDelay).String(),
 			"--request-id-retention", cmp.Or(options.RequestIDRetention, topology.DefaultRequestIDRetention).String(),
 		},

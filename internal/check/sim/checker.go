@@ -91,7 +91,7 @@ func (c *cluster) checkEvent(n *node, event raft.Event) {
 		c.reportViolation(CheckSingleLeader, "%v and %v have both won term %d", previous.node, n, event.Term)
 	}
 	for _, other := range c.listMachines() {
-		if other != n && other.isServing() && other.process.wonTerm < event.Term {
+		if other != n && other.isServingInBounds() && other.process.wonTerm < event.Term {
 			c.reportViolation(CheckLeaseOverlap, "%v has won term %d while %v holds its lease of term %d", n, event.Term, other, other.process.wonTerm)
 		}
 	}
@@ -108,11 +108,11 @@ func (n *node) isServing() bool { return n.process != nil && n.process.replica.C
 // every overlap in true time (P3), and every lease that begins on a stale state.
 func (c *cluster) checkLease(n *node) {
 	wasServing := n.process.wasServing
-	if n.process.wasServing = n.isServing(); !n.process.wasServing {
+	if n.process.wasServing = n.isServingInBounds(); !n.process.wasServing {
 		return
 	}
 	for _, other := range c.listMachines() {
-		if other != n && other.isServing() {
+		if other != n && other.isServingInBounds() {
 			c.reportViolation(CheckLeaseOverlap, "%v and %v both hold a lease", n, other)
 		}
 	}

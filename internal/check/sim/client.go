@@ -104,6 +104,8 @@ type read struct {
 	acceptsAnyNode bool
 	// dependsOnWholeState makes the session treat the read like SCAN.
 	dependsOnWholeState bool
+	// beginsWhenSent keeps startVersion, because the client checked its lease then and the node may be paused.
+	beginsWhenSent bool
 	// onReply may be nil.
 	onReply      func(modelState, error)
 	startVersion version
@@ -117,7 +119,9 @@ func (c *cluster) sendRead(r *read) {
 }
 
 func (r *read) queueOn(k *connection) {
-	r.startVersion = k.cluster.observedVersion
+	if !r.beginsWhenSent {
+		r.startVersion = k.cluster.observedVersion
+	}
 	command := &session.Command{AppendRead: func(output []byte, state *kv.State, _ *session.Request) []byte {
 		return k.appendResult(output, result{request: r, values: readModelKeys(state)})
 	}}

@@ -83,8 +83,8 @@ func (i *injector) computeFreezeBudget(target *node) time.Duration {
 	switch {
 	case target.clock.isStopped():
 		return 0
-	case i.settings.IsQuorumRead:
-		// Quorum reads depend on no clock.
+	case i.settings.IsQuorumRead || i.settings.RequiresClientLease:
+		// No read depends on the leader's clocks.
 		return 2 * timing.ElectionTimeout
 	case i.options.ExceedsClockPause:
 		return timing.MaxClockPause + timing.ElectionTimeout/5

@@ -38,6 +38,7 @@ var faults = []fault{
 	{"clock-freeze", 2, (*injector).freezeClock},
 	{"one-clock-unbounded", 2, (*injector).disturbOneClock},
 	{"longest-lease", 2, (*injector).stretchLease},
+	{"unbounded-freeze", 4, (*injector).freezeBeyondPromises},
 	{"clock-step", 2, (*injector).stepClocks},
 	{"clock-acceleration", 1, (*injector).accelerateClocks},
 	{"clock-freeze-while-running", 1, (*injector).freezeWhileRunning},

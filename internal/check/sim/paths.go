@@ -54,7 +54,7 @@ func listRequiredPaths() []Path {
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,
 		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRemovalAnnounced, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,
 		pathCrashInsideDiskJob, pathExitOnDiskError, pathExitDuringOpen, pathTornBatchTruncated, pathDamageFound, pathFileSetAside,
-		pathHoldersCutAfterRollback,
+		pathHoldersCutAfterRollback, pathClientLeaseAccepted, pathStaleLeaseDeclined,
 	}
 	for _, kind := range []raft.EventKind{
 		raft.EventPreVoteStarted, raft.EventCampaignStarted, raft.EventElectionWon, raft.EventVoteRefusedByPromise, raft.EventEntriesCopied,

@@ -23,6 +23,7 @@ type sessions struct {
 	// connections includes all that have unanswered requests.
 	connections     []*connection
 	connectionCount int
+	timedConnection *timedConnection
 	nextPollTime    time.Duration
 	// writeWaiters and readWaiterCount track the waiters that the replica has yet to call.
 	writeWaiters    []*observedWrite
@@ -37,6 +38,7 @@ func (p *process) startSessions() {
 	p.group.Options = session.Options{
 		ID: p.node.id, IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout,
 		Replica: observedReplica{p.replica, p}, Host: sessionHost{p.node}, Counters: &session.Counters{},
+		RequiresClientLease: c.settings.RequiresClientLease,
 	}
 	p.handleRouteChange()
 }
@@ -137,12 +139,14 @@ func (r observedReplica) CheckLease() bool {
 
 func (r observedReplica) WaitForRead(waiter replica.ReadWaiter) error {
 	path := pathReadAfterRenewal
-	if r.process.group.IsQuorumRead {
-		path = pathReadByQuorum
-	} else if r.Replica.CheckLease() {
+	if r.Replica.CheckLease() {
 		path = pathReadAfterPendingEntry
 	}
 	return r.countReadWaiter(r.Replica.WaitForRead(observedRead{waiter, r.process, path}))
+}
+
+func (r observedReplica) WaitForQuorumRead(waiter replica.ReadWaiter) error {
+	return r.countReadWaiter(r.Replica.WaitForQuorumRead(observedRead{waiter, r.process, pathReadByQuorum}))
 }
 
 func (r observedReplica) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {

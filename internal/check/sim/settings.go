@@ -27,6 +27,8 @@ type settings struct {
 	RetainedLogSize, SnapshotChunkSize int
 
 	ChangesMembership bool
+	// RequiresClientLease adds clients that time the lease, and freezes beyond max_clock_pause.
+	RequiresClientLease bool
 }
 
 func drawSettings(seed uint64) settings {
@@ -48,6 +50,8 @@ func drawSettings(seed uint64) settings {
 		SnapshotChunkSize: drawElement(random, 1, 500, 1<<16),
 		ChangesMembership: random.drawBool(0.15),
 		RebalanceDelay:    drawElement(random, 0, timing.ElectionTimeout/2, 3*timing.ElectionTimeout),
+
+		RequiresClientLease: random.drawBool(0.15),
 	}
 }
 

@@ -50,6 +50,7 @@ func (w *workload) scheduleReads(count int, span time.Duration) {
 	for range count {
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendRead(&read{node: w.pickServer()}) })
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendReadChain(drawElement(w.random, w.nodes...), 3) })
+		w.scheduleTimedRead(span)
 	}
 }
 

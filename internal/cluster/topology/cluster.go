@@ -25,9 +25,13 @@ type Cluster struct {
 	// IsQuorumRead confirms each read with a majority, so that reads need no clock bounds. It is off because
 	// it multiplies the read p99 by about five. Turn it on where a clock can stop for longer than
 	// max_clock_pause (journal/switches.md).
-	IsQuorumRead       bool
-	RequestTimeout     time.Duration
-	RequestIDRetention time.Duration
+	IsQuorumRead bool
+	// RequiresClientLease gives quorum reads to every connection that does not time the lease itself, so that no
+	// frozen clock of a leader makes a read stale. Only the fast profile turns it on, because stock clients
+	// then have the latency of IsQuorumRead (journal/client-timed-lease.md).
+	RequiresClientLease bool
+	RequestTimeout      time.Duration
+	RequestIDRetention  time.Duration
 	// RebalanceDelay is how long the preferred leader must be ready before leadership returns to it.
 	RebalanceDelay time.Duration
 	// MemoryLimit is the size of a shard's data, in bytes, from which writes that add data are refused.
@@ -171,6 +175,9 @@ func (c *Cluster) GetPreferredLeader(shard int) raft.NodeID { return c.Preferred
 func (c *Cluster) GetReadMode() string {
 	if c.IsQuorumRead {
 		return ReadModeQuorum
+	}
+	if c.RequiresClientLease {
+		return ReadModeClientLease
 	}
 	return ReadModeLease
 }

@@ -14,6 +14,7 @@ shard_count = %d
 replica_count = %d
 
 # "lease": the leader answers reads from its lease, within the clock bounds of [timing].
+# "client-lease": only for clients that also time the lease, as the Go client does. Others get quorum reads.
 # "quorum": a majority confirms each batch of reads, which needs no clock bound.
 read_mode = %q
 

@@ -16,10 +16,11 @@ import (
 
 // Values of read_mode, and names of timing profiles.
 const (
-	ReadModeLease  = "lease"
-	ReadModeQuorum = "quorum"
-	ProfileDefault = "default"
-	ProfileFast    = "fast"
+	ReadModeLease       = "lease"
+	ReadModeClientLease = "client-lease"
+	ReadModeQuorum      = "quorum"
+	ProfileDefault      = "default"
+	ProfileFast         = "fast"
 )
 
 // Defaults of optional settings.
@@ -46,7 +47,8 @@ const (
 
 // NewFastTiming returns the profile with a 1 s election timeout. A leader whose event loop lags
 // 300 ms handles each acknowledgement one lag after the send, and the next one another lag
-// later, so its lease must exceed 600 ms. That leaves room for only 50 ms of clock pause.
+// later, so its lease must exceed 600 ms. That leaves room for only 50 ms of clock pause, so the
+// profile's read mode is ReadModeClientLease.
 func NewFastTiming() raft.Timing {
 	timing := raft.NewDefaultTiming()
 	timing.ElectionTimeout = time.Second
@@ -65,6 +67,13 @@ func FindProfile(name string) (raft.Timing, error) {
 		return NewFastTiming(), nil
 	}
 	return raft.Timing{}, fmt.Errorf("profile %q must be %q or %q", name, ProfileDefault, ProfileFast)
+}
+
+func getDefaultReadMode(profile string) string {
+	if profile == ProfileFast {
+		return ReadModeClientLease
+	}
+	return ReadModeLease
 }
 
 // Plan is the input of GenerateCluster. A zero field selects its default.
@@ -115,7 +124,7 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 	file := newClusterFile(timing)
 	file.FormatVersion = formatVersion
 	file.ClusterID = strings.ToLower(rand.Text())
-	file.ReadMode = cmp.Or(plan.ReadMode, ReadModeLease)
+	file.ReadMode = cmp.Or(plan.ReadMode, getDefaultReadMode(plan.Profile))
 	file.RequestIDRetention = cmp.Or(plan.RequestIDRetention, DefaultRequestIDRetention).String()
 	file.RebalanceDelay = cmp.Or(plan.RebalanceDelay, DefaultRebalanceDelay).String()
 	file.MemoryLimitMiB = cmp.Or(plan.MemoryLimitMiB, MaxMemoryLimitMiB)

@@ -177,22 +177,23 @@ func (b *builder) addSettings(f *clusterFile) {
 	b.checkRange("shard_count", int64(f.ShardCount), 1, slot.Count)
 	b.checkRange("replica_count", int64(f.ReplicaCount), 1, MaxReplicaCount)
 	b.checkRange("memory_limit_mib", f.MemoryLimitMiB, 1, MaxMemoryLimitMiB)
-	if f.ReadMode != ReadModeLease && f.ReadMode != ReadModeQuorum {
-		b.rejectValue("read_mode", f.ReadMode, "must be %q or %q", ReadModeLease, ReadModeQuorum)
+	if f.ReadMode != ReadModeLease && f.ReadMode != ReadModeClientLease && f.ReadMode != ReadModeQuorum {
+		b.rejectValue("read_mode", f.ReadMode, "must be %q, %q or %q", ReadModeLease, ReadModeClientLease, ReadModeQuorum)
 	}
 	if !pathPattern.MatchString(f.SecurityDirectory) {
 		b.rejectValue("security_directory", f.SecurityDirectory, "must be a path of at most 1000 printable ASCII characters")
 	}
 	b.cluster = Cluster{
 		ID: f.ClusterID, ShardCount: f.ShardCount, ReplicaCount: f.ReplicaCount,
-		IsQuorumRead:       f.ReadMode == ReadModeQuorum,
-		RequestTimeout:     b.parseDuration("request_timeout", f.RequestTimeout, time.Millisecond),
-		RequestIDRetention: b.parseDuration("request_id_retention", f.RequestIDRetention, time.Second),
-		RebalanceDelay:     b.parseDuration("rebalance_delay", f.RebalanceDelay, time.Second),
-		MemoryLimit:        f.MemoryLimitMiB * mebibyte,
-		SecurityDirectory:  f.SecurityDirectory,
-		AllowInsecure:      f.AllowInsecure,
-		MonitorPort:        f.MonitorPort,
+		IsQuorumRead:        f.ReadMode == ReadModeQuorum,
+		RequiresClientLease: f.ReadMode == ReadModeClientLease,
+		RequestTimeout:      b.parseDuration("request_timeout", f.RequestTimeout, time.Millisecond),
+		RequestIDRetention:  b.parseDuration("request_id_retention", f.RequestIDRetention, time.Second),
+		RebalanceDelay:      b.parseDuration("rebalance_delay", f.RebalanceDelay, time.Second),
+		MemoryLimit:         f.MemoryLimitMiB * mebibyte,
+		SecurityDirectory:   f.SecurityDirectory,
+		AllowInsecure:       f.AllowInsecure,
+		MonitorPort:         f.MonitorPort,
 	}
 }
 

@@ -58,7 +58,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			}
 			continue
 		}
-		if c.session.IsEmpty() && c.mode == modeNormal && c.server.sessions.MayHoldLease() {
+		if c.session.IsEmpty() && c.mode == modeNormal && c.session.MayUseLease() {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -30,6 +31,7 @@ type Replica interface {
 	GetStatus() replica.Status
 	GetFeatureVersion() raft.FeatureVersion
 	CheckMachineMemory() error
+	ReportClientLease() clientlease.Report
 	ListUnreachable() []raft.NodeID
 }
 
@@ -119,7 +121,8 @@ func New(options Options) *Server {
 	s.slots = slot.GetRange(s.self.shard, options.Cluster.ShardCount)
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
-		Replica: options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
+		RequiresClientLease: options.Cluster.RequiresClientLease,
+		Replica:             options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
 	}
 	if options.Security != nil {
 		s.SetSecurity(options.Security)

@@ -129,6 +129,7 @@ func init() {
 			{name: "setname", arity: 3, answer: answerSetName},
 			{name: "setinfo", arity: 4, answer: answerOK},
 			{name: "info", arity: 2, answer: answerClientInfo},
+			{name: "lease", arity: 3, answer: answerClientLease},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
 		}},

@@ -106,10 +106,15 @@ func (p *pipeline[P]) dispatchRequests() {
 
 // sendRequests moves queued requests to c until window requests are in flight or its socket takes no more.
 func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
+	isPrepared := p == &p.router.writes
 	for p.hasQueued() && c.inFlight.GetLength() < window && c.socket.CanSend() {
 		if queue := p.selectQueue(); p.isAbandoned(queue.Peek()) {
 			p.failRequest(queue.Pop(), context.Canceled)
 		} else {
+			if !isPrepared {
+				isPrepared = true
+				c.prepareReads()
+			}
 			c.socket.SendRequest(queue.Peek())
 			c.inFlight.Push(queue.Pop())
 		}

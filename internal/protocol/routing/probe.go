@@ -21,6 +21,7 @@ type probeResult struct {
 // sendProbe probes the node once c is open. handleResult is not called if c closes first.
 func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 	c.runWhenOpen(func() {
+		c.prepareReads()
 		var result probeResult
 		isAnswered, sendTime := false, c.router.host.ReadClock()
 		c.sendCommand(func(reply resp.Reply) {

@@ -17,6 +17,12 @@ var (
 	NoDriftMargin bool
 	// NoPauseMargin computes the effective lease as if max_clock_pause were 0.
 	NoPauseMargin bool
+	// EarlierRoundCounts confirms a client's probe by a round that was sent before it.
+	EarlierRoundCounts bool
+	// NoClientDriftMargin lets a client time a whole election timeout.
+	NoClientDriftMargin bool
+	// LeaseOffIgnored keeps serving lease reads to a client whose own lease has ended.
+	LeaseOffIgnored bool
 	// ClockStopIgnored treats clocks that stand still as running.
 	ClockStopIgnored bool
 	// LogTimeUnconfirmed advances log time by the leader's clocks alone.
@@ -74,6 +80,9 @@ var Switches = map[string]*bool{
 	"lease-from-ack":            &LeaseFromAck,
 	"no-drift-margin":           &NoDriftMargin,
 	"no-pause-margin":           &NoPauseMargin,
+	"earlier-round-counts":      &EarlierRoundCounts,
+	"no-client-drift-margin":    &NoClientDriftMargin,
+	"lease-off-ignored":         &LeaseOffIgnored,
 	"clock-stop-ignored":        &ClockStopIgnored,
 	"log-time-unconfirmed":      &LogTimeUnconfirmed,
 	"promise-forgotten":         &PromiseForgotten,

@@ -10,6 +10,9 @@ const (
 	LeaseFromAck            = false
 	NoDriftMargin           = false
 	NoPauseMargin           = false
+	EarlierRoundCounts      = false
+	NoClientDriftMargin     = false
+	LeaseOffIgnored         = false
 	ClockStopIgnored        = false
 	LogTimeUnconfirmed      = false
 	PromiseForgotten        = false

@@ -10,7 +10,7 @@ func (f readFunction) CompleteRead(err error) { f(err) }
 // ConfirmIndex calls done with an index that includes every write acknowledged before this call.
 // The errors are those of WaitForRead.
 func (r *Replica) ConfirmIndex(done func(raft.Index, error)) {
-	if err := r.WaitForRead(readFunction(func(err error) { done(r.core.GetStatus().AppliedIndex, err) })); err != nil {
+	if err := r.WaitForQuorumRead(readFunction(func(err error) { done(r.core.GetStatus().AppliedIndex, err) })); err != nil {
 		done(0, err)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -40,10 +41,20 @@ func (r *Replica) CheckLease() bool {
 // WaitForRead returns ErrNotLeader, or later calls waiter, in the order of the calls, once the pending
 // entries are applied. Without a lease, a majority must also acknowledge a round sent after this call,
 // which needs no clock and renews the lease (L4).
-func (r *Replica) WaitForRead(waiter ReadWaiter) (err error) {
+func (r *Replica) WaitForRead(waiter ReadWaiter) error {
+	return r.queueLeaderRead(waiter, !r.CheckLease())
+}
+
+// WaitForQuorumRead is WaitForRead without a lease.
+func (r *Replica) WaitForQuorumRead(waiter ReadWaiter) error { return r.queueLeaderRead(waiter, true) }
+
+// ReportClientLease answers the probe of a client-timed lease.
+func (r *Replica) ReportClientLease() clientlease.Report { return r.core.ReportClientLease() }
+
+func (r *Replica) queueLeaderRead(waiter ReadWaiter, needsRound bool) (err error) {
 	read := pendingRead{waiter: waiter, term: r.core.GetTerm(), deadline: r.options.Clock.Now().Raw.Add(r.options.RequestTimeout)}
 	_, read.index = r.core.GetUnappliedRange()
-	if !r.CheckLease() {
+	if needsRound {
 		if read.round, err = r.core.RequestRound(); err != nil {
 			return err
 		}

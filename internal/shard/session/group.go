@@ -18,6 +18,7 @@ type Replica interface {
 	HasPendingEntries() bool
 	IsKeyPending(key []byte) bool
 	WaitForRead(waiter replica.ReadWaiter) error
+	WaitForQuorumRead(waiter replica.ReadWaiter) error
 	WaitForLeaderlessRead(waiter replica.ReadWaiter) error
 	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
 }
@@ -42,6 +43,8 @@ type Options struct {
 	RequestTimeout time.Duration
 	Replica        Replica
 	Host           Host
+	// RequiresClientLease gives a session quorum reads until SetLeaseReads.
+	RequiresClientLease bool
 	// Counters is incremented by the sessions.
 	Counters *Counters
 }
@@ -85,9 +88,6 @@ func (g *Group) SetRemoved(isRemoved bool) {
 // IsRemoved returns the argument of the last SetRemoved.
 func (g *Group) IsRemoved() bool { return g.isRemoved }
 
-// MayHoldLease is false if CheckLease is certain to fail, which saves the attempt of a lease read.
-func (g *Group) MayHoldLease() bool { return g.mayHoldLease }
-
 // CheckLease reports whether the lease covers readCount reads, whose values the caller has just taken
 // from the state.
 func (g *Group) CheckLease(readCount int) bool {
@@ -97,8 +97,6 @@ func (g *Group) CheckLease(readCount int) bool {
 	g.Counters.LeaseReads += uint64(readCount)
 	return true
 }
-
-func (g *Group) holdsLease() bool { return g.mayHoldLease && g.Replica.CheckLease() }
 
 func (g *Group) countReads(readCount int, isLeased bool) {
 	if isLeased {

@@ -82,6 +82,8 @@ func (h *harness) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {
 	return nil
 }
 
+func (h *harness) WaitForQuorumRead(waiter replica.ReadWaiter) error { return h.WaitForRead(waiter) }
+
 func (h *harness) WaitForRead(waiter replica.ReadWaiter) error {
 	if h.route.Leader != selfID {
 		return replica.ErrNotLeader

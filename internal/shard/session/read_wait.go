@@ -51,10 +51,14 @@ func (s *Session) waitOnLeader() bool {
 	if len(s.readWaits) > 0 && s.readWaits[len(s.readWaits)-1].lastSequence == s.queue.lastSequence {
 		return true
 	}
-	if s.group.Replica.WaitForRead(s) != nil {
+	waitForRead := Replica.WaitForQuorumRead
+	if s.MayUseLease() {
+		waitForRead = Replica.WaitForRead
+	}
+	if waitForRead(s.group.Replica, s) != nil {
 		return false
 	}
-	s.addReadWait(readWait{isLeased: s.group.holdsLease()})
+	s.addReadWait(readWait{isLeased: s.holdsLease()})
 	return true
 }
 

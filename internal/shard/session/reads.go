@@ -38,7 +38,7 @@ func (s *Session) runHeadReads() bool {
 
 // serveLeaseReads answers the reads at the head of the queue under one lease check, and reports whether it did.
 func (s *Session) serveLeaseReads() bool {
-	if !s.group.mayHoldLease {
+	if !s.MayUseLease() {
 		return false
 	}
 	limits := s.getReadLimits()
@@ -116,6 +116,6 @@ func (r *Request) PrepareApply() {
 	}
 	s, g := r.session, r.session.group
 	if readCount := s.serveReads(readLimits{lastSequence: r.sequence, maxUnsentSize: maxOrderedReplySize, maxCost: math.MaxInt}); readCount > 0 {
-		g.countReads(readCount, g.holdsLease())
+		g.countReads(readCount, s.holdsLease())
 	}
 }

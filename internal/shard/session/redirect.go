@@ -42,7 +42,7 @@ func (s *Session) redirectOrHold() bool {
 	case route.Substitute == g.ID && r.isWrite() && s.lastReadSequence > r.sequence:
 		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d is unreachable, and holding this write would delay the read behind it", g.Shard))
 	case heldTime < timeout:
-		s.holdHead(!r.isWrite() && route.Leader == g.ID && (g.IsQuorumRead || g.Replica.HasPendingEntries()))
+		s.holdHead(!r.isWrite() && route.Leader == g.ID && (!s.MayUseLease() || g.Replica.HasPendingEntries()))
 		return false
 	case route.Leader == g.ID:
 		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d could not confirm its leadership within request_timeout %v", g.Shard, timeout))

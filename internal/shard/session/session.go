@@ -89,6 +89,7 @@ type Session struct {
 
 	readWaits       []readWait
 	acceptsFollower bool
+	leaseMode       leaseMode
 	// redirectedSequence is the last request that was queued when a write was redirected.
 	redirectedSequence uint64
 	lastReadSequence   uint64
@@ -103,6 +104,7 @@ func (s *Session) Init(group *Group, connection Connection, output *[]byte) {
 		lastHoldTime: beginning, timeoutStartTime: beginning, guessTime: beginning,
 		refusal: writeRefusal{endTime: beginning, latestEndTime: beginning},
 	}
+	s.ResetLeaseReads()
 }
 
 // IsEmpty reports whether every request has been answered. Only then may the caller add to the output itself.

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+const leaseReport = "*[:1 :3 :2 :1000]"
+
+func (*fakeReplica) ReportClientLease() clientlease.Report {
+	return clientlease.Report{Term: 1, NextRound: 3, ConfirmedRound: 2, Duration: time.Millisecond}
+}
+
+func (f *fakeReplica) WaitForQuorumRead(waiter replica.ReadWaiter) error {
+	return f.WaitForRead(waiter)
+}
+
+func TestClientLeaseSelectsTheKindOfLaterReads(t *testing.T) {
+	for _, requiresClientLease := range []bool{false, true} {
+		h := startCommittingHarness(t, func(options *Options) { options.Cluster.RequiresClientLease = requiresClientLease })
+		client := h.connectClient()
+		var expectedCount uint64
+		expectRead := func(isQuorumRead bool) {
+			t.Helper()
+			client.sendCommands("GET b")
+			client.expectReplies("nil")
+			if isQuorumRead {
+				expectedCount++
+			}
+			var actualCount uint64
+			h.callOnLoop(func() { actualCount = h.server.counters.QuorumReads })
+			require.Equal(t, expectedCount, actualCount)
+		}
+		expectRead(requiresClientLease)
+		for _, mode := range []string{"ON", "OFF"} {
+			client.sendCommands("CLIENT LEASE "+mode, "CLIENT LEASE maybe")
+			client.expectReplies(leaseReport, "-ERR mode ... must be ON or OFF")
+			expectRead(mode == "OFF")
+			client.sendCommands("RESET")
+			client.expectReplies("+RESET")
+			expectRead(requiresClientLease)
+		}
+	}
+}
+
+func TestClientLeaseDoesNotCoverAnEarlierRead(t *testing.T) {
+	h := startHarness(t)
+	client := h.connectClient()
+	client.sendCommands("CLIENT LEASE OFF", "GET b", "CLIENT LEASE ON", "GET b")
+	client.expectReplies(leaseReport)
+	h.waitForReadWaiters(1)
+	h.callOnLoop(func() {
+		require.Zero(t, h.server.counters.LeaseReads)
+		h.replica.completeReads(1, nil)
+	})
+	client.expectReplies("nil", leaseReport, "nil")
+}

@@ -1,0 +1,58 @@
+// Package clientlease lets a client time the leader's lease on its own clock, so that no freeze of the
+// leader's clocks can make its reads stale (journal/client-timed-lease.md). It has no I/O or clock of its own.
+//
+// The client reads its clock and sends a probe. The reply names a round that the leader sends afterwards. Once
+// a later reply shows that round as confirmed, a majority has begun a promise after that clock reading. Until
+// the promises can have ended, the client accepts lease reads. At any other time it asks for quorum reads.
+package clientlease
+
+import "time"
+
+const (
+	// probesPerLease lets a lease outlast about five intervals without a confirmed round.
+	probesPerLease = 8
+	// acquisitionInterval is the shortest time between two probes without a lease.
+	acquisitionInterval = 25 * time.Millisecond
+)
+
+// Probe is a CLIENT LEASE request.
+type Probe struct {
+	// AcceptsLease applies to the reads that follow on the connection. If it is false, they are quorum reads.
+	AcceptsLease bool
+	sendTime     time.Duration
+}
+
+// Timer is the client's lease on one connection. The zero value is that of a new connection.
+type Timer struct {
+	expiry, renewalInterval time.Duration
+	lastProbe               Probe
+	hasSentProbe            bool
+	// pendingReport answered the oldest probe whose round is not known to be confirmed.
+	pendingReport   Report
+	pendingSendTime time.Duration
+}
+
+// PrepareRead returns the probe that must precede the next reads on the connection, if there is one.
+// The caller must read now from a monotonic clock after the calls that requested those reads began.
+func (t *Timer) PrepareRead(now time.Duration) (probe Probe, isDue bool) {
+	probe, interval := Probe{AcceptsLease: now < t.expiry, sendTime: now}, acquisitionInterval
+	if probe.AcceptsLease {
+		interval = t.renewalInterval
+	}
+	if t.hasSentProbe && probe.AcceptsLease == t.lastProbe.AcceptsLease && now-t.lastProbe.sendTime < interval {
+		return Probe{}, false
+	}
+	t.lastProbe, t.hasSentProbe = probe, true
+	return probe, true
+}
+
+// HandleReport takes the reply to probe.
+func (t *Timer) HandleReport(probe Probe, report Report) {
+	if pending := t.pendingReport; pending.Term != 0 && pending.Term == report.Term {
+		if report.ConfirmedRound < pending.NextRound {
+			return
+		}
+		t.expiry, t.renewalInterval = t.pendingSendTime+pending.Duration, pending.Duration/probesPerLease
+	}
+	t.pendingReport, t.pendingSendTime = report, probe.sendTime
+}

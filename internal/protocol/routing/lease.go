@@ -1,0 +1,41 @@
+package routing
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// leaseSupport is what the reply to a connection's first CLIENT LEASE has shown.
+type leaseSupport uint8
+
+const (
+	leaseSupportUnknown leaseSupport = iota
+	leaseSupported
+	// leaseUnsupported is that of an earlier release, whose reads rely on the leader's clocks alone.
+	leaseUnsupported
+)
+
+// connectionLease is the client-timed lease of a connection. One to a follower needs it too, because that node may be elected.
+type connectionLease struct {
+	timer   clientlease.Timer
+	support leaseSupport
+}
+
+// prepareReads tells the node whether it may use its lease for the reads that were submitted before this call.
+func (c *Connection[P]) prepareReads() {
+	if c.lease.support == leaseUnsupported {
+		return
+	}
+	if probe, isDue := c.lease.timer.PrepareRead(c.router.host.ReadClock()); isDue {
+		c.sendCommand(func(reply resp.Reply) { c.lease.handleReply(probe, reply) }, probe.ListArguments()...)
+	}
+}
+
+func (l *connectionLease) handleReply(probe clientlease.Probe, reply resp.Reply) {
+	if report, isValid := clientlease.ParseReport(reply); isValid {
+		l.support = leaseSupported
+		l.timer.HandleReport(probe, report)
+	} else if l.support == leaseSupportUnknown {
+		l.support = leaseUnsupported
+	}
+}
