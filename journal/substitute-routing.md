@@ -30,6 +30,6 @@ from a random node) read one key that four writers incremented. It is not a stoc
 | Paused for 2 s | 2,007 | 626-1,567 |
 | Killed and restarted | 400 | 169-196 |
 
-The gaps after a pause are multiples of the script's timeout. The cause of the 1,567 ms was not traced.
+The gaps after a pause are multiples of the script's timeout. Ten more pauses of 2 s gave a median of 628 ms and a worst gap of 941 ms. The cause of the 1,567 ms was not traced.
 
 Moving the substitute to the leaders' CPUs was not measured separately.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -135,4 +137,17 @@ func TestRefusalOutlastsAPauseThatOverlapsIt(t *testing.T) {
 		h.sendPipeline("W")
 		require.Equal(t, testCase.expectsRefusal, len(h.proposals) == 0, "%+v", testCase)
 	}
+}
+
+func TestWaitForPendingEntryDoesNotAllocate(t *testing.T) {
+	h, keys := newHarness(t), [][]byte{testKey}
+	h.pendingKey = string(testKey)
+	command := Command{ReadsOnlyValues: true, AppendRead: func(output []byte, _ *kv.State, _ *Request) []byte { return append(output, '+') }}
+	h.session.QueueRead(&command, resp.Version2, 0, keys)
+	// The race detector empties pools at random, so one request waits repeatedly.
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		h.session.RunQueue()
+		h.readWaiters[0].CompleteRead(replica.ErrNoLease)
+		h.readWaiters = h.readWaiters[:0]
+	}))
 }
