@@ -16,7 +16,8 @@ Each node now has two probe connections, one with `READONLY`, and `INFO replicat
 
 - Counting the client's reads within a serving interval was rejected: an interval spans a pause of its leader.
 - Counting a leader's `READONLY` answers gave false P3 violations in `late-acks`, `clock-stop` and `clock-suspend`. The node led when
-  the probe arrived, held it for 1.1 to 1.3 s, and answered correctly as a follower after it was reconnected.
+  the probe arrived, held it for 1.1 to 1.3 s, and answered correctly as a follower after it was reconnected. A follower that hears no
+  leader answers on any connection, so an answer counts as a leader's only if the node also led at the first probe sent after it.
 - `stale-follower` detects the planted defect `query-ignores-commits` as a violation of P2.
 - The test of `failover` required a read gap of 500 ms for a paused leader. It now requires that of a crash of all nodes.
 

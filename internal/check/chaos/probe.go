@@ -30,7 +30,7 @@ const (
 
 // prober reads a sampled key from one node and follows no redirect. It sends without waiting for
 // replies: a paused leader's answer is provably stale only if the read was sent after the new
-// leader's write, and so during the pause. INFO follows each GET, and tells whether a leader answered.
+// leader's write, and so during the pause. INFO follows each GET, for the roleTracker.
 type prober struct {
 	*shardWorkload
 	node topology.Node
@@ -138,6 +138,8 @@ func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operatio
 	if p.isReadOnly {
 		readReply() // After an error no follower answers, and the run is inconclusive.
 	}
+	roles := roleTracker{recordOperation: func(operation history.Operation) { p.recorder.Record(p.shard, operation) }}
+	defer roles.flushAnswers()
 	for reply, now, isOpen := readReply(); isOpen; reply, now, isOpen = readReply() {
 		operation, isPending := <-pending
 		if !isPending {
@@ -147,15 +149,13 @@ func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operatio
 		decodeReply(&operation, reply)
 		info, _, hasInfo := readReply()
 		if operation.Outcome == history.Answered {
-			// The connection can fail between the two replies. The answer then counts for the fewer checks.
-			operation.IsFromFollower = !hasInfo || !bytes.Contains(info.Bytes, []byte("raft_role:leader\r"))
 			if p.isReadOnly {
 				p.readOnlyAnswers.Store(p.node.ID, operation.Start)
 			} else {
 				p.extendLeaderDeadline(now)
 			}
 		}
-		p.recorder.Record(p.shard, operation)
+		roles.addProbe(operation, hasInfo && bytes.Contains(info.Bytes, []byte("raft_role:leader\r")))
 	}
 }
 

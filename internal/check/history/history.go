@@ -175,8 +175,7 @@ type Operation struct {
 	Error      string  `json:"error,omitzero"`
 }
 
-// isLeaderAnswer reports whether o is a probe that a leader answered as such. Any replica may answer the
-// client, and a deposed leader may hold a READONLY probe and answer it as a follower.
+// isLeaderAnswer reports whether o is a probe without READONLY that a leader answered. Any replica may answer the client.
 func (o *Operation) isLeaderAnswer() bool {
 	return o.Node != 0 && o.Outcome == Answered && !o.IsFromFollower && !o.IsReadOnly
 }
