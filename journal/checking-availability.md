@@ -19,7 +19,8 @@ Each node now has two probe connections, one with `READONLY`, and `INFO replicat
   the probe arrived, held it for 1.1 to 1.3 s, and answered correctly as a follower after it was reconnected. A follower that hears no
   leader answers on any connection, so an answer counts as a leader's only if the node also led at the first probe sent after it.
 - `stale-follower` detects the planted defect `query-ignores-commits` as a violation of P2.
-- The test of `failover` required a read gap of 500 ms for a paused leader. It now requires that of a crash of all nodes.
+- The test of `failover` required a read gap of 500 ms for a paused leader. It now requires that of a shard whose nodes all pause for 1 s.
+  A crash of all nodes gave no such bound: they served again after 327 ms.
 
 ## Cutting a machine off from clients
 

@@ -140,14 +140,21 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 	})
 }
 
-func TestFailoverMeasuresGapsAndTheOtherShards(t *testing.T) {
+// No node answers while all are paused, so the gap has a lower bound on any machine.
+func TestFailoverMeasuresTheGapOfAPausedShard(t *testing.T) {
 	options := newTestOptions(t)
-	options.ShardCount, options.ReplicaCount, options.Events = 2, 3, []string{"leader-paused", "all-restart"}
-	rows := runAndCheck(t, "failover", options).Run.Failovers
+	options.ShardCount, options.ReplicaCount, options.Events = 2, 3, []string{"leader-paused", "shard-paused"}
+	events := append(listFailoverEvents(time.Second), failoverEvent{name: "shard-paused", shardSteps: func(s *script) {
+		s.holdFault(1, markOutage(pauseProcess()), s.cluster.GetShardNodes(s.shard)...)
+	}})
+	schedule := func(ctx context.Context, s *session) error { return s.measureFailoverEvents(ctx, events) }
+	require.NoError(t, RunScenario(t.Context(), Scenario{schedule: schedule, needsClientDriver: true}, options))
+	rows := checkHistory(t, options).Run.Failovers
 	require.Len(t, rows, 2)
-	require.Len(t, rows[0].Gaps, options.TrialCount)
-	require.NotZero(t, rows[0].UnaffectedP99)
-	// After a crash of all nodes none can answer before the promises end, so that gap has a lower bound on any machine.
+	for _, row := range rows {
+		require.Len(t, row.Gaps, options.TrialCount)
+		require.NotZero(t, row.UnaffectedP99)
+	}
 	require.GreaterOrEqual(t, rows[1].Gaps[0], 500*time.Millisecond)
 }
 

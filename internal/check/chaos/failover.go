@@ -85,7 +85,11 @@ func cutMachineOfRandomLeader(s *script) (shards []int) {
 }
 
 func measureFailovers(ctx context.Context, s *session) error {
-	for _, event := range listFailoverEvents(s.cluster.Timing.ElectionTimeout) {
+	return s.measureFailoverEvents(ctx, listFailoverEvents(s.cluster.Timing.ElectionTimeout))
+}
+
+func (s *session) measureFailoverEvents(ctx context.Context, events []failoverEvent) error {
+	for _, event := range events {
 		if len(s.options.Events) > 0 && !slices.Contains(s.options.Events, event.name) {
 			continue
 		}
