@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -44,7 +43,6 @@ type request struct {
 	class         routing.Class
 	requestIDSize int // of the last argument, for routing.DeduplicatedWrite
 	handler       Handler
-	deadline      time.Duration
 	isPooled      bool
 
 	mayBeExecuted bool // an attempt is in flight, or an earlier one may have taken effect
