@@ -36,14 +36,17 @@ func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay tim
 	if c.rootDirectory, err = os.MkdirTemp(options.DataDirectory, "leasekv-chaos-"); err != nil {
 		return nil, err
 	}
+	arguments := []string{
+		"--rebalance-delay", cmp.Or(rebalanceDelay, disabledRebalanceDelay).String(),
+		"--request-id-retention", cmp.Or(options.RequestIDRetention, topology.DefaultRequestIDRetention).String(),
+	}
+	if options.ReadMode != "" {
+		arguments = append(arguments, "--read-mode", options.ReadMode)
+	}
 	c.Cluster, err = launcher.LaunchCluster(ctx, launcher.Options{
 		Executable: options.Executable, Directory: supervisor.Directory(filepath.Join(c.rootDirectory, "cluster")),
 		ShardCount: options.ShardCount, ReplicaCount: options.ReplicaCount, Profile: options.Profile, UsesTLS: options.UsesTLS, SeparatesCPUs: true,
-		Arguments: []string{
-			"--read-mode", options.ReadMode,
-			"--rebalance-delay", cmp.Or(rebalanceDelay, disabledRebalanceDelay).String(),
-			"--request-id-retention", cmp.Or(options.RequestIDRetention, topology.DefaultRequestIDRetention).String(),
-		},
+		Arguments: arguments,
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.rootDirectory))
