@@ -115,14 +115,15 @@ func (f *faultFlags) newLagCommand() *cobra.Command {
 
 func (f *faultFlags) newDiskCommand() *cobra.Command {
 	var disk faultapi.DiskSettings
-	command := f.newInjectionCommand("disk", "Stall or fail the disk; replaces earlier disk faults", func(ctx context.Context, target faultTarget) error {
+	command := f.newInjectionCommand("disk", "Delay, stall or fail the disk; replaces earlier disk faults", func(ctx context.Context, target faultTarget) error {
 		return target.ApplyChanges(ctx, target.nodes, injector.SetDiskFaults(disk))
 	})
 	flags := command.Flags()
 	flags.BoolVar(&disk.IsStalled, "stall", false, "block writes and syncs")
 	flags.BoolVar(&disk.IsFailing, "fail", false, "fail the next write or sync, which ends the process")
 	flags.BoolVar(&disk.DropsUnsyncedWrites, "drop-unsynced", false, "make a later kill lose unsynced writes, as a power loss does")
-	command.MarkFlagsOneRequired("stall", "fail", "drop-unsynced")
+	flags.DurationVar(&disk.Delay, "delay", 0, "delay of each disk operation")
+	command.MarkFlagsOneRequired("stall", "fail", "drop-unsynced", "delay")
 	return command
 }
 

@@ -10,8 +10,12 @@ import (
 
 const (
 	// stopTimeout bounds the handover and the redirects of a node that is asked to stop.
-	stopTimeout       = 2 * time.Second
-	stopCheckInterval = 5 * time.Millisecond
+	stopTimeout = 2 * time.Second
+	// A slow leader has stopRoundTripCount round trips more, up to maxStopTimeout, which ends before
+	// the supervisor sends SIGKILL.
+	stopRoundTripCount = 4
+	maxStopTimeout     = 4500 * time.Millisecond
+	stopCheckInterval  = 5 * time.Millisecond
 	// clientQuietTime is the time without a redirect after which the clients are taken to have left.
 	// Closing a connection earlier would leave the outcome of the writes in its socket unknown.
 	clientQuietTime = 100 * time.Millisecond
@@ -20,10 +24,10 @@ const (
 // stopper ends a node without an outage. A leader hands over, or its shard would wait for its
 // promises. It then votes for its successor, and redirects its clients until they have left.
 type stopper struct {
-	node     *node
-	timer    *eventloop.Timer
-	deadline time.Time
-	hasLed   bool
+	node      *node
+	timer     *eventloop.Timer
+	startTime time.Time
+	hasLed    bool
 	// successor is the node that took over. If it hands back, it is stopping too.
 	successor raft.NodeID
 	// activityTime is when the node last had no successor or redirected a request.
@@ -37,13 +41,14 @@ func (n *node) beginStop() {
 	}
 	n.logger.Info("node is stopping")
 	n.replica.StopBalancing()
-	n.stopper = &stopper{node: n, deadline: time.Now().Add(stopTimeout), activityTime: time.Now(), redirectCount: n.server.GetCounters().Redirects}
+	n.stopper = &stopper{node: n, startTime: time.Now(), activityTime: time.Now(), redirectCount: n.server.GetCounters().Redirects}
 	n.stopper.timer = n.loop.NewTimer(n.stopper.advanceStop)
 	n.stopper.advanceStop()
 }
 
 func (s *stopper) advanceStop() {
-	if now := time.Now(); now.After(s.deadline) || !s.isNeeded(now) {
+	timeout := min(stopTimeout+stopRoundTripCount*s.node.replica.GetRoundTrip(), maxStopTimeout)
+	if now := time.Now(); now.Sub(s.startTime) > timeout || !s.isNeeded(now) {
 		s.node.loop.Stop()
 	} else {
 		s.timer.Reset(stopCheckInterval)

@@ -43,7 +43,7 @@ func (p *process) runJob(transferDuration time.Duration, work func() error, done
 			}
 		})
 	}
-	c.scheduleTask(transferDuration+c.drawLatency(c.settings.DiskLatency/2), job)
+	c.scheduleTask(transferDuration+n.getDiskDelay()+c.drawLatency(c.settings.DiskLatency/2), job)
 }
 
 // WriteDurably implements storage.Executor.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // transferDuringDiskStall stalls so many disks that no election can succeed, and asks the leader to
@@ -25,15 +26,23 @@ func (i *injector) transferDuringDiskStall(target *node, duration time.Duration)
 		isChecked = p.replica.GetStatus().LeaseRemaining > 0 && !p.replica.IsTransferring()
 		isChecked = p.replica.TransferLeadership(successor) == nil && isChecked
 	})
+	// The lease may expire meanwhile, and a leader without one has nothing to give up.
+	var leaseEnd clock.Reading
+	hasLease := func() bool { now := leader.clock.Now(); return now.Raw < leaseEnd.Raw && now.Boot < leaseEnd.Boot }
 	i.onEvent = func(n *node, event raft.Event) {
-		if isChecked && n == leader && event.Kind == raft.EventReleaseForTransfer && i.now < endTime {
+		if isChecked && n == leader && event.Kind == raft.EventReleaseForTransfer && i.now < endTime && hasLease() {
 			i.reportViolation(CheckLiveness, "%v has given up its lease for a transfer although no majority has a working disk", leader)
 		}
 	}
 	// A leader with a stalled disk may hand over without proof from a follower that waits for that disk.
 	needsSnapshot := func(n *node) bool { return p.replica.NeedsSnapshot(n.id) }
 	i.runUntil(duration, func() bool {
-		return leader.process != p || isRequested && (!isChecked || !p.replica.IsTransferring() || slices.ContainsFunc(i.nodes, needsSnapshot))
+		if leader.process != p {
+			return true
+		}
+		now, remaining := leader.clock.Now(), p.replica.GetStatus().LeaseRemaining
+		leaseEnd = clock.Reading{Raw: now.Raw.Add(remaining), Boot: now.Boot.Add(remaining)}
+		return isRequested && (!isChecked || !p.replica.IsTransferring() || slices.ContainsFunc(i.nodes, needsSnapshot))
 	})
 	i.onEvent = nil
 	return isChecked

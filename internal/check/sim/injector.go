@@ -31,6 +31,7 @@ var faults = []fault{
 	{"memory-exhaustion", 2, (*injector).exhaustMemory},
 	{"shorter-retention", 2, (*injector).shortenRetention},
 	{"loop-lag", 2, (*injector).lagEventLoop},
+	{"slow-machine", 2, (*injector).slowDownMachine},
 	{"transfer", 5, (*injector).transferLeadership},
 	{"transfer-during-disk-stall", 1, (*injector).transferDuringDiskStall},
 

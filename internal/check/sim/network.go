@@ -30,6 +30,8 @@ type link struct {
 	cutUntil    time.Duration
 	// heldUntil is the earliest arrival, as on a TCP connection that loses packets.
 	heldUntil time.Duration
+	// Until delayedUntil, each message takes delay longer.
+	delay, delayedUntil time.Duration
 	// corruptingUntil ends the bit flips in frames.
 	corruptingUntil time.Duration
 
@@ -89,6 +91,9 @@ func (n *node) Send(message *raft.Message) {
 // transmitMessage delivers to whichever process runs at the arrival, even after a restart.
 func (c *cluster) transmitMessage(route *link, receiver *node, encoded []byte) {
 	arrival := max(c.now, route.heldUntil) + c.drawLatency(c.settings.LinkLatency)
+	if c.now < route.delayedUntil {
+		arrival += route.delay
+	}
 	if c.now < route.unreliableUntil {
 		arrival += c.random.drawUniform(0, route.maxDelay)
 	} else {

@@ -40,6 +40,8 @@ type node struct {
 	// Until laggingUntil, each iteration of the event loop takes loopLag.
 	loopLag, laggingUntil time.Duration
 	diskStalledUntil      time.Duration
+	// Until slowUntil, each disk job takes diskDelay longer.
+	diskDelay, slowUntil time.Duration
 	// hasDiskFault is true while an injected error or damage may still end the process.
 	hasDiskFault bool
 	isDiskFull   bool

@@ -9,7 +9,7 @@ import (
 
 const rebalanceCheckProbability = 0.1
 
-var leadershipPaths = []Path{getEventPath(leadership.EventLeaderDrained), getEventPath(leadership.EventReturnStarted)}
+var leadershipPaths = []Path{getEventPath(leadership.EventLeaderDrained), getEventPath(leadership.EventLeaderSlow), getEventPath(leadership.EventReturnStarted)}
 
 // setRanking gives every running node the same ranking, as a committed layout does.
 func (c *cluster) setRanking(preferred raft.NodeID, drained ...raft.NodeID) {

@@ -83,6 +83,9 @@ func Run(seed uint64, options Options) Result {
 		if c.random.drawBool(0.1) {
 			c.checkReadsUnderLag()
 		}
+		if c.random.drawBool(slowLeaderCheckProbability) {
+			c.checkSlowLeader(drawElement(c.random, slowdowns...))
+		}
 		if c.random.drawBool(rebalanceCheckProbability) {
 			c.checkRebalancing()
 		}

@@ -51,6 +51,8 @@ type DiskSettings struct {
 	IsFailing bool `json:"is_failing,omitzero"`
 	// DropsUnsyncedWrites makes a kill lose the writes that were not synced, as a power loss does.
 	DropsUnsyncedWrites bool `json:"drops_unsynced_writes,omitzero"`
+	// Delay is added to each disk operation.
+	Delay time.Duration `json:"delay_ns,omitzero"`
 }
 
 // Direction selects the frames of a link, as seen from the node that holds the rule.
@@ -101,6 +103,7 @@ func (s Settings) Validate() error {
 		checkRange("boot_clock skew", s.BootClock.Skew, -1, MaxClockSkew),
 		checkRange("boot_clock step", s.BootClock.Step, 0, MaxClockStep),
 		checkRange("boot_clock pause", s.BootClock.Pause, 0, MaxClockStep),
+		checkRange("disk delay", s.Disk.Delay, 0, MaxDelay),
 		checkRange("loop_lag", s.LoopLag, 0, MaxDelay),
 	}
 	for _, rule := range s.Links {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -58,7 +59,11 @@ func (e *Executor) Run(work func() error, done func(error)) {
 		e.stallOperation(func() { e.Run(work, done) })
 		return
 	}
-	go func() { e.postResult(done, work()) }()
+	delay := e.faults.Delay
+	go func() {
+		time.Sleep(delay)
+		e.postResult(done, work())
+	}()
 }
 
 func (e *Executor) postResult(done func(error), err error) { e.loop.Post(func() { done(err) }) }

@@ -26,6 +26,8 @@ type Faults struct {
 	// DropsUnsyncedWrites delays each log write, so that a kill loses it as a power loss would.
 	// During the delay, some writes are on the disk with a random subset of their sectors.
 	DropsUnsyncedWrites bool
+	// Delay is added to each job and log write.
+	Delay time.Duration
 }
 
 // SetFaults replaces the injected faults, and restarts the stalled operations if they permit it.
@@ -59,10 +61,14 @@ func (e *Executor) writeWithFaults(write pendingWrite) {
 		e.postResult(write.done, write.file.WrapError("write", fmt.Errorf("injected fault: %w", unix.EIO)))
 		return
 	}
-	e.writeGroup.Go(func() { e.postResult(write.done, writeAfterDelay(write.file, write.data, write.offset)) })
+	faults := e.faults
+	e.writeGroup.Go(func() { e.postResult(write.done, faults.writeAfterDelay(write.file, write.data, write.offset)) })
 }
 
-func writeAfterDelay(file vfs.File, data []byte, offset int64) error {
+func (f Faults) writeAfterDelay(file vfs.File, data []byte, offset int64) error {
+	if time.Sleep(f.Delay); !f.DropsUnsyncedWrites {
+		return file.WriteDurably(data, offset)
+	}
 	if rand.IntN(tornWriteInterval) == 0 {
 		if err := file.WriteAt(copyRandomSectors(data), offset); err != nil {
 			return err

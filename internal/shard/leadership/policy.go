@@ -5,6 +5,8 @@
 package leadership
 
 import (
+	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 const (
 	EventReturnStarted raft.EventKind = "return-to-preferred-leader"
 	EventLeaderDrained raft.EventKind = "leader-drained"
+	EventLeaderSlow    raft.EventKind = "leader-slow"
 )
 
 // beginning is earlier than every clock reading.
@@ -31,6 +34,8 @@ type Options struct {
 	// GetConnectionAge returns 0 if there is no connection to peer. If it is nil, every connection is stable.
 	GetConnectionAge func(peer raft.NodeID) time.Duration
 	OnEvent          func(raft.Event)
+	// Logger may be nil.
+	Logger *slog.Logger
 }
 
 // Policy starts and steers the transfers of one raft.Core. It is not safe for concurrent use.
@@ -48,9 +53,14 @@ type Policy struct {
 	leaderTime clock.Instant
 	// transferTime is when the transfer in progress was last requested.
 	transferTime clock.Instant
+	// isTargetMeasured is true if the latencies of the followers have started that transfer.
+	isTargetMeasured bool
 
-	disk     diskMonitor
-	balancer balancer
+	// snapshotJobDuration is for how long a follower's snapshot has been waiting for this node's disk.
+	snapshotJobDuration time.Duration
+	latencies           latencyMonitor
+	loadGuard           loadGuard
+	balancer            balancer
 }
 
 // NewPolicy returns the policy for core.
@@ -58,6 +68,7 @@ func NewPolicy(core *raft.Core, options Options) *Policy {
 	if options.GetConnectionAge == nil {
 		options.GetConnectionAge = func(raft.NodeID) time.Duration { return stableConnectionAge }
 	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Policy{options: options, core: core, leaderTime: beginning, balancer: balancer{timer: newReturnTimer(options.RebalanceDelay)}}
 }
 
@@ -67,7 +78,7 @@ func (p *Policy) ApplyRules(now clock.Reading) {
 	if !p.observeLeader(now) {
 		return
 	}
-	p.recordSlowSyncs()
+	p.checkLatencies()
 	for _, applyRule := range [...]func(*Policy){(*Policy).handOverIfClockStopped, (*Policy).handOverIfStalled, (*Policy).handOverIfNotVoter} {
 		if !p.isTransferring() {
 			applyRule(p)
@@ -82,6 +93,9 @@ func (p *Policy) ApplyRules(now clock.Reading) {
 // HasLedSince reports whether this node was the leader at or after since.
 func (p *Policy) HasLedSince(since clock.Instant) bool { return p.leaderTime >= since }
 
+// GetRoundTrip returns this node's round trip to a majority when it last led, or 0.
+func (p *Policy) GetRoundTrip() time.Duration { return p.leader.RoundTrip }
+
 // observeLeader begins each call, and reports whether this node leads.
 func (p *Policy) observeLeader(now clock.Reading) (isLeader bool) {
 	if !p.core.IsLeader() {
@@ -89,7 +103,8 @@ func (p *Policy) observeLeader(now clock.Reading) (isLeader bool) {
 	}
 	p.now, p.leaderTime, p.leader = now, now.Raw, p.core.GetLeaderView(now)
 	if term := p.core.GetTerm(); term != p.term {
-		p.term, p.disk = term, diskMonitor{progressTime: now.Raw}
+		p.term, p.snapshotJobDuration, p.latencies = term, 0, newLatencyMonitor(now.Raw)
+		p.inheritLatency()
 		p.balancer.restartChecks()
 	}
 	return true

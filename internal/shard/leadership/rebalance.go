@@ -2,7 +2,6 @@ package leadership
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -82,13 +81,16 @@ func (p *Policy) checkBalance() {
 		if wasTransferring := p.isTransferring(); p.handOver(p.core.IsAvoided) == nil && !wasTransferring {
 			p.reportHandover(EventLeaderDrained)
 		}
-	} else if p.options.RebalanceDelay > 0 && state.timer.recordCheck(p.now.Raw, p.isStableSuccessor(preferred)) && p.startTransfer(preferred) == nil {
+		return
+	}
+	isReady := p.options.RebalanceDelay > 0 && p.isStableSuccessor(preferred) && p.isFastSuccessor(preferred)
+	if state.timer.recordCheck(p.now.Raw, isReady) && p.startTransfer(preferred) == nil {
 		p.reportHandover(EventReturnStarted)
 	}
 }
 
 func (p *Policy) isStableSuccessor(id raft.NodeID) bool {
-	return slices.Contains(p.listSuccessors(), id) && p.options.GetConnectionAge(id) >= stableConnectionAge
+	return containsVoter(p.listSuccessors(), id) && p.options.GetConnectionAge(id) >= stableConnectionAge
 }
 
 // ReturnLeadership starts the transfer to the preferred leader without rebalance_delay.

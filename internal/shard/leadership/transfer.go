@@ -16,6 +16,10 @@ const (
 	maxDiskProbeAge = time.Second
 	// drainTimeoutDivisor gives, from the election timeout, the longest time for which a transfer blocks writes.
 	drainTimeoutDivisor = 10
+	// Each of these two limits grows by roundTripAllowance round trips of the leader or of the target.
+	roundTripAllowance = 3
+	// longRoundTrip is the round trip from which a transfer does not wait for the target's last acknowledgement.
+	longRoundTrip = 400 * time.Millisecond
 	// readyHeartbeatCount is the number of heartbeat intervals within which a successor has responded.
 	readyHeartbeatCount = 3
 	// stableConnectionAge is the time after which a connection no longer suggests a restart.
@@ -45,42 +49,54 @@ func (p *Policy) ListSuccessors(now clock.Reading) []raft.NodeID {
 	if !p.observeLeader(now) {
 		return nil
 	}
-	return p.listSuccessors()
+	var ids []raft.NodeID
+	for _, successor := range p.listSuccessors() {
+		ids = append(ids, successor.ID)
+	}
+	return ids
 }
 
-func (p *Policy) listSuccessors() []raft.NodeID {
+// listSuccessors reuses the buffer of listVoters.
+func (p *Policy) listSuccessors() []raft.VoterView {
 	if !p.hasSyncingMajority() {
 		return nil
 	}
-	voters := p.listVoters()
-	slices.SortFunc(voters, func(a, b raft.VoterView) int { return cmp.Compare(a.Priority, b.Priority) })
-	var successors []raft.NodeID
-	since := p.now.Raw.Add(-readyHeartbeatCount * p.options.Timing.HeartbeatInterval)
-	for _, voter := range voters {
-		if p.isSyncing(voter) && voter.LastResponse > since && voter.IsUpToDate {
-			successors = append(successors, voter.ID)
-		}
-	}
+	successors := slices.DeleteFunc(p.listVoters(), func(voter raft.VoterView) bool {
+		return !p.isSyncing(voter) || !p.hasResponded(voter) || !voter.IsUpToDate
+	})
+	slices.SortFunc(successors, func(a, b raft.VoterView) int { return cmp.Compare(a.Priority, b.Priority) })
 	return successors
 }
 
+func containsVoter(voters []raft.VoterView, id raft.NodeID) bool {
+	return slices.ContainsFunc(voters, func(voter raft.VoterView) bool { return voter.ID == id })
+}
+
+func (p *Policy) hasResponded(voter raft.VoterView) bool {
+	return voter.LastResponse > p.now.Raw.Add(-readyHeartbeatCount*p.options.Timing.HeartbeatInterval)
+}
+
 func (p *Policy) handOver(isExcluded func(raft.NodeID) bool) error {
-	successors := slices.DeleteFunc(p.listSuccessors(), func(id raft.NodeID) bool { return p.options.GetConnectionAge(id) == 0 || isExcluded(id) })
+	successors := slices.DeleteFunc(p.listSuccessors(), func(voter raft.VoterView) bool {
+		return p.options.GetConnectionAge(voter.ID) == 0 || isExcluded(voter.ID)
+	})
 	if len(successors) == 0 {
 		return errors.New("no other voter is connected and caught up")
 	}
-	if slices.Contains(successors, p.core.GetTransferTarget()) && p.now.Raw.Sub(p.transferTime) < transferRetryInterval {
+	if containsVoter(successors, p.core.GetTransferTarget()) && p.now.Raw.Sub(p.transferTime) < transferRetryInterval {
 		return nil
 	}
-	return p.startTransfer(slices.MinFunc(successors, func(a, b raft.NodeID) int { return cmp.Compare(p.computePenalty(a), p.computePenalty(b)) }))
+	return p.startTransfer(slices.MinFunc(successors, func(a, b raft.VoterView) int { return cmp.Compare(p.computePenalty(a), p.computePenalty(b)) }).ID)
 }
 
-// computePenalty orders successors before their rank does; lower is better.
-func (p *Policy) computePenalty(id raft.NodeID) int {
+// computePenalty orders targets before their rank or their log does; lower is better.
+func (p *Policy) computePenalty(voter raft.VoterView) int {
 	switch {
-	case p.core.IsAvoided(id):
+	case p.core.IsAvoided(voter.ID):
+		return 3
+	case p.options.GetConnectionAge(voter.ID) < stableConnectionAge:
 		return 2
-	case p.options.GetConnectionAge(id) < stableConnectionAge:
+	case voter.RoundTrip > p.getSuccessorLimit():
 		return 1
 	}
 	return 0
@@ -104,26 +120,36 @@ func (p *Policy) startTransfer(target raft.NodeID) error {
 	if p.core.GetLeaseRemaining(p.now) > 0 && !p.hasSyncingMajority() {
 		return fmt.Errorf("%w: no majority of the voters responds and syncs its log, so no election can succeed", raft.ErrNoTransferTarget)
 	}
-	p.transferTime = p.now.Raw
+	p.transferTime, p.isTargetMeasured = p.now.Raw, p.isTargetMeasured && best.ID == p.core.GetTransferTarget()
 	return p.core.StartTransfer(p.now, best.ID)
 }
 
 // isBetterTarget orders the targets of a transfer that names none.
 func (p *Policy) isBetterTarget(voter, best raft.VoterView) bool {
-	if isAvoided := p.core.IsAvoided(voter.ID); isAvoided != p.core.IsAvoided(best.ID) {
-		return !isAvoided
-	}
-	return voter.Match > best.Match
+	return cmp.Or(cmp.Compare(p.computePenalty(voter), p.computePenalty(best)), cmp.Compare(best.Match, voter.Match)) < 0
 }
 
-// updateTransfer adjusts the transfer in progress to the state of this node's disk.
+// updateTransfer adjusts the transfer in progress to the round trips and to the state of this node's disk.
 func (p *Policy) updateTransfer() {
-	options := raft.TransferOptions{MaxProbeAge: maxDiskProbeAge, DrainTimeout: p.options.Timing.ElectionTimeout / drainTimeoutDivisor}
+	voters, roundTrip := p.listVoters(), p.leader.RoundTrip
+	for _, voter := range voters {
+		if voter.ID == p.core.GetTransferTarget() {
+			roundTrip = max(roundTrip, voter.RoundTrip)
+		}
+	}
+	options := raft.TransferOptions{
+		MaxProbeAge:  maxDiskProbeAge + roundTripAllowance*roundTrip,
+		DrainTimeout: p.options.Timing.ElectionTimeout/drainTimeoutDivisor + roundTripAllowance*roundTrip,
+		// The reported latencies include a recent sync of each follower, and its round trip to a majority.
+		SkipsPreparation:     p.isTargetMeasured,
+		SkipsAcknowledgement: p.leader.RoundTrip >= longRoundTrip,
+	}
+	options.SkipsCommit = options.SkipsAcknowledgement || p.isTargetMeasured
 	if p.isDiskStalled() {
 		// Slow disks are better than this one (L8), under which the last entries may be unable to commit.
-		options.MaxProbeAge, options.SkipsCommit = diskStallLimit, true
+		options.MaxProbeAge, options.SkipsCommit = max(options.MaxProbeAge, diskStallLimit), true
 	}
-	for _, voter := range p.listVoters() {
+	for _, voter := range voters {
 		switch {
 		case !p.isBlockedByStall(voter):
 		case voter.ID == p.core.GetTransferTarget():

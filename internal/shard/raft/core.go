@@ -58,6 +58,7 @@ type Core struct {
 	state, writingState, stableState HardState
 	isWriting                        bool
 	writeStart                       clock.Instant
+	diskLatency                      latencyMeter
 
 	isLoaded, isRemoved bool
 	log                 raftLog
@@ -73,6 +74,7 @@ type Core struct {
 	clockStop clockStop
 	directory directoryState
 	query     queryState
+	ping      pingState
 	reports   []peerReport
 	// restart is nil once this node is known to hold everything that it ever acknowledged.
 	restart *restartCheck
@@ -128,6 +130,10 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	c.now = now
 	if message.To != c.config.ID || message.From == c.config.ID || message.From == None || !c.IsPermitted(message) {
+		return
+	}
+	if message.Type == MessagePing || message.Type == MessagePingResponse {
+		c.handlePing(message)
 		return
 	}
 	if !c.admitGeneration(message) {
@@ -197,7 +203,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		if c.leader != nil {
 			deadline = c.advanceLeader()
 		}
-		deadline = min(deadline, c.advanceContact(), c.advanceQuery(), c.advanceOutage())
+		deadline = min(deadline, c.advanceContact(), c.advanceQuery(), c.advanceOutage(), c.advanceLatency())
 		c.checkInvariants()
 	}
 	return min(deadline, c.advanceRelease())
@@ -223,11 +229,12 @@ func (c *Core) TakeMessages() []Message {
 // TakeWrite returns the next batch for stable storage, if there is one and none is in flight.
 // The batch is valid until the next call to the Core.
 func (c *Core) TakeWrite(now clock.Reading) (Write, bool) {
-	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < c.getDiskTestTime() {
+	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < min(c.getDiskTestTime(), c.getLatencyTestTime()) {
 		return Write{}, false
 	}
 	c.state.FeatureVersion = max(c.state.FeatureVersion, c.log.getRegistry().FeatureVersion)
 	c.isWriting, c.writingState, c.writeStart = true, c.state, now.Raw
+	c.diskLatency.startOperation(now.Raw)
 	write := c.log.takeWrite()
 	write.State = c.state
 	return write, true

@@ -12,8 +12,8 @@ type followerState struct {
 	// leaderConfirmed is the index up to which the leader needs no CommitAck.
 	leaderConfirmed Index
 	isResponseDue   bool
-	// isLagging is that of the last append.
-	isLagging bool
+	// isLagging and isLatencyRequested are those of the last append.
+	isLagging, isLatencyRequested bool
 	// isRejecting is true if the last append did not connect to the log.
 	isRejecting bool
 	// hint is the last entry that may match the leader's log. hasHint lasts until an append connects.
@@ -48,6 +48,7 @@ func (c *Core) handleAppend(message *Message) {
 		return
 	}
 	c.election.cancelCampaign()
+	c.acceptLatencyRequest(message)
 	c.renewPromise(message.From, message.Duration)
 	c.recordLeaderContact(message.From)
 	state := &c.follower
@@ -117,7 +118,7 @@ func (c *Core) advanceFollower() {
 	response := Message{
 		Type: MessageAppendResponse, To: state.leader, Round: state.round, Match: match, Received: state.received,
 		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
-		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck,
+		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck, Latency: c.getReportedLatency(),
 	}
 	if state.isRejecting && state.hint.Index >= c.log.base.Index {
 		response.IsRejected, response.Position = true, state.hint

@@ -42,6 +42,7 @@ type leaderState struct {
 	confirmationStart clock.Instant
 
 	transfer transfer
+	latency  leaderLatency
 }
 
 func (l *leaderState) findProgress(id NodeID) *progress {

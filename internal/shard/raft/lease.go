@@ -92,6 +92,7 @@ func (c *Core) updateLease() {
 		return
 	}
 	state.confirmedRound = round
+	c.recordConfirmedRound()
 	start, found := state.findSendTime(round)
 	if !found {
 		state.lease = lease{}

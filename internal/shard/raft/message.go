@@ -49,6 +49,9 @@ const (
 	// need FeatureVersionConfirmedCommits.
 	MessageSuspicion
 	MessageSuspicionDenial
+	// MessagePing measures a round trip between followers. Only members of a shard with FeatureVersionRegistry send it.
+	MessagePing
+	MessagePingResponse
 	messageTypeCount
 )
 
@@ -56,6 +59,7 @@ var messageTypeNames = [messageTypeCount]string{
 	"Append", "AppendResponse", "PreVote", "PreVoteResponse", "Vote", "VoteResponse",
 	"Release", "ReleaseResponse", "Probe", "ProbeResponse", "Snapshot", "SnapshotResponse", "Query", "QueryResponse",
 	"Suspicion", "SuspicionDenial",
+	"Ping", "PingResponse",
 }
 
 func (t MessageType) String() string { return messageTypeNames[t] }
@@ -90,7 +94,7 @@ type Message struct {
 	//   - Probe and ProbeResponse: the sender's last entry.
 	Position Position
 	// Nonce is the follower's nonce in Probe, ProbeResponse and AppendResponse, and in an Append
-	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer.
+	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer, and in Ping the ping.
 	Nonce uint64
 	// Release is the newest release that the sender knows. Append and its response omit it.
 	Release Release
@@ -102,6 +106,9 @@ type Message struct {
 	Match Index
 	// FeatureVersion is, in an Append, that of the leader's log; in an AppendResponse, that of the follower's build.
 	FeatureVersion FeatureVersion
+	// Latency is the sender's. In an Append, a value other than 0 asks for the follower's; in an
+	// AppendResponse, 0 means unknown.
+	Latency time.Duration
 
 	// Duration is the promise that an Append requests.
 	Duration time.Duration
@@ -181,6 +188,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.RecoveryIndex)
 		if version >= 3 {
 			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsLagging), message.Confirmed)
+			buffer = wire.AppendUint(buffer, message.Latency)
 		}
 		buffer = AppendEntries(buffer, message.Entries)
 		if version >= ChecksumProtocolVersion {
@@ -195,6 +203,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.SenderTime)
 		if version >= RegistryProtocolVersion {
 			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsOutOfMemory), message.CommitAck)
+			buffer = wire.AppendUint(buffer, message.Latency)
 		}
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageQuery, MessageQueryResponse:
@@ -258,6 +267,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.Commit, message.RecoveryIndex = readIndex(&reader), readIndex(&reader)
 		if message.Confirmed = message.Commit; version >= 3 {
 			message.IsLagging, message.Confirmed = reader.ReadBool(), readIndex(&reader)
+			message.Latency = readLatency(&reader)
 		}
 		message.Entries = ReadEntries(&reader, message.Entries)
 		if version >= ChecksumProtocolVersion {
@@ -272,6 +282,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
 		if version >= RegistryProtocolVersion {
 			message.IsOutOfMemory, message.CommitAck = reader.ReadBool(), readIndex(&reader)
+			message.Latency = readLatency(&reader)
 		}
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageQuery, MessageQueryResponse:

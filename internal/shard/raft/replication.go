@@ -3,6 +3,7 @@ package raft
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -46,6 +47,8 @@ type progress struct {
 
 	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
 	lastResponse, lastSync clock.Instant
+	// roundTrip is that of round, and reportedLatency the Latency of the last response.
+	roundTrip, reportedLatency time.Duration
 
 	isRecovering  bool
 	recoveryNonce uint64
@@ -125,6 +128,7 @@ func (c *Core) replicateLog() clock.Instant {
 		c.beginRound()
 	}
 	if isHeartbeatDue {
+		c.timeHeartbeat()
 		state.heartbeatTime, state.heartbeatRound = c.now.Raw.Add(c.config.Timing.HeartbeatInterval), state.round
 	}
 	return min(deadline, state.heartbeatTime)
@@ -171,6 +175,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
 		Confirmed:      c.log.confirmed,
+		Latency:        c.getRequestedLatency(follower),
 		IsLagging:      follower.lastResponse != beginning && c.isLagging(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
 	}
@@ -202,6 +207,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	c.recordGeneration(c.config.ID, c.GetGeneration(c.config.ID))
 	c.recordGeneration(follower.id, message.Generation)
 	follower.isRecovering = follower.isRecovering && message.IsRecovering
+	c.recordFollowerLatency(follower, message)
 	follower.round, follower.lastResponse, follower.applied = max(follower.round, message.Round), c.now.Raw, message.Applied
 	if message.Match > follower.match || message.Match == message.Received {
 		follower.lastSync = c.now.Raw

@@ -16,6 +16,7 @@ import (
 // regenerate it with -rewrite and review the difference.
 //
 //	create COUNT [MAX_CLOCK_PAUSE]  start COUNT voters; node 1 wins term 1 at time 0
+//	upgrade                         raise the feature version, which takes 1s
 //	advance DURATION                let time pass
 //	cut|hold|heal FROM TO           set one direction of links; nodes are lists such as 1,2
 //	split NODES NODES               cut both directions
@@ -69,6 +70,12 @@ func (n *testNetwork) runCommand(name string, arguments []string) {
 	switch name {
 	case "create":
 		n.createCluster(arguments)
+	case "upgrade":
+		for _, node := range n.parseNodes("all") {
+			node.featureVersion, node.core.config.FeatureVersion = NewestFeatureVersion, NewestFeatureVersion
+		}
+		n.advanceTime(time.Second)
+		n.output.Reset()
 	case "advance":
 		n.advanceTime(n.parseDuration(arguments[0]))
 	case "suspend":

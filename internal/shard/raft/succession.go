@@ -29,8 +29,12 @@ type LeaderView struct {
 	CanServe bool
 	// IsClockStopped is true once the clocks have stood still for the quorum timeout.
 	IsClockStopped bool
-	// WriteDuration is the age of the log write in flight, or 0.
-	WriteDuration time.Duration
+	// WriteDuration is the age of the log write in flight, or 0. OperationDuration is that of
+	// the one disk operation that it waits for.
+	WriteDuration, OperationDuration time.Duration
+	// RoundTrip, to a majority, and DiskLatency are the two parts of this node's latency.
+	RoundTrip, DiskLatency time.Duration
+	LastIndex              Index
 }
 
 // GetLeaderView describes this node, which must lead.
@@ -39,7 +43,8 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 	return LeaderView{
 		QuorumSize: c.log.getMembership().CountQuorum(), IsVoter: c.countOwnVote() > 0, CanServe: c.isStateCurrent(),
 		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.computeQuorumTimeout(),
-		WriteDuration:  c.getWriteDuration(),
+		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
+		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
 	}
 }
 
@@ -51,7 +56,9 @@ type VoterView struct {
 	Match    Index
 	// LastResponse and LastSync are when the follower last answered, and last showed a working disk.
 	LastResponse, LastSync clock.Instant
-	IsResponsive           bool
+	// RoundTrip is that from the leader. Latency is the follower's own, or 0 if it reports none.
+	RoundTrip, Latency time.Duration
+	IsResponsive       bool
 	// IsUpToDate is true if the follower is caught up and lacks at most two messages of entries.
 	IsUpToDate bool
 	// IsBehindLog is true if only a snapshot can catch the follower up.
@@ -68,7 +75,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 		}
 		hasShortBacklog := follower.match >= max(c.leader.firstIndex, c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= 2*maxAppendSize
 		views = append(views, VoterView{
-			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
+			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match, RoundTrip: follower.roundTrip, Latency: follower.reportedLatency,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
 			IsUpToDate: hasShortBacklog && c.isCaughtUp(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 		})

@@ -21,6 +21,11 @@ type TransferOptions struct {
 	DrainTimeout time.Duration
 	// SkipsCommit leaves the commit of the last entries to the target.
 	SkipsCommit bool
+	// SkipsPreparation drains at once, because the caller knows that the target can win an election.
+	SkipsPreparation bool
+	// SkipsAcknowledgement sends the release directly behind the last entries. If they are lost, the
+	// target cannot win, and the shard has no leader for the backoff of an election.
+	SkipsAcknowledgement bool
 }
 
 // transfer is a handover of leadership that has not released yet, and so can still be abandoned.
@@ -87,14 +92,32 @@ func (c *Core) advanceTransfer() {
 		return
 	}
 	if !state.isDraining {
-		if target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound {
-			state.isDraining, state.deadline = true, c.now.Raw.Add(state.options.DrainTimeout)
-			// The response calls AdvanceTimers again, after the caller has proposed its last batch.
-			target.needsHeartbeat = true
+		isPrepared := state.options.SkipsPreparation || target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound
+		if !isPrepared {
+			return
 		}
+		state.isDraining, state.deadline = true, c.now.Raw.Add(state.options.DrainTimeout)
+		// The response calls AdvanceTimers again, after the caller has proposed its last batch.
+		if target.needsHeartbeat = true; !state.options.SkipsAcknowledgement {
+			return
+		}
+	}
+	last := c.log.getLastIndex()
+	if !c.isDrained(target) || !state.options.SkipsPreparation && !c.verifyDisks(target) {
 		return
 	}
-	if last := c.log.getLastIndex(); target.match == last && (c.log.applied == last || state.options.SkipsCommit) && c.verifyDisks(target) {
-		c.stepDown(target.id, EventReleaseForTransfer)
+	if target.match < last {
+		// One message repeats every unacknowledged entry, so that no earlier loss matters.
+		target.sent = target.match
+		c.sendAppend(target, c.log.getEntriesAfter(target.sent, maxAppendSize))
 	}
+	c.stepDown(target.id, EventReleaseForTransfer)
+}
+
+func (c *Core) isDrained(target *progress) bool {
+	options, last := c.leader.transfer.options, c.log.getLastIndex()
+	if c.log.applied < last && !options.SkipsCommit {
+		return false
+	}
+	return target.match == last || options.SkipsAcknowledgement && target.match >= c.log.base.Index && c.log.measureSize(target.match, last) < maxAppendSize
 }

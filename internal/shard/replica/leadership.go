@@ -10,7 +10,7 @@ import (
 func (r *Replica) newPolicy() *leadership.Policy {
 	return leadership.NewPolicy(r.core, leadership.Options{
 		ID: r.options.ID, Timing: r.options.Timing, RebalanceDelay: r.options.RebalanceDelay,
-		GetConnectionAge: r.options.GetConnectionAge, OnEvent: r.reportEvent,
+		GetConnectionAge: r.options.GetConnectionAge, OnEvent: r.reportEvent, Logger: r.options.Logger,
 	})
 }
 
@@ -29,6 +29,9 @@ func (r *Replica) ReturnLeadership() error { return r.policy.ReturnLeadership(r.
 
 // StopBalancing ends the transfers that SetRanking causes, because the process is about to exit.
 func (r *Replica) StopBalancing() { r.policy.StopBalancing() }
+
+// GetRoundTrip returns this node's round trip to a majority when it last led, or 0.
+func (r *Replica) GetRoundTrip() time.Duration { return r.policy.GetRoundTrip() }
 
 // HasLedWithin reports whether this node was the leader within the last duration.
 func (r *Replica) HasLedWithin(duration time.Duration) bool {

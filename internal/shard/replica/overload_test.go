@@ -80,20 +80,23 @@ func TestCommitLatencyIsNoApplyLag(t *testing.T) {
 	require.Zero(t, refusalCount)
 }
 
-// TestOnlyStalledDiskCausesHandover makes the leader's writes wait for new segments. With jobs of
-// 3 s, such a write takes at least 6 s.
-func TestOnlyStalledDiskCausesHandover(t *testing.T) {
+// TestDiskIsComparedByOperation makes the writes wait for new segments. With jobs of 3 s, such a
+// write of the leader takes at least 6 s, which is over five times a job of a follower.
+func TestDiskIsComparedByOperation(t *testing.T) {
 	shard, leader := startShardWithLeader(t)
-	leader.jobDuration = 3 * time.Second
-	for range 200 {
-		require.NoError(t, leader.proposeValue())
+	setJobDurations(shard, 650*time.Millisecond)
+	leader.jobDuration, leader.options.RequestTimeout = 3*time.Second, time.Hour
+	for range 400 {
+		if err := leader.proposeValue(); err != nil {
+			require.ErrorIs(t, err, ErrThrottled)
+		}
 		runShard(shard, 100*time.Millisecond)
 	}
 	require.True(t, leader.IsLeader())
 
+	setJobDurations(shard, 0)
 	leader.jobDuration = time.Hour
-	require.NoError(t, leader.proposeValue())
-	runShard(shard, 4500*time.Millisecond)
+	runShard(shard, 6*time.Second)
 	require.False(t, leader.IsLeader())
 	require.True(t, shard[1].IsLeader() || shard[2].IsLeader())
 }

@@ -220,7 +220,7 @@ func (r *Replica) Process() time.Duration {
 		now = r.options.Clock.Now()
 	}
 	if r.isLoaded && r.options.Store.TakeWriteProgress() {
-		r.policy.ReportDiskProgress(now)
+		r.core.ReportDiskProgress(now)
 	}
 	deadline := min(r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)

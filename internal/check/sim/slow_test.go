@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// forEachFastShard calls run for shards of three and five nodes with the default timing.
+func forEachFastShard(t *testing.T, run func(c *cluster, leader *node)) {
+	const seedCount = 12
+	for seed := range uint64(seedCount) {
+		settings := drawSettings(seed)
+		settings.Timing, settings.RequestTimeout, settings.RebalanceDelay = raft.NewDefaultTiming(), 1500*time.Millisecond, 30*time.Second
+		settings.SegmentSize, settings.SnapshotLogSize, settings.RetainedLogSize, settings.SnapshotChunkSize = 1<<20, 0, 0, 0
+		settings.IsQuorumRead = false
+		c := newCluster(seed, settings, Options{})
+		violation := c.catchViolation(func() {
+			c.initializeShard()
+			c.checkConvergence()
+			run(c, c.prepareFastShard())
+		})
+		c.closeNodes()
+		require.Nil(t, violation, "%v", violation)
+	}
+}
+
+func forEachSlowdown(t *testing.T, run func(t *testing.T, fault slowdown)) {
+	for _, fault := range slowdowns {
+		t.Run(fmt.Sprintf("lag=%v,link=%v,disk=%v,pause=%v", fault.loopLag, fault.linkDelay, fault.diskDelay, fault.throttlePause), func(t *testing.T) { run(t, fault) })
+	}
+}
+
+func TestSlowLeaderHandsOverOnceAndLeadsAgainWhenFast(t *testing.T) {
+	forEachSlowdown(t, func(t *testing.T, fault slowdown) {
+		var durations []time.Duration
+		forEachFastShard(t, func(c *cluster, leader *node) {
+			durations = append(durations, c.checkSlowLeader(fault).Round(time.Millisecond))
+			c.setRanking(leader.id)
+			require.True(t, c.pollUntil(2*c.settings.RebalanceDelay, leader.isLeader), "seed %d: return to the preferred leader", c.seed)
+		})
+		slices.Sort(durations)
+		t.Log(durations)
+		require.LessOrEqual(t, slices.Max(durations), maxSlowLeaderDuration)
+	})
+}
+
+func TestShardThatIsSlowEverywhereKeepsItsLeader(t *testing.T) {
+	forEachSlowdown(t, func(t *testing.T, fault slowdown) {
+		forEachFastShard(t, func(c *cluster, _ *node) {
+			term := c.newestTerm
+			c.startIncrements(100 * time.Millisecond)
+			for _, n := range c.nodes {
+				n.slowDownFor(fault, never)
+				c.runFor(c.random.drawUniform(0, 200*time.Millisecond))
+			}
+			c.runFor(time.Minute)
+			require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
+		})
+	})
+}
+
+func TestRepeatedPausesOfTwoSecondsCauseNoElection(t *testing.T) {
+	const pause = 2 * time.Second
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		term := c.newestTerm
+		c.startIncrements(drawElement(c.random, 50*time.Millisecond, 3*time.Second))
+		cutLinks := func(duration time.Duration) { c.partitionSide([]*node{leader}, duration) }
+		for range 15 {
+			drawElement(c.random, leader.pauseFor, leader.stallDiskFor, cutLinks)(pause)
+			c.runFor(c.random.drawUniform(2*pause, 3*pause))
+		}
+		require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
+	})
+}
+
+// The lag follows the leadership, as that of an overload does. Without the load guard, each leader
+// would hand over after 3 s.
+func TestLoadThatSlowsEveryLeaderCausesFewHandovers(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, _ *node) {
+		term := c.newestTerm
+		c.pollUntil(10*time.Minute, func() bool {
+			if leader := c.findLeader(); leader != nil {
+				leader.loopLag, leader.laggingUntil = 100*time.Millisecond, c.now+time.Second
+			}
+			return false
+		})
+		require.LessOrEqual(t, int(c.newestTerm-term), 8, "seed %d", c.seed)
+	})
+}
+
+func TestTransferSucceedsOnShardThatIsSlowEverywhere(t *testing.T) {
+	forEachSlowdown(t, func(t *testing.T, fault slowdown) {
+		forEachFastShard(t, func(c *cluster, leader *node) {
+			c.startIncrements(100 * time.Millisecond)
+			for _, n := range c.nodes {
+				n.slowDownFor(fault, never)
+			}
+			c.runFor(maxSlowLeaderDuration)
+			leader.postTask(func() { require.NoError(t, leader.process.replica.TransferLeadership(raft.None)) })
+			hasSuccessor := func() bool {
+				return slices.ContainsFunc(c.nodes, func(n *node) bool { return n != leader && n.isLeader() })
+			}
+			require.True(t, c.pollUntil(c.scaleTimeout(1.5), hasSuccessor), "seed %d", c.seed)
+		})
+	})
+}
+
+func TestHandoverAvoidsSlowFollower(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		slow := c.nodes[leader.process.replica.ListSuccessors()[0]-1]
+		slow.slowDownFor(slowdown{linkDelay: 100 * time.Millisecond}, never)
+		c.runFor(time.Second)
+		leader.postTask(func() { require.NoError(t, leader.process.replica.HandOver(raft.None)) })
+		c.runFor(2 * time.Second)
+		require.NotContains(t, []raft.NodeID{leader.id, slow.id}, c.findLeader().id, "seed %d", c.seed)
+	})
+}
+
+func TestFastShardSendsNoPing(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, _ *node) {
+		c.interceptMessage = func(message *raft.Message, _ []byte) bool {
+			require.NotEqual(t, raft.MessagePing, message.Type)
+			return false
+		}
+		c.startIncrements(time.Second)
+		c.runFor(time.Minute)
+	})
+}

@@ -1,0 +1,134 @@
+package leadership
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// A leader hands over if its latency, as package raft defines it, has exceeded minSlowLatency and slowFactor
+// times that of a majority of other voters for slowDuration within latencyWindow (journal/slow-leaders.md).
+const (
+	// minSlowLatency is above the scheduling delays and the sync times of a host at peak load.
+	minSlowLatency = 50 * time.Millisecond
+	slowFactor     = 5
+	// slowDuration exceeds the pauses of 2 s that must cause no election (F2).
+	slowDuration = 2400 * time.Millisecond
+	// successorFactor bounds the latency of a successor, relative to the leader's. It is below slowFactor, so
+	// that the successor has no reason to hand back.
+	successorFactor = 2
+	// maxFollowerLatency excludes followers on saturated disks, among which an election takes seconds.
+	maxFollowerLatency = 500 * time.Millisecond
+
+	// sampleInterval is the least time between two samples.
+	sampleInterval = 100 * time.Millisecond
+	// suspicionDuration is the time above minSlowLatency from which a leader asks for the followers' latencies.
+	suspicionDuration = 200 * time.Millisecond
+	// minReportSpan is the time for which a follower must have reported while the leader stayed slow.
+	// After an interruption of its links, the leader completes a fast round within that time.
+	minReportSpan = 400 * time.Millisecond
+	// idleLogDuration is the time without a new entry after which the leader's disk no longer counts.
+	// The tests of slow disks would otherwise never end.
+	idleLogDuration = 2 * latencyWindow
+)
+
+// latencyMonitor holds the latencies that a leader has observed in one term.
+type latencyMonitor struct {
+	nextSampleTime clock.Instant
+	own            latencyHistory
+	// followers holds only those that are reporting.
+	followers map[raft.NodeID]latencyHistory
+	// areReportsSupported is false during an upgrade from a build that reports no latency.
+	areReportsSupported bool
+	// The log grew to lastIndex at appendTime.
+	lastIndex  raft.Index
+	appendTime clock.Instant
+}
+
+func newLatencyMonitor(now clock.Instant) latencyMonitor {
+	return latencyMonitor{nextSampleTime: now, followers: map[raft.NodeID]latencyHistory{}}
+}
+
+// checkLatencies takes a sample if one is due, and acts on it.
+func (p *Policy) checkLatencies() {
+	state := &p.latencies
+	if p.now.Raw < state.nextSampleTime {
+		return
+	}
+	state.nextSampleTime, state.own = p.now.Raw.Add(sampleInterval), state.own.appendSample(p.now.Raw, p.measureOwnLatency())
+	for _, voter := range p.listVoters() {
+		if voter.Latency != 0 && p.hasResponded(voter) {
+			state.followers[voter.ID] = state.followers[voter.ID].appendSample(p.now.Raw, voter.Latency)
+		} else {
+			delete(state.followers, voter.ID)
+		}
+	}
+	state.areReportsSupported = p.core.RequestLatencies(p.selectLatencyRequest())
+	p.loadGuard.checkEnd(p.now.Raw, state.own)
+	if !p.isTransferring() {
+		p.handOverIfSlow()
+	}
+}
+
+func (p *Policy) measureOwnLatency() time.Duration {
+	state := &p.latencies
+	if p.leader.LastIndex != state.lastIndex {
+		state.lastIndex, state.appendTime = p.leader.LastIndex, p.now.Raw
+	}
+	if p.now.Raw.Sub(state.appendTime) > idleLogDuration {
+		return p.leader.RoundTrip
+	}
+	return max(p.leader.RoundTrip, p.leader.DiskLatency)
+}
+
+// selectLatencyRequest asks nobody while this node is fast and the preferred leader.
+func (p *Policy) selectLatencyRequest() raft.LatencyRequest {
+	own := p.latencies.own
+	switch preferred := p.core.GetPreferredLeader(); {
+	case own.measureTimeAbove(minSlowLatency) >= suspicionDuration:
+		return raft.LatencyRequest{LeaderLatency: own.computeMean()}
+	case preferred != p.options.ID && preferred != raft.None && p.options.RebalanceDelay > 0:
+		return raft.LatencyRequest{LeaderLatency: max(own.computeMean(), 1), Follower: preferred}
+	}
+	return raft.LatencyRequest{}
+}
+
+func (p *Policy) handOverIfSlow() {
+	if !p.isMajority(false, func(voter raft.VoterView) bool { return p.isSlowerThan(voter.ID) }) {
+		return
+	}
+	// A drained node would hand over again at once.
+	if p.handOver(func(id raft.NodeID) bool { return p.core.IsAvoided(id) || !p.isSlowerThan(id) }) != nil {
+		return
+	}
+	p.isTargetMeasured = true
+	if p.leader.OperationDuration >= slowDuration {
+		p.reportHandover(raft.EventDiskStalled)
+	} else {
+		p.reportHandover(EventLeaderSlow)
+	}
+	target := p.core.GetTransferTarget()
+	p.options.Logger.Warn("handing over, because this node is slower than a majority of its followers", "round_trip", p.leader.RoundTrip,
+		"disk_latency", p.leader.DiskLatency, "peer", target, "peer_latency", p.latencies.followers[target].computeMean())
+}
+
+// isSlowerThan reports whether this node is slow compared with follower.
+func (p *Policy) isSlowerThan(follower raft.NodeID) bool {
+	reports := p.latencies.followers[follower]
+	if reports.getSpan() < minReportSpan || reports.computeMaximum() > maxFollowerLatency {
+		return false
+	}
+	limit := max(minSlowLatency, slowFactor*max(reports.computeMean(), reports[len(reports)-1].latency, p.loadGuard.latency))
+	return p.latencies.own.measureSuffixAbove(limit) >= minReportSpan && p.latencies.own.measureTimeAbove(limit) >= slowDuration
+}
+
+// getSuccessorLimit returns the highest latency with which a node is as good a leader as this one.
+func (p *Policy) getSuccessorLimit() time.Duration {
+	return max(minSlowLatency, successorFactor*max(p.latencies.own.computeMean(), p.leader.DiskLatency))
+}
+
+// isFastSuccessor reports whether follower has reported latencies that allow a return to it.
+func (p *Policy) isFastSuccessor(follower raft.NodeID) bool {
+	return !p.latencies.areReportsSupported || p.latencies.followers[follower].isMostlyWithin(p.getSuccessorLimit())
+}

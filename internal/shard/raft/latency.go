@@ -1,0 +1,214 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// The latency of a node is its round trip to a majority or the duration of one operation of its disk,
+// whichever is longer. A leader knows its round trip from its heartbeats. A follower sends pings, and
+// tests an idle disk, only while its leader asks for its latency. No rule of the core depends on the result.
+
+const (
+	pingInterval = 250 * time.Millisecond
+	// latencyTestInterval is the longest time between two writes of a node that is being measured.
+	latencyTestInterval = time.Second
+	// maxLatency bounds the latencies in messages.
+	maxLatency = time.Hour
+)
+
+// latencyMeter times operations that run one at a time.
+type latencyMeter struct {
+	isRunning bool
+	startTime clock.Instant
+	// last is the duration of the last completed operation, or 0 if there is none.
+	last time.Duration
+}
+
+func (m *latencyMeter) startOperation(now clock.Instant) { m.isRunning, m.startTime = true, now }
+
+func (m *latencyMeter) completeOperation(now clock.Instant) {
+	if m.isRunning {
+		m.last, m.isRunning = max(m.getAge(now), 1), false
+	}
+}
+
+// getAge returns 0 unless an operation is running.
+func (m *latencyMeter) getAge(now clock.Instant) time.Duration {
+	if !m.isRunning {
+		return 0
+	}
+	return min(now.Sub(m.startTime), maxLatency)
+}
+
+// getLatency counts the running operation too, so that a stall shows before it ends.
+func (m *latencyMeter) getLatency(now clock.Instant) time.Duration { return max(m.last, m.getAge(now)) }
+
+// LatencyRequest selects the followers that report their latency. The zero value selects none.
+type LatencyRequest struct {
+	// LeaderLatency is passed on to the selected followers.
+	LeaderLatency time.Duration
+	// Follower is None to select all, in which case the leader tests its own disk too.
+	Follower NodeID
+}
+
+// RequestLatencies replaces the request of this node, which must lead. It returns false if a member
+// may run a build that cannot answer pings.
+func (c *Core) RequestLatencies(request LatencyRequest) (isSupported bool) {
+	if isSupported = c.GetFeatureVersion() >= FeatureVersionRegistry; isSupported {
+		c.leader.latency.request = request
+	}
+	return isSupported
+}
+
+// GetLeaderLatency returns the LeaderLatency of the last request that this node received, and its arrival time.
+func (c *Core) GetLeaderLatency() (time.Duration, clock.Instant) {
+	return c.ping.leaderLatency, c.ping.requestTime
+}
+
+// ReportDiskProgress reports that the disk has completed an operation that the write in flight was
+// waiting for. A write that needs a new segment takes about ten operations in series (journal/write-overload.md).
+func (c *Core) ReportDiskProgress(now clock.Reading) {
+	if c.isWriting {
+		c.diskLatency.completeOperation(now.Raw)
+		c.diskLatency.startOperation(now.Raw)
+	}
+}
+
+// leaderLatency times one heartbeat round at a time.
+type leaderLatency struct {
+	roundTrip latencyMeter
+	round     Round
+	request   LatencyRequest
+}
+
+// timeHeartbeat counts from the time at which the heartbeat was due, which includes a wait for the CPU.
+func (c *Core) timeHeartbeat() {
+	if state := &c.leader.latency; !state.roundTrip.isRunning {
+		state.round = c.leader.round
+		state.roundTrip.startOperation(min(c.leader.heartbeatTime, c.now.Raw))
+	}
+}
+
+func (c *Core) recordConfirmedRound() {
+	if state := &c.leader.latency; c.leader.confirmedRound >= state.round {
+		state.roundTrip.completeOperation(c.now.Raw)
+	}
+}
+
+// getRequestedLatency returns the Latency of an append to follower.
+func (c *Core) getRequestedLatency(follower *progress) time.Duration {
+	if request := c.leader.latency.request; follower.isCounted() && (request.Follower == None || request.Follower == follower.id) {
+		return request.LeaderLatency
+	}
+	return 0
+}
+
+// recordFollowerLatency must precede the update of follower.round.
+func (c *Core) recordFollowerLatency(follower *progress, response *Message) {
+	follower.reportedLatency = response.Latency
+	if response.Round > follower.round {
+		sent, found := c.leader.findSendTime(response.Round)
+		if !found {
+			sent = c.leader.sendTimes[0]
+		}
+		follower.roundTrip = c.now.Raw.Sub(sent.Raw)
+	}
+}
+
+// pingState is a follower's measurement of its round trip to a majority.
+type pingState struct {
+	// leaderLatency and requestTime describe the last append that asked for the latency.
+	leaderLatency time.Duration
+	requestTime   clock.Instant
+
+	roundTrip latencyMeter
+	// number identifies the running ping, which is sent again at sendTime until a majority has answered.
+	number     uint64
+	sendTime   clock.Instant
+	responders nodeTimes
+}
+
+func (c *Core) acceptLatencyRequest(message *Message) {
+	wasRequested := c.isLatencyRequested()
+	if c.follower.isLatencyRequested = message.Latency != 0; message.Latency == 0 {
+		return
+	}
+	state := &c.ping
+	state.leaderLatency, state.requestTime = message.Latency, c.now.Raw
+	if !wasRequested {
+		state.roundTrip, state.sendTime = latencyMeter{}, c.now.Raw
+	}
+}
+
+func (c *Core) isLatencyRequested() bool {
+	if c.leader != nil {
+		request := c.leader.latency.request
+		return request.LeaderLatency != 0 && request.Follower == None
+	}
+	return c.follower.isLatencyRequested && c.isPromised()
+}
+
+// getLatencyTestTime returns when this node writes an empty batch to measure its disk.
+func (c *Core) getLatencyTestTime() clock.Instant {
+	if c.isWriting || !c.isLatencyRequested() {
+		return clock.Never
+	}
+	return c.writeStart.Add(latencyTestInterval)
+}
+
+// advanceLatency sends the pings that are due, and returns when a ping or a disk test next is.
+func (c *Core) advanceLatency() clock.Instant {
+	if !c.isWriting {
+		c.diskLatency.completeOperation(c.now.Raw)
+	}
+	if c.leader != nil || !c.isLatencyRequested() {
+		return c.getLatencyTestTime()
+	}
+	if c.now.Raw >= c.ping.sendTime {
+		c.sendPings()
+	}
+	return min(c.ping.sendTime, c.getLatencyTestTime())
+}
+
+func (c *Core) sendPings() {
+	state := &c.ping
+	if !state.roundTrip.isRunning {
+		state.number, state.responders = state.number+1, state.responders[:0]
+		state.roundTrip.startOperation(state.sendTime)
+	}
+	state.sendTime = c.now.Raw.Add(pingInterval)
+	for _, member := range c.log.getMembership() {
+		if member.ID != c.config.ID && !member.IsLearner && !state.responders.containsNode(member.ID) {
+			c.sendMessage(Message{Type: MessagePing, To: member.ID, Nonce: state.number})
+		}
+	}
+}
+
+// handlePing handles a ping or its response.
+func (c *Core) handlePing(message *Message) {
+	switch state := &c.ping; {
+	case !c.isLoaded || c.state.IsRecovering:
+	case message.Type == MessagePing:
+		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Nonce: message.Nonce})
+	case state.roundTrip.isRunning && message.Nonce == state.number:
+		if state.responders.addNode(message.From, c.now.Raw); c.hasQuorum(state.responders, beginning) {
+			state.roundTrip.completeOperation(c.now.Raw)
+			state.sendTime = max(state.sendTime, c.now.Raw)
+		}
+	}
+}
+
+// getReportedLatency returns the Latency of an AppendResponse.
+func (c *Core) getReportedLatency() time.Duration {
+	if !c.isLatencyRequested() || c.ping.roundTrip.last == 0 {
+		return 0
+	}
+	return max(c.ping.roundTrip.getLatency(c.now.Raw), c.diskLatency.getLatency(c.now.Raw))
+}
+
+func readLatency(reader *wire.Reader) time.Duration {
+	return time.Duration(reader.ReadBounded(uint64(maxLatency)))
+}
