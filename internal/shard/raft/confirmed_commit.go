@@ -1,19 +1,10 @@
 package raft
 
-import (
-	"time"
-
-	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
-)
+import "github.com/bellhaven-pay/leasekv/internal/shard/defect"
 
 // An index is confirmed once a majority has synced it and knows that it is committed. From
 // FeatureVersionConfirmedCommits on, no node applies an entry before that. So every majority holds a
 // node that knows of each entry that a client may have seen, which lets query.go read without a leader.
-
-// confirmationDelay is the time after which a commit that is still unconfirmed goes to the deferred
-// followers too. Reads of its keys wait meanwhile.
-const confirmationDelay = 2 * time.Millisecond
 
 // stuckConfirmationDivisor gives, from the election timeout, the limit of isConfirmationStuck.
 const stuckConfirmationDivisor = 4
@@ -54,14 +45,6 @@ func (c *Core) updateConfirmed() {
 	if c.log.confirmed > previous {
 		c.leader.confirmationStart = c.now.Raw
 	}
-}
-
-// getConfirmationDeadline returns when the oldest unconfirmed commit is overdue, or clock.Never.
-func (c *Core) getConfirmationDeadline() clock.Instant {
-	if c.log.confirmed == c.log.commit {
-		return clock.Never
-	}
-	return c.leader.confirmationStart.Add(confirmationDelay)
 }
 
 // isConfirmationStuck reports whether the majority that acknowledges this leader's rounds makes no progress toward

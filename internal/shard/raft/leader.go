@@ -41,6 +41,8 @@ type leaderState struct {
 	// confirmationStart is since when the oldest unconfirmed commit has been waiting.
 	confirmationStart clock.Instant
 
+	commitTimer, confirmationTimer hedgeTimer
+
 	transfer transfer
 	latency  leaderLatency
 }

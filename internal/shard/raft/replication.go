@@ -41,7 +41,9 @@ type progress struct {
 	minRound, rewindRound Round
 
 	needsHeartbeat bool
-	// isPrompt is true if the commit quorum relies on this follower. Others wait for deferUntil.
+	// isNeeded is true if the commit quorum relies on this follower.
+	isNeeded bool
+	// isPrompt is true if it receives entries at once. Others wait for deferUntil.
 	isPrompt   bool
 	deferUntil clock.Instant
 
@@ -110,9 +112,10 @@ func (c *Core) replicateLog() clock.Instant {
 	isHeartbeatDue := c.now.Raw >= state.heartbeatTime || isReadWaiting
 	c.raiseFeatureVersion()
 	c.advanceApplyProbe(isHeartbeatDue)
+	c.advanceHedgeTimers()
 	c.selectPromptFollowers()
 	messageCount, deadline := len(c.outbox), clock.Never
-	if overdueTime := c.getConfirmationDeadline(); c.now.Raw < overdueTime {
+	if overdueTime := c.getHedgeDeadline(); c.now.Raw < overdueTime {
 		deadline = overdueTime
 	}
 	for _, follower := range state.followers {
@@ -141,13 +144,14 @@ func (c *Core) selectPromptFollowers() {
 	// The sort is stable, so a tie keeps the current choice.
 	slices.SortStableFunc(followers, func(a, b *progress) int { return cmp.Compare(b.match, a.match) })
 	neededCount := c.log.getMembership().CountQuorum() - c.countOwnVote()
-	if c.getWriteDuration() > c.config.DeferInterval {
+	if c.isOwnDiskSlow() {
 		neededCount++
 	}
-	isUrgent := c.log.confirmed < c.leader.firstIndex || c.leader.transfer.target != None || c.now.Raw >= c.getConfirmationDeadline()
+	isUrgent := c.log.confirmed < c.leader.firstIndex || c.leader.transfer.target != None || c.now.Raw >= c.getHedgeDeadline()
 	for _, follower := range followers {
-		follower.isPrompt = isUrgent || neededCount > 0 && follower.isCounted()
-		if follower.isPrompt {
+		follower.isNeeded = neededCount > 0 && follower.isCounted()
+		follower.isPrompt = isUrgent || follower.isNeeded
+		if follower.isNeeded {
 			neededCount--
 		}
 	}
