@@ -41,7 +41,7 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	scenarios := append(listStandardScenarios(), listMaintenanceScenarios()...)
+	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios())
 	for index := range scenarios {
 		scenarios[index].IsStandard = true
 	}

@@ -20,6 +20,7 @@ const (
 )
 
 func lagLeader(s *script) {
+	s.preventHandover()
 	s.holdFault(1.5, lagLoop(reportedLoopLag), s.leader)
 	s.holdFault(1, reorderFrames(reportedLoopLag, 0), s.leader)
 	s.expectNoElection()
@@ -95,9 +96,11 @@ func pauseUntilDeposed(s *script) {
 }
 
 func delayAcknowledgements(s *script) {
+	separation := s.preventHandover()
 	s.beginFault(delayLinks(faultapi.DirectionIn, s.scaleTimeout(0.5)), s.leader)
 	s.sleepTimeouts(0.7)
 	s.beginFault(cutLinks(faultapi.DirectionOut), s.leader)
+	s.endFault(separation)
 	s.waitForDeposal(s.leader)
 }
 
