@@ -132,3 +132,15 @@ func TestFastShardSendsNoPing(t *testing.T) {
 		c.runFor(time.Minute)
 	})
 }
+
+func TestSlowDisksEverywhereCauseNoReturnToSlowLinks(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, preferred *node) {
+		c.startIncrements(100 * time.Millisecond)
+		preferred.slowDownFor(slowdown{linkDelay: 150 * time.Millisecond}, never)
+		c.runFor(maxSlowLeaderDuration)
+		for _, n := range c.nodes {
+			n.diskDelay, n.slowUntil = 200*time.Millisecond, never
+		}
+		require.False(t, c.pollUntil(2*c.settings.RebalanceDelay, preferred.isLeader), "seed %d", c.seed)
+	})
+}

@@ -83,7 +83,7 @@ func (p *Policy) checkBalance() {
 		}
 		return
 	}
-	isReady := p.options.RebalanceDelay > 0 && p.isStableSuccessor(preferred) && p.isFastSuccessor(preferred)
+	isReady := p.options.RebalanceDelay > 0 && p.isStableSuccessor(preferred) && p.isPreferredLeaderFast()
 	if state.timer.recordCheck(p.now.Raw, isReady) && p.startTransfer(preferred) == nil {
 		p.reportHandover(EventReturnStarted)
 	}

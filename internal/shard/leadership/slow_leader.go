@@ -1,6 +1,8 @@
 package leadership
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -39,6 +41,8 @@ type latencyMonitor struct {
 	own            latencyHistory
 	// followers holds only those that are reporting.
 	followers map[raft.NodeID]latencyHistory
+	// A disk that is slow on every machine would hide slow links, so a return compares the round trips too.
+	ownRoundTrips, preferredRoundTrips latencyHistory
 	// areReportsSupported is false during an upgrade from a build that reports no latency.
 	areReportsSupported bool
 	// The log grew to lastIndex at appendTime.
@@ -57,17 +61,25 @@ func (p *Policy) checkLatencies() {
 		return
 	}
 	state.nextSampleTime, state.own = p.now.Raw.Add(sampleInterval), state.own.appendSample(p.now.Raw, p.measureOwnLatency())
-	for _, voter := range p.listVoters() {
-		if voter.Latency != 0 && p.hasResponded(voter) {
-			state.followers[voter.ID] = state.followers[voter.ID].appendSample(p.now.Raw, voter.Latency)
-		} else {
-			delete(state.followers, voter.ID)
-		}
-	}
+	state.ownRoundTrips = state.ownRoundTrips.appendSample(p.now.Raw, p.leader.RoundTrip)
+	p.sampleReports()
 	state.areReportsSupported = p.core.RequestLatencies(p.selectLatencyRequest())
 	p.loadGuard.checkEnd(p.now.Raw, state.own)
 	if !p.isTransferring() {
 		p.handOverIfSlow()
+	}
+}
+
+func (p *Policy) sampleReports() {
+	state, preferredRoundTrips := &p.latencies, p.latencies.preferredRoundTrips
+	state.preferredRoundTrips = nil
+	reporters := slices.DeleteFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.Latency == 0 || !p.hasResponded(voter) })
+	maps.DeleteFunc(state.followers, func(id raft.NodeID, _ latencyHistory) bool { return !containsVoter(reporters, id) })
+	for _, voter := range reporters {
+		state.followers[voter.ID] = state.followers[voter.ID].appendSample(p.now.Raw, voter.Latency)
+		if voter.ID == p.core.GetPreferredLeader() {
+			state.preferredRoundTrips = preferredRoundTrips.appendSample(p.now.Raw, voter.MajorityRoundTrip)
+		}
 	}
 }
 
@@ -128,7 +140,12 @@ func (p *Policy) getSuccessorLimit() time.Duration {
 	return max(minSlowLatency, successorFactor*max(p.latencies.own.computeMean(), p.leader.DiskLatency))
 }
 
-// isFastSuccessor reports whether follower has reported latencies that allow a return to it.
-func (p *Policy) isFastSuccessor(follower raft.NodeID) bool {
-	return !p.latencies.areReportsSupported || p.latencies.followers[follower].isMostlyWithin(p.getSuccessorLimit())
+// isPreferredLeaderFast reports whether the preferred leader has reported latencies that allow a return to it.
+func (p *Policy) isPreferredLeaderFast() bool {
+	state := &p.latencies
+	if !state.areReportsSupported {
+		return true
+	}
+	return state.followers[p.core.GetPreferredLeader()].isMostlyWithin(p.getSuccessorLimit()) &&
+		state.preferredRoundTrips.isMostlyWithin(max(minSlowLatency, successorFactor*state.ownRoundTrips.computeMean()))
 }

@@ -118,11 +118,12 @@ func (c *Core) advanceFollower() {
 	response := Message{
 		Type: MessageAppendResponse, To: state.leader, Round: state.round, Match: match, Received: state.received,
 		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
-		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck, Latency: c.getReportedLatency(),
+		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck,
 	}
 	if state.isRejecting && state.hint.Index >= c.log.base.Index {
 		response.IsRejected, response.Position = true, state.hint
 	}
+	c.attachLatency(&response)
 	c.sendMessage(response)
 	state.reported, state.reportedAck, state.isResponseDue, state.isRejecting = match, commitAck, false, false
 }

@@ -108,7 +108,7 @@ func (c *Core) getRequestedLatency(follower *progress) time.Duration {
 
 // recordFollowerLatency must precede the update of follower.round.
 func (c *Core) recordFollowerLatency(follower *progress, response *Message) {
-	follower.reportedLatency = response.Latency
+	follower.reportedLatency, follower.reportedRoundTrip = response.Latency, response.RoundTrip
 	if response.Round > follower.round {
 		sent, found := c.leader.findSendTime(response.Round)
 		if !found {
@@ -201,12 +201,12 @@ func (c *Core) handlePing(message *Message) {
 	}
 }
 
-// getReportedLatency returns the Latency of an AppendResponse.
-func (c *Core) getReportedLatency() time.Duration {
-	if !c.isLatencyRequested() || c.ping.roundTrip.last == 0 {
-		return 0
+// attachLatency adds the measurements to an AppendResponse, once a majority has answered a ping.
+func (c *Core) attachLatency(response *Message) {
+	if c.isLatencyRequested() && c.ping.roundTrip.last != 0 {
+		response.RoundTrip = c.ping.roundTrip.getLatency(c.now.Raw)
+		response.Latency = max(response.RoundTrip, c.diskLatency.getLatency(c.now.Raw))
 	}
-	return max(c.ping.roundTrip.getLatency(c.now.Raw), c.diskLatency.getLatency(c.now.Raw))
 }
 
 func readLatency(reader *wire.Reader) time.Duration {

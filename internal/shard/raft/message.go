@@ -107,8 +107,8 @@ type Message struct {
 	// FeatureVersion is, in an Append, that of the leader's log; in an AppendResponse, that of the follower's build.
 	FeatureVersion FeatureVersion
 	// Latency is the sender's. In an Append, a value other than 0 asks for the follower's; in an
-	// AppendResponse, 0 means unknown.
-	Latency time.Duration
+	// AppendResponse, 0 means unknown, and RoundTrip is the latency without that of the disk.
+	Latency, RoundTrip time.Duration
 
 	// Duration is the promise that an Append requests.
 	Duration time.Duration
@@ -203,7 +203,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.SenderTime)
 		if version >= RegistryProtocolVersion {
 			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsOutOfMemory), message.CommitAck)
-			buffer = wire.AppendUint(buffer, message.Latency)
+			buffer = wire.AppendUint(wire.AppendUint(buffer, message.Latency), message.RoundTrip)
 		}
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageQuery, MessageQueryResponse:
@@ -282,7 +282,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
 		if version >= RegistryProtocolVersion {
 			message.IsOutOfMemory, message.CommitAck = reader.ReadBool(), readIndex(&reader)
-			message.Latency = readLatency(&reader)
+			message.Latency, message.RoundTrip = readLatency(&reader), readLatency(&reader)
 		}
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageQuery, MessageQueryResponse:

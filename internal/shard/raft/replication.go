@@ -49,8 +49,8 @@ type progress struct {
 
 	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
 	lastResponse, lastSync clock.Instant
-	// roundTrip is that of round, and reportedLatency the Latency of the last response.
-	roundTrip, reportedLatency time.Duration
+	// roundTrip is that of round. The other two are those of the last response.
+	roundTrip, reportedLatency, reportedRoundTrip time.Duration
 
 	isRecovering  bool
 	recoveryNonce uint64

@@ -56,9 +56,11 @@ type VoterView struct {
 	Match    Index
 	// LastResponse and LastSync are when the follower last answered, and last showed a working disk.
 	LastResponse, LastSync clock.Instant
-	// RoundTrip is that from the leader. Latency is the follower's own, or 0 if it reports none.
-	RoundTrip, Latency time.Duration
-	IsResponsive       bool
+	// RoundTrip is that from the leader.
+	RoundTrip time.Duration
+	// Latency and MajorityRoundTrip are the follower's own, or 0 if it reports none.
+	Latency, MajorityRoundTrip time.Duration
+	IsResponsive               bool
 	// IsUpToDate is true if the follower is caught up and lacks at most two messages of entries.
 	IsUpToDate bool
 	// IsBehindLog is true if only a snapshot can catch the follower up.
@@ -75,7 +77,8 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 		}
 		hasShortBacklog := follower.match >= max(c.leader.firstIndex, c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= 2*maxAppendSize
 		views = append(views, VoterView{
-			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match, RoundTrip: follower.roundTrip, Latency: follower.reportedLatency,
+			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
+			RoundTrip: follower.roundTrip, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
 			IsUpToDate: hasShortBacklog && c.isCaughtUp(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 		})
