@@ -29,7 +29,8 @@ func (s *Status) GetHistory() raft.History {
 // admitHistory reports whether message may be handled, and records the cause of a refusal.
 func (r *Replica) admitHistory(message *raft.Message) bool {
 	isAdmitted, cause := r.core.AdmitMessage(message)
-	if cause == nil && len(r.refusedPeers) == 0 {
+	// While it loads, an empty node does not know yet that it may adopt any history.
+	if !r.isLoaded || cause == nil && len(r.refusedPeers) == 0 {
 		return isAdmitted
 	}
 	r.refusedPeers = r.listRefusedPeers()
