@@ -161,13 +161,17 @@ func TestMeasureStorm(t *testing.T) {
 	t.Run("transfer", func(t *testing.T) { measureStorm(t, true) })
 }
 
+func (c *securedCluster) findOtherNode(excluded topology.Node) topology.Node {
+	return c.Topology.Nodes[slices.IndexFunc(c.Topology.Nodes, func(node topology.Node) bool { return node.ID != excluded.ID })]
+}
+
 func measureStorm(t *testing.T, isTransfer bool) {
 	c := startCluster(t, 1)
 	leader := c.WaitForLeader(0)
 	target, login := leader, c.readCredentials("reader")
 	var oldConns []lineConn
 	if isTransfer {
-		target = c.Topology.Nodes[slices.IndexFunc(c.Topology.Nodes, func(node topology.Node) bool { return node.ID != leader.ID })]
+		target = c.findOtherNode(leader)
 		for range *stormClientCount {
 			conn, err := dialAndAuthenticate(leader.GetClientAddress(), login, stormDuration)
 			require.NoError(t, err)
@@ -183,6 +187,7 @@ func measureStorm(t *testing.T, isTransfer bool) {
 	}
 	s := &storm{t: t, address: target.GetClientAddress(), login: login, connectTimes: make(chan time.Time, *stormClientCount)}
 	stopProbe = c.startLatencyProbe(target)
+	stopControlProbe := c.startLatencyProbe(c.findOtherNode(target))
 	startCPUSeconds, startTime := c.readCPUSeconds(target), time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), stormDuration)
 	defer cancel()
@@ -198,6 +203,7 @@ func measureStorm(t *testing.T, isTransfer bool) {
 	clients.Wait()
 	duration, connectedCount := min(time.Since(startTime), stormDuration), len(s.connectTimes)
 	t.Log("PING during the storm:", stopProbe())
+	t.Log("PING of another node, for the host's share of the delay:", stopControlProbe())
 	close(s.connectTimes)
 	countsBySecond := make([]int, duration/time.Second+1)
 	for connectTime := range s.connectTimes {

@@ -14,8 +14,14 @@ import (
 const (
 	// listenBacklog is capped by the kernel at net.core.somaxconn.
 	listenBacklog = 1 << 16
-	// maxAcceptCount bounds the connections that one listener accepts in one iteration.
-	maxAcceptCount = 16
+	// The kernel's queue is first in, first out, so under a lasting overload every connection would wait in
+	// it until its client's timeout. It shrinks to overloadBacklog while it has not been empty for overloadDelay.
+	overloadBacklog = 256
+	overloadDelay   = 100 * time.Millisecond
+	// maxAcceptCount bounds the connections that one listener accepts in one iteration, and with it their
+	// delay to established ones. A lagging loop has too few iterations for that.
+	maxAcceptCount        = 4
+	maxLaggingAcceptCount = 64
 	// acceptRetryDelay is the pause after an error such as EMFILE, which leaves the listener readable.
 	acceptRetryDelay = 100 * time.Millisecond
 	// An accepted connection is closed when its remote host has acknowledged nothing, or kept its receive
@@ -33,12 +39,15 @@ type Listener struct {
 	accept     func(*Conn) Handler
 	retryTimer *Timer
 	isFailing  bool
+	backlog    int
+	// overloadTime is Forever while the kernel's queue is empty.
+	overloadTime time.Duration
 }
 
 // Listen binds address, a host and a port, and calls accept for each new connection. If accept
 // returns nil, the connection is closed after its Output is sent.
 func (l *Loop) Listen(address string, priority Priority, accept func(*Conn) Handler) (*Listener, error) {
-	listener := &Listener{loop: l, priority: priority, accept: accept}
+	listener := &Listener{loop: l, priority: priority, accept: accept, backlog: listenBacklog, overloadTime: Forever}
 	listener.retryTimer = l.NewTimer(func() { listener.setInterest(unix.EPOLLIN) })
 	if err := listener.openSocket(address); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
@@ -107,7 +116,12 @@ func (s *Listener) Close() {
 }
 
 func (s *Listener) acceptConns(uint32) {
-	for count := 0; count < maxAcceptCount && s.fd >= 0; count++ {
+	defer s.updateBacklog()
+	acceptCount := maxAcceptCount
+	if s.loop.isLagging {
+		acceptCount = maxLaggingAcceptCount
+	}
+	for count := 0; count < acceptCount && s.fd >= 0; count++ {
 		err := s.acceptConn()
 		switch {
 		case err == nil:
@@ -124,6 +138,23 @@ func (s *Listener) acceptConns(uint32) {
 			s.retryTimer.Reset(acceptRetryDelay)
 			return
 		}
+	}
+}
+
+func (s *Listener) updateBacklog() {
+	// For a listener, Unacked is the length of the queue. The call fails after Close.
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return
+	}
+	backlog, now := listenBacklog, readMonotonic()
+	if s.overloadTime = min(s.overloadTime, now+overloadDelay); info.Unacked == 0 {
+		s.overloadTime = Forever
+	} else if now >= s.overloadTime {
+		backlog = overloadBacklog
+	}
+	if backlog != s.backlog && unix.Listen(s.fd, backlog) == nil {
+		s.backlog = backlog
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 )
 
 type closeRecorder chan error
@@ -78,4 +80,32 @@ func TestOnlyConnectionsOfUnreachableHostsAreClosed(t *testing.T) {
 	sendReply(reachableConn)
 	_, err = io.ReadFull(reachableSocket, make([]byte, 1))
 	require.NoError(t, err)
+}
+
+func TestBacklogShrinksOnlyWhileTheQueueStaysOccupied(t *testing.T) {
+	loop, err := New()
+	require.NoError(t, err)
+	defer loop.Close()
+	listener, err := loop.Listen("127.0.0.1:0", PriorityClient, func(*Conn) Handler { return closeRecorder(nil) })
+	require.NoError(t, err)
+	readInfo := func() *unix.TCPInfo {
+		info, err := unix.GetsockoptTCPInfo(listener.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		require.NoError(t, err)
+		return info
+	}
+	acceptAndReadBacklog := func() uint32 {
+		listener.acceptConns(unix.EPOLLIN)
+		return readInfo().Sacked
+	}
+	for range 3 * maxAcceptCount {
+		socket, err := net.Dial("tcp", listener.GetAddress())
+		require.NoError(t, err)
+		defer socket.Close()
+	}
+	clocktest.WaitUntil(t, 20*time.Second, "all connections are queued", func() bool { return readInfo().Unacked == 3*maxAcceptCount })
+	initialBacklog := readInfo().Sacked
+	require.Equal(t, initialBacklog, acceptAndReadBacklog())
+	time.Sleep(overloadDelay)
+	require.Equal(t, min(initialBacklog, overloadBacklog), acceptAndReadBacklog())
+	require.Equal(t, initialBacklog, acceptAndReadBacklog())
 }
