@@ -8,21 +8,31 @@ import (
 )
 
 // GoRedisStore uses separate clients, so that waiting writes cannot exhaust the pool of the reads.
-type GoRedisStore struct{ reader, writer *redis.ClusterClient }
+type GoRedisStore struct{ reader, replicaReader, writer *redis.ClusterClient }
+
+type replicaPicker struct{}
+
+func (replicaPicker) Next(replicaCount int) int { return selectReplicaIndex(replicaCount) }
 
 // NewGoRedisStore takes the addresses of nodes on several machines.
 func NewGoRedisStore(addresses []string) *GoRedisStore {
-	newClient := func() *redis.ClusterClient {
+	newClient := func(usesReplicas bool) *redis.ClusterClient {
 		return redis.NewClusterClient(&redis.ClusterOptions{
 			Addrs:                      addresses,
+			ReadOnly:                   usesReplicas,
+			ShardPicker:                replicaPicker{},
 			DialTimeout:                attemptTimeout,
 			DialerRetries:              1,
+			FailingTimeoutSeconds:      1,
 			ReadTimeout:                attemptTimeout,
 			ContextTimeoutEnabled:      true,
 			ClusterStateReloadInterval: slotMapInterval,
 		})
 	}
-	return &GoRedisStore{reader: newClient(), writer: newClient()}
+	store := &GoRedisStore{reader: newClient(false), replicaReader: newClient(true), writer: newClient(false)}
+	// Otherwise it loads its first slot map during an outage, possibly from a silent node.
+	store.replicaReader.ReloadState(context.Background())
+	return store
 }
 
 func isFinalGoRedisError(err error) bool {
@@ -32,18 +42,23 @@ func isFinalGoRedisError(err error) bool {
 
 // Get returns the value of key, or redis.Nil.
 func (s *GoRedisStore) Get(ctx context.Context, key string) (string, error) {
-	return retryCall(ctx, isFinalGoRedisError, func(ctx context.Context) (string, error) {
+	return retryCall(ctx, readHedgeDelay, isFinalGoRedisError, func(ctx context.Context, isRetry bool) (string, error) {
+		if isRetry {
+			return s.replicaReader.Get(ctx, key).Result()
+		}
 		return s.reader.Get(ctx, key).Result()
 	})
 }
 
 // Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
 func (s *GoRedisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
-	reply, err := retryCall(ctx, isFinalGoRedisError, func(ctx context.Context) ([]int64, error) {
+	reply, err := retryCall(ctx, attemptTimeout, isFinalGoRedisError, func(ctx context.Context, _ bool) ([]int64, error) {
 		return s.writer.Do(ctx, "DEBIT", key, amount, requestID).Int64Slice()
 	})
 	return parseDecision(reply, err)
 }
 
 // Close closes all connections.
-func (s *GoRedisStore) Close() error { return errors.Join(s.reader.Close(), s.writer.Close()) }
+func (s *GoRedisStore) Close() error {
+	return errors.Join(s.reader.Close(), s.replicaReader.Close(), s.writer.Close())
+}

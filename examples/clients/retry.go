@@ -15,7 +15,12 @@ const (
 	attemptTimeout = 2 * time.Second
 	// slotMapInterval is the period of slot map refreshes, which find the successor of a silent leader.
 	slotMapInterval = time.Second
-	retryDelay      = 100 * time.Millisecond
+	// readHedgeDelay is how long a read waits for a reply before it also asks a replica. Replicas confirm
+	// each read with a majority, so they are never stale, and they answer while a shard has no leader.
+	readHedgeDelay = 200 * time.Millisecond
+	// The delay after a failed attempt grows by retryDelayStep for each attempt, up to maxRetryDelay.
+	retryDelayStep = 10 * time.Millisecond
+	maxRetryDelay  = 100 * time.Millisecond
 )
 
 // Decision is the reply to a debit.
@@ -47,20 +52,52 @@ func isRetryableReply(message string) bool {
 	return code == "MOVED" || code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "UNCERTAIN"
 }
 
-// retryCall repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error,
-// or ctx ends.
-func retryCall[T any](ctx context.Context, isFinal func(error) bool, attempt func(context.Context) (T, error)) (T, error) {
-	for {
+// selectReplicaIndex advances once in each readHedgeDelay. So the attempts of one read ask different
+// replicas, which the libraries' own rotations, shared by all reads, do not ensure.
+func selectReplicaIndex(replicaCount int) int {
+	return int(time.Now().UnixNano() / int64(readHedgeDelay) % int64(max(replicaCount, 1)))
+}
+
+type attemptResult[T any] struct {
+	index int
+	value T
+	err   error
+}
+
+// retryCall repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error, or ctx
+// ends. An attempt that takes longer than hedgeDelay continues beside the next one, so a slow reply is used too.
+func retryCall[T any](ctx context.Context, hedgeDelay time.Duration, isFinal func(error) bool,
+	attempt func(ctx context.Context, isRetry bool) (T, error),
+) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan attemptResult[T])
+	runAttempt := func(index int) {
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		result, err := attempt(attemptContext)
-		cancel()
-		if err == nil || isFinal(err) {
-			return result, err
-		}
+		defer cancel()
+		value, err := attempt(attemptContext, index > 0)
 		select {
+		case results <- attemptResult[T]{index, value, err}:
 		case <-ctx.Done():
-			return result, fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
-		case <-time.After(retryDelay):
+		}
+	}
+	newestIndex, last := 0, attemptResult[T]{err: errors.New("no reply")}
+	go runAttempt(newestIndex)
+	for timer := time.NewTimer(hedgeDelay); ; {
+		select {
+		case <-timer.C:
+			newestIndex++
+			go runAttempt(newestIndex)
+			timer.Reset(hedgeDelay)
+		case last = <-results:
+			if last.err == nil || isFinal(last.err) {
+				return last.value, last.err
+			}
+			if last.index == newestIndex {
+				timer.Reset(min(time.Duration(newestIndex+1)*retryDelayStep, maxRetryDelay))
+			}
+		case <-ctx.Done():
+			return last.value, fmt.Errorf("%w; last attempt: %w", ctx.Err(), last.err)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strconv"
@@ -11,30 +12,36 @@ import (
 
 // RueidisStore uses separate clients, because rueidis pipelines concurrent calls on one connection,
 // where a read would wait for the commit of the writes before it.
-type RueidisStore struct{ reader, writer rueidis.Client }
+type RueidisStore struct{ reader, replicaReader, writer rueidis.Client }
+
+func newRueidisClient(addresses []string, usesReplicas bool) (rueidis.Client, error) {
+	options := rueidis.ClientOption{
+		InitAddress:      slices.Clone(addresses),
+		Dialer:           net.Dialer{Timeout: attemptTimeout},
+		ConnWriteTimeout: attemptTimeout,
+		DisableCache:     true,
+		DisableRetry:     true,
+		ClusterOption:    rueidis.ClusterOption{ShardsRefreshInterval: slotMapInterval, MaxMovedRedirections: 3},
+	}
+	if usesReplicas {
+		options.SendToReplicas = func(command rueidis.Completed) bool { return command.IsReadOnly() }
+		// By default a slot keeps one replica until the next refresh. Index 0 is the leader.
+		options.ReadNodeSelector = func(_ uint16, nodes []rueidis.NodeInfo) int { return len(nodes) - 1 - selectReplicaIndex(len(nodes)-1) }
+	}
+	return rueidis.NewClient(options)
+}
 
 // NewRueidisStore takes the addresses of nodes on several machines.
 func NewRueidisStore(addresses []string) (*RueidisStore, error) {
-	newClient := func() (rueidis.Client, error) {
-		return rueidis.NewClient(rueidis.ClientOption{
-			InitAddress:      slices.Clone(addresses),
-			Dialer:           net.Dialer{Timeout: attemptTimeout},
-			ConnWriteTimeout: attemptTimeout,
-			DisableCache:     true,
-			DisableRetry:     true,
-			ClusterOption:    rueidis.ClusterOption{ShardsRefreshInterval: slotMapInterval, MaxMovedRedirections: 3},
-		})
+	store := &RueidisStore{}
+	for _, field := range []*rueidis.Client{&store.reader, &store.replicaReader, &store.writer} {
+		client, err := newRueidisClient(addresses, field == &store.replicaReader)
+		if err != nil {
+			return nil, errors.Join(err, store.Close())
+		}
+		*field = client
 	}
-	reader, err := newClient()
-	if err != nil {
-		return nil, err
-	}
-	writer, err := newClient()
-	if err != nil {
-		reader.Close()
-		return nil, err
-	}
-	return &RueidisStore{reader: reader, writer: writer}, nil
+	return store, nil
 }
 
 func isFinalRueidisError(err error) bool {
@@ -44,14 +51,18 @@ func isFinalRueidisError(err error) bool {
 
 // Get returns the value of key, or rueidis.Nil.
 func (s *RueidisStore) Get(ctx context.Context, key string) (string, error) {
-	return retryCall(ctx, isFinalRueidisError, func(ctx context.Context) (string, error) {
-		return s.reader.Do(ctx, s.reader.B().Get().Key(key).Build()).ToString()
+	return retryCall(ctx, readHedgeDelay, isFinalRueidisError, func(ctx context.Context, isRetry bool) (string, error) {
+		client := s.reader
+		if isRetry {
+			client = s.replicaReader
+		}
+		return client.Do(ctx, client.B().Get().Key(key).Build()).ToString()
 	})
 }
 
 // Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
 func (s *RueidisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
-	reply, err := retryCall(ctx, isFinalRueidisError, func(ctx context.Context) ([]int64, error) {
+	reply, err := retryCall(ctx, attemptTimeout, isFinalRueidisError, func(ctx context.Context, _ bool) ([]int64, error) {
 		command := s.writer.B().Arbitrary("DEBIT").Keys(key).Args(strconv.FormatInt(amount, 10), requestID).Build()
 		return s.writer.Do(ctx, command).AsIntSlice()
 	})
@@ -60,7 +71,10 @@ func (s *RueidisStore) Debit(ctx context.Context, key string, amount int64, requ
 
 // Close closes all connections.
 func (s *RueidisStore) Close() error {
-	s.reader.Close()
-	s.writer.Close()
+	for _, client := range []rueidis.Client{s.reader, s.replicaReader, s.writer} {
+		if client != nil {
+			client.Close()
+		}
+	}
 	return nil
 }

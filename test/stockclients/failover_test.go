@@ -86,15 +86,16 @@ func startLoad(callers []*caller) (stop func()) {
 	})
 }
 
-// createCards returns one card for each of two shards.
-func createCards(t *testing.T, cluster *testcluster.Cluster) (cards []*card) {
+// createCards returns one card for each of the first cardCount shards.
+func createCards(t *testing.T, cluster *testcluster.Cluster, cardCount int) (cards []*card) {
 	ctx := testcluster.NewContext(t)
 	owner, err := client.Dial(ctx, client.Options{Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	defer owner.Close()
-	for shard, key := range []string{"limit:{b}", "limit:{a}"} {
-		if actual := owner.FindShard(key); actual != shard {
-			t.Fatalf("shard of %s: expected %d, actual %d", key, shard, actual)
+	for number := 0; len(cards) < cardCount; number++ {
+		key := fmt.Sprint("limit:", number)
+		if owner.FindShard(key) != len(cards) {
+			continue
 		}
 		require.NoError(t, owner.Set(ctx, key, fmt.Append(nil, initialLimit)))
 		cards = append(cards, newCard(key))
@@ -102,22 +103,41 @@ func createCards(t *testing.T, cluster *testcluster.Cluster) (cards []*card) {
 	return cards
 }
 
-type leaderFault func(ctx context.Context, cluster *testcluster.Cluster, leader []topology.Node) error
+// openCallers returns a caller for each library, after one successful round.
+func openCallers(t *testing.T, libraries []library, cluster *testcluster.Cluster, cards []*card) (callers []*caller) {
+	for _, entry := range libraries {
+		opened := entry.open(t, cluster.GetAddresses()[:3])
+		t.Cleanup(func() { opened.Close() })
+		callers = append(callers, &caller{t: t, name: entry.name, store: opened, cards: cards})
+	}
+	if runRounds(callers); t.Failed() {
+		t.FailNow()
+	}
+	return callers
+}
+
+type nodeFault func(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error
+
+var nodeFaults = map[string]nodeFault{
+	"crash": func(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
+		return cluster.Faults.KillAndHold(ctx, nodes)
+	},
+	"cut off": func(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
+		return cluster.Faults.ApplyChanges(ctx, nodes, injector.IsolateNodes(cluster.Topology, nodes, faultapi.DirectionBoth))
+	},
+	"silent": func(_ context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
+		return cluster.Faults.PauseNodes(nodes)
+	},
+}
+
+func TestMain(m *testing.M) {
+	logging.Disable() // go-redis logs every failed dial.
+	m.Run()
+}
 
 func TestFailover(t *testing.T) {
-	logging.Disable() // go-redis logs every failed dial.
 	libraries := findInstalledLibraries(t)
-	for name, inject := range map[string]leaderFault{
-		"crash": func(ctx context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
-			return cluster.Faults.KillAndHold(ctx, leader)
-		},
-		"cut off": func(ctx context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
-			return cluster.Faults.ApplyChanges(ctx, leader, injector.IsolateNodes(cluster.Topology, leader, faultapi.DirectionBoth))
-		},
-		"silent": func(_ context.Context, cluster *testcluster.Cluster, leader []topology.Node) error {
-			return cluster.Faults.PauseNodes(leader)
-		},
-	} {
+	for name, inject := range nodeFaults {
 		t.Run(name, func(t *testing.T) {
 			if *measuresRecovery {
 				t.Parallel()
@@ -127,22 +147,13 @@ func TestFailover(t *testing.T) {
 	}
 }
 
-func runFailover(t *testing.T, libraries []library, inject leaderFault) {
+func runFailover(t *testing.T, libraries []library, inject nodeFault) {
 	options := testcluster.Options{ShardCount: 2}
 	if *measuresRecovery {
 		options.Profile, options.ReplicaCount = topology.ProfileDefault, 5
 	}
 	cluster := testcluster.Start(t, options)
-	cards := createCards(t, cluster)
-	var callers []*caller
-	for _, entry := range libraries {
-		opened := entry.open(t, cluster.GetAddresses()[:3])
-		defer opened.Close()
-		callers = append(callers, &caller{t: t, name: entry.name, store: opened, cards: cards})
-	}
-	if runRounds(callers); t.Failed() {
-		return
-	}
+	callers := openCallers(t, libraries, cluster, createCards(t, cluster, options.ShardCount))
 
 	leader := []topology.Node{cluster.WaitForLeader(0)}
 	stopLoad := startLoad(callers)

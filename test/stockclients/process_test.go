@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,8 +78,10 @@ func (s *processStore) readReplies(output io.Reader) {
 	}
 }
 
+// runCall leaves it to the driver's store to enforce the deadline of ctx.
 func (s *processStore) runCall(ctx context.Context, call processCall) (reply processReply, err error) {
-	call.ID, call.TimeoutSeconds = s.lastID.Add(1), testcluster.Timeout.Seconds()
+	deadline, _ := ctx.Deadline()
+	call.ID, call.TimeoutSeconds = s.lastID.Add(1), max(time.Until(deadline), 0).Seconds()
 	channel := make(chan processReply, 1)
 	s.replies.Store(call.ID, channel)
 	// Encode makes one call of Write, which os.File serializes.
@@ -93,8 +96,8 @@ func (s *processStore) runCall(ctx context.Context, call processCall) (reply pro
 		return reply, nil
 	case <-s.exited:
 		return reply, fmt.Errorf("the driver ended with %v", s.process.ProcessState)
-	case <-ctx.Done():
-		return reply, ctx.Err()
+	case <-time.After(time.Until(deadline) + testcluster.Timeout):
+		return reply, fmt.Errorf("the driver has not replied %v after the deadline", testcluster.Timeout)
 	}
 }
 

@@ -1,13 +1,19 @@
 // @ts-check
 import { Cluster, ReplyError } from "ioredis";
-import { ATTEMPT_TIMEOUT_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
 
 /** @type {(error: any) => boolean} */
 const isFinal = (error) => error instanceof ReplyError && !isRetryableReply(error.message);
 
-/** @param {import("./retry.js").Address[]} addresses */
-function createClient(addresses) {
+/**
+ * @param {import("./retry.js").Address[]} addresses
+ * @param {import("ioredis").ClusterOptions["scaleReads"]} scaleReads
+ */
+function createClient(addresses, scaleReads) {
   const client = new Cluster(addresses, {
+    scaleReads,
+    // By default an attempt sends its command up to 17 times, long after the deadline.
+    maxRedirections: 2,
     slotsRefreshInterval: 1000,
     redisOptions: { connectTimeout: ATTEMPT_TIMEOUT_MS, socketTimeout: ATTEMPT_TIMEOUT_MS },
   });
@@ -19,17 +25,29 @@ function createClient(addresses) {
  * @param {import("./retry.js").Address[]} addresses nodes on several machines
  */
 export async function createStore(addresses) {
-  const [reader, writer] = [createClient(addresses), createClient(addresses)];
+  // ioredis selects the node inside get, from a list that starts with the leader.
+  let nodeIndex = 0;
+  const reader = createClient(addresses, (/** @type {unknown[]} */ nodes) => nodes[nodeIndex % nodes.length]);
+  const writer = createClient(addresses, "master");
+
+  /** @type {(key: string, attemptIndex: number) => Promise<string | null>} */
+  function sendRead(key, attemptIndex) {
+    nodeIndex = attemptIndex;
+    const reply = reader.get(key);
+    nodeIndex = 0;
+    return applyTimeout(reply);
+  }
+
   return {
     /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
-    get: (signal, key) => retryCall(signal, isFinal, () => applyTimeout(reader.get(key))),
+    get: (signal, key) => retryCall(signal, READ_HEDGE_DELAY_MS, isFinal, (attemptIndex) => sendRead(key, attemptIndex)),
 
     /**
      * ioredis finds the key of FCALL, but would send DEBIT to a random node.
      * @type {(signal: AbortSignal, key: string, amount: number, requestId: string) => Promise<import("./retry.js").Decision>}
      */
     debit: (signal, key, amount, requestId) =>
-      retryCall(signal, isFinal, () => applyTimeout(writer.fcall("debit", 1, key, amount, requestId))).then(parseDecision, throwDebitError),
+      retryCall(signal, ATTEMPT_TIMEOUT_MS, isFinal, () => applyTimeout(writer.fcall("debit", 1, key, amount, requestId))).then(parseDecision, throwDebitError),
 
     close: () => [reader, writer].forEach((client) => client.disconnect()),
   };

@@ -1,26 +1,37 @@
 // @ts-check
+import calculateSlot from "cluster-key-slot";
 import { ErrorReply, createCluster } from "redis";
-import { ATTEMPT_TIMEOUT_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
+
+const CONNECT_TIMEOUT_MS = 10_000;
 
 /** @type {(error: any) => boolean} */
 const isFinal = (error) => error instanceof ErrorReply && !isRetryableReply(error.message);
 
 /**
- * Returns the first client that gets a slot map. Each asks one address, so a silent node delays none.
+ * Returns the first client that gets a slot map. Each starts at a random address, and waits if that is silent.
  * @param {import("./retry.js").Address[]} addresses
  */
 async function connectClient(addresses) {
-  const candidates = addresses.map((address) =>
+  // Options that differ from those of the previous call would block the event loop for about 200 ms.
+  const createCandidate = () =>
     createCluster({
-      rootNodes: [{ socket: { ...address } }],
-      // Otherwise connect waits for every leader, including a silent one.
+      rootNodes: addresses.map((address) => ({ socket: { ...address } })),
+      // Otherwise connect waits for every node, including a silent one.
       minimizeConnections: true,
+      useReplicas: true,
       defaults: { socket: { connectTimeout: ATTEMPT_TIMEOUT_MS } },
-    }).on("error", (error) => console.error(`node-redis: ${error}`)),
-  );
+    }).on("error", (error) => console.error(`node-redis: ${error}`));
+  /** @type {ReturnType<typeof createCandidate>[]} */
+  const candidates = [];
   let connected;
   try {
-    connected = await applyTimeout(Promise.any(candidates.map((candidate) => candidate.connect().then(() => candidate))));
+    connected = await retryCall(AbortSignal.timeout(CONNECT_TIMEOUT_MS), READ_HEDGE_DELAY_MS, isFinal, async () => {
+      const candidate = createCandidate();
+      candidates.push(candidate);
+      await candidate.connect();
+      return candidate;
+    });
     return connected;
   } finally {
     for (const candidate of candidates) if (candidate !== connected) candidate.destroy();
@@ -31,8 +42,9 @@ async function connectClient(addresses) {
  * node-redis has no periodic slot map refresh, and each request restarts its socketTimeout, so under
  * load it never leaves a silent leader. This wrapper replaces the client after a call gets no reply.
  * @param {import("./retry.js").Address[]} addresses
+ * @param {boolean} isReader
  */
-async function createReplaceableClient(addresses) {
+async function createReplaceableClient(addresses, isReader) {
   let client = await connectClient(addresses);
   let isReplacing = false;
   let isClosed = false;
@@ -55,10 +67,14 @@ async function createReplaceableClient(addresses) {
   return {
     /** @type {(signal: AbortSignal, name: string, key: string, ...rest: string[]) => Promise<any>} */
     sendCommand: (signal, name, key, ...rest) =>
-      retryCall(signal, isFinal, async () => {
+      retryCall(signal, isReader ? READ_HEDGE_DELAY_MS : ATTEMPT_TIMEOUT_MS, isFinal, async (attemptIndex) => {
         const current = client;
         try {
-          return await applyTimeout(current.sendCommand(key, false, [name, key, ...rest]));
+          const command = [name, key, ...rest];
+          const { replicas = [] } = current.slots[calculateSlot(key)];
+          const nodeIndex = isReader ? attemptIndex % (1 + replicas.length) : 0;
+          if (nodeIndex === 0) return await applyTimeout(current.sendCommand(key, false, command));
+          return await applyTimeout(current.nodeClient(replicas[nodeIndex - 1]).then((replica) => replica.sendCommand(command)));
         } catch (error) {
           if (!(error instanceof ErrorReply)) void replaceClient(current);
           throw error;
@@ -76,7 +92,7 @@ async function createReplaceableClient(addresses) {
  * @param {import("./retry.js").Address[]} addresses nodes on several machines
  */
 export async function createStore(addresses) {
-  const [reader, writer] = [await createReplaceableClient(addresses), await createReplaceableClient(addresses)];
+  const [reader, writer] = [await createReplaceableClient(addresses, true), await createReplaceableClient(addresses, false)];
   return {
     /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
     get: (signal, key) => reader.sendCommand(signal, "GET", key),

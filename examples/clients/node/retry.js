@@ -1,9 +1,15 @@
 // @ts-check
-import { setTimeout as sleep } from "node:timers/promises";
 
 /** Exceeds the cluster's request_timeout, so it expires only if a node is silent. */
 export const ATTEMPT_TIMEOUT_MS = 2000;
-const RETRY_DELAY_MS = 100;
+/**
+ * How long a read waits for a reply before it also asks a replica. Replicas confirm each read with a
+ * majority, so they are never stale, and they answer while a shard has no leader.
+ */
+export const READ_HEDGE_DELAY_MS = 200;
+/** The delay after a failed attempt grows by RETRY_DELAY_STEP_MS for each attempt, up to MAX_RETRY_DELAY_MS. */
+const RETRY_DELAY_STEP_MS = 10;
+const MAX_RETRY_DELAY_MS = 100;
 
 /** @typedef {{ host: string, port: number }} Address */
 /** @typedef {{ isApproved: boolean, remaining: number }} Decision */
@@ -35,20 +41,45 @@ export const applyTimeout = (promise) =>
 
 /**
  * Repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error, or signal aborts.
+ * An attempt that takes longer than hedgeDelayMs continues beside the next one, so a slow reply is used too.
  * @template T
  * @param {AbortSignal} signal
+ * @param {number} hedgeDelayMs
  * @param {(error: any) => boolean} isFinal
- * @param {() => Promise<T>} attempt
+ * @param {(attemptIndex: number) => Promise<T>} attempt
  * @returns {Promise<T>}
  */
-export async function retryCall(signal, isFinal, attempt) {
-  for (;;) {
-    try {
-      return await attempt();
-    } catch (error) {
-      if (isFinal(error)) throw error;
-      if (signal.aborted) throw new Error(`aborted; last attempt: ${error}`, { cause: error });
-    }
-    await sleep(RETRY_DELAY_MS);
+export async function retryCall(signal, hedgeDelayMs, isFinal, attempt) {
+  signal.throwIfAborted();
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let timer;
+  /** @type {unknown} */
+  let lastError = "no reply";
+  let attemptCount = 0;
+  let isSettled = false;
+  let handleAbort = () => {};
+  try {
+    return await new Promise((resolve, reject) => {
+      handleAbort = () => reject(new Error(`aborted; last attempt: ${lastError}`, { cause: lastError }));
+      signal.addEventListener("abort", handleAbort);
+      async function runAttempt() {
+        const attemptNumber = ++attemptCount;
+        timer = setTimeout(runAttempt, hedgeDelayMs);
+        try {
+          resolve(await attempt(attemptNumber - 1));
+        } catch (error) {
+          lastError = error;
+          if (isFinal(error)) return reject(error);
+          if (isSettled || attemptNumber < attemptCount) return;
+          clearTimeout(timer);
+          timer = setTimeout(runAttempt, Math.min(attemptNumber * RETRY_DELAY_STEP_MS, MAX_RETRY_DELAY_MS));
+        }
+      }
+      void runAttempt();
+    });
+  } finally {
+    isSettled = true;
+    clearTimeout(timer);
+    signal.removeEventListener("abort", handleAbort);
   }
 }

@@ -10,7 +10,7 @@ const store = await createStore(addresses.map((address) => ({ host: address.spli
 
 for await (const line of createInterface({ input: process.stdin })) {
   const { id, key, amount, requestID, timeoutSeconds } = JSON.parse(line);
-  const signal = AbortSignal.timeout(timeoutSeconds * 1000);
+  const signal = AbortSignal.timeout(Math.ceil(timeoutSeconds * 1000));
   const call = requestID ? store.debit(signal, key, amount, requestID) : store.get(signal, key).then((value) => ({ value }));
   call.catch((error) => ({ error: String(error) })).then((reply) => console.log(JSON.stringify({ id, ...reply })));
 }
