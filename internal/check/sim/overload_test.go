@@ -92,3 +92,17 @@ func TestBulkLoadFillsLinkWithLongRoundTrip(t *testing.T) {
 		require.Greater(t, l.acknowledgedSize/roundTripCount, 512<<10, "bytes in each round trip")
 	})
 }
+
+// TestLargeValuesOnSaturatedDiskFailNoWrite has disk operations of which each ends within request_timeout,
+// while the series that one write needs does not.
+func TestLargeValuesOnSaturatedDiskFailNoWrite(t *testing.T) {
+	for seed := range uint64(6) {
+		runOverload(t, seed, time.Millisecond, func(l *bulkLoader) {
+			idleLatency := l.settings.DiskLatency
+			l.valueSize, l.settings.DiskLatency = 1_000_000, l.random.drawLogUniform(400*time.Millisecond, 800*time.Millisecond)
+			l.runLoad(8 * time.Second)
+			require.Positive(t, l.acknowledgedSize, "seed %d", seed)
+			l.settings.DiskLatency = idleLatency
+		})
+	}
+}

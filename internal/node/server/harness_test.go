@@ -86,6 +86,8 @@ func (f *fakeReplica) WaitForRead(waiter replica.ReadWaiter) error {
 	return nil
 }
 
+func (*fakeReplica) GetTimeSinceProgress() time.Duration { return time.Hour }
+
 func (f *fakeReplica) ProposePipelinedCommand(command []byte, _ int, waiter replica.WriteWaiter) (err error) {
 	if f.route.Leader != selfID {
 		return replica.ErrNotLeader

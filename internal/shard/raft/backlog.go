@@ -13,3 +13,17 @@ func (c *Core) GetConfirmedSendTime() (sendTime clock.Instant, found bool) {
 	reading, found := c.leader.findSendTime(c.leader.confirmedRound)
 	return reading.Raw, found
 }
+
+// IsCommitAdvancing reports whether this node leads, and each voter of a majority has synced the first uncommitted
+// entry, or needs no earlier one and hasDiskProgress. A voter that is further behind may need any time.
+func (c *Core) IsCommitAdvancing(hasDiskProgress func(NodeID) bool) bool {
+	if c.leader == nil || c.log.commit < c.leader.firstIndex {
+		return false
+	}
+	isAdvancing := func(voter NodeID, synced Index) bool {
+		return synced > c.log.commit || synced == c.log.commit && hasDiskProgress(voter)
+	}
+	return c.isMajority(isAdvancing(c.config.ID, c.log.getDurableIndex()), func(follower *progress) bool {
+		return isAdvancing(follower.id, follower.match)
+	})
+}

@@ -130,6 +130,9 @@ type Message struct {
 	StateHash uint64
 	// IsOutOfMemory says, in an AppendResponse, that the follower's state must not grow. The core leaves it to its caller.
 	IsOutOfMemory bool
+	// DiskProgressAge, unless 0, is in an AppendResponse the time since the end of a disk operation that the
+	// follower's log write waited for. The core leaves it to its caller.
+	DiskProgressAge time.Duration
 
 	// Precedence is set in a PreVote and a Vote.
 	Precedence Precedence
@@ -204,6 +207,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		if version >= RegistryProtocolVersion {
 			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsOutOfMemory), message.CommitAck)
 			buffer = wire.AppendUint(wire.AppendUint(buffer, message.Latency), message.RoundTrip)
+			buffer = wire.AppendUint(buffer, message.DiskProgressAge)
 		}
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageQuery, MessageQueryResponse:
@@ -283,6 +287,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		if version >= RegistryProtocolVersion {
 			message.IsOutOfMemory, message.CommitAck = reader.ReadBool(), readIndex(&reader)
 			message.Latency, message.RoundTrip = readLatency(&reader), readLatency(&reader)
+			message.DiskProgressAge = time.Duration(reader.ReadBounded(math.MaxInt64))
 		}
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageQuery, MessageQueryResponse:

@@ -25,7 +25,7 @@ var sampleMessages = []Message{
 			{Index: 6, Term: 3, Time: 9, Type: EntryMembership, Data: appendMembership(nil, sampleMembership)},
 		},
 	},
-	{Type: MessageAppendResponse, From: 2, To: 1, Term: 3, IsRejected: true, Round: 5, Match: 3, Received: 4, IsRecovering: true, SenderTime: -8, Latency: 9, RoundTrip: 8, FeatureVersion: 4, Generation: PendingGeneration},
+	{Type: MessageAppendResponse, From: 2, To: 1, Term: 3, IsRejected: true, Round: 5, Match: 3, Received: 4, IsRecovering: true, SenderTime: -8, DiskProgressAge: 6, Latency: 9, RoundTrip: 8, FeatureVersion: 4, Generation: PendingGeneration},
 	{Type: MessageProbeResponse, From: 2, To: 1, Term: 3, Release: Release{1, 2, 3}, RequestTerm: 2, IsStalled: true, Promise: PromiseRecord{Leader: 1, Term: 2, Duration: 3}, Committed: Position{5, 2}},
 	{Type: MessageSnapshot, From: 1, To: 2, Snapshot: SnapshotMetadata{Position: Position{9, 3}, Time: 7, Membership: sampleMembership, Registry: sampleRegistry}, Sequence: 2, Chunk: []byte("chunk"), IsLast: true},
 	{Type: MessagePreVote, From: 2, To: 1, Term: 3, Position: Position{4, 2}, Precedence: successorPrecedence},

@@ -59,7 +59,7 @@ type admissionControl struct {
 	largeWriteTime  clock.Instant
 	largeWriteDelay time.Duration
 	usedReserveSize int
-	// isStalled is true from the timeout of a write until the next entry is applied.
+	// isStalled is true from the timeout of a write until the shard's next progress.
 	isStalled bool
 }
 

@@ -73,7 +73,7 @@ func (r *Replica) isApplyUrgent() bool {
 // a term before the entry's cannot be committed after it.
 func (r *Replica) matchBatch(entry *raft.Entry) bool {
 	queue := &r.writes
-	queue.admission.isStalled = false
+	r.recordProgress(r.now)
 	for oldest := queue.batches.Peek(); oldest != nil; oldest = queue.batches.Peek() {
 		switch position := oldest.position; {
 		case position == raft.Position{Index: entry.Index, Term: entry.Term}:

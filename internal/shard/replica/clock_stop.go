@@ -43,9 +43,8 @@ func (r *Replica) handleClockStop() time.Duration {
 		return stoppedClockStep
 	}
 	// Any other node times a promise, so its clock must not be advanced.
-	for oldest := r.writes.batches.Peek(); oldest != nil; oldest = r.writes.batches.Peek() {
-		oldest.deadline = r.now
-		r.expireWrites()
+	for r.writes.batches.GetLength() > 0 {
+		r.writes.expireBatch()
 	}
 	return time.Hour
 }

@@ -120,7 +120,7 @@ func (r *Replica) getRequestDeadline() clock.Instant {
 		deadline = read.deadline
 	}
 	if batch := r.writes.batches.Peek(); batch != nil {
-		deadline = min(deadline, batch.deadline)
+		deadline = min(deadline, r.getBatchDeadline(batch))
 	}
 	return deadline
 }

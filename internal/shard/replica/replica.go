@@ -190,6 +190,7 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 	case raft.MessageAppendResponse:
 		r.receiveFollowerHash(message)
 		r.receiveMemoryReport(message)
+		r.receiveDiskProgress(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
 	case raft.MessageSnapshotResponse:
@@ -220,6 +221,7 @@ func (r *Replica) Process() time.Duration {
 		now = r.options.Clock.Now()
 	}
 	if r.isLoaded && r.options.Store.TakeWriteProgress() {
+		r.recordDiskProgress(r.options.ID, now.Raw)
 		r.core.ReportDiskProgress(now)
 	}
 	deadline := min(r.proposeBatch(now), r.proposeTick(now))
@@ -228,6 +230,7 @@ func (r *Replica) Process() time.Duration {
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])
 		r.attachMemoryReport(&messages[i])
+		r.attachDiskProgress(&messages[i])
 		r.options.Network.Send(&messages[i])
 	}
 	r.submitWrite(now)

@@ -37,6 +37,7 @@ type WriteWaiter interface {
 // writeQueue holds the writes that await their outcome, in the order of their proposal. The
 // newest form the open batch, which is not in the log yet.
 type writeQueue struct {
+	progress  writeProgress
 	waiters   fifo.Queue[WriteWaiter]
 	batches   fifo.Queue[batch]
 	admission admissionControl
@@ -164,12 +165,19 @@ func (q *writeQueue) failBatch(err error) {
 // deposed leader keeps waiting until then, because its successor's log decides the outcome.
 func (r *Replica) expireWrites() {
 	queue := &r.writes
-	for oldest := queue.batches.Peek(); oldest != nil && r.now >= oldest.deadline; oldest = queue.batches.Peek() {
-		if oldest.position == (raft.Position{}) {
-			queue.failBatch(ErrNotLeader)
-		} else {
-			queue.admission.isStalled = true
-			queue.failBatch(ErrUncertain)
-		}
+	// A backward step of the clock must not extend the timeout of later writes.
+	queue.progress.lastTime = min(queue.progress.lastTime, r.now)
+	for oldest := queue.batches.Peek(); oldest != nil && r.now >= r.getBatchDeadline(oldest); oldest = queue.batches.Peek() {
+		queue.expireBatch()
 	}
+}
+
+// expireBatch completes the oldest batch without its commit.
+func (q *writeQueue) expireBatch() {
+	if q.batches.Peek().position == (raft.Position{}) {
+		q.failBatch(ErrNotLeader)
+		return
+	}
+	q.admission.isStalled = true
+	q.failBatch(ErrUncertain)
 }

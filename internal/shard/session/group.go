@@ -21,6 +21,7 @@ type Replica interface {
 	WaitForQuorumRead(waiter replica.ReadWaiter) error
 	WaitForLeaderlessRead(waiter replica.ReadWaiter) error
 	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
+	GetTimeSinceProgress() time.Duration
 }
 
 // Host is what sessions need of their node apart from the replica. An address is "host:port", or empty for none.

@@ -56,6 +56,7 @@ type harness struct {
 	// admissionErr is the result of a proposal while maxProposalCount are in flight.
 	admissionErr     error
 	maxProposalCount int
+	progressTime     clock.Instant
 }
 
 func newHarness(t *testing.T) *harness {
@@ -99,6 +100,8 @@ func (h *harness) ProposePipelinedCommand(command []byte, _ int, waiter replica.
 	h.proposals = append(h.proposals, proposal{slices.Clone(command), waiter})
 	return nil
 }
+
+func (h *harness) GetTimeSinceProgress() time.Duration { return h.now.Sub(h.progressTime) }
 
 func (h *harness) Now() clock.Instant                 { return h.now }
 func (*harness) FindOtherLeader(replica.Route) string { return "" }

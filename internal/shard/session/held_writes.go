@@ -37,9 +37,14 @@ func (s *Session) holdHead(isRoundTrip bool) {
 
 func (s *Session) wasHeld(r *Request) bool { return r.arrivalTime <= s.lastHoldTime }
 
+// getStalledTime is getHeldTime for a write on the leader, whose timeout restarts with each progress of the shard.
+func (s *Session) getStalledTime(r *Request) time.Duration {
+	return min(s.getHeldTime(r, s.group.Host.Now()), s.group.Replica.GetTimeSinceProgress())
+}
+
 func (s *Session) isHeldTooLong(r *Request) bool {
 	timeout := s.group.RequestTimeout
-	return s.wasHeld(r) && s.getHeldTime(r, s.group.Host.Now()) >= timeout-timeout/commitTimeDivisor
+	return s.wasHeld(r) && s.getStalledTime(r) >= timeout-timeout/commitTimeDivisor
 }
 
 // expireHeldWrite answers the proposed write at the head of the queue with UNCERTAIN if it was held and
@@ -49,7 +54,7 @@ func (s *Session) expireHeldWrite() bool {
 	if !s.wasHeld(r) {
 		return false
 	}
-	if s.getHeldTime(r, s.group.Host.Now()) < s.group.RequestTimeout {
+	if s.getStalledTime(r) < s.group.RequestTimeout {
 		s.connection.SchedulePoll()
 		return false
 	}

@@ -90,6 +90,19 @@ func TestThrottledWriteIsRefusedOnlyWithoutProgress(t *testing.T) {
 	require.False(t, h.session.IsFull())
 }
 
+func TestThrottledWriteWaitsWhileTheShardCommitsOtherWrites(t *testing.T) {
+	h := newHarness(t)
+	h.admissionErr = replica.ErrThrottled
+	h.sendPipeline("W")
+	for range 3 {
+		h.progressTime = h.now
+		h.advanceTime(testRequestTimeout - time.Nanosecond)
+	}
+	h.expectReplies()
+	h.advanceTime(time.Nanosecond)
+	h.expectReplies("-TRYAGAIN overloaded")
+}
+
 // startRefusal returns a harness whose session has refused a write at time 0.
 func startRefusal(t *testing.T) *harness {
 	h := newHarness(t)

@@ -14,10 +14,10 @@ func (s *Session) throttleWrites() {
 	}
 }
 
-// holdThrottledWrite refuses the head write if the connection has made no progress for request_timeout, and
+// holdThrottledWrite refuses the head write if the shard has made no progress for request_timeout, and
 // reports whether it did.
 func (s *Session) holdThrottledWrite() bool {
-	if s.getHeldTime(s.queue.head, s.group.Host.Now()) < s.group.RequestTimeout {
+	if s.getStalledTime(s.queue.head) < s.group.RequestTimeout {
 		s.connection.SchedulePoll()
 		return false
 	}

@@ -48,6 +48,7 @@ func (w *logWriter) runBatchJob(work, next func()) {
 			w.finishBatch(err)
 			return
 		}
+		w.pending.hasJobEnded = true
 		next()
 	})
 }

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// writeProgress tells a slow shard from one that cannot commit. A write times out only after request_timeout without
+// progress: no entry was applied, and no majority advanced toward syncing the next (journal/write-admission.md).
+type writeProgress struct {
+	lastTime clock.Instant
+	disks    []diskProgress
+}
+
+// diskProgress is the end, on this node's clock, of the last disk operation that a member's log write
+// waited for. A write that needs a new segment takes dozens of operations in series.
+type diskProgress struct {
+	member raft.NodeID
+	time   clock.Instant
+}
+
+// GetTimeSinceProgress returns the time since the shard last advanced toward a commit.
+func (r *Replica) GetTimeSinceProgress() time.Duration {
+	return r.options.Clock.Now().Raw.Sub(r.writes.progress.lastTime)
+}
+
+func (r *Replica) recordProgress(progressTime clock.Instant) {
+	r.writes.progress.lastTime, r.writes.admission.isStalled = progressTime, false
+}
+
+// getBatchDeadline does not extend the deadline of a batch that never entered the log.
+func (r *Replica) getBatchDeadline(pending *batch) clock.Instant {
+	if pending.position == (raft.Position{}) {
+		return pending.deadline
+	}
+	return max(pending.deadline, r.writes.progress.lastTime.Add(r.options.RequestTimeout))
+}
+
+func (p *writeProgress) findDiskIndex(member raft.NodeID) int {
+	return slices.IndexFunc(p.disks, func(disk diskProgress) bool { return disk.member == member })
+}
+
+func (r *Replica) recordDiskProgress(member raft.NodeID, endTime clock.Instant) {
+	progress := &r.writes.progress
+	if index := progress.findDiskIndex(member); index >= 0 {
+		progress.disks[index].time = endTime
+	} else {
+		progress.disks = append(progress.disks, diskProgress{member, endTime})
+	}
+	for _, candidate := range progress.disks {
+		hasProgress := func(voter raft.NodeID) bool {
+			index := progress.findDiskIndex(voter)
+			return index >= 0 && progress.disks[index].time >= candidate.time
+		}
+		if candidate.time > progress.lastTime && r.core.IsCommitAdvancing(hasProgress) {
+			r.recordProgress(candidate.time)
+		}
+	}
+}
+
+func (r *Replica) attachDiskProgress(message *raft.Message) {
+	if message.Type != raft.MessageAppendResponse {
+		return
+	}
+	if index := r.writes.progress.findDiskIndex(r.options.ID); index >= 0 {
+		if age := r.now.Sub(r.writes.progress.disks[index].time); age < r.options.RequestTimeout {
+			message.DiskProgressAge = max(age, 1)
+		}
+	}
+}
+
+func (r *Replica) receiveDiskProgress(response *raft.Message) {
+	if response.DiskProgressAge > 0 {
+		r.recordDiskProgress(response.From, r.options.Clock.Now().Raw.Add(-response.DiskProgressAge))
+	}
+}
