@@ -2,8 +2,11 @@ package raft
 
 import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
 
-// GetBacklogSize returns the size of the entries that this node has not applied, committed or not.
-func (c *Core) GetBacklogSize() int { return c.log.measureSize(c.log.applied, c.log.getLastIndex()) }
+// GetBacklogSize returns the size of the entries that wait for a majority's sync, or for this node to apply
+// them. Those that wait only for their confirmation need neither disk nor CPU meanwhile.
+func (c *Core) GetBacklogSize() int {
+	return c.log.measureSize(c.log.commit, c.log.getLastIndex()) + c.GetUnappliedSize()
+}
 
 // GetConfirmedSendTime returns when this leader sent the newest round that a majority has acknowledged.
 func (c *Core) GetConfirmedSendTime() (sendTime clock.Instant, found bool) {

@@ -8,7 +8,7 @@ import (
 )
 
 // A write in the log cannot be refused any more, so the leader admits one only if it will commit well within
-// request_timeout. The backlog is the size of what was admitted and is not applied, timed out or not. It may
+// request_timeout. The backlog is the size of what waits for its commit or apply, timed out or not. It may
 // reach the window: minWindowSize plus the size that the shard committed within the last target latency. The
 // window thus doubles with each commit until the latency reaches the target, and is at its minimum after an idle
 // period, when the shard's share of the disk is unknown (journal/write-admission.md).

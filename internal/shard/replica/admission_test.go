@@ -88,7 +88,7 @@ func TestLateCommitOfLargeWriteDelaysOnlyTheNextLargeWrite(t *testing.T) {
 	commitLargeWrite := func() {
 		require.NoError(t, leader.ProposeCommand(command, leader))
 		require.ErrorIs(t, leader.ProposeCommand(command, leader), ErrThrottled)
-		for leader.core.GetBacklogSize() > 0 {
+		for leader.writes.waiters.GetLength() > 0 {
 			runShard(shard, time.Millisecond)
 		}
 	}
