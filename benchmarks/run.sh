@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance.md. Further arguments go to measure.py or leasekv chaos.
+# Runs one experiment of docs/results.md. Further arguments go to measure.py or leasekv chaos.
 # A load lasts 60 s unless its step has a --duration, and each experiment runs it three times.
 set -euo pipefail
 cd "$(dirname "$0")/.."

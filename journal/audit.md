@@ -66,7 +66,7 @@ answered. The servers were about 60% busy and their tunnels' process used 64 to 
 next runs used these rates. Higher ones were not tried. At commit cfb3e78, on servers of 8 cores, that audit passed with 672,000 reads/s and 38,800 debits/s
 answered over 420 s: 283 million reads and 17 million writes, with a longest read gap of 10.2 s.
 
-The run in docs/audit.md (commit f1f18b1) had servers of 4 cores, and therefore the peak rates. They were 73 to 89% busy in a sample during the rolling restart, which took 50 s.
+The run in [first-release-checks.md](first-release-checks.md) (commit f1f18b1) had servers of 4 cores, and therefore the peak rates. They were 73 to 89% busy in a sample during the rolling restart, which took 50 s.
 Because that restart might have lasted until the end of the load, the power loss on all machines was scheduled after the replacement. The restart ended in
 time, so a second one followed it. The backup took 19 s and the replacement 20 s, each with its faults.
 

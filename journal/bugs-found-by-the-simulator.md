@@ -47,7 +47,7 @@ chunk in flight.
 
 - **Rollback across a promotion** (50193, 94318, 125709). The old volume names an old membership. The node
   asks those members, all answer, and none holds the newer writes. No local rule can ask nodes that the node
-  does not know. docs/leases.md states this limit, and the simulator leaves out volumes from before a promotion.
+  does not know. docs/internals/recovery.md states this limit, and the simulator leaves out volumes from before a promotion.
 - **Rollback of a removed node**, since [fixed](known-commit.md) (8669603, 1 of 2,000,000 seeds). Five voters shrank to three while one of those lagged, and a removed node was
   rolled back to before the change. The simulator counted it as caught up, because no leader replicates to it, and resumed the faults. After a
   power loss of all nodes and the loss of the next leader, the restart checks timed out. The lagging voter and both removed nodes, a majority of the old

@@ -1,6 +1,6 @@
 # Timing every command
 
-docs/command-times.md has the results. The comparisons here alternated two commits three times on an otherwise idle
+[first-release-performance.md](first-release-performance.md#command-times) has the results. The comparisons here alternated two commits three times on an otherwise idle
 32-vCPU machine, unless they say "busy machine". Such figures only guided the work.
 
 ## Measuring the effect on other clients

@@ -19,7 +19,7 @@ sets both times alike, and restoring a modification time separates them. A renam
 gets its header written and fully synced after the rename and before the manifest lists it.
 
 One combination passes all three: `rsync --inplace` without `-t`. To narrow it, the manifest records its own inode and is
-replaced at each start and each new segment, so that only a backup newer than both escapes. docs/storage.md states this limit.
+replaced at each start and each new segment, so that only a backup newer than both escapes. docs/internals/storage.md states this limit.
 
 ## Rejected, by reasoning
 

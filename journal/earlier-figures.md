@@ -1,6 +1,6 @@
 # Earlier figures
 
-Figures that docs/performance.md held before commit f1f18b1 was measured. The commands are the same, but the hosts differed, so
+Figures that the manual held before commit f1f18b1 was measured. The commands are the same, but the hosts differed, so
 small differences mean nothing. Times are in ms, as median (worst) of three runs.
 
 | Measure | 2bbb2ba | 1b7021c | cfb3e78 |

@@ -12,7 +12,7 @@ then held 400,000 reads/s and 25,000 debits/s over 10 million keys, with no fail
 | Writes | 18.4 ms | 52.2 ms | 65.0 ms |
 
 The machine was compiling at the time (load average 21 to 58), and the generator's own lag had a p99 of 7.1 ms, so
-these figures say little about the nodes. docs/performance.md has the same commit on a quiet machine.
+these figures say little about the nodes. [first-release-performance.md](first-release-performance.md) has the same commit on a quiet machine.
 
 The packages were written side by side against interfaces that were fixed first: the log types, an executor for
 disk work whose completions run on the event loop, and a replica whose only outputs are callbacks. The cluster ran

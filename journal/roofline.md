@@ -1,6 +1,6 @@
 # Roofline
 
-What one operation must cost on the 32-vCPU machine of [docs/performance.md](../docs/performance.md), and what it does cost. Counts
+What one operation must cost on the 32-vCPU machine of [docs/results.md](../docs/results.md), and what it does cost. Counts
 come from the code, and unit costs from the named measurements. Hardware counters were not read.
 
 ## A read

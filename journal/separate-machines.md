@@ -15,12 +15,12 @@ thread was the bottleneck:
 
 The first fault run used 100,000 reads/s all the same. It found no violation in 44 million answers, but read gaps
 of over a second occurred in every phase, with or without a fault, so it could not time a failover. The run in
-docs/guarantees.md uses 20,000 reads/s, and its gaps match the protocol: 3.3 s when a cut-off leader serves out its
+[first-release-checks.md](first-release-checks.md) uses 20,000 reads/s, and its gaps match the protocol: 3.3 s when a cut-off leader serves out its
 lease, and one election timeout otherwise. Scaling was measured with as many load machines as servers.
 
 ## Read gaps with 4 cores
 
-The run in docs/guarantees.md (commit f1f18b1) had servers of 4 cores. Most gaps are within 0.3 s of those at commit 1b7021c, in which 6,613 writes timed out. Two are not:
+The run in [first-release-checks.md](first-release-checks.md) (commit f1f18b1) had servers of 4 cores. Most gaps are within 0.3 s of those at commit 1b7021c, in which 6,613 writes timed out. Two are not:
 
 | Fault | 1b7021c | f1f18b1 |
 |---|---|---|

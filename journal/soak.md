@@ -45,7 +45,7 @@ The 165 s at 64 x 5 left 44 MB of history, which took 3 s to check.
 
 ## The full hour
 
-64 x 5 at peak load on an otherwise idle 32-vCPU machine, commit 1b7021c, seed 1811104739: passed, with the figures of docs/guarantees.md.
+64 x 5 at peak load on an otherwise idle 32-vCPU machine, commit 1b7021c, seed 1811104739: passed, with the figures of [first-release-checks.md](first-release-checks.md).
 The host withheld at most 0.12 vCPUs in any minute. The read p99 of the group without faults rose by 16% between the last two thirds, within its
 limit of 50%; its highest minute of every three stayed between 3.2 and 5.5 ms from the start. That supports the host as the cause of the two rises above.
 

@@ -1,4 +1,4 @@
-// Command leasekv-sim runs the deterministic simulator. See docs/simulator.md.
+// Command leasekv-sim runs the deterministic simulator. See docs/testing/simulator.md.
 package main
 
 import (

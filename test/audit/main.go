@@ -1,5 +1,5 @@
 // Command audit checks the documented promises of leasekv from outside. It uses only the leasekv
-// binary and go-redis, and shares no code with the product or with leasekv chaos. See docs/audit.md.
+// binary and go-redis, and shares no code with the product or with leasekv chaos. See docs/testing/audit.md.
 package main
 
 import (
@@ -73,7 +73,7 @@ func (o options) validate() error {
 		return fmt.Errorf("-read-rate %d and -write-rate %d must be positive", o.readRate, o.writeRate)
 	}
 	if len(selectScenarios(o.scenario)) == 0 {
-		return fmt.Errorf("-scenario %q is not listed in docs/audit.md", o.scenario)
+		return fmt.Errorf("-scenario %q is not listed in docs/testing/audit.md", o.scenario)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package timing holds the benchmarks of docs/command-times.md.
+// Package timing measures the time of each client command. docs/results.md has the main figures.
 package timing
 
 import (

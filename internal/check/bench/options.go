@@ -1,7 +1,7 @@
 // Package bench generates an open-loop load on a cluster, measures it and checks every answer.
 //
 // PrepareLoad connects and preloads, Load.Run sends the load and reads the written keys back, and the
-// Result holds latencies, read gaps and violations. docs/bench.md describes the method.
+// Result holds latencies, read gaps and violations. docs/testing/bench.md describes the method.
 package bench
 
 import (

@@ -26,7 +26,7 @@ var isTracing = flag.Bool("trace-scripts", false, "print every message of the sc
 var expectedLeases = map[time.Duration]time.Duration{0: 9 * time.Second, 3 * time.Second: 6915497 * time.Microsecond, 7 * time.Second: 2935497 * time.Microsecond}
 
 // TestFailureCases runs each script with the default max_clock_pause, 3s and 0, against the same
-// expected output. Every check of the simulator is active. docs/simulator.md lists the commands.
+// expected output. Every check of the simulator is active. docs/testing/simulator.md describes the syntax.
 func TestFailureCases(t *testing.T) {
 	for _, maxClockPause := range []time.Duration{7 * time.Second, 3 * time.Second, 0} {
 		t.Run(fmt.Sprintf("max_clock_pause=%v", maxClockPause), func(t *testing.T) {

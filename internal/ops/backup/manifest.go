@@ -1,6 +1,6 @@
 // Package backup copies a running cluster into a directory, restores such a copy, and restarts a
 // shard that has lost its majority. It reaches the nodes through the admin API. docs/backup.md
-// describes the procedures and the format.
+// describes the procedures, and docs/internals/formats.md the format.
 package backup
 
 import (

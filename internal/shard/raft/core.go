@@ -1,6 +1,6 @@
 // Package raft is the deterministic consensus core of one replica: elections, promises, the
-// leader lease, replication, recovery and membership. docs/leases.md states the invariants
-// L1-L9 to which the comments refer.
+// leader lease, replication, recovery and membership. docs/internals/leases.md and
+// docs/internals/elections.md state the invariants L1-L9 to which the comments refer.
 //
 // The core has no I/O, goroutine, clock or global randomness. Its caller passes in messages,
 // proposals and clock readings, then calls AdvanceTimers, and carries out what TakeMessages,

@@ -1,6 +1,6 @@
 // Package storage keeps one node's write-ahead log, snapshots and metadata in a locked directory.
 // It distinguishes a torn final write, which it truncates, from damage and from a restored copy,
-// which put the node into recovery. docs/storage.md describes the files.
+// which put the node into recovery. docs/internals/storage.md describes the files.
 //
 // The package starts no goroutine and reads no clock, so it is deterministic if its FS, Executor
 // and Random are.
