@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -68,7 +69,7 @@ func (c *Core) recordSupport(answer *Message) {
 		c.election.peerLogs = map[NodeID]Position{}
 	}
 	c.election.peerLogs[answer.From] = answer.Position
-	if answer.IsRejected || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed)) {
+	if (answer.IsRejected && !defect.WipedNodeVotes) || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed)) {
 		c.election.supporters.removeNode(answer.From)
 	} else {
 		c.election.supporters.addNode(answer.From, c.now.Raw)
