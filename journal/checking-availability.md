@@ -18,6 +18,9 @@ Each node now has two probe connections, one with `READONLY`, and `INFO replicat
 - Counting a leader's `READONLY` answers gave false P3 violations in `late-acks`, `clock-stop` and `clock-suspend`. The node led when
   the probe arrived, held it for 1.1 to 1.3 s, and answered correctly as a follower after it was reconnected. A follower that hears no
   leader answers on any connection, so an answer counts as a leader's only if the node also led at the first probe sent after it.
+- With `read_mode = "client-lease"` probes get quorum reads, so a new leader answers them before its first serving interval begins.
+  That made P3 inconclusive in 14 of 53 scenarios. In that mode an answer during another node's interval is still a violation, and a shard
+  without intervals is still inconclusive, but only `read_mode = "lease"` verifies from outside that nodes record all their lease reads.
 - `stale-follower` detects the planted defect `query-ignores-commits` as a violation of P2.
 - The test of `failover` required a read gap of 500 ms for a paused leader. It now requires that of a shard whose nodes all pause for 1 s.
   A crash of all nodes gave no such bound: they served again after 327 ms.

@@ -147,6 +147,7 @@ func newSession(name string, cluster *topology.Cluster, options Options) *sessio
 		options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		run: history.Run{Scenario: name, Seed: options.Seed, ElectionTimeout: cluster.Timing.ElectionTimeout, HasReadOnlyProbes: true},
 	}
+	s.run.HasQuorumProbes = cluster.GetReadMode() != topology.ReadModeLease
 	s.run.Shards = make([]history.Shard, cluster.ShardCount)
 	for _, node := range cluster.Nodes {
 		shard := &s.run.Shards[node.Shard]

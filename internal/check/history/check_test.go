@@ -183,6 +183,11 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 		"one unrecorded answer during another lease": {func(s *sample) {
 			s.addOperation(5, 5.001, Operation{Key: "other", Command: Get, Node: 2, Value: Missing})
 		}, failures{P3: Violated}},
+		"quorum probes outside a lease": {func(s *sample) {
+			s.HasQuorumProbes, s.Shards[0].ServingIntervals[0].Span = true, newSpan(1, 10)
+		}, failures{}},
+		"quorum probes and no lease":         {func(s *sample) { s.HasQuorumProbes, s.Shards[0].ServingIntervals = true, nil }, failures{P3: Inconclusive}},
+		"quorum probes during another lease": {func(s *sample) { s.HasQuorumProbes, s.Shards[0].ServingIntervals[0].Node = true, 2 }, failures{P3: Violated}},
 		"quorum reads in two short terms": {func(s *sample) {
 			for index := range 30 {
 				s.addOperation(0, float64(1+5*(index/15)), Operation{Key: "other", Command: Get, Node: 2, Value: Missing})

@@ -26,6 +26,8 @@ type Run struct {
 	IsExternal bool `json:"is_external"`
 	// HasReadOnlyProbes means that followers were read too, and must have answered.
 	HasReadOnlyProbes bool `json:"has_read_only_probes"`
+	// HasQuorumProbes means that a leader confirms every probe with a majority, because probes time no lease.
+	HasQuorumProbes bool `json:"has_quorum_probes"`
 	// HasServingIntervals is false for nodes on other hosts, and for quorum reads.
 	HasServingIntervals bool          `json:"has_serving_intervals"`
 	Faults              []Fault       `json:"faults"`

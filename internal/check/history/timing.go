@@ -58,6 +58,9 @@ func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 			return
 		}
 		previous := uncovered[probe.Node]
+		if c.report.Run.HasQuorumProbes && len(intervals) > 0 {
+			continue // Only the reads of other connections begin an interval.
+		}
 		if probe.Start < previous.end || probe.GetDuration() > c.report.Run.ElectionTimeout/2 {
 			continue
 		}
