@@ -52,6 +52,9 @@ func (c *cluster) checkReadsUnderLag() {
 	if c.settings.RequestTimeout <= maxRoundTrip {
 		return
 	}
+	// A return to the preferred leader could release just as the lag begins, and its election takes several round trips.
+	c.setRanking(raft.None)
+	c.runFor(c.scaleTimeout(0.3))
 	c.lagAllNodes(reportedLoopLag)
 	lastSuccess := c.now
 	for endTime := c.now + 4*maxRoundTrip; c.now < endTime; c.runFor(reportedLoopLag) {

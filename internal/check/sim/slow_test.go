@@ -144,3 +144,13 @@ func TestSlowDisksEverywhereCauseNoReturnToSlowLinks(t *testing.T) {
 		require.False(t, c.pollUntil(2*c.settings.RebalanceDelay, preferred.isLeader), "seed %d", c.seed)
 	})
 }
+
+func TestShardWithLongRoundTripsDoesNotRebalance(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		term := c.newestTerm
+		c.setRanking(leader.process.replica.ListSuccessors()[0])
+		c.lagAllNodes(reportedLoopLag)
+		c.runFor(2 * c.settings.RebalanceDelay)
+		require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
+	})
+}

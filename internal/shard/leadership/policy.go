@@ -51,10 +51,8 @@ type Policy struct {
 	// term is the last term that this node led, and leaderTime the last time at which it did.
 	term       raft.Term
 	leaderTime clock.Instant
-	// transferTime is when the transfer in progress was last requested.
-	transferTime clock.Instant
-	// isTargetMeasured is true if the latencies of the followers have started that transfer.
-	isTargetMeasured bool
+	// urgency is that of the transfer in progress.
+	urgency urgency
 
 	// snapshotJobDuration is for how long a follower's snapshot has been waiting for this node's disk.
 	snapshotJobDuration time.Duration

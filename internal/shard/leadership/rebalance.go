@@ -85,6 +85,7 @@ func (p *Policy) checkBalance() {
 	}
 	isReady := p.options.RebalanceDelay > 0 && p.isStableSuccessor(preferred) && p.isPreferredLeaderFast()
 	if state.timer.recordCheck(p.now.Raw, isReady) && p.startTransfer(preferred) == nil {
+		p.urgency = urgencyLow
 		p.reportHandover(EventReturnStarted)
 	}
 }

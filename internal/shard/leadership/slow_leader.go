@@ -114,7 +114,7 @@ func (p *Policy) handOverIfSlow() {
 	if p.handOver(func(id raft.NodeID) bool { return p.core.IsAvoided(id) || !p.isSlowerThan(id) }) != nil {
 		return
 	}
-	p.isTargetMeasured = true
+	p.urgency = urgencyHigh
 	if p.leader.OperationDuration >= slowDuration {
 		p.reportHandover(raft.EventDiskStalled)
 	} else {

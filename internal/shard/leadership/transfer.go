@@ -24,8 +24,17 @@ const (
 	readyHeartbeatCount = 3
 	// stableConnectionAge is the time after which a connection no longer suggests a restart.
 	stableConnectionAge = time.Second
-	// transferRetryInterval is the time for which a transfer runs before HandOver may change its target.
-	transferRetryInterval = time.Second
+)
+
+// urgency says what a transfer may cost.
+type urgency int
+
+const (
+	// urgencyLow is that of rebalancing, which is not worth an election with long round trips.
+	urgencyLow urgency = iota
+	urgencyNormal
+	// urgencyHigh is that of a slow leader whose followers have reported low latencies.
+	urgencyHigh
 )
 
 // TransferLeadership starts a handover to target, or to the most up-to-date voter if target is raft.None.
@@ -83,7 +92,8 @@ func (p *Policy) handOver(isExcluded func(raft.NodeID) bool) error {
 	if len(successors) == 0 {
 		return errors.New("no other voter is connected and caught up")
 	}
-	if containsVoter(successors, p.core.GetTransferTarget()) && p.now.Raw.Sub(p.transferTime) < transferRetryInterval {
+	// Another target would need another disk probe, which takes long on a slow node.
+	if containsVoter(successors, p.core.GetTransferTarget()) && p.urgency != urgencyLow {
 		return nil
 	}
 	return p.startTransfer(slices.MinFunc(successors, func(a, b raft.VoterView) int { return cmp.Compare(p.computePenalty(a), p.computePenalty(b)) }).ID)
@@ -120,7 +130,9 @@ func (p *Policy) startTransfer(target raft.NodeID) error {
 	if p.core.GetLeaseRemaining(p.now) > 0 && !p.hasSyncingMajority() {
 		return fmt.Errorf("%w: no majority of the voters responds and syncs its log, so no election can succeed", raft.ErrNoTransferTarget)
 	}
-	p.transferTime, p.isTargetMeasured = p.now.Raw, p.isTargetMeasured && best.ID == p.core.GetTransferTarget()
+	if best.ID != p.core.GetTransferTarget() || p.urgency == urgencyLow {
+		p.urgency = urgencyNormal
+	}
 	return p.core.StartTransfer(p.now, best.ID)
 }
 
@@ -137,14 +149,18 @@ func (p *Policy) updateTransfer() {
 			roundTrip = max(roundTrip, voter.RoundTrip)
 		}
 	}
+	if p.urgency == urgencyLow && roundTrip >= longRoundTrip {
+		p.core.AbandonTransfer()
+		return
+	}
 	options := raft.TransferOptions{
 		MaxProbeAge:  maxDiskProbeAge + roundTripAllowance*roundTrip,
 		DrainTimeout: p.options.Timing.ElectionTimeout/drainTimeoutDivisor + roundTripAllowance*roundTrip,
 		// The reported latencies include a recent sync of each follower, and its round trip to a majority.
-		SkipsPreparation:     p.isTargetMeasured,
+		SkipsPreparation:     p.urgency == urgencyHigh,
 		SkipsAcknowledgement: p.leader.RoundTrip >= longRoundTrip,
 	}
-	options.SkipsCommit = options.SkipsAcknowledgement || p.isTargetMeasured
+	options.SkipsCommit = options.SkipsAcknowledgement || p.urgency == urgencyHigh
 	if p.isDiskStalled() {
 		// Slow disks are better than this one (L8), under which the last entries may be unable to commit.
 		options.MaxProbeAge, options.SkipsCommit = max(options.MaxProbeAge, diskStallLimit), true
