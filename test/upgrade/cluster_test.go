@@ -73,6 +73,7 @@ func startCluster(t *testing.T, binary binaryPath) *cluster {
 	}
 	arguments := append([]string{
 		"config", "--shards", strconv.Itoa(shardCount), "--profile", "fast", "--rebalance-delay", "1h", "--base-port", strconv.Itoa(c.basePort),
+		"--read-mode", "lease", // Both releases read the file.
 	}, slices.Repeat([]string{"127.0.0.1"}, len(machineNames))...)
 	content, err := exec.Command(string(binary), arguments...).Output()
 	require.NoError(t, err)
