@@ -31,8 +31,9 @@ type checker struct {
 	newestTerm raft.Term
 	// nextEpoch is not nil from the seeding of an epoch until its first commit. Meanwhile the old
 	// epoch may still commit entries, on acknowledgements from before the fence.
-	nextEpoch *epochStart
-	logTime   logTimeChecker
+	nextEpoch    *epochStart
+	logTime      logTimeChecker
+	confirmation confirmationChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 }
@@ -116,6 +117,7 @@ func (c *cluster) checkLease(n *node) {
 			c.reportViolation(CheckLeaseOverlap, "%v and %v both hold a lease", n, other)
 		}
 	}
+	n.process.recordUnaffectedKeys()
 	if !wasServing && !n.process.hasPendingModelKey() {
 		c.checkRead(n, c.observedVersion, readModelKeys(n.process.replica.GetState()))
 	}
@@ -145,6 +147,7 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 		c.reportViolation(CheckDurability, "%v applies an entry of term %d at index %d, where another of term %d was committed", n, entry.Term, entry.Index, expected.Term)
 	}
 	c.checkState(n)
+	c.checkUnaffectedKeys(n, entry.Index)
 }
 
 func (c *cluster) checkState(n *node) {
@@ -189,6 +192,7 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 		}
 	}
 	c.checkLogTime(entry)
+	c.checkConfirmation(n, entry)
 	// A fault may flip a bit in the data of the node.
 	recorded := committedEntry{Entry: *entry, version: c.getLastVersion()}
 	recorded.Data = bytes.Clone(entry.Data)

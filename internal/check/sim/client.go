@@ -125,13 +125,14 @@ func (r *read) queueOn(k *connection) {
 	command := &session.Command{AppendRead: func(output []byte, state *kv.State, _ *session.Request) []byte {
 		return k.appendResult(output, result{request: r, values: readModelKeys(state)})
 	}}
-	var keys [len(modelKeys)][]byte
-	for index, key := range modelKeys {
-		keys[index] = []byte(key)
+	var keys [][]byte
+	if command.ReadsOnlyValues = !r.dependsOnWholeState; command.ReadsOnlyValues {
+		for _, key := range modelKeys {
+			keys = append(keys, []byte(key))
+		}
 	}
-	command.ReadsOnlyValues = !r.dependsOnWholeState
 	k.session.SetFollowerReads(r.acceptsAnyNode)
-	k.session.QueueRead(command, resp.Version2, 0, keys[:])
+	k.session.QueueRead(command, resp.Version2, 0, keys)
 }
 
 func (r *read) checkReply(k *connection, actual result, err error) {

@@ -60,7 +60,7 @@ func (i *injector) degradeLinks(target *node, duration time.Duration) bool {
 
 // dropMessageType drops one type of message, or all appends with entries, while others pass.
 func (i *injector) dropMessageType(target *node, duration time.Duration) bool {
-	droppedType := raft.MessageType(i.random.IntN(int(raft.MessageSnapshotResponse) + 1))
+	droppedType := raft.MessageType(i.random.IntN(int(raft.MessageQueryResponse) + 1))
 	isDropped := drawElement(i.random,
 		func(message *raft.Message) bool { return message.Type == droppedType },
 		func(message *raft.Message) bool { return message.Type == raft.MessageAppend },

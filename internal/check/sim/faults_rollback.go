@@ -123,8 +123,12 @@ func (c *cluster) hasCaughtUp(n *node, minIndex raft.Index) bool {
 		return false
 	}
 	peer := findPeer(leader, n)
-	return peer == nil || n.isLoaded() && peer.MatchIndex == status.LastIndex && !peer.IsRecovering &&
-		n.process.replica.GetStatus().AppliedIndex == status.LastIndex
+	if peer == nil || !n.isLoaded() {
+		return peer == nil
+	}
+	// peer may predate a rollback, and n may have its entries from followers. Only an append reveals the loss.
+	own := n.process.replica.GetStatus()
+	return peer.MatchIndex == status.LastIndex && !peer.IsRecovering && own.AppliedIndex == status.LastIndex && own.Leader == leader.id && !own.IsRecovering
 }
 
 // findPeer returns the leader's view of n, or nil if n is not its follower.

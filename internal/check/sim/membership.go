@@ -45,25 +45,35 @@ func (i *injector) announceRemovals() {
 func (i *injector) proposeMembership(server *node) {
 	current, _ := server.process.replica.GetMembership()
 	next := slices.Clone(current)
-	voterCount := len(slices.DeleteFunc(slices.Clone(current), func(member raft.Member) bool { return member.IsLearner }))
 	learnerIndex := slices.IndexFunc(next, func(member raft.Member) bool { return member.IsLearner })
 	removedIndex := i.random.IntN(len(next))
 	var path Path
 	switch {
 	case learnerIndex >= 0 && i.random.drawBool(0.8):
 		path, next[learnerIndex].IsLearner = pathLearnerPromoted, false
-	case (next[removedIndex].IsLearner || voterCount > minVoterCount) && i.random.drawBool(0.6):
+	case (next[removedIndex].IsLearner || countVoters(current) > minVoterCount) && i.random.drawBool(0.6):
 		path, next = pathMemberRemoved, slices.Delete(next, removedIndex, removedIndex+1)
 	case len(i.nodes) < min(maxNodeCount, i.settings.NodeCount+3):
 		path, next = pathLearnerAdded, append(next, raft.Member{ID: raft.NodeID(len(i.nodes) + 1), IsLearner: true})
 	default:
 		return
 	}
+	i.requestMembership(server, next, path)
+}
+
+func countVoters(members raft.Membership) int {
+	return len(slices.DeleteFunc(slices.Clone(members), func(member raft.Member) bool { return member.IsLearner }))
+}
+
+// requestMembership runs on the event loop of server.
+func (i *injector) requestMembership(server *node, next raft.Membership, path Path) {
+	previous := server.process.replica.GetMembershipPosition()
 	err := server.process.replica.ChangeMembership(next)
 	i.writeTrace("%v changes the membership to %v: error %v", server, next, err)
 	if err != nil {
 		return
 	}
+	i.requireConfirmation(server, previous.Index, "replaces the membership of")
 	i.countPath(path)
 	if path == pathLearnerAdded {
 		i.addNode(next)

@@ -77,6 +77,7 @@ type process struct {
 	wonTerm raft.Term
 	// wasServing is the result of the last lease check.
 	wasServing bool
+	unaffected unaffectedKeys
 }
 
 // exitKind says how a process ends.

@@ -49,7 +49,7 @@ func (c *cluster) countPath(path Path) { c.paths[path]++ }
 func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
-		pathReadAfterPendingEntry, pathReadWithoutLeader,
+		pathReadAfterPendingEntry, pathReadWithoutLeader, pathLeaderlessReadInTime,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated, pathReadByNextWrite, pathWriteBehindRefusal,
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,
 		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRemovalAnnounced, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,
@@ -63,6 +63,7 @@ func listRequiredPaths() []Path {
 		raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryStarted, raft.EventAcknowledgedEntriesLost,
 		raft.EventFeatureVersionRaised, raft.EventUpgradeRequired, raft.EventDirectorySuperseded, raft.EventDirectoryRefused,
 		raft.EventRecoveryRequested, raft.EventRecoveryFinished, raft.EventMembershipChanged, raft.EventDriftExceeded,
+		raft.EventEntriesRelayed, raft.EventConfirmedByPeers,
 	} {
 		paths = append(paths, getEventPath(kind))
 	}

@@ -86,6 +86,9 @@ func Run(seed uint64, options Options) Result {
 		if c.random.drawBool(slowLeaderCheckProbability) {
 			c.checkSlowLeader(drawElement(c.random, slowdowns...))
 		}
+		if c.settings.RetainedLogSize == largeRetainedLogSize && c.random.drawBool(leaderlessCheckProbability) {
+			c.checkLeaderlessReads()
+		}
 		if c.random.drawBool(rebalanceCheckProbability) {
 			c.checkRebalancing()
 		}

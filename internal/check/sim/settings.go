@@ -7,6 +7,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
+const largeRetainedLogSize = 1 << 20
+
 // settings is the configuration of one run. The fields are exported so that a trace prints them.
 type settings struct {
 	NodeCount       int
@@ -46,7 +48,7 @@ func drawSettings(seed uint64) settings {
 		Jitter:            drawElement(random, 0.1, 1, 2),
 		SegmentSize:       drawElement[int64](random, 2, 4, 8, 16) * vfs.BlockSize,
 		SnapshotLogSize:   drawElement[int64](random, 2, 8, 24, 1000) * vfs.BlockSize,
-		RetainedLogSize:   drawElement(random, 1, 200, 1000, 1<<20),
+		RetainedLogSize:   drawElement(random, 1, 200, 1000, largeRetainedLogSize),
 		SnapshotChunkSize: drawElement(random, 1, 500, 1<<16),
 		ChangesMembership: random.drawBool(0.15),
 		RebalanceDelay:    drawElement(random, 0, timing.ElectionTimeout/2, 3*timing.ElectionTimeout),

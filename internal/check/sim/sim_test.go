@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"runtime"
 	"strings"
@@ -18,13 +19,17 @@ func runSweep(t *testing.T, firstSeed, seedCount uint64) *Report {
 // findViolation returns the violation of the lowest seed up to maxSeed that isExpected accepts.
 func findViolation(t *testing.T, options Options, maxSeed uint64, isExpected func(Check) bool) *Violation {
 	t.Helper()
-	for seed := uint64(1); seed <= maxSeed; seed++ {
-		if violation := Run(seed, options).Violation; violation != nil && isExpected(violation.Check) {
-			return violation
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var lowest *Violation
+	Sweep{FirstSeed: 1, SeedCount: maxSeed, WorkerCount: runtime.GOMAXPROCS(0), Options: options, OnResult: func(result Result) {
+		if violation := result.Violation; violation != nil && isExpected(violation.Check) && (lowest == nil || violation.Seed < lowest.Seed) {
+			lowest = violation
+			cancel()
 		}
-	}
-	t.Fatalf("no seed up to %d violates the expected check", maxSeed)
-	return nil
+	}}.Run(ctx)
+	require.NotNil(t, lowest, "no seed up to %d violates the expected check", maxSeed)
+	return lowest
 }
 
 func TestSeedRangeKeepsPromisesAndReachesEveryPath(t *testing.T) {

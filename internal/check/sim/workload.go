@@ -15,6 +15,7 @@ const (
 	// maxFillerSize makes log batches and snapshots span several sectors and blocks.
 	maxFillerSize = 5000
 	fillerCount   = 4
+	fillerPrefix  = "filler-"
 )
 
 // workload generates the requests of a run.
@@ -126,7 +127,7 @@ func (w *workload) drawCommand() kv.Command {
 		return newRequestCommand(drawElement(w.random, kv.OpDebit, kv.OpDebit, kv.OpCredit), 1+w.random.Int64N(60), text)
 	default:
 		filler := append(text, bytes.Repeat([]byte{'.'}, w.random.IntN(maxFillerSize))...)
-		command := newSetCommand("filler-"+strconv.Itoa(w.random.IntN(fillerCount)), filler)
+		command := newSetCommand(fillerPrefix+strconv.Itoa(w.random.IntN(fillerCount)), filler)
 		if w.random.drawBool(0.2) {
 			command.TTL = w.random.drawLogUniform(time.Millisecond, w.scaleTimeout(0.2))
 		}
@@ -146,7 +147,7 @@ func newRequestCommand(op kv.Op, amount int64, requestID []byte) kv.Command {
 // sendReadChain reads from n, and right after each answer from another node, which exposes a value
 // that one node reveals while another still serves its predecessor.
 func (w *workload) sendReadChain(n *node, length int) {
-	w.sendRead(&read{node: n, acceptsAnyNode: true, onReply: func(_ modelState, err error) {
+	w.sendRead(&read{node: n, acceptsAnyNode: true, dependsOnWholeState: w.random.drawBool(0.2), onReply: func(_ modelState, err error) {
 		if err == nil && length > 1 && !w.isStopped {
 			w.sendReadChain(drawElement(w.random, w.pickServer(), drawElement(w.random, w.nodes...)), length-1)
 		}

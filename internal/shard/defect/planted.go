@@ -61,6 +61,26 @@ var (
 	RelayKeepsTerm bool
 	// LeaseIgnoresPending serves lease reads that a committed, unapplied entry affects.
 	LeaseIgnoresPending bool
+	// FollowerAppliesCommit lets a follower apply a commit that its leader has not confirmed.
+	FollowerAppliesCommit bool
+	// DeposedLeaderApplies lets a leader that steps down apply its unconfirmed commits.
+	DeposedLeaderApplies bool
+	// RestartAppliesCommit replays unconfirmed commits after a restart.
+	RestartAppliesCommit bool
+	// RecoveringNodeAnswers lets a recovering node answer queries.
+	RecoveringNodeAnswers bool
+	// LearnerAnswerCounts counts the answers of nodes that are no voters.
+	LearnerAnswerCounts bool
+	// QueryUsesOldMembers counts answers by a membership that an applied entry has replaced.
+	QueryUsesOldMembers bool
+	// MembersChangeAtCommit changes the membership before the previous change is confirmed.
+	MembersChangeAtCommit bool
+	// PendingIgnoresExpiry serves lease reads of a key that a committed, unapplied entry expires.
+	PendingIgnoresExpiry bool
+	// PendingChecksOnlyKeys treats reads such as TTL and SCAN as if they depended only on the values of their arguments.
+	PendingChecksOnlyKeys bool
+	// PendingChecksFirstKey ignores the pending writes to all but the first key of a read.
+	PendingChecksFirstKey bool
 	// WaitCoversLaterReads answers reads with a confirmation that was requested before they arrived.
 	WaitCoversLaterReads bool
 	// ReadAfterFirstWrite evaluates a read between two pipelined writes right after the first.
@@ -107,6 +127,16 @@ var Switches = map[string]*bool{
 	"restarted-node-answers":    &RestartedNodeAnswers,
 	"earlier-query-counts":      &EarlierQueryCounts,
 	"relay-keeps-term":          &RelayKeepsTerm,
+	"follower-applies-commit":   &FollowerAppliesCommit,
+	"deposed-leader-applies":    &DeposedLeaderApplies,
+	"restart-applies-commit":    &RestartAppliesCommit,
+	"recovering-node-answers":   &RecoveringNodeAnswers,
+	"learner-answer-counts":     &LearnerAnswerCounts,
+	"query-uses-old-members":    &QueryUsesOldMembers,
+	"members-change-at-commit":  &MembersChangeAtCommit,
+	"pending-ignores-expiry":    &PendingIgnoresExpiry,
+	"pending-checks-only-keys":  &PendingChecksOnlyKeys,
+	"pending-checks-first-key":  &PendingChecksFirstKey,
 	"lease-ignores-pending":     &LeaseIgnoresPending,
 }
 

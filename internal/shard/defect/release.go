@@ -37,5 +37,15 @@ const (
 	RestartedNodeAnswers    = false
 	EarlierQueryCounts      = false
 	RelayKeepsTerm          = false
+	FollowerAppliesCommit   = false
+	DeposedLeaderApplies    = false
+	RestartAppliesCommit    = false
+	RecoveringNodeAnswers   = false
+	LearnerAnswerCounts     = false
+	QueryUsesOldMembers     = false
+	MembersChangeAtCommit   = false
+	PendingIgnoresExpiry    = false
+	PendingChecksOnlyKeys   = false
+	PendingChecksFirstKey   = false
 	LeaseIgnoresPending     = false
 )

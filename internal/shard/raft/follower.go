@@ -1,5 +1,7 @@
 package raft
 
+import "github.com/bellhaven-pay/leasekv/internal/shard/defect"
+
 // followerState is what a node knows of the leader of its current term.
 type followerState struct {
 	leader NodeID
@@ -89,6 +91,9 @@ func (c *Core) acceptEntries(message *Message) {
 	state.received = max(state.received, message.Position.Index+Index(len(message.Entries)))
 	c.log.advanceCommit(min(message.Commit, state.received))
 	c.log.advanceConfirmed(message.Confirmed)
+	if defect.FollowerAppliesCommit {
+		c.log.advanceConfirmed(message.Commit)
+	}
 	// New entries are answered once, after their sync. A heartbeat never waits for the disk (L5).
 	if len(message.Entries) == 0 || state.received <= state.reported {
 		state.isResponseDue = true

@@ -180,6 +180,9 @@ func (l *raftLog) hasUnsubmitted() bool {
 
 func (l *raftLog) takeWrite() Write {
 	write := Write{Commit: l.confirmed, Snapshot: l.pendingSnapshot, DiscardsLog: l.discardsLog, Entries: l.entries[l.submitted-l.base.Index:]}
+	if defect.RestartAppliesCommit {
+		write.Commit = l.commit
+	}
 	l.pendingSnapshot, l.discardsLog = nil, false
 	l.submitted, l.writing = l.getLastIndex(), l.getLastIndex()
 	return write

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -82,7 +83,7 @@ func (c *Core) validateMembership(next Membership) error {
 }
 
 func (c *Core) checkMembershipReady(next Membership) error {
-	if required := max(c.leader.firstIndex, c.log.getMembershipIndex()); c.log.confirmed < required {
+	if required := max(c.leader.firstIndex, c.log.getMembershipIndex()); c.log.confirmed < required && (!defect.MembersChangeAtCommit || c.log.commit < required) {
 		return fmt.Errorf("%w: entry %d is not committed", ErrMembershipNotReady, required)
 	}
 	if c.leader.transfer.target != None {

@@ -40,7 +40,7 @@ type sender struct {
 }
 
 func (c *Core) isCountedIn(membership Membership, from sender) bool {
-	return membership.IsVoter(from.id) && !c.isSuperseded(from.id, from.generation)
+	return (membership.IsVoter(from.id) || defect.LearnerAnswerCounts) && !c.isSuperseded(from.id, from.generation)
 }
 
 // CanQuery reports whether this node has caught up, and all members confirm their commits.
@@ -62,6 +62,9 @@ func (c *Core) GetAnsweredQuery() QueryNumber {
 		return state.answered
 	}
 	membership, count := c.log.memberships.getValueAt(c.log.applied), 0
+	if defect.QueryUsesOldMembers {
+		membership = c.log.memberships[0].value
+	}
 	for _, answer := range state.answers {
 		if (answer.commit <= c.log.applied || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
 			count++
@@ -79,6 +82,9 @@ func (c *Core) isQueryInProgress() bool {
 
 // isAbstaining reports whether this node may have acknowledged a commit that it has forgotten.
 func (c *Core) isAbstaining() bool {
+	if defect.RecoveringNodeAnswers && c.state.IsRecovering {
+		return false
+	}
 	if !c.isLoaded || c.isRemoved || c.state.IsRecovering || c.IsLogObsolete() || c.directory.successor != (Generation{}) {
 		return true
 	}

@@ -20,6 +20,9 @@ func (c *Core) stepDown(successor NodeID, cause EventKind) {
 	if defect.LeaseKeptOnRelease && cause == EventReleaseForTransfer {
 		c.keptLease = c.leader.lease
 	}
+	if defect.DeposedLeaderApplies {
+		c.log.advanceConfirmed(c.log.commit)
+	}
 	c.leader = nil
 	c.beginRelease(Release{Leader: c.config.ID, Term: c.state.Term, Successor: successor}, cause)
 }

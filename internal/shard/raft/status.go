@@ -73,6 +73,9 @@ func (c *Core) GetTerm() Term { return c.state.Term }
 // IsLeader reports whether this node leads its current term.
 func (c *Core) IsLeader() bool { return c.leader != nil }
 
+// GetSyncedIndex returns the last index on this node's stable storage.
+func (c *Core) GetSyncedIndex() Index { return c.log.stable }
+
 // GetUnsyncedSize returns the size of the entries that are not on this node's stable storage.
 func (c *Core) GetUnsyncedSize() int { return c.log.measureSize(c.log.stable, c.log.getLastIndex()) }
 

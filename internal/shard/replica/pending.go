@@ -34,5 +34,5 @@ func (r *Replica) IsKeyPending(key []byte) bool {
 	for pending.addedIndex = max(pending.addedIndex, applied); pending.addedIndex < commit; pending.addedIndex++ {
 		pending.keys.AddEntry(r.core.GetEntry(pending.addedIndex + 1))
 	}
-	return pending.keys.IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time)
+	return pending.keys.IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time) && !defect.PendingIgnoresExpiry
 }

@@ -99,3 +99,6 @@ func logEvent(logger *slog.Logger, event raft.Event) {
 		logger.Log(context.Background(), level, string(event.Kind), "term", event.Term, "peer", event.Peer)
 	}
 }
+
+// GetSyncedIndex returns the last index on this node's stable storage.
+func (r *Replica) GetSyncedIndex() raft.Index { return r.core.GetSyncedIndex() }

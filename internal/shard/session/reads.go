@@ -61,7 +61,10 @@ func (s *Session) serveReads(limits readLimits) (readCount int) {
 
 // isAffectedByPending reports whether the pending entries, which must exist, may change the reply to a read.
 func (r *Request) isAffectedByPending(source Replica) bool {
-	return !r.command.ReadsOnlyValues || slices.ContainsFunc(r.Arguments, source.IsKeyPending)
+	if defect.PendingChecksFirstKey && r.command.ReadsOnlyValues {
+		return source.IsKeyPending(r.Arguments[0])
+	}
+	return !r.command.ReadsOnlyValues && !defect.PendingChecksOnlyKeys || slices.ContainsFunc(r.Arguments, source.IsKeyPending)
 }
 
 // appendQueuedReads returns the connection's output extended by the replies from the head of the queue up
