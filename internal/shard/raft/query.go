@@ -120,7 +120,7 @@ func (c *Core) advanceQuery() clock.Instant {
 	if c.now.Raw >= state.resendTime {
 		state.resendTime = c.now.Raw.Add(c.getResendInterval())
 		for i := range c.reports {
-			c.reports[i].exchangedCommitSum = 0
+			c.reports[i].hasAnswered, c.reports[i].exchangedCommitSum = false, 0
 		}
 		if !c.isAbstaining() {
 			c.recordAnswer(queryAnswer{sender{c.config.ID, c.state.Generation}, c.log.commit})
@@ -131,7 +131,21 @@ func (c *Core) advanceQuery() clock.Instant {
 			}
 		}
 	}
+	c.exchangeCommits()
 	return state.resendTime
+}
+
+// exchangeCommits brings this node and each peer that has answered to one commit index, which another
+// peer's answer may have raised since. An exchange is repeated only after progress.
+func (c *Core) exchangeCommits() {
+	for i := range c.reports {
+		report := &c.reports[i]
+		isNeeded := report.hasAnswered && report.commit != c.log.commit && c.log.confirmed < max(c.log.commit, report.commit)
+		if sum := c.log.commit + report.commit; isNeeded && sum > report.exchangedCommitSum {
+			report.exchangedCommitSum = sum
+			c.sendQuery(report.id, report.commit)
+		}
+	}
 }
 
 // sendQuery also relays the committed entries after peerCommit.
@@ -162,13 +176,8 @@ func (c *Core) handleQueryResponse(message *Message) {
 	if !c.isQueryInProgress() {
 		return
 	}
-	peerCommit := message.Committed.Index
+	report.hasAnswered = true
 	if message.Nonce == c.nonce && (message.Query == c.query.sent || defect.EarlierQueryCounts) && !message.IsRejected {
-		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, peerCommit})
-	}
-	// A further exchange brings the two to one commit index. It is repeated only after progress.
-	if sum := c.log.commit + peerCommit; peerCommit != c.log.commit && sum > report.exchangedCommitSum && c.log.confirmed < max(c.log.commit, peerCommit) {
-		report.exchangedCommitSum = sum
-		c.sendQuery(message.From, peerCommit)
+		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Committed.Index})
 	}
 }

@@ -14,7 +14,9 @@ import (
 // peerReport is what the queries and answers of a peer have said.
 type peerReport struct {
 	sender
-	commitAck Index
+	commit, commitAck Index
+	// hasAnswered is true if the peer has responded since the query was last sent to all.
+	hasAnswered bool
 	// awaitedAck, unless 0, is the index whose sync the peer is to be told of.
 	awaitedAck Index
 	// exchangedCommitSum is this node's commit index plus the peer's at the last repetition of a query.
@@ -43,7 +45,7 @@ func (c *Core) receiveReport(message *Message) *peerReport {
 		index = len(c.reports) - 1
 	}
 	report := &c.reports[index]
-	report.sender, report.commitAck = sender{message.From, message.Generation}, 0
+	report.sender, report.commit, report.commitAck = sender{message.From, message.Generation}, message.Committed.Index, 0
 	if c.leader != nil || message.FeatureVersion > c.config.FeatureVersion {
 		return report
 	}
