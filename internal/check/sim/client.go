@@ -87,7 +87,7 @@ func (a *writeAttempt) checkReply(k *connection, actual result, err error) {
 	default:
 		a.write.refusalCount++
 		c.checkExecutionCount(a.write)
-		k.recordRefusal()
+		k.recordRefusal(err)
 	}
 	if a.onReply != nil {
 		a.onReply(actual.outcome, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -36,6 +37,7 @@ type connection struct {
 	// version is the lowest at which the last successful request can have executed.
 	version               version
 	isScheduled, isPolled bool
+	refusalEndTime        time.Duration
 	// needsLeader makes the client disconnect if the node loses its leadership and holds the request.
 	needsLeader bool
 }
@@ -128,7 +130,15 @@ func (k *connection) checkWriteOrder(attempt *writeAttempt) {
 	k.version = max(k.version, attempt.write.firstVersion)
 }
 
-func (k *connection) recordRefusal() {
+// recordRefusal marks the writes behind a refused one. A refusal that only follows from an earlier one
+// propagates for session.MaxRefusalDuration, or a client that never stops sending could not recover.
+func (k *connection) recordRefusal(err error) {
+	switch isConsequence := strings.Contains(err.Error(), "an earlier write"); {
+	case isConsequence && k.cluster.now >= k.refusalEndTime:
+		return
+	case !isConsequence && !strings.HasPrefix(err.Error(), "MOVED"):
+		k.refusalEndTime = k.cluster.now + session.MaxRefusalDuration
+	}
 	for _, r := range k.unanswered {
 		if attempt, isWrite := r.(*writeAttempt); isWrite {
 			k.cluster.countPath(pathWriteBehindRefusal)

@@ -37,6 +37,9 @@ func (w *writeRefusal) extendTo(endTime clock.Instant) {
 	}
 }
 
+// extendForQueue covers the writes that have arrived while reads delayed the refusal of an earlier one.
+func (w *writeRefusal) extendForQueue(now clock.Instant) { w.extendTo(min(now, w.latestEndTime)) }
+
 // extendForBacklog continues the refusal while the rest of a long pipeline arrives.
 func (w *writeRefusal) extendForBacklog(arrivalTime, now clock.Instant) {
 	if !w.coversArrival(arrivalTime) {

@@ -35,6 +35,7 @@ func (s *Session) runHeadWrite() bool {
 		if g.Host.FindOtherLeader(route) != "" || route.IsCutOff {
 			return s.redirectOrHold()
 		}
+		s.refusal.extendForQueue(g.Host.Now())
 		s.failHeadWrite(pipelinedRefusalMessage)
 		return true
 	}
