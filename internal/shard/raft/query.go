@@ -26,6 +26,8 @@ type queryState struct {
 	// of its log when a leader first caught it up, and until its commit index has reached that again.
 	commitFloor    Index
 	hasCommitFloor bool
+	// compactedIndex is an entry that this node lacks, and that a peer has applied and can no longer relay.
+	compactedIndex Index
 }
 
 type queryAnswer struct {
@@ -45,7 +47,8 @@ func (c *Core) isCountedIn(membership Membership, from sender) bool {
 
 // CanQuery reports whether this node has caught up, and all members confirm their commits.
 func (c *Core) CanQuery() bool {
-	return !c.isAbstaining() && c.log.registries.getValueAt(c.log.applied).FeatureVersion >= FeatureVersionConfirmedCommits
+	return !c.isAbstaining() && c.log.commit >= c.query.compactedIndex &&
+		c.log.registries.getValueAt(c.log.applied).FeatureVersion >= FeatureVersionConfirmedCommits
 }
 
 // RequestQuery schedules a query that has not been sent yet, and returns its number.

@@ -29,7 +29,10 @@ func (c *Core) sendReport(message Message, peerCommit Index) {
 	message.Committed, message.CommitAck, message.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
 	message.IsRejected, message.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
 	// The peer may hold the compacted entries without knowing of their commit.
-	if peerCommit = max(peerCommit, log.base.Index); peerCommit < log.commit {
+	if peerCommit < log.base.Index {
+		peerCommit, message.Position = log.base.Index, log.getPosition(log.base.Index)
+	}
+	if peerCommit < log.commit {
 		entries := log.getEntriesAfter(peerCommit, maxAppendSize)
 		message.Position, message.Entries = log.getPosition(peerCommit), slices.Clone(entries[:min(len(entries), int(log.commit-peerCommit))])
 	}
@@ -61,8 +64,12 @@ func (c *Core) receiveReport(message *Message) *peerReport {
 }
 
 func (c *Core) acceptCommitted(message *Message) {
+	if !c.log.containsPosition(message.Position) {
+		c.query.compactedIndex = message.Position.Index
+		return
+	}
 	// Entries from a peer would hide from the leader that a rollback has erased them.
-	if len(message.Entries) > 0 && c.query.hasCommitFloor && c.log.containsPosition(message.Position) {
+	if len(message.Entries) > 0 && c.query.hasCommitFloor {
 		last := c.log.getLastPosition()
 		if c.log.mergeEntries(message.Entries) {
 			c.emitEvent(EventLogTruncated, message.From)

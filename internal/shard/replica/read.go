@@ -89,6 +89,8 @@ func (r *Replica) decideRead() (isDecided bool, err error) {
 	switch read := r.reads.Peek(); {
 	case read == nil:
 		return false, nil
+	case read.query != 0 && !r.core.CanQuery():
+		return true, ErrNotLeader
 	case read.query != 0 && r.core.GetAnsweredQuery() >= read.query && r.CanReadWithoutLeader():
 		return true, nil
 	case read.query != 0:
