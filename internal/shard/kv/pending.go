@@ -14,13 +14,16 @@ const pendingBucketCount = 4096
 type PendingKeys struct {
 	// lastIndexes holds, for each bucket of keys, the last entry that writes one of them.
 	lastIndexes [pendingBucketCount]raft.Index
-	// invalidIndex is the last entry that could not be decoded.
+	// invalidIndex is the last entry that is damaged or could not be decoded.
 	invalidIndex raft.Index
 	command      Command
 }
 
 // AddEntry records the keys of entry. Entries are added in the order of the log.
 func (p *PendingKeys) AddEntry(entry *raft.Entry) {
+	if entry.VerifyChecksum() != nil {
+		p.invalidIndex = entry.Index
+	}
 	if entry.Type != raft.EntryCommands {
 		return
 	}
