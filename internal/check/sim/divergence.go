@@ -171,6 +171,8 @@ func (d *divergence) lacksMajorityOfHashes() bool {
 
 func (d *divergence) checkRepair() {
 	target := d.corrupted
+	// The hashes after the last writes must first reach the leader, which otherwise lists no divergence yet.
+	d.runWhileCorrupted(d.scaleTimeout(0.3), nil)
 	isRepaired := d.runWhileCorrupted(d.scaleTimeout(3), d.isRepaired)
 	if !isRepaired && d.lacksMajorityOfHashes() {
 		// The shard waits for an operator, who stops the node whose state is wrong.

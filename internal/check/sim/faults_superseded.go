@@ -98,6 +98,13 @@ func (c *cluster) endDuplicates() {
 	}
 }
 
+// isSuperseded reports whether some log records a later directory of n, so that n has yet to recover.
+func (c *cluster) isSuperseded(n *node) bool {
+	return slices.ContainsFunc(c.nodes, func(peer *node) bool {
+		return peer.id != n.id && peer.isLoaded() && !peer.isForeign && n.process.replica.GetGeneration(n.id).IsBefore(peer.process.replica.GetGeneration(n.id))
+	})
+}
+
 // restartIfRefused follows the advice in the refusal of a directory whose successor has been stopped.
 func (c *cluster) restartIfRefused(n *node) {
 	if n.process != nil && n.process.replica.GetStatus().ExclusionCause != "" && c.findDuplicate(n.id) == nil {

@@ -251,7 +251,7 @@ func (n *node) runIteration() {
 	p.runSessions()
 	if p.failure != nil {
 		n.exitOnDiskFault(p.failure)
-	} else if n.isDamaged && !n.mayBeSuperseded && !n.hasDiskFault && n.isLoaded() && p.isDurableVoter() {
+	} else if n.isDamaged && !n.mayBeSuperseded && !n.hasDiskFault && n.isLoaded() && p.isDurableVoter() && !c.isSuperseded(n) {
 		n.isDamaged = false
 	}
 }
