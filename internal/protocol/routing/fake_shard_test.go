@@ -17,10 +17,11 @@ const fakeRoundTrip = 300 * time.Microsecond
 
 // fakeShard is a Host whose nodes and clock are simulated. A payload is an index in requests.
 type fakeShard struct {
-	t      *testing.T
-	router *Router[int]
-	now    time.Duration
-	events []fakeEvent // ordered by time
+	t          *testing.T
+	router     *Router[int]
+	now        time.Duration
+	events     []fakeEvent // ordered by time
+	timerDelay time.Duration
 
 	nodes  []*fakeNode
 	leader *fakeNode
@@ -167,7 +168,7 @@ func (s *fakeShard) OpenSocket(connection *Connection[int]) Socket[int] {
 func (t *fakeTimer) Reset(delay time.Duration) {
 	t.resetCount++
 	resetCount := t.resetCount
-	t.shard.scheduleEvent(t.shard.now+delay, func() {
+	t.shard.scheduleEvent(t.shard.now+delay+t.shard.timerDelay, func() {
 		if t.resetCount == resetCount {
 			t.expire()
 		}

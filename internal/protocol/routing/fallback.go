@@ -25,7 +25,8 @@ type readFallback[P any] struct {
 	detector    overdueDetector
 	timer       Timer
 	isScheduled bool
-	resultCount int // reads.resultCount at the last check
+	checkTime   time.Duration // at which the scheduled check is due
+	resultCount int           // reads.resultCount at the last check
 
 	candidates map[string]*Connection[P] // READONLY connections by address, including reads.replica
 	// probeCount and overdueCount count the probes and the checks since the current node became overdue.
@@ -43,7 +44,7 @@ func (f *readFallback[P]) initialize(router *Router[P]) {
 
 func (f *readFallback[P]) scheduleCheck() {
 	if !f.isScheduled {
-		f.isScheduled = true
+		f.isScheduled, f.checkTime = true, f.router.host.ReadClock()+f.detector.interval
 		f.timer.Reset(f.detector.interval)
 	}
 }
@@ -73,6 +74,8 @@ func (f *readFallback[P]) checkReads() {
 	// The first dial is no stall. Otherwise clients that start together would dial every replica.
 	isStarting := reads.resultCount == 0 && !r.locator.IsSearching()
 	f.detector.recordCheck(checkCount, reads.pendingCount > 0 && !isStarting, newResultCount > 0)
+	// A late check shows that this process lacks CPU time, which delays both a request and its reply.
+	f.detector.raiseInterval(2 * (r.host.ReadClock() - f.checkTime))
 	if f.detector.isOverdue() {
 		f.probeNextReplica()
 	} else {
@@ -150,7 +153,7 @@ func (f *readFallback[P]) probeReplica(address string) {
 func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Duration) {
 	if f.isAwaitingReplica {
 		f.isAwaitingReplica = false
-		f.detector.recordReplicaLatency(latency)
+		f.detector.raiseInterval(latency)
 	}
 	current := f.router.reads.replica
 	isPreferred := current != nil && latency < f.detector.interval && f.compareReplicas(c.address, current.address) < 0

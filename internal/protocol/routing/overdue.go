@@ -26,7 +26,7 @@ func (m *waitMeter) recordCheck(sentCount, answeredCount int) {
 }
 
 // overdueDetector decides whether the node that receives a shard's reads is overdue. Its interval grows
-// if the replicas are slow too, so a distant or uniformly slow cluster is not suspected.
+// if the replicas or this process are slow too, since other nodes would then answer no sooner.
 type overdueDetector struct {
 	interval time.Duration
 	// stallCount counts consecutive checks with pending reads and no result. It covers the reads that are
@@ -50,8 +50,9 @@ func (d *overdueDetector) recordCheck(checkCount int, hasPending, hasResults boo
 	}
 }
 
-// recordReplicaLatency at most doubles the interval, so that one slow probe does not delay the next detection.
-func (d *overdueDetector) recordReplicaLatency(latency time.Duration) {
+// raiseInterval takes a latency for which the node is not responsible. It at most doubles the interval,
+// so that one outlier does not delay the next detection.
+func (d *overdueDetector) raiseInterval(latency time.Duration) {
 	d.interval = min(max(d.interval, latency), 2*d.interval, maxCheckInterval)
 }
 

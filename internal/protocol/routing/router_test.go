@@ -153,6 +153,15 @@ func TestUniformlySlowShardKeepsReadsAtItsLeader(t *testing.T) {
 	}
 }
 
+func TestClientThatLacksCPUTimeSuspectsNoLeader(t *testing.T) {
+	s := newFakeShard(t, readDeadline)
+	s.timerDelay = 30 * time.Millisecond
+	s.runReads(time.Second)
+	s.pauseNode(s.leader, 150*time.Millisecond)
+	s.runReads(time.Second)
+	require.Empty(t, s.router.fallback.candidates)
+}
+
 func TestThrottledLeaderRarelyGetsTheReadsBack(t *testing.T) {
 	s := newFakeShard(t, readDeadline)
 	for range 100 {
