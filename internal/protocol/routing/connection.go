@@ -142,6 +142,9 @@ func (c *Connection[P]) HandleClose(cause error) {
 			p.beginBackOff() // bounds the dial rate if a node answers probes but drops connections
 		}
 		r.search.reportFailure(c.address, "", cause)
+		if p == &r.reads && p.replica == nil {
+			r.fallback.handleLoss()
+		}
 	}
 	r.search.removeProbe(c)
 	r.fallback.removeCandidate(c)

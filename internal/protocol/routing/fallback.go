@@ -55,7 +55,7 @@ func (f *readFallback[P]) receivesReads(c *Connection[P]) bool {
 	return c == reads.replica || reads.replica == nil && c.pipeline == reads && c.isActive
 }
 
-// checkReads runs once in each detector interval while reads are pending.
+// checkReads runs once in each detector interval while the shard is being read.
 func (f *readFallback[P]) checkReads() {
 	r, reads, checkCount := f.router, &f.router.reads, 0
 	if f.isScheduled = false; r.isClosed {
@@ -85,7 +85,7 @@ func (f *readFallback[P]) checkReads() {
 		f.probeLeader()
 	}
 	f.hedgeOverdueReads()
-	if reads.pendingCount > 0 {
+	if reads.pendingCount > 0 || newResultCount > 0 {
 		f.scheduleCheck()
 	}
 }
@@ -199,8 +199,17 @@ func (f *readFallback[P]) probeLeader() {
 func (f *readFallback[P]) redirectReads(replica *Connection[P]) {
 	if reads := &f.router.reads; reads.replica != replica {
 		reads.replica, reads.isBackingOff = replica, false
-		f.detector.resetWait()
-		f.hedgeOverdueReads()
+	}
+	f.detector.resetWait()
+	f.hedgeOverdueReads()
+}
+
+// handleLoss looks for a replica at once, because a connection for the reads has failed.
+func (f *readFallback[P]) handleLoss() {
+	if f.isScheduled && !f.router.isClosed {
+		f.resultCount = f.router.reads.resultCount
+		f.detector.markOverdue()
+		f.probeNextReplica()
 	}
 }
 
@@ -212,10 +221,14 @@ func (f *readFallback[P]) closeCandidates() {
 
 // removeCandidate forgets c, a closed connection, if it led to a replica.
 func (f *readFallback[P]) removeCandidate(c *Connection[P]) {
-	if f.candidates[c.address] == c {
-		delete(f.candidates, c.address)
+	if f.candidates[c.address] != c {
+		return
 	}
+	delete(f.candidates, c.address)
 	if reads := &f.router.reads; reads.replica == c {
 		reads.replica = nil
+		f.handleLoss()
+	} else if f.detector.isOverdue() && f.probeCount < len(f.router.locator.listFollowers()) {
+		f.handleLoss()
 	}
 }

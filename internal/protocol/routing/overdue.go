@@ -56,5 +56,9 @@ func (d *overdueDetector) raiseInterval(latency time.Duration) {
 	d.interval = min(max(d.interval, latency), 2*d.interval, maxCheckInterval)
 }
 
+func (d *overdueDetector) markOverdue() {
+	d.stallCount, d.waitCount = overdueCheckCount, overdueCheckCount
+}
+
 // resetWait starts over for another node.
 func (d *overdueDetector) resetWait() { d.stallCount, d.waitCount = 0, 0 }

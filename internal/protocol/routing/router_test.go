@@ -39,6 +39,16 @@ func TestReadsContinueWhileTwoNodesAreLost(t *testing.T) {
 	}
 }
 
+func TestReadsLeaveKilledNodesWithoutWaitingForACheck(t *testing.T) {
+	for second := 1; second < 5; second++ {
+		s := newFakeShard(t, readDeadline)
+		s.runReads(time.Second)
+		s.killNode(s.nodes[second])
+		s.killNode(s.leader)
+		require.Less(t, s.getMaxLatency(s.runReads(time.Second)...), minCheckInterval)
+	}
+}
+
 func TestReadsReturnToAResumedLeaderOrMoveToANewOne(t *testing.T) {
 	for _, leaderIndex := range []int{0, 1, 2} {
 		s := newFakeShard(t, readDeadline)
