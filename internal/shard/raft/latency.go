@@ -72,7 +72,8 @@ func (c *Core) GetLeaderLatency() (time.Duration, clock.Instant) {
 // waiting for. A write that needs a new segment takes about ten operations in series (journal/write-overload.md).
 func (c *Core) ReportDiskProgress(now clock.Reading) {
 	if c.isWriting {
-		c.diskLatency.completeOperation(now.Raw)
+		// The operation may have begun before the write, so a short wait does not show a fast disk.
+		c.diskLatency.last = c.diskLatency.getLatency(now.Raw)
 		c.diskLatency.startOperation(now.Raw)
 	}
 }
