@@ -37,18 +37,19 @@ func (c *cluster) checkLeaderlessReads() {
 
 	const readCount = 12
 	answeredCount, timeout := 0, c.computeLeaderlessReadTimeout()
+	timer := readTimer{nodes: survivors, lastTime: c.now}
 	for range readCount {
-		c.runFor(c.random.drawUniform(0, span/4))
-		deadline := c.now + timeout
+		c.runUntil(c.random.drawUniform(0, span/4), func() bool { timer.advanceTo(c.now); return false })
+		deadline := timer.advanceTo(c.now) + timeout
 		c.sendRead(&read{node: drawElement(c.random, survivors...), acceptsAnyNode: true, onReply: func(_ modelState, err error) {
-			if err == nil && c.now <= deadline {
+			if err == nil && timer.advanceTo(c.now) <= deadline {
 				answeredCount++
 				c.countPath(pathLeaderlessReadInTime)
 			}
 		}})
 	}
 	// A handover that had begun before the silence makes reads wait for the takeover.
-	if !c.runUntil(timeout, func() bool { return answeredCount == readCount }) && c.newestTerm == term {
+	if !c.runUntil(c.settings.RequestTimeout, func() bool { timer.advanceTo(c.now); return answeredCount == readCount }) && c.newestTerm == term {
 		c.reportViolation(CheckLiveness, "%v answered %d of %d reads within %v without a leader:%s", survivors, answeredCount, readCount, timeout, c.describeNodes())
 	}
 	c.checkConvergence()
@@ -59,4 +60,24 @@ func (c *cluster) checkLeaderlessReads() {
 func (c *cluster) computeLeaderlessReadTimeout() time.Duration {
 	const roundTripCount, syncCount = 4, 2
 	return scaleDuration(2*roundTripCount*c.settings.LinkLatency+syncCount*c.settings.DiskLatency, 1+c.settings.Jitter)
+}
+
+// readTimer stops while a log write of nodes waits for a new segment, which takes many disk operations.
+// Only the small segments of the simulator make that frequent.
+type readTimer struct {
+	nodes             []*node
+	lastTime, elapsed time.Duration
+	isStopped         bool
+}
+
+// advanceTo must be called after every step. It returns the elapsed time.
+func (t *readTimer) advanceTo(now time.Duration) time.Duration {
+	if !t.isStopped {
+		t.elapsed += now - t.lastTime
+	}
+	t.lastTime, t.isStopped = now, slices.ContainsFunc(t.nodes, func(n *node) bool {
+		p := n.process
+		return p.writeWithoutSync == nil && p.replica.GetSyncedIndex() < p.replica.GetStatus().LastIndex
+	})
+	return t.elapsed
 }
