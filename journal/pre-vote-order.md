@@ -33,7 +33,7 @@ The last change of the table is not included.
 | With the further changes | | | | 9 | 1 | 2 | 0 |
 
 The remaining tail combines that lag with partial links, a stalled disk or a snapshot. A node assumes for E/5 that it is electable, which delays the others if it is not.
-Probing before the promise ends would remove most of that delay; it is not built.
+Probing before the promise ends was [added later](takeover-round-trips.md).
 
 ## A lag of 300 ms with the fast profile
 

@@ -44,4 +44,4 @@ with no violation. Without the rule for new leaders, the fifth seed reads the wr
 The rule for new leaders costs availability under lag. With 300 ms of loop lag on every node, 2 of 31,100 seeds missed P5
 while a leader waited for hashes. In one, the follower applied its backlog at 16 KiB an iteration; a follower now applies
 earlier terms at once, as the leader does. In the other, the first commit came at 1.97 election timeouts, after a late
-election and a snapshot transfer, and the additional round trip exceeded the limit. That round trip remains.
+election and a snapshot transfer, and the additional round trip exceeded the limit. That round trip was [later removed](takeover-round-trips.md).
