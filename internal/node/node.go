@@ -283,7 +283,9 @@ func (n *node) processIteration() time.Duration {
 			n.stopCoalescer(err)
 		}
 	}
-	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
+	maxSleep := min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
+	n.loop.SuspendCoalescing(n.replica.HasPendingEntries())
+	return maxSleep
 }
 
 func (n *node) handleRouteChange() {

@@ -36,8 +36,14 @@ func (c *Core) getCommitAck() Index {
 // GetEntry returns the entry at index, which must be between the applied and the last index.
 func (c *Core) GetEntry(index Index) *Entry { return c.log.getEntry(index) }
 
-// GetUnappliedRange returns the applied and the commit index. Other nodes may have revealed the entries between them.
-func (c *Core) GetUnappliedRange() (applied, commit Index) { return c.log.applied, c.log.commit }
+// GetUnappliedRange returns the applied index, and the last index that another node may have revealed.
+// Only a leader knows of its newest commit until it sends a message.
+func (c *Core) GetUnappliedRange() (applied, commit Index) {
+	if c.leader == nil {
+		return c.log.applied, c.log.commit
+	}
+	return c.log.applied, max(c.log.applied, c.disclosedCommit)
+}
 
 func (c *Core) updateConfirmed() {
 	previous := c.log.confirmed

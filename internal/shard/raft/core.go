@@ -84,6 +84,8 @@ type Core struct {
 	keptLease lease
 
 	outbox []Message
+	// disclosedCommit is the commit index when the last message was queued.
+	disclosedCommit Index
 }
 
 // New returns the core of a node that has just locked its directory and found state there.
@@ -270,6 +272,7 @@ func (c *Core) sendMessage(message Message) {
 		message.Release = c.release.newest
 	}
 	message.History, message.Generation = c.GetHistory(), c.GetGeneration(c.config.ID)
+	c.disclosedCommit = c.log.commit
 	if c.IsPermitted(&message) {
 		c.outbox = append(c.outbox, message)
 	}

@@ -103,8 +103,9 @@ type Loop struct {
 	hasPendingWork bool
 	areClientsCut  bool
 	// canSkipProcess is nil unless SkipProcessWhile has set it.
-	canSkipProcess   func() bool
-	coalescingPeriod time.Duration
+	canSkipProcess        func() bool
+	coalescingPeriod      time.Duration
+	isCoalescingSuspended bool
 
 	hasTasks     atomic.Bool
 	isStopping   atomic.Bool
