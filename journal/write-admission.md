@@ -48,9 +48,34 @@ for replies. Other connections sent one `INCR` or `EXISTS` every 10 ms. The runs
 
 With all disks of a shard stalled, a pipeline of 20,000 writes was answered after 1.5 s: 65 `UNCERTAIN`, and the rest `TRYAGAIN`.
 
+## Timeouts count from the last progress
+
+Values of 1 MB still failed in part. In a trace of the log writes, over half of their time was the wait for a new segment: up to 32 writes of zeros
+in series, and then its listing. No window prevents that, because one write is enough. The timeout measured elapsed time, so it could not tell
+a slow shard from a stalled one.
+
+`request_timeout` now counts from the shard's last progress (`replica/write_progress.go`), for proposed, throttled and held writes. Progress is an applied entry, or
+a majority of which each voter has synced the next entry or has completed an operation that its log write waits for. Followers report the age of their last such
+operation. A voter behind the commit index does not count, because its catch-up may take any time. Counting commits alone would not help the first large write.
+
+| Load, with values of 1 MB | Before | After |
+|---|---|---|
+| 4 x 5, `fault disk --all --delay 600ms`: failed writes of 24 | 24 | 0 |
+| 4 x 5, `fault disk --all --stall`: longest wait for a reply, s | 1.56 | 1.53 |
+| 64 x 5: `UNCERTAIN` or `TRYAGAIN` of 960 | 113, 282, 318, 651, 393, 510, 195 | 128, 0, 45, 100, 169, 184, 69, 113; with tracing 239, 236 |
+| The same without CPU placement | 308, 345 | 10, 82, 50 |
+| The same with placement, but without the delay between large writes, which we had hoped to remove | | 364, 491, 423 |
+
+In all runs other jobs saturated the CPUs (load average 50 to 380), and the builds differ in unrelated changes. At most of the traced timeouts, three of four followers had
+reported nothing for the whole timeout, and single disk writes took up to 3 s. The 64 x 5 load was not run on an idle machine, so it is not shown to be free of failures.
+
+The first version looped without end on a deposed leader with stopped clocks, which expired writes by overwriting their deadlines. Three of 3,000 simulator seeds found it.
+
+With confirmed commits a write takes two round trips, and a link of 160 ms carried only 477 KiB in each. Commits that await their confirmation no longer count as backlog.
+
 ## What remains
 
-- Values of 1 MB on 64 shards of one disk still fail in part. We suspect the zeros of new segments, which all 320 logs write at once, but did not trace it.
+- One disk operation, or a wait for the CPU, that exceeds `request_timeout` on a majority cannot be told from a stall.
 - A disk whose commits take longer than the target even without a queue looks like a saturated one. A new load then gets little more than 64 KiB a commit.
 - A small write is admitted at once beside a bulk load, but commits behind the window.
 - With 4 million debits a second offered, the generator lagged by seconds on both builds, so we have no comparison for that overload.
