@@ -59,3 +59,19 @@ func TestHealthyShardRarelyHedges(t *testing.T) {
 		require.Less(t, ratio, 1.3, "seed %d: appends with entries for each that the quorum needs", c.seed)
 	})
 }
+
+func TestFormerLeaderThatStaysSlowDelaysNoWrite(t *testing.T) {
+	forEachSlowdown(t, func(t *testing.T, fault slowdown) {
+		forEachFastShard(t, func(c *cluster, slow *node) {
+			c.settings.LinkLatency, c.settings.DiskLatency, c.settings.Jitter = 100*time.Microsecond, 500*time.Microsecond, 0.5
+			writer := c.startIncrements(100 * time.Millisecond)
+			slow.slowDownFor(fault, never)
+			c.runFor(maxSlowLeaderDuration)
+			writer.isStopped = true
+			for range 10 {
+				c.runFor(c.random.drawUniform(100*time.Millisecond, 2*time.Second))
+				require.Less(t, slices.Max(c.measureWrites(t, c.findLeader(), 10)), 10*time.Millisecond, "seed %d", c.seed)
+			}
+		})
+	})
+}

@@ -154,3 +154,20 @@ func TestShardWithLongRoundTripsDoesNotRebalance(t *testing.T) {
 		require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
 	})
 }
+
+// The first reports that arrive after the lag has begun were measured before it.
+func TestLagOnAllNodesSoonAfterSlowLeaderCausesNoHandover(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		term := c.newestTerm
+		c.startIncrements(50 * time.Millisecond)
+		for range 5 {
+			leader.slowDownFor(slowdown{linkDelay: 50 * time.Millisecond}, 2200*time.Millisecond)
+			c.runFor(c.random.drawUniform(2550*time.Millisecond, 2800*time.Millisecond))
+			for _, n := range c.nodes {
+				n.slowDownFor(slowdown{loopLag: reportedLoopLag}, 3*time.Second)
+			}
+			c.runFor(2 * maxSlowLeaderDuration)
+		}
+		require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
+	})
+}

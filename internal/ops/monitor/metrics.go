@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/shard/leadership"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -94,7 +95,7 @@ var releaseCauses = map[raft.EventKind]string{
 // exportedEvents are always written, because increase() misses the first sample of a new series.
 var exportedEvents = []raft.EventKind{
 	raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventTransferAbandoned,
-	raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryFinished, raft.EventClockStopped,
+	raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryFinished, raft.EventClockStopped, leadership.EventLeaderSlow,
 }
 
 func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {

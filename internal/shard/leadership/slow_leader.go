@@ -132,7 +132,9 @@ func (p *Policy) isSlowerThan(follower raft.NodeID) bool {
 		return false
 	}
 	limit := max(minSlowLatency, slowFactor*max(reports.computeMean(), reports[len(reports)-1].latency, p.loadGuard.latency))
-	return p.latencies.own.measureSuffixAbove(limit) >= minReportSpan && p.latencies.own.measureTimeAbove(limit) >= slowDuration
+	// A report is up to one round trip old, so earlier ones may predate a slowdown of all nodes.
+	minSuffixSpan := min(minReportSpan+p.leader.RoundTrip, slowDuration)
+	return p.latencies.own.measureSuffixAbove(limit) >= minSuffixSpan && p.latencies.own.measureTimeAbove(limit) >= slowDuration
 }
 
 // getSuccessorLimit returns the highest latency with which a node is as good a leader as this one.
