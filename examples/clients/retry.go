@@ -67,7 +67,7 @@ type attemptResult[T any] struct {
 // retryCall repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error, or ctx
 // ends. An attempt that takes longer than hedgeDelay continues beside the next one, so a slow reply is used too.
 func retryCall[T any](ctx context.Context, hedgeDelay time.Duration, isFinal func(error) bool,
-	attempt func(ctx context.Context, isRetry bool) (T, error),
+	attempt func(ctx context.Context, attemptIndex int) (T, error),
 ) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -75,7 +75,7 @@ func retryCall[T any](ctx context.Context, hedgeDelay time.Duration, isFinal fun
 	runAttempt := func(index int) {
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
-		value, err := attempt(attemptContext, index > 0)
+		value, err := attempt(attemptContext, index)
 		select {
 		case results <- attemptResult[T]{index, value, err}:
 		case <-ctx.Done():

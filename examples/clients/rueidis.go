@@ -25,8 +25,11 @@ func newRueidisClient(addresses []string, usesReplicas bool) (rueidis.Client, er
 	}
 	if usesReplicas {
 		options.SendToReplicas = func(command rueidis.Completed) bool { return command.IsReadOnly() }
-		// By default a slot keeps one replica until the next refresh. Index 0 is the leader.
-		options.ReadNodeSelector = func(_ uint16, nodes []rueidis.NodeInfo) int { return len(nodes) - 1 - selectReplicaIndex(len(nodes)-1) }
+		// By default a slot keeps one replica until the next refresh. Index 0 is the leader, which takes part
+		// if few nodes are listed: a slot map from an earlier outage omits the nodes that had failed then.
+		options.ReadNodeSelector = func(_ uint16, nodes []rueidis.NodeInfo) int {
+			return len(nodes) - 1 - selectReplicaIndex(max(len(nodes)-1, min(len(nodes), 3)))
+		}
 	}
 	return rueidis.NewClient(options)
 }
@@ -51,9 +54,9 @@ func isFinalRueidisError(err error) bool {
 
 // Get returns the value of key, or rueidis.Nil.
 func (s *RueidisStore) Get(ctx context.Context, key string) (string, error) {
-	return retryCall(ctx, readHedgeDelay, isFinalRueidisError, func(ctx context.Context, isRetry bool) (string, error) {
+	return retryCall(ctx, readHedgeDelay, isFinalRueidisError, func(ctx context.Context, attemptIndex int) (string, error) {
 		client := s.reader
-		if isRetry {
+		if attemptIndex > 0 {
 			client = s.replicaReader
 		}
 		return client.Do(ctx, client.B().Get().Key(key).Build()).ToString()
@@ -62,7 +65,7 @@ func (s *RueidisStore) Get(ctx context.Context, key string) (string, error) {
 
 // Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
 func (s *RueidisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
-	reply, err := retryCall(ctx, attemptTimeout, isFinalRueidisError, func(ctx context.Context, _ bool) ([]int64, error) {
+	reply, err := retryCall(ctx, attemptTimeout, isFinalRueidisError, func(ctx context.Context, _ int) ([]int64, error) {
 		command := s.writer.B().Arbitrary("DEBIT").Keys(key).Args(strconv.FormatInt(amount, 10), requestID).Build()
 		return s.writer.Do(ctx, command).AsIntSlice()
 	})

@@ -1,5 +1,6 @@
 """Reads and debits card limits through failovers with redis-py."""
 
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -23,6 +24,7 @@ RETRY_DELAY_STEP_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.1
 # For each node and command. An attempt on a silent node holds its thread for ATTEMPT_TIMEOUT_SECONDS or longer.
 MAX_THREAD_COUNT = 64
+MIN_REFRESH_INTERVAL_SECONDS = 0.5
 
 
 class Decision(NamedTuple):
@@ -73,6 +75,23 @@ def retry_call(timeout_seconds: float, hedge_delay_seconds: float, start_attempt
     raise TimeoutError(f"no result within {timeout_seconds} s; last error: {last_error!r}") from last_error
 
 
+def limit_refresh_rate(client: RedisCluster) -> None:
+    """redis-py rebuilds its slot map after every failed attempt, which would starve the other threads of the GIL."""
+    refresh_slot_map, lock, next_refresh_time = client.nodes_manager.initialize, threading.Lock(), 0.0
+
+    def refresh_if_due(*arguments: Any, **options: Any) -> None:
+        nonlocal next_refresh_time
+        if time.monotonic() < next_refresh_time or not lock.acquire(blocking=False):
+            return
+        try:
+            refresh_slot_map(*arguments, **options)
+        finally:
+            next_refresh_time = time.monotonic() + MIN_REFRESH_INTERVAL_SECONDS
+            lock.release()
+
+    client.nodes_manager.initialize = refresh_if_due
+
+
 class LimitStore:
     """Each attempt has a connection to itself, so a read never waits for another thread's write.
 
@@ -91,6 +110,7 @@ class LimitStore:
             dynamic_startup_nodes=False,
             decode_responses=True,
         )
+        limit_refresh_rate(self._client)
         # By default an attempt sends its command up to 16 times, long after the deadline.
         self._client.RedisClusterRequestTTL = 3
         # One for each node and command, so that a silent node or waiting debits exhaust only their own threads.
