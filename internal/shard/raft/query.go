@@ -111,10 +111,10 @@ func (c *Core) advanceQuery() clock.Instant {
 	state := &c.query
 	c.updateCommitFloor()
 	c.advanceRelay()
-	if c.now.Raw >= state.deadline {
+	if c.now.Raw >= state.deadline || !c.CanQuery() {
 		return clock.Never
 	}
-	if state.requested > state.sent && c.GetAnsweredQuery() == state.sent {
+	if c.GetAnsweredQuery() == state.sent && state.requested > state.sent {
 		state.sent, state.answers, state.resendTime = state.requested, state.answers[:0], beginning
 	}
 	if state.answered == state.sent {

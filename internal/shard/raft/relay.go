@@ -5,6 +5,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // A leader may fail between a commit and its confirmation. So each query and each answer reports how far
@@ -21,6 +22,9 @@ type peerReport struct {
 	awaitedAck Index
 	// exchangedCommitSum is this node's commit index plus the peer's at the last repetition of a query.
 	exchangedCommitSum Index
+	// relayedIndex is the last entry that was relayed to the peer, at relayTime.
+	relayedIndex Index
+	relayTime    clock.Instant
 }
 
 // sendReport completes a query or an answer, with the committed entries after peerCommit.
@@ -32,22 +36,29 @@ func (c *Core) sendReport(message Message, peerCommit Index) {
 	if peerCommit < log.base.Index {
 		peerCommit, message.Position = log.base.Index, log.getPosition(log.base.Index)
 	}
-	if peerCommit < log.commit {
+	// One message of entries is in flight at a time, or repeated queries would fill a slow link with copies.
+	report := c.ensureReport(message.To)
+	if peerCommit < log.commit && (report.commit >= report.relayedIndex || c.now.Raw.Sub(report.relayTime) >= c.GetWindowPeriod()) {
 		entries := log.getEntriesAfter(peerCommit, maxAppendSize)
 		message.Position, message.Entries = log.getPosition(peerCommit), slices.Clone(entries[:min(len(entries), int(log.commit-peerCommit))])
+		report.relayedIndex, report.relayTime = peerCommit+Index(len(message.Entries)), c.now.Raw
 	}
 	c.sendMessage(message)
 }
 
-// receiveReport handles the part that queries and answers share.
-func (c *Core) receiveReport(message *Message) *peerReport {
-	index := slices.IndexFunc(c.reports, func(report peerReport) bool { return report.id == message.From })
+func (c *Core) ensureReport(peer NodeID) *peerReport {
+	index := slices.IndexFunc(c.reports, func(report peerReport) bool { return report.id == peer })
 	if index < 0 {
 		// Former members are evicted first.
-		c.reports = append(c.reports[max(0, len(c.reports)-2*MaxMemberCount):], peerReport{})
+		c.reports = append(c.reports[max(0, len(c.reports)-2*MaxMemberCount):], peerReport{sender: sender{id: peer}})
 		index = len(c.reports) - 1
 	}
-	report := &c.reports[index]
+	return &c.reports[index]
+}
+
+// receiveReport handles the part that queries and answers share.
+func (c *Core) receiveReport(message *Message) *peerReport {
+	report := c.ensureReport(message.From)
 	report.sender, report.commit, report.commitAck = sender{message.From, message.Generation}, message.Committed.Index, 0
 	if c.leader != nil || message.FeatureVersion > c.config.FeatureVersion {
 		return report
