@@ -47,3 +47,9 @@ few trials those periods repeat, and one stall in them weighs too much.
 
 A gap is measured for each shard and cannot show one blocked key, so the table also has the slowest read. An answer after the
 deadline counts as failed.
+
+## The audit
+
+Its P3 rule forbade a cut-off leader to answer after any other node had, and failed 3 of 3 runs that were examined, with 130 to 175 findings:
+followers answered 0.4 s after the cut. Its probes now ask for the Raft role after each answer, and the rule compares leaders only.
+Its P5 limit applies twice: to all reads, as before, and to the answers of leaders.

@@ -142,8 +142,11 @@ func checkExclusions(record *shardRecord, result *report) {
 			}
 			if slices.Contains(e.nodes, batch.node) {
 				excludedReads = append(excludedReads, batch)
-			} else {
-				firstOtherAnswer = min(firstOtherAnswer, batch.end)
+			}
+		}
+		for _, read := range record.leaderReads {
+			if read.start >= e.start && read.end <= e.end && !slices.Contains(e.nodes, read.node) {
+				firstOtherAnswer = min(firstOtherAnswer, read.end)
 			}
 		}
 		for _, batch := range excludedReads {
@@ -152,7 +155,7 @@ func checkExclusions(record *shardRecord, result *report) {
 					record.index, batch.node, batch.start-e.start, e.start, e.leaseAllowance)
 			}
 			if batch.start > firstOtherAnswer {
-				result.addViolation(promiseSingleLease, "shard %d: node %d, cut off since %v, answered a read sent at %v; another node had answered by %v",
+				result.addViolation(promiseSingleLease, "shard %d: node %d, cut off since %v, answered a read sent at %v; another leader had answered by %v",
 					record.index, batch.node, e.start, batch.start, firstOtherAnswer)
 			}
 		}
@@ -167,21 +170,38 @@ func checkExclusions(record *shardRecord, result *report) {
 	}
 }
 
-// checkResumption returns the longest time, outside the outages, for which the shard answered no read.
+// checkResumption returns the longest time, outside the outages, for which the shard answered no read. Followers
+// would hide a shard that elects no leader, so limit also applies to the answers of leaders. Those include
+// debits, because a new member can lead before it is probed.
 func checkResumption(record *shardRecord, load span, limit time.Duration, result *report) (longestGap time.Duration) {
-	excused := slices.Concat(record.outages, []span{{load.end, load.end}})
+	var readTimes, leaderTimes []instant
 	for _, batch := range record.reads {
-		excused = append(excused, span{batch.end, batch.end})
+		readTimes = append(readTimes, batch.end)
+	}
+	for _, read := range record.leaderReads {
+		leaderTimes = append(leaderTimes, read.end)
+	}
+	for _, d := range record.debits {
+		leaderTimes = append(leaderTimes, min(d.end, load.end))
+	}
+	result.addEvidence(promiseResumption, len(record.outages)+len(record.exclusions))
+	checkGaps(record, "no leader answered", leaderTimes, load, limit, result)
+	return checkGaps(record, "no read was answered", readTimes, load, limit, result)
+}
+
+func checkGaps(record *shardRecord, description string, answerTimes []instant, load span, limit time.Duration, result *report) (longestGap time.Duration) {
+	excused := slices.Concat(record.outages, []span{{load.end, load.end}})
+	for _, answerTime := range answerTimes {
+		excused = append(excused, span{answerTime, answerTime})
 	}
 	slices.SortFunc(excused, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	gapStart := load.start
 	for _, period := range excused {
 		gap := period.start - gapStart
 		if gap > limit {
-			result.addViolation(promiseResumption, "shard %d answered no read for %v from %v; the limit is %v", record.index, gap, gapStart, limit)
+			result.addViolation(promiseResumption, "shard %d: %s for %v from %v; the limit is %v", record.index, description, gap, gapStart, limit)
 		}
 		longestGap, gapStart = max(longestGap, gap), max(gapStart, period.end)
 	}
-	result.addEvidence(promiseResumption, len(record.outages)+len(record.exclusions))
 	return longestGap
 }

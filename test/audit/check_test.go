@@ -18,9 +18,10 @@ func newValidRecord() *shardRecord {
 	debits := []debit{{span{10, 20}, observation{0, 1}, 1}, {span{60, 70}, observation{0, 2}, 2}, {span{75, 78}, observation{1, 1}, 3}}
 	return &shardRecord{
 		keys: []string{"a", "b"}, debits: debits, repetitions: []repetition{{debits[0], 1}},
-		reads:      []readBatch{newRead(1, 12, 14, 0), newRead(1, 31, 32, 1), newRead(2, 45, 46, 1), newRead(2, 71, 72, 2)},
-		exclusions: []exclusion{{span{30, 80}, []nodeID{1}, 10, promiseRefusal}},
-		finalRead:  new(newRead(0, 101, 102, 2, 1)), restoredRead: new(newRead(0, 50, 90, 2, 0)),
+		reads:       []readBatch{newRead(1, 12, 14, 0), newRead(1, 31, 32, 1), newRead(2, 45, 46, 1), newRead(2, 71, 72, 2)},
+		leaderReads: []leaderRead{{span{12, 14}, 1}, {span{31, 32}, 1}, {span{45, 46}, 2}, {span{71, 72}, 2}},
+		exclusions:  []exclusion{{span{30, 80}, []nodeID{1}, 10, promiseRefusal}},
+		finalRead:   new(newRead(0, 101, 102, 2, 1)), restoredRead: new(newRead(0, 50, 90, 2, 0)),
 	}
 }
 
@@ -32,20 +33,22 @@ func TestChecksReportEachViolation(t *testing.T) {
 		modify   func(*shardRecord)
 		expected []promise
 	}{
-		"valid":                  {func(*shardRecord) {}, nil},
-		"stale read":             {addRead(newRead(0, 21, 22, 0)), []promise{promiseFreshness}},
-		"read older than a read": {addRead(newRead(0, 10, 11, 1)), []promise{promiseFreshness}},
-		"future read":            {addRead(newRead(0, 50, 51, 2)), []promise{promiseFreshness}},
-		"unknown version":        {addRead(newRead(0, 90, 91, 9)), []promise{promiseFreshness}},
-		"lost debit":             {func(r *shardRecord) { r.finalRead.observations[0].version = 1 }, []promise{promiseDurability}},
-		"extra debit":            {func(r *shardRecord) { r.finalRead.observations[0].version = 3 }, []promise{promiseSingleDebit}},
-		"different repetition":   {func(r *shardRecord) { r.repetitions[0].version = 2 }, []promise{promiseSingleDebit}},
-		"lease too long":         {addRead(newRead(1, 41, 42, 1)), []promise{promiseRefusal}},
-		"overlapping leases":     {addRead(newRead(2, 30, 30, 1)), []promise{promiseSingleLease}},
-		"long gap":               {func(r *shardRecord) { r.reads = r.reads[:3] }, []promise{promiseResumption}},
-		"gap during an outage":   {func(r *shardRecord) { r.reads, r.outages = r.reads[:3], []span{{50, 70}} }, nil},
-		"old backup":             {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 0, 0)) }, []promise{promiseBackup}},
-		"inconsistent backup":    {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 1, 1)) }, []promise{promiseBackup}},
+		"valid":                   {func(*shardRecord) {}, nil},
+		"stale read":              {addRead(newRead(0, 21, 22, 0)), []promise{promiseFreshness}},
+		"read older than a read":  {addRead(newRead(0, 10, 11, 1)), []promise{promiseFreshness}},
+		"future read":             {addRead(newRead(0, 50, 51, 2)), []promise{promiseFreshness}},
+		"unknown version":         {addRead(newRead(0, 90, 91, 9)), []promise{promiseFreshness}},
+		"lost debit":              {func(r *shardRecord) { r.finalRead.observations[0].version = 1 }, []promise{promiseDurability}},
+		"extra debit":             {func(r *shardRecord) { r.finalRead.observations[0].version = 3 }, []promise{promiseSingleDebit}},
+		"different repetition":    {func(r *shardRecord) { r.repetitions[0].version = 2 }, []promise{promiseSingleDebit}},
+		"lease too long":          {addRead(newRead(1, 41, 42, 1)), []promise{promiseRefusal}},
+		"overlapping leases":      {func(r *shardRecord) { r.leaderReads = append(r.leaderReads, leaderRead{span{30, 30}, 2}) }, []promise{promiseSingleLease}},
+		"follower during a lease": {addRead(newRead(2, 30, 30, 1)), nil},
+		"long gap":                {func(r *shardRecord) { r.reads = r.reads[:3] }, []promise{promiseResumption}},
+		"only followers answer":   {func(r *shardRecord) { r.leaderReads = nil }, []promise{promiseResumption}},
+		"gap during an outage":    {func(r *shardRecord) { r.reads, r.outages = r.reads[:3], []span{{50, 70}} }, nil},
+		"old backup":              {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 0, 0)) }, []promise{promiseBackup}},
+		"inconsistent backup":     {func(r *shardRecord) { r.restoredRead = new(newRead(0, 50, 90, 1, 1)) }, []promise{promiseBackup}},
 	} {
 		record, result := newValidRecord(), newReport()
 		test.modify(record)

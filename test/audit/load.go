@@ -93,9 +93,15 @@ func (a *audit) runProbe(ctx context.Context, record *shardRecord, member member
 	client := redis.NewClient(a.cluster.getNodeOptions(member.Address))
 	defer client.Close()
 	for wasAnswered := false; ; {
+		start := getInstant()
 		isAnswered := a.readAccounts(ctx, client, member.ID, record, []int32{0})
 		if isAnswered && !wasAnswered {
 			a.clients.Go(func() error { return a.debitAtNode(context.WithoutCancel(ctx), client, record) })
+		}
+		// INFO follows the answer, so that a read which waited for an election counts too.
+		if isAnswered && strings.Contains(client.Info(ctx, "replication").Val(), "raft_role:leader\r") {
+			read := leaderRead{span{start, getInstant()}, member.ID}
+			record.updateLocked(func() { record.leaderReads = append(record.leaderReads, read) })
 		}
 		interval := a.scaleTimeout(0.02)
 		if wasAnswered = isAnswered; isAnswered {

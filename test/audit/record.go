@@ -37,6 +37,13 @@ type readBatch struct {
 	observations []observation
 }
 
+// leaderRead is an answered probe whose node then reported that it leads. Its span includes that report.
+// Only such a read can have used a lease: a follower may answer while another node's lease stands.
+type leaderRead struct {
+	span
+	node nodeID
+}
+
 // debit is one request ID and its reply. Its span includes all retries.
 type debit struct {
 	span
@@ -72,6 +79,7 @@ type shardRecord struct {
 	index       int
 	keys        []string
 	reads       []readBatch
+	leaderReads []leaderRead
 	debits      []debit
 	repetitions []repetition
 	receipts    []receipt
@@ -104,6 +112,9 @@ func (r *shardRecord) writeFile(directory string) error {
 	}
 	for _, batch := range r.reads {
 		fmt.Fprintf(output, "read %d %d node=%d %v\n", batch.start, batch.end, batch.node, batch.observations)
+	}
+	for _, read := range r.leaderReads {
+		fmt.Fprintf(output, "leader-read %d %d node=%d\n", read.start, read.end, read.node)
 	}
 	return errors.Join(output.Close(), file.Close())
 }
