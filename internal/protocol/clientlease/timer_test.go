@@ -12,7 +12,7 @@ import (
 func TestTimer(t *testing.T) {
 	// Each step is a read. expected is the mode of its probe, if one is due, and the rest is the reply.
 	type step struct {
-		milliseconds                    time.Duration
+		milliseconds                    int
 		expected                        string
 		term, nextRound, confirmedRound uint64
 	}
@@ -29,7 +29,7 @@ func TestTimer(t *testing.T) {
 		var timer Timer
 		for _, step := range steps {
 			actual := ""
-			if probe, isDue := timer.PrepareRead(step.milliseconds * time.Millisecond); isDue {
+			if probe, isDue := timer.PrepareRead(time.Duration(step.milliseconds) * time.Millisecond); isDue {
 				actual = probe.ListArguments()[2]
 				timer.HandleReport(probe, Report{step.term, step.nextRound, step.confirmedRound, 800 * time.Millisecond})
 			}
