@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,12 @@ func TestRebalancingKeepsLeaseWhileMajorityOfDisksIsStalled(t *testing.T) {
 		return err
 	})
 	testcluster.RequireSuccess(t, "fault", "disk", "--stall", directory, fmt.Sprintf("--node=%d,%d", preferred.ID, other.ID))
+	// Rebalancing sees the stall in the preferred leader's latency, and starts no transfer. A requested one is
+	// abandoned after election_timeout, which exceeds rebalance_delay.
+	requestContext, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := cluster.Admin.TransferLeadership(requestContext, 0, preferred.ID)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 	waitUntil(t, func(ctx context.Context) error {
 		status, err := cluster.Admin.GetStatus(ctx, leader)
 		if err != nil {
@@ -34,7 +41,7 @@ func TestRebalancingKeepsLeaseWhileMajorityOfDisksIsStalled(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := sendCommand(t.Context(), leader, "GET", "key")
+	_, err = sendCommand(t.Context(), leader, "GET", "key")
 	require.NoError(t, err)
 	testcluster.RequireSuccess(t, "fault", "heal", directory)
 }
