@@ -67,7 +67,9 @@ operation. A voter behind the commit index does not count, because its catch-up 
 | The same with placement, but without the delay between large writes, which we had hoped to remove | | 364, 491, 423 |
 
 In all runs other jobs saturated the CPUs (load average 50 to 380), and the builds differ in unrelated changes. At most of the traced timeouts, three of four followers had
-reported nothing for the whole timeout, and single disk writes took up to 3 s. The 64 x 5 load was not run on an idle machine, so it is not shown to be free of failures.
+reported nothing for the whole timeout, and single disk writes took up to 3 s. On a quieter machine 287 of 960 still failed: one write for each shard is 320 MB on
+one disk. So each 256 KiB of a write now extends the timeout by one `request_timeout`. Two runs then had no failed write, in 21 s each. The price is that a stalled
+shard answers such a write, and those behind it, after up to 7.5 s.
 
 The first version looped without end on a deposed leader with stopped clocks, which expired writes by overwriting their deadlines. Three of 3,000 simulator seeds found it.
 

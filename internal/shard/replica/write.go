@@ -89,6 +89,7 @@ func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, wai
 	if err := r.admitWrite(max(r.now, queue.openTime), len(command), precedingSize); err != nil {
 		return err
 	}
+	r.extendTimeoutForSize(queue.openTime, len(command))
 	queue.open = wire.AppendBytes(queue.open, command)
 	queue.openCount++
 	queue.waiters.Push(waiter)

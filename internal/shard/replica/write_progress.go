@@ -8,12 +8,20 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
+// sizePerTimeout is the part of a large write for which the shard may take one request_timeout without visible
+// progress. No window can divide such a write, and a disk that all shards load with one takes seconds for each operation.
+const sizePerTimeout = 4 * minWindowSize
+
 // writeProgress tells a slow shard from one that cannot commit. A write times out only after request_timeout without
 // progress: no entry was applied, and no majority advanced toward syncing the next (journal/write-admission.md).
 type writeProgress struct {
 	lastTime clock.Instant
+	// graceEnd is the time up to which the last large write counts as making progress.
+	graceEnd clock.Instant
 	disks    []diskProgress
 }
+
+func (p *writeProgress) getTimeoutStart() clock.Instant { return max(p.lastTime, p.graceEnd) }
 
 // diskProgress is the end, on this node's clock, of the last disk operation that a member's log write
 // waited for. A write that needs a new segment takes dozens of operations in series.
@@ -24,7 +32,13 @@ type diskProgress struct {
 
 // GetTimeSinceProgress returns the time since the shard last advanced toward a commit.
 func (r *Replica) GetTimeSinceProgress() time.Duration {
-	return r.options.Clock.Now().Raw.Sub(r.writes.progress.lastTime)
+	return max(0, r.options.Clock.Now().Raw.Sub(r.writes.progress.getTimeoutStart()))
+}
+
+func (r *Replica) extendTimeoutForSize(now clock.Instant, size int) {
+	if progress := &r.writes.progress; size >= sizePerTimeout {
+		progress.graceEnd = max(progress.graceEnd, now.Add(time.Duration(size/sizePerTimeout)*r.options.RequestTimeout))
+	}
 }
 
 func (r *Replica) recordProgress(progressTime clock.Instant) {
@@ -36,7 +50,7 @@ func (r *Replica) getBatchDeadline(pending *batch) clock.Instant {
 	if pending.position == (raft.Position{}) {
 		return pending.deadline
 	}
-	return max(pending.deadline, r.writes.progress.lastTime.Add(r.options.RequestTimeout))
+	return max(pending.deadline, r.writes.progress.getTimeoutStart().Add(r.options.RequestTimeout))
 }
 
 func (p *writeProgress) findDiskIndex(member raft.NodeID) int {
