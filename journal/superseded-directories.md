@@ -53,3 +53,6 @@ states it only once it is durable, so that a power loss cannot leave a majority 
   a few heartbeats after the feature version rises.
 - A node that is rolled back to before the entry lacks the record, so its restart check accepts the old directory's answer.
 - Two processes that are both recovering evict each other's connections until one has finished.
+
+One simulated run in about 400,000 lost a write: of its three holders, one returned to its earlier directory and one was rolled back. The rolled-back node heard
+only the superseded one, which had copied the entry, and ignored its answer. Such an answer still does not count, but its entries and its commit index are now used.

@@ -141,6 +141,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	if !c.admitGeneration(message) {
 		// A superseded node learns its state only from a leader whose term has reached its own.
 		c.observeTerm(message)
+		c.handleSupersededAnswer(message)
 		return
 	}
 	if message.Type == MessageReleaseResponse {

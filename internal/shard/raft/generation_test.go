@@ -147,3 +147,15 @@ func TestDelayedAppendDoesNotKeepRestartedDirectoryFromRecovering(t *testing.T) 
 	network.runScript("heal all all", "advance 1s")
 	require.NoError(t, network.nodes[2].core.CheckGeneration())
 }
+
+func TestRestartedNodeCopiesEntriesFromSupersededDirectoryWithoutCountingIt(t *testing.T) {
+	network, _ := supersedeNode3(t)
+	network.runScript("restart 2")
+	restarted, entry := network.nodes[1].core, *network.nodes[0].core.log.getEntry(3)
+	network.deliverMessage(&Message{
+		Type: MessageProbeResponse, From: 3, To: 2, Term: 1, Nonce: restarted.nonce,
+		Position: Position{Index: 3, Term: 1}, Previous: Position{Index: 2, Term: 1}, Entries: []Entry{entry},
+	})
+	require.EqualValues(t, 3, restarted.log.getLastIndex())
+	require.Empty(t, restarted.restart.answered)
+}

@@ -140,6 +140,14 @@ func (c *Core) handleProbeResponse(message *Message) {
 	c.recordSupport(message)
 }
 
+// handleSupersededAnswer does not count the answer to a probe, but its commit and its entries still protect writes.
+func (c *Core) handleSupersededAnswer(message *Message) {
+	if message.Type == MessageProbeResponse && message.Nonce == c.nonce && c.restart != nil {
+		c.recordCommit(message.Committed)
+		c.copyEntries(message)
+	}
+}
+
 func (c *Core) recordRestartAnswer(message *Message) {
 	check := c.restart
 	c.recordCommit(message.Committed)
