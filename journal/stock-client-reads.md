@@ -42,3 +42,14 @@ them too resembles a paused one. None of 412,000 reads missed 2 s. The longest r
 
 In the first run, the same Node examples reached 530 ms (ioredis) and 623 ms (node-redis) with two killed machines, and
 ioredis 1,633 ms with one paused.
+
+With `-outage-shards 64 -parallel 1` (load on five of the shards), only two cases ran, and no read missed 2 s:
+
+| Machines | go-redis | rueidis | ioredis | node-redis | redis-py |
+|---|---|---|---|---|---|
+| 2 paused | 409 / 805 | 406 / 472 | 287 / 437 | 221 / 433 | 280 / 573 |
+| 2 killed | 212 / 384 | 219 / 237 | 261 / 413 | 412 / 606 | 235 / 349 |
+| 2 killed, load average up to 324 | 275 / 627 | 273 / 628 | 414 / 717 | 417 / 506 | 380 / 780 |
+
+So the target of 500 ms for refused connections is not always met with two killed machines. The last row tried
+`disableOfflineQueue` in node-redis, which left its median unchanged and was removed.
