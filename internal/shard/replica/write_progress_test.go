@@ -12,10 +12,14 @@ import (
 // slowJobDuration is below the request_timeout of a testNode, and two such jobs in series are above it.
 const slowJobDuration = 600 * time.Millisecond
 
-// proposeLargeWrite proposes a value that fits no segment of a new log.
+// proposeLargeWrite proposes a value that fits no segment of a new log, and does not extend the timeout.
 func proposeLargeWrite(leader *testNode) outcomeCounts {
+	return proposeValue(leader, sizePerTimeout-1024)
+}
+
+func proposeValue(leader *testNode, size int) outcomeCounts {
 	outcomes := outcomeCounts{}
-	command := kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("key")}, Values: [][]byte{make([]byte, kv.MaxValueSize)}}
+	command := kv.Command{Op: kv.OpSet, Keys: [][]byte{[]byte("key")}, Values: [][]byte{make([]byte, size)}}
 	require.NoError(leader.t, leader.ProposeCommand(kv.AppendCommand(nil, &command), outcomes))
 	return outcomes
 }
@@ -50,7 +54,7 @@ func TestDiskProgressOfMinorityDoesNotExtendTimeout(t *testing.T) {
 }
 
 func TestWriteIsAnsweredWithinTimeoutOfStall(t *testing.T) {
-	for stallDelay := time.Duration(0); stallDelay < 3*slowJobDuration; stallDelay += slowJobDuration / 4 {
+	for stallDelay := time.Duration(0); stallDelay < 2*slowJobDuration; stallDelay += slowJobDuration / 4 {
 		shard, leader := startShardWithLeader(t)
 		setJobDurations(shard, slowJobDuration)
 		outcomes := proposeLargeWrite(leader)
@@ -59,6 +63,16 @@ func TestWriteIsAnsweredWithinTimeoutOfStall(t *testing.T) {
 		runShard(shard, leader.options.RequestTimeout+writeInterval)
 		require.Equal(t, outcomeCounts{ErrUncertain: 1}, outcomes, "stall after %v", stallDelay)
 	}
+}
+
+func TestTimeoutGrowsWithSizeOfWrite(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	setJobDurations(shard, time.Hour)
+	outcomes := proposeValue(leader, kv.MaxValueSize)
+	runShard(shard, 4*leader.options.RequestTimeout)
+	require.Empty(t, outcomes)
+	runShard(shard, leader.options.RequestTimeout+writeInterval)
+	require.Equal(t, outcomeCounts{ErrUncertain: 1}, outcomes)
 }
 
 func TestWriteWaitsWhileEarlierWritesCommit(t *testing.T) {
