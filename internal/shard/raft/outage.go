@@ -17,6 +17,8 @@ const (
 	minSilenceTimeout    = 400 * time.Millisecond
 	// suspicionResendDivisor gives, from the silence timeout, the interval between two reports of a suspicion.
 	suspicionResendDivisor = 4
+	// roundTripIterationCount is the number of iterations of two lagging event loops in one round trip.
+	roundTripIterationCount = 4
 	// substituteDelay is how long a majority waits for the reports of the other voters, which may rank higher.
 	substituteDelay = 20 * time.Millisecond
 )
@@ -37,6 +39,8 @@ type outageDetector struct {
 	leader      NodeID
 	term        Term
 	contactTime clock.Instant
+	// checkTime is when this node, as a leader, last checked for isolation.
+	checkTime clock.Instant
 	// suspecting holds the peers whose last message was a suspicion, and reachable also those that denied one.
 	// connected holds those of reachable that are not isolated.
 	suspecting, reachable, connected nodeTimes
@@ -115,7 +119,10 @@ func (c *Core) advanceOutage() clock.Instant {
 	state.reachable.removeBefore(since)
 	state.connected.removeBefore(since)
 	if c.leader != nil {
-		isIsolated := state.term == c.state.Term && !c.hasQuorum(c.contact.responders, since)
+		// A leader runs at least once a heartbeat interval. Silence that its own lag explains is no isolation.
+		lag := max(0, c.now.Raw.Sub(state.checkTime)-c.config.Timing.HeartbeatInterval)
+		state.checkTime = c.now.Raw
+		isIsolated := state.term == c.state.Term && !c.hasQuorum(c.contact.responders, since.Add(-roundTripIterationCount*min(lag, timeout)))
 		if !isIsolated {
 			c.recordLeaderContact(c.config.ID)
 		}
