@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/leadership"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -16,13 +17,14 @@ func (i *injector) transferDuringDiskStall(target *node, duration time.Duration)
 		return false
 	}
 	p, successor, endTime := leader.process, drawElement(i.random, raft.None, target.id), i.now+duration
-	isRequested, isChecked := false, false
+	isRequested, isChecked, stallTime := false, false, never
 	leader.postTask(func() {
 		if isRequested = true; i.now >= endTime {
 			return
 		}
 		members, _ := p.replica.GetMembership()
 		i.stallQuorum(members, endTime-i.now)
+		stallTime = i.now
 		isChecked = p.replica.GetStatus().LeaseRemaining > 0 && !p.replica.IsTransferring()
 		isChecked = p.replica.TransferLeadership(successor) == nil && isChecked
 	})
@@ -30,6 +32,10 @@ func (i *injector) transferDuringDiskStall(target *node, duration time.Duration)
 	var leaseEnd clock.Reading
 	hasLease := func() bool { now := leader.clock.Now(); return now.Raw < leaseEnd.Raw && now.Boot < leaseEnd.Boot }
 	i.onEvent = func(n *node, event raft.Event) {
+		// Like a transfer in progress, the handover of a slow leader may rest on syncs from just before the stall.
+		if n == leader && event.Kind == leadership.EventLeaderSlow && i.now-stallTime < time.Second {
+			isChecked = false
+		}
 		if isChecked && n == leader && event.Kind == raft.EventReleaseForTransfer && i.now < endTime && hasLease() {
 			i.reportViolation(CheckLiveness, "%v has given up its lease for a transfer although no majority has a working disk", leader)
 		}
