@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// attemptTimeout exceeds the cluster's request_timeout, so it expires only if a node is silent.
+	// attemptTimeout exceeds the cluster's request_timeout, so it expires only if a node is silent or slow.
 	attemptTimeout = 2 * time.Second
 	// slotMapInterval is the period of slot map refreshes, which find the successor of a silent leader.
 	slotMapInterval = time.Second

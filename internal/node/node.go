@@ -152,10 +152,10 @@ func (n *node) openStorage() (err error) {
 
 // sealStorage records a clean stop, after which a change of file attributes causes no recovery.
 func (n *node) sealStorage() error {
-	if n.fatalErr != nil {
-		return nil
+	if n.fatalErr == nil {
+		return n.store.SealDirectory()
 	}
-	return n.store.SealDirectory()
+	return nil
 }
 
 func (n *node) openFaultInterceptor() (err error) {

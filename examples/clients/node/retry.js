@@ -1,6 +1,6 @@
 // @ts-check
 
-/** Exceeds the cluster's request_timeout, so it expires only if a node is silent. */
+/** Exceeds the cluster's request_timeout, so it expires only if a node is silent or slow. */
 export const ATTEMPT_TIMEOUT_MS = 2000;
 /**
  * How long a read waits for a reply before it also asks a replica. Replicas confirm each read with a

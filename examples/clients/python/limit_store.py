@@ -14,7 +14,7 @@ from redis.exceptions import ClusterError, RedisClusterException, RedisError, Re
 if redis.VERSION < (7, 4):
     raise ImportError(f"redis-py is version {redis.__version__}, expected at least 7.4: some older ones never leave a failed leader")
 
-# Exceeds the cluster's request_timeout, so it expires only if a node is silent.
+# Exceeds the cluster's request_timeout, so it expires only if a node is silent or slow.
 ATTEMPT_TIMEOUT_SECONDS = 2.0
 # How long a read waits for a reply before it also asks a replica. Replicas confirm each read with a
 # majority, so they are never stale, and they answer while a shard has no leader.

@@ -32,7 +32,7 @@ func (h lockHistory) GetLockTokens() (LockToken, []LockToken) { return h.current
 // recordLock adds a token to the history of a directory that the caller has just locked. A history
 // that cannot be read or written only proves less: a crashed leader's promises then expire by themselves.
 func recordLock(device, inode uint64) (history lockHistory) {
-	rand.Read(history.current[:]) //nolint:errcheck // It never fails.
+	rand.Read(history.current[:])
 	directory := filepath.Join(volatileDirectory, fmt.Sprintf("leasekv-%d", os.Geteuid()))
 	bootID, err := os.ReadFile(bootIDPath)
 	if err != nil || !ensurePrivateDirectory(directory) {
