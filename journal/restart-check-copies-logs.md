@@ -41,3 +41,13 @@ everything, or has more than 256 KiB to relay. The extension to 1.6 E is gone. I
 The guess in [restart-time.md](restart-time.md#a-clean-stop-can-cost-an-election-timeout) was right, and a script reproduces it. The first leader's stored promise
 names its successor by then, so nobody releases the first term again. A node releases only a term that it won, so a release now ends the promises of
 all earlier terms too. With 32 x 5 nodes, 5 of 20 starts took 10.2 to 10.6 s before, and none of 20 took more than 1.2 s afterwards.
+
+## Copies delayed a catch-up
+
+In 1 of a million seeds (10855422 at ecdfcf5), a node that was 100 entries behind probed its peers during a handover. An answer of 256 KiB took 0.6 s on
+the link, and the probe was repeated every 0.25 s. The new leader queued six such answers among its appends, which cost 3.7 s. With writes at 80% of the
+link, the follower missed its limit of 26.5 s.
+
+A leader that has confirmed an entry of its term now omits confirmed entries from its answers. The answer's commit position protects them, and appends deliver
+them within the window. The seed then catches up in 15 s. Requesting or sending the entries only once was rejected: after a lost message, the first
+answer would carry none, and a holder may fail after one answer. So other nodes still repeat a copy until their first answer arrives.

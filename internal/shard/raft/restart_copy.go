@@ -43,7 +43,7 @@ func (c *Core) newProbe(peer NodeID) Message {
 }
 
 // findMissingEntries returns the entries for the answer to probe. Requested entries follow the sender's last
-// entry; its commit index, if the logs diverge; or this node's confirmed index, if the sender needs a snapshot.
+// entry; its commit index, if the logs diverge; or this node's confirmed index, if both precede getCopyStart.
 func (c *Core) findMissingEntries(probe *Message) logSuffix {
 	if c.restart != nil {
 		// The receiver attributes the entries to this node's own log unless they are newer than that log.
@@ -56,11 +56,21 @@ func (c *Core) findMissingEntries(probe *Message) logSuffix {
 		return logSuffix{}
 	}
 	for _, previous := range [...]Position{probe.Position, probe.Previous, c.log.getPosition(c.log.confirmed)} {
-		if previous.Index >= c.log.base.Index && previous.Index < c.log.getLastIndex() && c.log.containsPosition(previous) {
+		if previous.Index >= c.getCopyStart() && previous.Index < c.log.getLastIndex() && c.log.containsPosition(previous) {
 			return logSuffix{previous, slices.Clone(c.log.getEntriesAfter(previous.Index, maxAppendSize)), c.log.getRegistry().FeatureVersion}
 		}
 	}
 	return logSuffix{}
+}
+
+// getCopyStart returns the index up to which answers to probes omit entries. A leader sends its confirmed
+// entries as appends, within the follower's window. Answers have no flow control, so a copy in each would
+// delay those appends. After the first commit of its term, the answer's Committed protects every write.
+func (c *Core) getCopyStart() Index {
+	if c.leader != nil && c.log.confirmed >= c.leader.firstIndex {
+		return max(c.log.base.Index, c.log.confirmed)
+	}
+	return c.log.base.Index
 }
 
 // copyEntries merges the entries of answer if they are from a newer log, or keeps them for other nodes.
