@@ -292,7 +292,9 @@ func (c *Core) handleVote(message *Message) {
 		c.sendMessage(newVoteResponse(message, false))
 		return
 	}
-	if c.state.Vote == None {
+	// A restart keeps the vote but clears votedUntil. Only the first grant sets it again, because a
+	// candidate that cannot win repeats its request indefinitely.
+	if c.state.Vote == None || c.election.votedUntil == 0 {
 		c.castVote(message.From)
 	}
 	c.election.pendingGrant = newVoteResponse(message, true)

@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
 
 // minUnconfirmedRoundCount exceeds the iterations of a round trip between two lagging event loops.
 const minUnconfirmedRoundCount = 6
@@ -9,6 +13,9 @@ const minUnconfirmedRoundCount = 6
 type quorumCheck struct {
 	time  clock.Instant
 	round Round
+	// delay is for how long minUnconfirmedRoundCount newer rounds had been sent by then. The leader's own lag
+	// does not explain it, so it counts toward the quorum timeout.
+	delay time.Duration
 }
 
 // recordQuorum is called when a majority has confirmed the round of sendTime. A leader keeps its term
@@ -20,6 +27,11 @@ func (c *Core) recordQuorum(sendTime clock.Instant) {
 			c.leader.progressTime = c.now.Raw
 		}
 		c.leader.quorum = quorumCheck{time: c.now.Raw, round: c.leader.round}
+		if newer := c.leader.confirmedRound + minUnconfirmedRoundCount; newer <= c.leader.round {
+			if newerSendTime, found := c.leader.findSendTime(newer); found {
+				c.leader.quorum.delay = c.now.Raw.Sub(newerSendTime.Raw)
+			}
+		}
 	}
 }
 
@@ -31,5 +43,5 @@ func (c *Core) getQuorumDeadline() clock.Instant {
 	if c.leader.round-check.round < minUnconfirmedRoundCount {
 		timeout = max(timeout, c.config.RequestTimeout)
 	}
-	return check.time.Add(timeout)
+	return check.time.Add(timeout - check.delay)
 }
