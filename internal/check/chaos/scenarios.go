@@ -66,6 +66,7 @@ func FindScenario(name string) (Scenario, error) {
 func listStandardScenarios() []Scenario {
 	return []Scenario{
 		{Name: "f1-lag", Description: "the leader's loop lags 300 ms, then acknowledgements are reordered; no election", shardSteps: lagLeader, keepsProcesses: true},
+		{Name: "f1-handover", Description: "the leader's loop lags 300 ms and all links work; it may hand over", shardSteps: lagLeaderWithIntactLinks, keepsProcesses: true},
 		{Name: "f1-election", Description: "the leader is cut off while every loop lags 0.03 E", shardSteps: electUnderLag, keepsProcesses: true},
 		{Name: "f1-restart", Description: "a lagging bare majority restarts; one of it reaches the old leader's uncommitted log", shardSteps: restartBesideNewerLog},
 		{Name: "f1-lag-all", Description: "every loop lags 300 ms; no election", shardSteps: lagAllNodes, keepsProcesses: true},

@@ -26,6 +26,13 @@ func lagLeader(s *script) {
 	s.expectNoElection()
 }
 
+// lagLeaderWithIntactLinks is F1 without another fault. The lag lasts long enough for a handover at any election timeout.
+func lagLeaderWithIntactLinks(s *script) {
+	s.sleepFor(loadGuardDuration)
+	s.beginFault(lagLoop(reportedLoopLag), s.leader)
+	s.sleepFor(max(s.scaleTimeout(2.5), slowHandoverTimeout/2))
+}
+
 func electUnderLag(s *script) {
 	s.beginFault(lagLoop(s.scaleTimeout(0.03)), s.cluster.GetShardNodes(s.shard)...)
 	cutLeader(s)

@@ -14,6 +14,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
+// promisedRefusalDuration is the value in docs/commands.md. It is independent of session.MaxRefusalDuration,
+// so that reducing that constant does not weaken the check.
+const promisedRefusalDuration = 500 * time.Millisecond
+
 var errHeld = errors.New("the client disconnected because the node held its request")
 
 // result is one evaluation of a request. The session may discard that of a read.
@@ -131,13 +135,13 @@ func (k *connection) checkWriteOrder(attempt *writeAttempt) {
 }
 
 // recordRefusal marks the writes behind a refused one. A refusal that only follows from an earlier one
-// propagates for session.MaxRefusalDuration, or a client that never stops sending could not recover.
+// propagates for promisedRefusalDuration, or a client that never stops sending could not recover.
 func (k *connection) recordRefusal(err error) {
 	switch isConsequence := strings.Contains(err.Error(), "an earlier write"); {
 	case isConsequence && k.cluster.now >= k.refusalEndTime:
 		return
 	case !isConsequence && !strings.HasPrefix(err.Error(), "MOVED"):
-		k.refusalEndTime = k.cluster.now + session.MaxRefusalDuration
+		k.refusalEndTime = k.cluster.now + promisedRefusalDuration
 	}
 	for _, r := range k.unanswered {
 		if attempt, isWrite := r.(*writeAttempt); isWrite {

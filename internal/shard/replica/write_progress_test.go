@@ -75,6 +75,18 @@ func TestTimeoutGrowsWithSizeOfWrite(t *testing.T) {
 	require.Equal(t, outcomeCounts{ErrUncertain: 1}, outcomes)
 }
 
+func TestLargestWriteIsAnsweredWithinItsTimeoutDespiteEarlierProgress(t *testing.T) {
+	for stallDelay := time.Duration(0); stallDelay < 3*slowJobDuration; stallDelay += slowJobDuration / 4 {
+		shard, leader := startShardWithLeader(t)
+		setJobDurations(shard, slowJobDuration)
+		outcomes := proposeValue(leader, kv.MaxValueSize)
+		runShard(shard, stallDelay)
+		setJobDurations(shard, time.Hour)
+		runShard(shard, 5*leader.options.RequestTimeout+writeInterval-stallDelay)
+		require.Equal(t, outcomeCounts{ErrUncertain: 1}, outcomes, "stall after %v", stallDelay)
+	}
+}
+
 func TestWriteWaitsWhileEarlierWritesCommit(t *testing.T) {
 	shard, leader := startShardWithLeader(t)
 	setJobDurations(shard, slowJobDuration)
