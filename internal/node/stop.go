@@ -16,9 +16,9 @@ const (
 	stopRoundTripCount = 4
 	maxStopTimeout     = 4500 * time.Millisecond
 	stopCheckInterval  = 5 * time.Millisecond
-	// clientQuietTime is the time without a redirect after which the clients are taken to have left.
+	// clientIdleTimeout is the time without a redirect after which the clients are taken to have left.
 	// Closing a connection earlier would leave the outcome of the writes in its socket unknown.
-	clientQuietTime = 100 * time.Millisecond
+	clientIdleTimeout = 100 * time.Millisecond
 )
 
 // stopper ends a node without an outage. A leader hands over, or its shard would wait for its
@@ -78,5 +78,5 @@ func (s *stopper) isNeeded(now time.Time) bool {
 	if counters.Redirects != s.redirectCount {
 		s.redirectCount, s.activityTime = counters.Redirects, now
 	}
-	return counters.ConnectedClients > 0 && now.Sub(s.activityTime) < clientQuietTime
+	return counters.ConnectedClients > 0 && now.Sub(s.activityTime) < clientIdleTimeout
 }

@@ -121,8 +121,8 @@ func cutMajority(g *group) {
 func crashRepeatedly(g *group) {
 	g.injectFault(allRoles, "disk", "--drop-unsynced")
 	g.injectFault(allRoles, "link", "--loss", "0.02", "--duplicate", "0.05", "--reorder", "5ms")
-	for _, victims := range []roles{{0}, {1, 2}, {3, 4}} {
-		g.injectFault(victims, "kill")
+	for _, faultedRoles := range []roles{{0}, {1, 2}, {3, 4}} {
+		g.injectFault(faultedRoles, "kill")
 		g.sleepTimeouts(0.5)
 	}
 }
@@ -130,17 +130,17 @@ func crashRepeatedly(g *group) {
 // loseDisk lets only nodes 0, 1 and 2 store some writes, damages node 2, and then connects it with
 // nodes 3 and 4 alone. That majority lacks the writes, so it must not elect a leader.
 func loseDisk(g *group, damageDirectory func(string) error) {
-	victim := roles{2}
-	g.injectFault(victim, "kill", "--hold")
-	g.modifyDirectories(victim, saveDirectory)
-	g.injectFault(victim, "heal")
+	faultedRole := roles{2}
+	g.injectFault(faultedRole, "kill", "--hold")
+	g.modifyDirectories(faultedRole, saveDirectory)
+	g.injectFault(faultedRole, "heal")
 	g.waitForDebits()
 	outageStart := getInstant()
 	g.injectFault(roles{3, 4}, "isolate")
 	g.waitForDebits()
 	g.injectFault(roles{0, 1}, "isolate")
-	g.injectFault(victim, "kill", "--hold")
-	g.modifyDirectories(victim, damageDirectory)
+	g.injectFault(faultedRole, "kill", "--hold")
+	g.modifyDirectories(faultedRole, damageDirectory)
 	earlierWinCounts := g.countElectionsWon(roles{3, 4})
 	start := getInstant()
 	g.injectFault(roles{2, 3, 4}, "heal")

@@ -20,7 +20,7 @@ const (
 	batchesPerShard  = 8         // pending at once, on average
 	maxBatchCount    = 1024      // pending at once
 	batchTimeout     = time.Minute
-	// maxReusedVersion leaves room for 2^31 further writes to a key.
+	// maxReusedVersion leaves space for 2^31 further writes to a key.
 	maxReusedVersion = math.MaxUint32 / 2
 )
 

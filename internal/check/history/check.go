@@ -144,14 +144,14 @@ func (r *Report) checkScenario() {
 	for _, message := range r.Run.Errors {
 		r.addFinding(Validity, Inconclusive, wholeRun, 0, "%s", message)
 	}
-	blamedShards := map[int]bool{}
+	reportedShards := map[int]bool{}
 	for _, fault := range r.Run.Faults {
 		if !fault.TookEffect {
 			r.addFinding(Validity, Inconclusive, wholeRun, fault.Start, "the fault %q on nodes %v at %s did not take effect", fault.Description, fault.Nodes, formatTime(fault.Start))
 		}
 		for _, shard := range fault.Shards {
-			if instant, found := r.lostDataTimes[shard]; fault.ReplacesDisk && found && instant >= fault.Start && !blamedShards[shard] {
-				blamedShards[shard] = true
+			if instant, found := r.lostDataTimes[shard]; fault.ReplacesDisk && found && instant >= fault.Start && !reportedShards[shard] {
+				reportedShards[shard] = true
 				r.addFinding(P6, Violated, shard, instant, "P1 or P2 is violated after the fault %q on nodes %v", fault.Description, fault.Nodes)
 			}
 		}

@@ -54,8 +54,8 @@ const (
 	minSoakIntervalCount = 15
 	// maxGroupGrowth applies to the mean of a group whose processes are never restarted.
 	maxGroupGrowth = 0.05
-	// maxNoisyGrowth applies to a single process, and to a group with restarts.
-	maxNoisyGrowth   = 0.25
+	// maxProcessGrowth applies to a single process, and to a group with restarts.
+	maxProcessGrowth = 0.25
 	maxLatencyGrowth = 0.5
 
 	mebibyte = 1 << 20
@@ -130,7 +130,7 @@ func (t Trend) isLevel() bool { return t.Last <= t.Limit }
 func (g *ProcessGroup) listTrends(intervalCount int) (trends []Trend) {
 	maxGrowth := maxGroupGrowth
 	if g.HasRestarts {
-		maxGrowth = maxNoisyGrowth
+		maxGrowth = maxProcessGrowth
 	}
 	for _, resource := range resources {
 		name, means := g.Name+": "+resource.name, resource.computeMeans(g.Processes, intervalCount)
@@ -155,7 +155,7 @@ func (g *ProcessGroup) listTrends(intervalCount int) (trends []Trend) {
 func (g *ProcessGroup) findWorstTrend(name string, resource resource, intervalCount int) (worst Trend) {
 	for index, process := range g.Processes {
 		series := resource.computeMeans([]Process{process}, intervalCount)
-		trend := newTrend(fmt.Sprintf("%s, worst process (%s)", name, process.Name), series, computeLowerQuartile, maxNoisyGrowth, resource.tolerance)
+		trend := newTrend(fmt.Sprintf("%s, worst process (%s)", name, process.Name), series, computeLowerQuartile, maxProcessGrowth, resource.tolerance)
 		if index == 0 || trend.Last/trend.Limit > worst.Last/worst.Limit {
 			worst = trend
 		}

@@ -61,7 +61,7 @@ func (w *workload) sendTimedRead(n *node, reportDelay time.Duration) {
 
 // freezeBeyondPromises cuts the leader off while a client holds a lease on it, and stops its clocks
 // unobservably until a successor has acknowledged writes. The client keeps reading from it.
-func (i *injector) freezeBeyondPromises(_ *node, duration time.Duration) bool {
+func (i *faultGenerator) freezeBeyondPromises(_ *node, duration time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil || !i.settings.RequiresClientLease {
 		return false

@@ -3,7 +3,7 @@ package sim
 import "time"
 
 // stopCleanly seals target's directory, after which its file attributes change or a copy is restored.
-func (i *injector) stopCleanly(target *node, duration time.Duration) bool {
+func (i *faultGenerator) stopCleanly(target *node, duration time.Duration) bool {
 	if !target.isLoaded() || target.hasDiskFault {
 		return false
 	}

@@ -21,7 +21,7 @@ func (n *node) isolateClockFault() bool {
 
 // drawForwardSources returns the clocks of target that a fault moves forward. The raw clock times
 // promises, so a follower's may be among them only if no read depends on a lease.
-func (i *injector) drawForwardSources(target *node) []*oscillator {
+func (i *faultGenerator) drawForwardSources(target *node) []*oscillator {
 	raw, boot := &target.clock.raw, &target.clock.boot
 	if !target.isLeader() && !i.settings.IsQuorumRead {
 		return []*oscillator{boot}
@@ -30,7 +30,7 @@ func (i *injector) drawForwardSources(target *node) []*oscillator {
 }
 
 // stepClocks moves one or both clocks of target forward, under writes.
-func (i *injector) stepClocks(target *node, duration time.Duration) bool {
+func (i *faultGenerator) stepClocks(target *node, duration time.Duration) bool {
 	if !target.isolateClockFault() {
 		return false
 	}
@@ -49,7 +49,7 @@ func (i *injector) stepClocks(target *node, duration time.Duration) bool {
 
 // accelerateClocks runs one or both clocks of target up to 100 times too fast, under writes, until
 // its role changes. Responses to target may be held, and then confirm a long interval at once.
-func (i *injector) accelerateClocks(target *node, duration time.Duration) bool {
+func (i *faultGenerator) accelerateClocks(target *node, duration time.Duration) bool {
 	if !target.isolateClockFault() {
 		return false
 	}
@@ -78,7 +78,7 @@ func (i *injector) accelerateClocks(target *node, duration time.Duration) bool {
 }
 
 // freezeWhileRunning stops both clocks of a running process, beyond max_clock_pause. It may be cut off meanwhile.
-func (i *injector) freezeWhileRunning(target *node, duration time.Duration) bool {
+func (i *faultGenerator) freezeWhileRunning(target *node, duration time.Duration) bool {
 	if !target.isolateClockFault() {
 		return false
 	}

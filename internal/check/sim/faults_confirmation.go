@@ -10,7 +10,7 @@ import (
 
 // interruptConfirmation disturbs the network at a random step between the commit of a write and its
 // application by the followers, and reads from every node. It may then restart nodes and change the partition.
-func (i *injector) interruptConfirmation(_ *node, duration time.Duration) bool {
+func (i *faultGenerator) interruptConfirmation(_ *node, duration time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil {
 		return false
@@ -56,7 +56,7 @@ func (c *cluster) splitFollowers(leader *node) (voters, others []*node) {
 }
 
 // writeAndWait runs until leader has answered a new write to a key of the model.
-func (i *injector) writeAndWait(leader *node) {
+func (i *faultGenerator) writeAndWait(leader *node) {
 	isAnswered := false
 	request := i.registerWrite(newSetCommand("y", fmt.Appendf(nil, "majority-%d", len(i.writes))))
 	i.sendWrite(&writeAttempt{write: request, node: leader, onReply: func(outcome, error) { isAnswered = true }})
@@ -64,7 +64,7 @@ func (i *injector) writeAndWait(leader *node) {
 }
 
 // reconnectSide ends the cuts within side, and cuts it off from the other nodes.
-func (i *injector) reconnectSide(side []*node) {
+func (i *faultGenerator) reconnectSide(side []*node) {
 	i.forEachLink(func(from, to *node, route *link) {
 		if slices.Contains(side, from) && slices.Contains(side, to) {
 			route.cutUntil = 0
@@ -75,7 +75,7 @@ func (i *injector) reconnectSide(side []*node) {
 
 // readFromMinority reads from the largest minority, and the nodes that are no voters, after they have missed a write.
 // One more voter seems to complete their majority: it has forgotten the commit, or its answer to an earlier query is late.
-func (i *injector) readFromMinority(*node, time.Duration) bool {
+func (i *faultGenerator) readFromMinority(*node, time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil {
 		return false
@@ -91,7 +91,7 @@ func (i *injector) readFromMinority(*node, time.Duration) bool {
 	i.writeAndWait(leader)
 	if i.random.drawBool(0.6) {
 		i.reconnectSide(append(side, extraVoter))
-		drawElement(i.random, (*injector).cutPower, (*injector).wipeDisk, (*injector).rollBackWithRecovery)(i, extraVoter, 0)
+		drawElement(i.random, (*faultGenerator).cutPower, (*faultGenerator).wipeDisk, (*faultGenerator).rollBackWithRecovery)(i, extraVoter, 0)
 	}
 	i.runFor(readTime - i.now)
 	for _, n := range side {
@@ -102,7 +102,7 @@ func (i *injector) readFromMinority(*node, time.Duration) bool {
 }
 
 // readFromRemovedNodes removes two voters while a third is cut off. The three are a majority of its outdated membership.
-func (i *injector) readFromRemovedNodes(*node, time.Duration) bool {
+func (i *faultGenerator) readFromRemovedNodes(*node, time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil || !i.settings.ChangesMembership {
 		return false
@@ -132,7 +132,7 @@ func (i *injector) readFromRemovedNodes(*node, time.Duration) bool {
 }
 
 // relayToEarlierTerm lets a new leader fail before a confirmation, which then needs voters that have missed its election.
-func (i *injector) relayToEarlierTerm(*node, time.Duration) bool {
+func (i *faultGenerator) relayToEarlierTerm(*node, time.Duration) bool {
 	previous := i.findLeader()
 	if previous == nil {
 		return false

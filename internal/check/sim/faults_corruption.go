@@ -12,7 +12,7 @@ const frameFlipProbability = 0.3
 
 func (c *cluster) flipRandomBit(data []byte) { data[c.random.IntN(len(data))] ^= 1 << c.random.IntN(8) }
 
-func (i *injector) corruptLinks(target *node, duration time.Duration) bool {
+func (i *faultGenerator) corruptLinks(target *node, duration time.Duration) bool {
 	i.forRandomLinks(target, func(route *link) { route.corruptingUntil = i.now + duration })
 	return true
 }
@@ -27,7 +27,7 @@ func (c *cluster) corruptFrame(encoded []byte) []byte {
 }
 
 // corruptEntry flips a bit of an entry in target's log: one that it is sending, or has just received.
-func (i *injector) corruptEntry(target *node, duration time.Duration) bool {
+func (i *faultGenerator) corruptEntry(target *node, duration time.Duration) bool {
 	isFlipped := false
 	flipEntry := func(n *node, entries []raft.Entry) bool {
 		if isFlipped || n != target || len(entries) == 0 {

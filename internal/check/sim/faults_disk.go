@@ -9,20 +9,20 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-func (i *injector) stallDisk(target *node, duration time.Duration) bool {
+func (i *faultGenerator) stallDisk(target *node, duration time.Duration) bool {
 	target.stallDiskFor(drawElement(i.random, duration, duration, 5*time.Second))
 	i.scheduleWrites(drawElement(i.random, 0, 2), i.scaleTimeout(0.05))
 	return true
 }
 
 // expectDiskFault lets target's process fail, and sends the writes that lead it to the fault.
-func (i *injector) expectDiskFault(target *node, duration time.Duration) {
+func (i *faultGenerator) expectDiskFault(target *node, duration time.Duration) {
 	target.hasDiskFault, target.restartDelay = true, i.drawDowntime(duration)
 	i.scheduleWrites(drawElement(i.random, 0, 4), i.scaleTimeout(0.05))
 }
 
 // crashAtOperation sometimes restarts target first, so that the crash lands in its start-up.
-func (i *injector) crashAtOperation(target *node, duration time.Duration) bool {
+func (i *faultGenerator) crashAtOperation(target *node, duration time.Duration) bool {
 	if i.random.drawBool(0.25) {
 		i.cutPower(target, 0)
 	}
@@ -31,7 +31,7 @@ func (i *injector) crashAtOperation(target *node, duration time.Duration) bool {
 	return true
 }
 
-func (i *injector) failDiskOperation(target *node, duration time.Duration) bool {
+func (i *faultGenerator) failDiskOperation(target *node, duration time.Duration) bool {
 	if i.random.drawBool(0.5) {
 		target.disk.FailNextSync(syscall.EIO)
 	} else {
@@ -41,7 +41,7 @@ func (i *injector) failDiskOperation(target *node, duration time.Duration) bool 
 	return true
 }
 
-func (i *injector) fillDisk(target *node, duration time.Duration) bool {
+func (i *faultGenerator) fillDisk(target *node, duration time.Duration) bool {
 	target.setDiskFull(true)
 	i.scheduleTask(duration, func() { target.setDiskFull(false) })
 	i.expectDiskFault(target, duration)
@@ -71,7 +71,7 @@ func (c *cluster) listDamaged() []*node {
 
 // beginDamage reports whether a majority would keep its disks without target, and if so counts
 // target as damaged.
-func (i *injector) beginDamage(target *node) bool {
+func (i *faultGenerator) beginDamage(target *node) bool {
 	damagedCount := len(i.listDamaged())
 	if !target.isDamaged {
 		damagedCount++
@@ -84,7 +84,7 @@ func (i *injector) beginDamage(target *node) bool {
 }
 
 // stopForDamage is beginDamage for damage that happens while no process runs.
-func (i *injector) stopForDamage(target *node, downtime time.Duration) bool {
+func (i *faultGenerator) stopForDamage(target *node, downtime time.Duration) bool {
 	if !i.beginDamage(target) {
 		return false
 	}
@@ -93,7 +93,7 @@ func (i *injector) stopForDamage(target *node, downtime time.Duration) bool {
 }
 
 // captureImage records the directory of a random node, which a later fault may restore.
-func (i *injector) captureImage() {
+func (i *faultGenerator) captureImage() {
 	n := drawElement(i.random, i.nodes...)
 	if _, found := i.images[n]; !found || i.random.drawBool(0.3) {
 		i.images[n], i.imagePromotionCounts[n] = n.disk.CaptureImage(dataDirectory), 0
@@ -104,7 +104,7 @@ func (i *injector) captureImage() {
 }
 
 // findImage returns an image of target or, failing that, of another node.
-func (i *injector) findImage(target *node) (*node, vfs.Image) {
+func (i *faultGenerator) findImage(target *node) (*node, vfs.Image) {
 	for {
 		if image, found := i.images[target]; found {
 			return target, image
@@ -113,7 +113,7 @@ func (i *injector) findImage(target *node) (*node, vfs.Image) {
 	}
 }
 
-func (i *injector) wipeDisk(target *node, duration time.Duration) bool {
+func (i *faultGenerator) wipeDisk(target *node, duration time.Duration) bool {
 	if !i.stopForDamage(target, i.drawDowntime(duration)) {
 		return false
 	}
@@ -121,7 +121,7 @@ func (i *injector) wipeDisk(target *node, duration time.Duration) bool {
 	return true
 }
 
-func (i *injector) restoreCopy(target *node, duration time.Duration) bool {
+func (i *faultGenerator) restoreCopy(target *node, duration time.Duration) bool {
 	target, image := i.findImage(target)
 	if !i.stopForDamage(target, i.drawDowntime(duration)) {
 		return false
@@ -131,7 +131,7 @@ func (i *injector) restoreCopy(target *node, duration time.Duration) bool {
 }
 
 // pickFile returns the name and size of a random file that is not empty, or size 0.
-func (i *injector) pickFile(target *node) (name string, size int) {
+func (i *faultGenerator) pickFile(target *node) (name string, size int) {
 	for _, name := range drawPermutation(i.random, target.disk.ListFiles(dataDirectory)) {
 		if size := len(target.disk.GetContents(dataDirectory, name)); size > 0 {
 			return name, size
@@ -141,7 +141,7 @@ func (i *injector) pickFile(target *node) (name string, size int) {
 }
 
 // flipBit favors the first sector of a block, where batches and headers begin.
-func (i *injector) flipBit(target *node, name string, size int) {
+func (i *faultGenerator) flipBit(target *node, name string, size int) {
 	offset := i.random.IntN(size)
 	if i.random.drawBool(0.7) {
 		offset = min(size-1, offset/vfs.BlockSize*vfs.BlockSize+offset%64)
@@ -150,7 +150,7 @@ func (i *injector) flipBit(target *node, name string, size int) {
 	target.disk.FlipBit(dataDirectory, name, 8*offset+i.random.IntN(8))
 }
 
-func (i *injector) damageFile(target *node, duration time.Duration) bool {
+func (i *faultGenerator) damageFile(target *node, duration time.Duration) bool {
 	if !i.stopForDamage(target, i.drawDowntime(duration)) {
 		return false
 	}
@@ -171,7 +171,7 @@ func (i *injector) damageFile(target *node, duration time.Duration) bool {
 }
 
 // flipBitWhileRunning causes damage that the process may find when it sends a snapshot.
-func (i *injector) flipBitWhileRunning(target *node, duration time.Duration) bool {
+func (i *faultGenerator) flipBitWhileRunning(target *node, duration time.Duration) bool {
 	name, size := i.pickFile(target)
 	if size == 0 || !i.beginDamage(target) {
 		return false
@@ -181,7 +181,7 @@ func (i *injector) flipBitWhileRunning(target *node, duration time.Duration) boo
 	return true
 }
 
-func (i *injector) rollBackWithRecovery(target *node, duration time.Duration) bool {
+func (i *faultGenerator) rollBackWithRecovery(target *node, duration time.Duration) bool {
 	target, image := i.findImage(target)
 	if !i.stopForDamage(target, i.drawDowntime(duration)) {
 		return false

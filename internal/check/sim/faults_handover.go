@@ -11,7 +11,7 @@ import (
 
 // transferDuringDiskStall stalls so many disks that no election can succeed, and asks the leader to
 // hand over. It must not give up its lease for that while the stall lasts.
-func (i *injector) transferDuringDiskStall(target *node, duration time.Duration) bool {
+func (i *faultGenerator) transferDuringDiskStall(target *node, duration time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil {
 		return false
@@ -55,7 +55,7 @@ func (i *injector) transferDuringDiskStall(target *node, duration time.Duration)
 }
 
 // stallQuorum stalls the disks of the fewest voters without which members has no majority.
-func (i *injector) stallQuorum(members raft.Membership, duration time.Duration) {
+func (i *faultGenerator) stallQuorum(members raft.Membership, duration time.Duration) {
 	for _, duplicate := range i.duplicates {
 		duplicate.stallDiskFor(duration)
 	}

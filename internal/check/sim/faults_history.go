@@ -33,7 +33,7 @@ func (c *cluster) buildForeignCluster() *cluster {
 	defer foreign.closeNodes()
 	if violation := foreign.catchViolation(func() {
 		foreign.initializeShard()
-		driver := &injector{workload: workload{cluster: foreign}, images: map[*node]vfs.Image{}, imagePromotionCounts: map[*node]int{}}
+		driver := &faultGenerator{workload: workload{cluster: foreign}, images: map[*node]vfs.Image{}, imagePromotionCounts: map[*node]int{}}
 		for range 1 + foreign.random.IntN(4) {
 			driver.scheduleWrites(5, foreign.scaleTimeout(0.05))
 			foreign.runFor(foreign.scaleTimeout(0.1))
@@ -56,7 +56,7 @@ func (c *cluster) buildForeignCluster() *cluster {
 
 // startOnForeignDirectory runs target on its directory of another init for duration, while other nodes
 // restart, some of them empty. No node may take anything from it, and it must keep its own data.
-func (i *injector) startOnForeignDirectory(target *node, duration time.Duration) bool {
+func (i *faultGenerator) startOnForeignDirectory(target *node, duration time.Duration) bool {
 	// Without an origin, only a node with an init record, or its leader's, is protected.
 	for _, n := range i.nodes {
 		if !n.isLoaded() || n.hasDiskFault || n.isDiskFull {
@@ -76,7 +76,7 @@ func (i *injector) startOnForeignDirectory(target *node, duration time.Duration)
 	if i.runUntil(i.scaleTimeout(1), target.isLoaded) {
 		expected := target.process.replica.GetStatus()
 		if other := i.pickTarget(); other != target {
-			drawElement(i.random, (*injector).wipeDisk, (*injector).killProcess, (*injector).transferLeadership)(i, other, duration/2)
+			drawElement(i.random, (*faultGenerator).wipeDisk, (*faultGenerator).killProcess, (*faultGenerator).transferLeadership)(i, other, duration/2)
 		}
 		i.scheduleWrites(3, duration)
 		i.runFor(duration)

@@ -19,7 +19,7 @@ const (
 
 // exhaustMemory takes the memory of the machine of target for duration, at the next snapshot chunk if
 // one arrives soon. The checks of liveness then require that an abandoned transfer is repeated.
-func (i *injector) exhaustMemory(target *node, duration time.Duration) bool {
+func (i *faultGenerator) exhaustMemory(target *node, duration time.Duration) bool {
 	isInTransfer := i.runUntil(i.scaleTimeout(0.1), func() bool {
 		return target.process != nil && target.process.decoded.Type == raft.MessageSnapshot
 	})
@@ -44,7 +44,7 @@ func (n *node) setMemoryLimits(limits ...replica.MemoryLimit) {
 
 // shortenRetention sends debits whose request IDs expire within the run, behind those that do not.
 // Their key does not exist and they are never retried, so the model needs no expiry.
-func (i *injector) shortenRetention(_ *node, duration time.Duration) bool {
+func (i *faultGenerator) shortenRetention(_ *node, duration time.Duration) bool {
 	for range 1 + i.random.IntN(4) {
 		request := i.registerWrite(kv.Command{
 			Op: kv.OpDebit, Keys: [][]byte{[]byte("missing")}, Amount: 1, RequestID: []byte(strconv.Itoa(len(i.writes))),

@@ -7,7 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-func (i *injector) isolateNode(target *node, duration time.Duration) bool {
+func (i *faultGenerator) isolateNode(target *node, duration time.Duration) bool {
 	i.partitionSide([]*node{target}, duration)
 	if i.random.drawBool(0.5) {
 		i.scheduleTask(duration, func() { i.reportConnections(target) })
@@ -15,26 +15,26 @@ func (i *injector) isolateNode(target *node, duration time.Duration) bool {
 	return true
 }
 
-func (i *injector) cutOneDirection(target *node, duration time.Duration) bool {
+func (i *faultGenerator) cutOneDirection(target *node, duration time.Duration) bool {
 	isOutbound := i.random.drawBool(0.5)
 	i.cutLinks(duration, func(from, to *node) bool { return isOutbound && from == target || !isOutbound && to == target })
 	return true
 }
 
-func (i *injector) partitionNodes(target *node, duration time.Duration) bool {
+func (i *faultGenerator) partitionNodes(target *node, duration time.Duration) bool {
 	side := append(drawPermutation(i.random, i.nodes)[:i.random.IntN(len(i.nodes)/2+1)], target)
 	i.partitionSide(side, duration)
 	return true
 }
 
-func (i *injector) cutRandomLinks(_ *node, duration time.Duration) bool {
+func (i *faultGenerator) cutRandomLinks(_ *node, duration time.Duration) bool {
 	probability := drawElement(i.random, 0.15, 0.3, 0.5)
 	i.cutLinks(duration, func(_, _ *node) bool { return i.random.drawBool(probability) })
 	return true
 }
 
 // forRandomLinks calls visit for the links from target, those to it, both, all links, or half of them.
-func (i *injector) forRandomLinks(target *node, visit func(*link)) {
+func (i *faultGenerator) forRandomLinks(target *node, visit func(*link)) {
 	choice := i.random.IntN(5)
 	i.forEachLink(func(from, to *node, route *link) {
 		if [...]bool{from == target, to == target, from == target || to == target, true, i.random.drawBool(0.5)}[choice] {
@@ -43,12 +43,12 @@ func (i *injector) forRandomLinks(target *node, visit func(*link)) {
 	})
 }
 
-func (i *injector) holdMessages(target *node, duration time.Duration) bool {
+func (i *faultGenerator) holdMessages(target *node, duration time.Duration) bool {
 	i.forRandomLinks(target, func(route *link) { route.heldUntil = i.now + duration })
 	return true
 }
 
-func (i *injector) degradeLinks(target *node, duration time.Duration) bool {
+func (i *faultGenerator) degradeLinks(target *node, duration time.Duration) bool {
 	degraded := unreliability{
 		lossProbability:        drawElement(i.random, 0, 0.1, 0.5),
 		duplicationProbability: drawElement(i.random, 0, 0.1, 0.5),
@@ -59,7 +59,7 @@ func (i *injector) degradeLinks(target *node, duration time.Duration) bool {
 }
 
 // dropMessageType drops one type of message, or all appends with entries, while others pass.
-func (i *injector) dropMessageType(target *node, duration time.Duration) bool {
+func (i *faultGenerator) dropMessageType(target *node, duration time.Duration) bool {
 	droppedType := raft.MessageType(i.random.IntN(int(raft.MessageQueryResponse) + 1))
 	isDropped := drawElement(i.random,
 		func(message *raft.Message) bool { return message.Type == droppedType },
@@ -71,7 +71,7 @@ func (i *injector) dropMessageType(target *node, duration time.Duration) bool {
 
 // switchMajority lets the leader work with a bare majority. Then one member of it, the only one
 // that the next majority shares, suffers a fault and changes sides.
-func (i *injector) switchMajority(_ *node, duration time.Duration) bool {
+func (i *faultGenerator) switchMajority(_ *node, duration time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil {
 		return false
@@ -83,7 +83,7 @@ func (i *injector) switchMajority(_ *node, duration time.Duration) bool {
 	i.scheduleWrites(drawElement(i.random, 0, 3), duration)
 	i.runFor(duration)
 	i.partitionSide(followers[:minoritySize+1], i.scaleTimeout(1.5))
-	inject := drawElement(i.random, (*injector).killProcess, (*injector).cutPower, (*injector).wipeDisk, (*injector).restoreCopy, (*injector).damageFile)
+	inject := drawElement(i.random, (*faultGenerator).killProcess, (*faultGenerator).cutPower, (*faultGenerator).wipeDisk, (*faultGenerator).restoreCopy, (*faultGenerator).damageFile)
 	inject(i, followers[minoritySize], i.settings.DiskLatency)
 	i.scheduleWrites(2, i.scaleTimeout(1.3))
 	return true

@@ -4,7 +4,7 @@ import "time"
 
 // pauseInsidePipeline pauses and isolates a leader that has a write in flight, until a successor has executed
 // other writes. The old leader then handles the rest of that pipeline, and next the successor's messages.
-func (i *injector) pauseInsidePipeline(*node, time.Duration) bool {
+func (i *faultGenerator) pauseInsidePipeline(*node, time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil {
 		return false
@@ -24,7 +24,7 @@ func (i *injector) pauseInsidePipeline(*node, time.Duration) bool {
 }
 
 // holdPipelines restarts all nodes, and sends each a pipeline whose first writes time out just before the election.
-func (i *injector) holdPipelines(*node, time.Duration) bool {
+func (i *faultGenerator) holdPipelines(*node, time.Duration) bool {
 	timeout := i.settings.RequestTimeout
 	if timeout > i.scaleTimeout(0.5) {
 		return false
@@ -45,7 +45,7 @@ func (i *injector) holdPipelines(*node, time.Duration) bool {
 
 // extendPendingPipeline keeps a leader from confirming the writes of two connections, while the followers
 // reveal them. The first connection then sends a read and another write.
-func (i *injector) extendPendingPipeline(*node, time.Duration) bool {
+func (i *faultGenerator) extendPendingPipeline(*node, time.Duration) bool {
 	leader := i.findLeader()
 	if leader == nil {
 		return false
@@ -65,7 +65,7 @@ func (i *injector) extendPendingPipeline(*node, time.Duration) bool {
 
 // delayReadConfirmation delays the answers that confirm a read on n, until a write has committed without n and the
 // connection has sent another read.
-func (i *injector) delayReadConfirmation(n *node, _ time.Duration) bool {
+func (i *faultGenerator) delayReadConfirmation(n *node, _ time.Duration) bool {
 	if n.process == nil {
 		return false
 	}

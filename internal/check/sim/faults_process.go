@@ -6,23 +6,23 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-func (i *injector) killProcess(target *node, duration time.Duration) bool {
+func (i *faultGenerator) killProcess(target *node, duration time.Duration) bool {
 	target.endProcess(exitKill, i.drawDowntime(duration))
 	return true
 }
 
-func (i *injector) rebootMachine(target *node, duration time.Duration) bool {
+func (i *faultGenerator) rebootMachine(target *node, duration time.Duration) bool {
 	target.endProcess(exitReboot, i.drawDowntime(duration))
 	return true
 }
 
-func (i *injector) cutPower(target *node, duration time.Duration) bool {
+func (i *faultGenerator) cutPower(target *node, duration time.Duration) bool {
 	target.endProcess(exitPowerLoss, i.drawDowntime(duration))
 	return true
 }
 
 // cutPowerOfMany affects all nodes, or all but target.
-func (i *injector) cutPowerOfMany(target *node, duration time.Duration) bool {
+func (i *faultGenerator) cutPowerOfMany(target *node, duration time.Duration) bool {
 	sparesTarget := i.random.drawBool(0.5)
 	for _, n := range i.nodes {
 		if n != target || !sparesTarget {
@@ -32,12 +32,12 @@ func (i *injector) cutPowerOfMany(target *node, duration time.Duration) bool {
 	return true
 }
 
-func (i *injector) pauseProcess(target *node, duration time.Duration) bool {
+func (i *faultGenerator) pauseProcess(target *node, duration time.Duration) bool {
 	target.pauseFor(duration)
 	return target.process != nil
 }
 
-func (i *injector) pauseInsideRead(_ *node, duration time.Duration) bool {
+func (i *faultGenerator) pauseInsideRead(_ *node, duration time.Duration) bool {
 	server := i.pickServer()
 	// On a busy node the pause would begin later, possibly after the faults have ended.
 	if p := server.process; p == nil || max(p.busyUntil, p.pausedUntil) > i.now {
@@ -49,12 +49,12 @@ func (i *injector) pauseInsideRead(_ *node, duration time.Duration) bool {
 }
 
 // lagEventLoop uses the 300 ms of F1, or a smaller lag.
-func (i *injector) lagEventLoop(target *node, duration time.Duration) bool {
+func (i *faultGenerator) lagEventLoop(target *node, duration time.Duration) bool {
 	target.loopLag, target.laggingUntil = drawElement(i.random, reportedLoopLag, i.scaleTimeout(0.003)), i.now+2*duration
 	return true
 }
 
-func (i *injector) transferLeadership(target *node, _ time.Duration) bool {
+func (i *faultGenerator) transferLeadership(target *node, _ time.Duration) bool {
 	server, successor := i.pickServer(), drawElement(i.random, raft.None, target.id)
 	usesRanking := i.random.drawBool(0.3)
 	if usesRanking {
@@ -72,13 +72,13 @@ func (i *injector) transferLeadership(target *node, _ time.Duration) bool {
 }
 
 // changeClockRate favors the two ends of the drift bound.
-func (i *injector) changeClockRate(target *node, _ time.Duration) bool {
+func (i *faultGenerator) changeClockRate(target *node, _ time.Duration) bool {
 	target.setClockRate(1 + i.settings.Timing.MaxClockDrift*drawElement(i.random, -1, 1, 2*i.random.Float64()-1))
 	return true
 }
 
 // computeFreezeBudget returns the longest freeze of target's clocks that the fault model allows now.
-func (i *injector) computeFreezeBudget(target *node) time.Duration {
+func (i *faultGenerator) computeFreezeBudget(target *node) time.Duration {
 	timing := i.settings.Timing
 	switch {
 	case target.clock.isStopped():
@@ -93,7 +93,7 @@ func (i *injector) computeFreezeBudget(target *node) time.Duration {
 	return timing.MaxClockPause - target.clock.measureFrozenTime(shortestPromise)
 }
 
-func (i *injector) freezeClock(target *node, duration time.Duration) bool {
+func (i *faultGenerator) freezeClock(target *node, duration time.Duration) bool {
 	duration = min(duration, i.computeFreezeBudget(target))
 	if duration <= 0 {
 		return false
@@ -107,7 +107,7 @@ func (i *injector) freezeClock(target *node, duration time.Duration) bool {
 
 // disturbOneClock takes one of the two clocks outside every bound. It is always the same clock of
 // a node, so that the other one stays within the bounds throughout each lease.
-func (i *injector) disturbOneClock(target *node, duration time.Duration) bool {
+func (i *faultGenerator) disturbOneClock(target *node, duration time.Duration) bool {
 	if target.clock.isStopped() {
 		return false
 	}
@@ -123,7 +123,7 @@ func (i *injector) disturbOneClock(target *node, duration time.Duration) bool {
 // stretchLease is the edge of the clock model. The leader's clock is slow and all others are fast.
 // The leader is cut off right after a renewal, whose acknowledgements may be late, and its clock
 // freezes for the whole allowance.
-func (i *injector) stretchLease(_ *node, duration time.Duration) bool {
+func (i *faultGenerator) stretchLease(_ *node, duration time.Duration) bool {
 	leader, timing := i.findLeader(), i.settings.Timing
 	if leader == nil {
 		return false

@@ -4,7 +4,7 @@ import "time"
 
 // rollBackWithRepeatedRecovery starts target with --recover, takes an image once it has recovered,
 // and later returns to that image, so that the next --recover is a repetition.
-func (i *injector) rollBackWithRepeatedRecovery(target *node, duration time.Duration) bool {
+func (i *faultGenerator) rollBackWithRepeatedRecovery(target *node, duration time.Duration) bool {
 	if !i.stopForDamage(target, 0) {
 		return false
 	}

@@ -12,7 +12,7 @@ import (
 // answered, all faults end, except that the tolerated number of nodes may be down. From then until target has
 // caught up, the only further faults are those of runHolderCut. A volume from before a promotion is left
 // out, because it may not even name the nodes that hold those writes.
-func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool {
+func (i *faultGenerator) rollBackUnnoticed(target *node, duration time.Duration) bool {
 	target, image := i.findImage(target)
 	if i.paths[pathLearnerPromoted] > i.imagePromotionCounts[target] || !i.stopForDamage(target, 0) {
 		return false
@@ -50,7 +50,7 @@ func (i *injector) rollBackUnnoticed(target *node, duration time.Duration) bool 
 	return true
 }
 
-func (i *injector) requireCatchUp(target *node, loadDuration time.Duration, isDone func() bool) {
+func (i *faultGenerator) requireCatchUp(target *node, loadDuration time.Duration, isDone func() bool) {
 	if !i.pollUntil(loadDuration+i.scaleTimeout(4), isDone) {
 		i.reportViolation(CheckLiveness, "%v has not caught up after a rollback:%s", target, i.describeNodes())
 	}
@@ -58,7 +58,7 @@ func (i *injector) requireCatchUp(target *node, loadDuration time.Duration, isDo
 
 // waitForRemovedNode keeps the holders reachable until target, which no leader catches up, has had
 // time to probe them, or no member lags any more.
-func (i *injector) waitForRemovedNode(target *node, minIndex raft.Index, isCut *bool) {
+func (i *faultGenerator) waitForRemovedNode(target *node, minIndex raft.Index, isCut *bool) {
 	isDone := func() bool {
 		return *isCut || !slices.ContainsFunc(i.nodes, func(n *node) bool { return !i.hasCaughtUp(n, minIndex) })
 	}
@@ -70,7 +70,7 @@ func (i *injector) waitForRemovedNode(target *node, minIndex raft.Index, isCut *
 // any that target has sent, and with such a committed index or the entries up to such an index.
 // If target and another node still lack that index,
 // it cuts them off from the holders and sets isCut. The answer itself arrives.
-func (i *injector) newHolderCut(target *node, isCut *bool) func(*raft.Message, []byte) bool {
+func (i *faultGenerator) newHolderCut(target *node, isCut *bool) func(*raft.Message, []byte) bool {
 	minTerm, minIndex, probeNonce := target.maxSentTerm, target.maxSentIndex, uint64(0)
 	var probePosition raft.Position
 	return func(message *raft.Message, _ []byte) bool {
@@ -101,7 +101,7 @@ func (i *injector) newHolderCut(target *node, isCut *bool) func(*raft.Message, [
 }
 
 // runHolderCut keeps the cut until the restart check has timed out, sometimes also that of a further restart.
-func (i *injector) runHolderCut(target *node, minIndex raft.Index) {
+func (i *faultGenerator) runHolderCut(target *node, minIndex raft.Index) {
 	if i.runFor(i.scaleTimeout(0.1)); i.random.drawBool(0.5) {
 		target.endProcess(exitPowerLoss, 0)
 	}

@@ -30,7 +30,7 @@ var slowdowns = []slowdown{
 	{throttlePause: 400 * time.Millisecond},
 }
 
-func (i *injector) slowDownMachine(target *node, duration time.Duration) bool {
+func (i *faultGenerator) slowDownMachine(target *node, duration time.Duration) bool {
 	target.slowDownFor(drawElement(i.random, slowdowns...), maxSlowLeaderDuration/2+duration)
 	return true
 }

@@ -9,7 +9,7 @@ import (
 
 // replaceRunningNode starts target's node ID on a new machine with an empty directory. The old
 // process remains in c.duplicates for lifetime, and receives every message to that ID too.
-func (i *injector) replaceRunningNode(target *node, lifetime time.Duration) (replacement *node) {
+func (i *faultGenerator) replaceRunningNode(target *node, lifetime time.Duration) (replacement *node) {
 	if !target.isLoaded() || target.hasDiskFault || target.isDamaged || !i.beginDamage(target) {
 		return nil
 	}
@@ -22,12 +22,12 @@ func (i *injector) replaceRunningNode(target *node, lifetime time.Duration) (rep
 }
 
 // startDuplicateProcess leaves two live processes with one node ID.
-func (i *injector) startDuplicateProcess(target *node, duration time.Duration) bool {
+func (i *faultGenerator) startDuplicateProcess(target *node, duration time.Duration) bool {
 	return i.replaceRunningNode(target, 3*duration) != nil
 }
 
 // resumeReplacedProcess pauses target until its replacement has had time to recover.
-func (i *injector) resumeReplacedProcess(target *node, duration time.Duration) bool {
+func (i *faultGenerator) resumeReplacedProcess(target *node, duration time.Duration) bool {
 	replacement := i.replaceRunningNode(target, i.scaleTimeout(10))
 	if replacement == nil {
 		return false
@@ -43,7 +43,7 @@ func (i *injector) resumeReplacedProcess(target *node, duration time.Duration) b
 }
 
 // returnToEarlierDirectory runs target on an empty directory, and then on its original one.
-func (i *injector) returnToEarlierDirectory(target *node, duration time.Duration) bool {
+func (i *faultGenerator) returnToEarlierDirectory(target *node, duration time.Duration) bool {
 	if !i.stopForDamage(target, 0) {
 		return false
 	}
@@ -59,7 +59,7 @@ func (i *injector) returnToEarlierDirectory(target *node, duration time.Duration
 
 // runReplacement runs for a part of replacement's recovery, or for all of it. Then it commits writes
 // that a majority with the earlier directory lacks, and cuts that majority off from the other nodes.
-func (i *injector) runReplacement(replacement *node, duration time.Duration) {
+func (i *faultGenerator) runReplacement(replacement *node, duration time.Duration) {
 	if i.random.drawBool(0.3) {
 		i.runFor(duration)
 		return

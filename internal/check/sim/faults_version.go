@@ -23,7 +23,7 @@ func (n *node) getBuildVersion() raft.FeatureVersion {
 }
 
 // changeBuild upgrades a node with the older build, or else gives target that build and an empty directory.
-func (i *injector) changeBuild(target *node, duration time.Duration) bool {
+func (i *faultGenerator) changeBuild(target *node, duration time.Duration) bool {
 	for _, n := range drawPermutation(i.random, i.nodes) {
 		if n.hasOlderBuild {
 			n.upgradeBuild()

@@ -10,7 +10,7 @@ import (
 const minVoterCount = 3
 
 // changeMembership asks for a few changes in quick succession. Removed nodes keep running.
-func (i *injector) changeMembership() {
+func (i *faultGenerator) changeMembership() {
 	for range 1 + i.random.IntN(4) {
 		i.runFor(i.random.drawLogUniform(i.settings.LinkLatency, i.scaleTimeout(0.1)))
 		i.scheduleRequest(0, func() {
@@ -23,7 +23,7 @@ func (i *injector) changeMembership() {
 }
 
 // announceRemovals tells some nodes that their removal is committed, as the spread of layouts does.
-func (i *injector) announceRemovals() {
+func (i *faultGenerator) announceRemovals() {
 	var previous raft.Membership
 	for _, entry := range i.committed {
 		if entry.Type != raft.EntryMembership {
@@ -42,7 +42,7 @@ func (i *injector) announceRemovals() {
 }
 
 // proposeMembership adds a learner, promotes one, or removes a member.
-func (i *injector) proposeMembership(server *node) {
+func (i *faultGenerator) proposeMembership(server *node) {
 	current, _ := server.process.replica.GetMembership()
 	next := slices.Clone(current)
 	learnerIndex := slices.IndexFunc(next, func(member raft.Member) bool { return member.IsLearner })
@@ -66,7 +66,7 @@ func countVoters(members raft.Membership) int {
 }
 
 // requestMembership runs on the event loop of server.
-func (i *injector) requestMembership(server *node, next raft.Membership, path Path) {
+func (i *faultGenerator) requestMembership(server *node, next raft.Membership, path Path) {
 	previous := server.process.replica.GetMembershipPosition()
 	err := server.process.replica.ChangeMembership(next)
 	i.writeTrace("%v changes the membership to %v: error %v", server, next, err)
@@ -81,7 +81,7 @@ func (i *injector) requestMembership(server *node, next raft.Membership, path Pa
 }
 
 // changeRanking gives each running node a ranking of its own. While a layout spreads, nodes disagree too.
-func (i *injector) changeRanking() {
+func (i *faultGenerator) changeRanking() {
 	for _, server := range i.nodes {
 		preferred, avoided := drawElement(i.random, i.nodes...).id, drawElement(i.random, i.nodes...).id
 		server.postTask(func() { server.process.replica.SetRanking(preferred, []raft.NodeID{avoided}) })

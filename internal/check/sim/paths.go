@@ -72,5 +72,5 @@ func listRequiredPaths() []Path {
 	for _, injected := range faults {
 		paths = append(paths, getFaultPath(injected))
 	}
-	return append(paths, disasterPaths...)
+	return append(paths, majorityLossPaths...)
 }

@@ -76,7 +76,7 @@ func Run(seed uint64, options Options) Result {
 		c.writeTrace("%+v", c.settings)
 		c.drawFounderVersions()
 		c.initializeShard()
-		faults := newInjector(c)
+		faults := newFaultGenerator(c)
 		faults.injectFaults()
 		result.ResumeTime = c.checkReadsResume()
 		c.checkConvergence()
@@ -92,8 +92,8 @@ func Run(seed uint64, options Options) Result {
 		if c.random.drawBool(rebalanceCheckProbability) {
 			c.checkRebalancing()
 		}
-		if c.random.drawBool(disasterProbability) {
-			faults.simulateDisaster().injectFaults()
+		if c.random.drawBool(majorityLossProbability) {
+			faults.simulateMajorityLoss().injectFaults()
 			result.ResumeTime = max(result.ResumeTime, c.checkReadsResume())
 			c.checkConvergence()
 		}

@@ -145,7 +145,7 @@ func (g *Guard) trackConnection(connection net.Conn, state http.ConnState) {
 	}
 }
 
-// admitConnection reports whether there is room for the connection of a request that has authenticated.
+// admitConnection reports whether there is space for the connection of a request that has authenticated.
 func (g *Guard) admitConnection(ctx context.Context) bool {
 	connection, _ := ctx.Value(connectionKey{}).(net.Conn)
 	g.mutex.Lock()

@@ -40,14 +40,14 @@ const (
 	// MaxMemoryLimitMiB is the maximum and the default of memory_limit_mib.
 	MaxMemoryLimitMiB = kv.MaxMemoryUsage / mebibyte
 	mebibyte          = 1 << 20
-	// PortsPerNode counts the client, peer and admin ports, and room for a machine's monitor port.
+	// PortsPerNode counts the client, peer and admin ports, and space for a machine's monitor port.
 	PortsPerNode = 4
 	maxPort      = 65535
 )
 
 // NewFastTiming returns the profile with a 1 s election timeout. A leader whose event loop lags
 // 300 ms handles each acknowledgement one lag after the send, and the next one another lag
-// later, so its lease must exceed 600 ms. That leaves room for only 50 ms of clock pause, so the
+// later, so its lease must exceed 600 ms. That leaves space for only 50 ms of clock pause, so the
 // profile's read mode is ReadModeClientLease.
 func NewFastTiming() raft.Timing {
 	timing := raft.NewDefaultTiming()

@@ -69,7 +69,7 @@ func newAIOContext() (*aioContext, error) {
 
 // submitWrite starts a write with the semantics of O_DSYNC. The caller keeps data, which must be
 // on the heap, reachable until the completion with tag. Where the kernel would wait for a lock, an
-// allocation or room in the device queue, the submission or the completion reports EAGAIN instead.
+// allocation or space in the device queue, the submission or the completion reports EAGAIN instead.
 func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno {
 	c.block = controlBlock{
 		tag:        uint64(tag),

@@ -50,7 +50,7 @@ type connection struct {
 
 // HandleInput implements eventloop.Handler.
 func (c *connection) HandleInput(input []byte) (consumed int) {
-	for consumed < len(input) && !c.isEnding && c.makeRoom() {
+	for consumed < len(input) && !c.isEnding && c.ensureQueueCapacity() {
 		if c.users != c.server.users && !c.refreshRole() {
 			size := c.parsePendingRequest(input[consumed:])
 			if consumed += size; size == 0 {
@@ -91,8 +91,8 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 	return consumed
 }
 
-// makeRoom reports whether the connection may accept another request, and pauses its input if not.
-func (c *connection) makeRoom() bool {
+// ensureQueueCapacity reports whether the connection may accept another request, and pauses its input if not.
+func (c *connection) ensureQueueCapacity() bool {
 	if c.isFull() {
 		c.session.RunQueue()
 	}

@@ -11,7 +11,7 @@ const maxUnlistedCount = 256
 // isUnlisted reports whether the link exists only because its peer dialed.
 func (l *link) isUnlisted() bool { return l.peer.Address == "" }
 
-// findLink returns the link for an accepted connection from sender, or nil if there is no room for
+// findLink returns the link for an accepted connection from sender, or nil if there is no space for
 // another unlisted peer. The link of a new unlisted peer is registered when its session is established.
 func (t *Transport) findLink(sender Identity) *link {
 	if existing := t.links[sender.ID]; existing != nil {

@@ -77,7 +77,7 @@ func (r *Reader) TakeBytes(data []byte) []byte {
 	return slices.Clip(data)
 }
 
-// growBuffer makes room for the whole incomplete reply at once, if its size is predictable.
+// growBuffer allocates space for the whole incomplete reply at once, if its size is predictable.
 func (r *Reader) growBuffer() {
 	size := max(resp.EstimateReplySize(r.buffer), len(r.buffer)+max(initialBufferSize, len(r.buffer)/2))
 	if size > maxRetainedBufferSize {

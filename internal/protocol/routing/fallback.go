@@ -111,7 +111,7 @@ func (f *readFallback[P]) compareReplicas(left, right string) int {
 // probeNextReplica probes one more replica, unless so many probes are under way that one must reach a live node.
 func (f *readFallback[P]) probeNextReplica() {
 	r, probingCount := f.router, 0
-	r.quietDuration = 0
+	r.idleDuration = 0
 	f.overdueCount++
 	for _, c := range f.candidates {
 		if c != r.reads.replica && c.isWaiting() && c.silence < ReadTimeout {

@@ -12,8 +12,8 @@ import (
 // MonitorInterval is the period at which the host calls Router.CheckTimeouts.
 const MonitorInterval = 50 * time.Millisecond
 
-// quietTimeout is the time without a search or an overdue read after which connections to followers are closed.
-const quietTimeout = time.Minute
+// idleTimeout is the time without a search or an overdue read after which connections to followers are closed.
+const idleTimeout = time.Minute
 
 // ErrRetryTimeout is the cause with which a request fails after PipelineOptions.RetryTimeout.
 var ErrRetryTimeout = errors.New("no leader accepted the request within RetryTimeout")
@@ -40,7 +40,7 @@ type Router[P any] struct {
 	locator              *Locator
 	connections          []*Connection[P] // all that are not closed
 	lastFailure          error            // explains a retry timeout
-	quietDuration        time.Duration
+	idleDuration         time.Duration
 	isClosed             bool
 }
 
@@ -108,7 +108,7 @@ func (r *Router[P]) CheckTimeouts() {
 	r.locator.SetSuspected(isSuspected)
 	r.locator.SetTimedOut(isTimedOut)
 	r.search.checkSearch()
-	if r.quietDuration += MonitorInterval; r.quietDuration >= quietTimeout {
+	if r.idleDuration += MonitorInterval; r.idleDuration >= idleTimeout {
 		r.search.closeProbes()
 		r.fallback.closeCandidates()
 	}

@@ -61,7 +61,7 @@ func TestReadsReturnToAResumedLeaderOrMoveToANewOne(t *testing.T) {
 		require.Same(t, s.leader, reads[len(reads)-1].answeringNode)
 		require.Nil(t, s.router.reads.replica)
 
-		s.advanceClock(quietTimeout)
+		s.advanceClock(idleTimeout)
 		require.Len(t, s.router.connections, 1)
 	}
 }

@@ -65,7 +65,7 @@ func (s *leaderSearch[P]) continueSearch() {
 		delay = max(delay, min(s.duration/10, maxRelaxedProbeDelay))
 	}
 	s.timer.Reset(delay)
-	s.router.quietDuration = 0
+	s.router.idleDuration = 0
 	if address == "" {
 		return
 	}

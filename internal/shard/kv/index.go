@@ -141,7 +141,7 @@ func (x *hashIndex) tryInsert(entry indexEntry) bool {
 	return true
 }
 
-// growSegment doubles the room for the segment of hash. Only the first segment changes its size.
+// growSegment doubles the space for the segment of hash. Only the first segment changes its size.
 func (x *hashIndex) growSegment(hash keyHash) {
 	pointer, segment, _ := x.locateHash(hash)
 	var buffer [maxSegmentSize]indexEntry

@@ -88,7 +88,7 @@ func containsDuplicate(sorted []indexEntry, isDuplicate func(first, second refer
 	return false
 }
 
-// fillSegment stores entries, which are sorted by hash, in an empty segment. It returns those that found no room.
+// fillSegment stores entries, which are sorted by hash, in an empty segment. It returns those that found no space.
 func (x *hashIndex) fillSegment(pointer segmentPointer, sorted []indexEntry) (remaining []indexEntry) {
 	segment := x.entries[int(pointer.number)*x.segmentSize:][:x.segmentSize]
 	count := 0
@@ -103,7 +103,7 @@ func (x *hashIndex) fillSegment(pointer segmentPointer, sorted []indexEntry) (re
 }
 
 // partitionEntries gives the empty index x enough segments for entries, and copies each entry to
-// the start of its segment, unsorted. It returns those that found no room, in the memory of entries.
+// the start of its segment, unsorted. It returns those that found no space, in the memory of entries.
 func (x *hashIndex) partitionEntries(entries []indexEntry) (remaining []indexEntry) {
 	for len(entries)>>x.depth > computeEntryLimit(maxSegmentSize) {
 		x.depth++

@@ -11,8 +11,8 @@ type queueOffset int64
 // advanceOffset returns the offset of the request that follows size bytes. No request spans two blocks.
 func (o queueOffset) advanceOffset(size int) queueOffset {
 	o += queueOffset(size)
-	if room := requestBlockSize - o%requestBlockSize; int(room) < maxRequestSize {
-		o += room
+	if space := requestBlockSize - o%requestBlockSize; int(space) < maxRequestSize {
+		o += space
 	}
 	return o
 }

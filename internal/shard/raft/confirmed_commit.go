@@ -6,8 +6,8 @@ import "github.com/bellhaven-pay/leasekv/internal/shard/defect"
 // FeatureVersionConfirmedCommits on, no node applies an entry before that. So every majority holds a
 // node that knows of each entry that a client may have seen, which lets query.go read without a leader.
 
-// stuckConfirmationDivisor gives, from the election timeout, the limit of isConfirmationStuck.
-const stuckConfirmationDivisor = 4
+// confirmationTimeoutDivisor gives, from the election timeout, the limit of isConfirmationStalled.
+const confirmationTimeoutDivisor = 4
 
 // getUnconfirmedLimit returns the last index that needs no confirmation, because it does not follow
 // the entry that raised the feature version.
@@ -53,17 +53,17 @@ func (c *Core) updateConfirmed() {
 	}
 }
 
-// isConfirmationStuck reports whether the majority that acknowledges this leader's rounds makes no progress toward
+// isConfirmationStalled reports whether the majority that acknowledges this leader's rounds makes no progress toward
 // a confirmation. Reads of the pending keys would fail without end, although another majority may have working disks.
-func (c *Core) isConfirmationStuck() bool {
+func (c *Core) isConfirmationStalled() bool {
 	if c.log.confirmed == c.log.commit || c.log.commit < c.leader.firstIndex {
 		return false
 	}
 	sendTime, found := c.GetConfirmedSendTime()
-	return found && sendTime.Sub(max(c.leader.confirmationStart, c.leader.progressTime)) >= c.scaleTimeout(stuckConfirmationDivisor)
+	return found && sendTime.Sub(max(c.leader.confirmationStart, c.leader.progressTime)) >= c.scaleTimeout(confirmationTimeoutDivisor)
 }
 
 // isCommitAnnouncementDue reports whether follower can help to confirm a commit that it was not told of.
 func (c *Core) isCommitAnnouncementDue(follower *progress) bool {
-	return follower.isPrompt && follower.isCounted() && min(follower.sent, c.log.commit) > max(c.log.confirmed, follower.announcedCommit)
+	return follower.isImmediate && follower.isCounted() && min(follower.sent, c.log.commit) > max(c.log.confirmed, follower.announcedCommit)
 }

@@ -116,8 +116,8 @@ func (c *Core) advanceFollower() {
 		c.finishRecovery()
 	}
 	commitAck := c.getCommitAck()
-	hasNews := match > state.reported || commitAck > max(state.reportedAck, state.leaderConfirmed)
-	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && !hasNews {
+	hasProgress := match > state.reported || commitAck > max(state.reportedAck, state.leaderConfirmed)
+	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && !hasProgress {
 		return
 	}
 	response := Message{

@@ -114,8 +114,8 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
-	isTakeoverStuck := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.scaleTimeout(1) && state.round >= minUnconfirmedRoundCount
-	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStuck || c.isConfirmationStuck()) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
+	isTakeoverStalled := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.scaleTimeout(1) && state.round >= minUnconfirmedRoundCount
+	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStalled || c.isConfirmationStalled()) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)
 		c.postponeCampaign()
 		return c.now.Raw

@@ -22,7 +22,7 @@ type quorumCheck struct {
 // while rounds are confirmed in time to answer reads, with the lease or by waiting for a round (L4).
 func (c *Core) recordQuorum(sendTime clock.Instant) {
 	if c.now.Raw.Sub(sendTime) < max(c.config.Timing.ComputeEffectiveLease(), c.config.RequestTimeout) {
-		// Time without a majority does not count toward isConfirmationStuck.
+		// Time without a majority does not count toward isConfirmationStalled.
 		if c.now.Raw.Sub(c.leader.quorum.time) > c.scaleTimeout(contactWindowDivisor) && c.log.commit >= c.leader.firstIndex {
 			c.leader.progressTime = c.now.Raw
 		}

@@ -43,9 +43,9 @@ type progress struct {
 	needsHeartbeat bool
 	// isNeeded is true if the commit quorum relies on this follower.
 	isNeeded bool
-	// isPrompt is true if it receives entries at once. Others wait for deferUntil.
-	isPrompt   bool
-	deferUntil clock.Instant
+	// isImmediate is true if it receives entries at once. Others wait for deferUntil.
+	isImmediate bool
+	deferUntil  clock.Instant
 
 	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
 	lastResponse, lastSync clock.Instant
@@ -113,7 +113,7 @@ func (c *Core) replicateLog() clock.Instant {
 	c.raiseFeatureVersion()
 	c.advanceApplyProbe(isHeartbeatDue)
 	c.advanceHedgeTimers()
-	c.selectPromptFollowers()
+	c.selectImmediateFollowers()
 	messageCount, deadline := len(c.outbox), clock.Never
 	if overdueTime := c.getHedgeDeadline(); c.now.Raw < overdueTime {
 		deadline = overdueTime
@@ -137,9 +137,9 @@ func (c *Core) replicateLog() clock.Instant {
 	return min(deadline, state.heartbeatTime)
 }
 
-// selectPromptFollowers marks the followers that complete a quorum with the leader: those that
+// selectImmediateFollowers marks the followers that complete a quorum with the leader: those that
 // have synced the most. A slow one is thus replaced as soon as a deferred one overtakes it.
-func (c *Core) selectPromptFollowers() {
+func (c *Core) selectImmediateFollowers() {
 	followers := c.leader.followers
 	// The sort is stable, so a tie keeps the current choice.
 	slices.SortStableFunc(followers, func(a, b *progress) int { return cmp.Compare(b.match, a.match) })
@@ -150,7 +150,7 @@ func (c *Core) selectPromptFollowers() {
 	isUrgent := c.log.confirmed < c.leader.firstIndex || c.leader.transfer.target != None || c.now.Raw >= c.getHedgeDeadline()
 	for _, follower := range followers {
 		follower.isNeeded = neededCount > 0 && follower.isCounted()
-		follower.isPrompt = isUrgent || follower.isNeeded
+		follower.isImmediate = isUrgent || follower.isNeeded
 		if follower.isNeeded {
 			neededCount--
 		}
@@ -164,7 +164,7 @@ func (c *Core) sendEntries(follower *progress) clock.Instant {
 	}
 	last := c.log.getLastIndex()
 	for follower.sent < last && !c.isBehindLog(follower) && c.hasWindowSpace(follower) {
-		if !follower.isPrompt && c.now.Raw < follower.deferUntil && c.log.measureSize(follower.sent, last) < maxAppendSize {
+		if !follower.isImmediate && c.now.Raw < follower.deferUntil && c.log.measureSize(follower.sent, last) < maxAppendSize {
 			return follower.deferUntil
 		}
 		c.sendAppend(follower, c.log.getEntriesAfter(follower.sent, maxAppendSize))

@@ -103,11 +103,11 @@ func TestMemoryLevels(t *testing.T) {
 		expectedLevel                       memoryLevel
 		expectedMargin                      int64
 	}{
-		"many small nodes":          {128 * gibibyte, 60 * gibibyte, 128 * mebibyte, memoryNormal, 52*gibibyte - 128*mebibyte},
-		"no room for a second copy": {8 * gibibyte, 4 * gibibyte, 4 * gibibyte, memoryLow, 4*gibibyte - 256*mebibyte},
-		"small container":           {256 * mebibyte, 200 * mebibyte, mebibyte, memoryNormal, 135 * mebibyte},
-		"critical":                  {128 * gibibyte, 600 * mebibyte, 0, memoryCritical, 88 * mebibyte},
-		"exhausted":                 {128 * gibibyte, 0, 0, memoryExhausted, 0},
+		"many small nodes":           {128 * gibibyte, 60 * gibibyte, 128 * mebibyte, memoryNormal, 52*gibibyte - 128*mebibyte},
+		"no space for a second copy": {8 * gibibyte, 4 * gibibyte, 4 * gibibyte, memoryLow, 4*gibibyte - 256*mebibyte},
+		"small container":            {256 * mebibyte, 200 * mebibyte, mebibyte, memoryNormal, 135 * mebibyte},
+		"critical":                   {128 * gibibyte, 600 * mebibyte, 0, memoryCritical, 88 * mebibyte},
+		"exhausted":                  {128 * gibibyte, 0, 0, memoryExhausted, 0},
 	} {
 		var guard memoryGuard
 		require.Equal(t, test.expectedMargin, guard.updateLevel([]MemoryLimit{{"host", test.totalSize, test.availableSize}}, test.stateSize), name)

@@ -38,7 +38,7 @@ func SumValueSizes(state *kv.State, keys [][]byte) (totalSize int) {
 	return totalSize
 }
 
-// DeferForBuffer reports whether the read waits until the output has room for replySize bytes, and if so ends
+// DeferForBuffer reports whether the read waits until the output has space for replySize bytes, and if so ends
 // the quota. A read waits at most once, and not between two writes in flight.
 func (r *Request) DeferForBuffer(replySize int) bool {
 	if r.replySize > 0 || r.session.proposedCount > 0 {

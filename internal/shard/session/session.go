@@ -84,8 +84,8 @@ type Session struct {
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm raft.Term
 	refusal      writeRefusal
-	// isThrottled is true while nextWrite waits for admission, and isAwaitingTurn while Group.throttled holds the session.
-	isThrottled, isAwaitingTurn bool
+	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
+	isThrottled, isInThrottleQueue bool
 
 	readWaits       []readWait
 	acceptsFollower bool

@@ -8,8 +8,8 @@ const TurnSize = 4 << 10
 
 func (s *Session) throttleWrites() {
 	s.isThrottled = true
-	if !s.isAwaitingTurn {
-		s.isAwaitingTurn = true
+	if !s.isInThrottleQueue {
+		s.isInThrottleQueue = true
 		s.group.throttled.Push(s)
 	}
 }
@@ -43,7 +43,7 @@ func (g *Group) AdmitThrottledWrites() {
 			return
 		}
 		g.throttled.Pop()
-		s.isAwaitingTurn = false
+		s.isInThrottleQueue = false
 		if s.isThrottled || s.nextWrite != nil && s.proposedSize >= previousSize+TurnSize {
 			s.throttleWrites()
 		}

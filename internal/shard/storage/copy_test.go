@@ -22,7 +22,7 @@ func (n *testNode) runScript(script string) {
 	}
 }
 
-// newRealNode returns a running node on the real file system, with room for 60 more batches in its
+// newRealNode returns a running node on the real file system, with space for 60 more batches in its
 // segment: between a backup and its restore, nothing else need change.
 func newRealNode(t *testing.T) *testNode {
 	node := newNode(t, 1, vfs.OS, filepath.Join(t.TempDir(), "node"))

@@ -51,7 +51,7 @@ func TestLargeBatchIsAtomicAtEveryStep(t *testing.T) {
 }
 
 // TestLargeBatchReportsABackgroundError fails the log while the batch is being encoded. No segment
-// has room for the batch, and a failed log prepares none.
+// has space for the batch, and a failed log prepares none.
 func TestLargeBatchReportsABackgroundError(t *testing.T) {
 	node, expected := startNodeWithEntries(t), errors.New("background job failed")
 	result := startLargeBatch(node)

@@ -50,7 +50,7 @@ type logWriter struct {
 type pendingBatch struct {
 	// done is nil if there is none.
 	done func(error)
-	// isWaiting is true while no segment has room for the batch.
+	// isWaiting is true while no segment has space for the batch.
 	isWaiting bool
 	// hasJobEnded is true from the end of a job that the batch waited for until TakeWriteProgress.
 	hasJobEnded   bool
@@ -143,7 +143,7 @@ func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) erro
 	return nil
 }
 
-// submitBatch writes the pending batch to the first segment that has room for it.
+// submitBatch writes the pending batch to the first segment that has space for it.
 func (w *logWriter) submitBatch() {
 	size := getFramedSize(len(w.payload))
 	for w.offset+size > w.getActive().size {

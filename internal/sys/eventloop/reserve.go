@@ -16,7 +16,7 @@ const MaxInlineBufferSize = 2 << 20
 // where that iteration would take longer than the allocation.
 func (c *Conn) ReserveOutput(size int) bool {
 	l := c.loop
-	c.borrowOutputBuffer()
+	c.reuseOutputBuffer()
 	requiredSize := len(c.Output) + size
 	if requiredSize <= max(cap(c.Output), MaxInlineBufferSize) || l.isLagging {
 		return true
@@ -30,8 +30,8 @@ func (c *Conn) ReserveOutput(size int) bool {
 	return true
 }
 
-// borrowOutputBuffer exchanges an empty Output for a larger buffer that another connection has drained.
-func (c *Conn) borrowOutputBuffer() {
+// reuseOutputBuffer exchanges an empty Output for a larger buffer that another connection has drained.
+func (c *Conn) reuseOutputBuffer() {
 	for _, other := range c.loop.drainedConns {
 		if other != nil && len(c.Output)+len(other.Output) == 0 && cap(other.Output) > cap(c.Output) {
 			c.Output, other.Output = other.Output, c.Output

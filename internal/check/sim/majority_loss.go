@@ -21,18 +21,18 @@ const (
 	pathOldLeaseAtStart     Path = "epoch/old-lease-stands-at-the-start"
 )
 
-// disasterProbability is the share of the runs that include a disaster.
-const disasterProbability = 0.15
+// majorityLossProbability is the share of the runs that include a majority loss.
+const majorityLossProbability = 0.15
 
-var disasterPaths = []Path{
+var majorityLossPaths = []Path{
 	pathBackupTaken, pathBackupRestored, pathLogRecovered, pathEpochRepeated, pathCommittedWritesLost, pathOldLeaseAtStart,
 	getEventPath(raft.EventEpochFenced), getEventPath(raft.EventEpochStarted),
 }
 
-// disaster destroys the majority of a converged shard, and performs the steps of leasekv recover
+// majorityLoss destroys the majority of a converged shard, and performs the steps of leasekv recover
 // or leasekv restore. Meanwhile a minority is cut off, with its data and possibly its lease.
-type disaster struct {
-	*injector
+type majorityLoss struct {
+	*faultGenerator
 	members raft.Membership
 	// history is that of the epoch that ends.
 	history raft.History
@@ -47,22 +47,22 @@ type backupImage struct {
 	chunks  [][]byte
 }
 
-// simulateDisaster returns an injector for the new epoch. It has the old images, so its faults can
+// simulateMajorityLoss returns an faultGenerator for the new epoch. It has the old images, so its faults can
 // bring back the disks of the old epoch. It retries no old request, whose outcome the model lacks.
-func (i *injector) simulateDisaster() *injector {
+func (i *faultGenerator) simulateMajorityLoss() *faultGenerator {
 	i.replaceEpoch()
-	next := newInjector(i.cluster)
+	next := newFaultGenerator(i.cluster)
 	next.images = i.images
 	return next
 }
 
 // replaceEpoch destroys the majority, and runs until a new epoch has committed an entry.
-func (i *injector) replaceEpoch() {
+func (i *faultGenerator) replaceEpoch() {
 	// A transfer that began before the end of the faults may still be in progress.
 	if !i.runUntil(i.scaleTimeout(0.5), func() bool { return i.findLeader() != nil }) {
 		i.reportViolation(CheckLiveness, "the converged shard has lost its leader:%s", i.describeNodes())
 	}
-	d := &disaster{injector: i, history: i.findLeader().process.replica.GetHistory()}
+	d := &majorityLoss{faultGenerator: i, history: i.findLeader().process.replica.GetHistory()}
 	d.members, _ = i.findLeader().process.replica.GetMembership()
 	i.isStopped = false
 	if backup := d.takeBackup(); i.random.drawBool(0.4) {
@@ -78,12 +78,12 @@ func (i *injector) replaceEpoch() {
 	}
 }
 
-func (d *disaster) listVoters() []*node {
+func (d *majorityLoss) listVoters() []*node {
 	return slices.DeleteFunc(drawPermutation(d.random, d.nodes), func(n *node) bool { return !d.members.IsVoter(n.id) })
 }
 
 // callNode runs call on the event loop of n, and waits until it has called done.
-func (d *disaster) callNode(n *node, call func(target *replica.Replica, done func(error))) (err error) {
+func (d *majorityLoss) callNode(n *node, call func(target *replica.Replica, done func(error))) (err error) {
 	isDone := false
 	if d.runUntil(d.scaleTimeout(2), n.isLoaded) {
 		n.postTask(func() { call(n.process.replica, func(result error) { isDone, err = true, result }) })
@@ -94,7 +94,7 @@ func (d *disaster) callNode(n *node, call func(target *replica.Replica, done fun
 	return err
 }
 
-func (d *disaster) requireSuccess(name string, err error) {
+func (d *majorityLoss) requireSuccess(name string, err error) {
 	if err != nil {
 		d.reportViolation(CheckProcessFailure, "%s: %v%s", name, err, d.describeNodes())
 	}
@@ -102,7 +102,7 @@ func (d *disaster) requireSuccess(name string, err error) {
 
 // takeBackup copies a random voter during writes, and verifies that the copy includes every write
 // that a client had observed before.
-func (d *disaster) takeBackup() *backupImage {
+func (d *majorityLoss) takeBackup() *backupImage {
 	span := d.scaleTimeout(0.05)
 	d.scheduleWrites(10, span)
 	d.runFor(d.random.drawUniform(0, span))
@@ -136,7 +136,7 @@ func (d *disaster) takeBackup() *backupImage {
 }
 
 // divergeLogs leaves members that lack committed entries or hold uncommitted ones, and no request in progress.
-func (d *disaster) divergeLogs() {
+func (d *majorityLoss) divergeLogs() {
 	for range d.random.IntN(3) {
 		d.captureImage()
 		d.isolateNode(d.pickTarget(), d.drawDuration())
@@ -148,7 +148,7 @@ func (d *disaster) divergeLogs() {
 }
 
 // destroyMajority damages the reachable voters until the intact ones are no majority.
-func (d *disaster) destroyMajority() {
+func (d *majorityLoss) destroyMajority() {
 	voters, quorum := d.listVoters(), d.members.CountQuorum()
 	d.reachable = voters[d.random.IntN(len(voters)-quorum+1):]
 	d.healLinks()
@@ -177,11 +177,11 @@ func (d *disaster) destroyMajority() {
 	}
 }
 
-func (d *disaster) involvesUnreachableNode(from, to *node) bool {
+func (d *majorityLoss) involvesUnreachableNode(from, to *node) bool {
 	return !slices.Contains(d.reachable, from) || !slices.Contains(d.reachable, to)
 }
 
-func (d *disaster) fetchInventories() (inventories []replica.Inventory) {
+func (d *majorityLoss) fetchInventories() (inventories []replica.Inventory) {
 	for _, n := range d.reachable {
 		d.requireSuccess("inventory", d.callNode(n, func(target *replica.Replica, done func(error)) {
 			inventory, err := target.GetInventory()
@@ -194,7 +194,7 @@ func (d *disaster) fetchInventories() (inventories []replica.Inventory) {
 
 // startEpoch fences the reachable members and seeds one. If isInterrupted, the seed loses power
 // meanwhile. It reports whether the seed holds the new epoch.
-func (d *disaster) startEpoch(isInterrupted bool) bool {
+func (d *majorityLoss) startEpoch(isInterrupted bool) bool {
 	var epoch raft.Epoch
 	inventories := d.fetchInventories()
 	for _, inventory := range inventories {
@@ -240,7 +240,7 @@ func (d *disaster) startEpoch(isInterrupted bool) bool {
 }
 
 // seedEpoch runs on the event loop of seed, and tells the checker the state with which the epoch begins.
-func (d *disaster) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) error {
+func (d *majorityLoss) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) error {
 	if slices.ContainsFunc(d.nodes, (*node).isServing) {
 		d.countPath(pathOldLeaseAtStart)
 	}
@@ -262,7 +262,7 @@ func (d *disaster) seedEpoch(seed *node, epoch raft.Epoch, last raft.Position) e
 	return nil
 }
 
-func (d *disaster) loadSeed(seed *node, epoch raft.Epoch) error {
+func (d *majorityLoss) loadSeed(seed *node, epoch raft.Epoch) error {
 	target := seed.process.replica
 	var fenced []raft.NodeID
 	for _, n := range d.reachable {
