@@ -16,6 +16,8 @@ const (
 	relapseWindow                      = time.Second
 	// slowProbePeriod is the number of checks between probes once each replica has had two.
 	slowProbePeriod = 5
+	// idleLatencyDivisor gives, from the check interval, the longest probe of a replica that has spare capacity.
+	idleLatencyDivisor = 2
 )
 
 // readFallback sends a shard's reads to one replica while the leader is overdue. On a connection that
@@ -76,10 +78,14 @@ func (f *readFallback[P]) checkReads() {
 	f.detector.recordCheck(checkCount, reads.pendingCount > 0 && !isStarting, newResultCount > 0)
 	// A late check shows that this process lacks CPU time, which delays both a request and its reply.
 	f.detector.raiseInterval(2 * (r.host.ReadClock() - f.checkTime))
-	if f.detector.isOverdue() {
-		f.probeNextReplica()
-	} else {
+	switch {
+	case !f.detector.isOverdue():
 		f.probeCount, f.overdueCount = 0, 0
+	case reads.replica != nil && f.timelyCount > 0:
+		// The leader is faster than this replica. Another replica would only prolong an overload.
+		f.redirectReads(nil)
+	default:
+		f.probeNextReplica()
 	}
 	if reads.replica != nil {
 		f.probeLeader()
@@ -158,6 +164,10 @@ func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Dur
 	current := f.router.reads.replica
 	isPreferred := current != nil && latency < f.detector.interval && f.compareReplicas(c.address, current.address) < 0
 	if !f.detector.isOverdue() && !isPreferred {
+		return
+	}
+	// Reads cost a replica more than the leader, so a node that still answers is left only for an idle replica.
+	if f.detector.stallCount == 0 && latency > f.detector.interval/idleLatencyDivisor && !isPreferred {
 		return
 	}
 	if current == nil {

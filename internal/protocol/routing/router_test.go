@@ -139,6 +139,22 @@ func TestHedgesAddAtMostATenthToAnOverload(t *testing.T) {
 	require.LessOrEqual(t, attemptCount, len(reads)+len(reads)/hedgeCost+(seconds+1)*budgetLifetime)
 }
 
+func TestReadsReturnFromOverloadedReplicasToATimelyLeader(t *testing.T) {
+	s := newFakeShard(t, DefaultRetryTimeout)
+	for _, replica := range s.nodes[1:] {
+		replica.serviceTime = 8 * time.Millisecond // all four together serve half of the reads
+	}
+	s.runReads(time.Second)
+	// Each relapse doubles the number of timely probes that the leader needs.
+	for range 8 {
+		s.pauseNode(s.leader, 50*time.Millisecond)
+		s.runReads(400 * time.Millisecond)
+	}
+	reads := s.runReads(100 * time.Millisecond)
+	s.advanceClock(10 * time.Second)
+	require.Equal(t, fakeRoundTrip, s.getMaxLatency(reads...))
+}
+
 func TestUniformlySlowShardKeepsReadsAtItsLeader(t *testing.T) {
 	for _, readInterval := range []time.Duration{time.Millisecond, 700 * time.Millisecond} {
 		s := newFakeShard(t, DefaultRetryTimeout)
