@@ -283,9 +283,7 @@ func (n *node) processIteration() time.Duration {
 			n.stopCoalescer(err)
 		}
 	}
-	maxSleep := min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
-	n.loop.SuspendCoalescing(n.replica.HasPendingEntries())
-	return maxSleep
+	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
 }
 
 func (n *node) handleRouteChange() {

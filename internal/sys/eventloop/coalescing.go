@@ -11,14 +11,11 @@ import (
 // handled together. The default of 0 adds no sleep.
 func (l *Loop) SetCoalescingPeriod(period time.Duration) { l.coalescingPeriod = period }
 
-// SuspendCoalescing omits the sleep while isSuspended, for input that requests are waiting for.
-func (l *Loop) SuspendCoalescing(isSuspended bool) { l.isCoalescingSuspended = isSuspended }
-
 // coalesceEvents follows the iteration that handled events from startTime to now, and returns the new time.
 func (l *Loop) coalesceEvents(events []unix.EpollEvent, startTime, now, deadline time.Duration) time.Duration {
 	sleep := min(startTime+l.coalescingPeriod, deadline) - now
 	// A full batch may have left events in the kernel.
-	if sleep <= 0 || l.isCoalescingSuspended || len(events) == maxEventCount || l.countClientEvents(events) == 0 {
+	if sleep <= 0 || len(events) == maxEventCount || l.countClientEvents(events) == 0 {
 		return now
 	}
 	sleepRaw(sleep)

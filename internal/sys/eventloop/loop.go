@@ -103,9 +103,8 @@ type Loop struct {
 	hasPendingWork bool
 	areClientsCut  bool
 	// canSkipProcess is nil unless SkipProcessWhile has set it.
-	canSkipProcess        func() bool
-	coalescingPeriod      time.Duration
-	isCoalescingSuspended bool
+	canSkipProcess   func() bool
+	coalescingPeriod time.Duration
 
 	hasTasks     atomic.Bool
 	isStopping   atomic.Bool
