@@ -56,3 +56,7 @@ states it only once it is durable, so that a power loss cannot leave a majority 
 
 One simulated run in about 400,000 lost a write: of its three holders, one returned to its earlier directory and one was rolled back. The rolled-back node heard
 only the superseded one, which had copied the entry, and ignored its answer. Such an answer still does not count, but its entries and its commit index are now used.
+
+Seed 20216074 lost three committed entries through a bug in the simulator. It rolled back a holder, to be started with `--recover`, but first ran that node on an empty
+directory, which cleared the flag and found no leader to recover from. The rolled-back directory, never superseded, then started without the flag and heard no holder
+for E, which is the documented limit of rollbacks. The flag now stays with the directory. Operators must do the same: `--recover` marks only the directory that it opens.

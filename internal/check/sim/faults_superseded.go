@@ -43,15 +43,18 @@ func (i *faultGenerator) resumeReplacedProcess(target *node, duration time.Durat
 }
 
 // returnToEarlierDirectory runs target on an empty directory, and then on its original one.
+// A pending --recover applies to the original directory too: that may be a rolled-back volume, whose
+// first start requires the flag, and the start on the empty directory clears forcesRecovery.
 func (i *faultGenerator) returnToEarlierDirectory(target *node, duration time.Duration) bool {
 	if !i.stopForDamage(target, 0) {
 		return false
 	}
-	original := target.disk.CaptureImage(dataDirectory)
+	original, isRecoveryPending := target.disk.CaptureImage(dataDirectory), target.forcesRecovery
 	target.disk.Wipe(dataDirectory)
 	i.runReplacement(target, duration)
 	target.endProcess(exitPowerLoss, 0)
 	target.disk.RollBack(dataDirectory, original)
+	target.forcesRecovery = target.forcesRecovery || isRecoveryPending
 	target.isDamaged, target.mayBeSuperseded = true, true
 	i.runFor(i.scaleTimeout(drawElement(i.random, 0, 1.8)))
 	return true
