@@ -51,3 +51,9 @@ The leaders' CPUs were 80% busy and the followers' 64%, so neither side can lend
 On a host on which the previous release already had a p99 of 73 ms at ten times peak, confirmed commits gave 786 ms with a generator that does not hedge: saturated followers now delay reads.
 Hedged reads made it worse, with a p50 of 300 to 800 ms in four of eight runs, because they added load to those followers. The client now leaves a leader that still answers only for an idle replica, and
 returns as soon as the replica is the slower one. Four later runs had a p50 of 3 to 7 ms, but still a p99 of 1 to 3 s. The host's speed varied, so these runs are no controlled comparison.
+
+## Still open
+
+[Results](../docs/results.md#machine-failures) has the figures. We have not traced two of them: a killed machine gives gaps of 111 ms where a paused one gives 39, and some tens of
+reads fail while a machine returns. The checks that preceded confirmed commits (checksums, snapshot verification, the clock probe) had already raised the read p99 at peak
+from 0.48 to 0.54 ms. A profile showed that cost spread over dozens of functions, led by snapshot verification and CRC-32C.
