@@ -2,12 +2,14 @@ package security_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 )
 
@@ -39,7 +41,13 @@ func TestStalledHandshakesExcludeNobody(t *testing.T) {
 		require.ErrorIs(t, tls.Client(writeOnlyConn{dialTCP(t, node.GetClientAddress())}, config).Handshake(), io.ErrNoProgress)
 	}
 	c.openSession(node, "reader").expectReplies("PING", "PONG")
-	status, err := c.Admin.GetStatus(t.Context(), node)
-	require.NoError(t, err)
-	require.NotZero(t, status.Counters["refused_connections"], "evicted handshakes")
+	// A slow node may not have reached its limit yet, so a second client connects once it has.
+	testcluster.WaitUntil(t, func() error {
+		status, err := c.Admin.GetStatus(t.Context(), node)
+		if err == nil && status.Counters["refused_connections"] == 0 {
+			return errors.New("no handshake was evicted")
+		}
+		return err
+	})
+	c.openSession(node, "reader").expectReplies("PING", "PONG")
 }
