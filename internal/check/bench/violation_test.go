@@ -111,8 +111,11 @@ var defectCases = []defectCase{
 	}},
 	{name: "value of another key", expected: WrongValue, newIntercept: func() interceptor {
 		return interceptOnce("GET", 100, func(m *mockCluster, request mockRequest) []byte {
-			for key, value := range m.values {
-				if key != request.arguments[1] {
+			// A counter near the key's own could be another version of it, which is another kind of violation.
+			const minDistance = 1 << 34
+			own, _ := strconv.ParseInt(m.values[request.arguments[1]], 10, 64)
+			for _, value := range m.values {
+				if other, _ := strconv.ParseInt(value, 10, 64); max(other-own, own-other) > minDistance {
 					return resp.AppendBulk(nil, value)
 				}
 			}
