@@ -5,14 +5,16 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"strconv"
 
 	"github.com/redis/rueidis"
 )
 
 // RueidisStore uses separate clients, because rueidis pipelines concurrent calls on one connection,
 // where a read would wait for the commit of the writes before it.
-type RueidisStore struct{ reader, replicaReader, writer rueidis.Client }
+type RueidisStore struct {
+	Payments
+	reader, replicaReader, writer rueidis.Client
+}
 
 func newRueidisClient(addresses []string, usesReplicas bool) (rueidis.Client, error) {
 	options := rueidis.ClientOption{
@@ -37,6 +39,7 @@ func newRueidisClient(addresses []string, usesReplicas bool) (rueidis.Client, er
 // NewRueidisStore takes the addresses of nodes on several machines.
 func NewRueidisStore(addresses []string) (*RueidisStore, error) {
 	store := &RueidisStore{}
+	store.Payments = Payments{store.executeCommand}
 	for _, field := range []*rueidis.Client{&store.reader, &store.replicaReader, &store.writer} {
 		client, err := newRueidisClient(addresses, field == &store.replicaReader)
 		if err != nil {
@@ -52,24 +55,18 @@ func isFinalRueidisError(err error) bool {
 	return rueidis.IsRedisNil(err) || isReply && !isRetryableReply(reply.Error())
 }
 
-// Get returns the value of key, or rueidis.Nil.
-func (s *RueidisStore) Get(ctx context.Context, key string) (string, error) {
-	return retryCall(ctx, readHedgeDelay, isFinalRueidisError, func(ctx context.Context, attemptIndex int) (string, error) {
-		client := s.reader
-		if attemptIndex > 0 {
-			client = s.replicaReader
+func (s *RueidisStore) executeCommand(ctx context.Context, request command) (any, error) {
+	return retryCall(ctx, request.getHedgeDelay(), isFinalRueidisError, func(ctx context.Context, attemptIndex int) (any, error) {
+		arguments, keyIndex := request.arguments, request.keyIndex
+		builder := s.writer.B().Arbitrary(arguments[:keyIndex]...).Keys(arguments[keyIndex]).Args(arguments[keyIndex+1:]...)
+		switch {
+		case !request.isRead:
+			return s.writer.Do(ctx, builder.Build()).ToAny()
+		case attemptIndex == 0:
+			return s.reader.Do(ctx, builder.ReadOnly()).ToAny()
 		}
-		return client.Do(ctx, client.B().Get().Key(key).Build()).ToString()
+		return s.replicaReader.Do(ctx, builder.ReadOnly()).ToAny()
 	})
-}
-
-// Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
-func (s *RueidisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
-	reply, err := retryCall(ctx, attemptTimeout, isFinalRueidisError, func(ctx context.Context, _ int) ([]int64, error) {
-		command := s.writer.B().Arbitrary("DEBIT").Keys(key).Args(strconv.FormatInt(amount, 10), requestID).Build()
-		return s.writer.Do(ctx, command).AsIntSlice()
-	})
-	return parseDecision(reply, err)
 }
 
 // Close closes all connections.

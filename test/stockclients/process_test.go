@@ -19,20 +19,19 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
 
-// processCall is one line of a driver's input. It is a debit if it has a RequestID, and otherwise a read.
+// processCall is one line of a driver's input. Method is the name that it has in JavaScript.
 type processCall struct {
 	ID             int64   `json:"id"`
-	Key            string  `json:"key"`
-	Amount         int64   `json:"amount"`
-	RequestID      string  `json:"requestID"`
+	Method         string  `json:"method"`
+	Arguments      []any   `json:"arguments"`
 	TimeoutSeconds float64 `json:"timeoutSeconds"`
 }
 
 // processReply is one line of a driver's output.
 type processReply struct {
-	ID           int64
-	Value, Error string
-	clients.Decision
+	ID     int64
+	Result json.RawMessage
+	Error  string
 }
 
 // processStore passes calls to a driver in testdata.
@@ -101,14 +100,20 @@ func (s *processStore) runCall(ctx context.Context, call processCall) (reply pro
 	}
 }
 
+func callMethod[T any](ctx context.Context, s *processStore, method string, arguments ...any) (result T, err error) {
+	reply, err := s.runCall(ctx, processCall{Method: method, Arguments: arguments})
+	if err == nil {
+		err = json.Unmarshal(reply.Result, &result)
+	}
+	return result, err
+}
+
 func (s *processStore) Get(ctx context.Context, key string) (string, error) {
-	reply, err := s.runCall(ctx, processCall{Key: key})
-	return reply.Value, err
+	return callMethod[string](ctx, s, "get", key)
 }
 
 func (s *processStore) Debit(ctx context.Context, key string, amount int64, requestID string) (clients.Decision, error) {
-	reply, err := s.runCall(ctx, processCall{Key: key, Amount: amount, RequestID: requestID})
-	return reply.Decision, err
+	return callMethod[clients.Decision](ctx, s, "debit", key, amount, requestID)
 }
 
 func (s *processStore) Close() error { return s.process.Process.Kill() }

@@ -74,9 +74,7 @@ func (s *session) runOnCluster(ctx context.Context, steps func(*script)) error {
 	current := s.newScript(ctx)
 	steps(current)
 	current.endAllFaults()
-	for shard := range s.cluster.ShardCount {
-		current.waitUntilHealthy(shard)
-	}
+	current.waitUntilHealthy(s.listShards()...)
 	return current.err
 }
 
@@ -151,10 +149,23 @@ func (s *script) splitFollowers() (supporters, others []topology.Node) {
 	return slices.Clip(s.followers[:half]), s.followers[half:]
 }
 
-// waitUntilHealthy waits until shard serves, and each of its nodes votes and has caught up.
-func (s *script) waitUntilHealthy(shard int) {
+// waitUntilHealthy waits until each of shards serves, and each of its nodes votes and has caught up.
+func (s *script) waitUntilHealthy(shards ...int) {
+	// Every shard waits for its deferred followers, and the requests for all shards at once would delay the load.
+	const parallelism = 12
+	s.runStep("wait until the shards are healthy", func(ctx context.Context) error {
+		return adminclient.RunLimited(ctx, len(shards), parallelism, func(ctx context.Context, index int) error {
+			if err := s.pollHealth(ctx, shards[index]); err != nil {
+				return fmt.Errorf("shard %d: %w", shards[index], err)
+			}
+			return nil
+		})
+	})
+}
+
+func (s *session) pollHealth(ctx context.Context, shard int) error {
 	var commitIndex raft.Index
-	s.retryStep(fmt.Sprintf("wait until shard %d is healthy", shard), func(ctx context.Context) error {
+	return adminclient.RetryUntilSuccess(ctx, func() error {
 		status := s.local.Admin.GetShardStatus(ctx, shard)
 		if problems := status.DescribeProblems(); problems != "" {
 			return errors.New(problems)
@@ -179,12 +190,12 @@ func (s *script) beginFault(kind faultKind, nodes ...topology.Node) *activeFault
 		if kind.end == nil {
 			return nil
 		}
-		return adminclient.ForEachNode(nodes, func(node topology.Node) error { return kind.end(ctx, s.local, node) })
+		return s.local.applyActions(ctx, nodes, kind.end, kind.endOnService)
 	}}
 	s.runStep(kind.description, func(ctx context.Context) error {
 		current.record.Start = s.readClock()
 		s.active = append(s.active, current)
-		err := adminclient.ForEachNode(nodes, func(node topology.Node) error { return kind.begin(ctx, s.local, node) })
+		err := s.local.applyActions(ctx, nodes, kind.begin, kind.beginOnService)
 		current.record.TookEffect = err == nil
 		return err
 	})

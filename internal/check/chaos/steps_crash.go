@@ -36,24 +36,27 @@ func killMinority(s *script) {
 	s.holdFault(2.2, keepDown(), minority...)
 }
 
-// killAll pauses the nodes first, so that none outlives the others to replicate what it holds.
 func killAll(s *script) {
 	dropping := s.beginFault(dropUnsyncedWrites(), s.targetNodes...)
 	s.sleepFor(200 * time.Millisecond)
+	pauseAndKill(s, s.targetNodes, func() {})
+	s.endFault(dropping)
+}
+
+// pauseAndKill pauses the nodes first, so that none outlives the others to replicate what it holds.
+func pauseAndKill(s *script, nodes []topology.Node, whilePaused func()) {
 	pause := markOutage(pauseProcess())
 	pause.end = nil
-	paused := s.beginFault(pause, s.targetNodes...)
-	down := s.beginFault(markOutage(keepDown()), s.targetNodes...)
+	paused := s.beginFault(pause, nodes...)
+	whilePaused()
+	down := s.beginFault(markOutage(keepDown()), nodes...)
 	s.endFault(paused)
 	s.endFault(down)
-	s.endFault(dropping)
 }
 
 func killAllTwice(s *script) {
 	killAll(s)
-	for shard := range s.cluster.ShardCount {
-		s.waitUntilHealthy(shard)
-	}
+	s.waitUntilHealthy(s.listShards()...)
 	killAll(s)
 }
 

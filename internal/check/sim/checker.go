@@ -34,6 +34,7 @@ type checker struct {
 	nextEpoch    *epochStart
 	logTime      logTimeChecker
 	confirmation confirmationChecker
+	payments     paymentChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 }
@@ -55,7 +56,7 @@ type committedEntry struct {
 }
 
 func newChecker() checker {
-	return checker{states: make([]modelState, 1), writes: map[string]*write{}, leaders: map[raft.Term]*process{}}
+	return checker{states: make([]modelState, 1), writes: map[string]*write{}, leaders: map[raft.Term]*process{}, payments: newPaymentChecker(nil, 0)}
 }
 
 func (c *checker) getLastVersion() version { return version(len(c.states) - 1) }
@@ -133,6 +134,7 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 		c.states = append(c.states, next.state)
 		c.committed = []committedEntry{{Entry: raft.Entry{Index: next.index}, version: c.getLastVersion()}}
 		c.observedVersion, c.nextEpoch = c.getLastVersion(), nil
+		c.payments = newPaymentChecker(c.payments.ledgers, c.getLastVersion())
 	} else if next != nil && slices.Contains(next.seeds, n) {
 		return
 	}
@@ -167,6 +169,7 @@ func (c *cluster) checkState(n *node) {
 	if expected.hashSource == nil {
 		expected.stateHash, expected.hashSource = status.StateHash, n
 		c.checkRetention(n, expected)
+		c.checkBalances(n, expected)
 		if actual := readModelKeys(n.process.replica.GetState()); actual != c.states[expected.version] {
 			c.reportViolation(CheckEqualState, "%v holds %q at index %d, expected %q", n, actual, expected.Index, c.states[expected.version])
 		}
@@ -186,9 +189,10 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 		c.reportViolation(CheckDurability, "%v applies index %d, term %d, log time %d after index %d, term %d, log time %d",
 			n, entry.Index, entry.Term, entry.Time, previous.Index, previous.Term, previous.Time)
 	}
+	c.payments.featureVersion = n.process.replica.GetFeatureVersion()
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-			c.recordExecution(reader.ReadBytes())
+			c.recordExecution(reader.ReadBytes(), entry.Time)
 		}
 	}
 	c.checkLogTime(entry)
@@ -200,16 +204,20 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 }
 
 // recordExecution applies a command to the model, unless it repeats a request ID (P7).
-func (c *cluster) recordExecution(encoded []byte) {
-	request := c.writes[string(encoded)]
+func (c *cluster) recordExecution(encoded []byte, logTime raft.LogTime) {
+	request, state := c.writes[string(encoded)], c.states[c.getLastVersion()]
 	if request == nil {
-		c.reportViolation(CheckLinearizability, "the log holds the command %q, which no client sent", encoded)
+		c.recordExpiry(encoded, logTime)
+		c.states = append(c.states, state)
+		return
 	}
-	state := c.states[c.getLastVersion()]
 	request.lastVersion = c.getLastVersion() + 1
-	if request.executionCount++; request.executionCount == 1 {
+	switch request.executionCount++; {
+	case request.payment != nil:
+		c.recordPayment(request, logTime)
+	case request.executionCount == 1:
 		request.firstVersion, request.expected = request.lastVersion, state.executeCommand(&request.command)
-	} else {
+	default:
 		c.countPath(pathRequestIDRepeated)
 	}
 	c.states = append(c.states, state)
@@ -224,20 +232,23 @@ func (c *cluster) checkExecutionCount(request *write) {
 	}
 }
 
-// checkWrite verifies an acknowledged write.
-func (c *cluster) checkWrite(attempt *writeAttempt, actual outcome) {
+// checkWrite verifies an acknowledged write, and returns the lowest version at which it can have taken effect.
+func (c *cluster) checkWrite(attempt *writeAttempt, actual result) version {
 	request := attempt.write
 	if request.lastVersion <= attempt.startVersion {
 		c.reportViolation(CheckLinearizability, "%v was acknowledged but has not been committed since it was sent", request)
 	}
-	if actual != request.expected {
+	if request.payment != nil {
+		return c.checkPayment(attempt, actual.reply)
+	}
+	if actual.outcome != request.expected {
 		check := CheckLinearizability
 		if request.executionCount > 1 {
 			check = CheckExactlyOnce
 		}
-		c.reportViolation(check, "%v returned %+v, expected %+v", request, actual, request.expected)
+		c.reportViolation(check, "%v returned %+v, expected %+v", request, actual.outcome, request.expected)
 	}
-	c.observedVersion = max(c.observedVersion, request.firstVersion)
+	return request.firstVersion
 }
 
 // checkRead verifies that actual is the state of a committed version no older than startVersion,

@@ -19,6 +19,9 @@ const (
 
 // cluster is one shard and everything around it.
 type cluster struct {
+	// cancelFunctions end the coroutines of endpoints.
+	cancelFunctions []func()
+
 	seed     uint64
 	settings settings
 	options  Options
@@ -55,6 +58,9 @@ func newCluster(seed uint64, settings settings, options Options) *cluster {
 }
 
 func (c *cluster) closeNodes() {
+	for _, cancel := range c.cancelFunctions {
+		cancel()
+	}
 	for _, n := range c.listMachines() {
 		if n.process != nil {
 			n.process.closeReplica()

@@ -74,6 +74,7 @@ func (n *node) stallDiskFor(duration time.Duration) {
 			}
 			p.stalledJobs = nil
 		}
+		n.resumeSharedWriter()
 	})
 }
 

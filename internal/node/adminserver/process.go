@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"net"
 	"time"
-
-	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-func advertiseProcess(clusterID string, node topology.Node) (net.Listener, error) {
+// AdvertiseProcess listens at an abstract address, so that adminclient.FindSocketOwner finds this process.
+func AdvertiseProcess(address string) (net.Listener, error) {
 	const acceptRetryDelay = 100 * time.Millisecond
-	listener, err := net.Listen("unix", adminapi.FormatProcessSocket(clusterID, node))
+	listener, err := net.Listen("unix", address)
 	if err != nil {
 		return nil, fmt.Errorf("process socket: %w", err)
 	}

@@ -52,8 +52,11 @@ func (p *pipeline[P]) hedgeRequests(c *Connection[P]) {
 	if c.isSilent() {
 		cost = 0
 	}
-	for c.hedgedCount = max(c.hedgedCount, c.answeredCount); c.hedgedCount < c.countSent() && p.hedges.budget >= cost; c.hedgedCount++ {
-		request := c.inFlight.PeekAt(c.hedgedCount - c.answeredCount)
+	for index, request := range c.iterateUnanswered(c.hedgedCount) {
+		if p.hedges.budget < cost {
+			return
+		}
+		c.hedgedCount = index + 1
 		if request.hedgeID == 0 {
 			request.hedgeID = p.hedges.registerRead()
 		}

@@ -25,7 +25,9 @@ type Shard struct {
 // Table is an immutable map from keys to shards.
 type Table struct {
 	// Shards is ordered by slot, so its indexes are a leasekv cluster's shard numbers.
-	Shards       []Shard
+	Shards []Shard
+	// Endpoints is the result of ParseEndpoints, which the caller of ParseTable may add.
+	Endpoints    map[string]string
 	shardIndexes [slot.Count]uint16
 }
 

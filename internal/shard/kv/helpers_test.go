@@ -80,8 +80,9 @@ func scanAllKeys(state *State) (keys []string) {
 	}
 }
 
-func takeSnapshot(state *State) (chunks [][]byte) {
-	snapshot := state.BeginSnapshot()
+func takeSnapshot(state *State) [][]byte { return finishSnapshot(state.BeginSnapshot()) }
+
+func finishSnapshot(snapshot *Snapshot) (chunks [][]byte) {
 	defer snapshot.Close()
 	for isLast := false; !isLast; {
 		var chunk []byte

@@ -18,7 +18,7 @@ const MaxSnapshotStepSize = MaxValueSize + 2*snapshotStepSize
 // It shares the goroutine of the State.
 type Snapshot struct {
 	state    *State
-	keys     keySnapshot
+	tables   [3]keySnapshot
 	requests requestSnapshot
 	// header is nil once it has been written.
 	header, trailer []byte
@@ -29,17 +29,19 @@ func (s *State) BeginSnapshot() *Snapshot {
 	if s.keys.snapshot != nil {
 		panic("kv: BeginSnapshot was called while another Snapshot is open")
 	}
+	version := baseSnapshotVersion
+	if s.requiredVersion >= AuthorizationVersion {
+		version = authorizationSnapshotVersion
+	}
 	snapshot := &Snapshot{
 		state:    s,
-		keys:     keySnapshot{now: s.keys.now, ranges: make([]cellRange, len(s.keys.cells.arrays))},
 		requests: requestSnapshot{table: &s.requests},
-		header:   wire.AppendUint([]byte{byte(RecordHeader), snapshotVersion}, s.keys.now),
+		header:   wire.AppendUint([]byte{byte(RecordHeader), byte(version)}, s.keys.now),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
-	for class, array := range s.keys.cells.arrays {
-		snapshot.keys.ranges[class].end = array.cellCount
-	}
-	s.keys.snapshot = &snapshot.keys
+	snapshot.tables[0].attachTable(&s.keys, RecordKey)
+	snapshot.tables[1].attachTable(&s.holds, RecordHold)
+	snapshot.tables[2].attachTable(&s.transactions, RecordTransaction)
 	snapshot.requests.pinQueues()
 	return snapshot
 }
@@ -51,34 +53,49 @@ func (s *Snapshot) AppendChunk(buffer []byte) (extended []byte, isLast bool) {
 		panic("kv: AppendChunk was called on a closed Snapshot")
 	}
 	buffer, s.header = append(buffer, s.header...), nil
-	if !s.keys.isComplete() {
-		buffer = s.keys.appendRecords(buffer, &s.state.keys)
+	if table := s.findNextTable(); table != nil {
+		buffer = table.appendRecords(buffer)
 	} else {
 		buffer = s.requests.appendRecords(buffer)
 	}
-	if !s.keys.isComplete() || s.requests.findNextQueue() != nil {
+	if s.findNextTable() != nil || s.requests.findNextQueue() != nil {
 		return buffer, false
 	}
 	buffer, s.trailer = append(buffer, s.trailer...), nil
 	return buffer, true
 }
 
+// findNextTable returns the incomplete table with the most preserved records, or nil if all are copied.
+func (s *Snapshot) findNextTable() (next *keySnapshot) {
+	for i := range s.tables {
+		if table := &s.tables[i]; !table.isComplete() && (next == nil || table.preservedSize > next.preservedSize) {
+			next = table
+		}
+	}
+	return next
+}
+
 // GetRetainedSize returns the bytes of expired, deleted and overwritten data that the snapshot has yet
 // to copy. State.GetMemoryUsage excludes them.
 func (s *Snapshot) GetRetainedSize() int64 {
-	size := int64(s.keys.preservedSize)
+	var size int64
+	for i := range s.tables {
+		size += int64(s.tables[i].preservedSize)
+	}
 	for _, queue := range s.state.requests.queues {
 		size += int64(queue.storedStart - queue.getNeededStart())
 	}
 	return size
 }
 
-func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.keys }
+func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.tables[0] }
 
 // Close ends the snapshot, complete or not. It is idempotent.
 func (s *Snapshot) Close() {
 	if s.isOpen() {
-		s.state.keys.snapshot = nil
+		for i := range s.tables {
+			s.tables[i].table.snapshot = nil
+		}
 		s.requests.unpinQueues()
 	}
 }
@@ -86,13 +103,24 @@ func (s *Snapshot) Close() {
 // keySnapshot copies the cells in memory order. A cell that is about to change before its turn is
 // copied at that moment instead, so each cell is copied once, with its original contents.
 type keySnapshot struct {
-	now raft.LogTime
+	table *keyTable
+	kind  RecordKind
+	now   raft.LogTime
 	// ranges is indexed by size class. The classes before nextClass are complete.
 	ranges    []cellRange
 	nextClass int
 	// preserved holds the records that were copied early, in buffers of about snapshotStepSize.
 	preserved     [][]byte
 	preservedSize int
+}
+
+func (s *keySnapshot) attachTable(table *keyTable, kind RecordKind) {
+	*s = keySnapshot{table: table, kind: kind, now: table.now, ranges: make([]cellRange, len(table.cells.arrays))}
+	for class := range s.ranges {
+		s.ranges[class].end = table.cells.arrays[class].cellCount
+	}
+	table.snapshot = s
+	table.large.snapshotCount++
 }
 
 // cellRange describes the cells of one size class that have yet to be copied.
@@ -124,19 +152,19 @@ func (s *keySnapshot) preserveRecord(cell reference, record *keyRecord) {
 	}
 	last := &s.preserved[len(s.preserved)-1]
 	previousSize := len(*last)
-	*last = s.appendRecord(*last, record)
+	*last = s.appendRecord(*last, cell, record)
 	s.preservedSize += len(*last) - previousSize
 }
 
-func (s *keySnapshot) appendRecord(buffer []byte, record *keyRecord) []byte {
-	if record.isExpired(s.now) {
+func (s *keySnapshot) appendRecord(buffer []byte, cell reference, record *keyRecord) []byte {
+	if record.isExpired(s.now) || !s.table.large.isInSnapshot(cell) {
 		return buffer
 	}
-	return append(append(buffer, byte(RecordKey)), record.encoded...)
+	return append(append(buffer, byte(s.kind)), record.encoded...)
 }
 
 // appendRecords performs one step, and takes the preserved records first to release their memory.
-func (s *keySnapshot) appendRecords(buffer []byte, table *keyTable) []byte {
+func (s *keySnapshot) appendRecords(buffer []byte) []byte {
 	budget := snapshotStepSize
 	if len(s.preserved) > 0 {
 		buffer = append(buffer, s.preserved[0]...)
@@ -152,8 +180,9 @@ func (s *keySnapshot) appendRecords(buffer []byte, table *keyTable) []byte {
 			continue
 		}
 		if cells.isPending(cells.next) {
-			table.readRecord(newCellReference(s.nextClass, cells.next), &record)
-			buffer = s.appendRecord(buffer, &record)
+			cell := newCellReference(s.nextClass, cells.next)
+			s.table.readRecord(cell, &record)
+			buffer = s.appendRecord(buffer, cell, &record)
 		}
 		cells.next++
 		budget -= cellSizes[s.nextClass] + 1

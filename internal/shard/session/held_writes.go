@@ -19,7 +19,12 @@ var errHeldTooLong = errors.New("the write waited too long for a leader to commi
 
 // RestartTimeout makes request_timeout count from now for the queued requests. The caller uses it after a
 // wait that the shard did not cause, such as for the client to read its replies.
-func (s *Session) RestartTimeout() { s.timeoutStartTime = s.group.Host.Now() }
+func (s *Session) RestartTimeout() {
+	s.timeoutStartTime = s.group.Host.Now()
+	if s.deferral.session != nil {
+		s.deferral.session.RestartTimeout()
+	}
+}
 
 // getHeldTime returns how much of request_timeout r has used.
 func (s *Session) getHeldTime(r *Request, now clock.Instant) time.Duration {

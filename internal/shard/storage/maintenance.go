@@ -24,6 +24,8 @@ type maintenance struct {
 	// spares are unlisted segments, oldest first.
 	spares       []segmentRecord
 	nextSequence uint64
+	// minSegmentSize spares a log that is known to grow quickly the small segments.
+	minSegmentSize int64
 	// averageBatchSize is a moving average of the disk bytes of a batch.
 	averageBatchSize int64
 	// previousLogSize is the disk bytes of log between the last two snapshots.
@@ -59,7 +61,7 @@ func (w *logWriter) runJob(work func() error, finish func()) {
 }
 
 func (w *logWriter) runInBackground(work func() error, finish func()) {
-	w.store.options.Executor.Run(func() error { return w.store.runUnlessClosed(work) }, func(err error) {
+	w.executor.Run(func() error { return w.store.runUnlessClosed(work) }, func(err error) {
 		if w.err == nil {
 			w.err = err
 		}
@@ -115,7 +117,7 @@ func (w *logWriter) unlistObsoleteSegments() {
 // costs four syncs, so they are large in relation to a batch (journal/slow-load-after-full-restart.md).
 func (w *logWriter) computeSegmentSize() int64 {
 	dataSize := max(w.store.GetSnapshotSize(), w.store.GetLogSize(), w.previousLogSize)
-	size := max(dataSize/segmentSizeDivisor, minBatchCount*w.averageBatchSize, 2*initialSegmentSize)
+	size := max(dataSize/segmentSizeDivisor, minBatchCount*w.averageBatchSize, 2*initialSegmentSize, w.minSegmentSize)
 	return min(1<<(bits.Len64(uint64(size))-1), 2*w.getActive().size, w.store.options.SegmentSize)
 }
 
@@ -194,7 +196,7 @@ func (w *logWriter) planFill(end int64) func() error {
 func (w *logWriter) listSegment(provideFile func() error) {
 	next, recordProgress := w.unfinished, w.captureProgress()
 	w.runJob(func() error {
-		id, err := w.store.generateSegmentID()
+		id, err := w.store.generateRandomID()
 		if err != nil {
 			return err
 		}

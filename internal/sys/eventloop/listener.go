@@ -164,13 +164,7 @@ func (s *Listener) acceptConn() error {
 	if err != nil {
 		return err
 	}
-	conn, err := s.loop.addConn(fd, s.priority, convertSocketAddress(remoteAddress))
-	if err != nil {
-		return err
-	}
-	conn.usesBudgets = s.priority == PriorityClient
-	conn.setHandler(s.accept(conn))
-	return nil
+	return s.loop.adoptSocket(fd, s.priority, convertSocketAddress(remoteAddress), s.accept)
 }
 
 func (s *Listener) setInterest(events uint32) {

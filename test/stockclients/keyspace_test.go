@@ -1,0 +1,105 @@
+package stockclients
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+)
+
+const scannedKeyCount = 600
+
+// startFilledCluster stores scannedKeyCount keys, of which every second expires in an hour.
+func startFilledCluster(t *testing.T, profile string) (*testcluster.Cluster, *redis.ClusterClient) {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, Profile: profile, Arguments: []string{"--rebalance-delay", "1h"}})
+	store := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.GetAddresses()})
+	t.Cleanup(func() { store.Close() })
+	testcluster.WaitUntil(t, func() error {
+		pipeline := store.Pipeline()
+		for index := range scannedKeyCount {
+			pipeline.Set(t.Context(), strconv.Itoa(index), "1", time.Duration(index%2)*time.Hour)
+		}
+		_, err := pipeline.Exec(t.Context())
+		return err
+	})
+	return cluster, store
+}
+
+// Each script begins an iteration, runs the transfer, and prints the number of distinct keys and DBSIZE.
+func TestKeylessCommandsSurviveATransfer(t *testing.T) {
+	cluster, _ := startFilledCluster(t, topology.ProfileDefault)
+	transfer := []string{"transfer", "--data-dir", string(cluster.Directory), "--all", "--to-machine"}
+	scripts := map[string][]string{
+		"redis-py":   {"-B", "testdata/keyspace.py"},
+		"ioredis":    {"testdata/keyspace.mjs", nodeDirectory, "ioredis"},
+		"node-redis": {"testdata/keyspace.mjs", nodeDirectory, "redis"},
+	}
+	for _, installed := range findInstalledLibraries(t) {
+		if scripts[installed.name] == nil {
+			continue
+		}
+		t.Run(installed.name, func(t *testing.T) {
+			testcluster.RequireSuccess(t, append(transfer, "m1")...)
+			arguments := slices.Concat(scripts[installed.name], []string{strconv.Itoa(cluster.Topology.Nodes[0].ClientPort), cluster.Executable}, transfer, []string{"m2"})
+			output, err := exec.CommandContext(testcluster.NewContext(t), installed.probe[0], arguments...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.Equal(t, fmt.Sprintln(scannedKeyCount, scannedKeyCount), string(output))
+		})
+	}
+}
+
+func TestGoClientCountsKeysAfterItsLeaderIsCutOff(t *testing.T) {
+	cluster, _ := startFilledCluster(t, topology.ProfileFast)
+	store, err := client.Dial(t.Context(), client.Options{Addresses: cluster.GetAddresses()})
+	require.NoError(t, err)
+	defer store.Close()
+	leader := []topology.Node{cluster.WaitForLeader(0)}
+	require.NoError(t, cluster.Faults.ApplyChanges(t.Context(), leader, injector.IsolateNodes(cluster.Topology, leader, faultapi.DirectionBoth)))
+	isolated := redis.NewClient(&redis.Options{Addr: leader[0].GetClientAddress(), MaxRetries: -1})
+	defer isolated.Close()
+	testcluster.WaitForValue(t, "true", func() string {
+		return fmt.Sprint(redis.HasErrorPrefix(isolated.DBSize(t.Context()).Err(), "CLUSTERDOWN"))
+	})
+	actual, err := store.CountKeys(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, scannedKeyCount, actual)
+}
+
+// Spring's health indicator fails without the slot counts, and redis_exporter ignores a keyspace line without all three fields.
+func TestInfoHasTheFieldsThatMonitoringToolsRead(t *testing.T) {
+	cluster, _ := startFilledCluster(t, topology.ProfileDefault)
+	addresses := map[string][]string{"leaders": {cluster.WaitForLeader(0).GetClientAddress(), cluster.WaitForLeader(1).GetClientAddress()}}
+	for _, machine := range cluster.Topology.Machines {
+		addresses["endpoints"] = append(addresses["endpoints"], machine.GetEndpointAddress())
+	}
+	for kind, addresses := range addresses {
+		var keySum, expiringSum int
+		for _, address := range addresses {
+			server := redis.NewClient(&redis.Options{Addr: address})
+			defer server.Close()
+			testcluster.WaitUntil(t, func() error {
+				_, err := fmt.Sscanf(server.ClusterInfo(t.Context()).Val(),
+					"cluster_state:ok\ncluster_slots_assigned:16384\ncluster_slots_ok:16384\ncluster_slots_pfail:0\ncluster_slots_fail:0\ncluster_known_nodes:6\ncluster_size:2\n")
+				return err
+			})
+			var keyCount, expiringCount, meanTTL int
+			_, err := fmt.Sscanf(server.InfoMap(t.Context()).Item("Keyspace", "db0"), "keys=%d,expires=%d,avg_ttl=%d", &keyCount, &expiringCount, &meanTTL)
+			require.NoError(t, err, kind)
+			if keySum, expiringSum = keySum+keyCount, expiringSum+expiringCount; expiringCount > 0 {
+				require.InEpsilon(t, time.Hour.Milliseconds(), meanTTL, 0.05, kind)
+			}
+		}
+		require.Equal(t, []int{scannedKeyCount, scannedKeyCount / 2}, []int{keySum, expiringSum}, kind)
+	}
+}
