@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import subprocess
-import tempfile
 import threading
 import time
 import tomllib
@@ -32,8 +31,6 @@ class Cluster:
     work_directory: Path
     # The leasekv that runs the nodes, which may be older than the bench.
     server_program: str
-    # Unless 0, the servers get only this many CPUs, next to those of the generator.
-    cpu_count: int = 0
     process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -48,10 +45,8 @@ class Cluster:
 
     def get_server_command(self) -> list[str]:
         """The peers get the CPUs that leasekv local chooses by itself: the upper three quarters."""
-        first_cpu = (os.cpu_count() or 1) // 4
-        taskset = ["taskset", "-c", f"{first_cpu}-{first_cpu + self.cpu_count - 1}" if self.cpu_count else format_cpus(0.25, 1)]
-        local = [*(taskset if self.cpu_count else []), self.server_program, "local"]
-        peers = [*taskset, self.get_program("peers")]
+        local = [self.server_program, "local"]
+        peers = ["taskset", "-c", format_cpus(0.25, 1), self.get_program("peers")]
         return {
             "leasekv": local,
             "leasekv-quorum": [*local, "--read-mode", "quorum"],
@@ -120,18 +115,6 @@ class Cluster:
                 shutil.move(node["data_dir"], self.work_directory / f"wiped-{node['process_id']}")
         finally:
             self.process.send_signal(signal.SIGCONT)
-
-
-@contextmanager
-def run_cluster(system: str, shard_count: int, base_port: int, program_directory: Path, server_program: str, cpu_count: int = 0) -> Iterator[Cluster]:
-    """Runs the system on a temporary directory."""
-    with tempfile.TemporaryDirectory(prefix="leasekv-measure-") as directory:
-        cluster = Cluster(system, shard_count, base_port, program_directory, Path(directory), server_program, cpu_count)
-        try:
-            print(f"{system}, {shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
-            yield cluster
-        finally:
-            cluster.stop_servers()
 
 
 def format_cpus(start_fraction: float, end_fraction: float) -> str:

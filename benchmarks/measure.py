@@ -28,7 +28,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from cluster import REPLICA_COUNT, SYSTEMS, Cluster, Usage, UsageSampler, compute_cores, compute_stolen_cores, format_cpus, read_usage, run_cluster, use_follower_cpus
+from cluster import REPLICA_COUNT, SYSTEMS, Cluster, UsageSampler, compute_cores, compute_stolen_cores, format_cpus, read_usage, use_follower_cpus
 
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 IDLE_SECONDS = 5
@@ -44,12 +44,6 @@ def format_milliseconds(*nanoseconds: float) -> str:
 
 def run_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None] | None = None) -> tuple[Result, str]:
     """Returns the bench's result and a summary of it. inject_fault runs beside the bench."""
-    result, samples = run_sampled_load(cluster, flags, inject_fault)
-    return result, summarize_load(result, samples)
-
-
-def run_sampled_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None] | None = None) -> tuple[Result, list[Usage]]:
-    """Returns the bench's result, and either no or several samples of the servers' usage in the measured time."""
     sampler = UsageSampler(cluster.list_process_ids())
     sampler.start()
     command = [*cluster.get_bench_command(), "--json", "--cpus", format_cpus(0, 0.25), *flags]
@@ -66,11 +60,7 @@ def run_sampled_load(cluster: Cluster, flags: list[str], inject_fault: Callable[
     if not text:
         raise RuntimeError(f"the bench exited with status {bench.returncode}: {log_text[-300:]}")
     result = json.loads(text)
-    start = datetime.fromisoformat(result["start_time"]).timestamp() + result["options"]["warm_up_ns"] / 1e9
-    samples = [sample for sample in sampler.samples if start <= sample.wall_time <= start + result["duration_ns"] / 1e9]
-    # A process that exits takes its CPU time out of the sum.
-    is_valid = len(samples) > 1 and all(first.cpu_seconds <= second.cpu_seconds for first, second in zip(samples, samples[1:]))
-    return result, samples if is_valid else []
+    return result, summarize_load(result, sampler)
 
 
 def wait_for_debits(cluster: Cluster, bench: subprocess.Popen[bytes]) -> None:
@@ -84,22 +74,22 @@ def wait_for_debits(cluster: Cluster, bench: subprocess.Popen[bytes]) -> None:
         time.sleep(0.2)
 
 
-def summarize_load(result: Result, samples: list[Usage]) -> str:
+def summarize_load(result: Result, sampler: UsageSampler) -> str:
+    start = datetime.fromisoformat(result["start_time"]).timestamp() + result["options"]["warm_up_ns"] / 1e9
+    samples = [sample for sample in sampler.samples if start <= sample.wall_time <= start + result["duration_ns"] / 1e9]
     reads, writes = result["reads"], result["writes"]
     parts = [
         f"read {format_milliseconds(reads['p50_ns'], reads['p99_ns'], reads['p99_9_ns'])}",
         f"write {format_milliseconds(writes['p50_ns'], writes['p99_ns'])}",
         f"lag {format_milliseconds(result['lag']['p99_ns'])}",
     ]
-    if samples:
+    # A process that exits takes its CPU time out of the sum.
+    if len(samples) > 1 and all(first.cpu_seconds <= second.cpu_seconds for first, second in zip(samples, samples[1:])):
         parts.append(f"cores {compute_cores(samples[0], samples[-1]):.1f}")
         parts.append(f"steal {compute_stolen_cores(samples[0], samples[-1]):.1f}")
         parts.append(f"rss {max(sample.max_resident_bytes for sample in samples) >> 20}M")
     if (refusals := result["write_refusals"])["count"]:
         parts.append(f"{refusals['count']} refusals {format_milliseconds(refusals['p50_ns'], refusals['p99_ns'])}")
-    if result["options"]["workload"] == "expire":
-        worst_p99 = max(point["reads"]["p99_ns"] for point in result["series"] if point["start_ns"] > result["options"]["warm_up_ns"])
-        parts.append(f"expired in {format_milliseconds(result.get('expiry_duration_ns', 0))}, read p99 of the worst second {format_milliseconds(worst_p99)}")
     if result["failures"]:
         parts.append(f"FAILED {reads['failed']} reads, {writes['failed']} writes")
     if result["violation_counts"]:
@@ -268,11 +258,16 @@ def main() -> int:
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
     arguments = parser.parse_args()
     is_correct = True
-    with run_cluster(arguments.system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, arguments.server) as cluster:
-        for step in arguments.steps * arguments.rounds:
-            line = run_step(cluster, step, arguments.flags.split(), arguments.override.split())
-            is_correct = is_correct and "VIOLATIONS" not in line and "INCOMPLETE" not in line
-            print(line, flush=True)
+    with tempfile.TemporaryDirectory(prefix="leasekv-measure-") as directory:
+        cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
+        try:
+            print(f"{cluster.system}, {cluster.shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
+            for step in arguments.steps * arguments.rounds:
+                line = run_step(cluster, step, arguments.flags.split(), arguments.override.split())
+                is_correct = is_correct and "VIOLATIONS" not in line and "INCOMPLETE" not in line
+                print(line, flush=True)
+        finally:
+            cluster.stop_servers()
     return 0 if is_correct else 1
 
 

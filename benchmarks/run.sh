@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/results.md. Further arguments go to measure.py, debits.py or leasekv chaos.
+# Runs one experiment of docs/results.md. Further arguments go to measure.py or leasekv chaos.
 # A load lasts 60 s unless its step has a --duration, and each experiment runs it three times.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -35,7 +35,7 @@ compare_system() {
 }
 
 print_usage() {
-	echo "usage: $0 build | build-peers | touch-memory | main | debits [SYSTEM...] [--rows ROW,...] | recovery | restart | tls | one-shard | quorum | client | overload | saturation | authorize | holds" \
+	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | tls | one-shard | quorum | client | overload | saturation" \
 		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover | availability [--events EVENT,...]" >&2
 	exit 2
 }
@@ -57,7 +57,6 @@ main)
 	measure_system "$large_flags" "$@" leasekv preload 4000000 400000 4000000 400000 4000000 memory \
 		"transfer: --driver client" "kill: --driver client" restart
 	;;
-debits) benchmarks/debits.py "$@" ;;
 recovery) measure_system "$large_flags" "$@" leasekv "preload: $short" wipe restart wipe restart wipe restart ;;
 restart)
 	# Leaves the 90 million request IDs of an hour at peak load, the last 15 million written at ten times peak.
@@ -76,17 +75,6 @@ overload)
 saturation)
 	measure_system "$small_flags $short" "$@" leasekv "writes-1M: --write-rate 1000000 $write_flood_flags" "writes-2M: --write-rate 2000000 $write_flood_flags" 16000000 \
 		"one-shard: --shard 3 --keys 31250 --key-prefix other: --read-rate 6250 --write-rate 1000000 $write_flood_flags --connections 64" 400000
-	;;
-authorize)
-	# The last step opens 100,000 holds in each of ten seconds, all of which expire two seconds after the last. The reads continue for fifty more seconds.
-	measure_repeatedly "$@" leasekv 400000 "authorize: --workload authorize" \
-		"one-account: --workload hold --cards-per-account 10000 --keys 20001 --key-prefix other: --zipf 0 --hot-keys 0 --read-rate 6250 --write-rate 50000 --duration 20s" \
-		"expire: --workload expire --write-rate 0 --burst-size 100000 --burst-interval 1s --warm-up 10.9s --duration 51.1s"
-	;;
-holds)
-	# Opens 100 million holds, each with its own expiry time. The two memory steps give their size.
-	measure_system "--flags=--warm-up 0s" "$@" leasekv "preload: --duration 1s" memory \
-		"holds: --workload hold --zipf 0 --hot-keys 0 --read-rate 1000 --write-rate 400000 --duration 250s" memory "authorize: --workload authorize" restart
 	;;
 compare)
 	for _ in $(seq "$run_count"); do

@@ -58,9 +58,6 @@ type Options struct {
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
 	MaxPendingCount, MaxPendingSize int
-	// BypassesEndpoints sends reads straight to the nodes. By default, the shards that one machine leads share
-	// a connection to its endpoint, which takes far less CPU time on both sides.
-	BypassesEndpoints bool
 	// GetCredentials, if set, is called for each new connection, which then uses TLS and AUTH.
 	// See NewFileCredentials.
 	GetCredentials func() (Credentials, error)
@@ -93,7 +90,6 @@ type Client struct {
 	startTime time.Time
 	verifier  *routing.IdentityVerifier
 	layout    atomic.Pointer[layout]
-	endpoints atomic.Pointer[endpointSet]
 	// refreshRequests asks the refresh goroutine for a new slot map.
 	refreshRequests chan struct{}
 
@@ -130,9 +126,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.endpoints.Store(&endpointSet{})
 	c.layout.Store(c.newLayout(table))
-	c.updateEndpoints(table.Endpoints)
 	c.goroutines.Go(c.monitorShards)
 	c.goroutines.Go(c.refreshSlotMap)
 	return c, nil
@@ -152,9 +146,9 @@ func (c *Client) CountShards() int { return len(c.layout.Load().shards) }
 func (c *Client) FindShard(key string) int { return c.layout.Load().table.FindShard([]byte(key)) }
 
 func (c *Client) newLayout(table *routing.Table) *layout {
-	result, tolerance := &layout{table: table}, new(routing.Tolerance)
+	result := &layout{table: table}
 	for index, description := range table.Shards {
-		result.shards = append(result.shards, newShard(c, index, description, tolerance))
+		result.shards = append(result.shards, newShard(c, index, description))
 	}
 	return result
 }
@@ -167,9 +161,6 @@ func (c *Client) monitorShards() {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
-			for _, e := range c.endpoints.Load().byAddress {
-				e.runLocked(e.route.CheckTimeouts)
-			}
 			for _, shard := range c.layout.Load().shards {
 				shard.runLocked(shard.checkTimeouts)
 			}
@@ -179,7 +170,6 @@ func (c *Client) monitorShards() {
 
 // refreshSlotMap is the only goroutine that replaces the layout, so it also closes the last one.
 func (c *Client) refreshSlotMap() {
-	defer c.updateEndpoints(nil)
 	defer func() { c.layout.Load().close(ErrClosed) }()
 	timeout := minNodeQueryTimeout
 	for {
@@ -219,10 +209,8 @@ func (c *Client) requestRefresh() {
 func pickRandom[T any](values []T) T { return values[rand.IntN(len(values))] }
 
 func (c *Client) adoptTable(table *routing.Table) {
-	defer c.updateEndpoints(table.Endpoints)
 	previous := c.layout.Load()
 	if !previous.table.HasSameRanges(table) {
-		c.updateEndpoints(nil) // Two routers of one shard must not share a link.
 		c.layout.Store(c.newLayout(table))
 		previous.close(errors.New("the cluster's slot ranges changed"))
 		return
@@ -245,13 +233,7 @@ func (c *Client) fetchFirstTable(ctx context.Context, addresses []string, compar
 		if err != nil {
 			return nil, err
 		}
-		table, err := routing.ParseTable(reply, connection.Address)
-		if err != nil || c.options.BypassesEndpoints {
-			return table, err
-		}
-		reply, err = connection.Execute(ctx, routing.ListEndpointArguments()...)
-		table.Endpoints = routing.ParseEndpoints(reply)
-		return table, err
+		return routing.ParseTable(reply, connection.Address)
 	})
 }
 

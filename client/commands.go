@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -74,9 +73,6 @@ type SetOptions struct {
 	// TTL (PX) is rounded up to milliseconds. Zero means no expiry, unless KeepTTL is set.
 	TTL     time.Duration
 	KeepTTL bool
-	// RequestID (ID), unless empty, makes a repeat return the first result and change nothing. The client
-	// then also resends the write after a lost reply.
-	RequestID string
 }
 
 func (o SetOptions) buildArguments(key string, value []byte) []string {
@@ -91,13 +87,10 @@ func (o SetOptions) buildArguments(key string, value []byte) []string {
 		arguments = append(arguments, "IFEQ", string(o.IfEqual))
 	}
 	if o.TTL != 0 {
-		arguments = append(arguments, "PX", formatDuration(o.TTL, time.Millisecond))
+		arguments = append(arguments, "PX", formatMilliseconds(o.TTL))
 	}
 	if o.KeepTTL {
 		arguments = append(arguments, "KEEPTTL")
-	}
-	if o.RequestID != "" {
-		arguments = append(arguments, "ID", o.RequestID)
 	}
 	return arguments
 }
@@ -146,7 +139,7 @@ func (c *Client) SetTTL(ctx context.Context, key string, ttl time.Duration) (fou
 	if ttl == NoExpiry {
 		return false, newArgumentError("ttl is NoExpiry: use RemoveTTL")
 	}
-	return getBoolean(c.Execute(ctx, "PEXPIRE", key, formatDuration(ttl, time.Millisecond)))
+	return getBoolean(c.Execute(ctx, "PEXPIRE", key, formatMilliseconds(ttl)))
 }
 
 // RemoveTTL removes the expiry of key (PERSIST), and reports whether it had one.
@@ -156,7 +149,7 @@ func (c *Client) RemoveTTL(ctx context.Context, key string) (hadTTL bool, err er
 
 // Decision is the result of a debit or credit.
 type Decision struct {
-	// IsApproved is false if a debit exceeded the balance or a Void had blocked its ID. The balance is then unchanged.
+	// IsApproved is false if a debit exceeded the balance, which is then unchanged.
 	IsApproved bool
 	Remaining  int64
 }
@@ -180,11 +173,6 @@ func (c *Client) DebitWithID(ctx context.Context, key string, amount int64, requ
 	return c.changeBalance(ctx, "DEBIT", key, amount, requestID)
 }
 
-// ForceDebit is DebitWithID that may leave a negative balance (DEBIT FORCE). It lowers a limit while spending continues.
-func (c *Client) ForceDebit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
-	return c.changeBalance(ctx, "DEBIT", key, amount, requestID, "FORCE")
-}
-
 // Credit adds a positive amount to the balance at key, at most once.
 func (c *Client) Credit(ctx context.Context, key string, amount int64) (Decision, error) {
 	return c.CreditWithID(ctx, key, amount, NewRequestID())
@@ -195,8 +183,8 @@ func (c *Client) CreditWithID(ctx context.Context, key string, amount int64, req
 	return c.changeBalance(ctx, "CREDIT", key, amount, requestID)
 }
 
-func (c *Client) changeBalance(ctx context.Context, command, key string, amount int64, requestID string, options ...string) (Decision, error) {
-	reply, err := c.Execute(ctx, append([]string{command, key, strconv.FormatInt(amount, 10), requestID}, options...)...)
+func (c *Client) changeBalance(ctx context.Context, command, key string, amount int64, requestID string) (Decision, error) {
+	reply, err := c.Execute(ctx, command, key, strconv.FormatInt(amount, 10), requestID)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -211,7 +199,10 @@ func getInteger(reply Reply, err error) (int64, error) { return reply.Integer, e
 
 func getBoolean(reply Reply, err error) (bool, error) { return reply.Integer == 1, err }
 
-// formatDuration returns duration as a number of units. It rounds away from 0, which some options take as "none".
-func formatDuration(duration, unit time.Duration) string {
-	return strconv.FormatInt(int64(duration/unit)+int64(cmp.Compare(duration%unit, 0)), 10)
+func formatMilliseconds(duration time.Duration) string {
+	milliseconds := duration.Milliseconds()
+	if duration%time.Millisecond > 0 {
+		milliseconds++
+	}
+	return strconv.FormatInt(milliseconds, 10)
 }

@@ -3,29 +3,45 @@ package client
 import (
 	"context"
 	"net"
+	"runtime"
+	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// connection implements routing.Socket for a connection to a node. The shard's mutex guards it.
+const (
+	// maxBatchSize is the size in bytes at which a write takes no further requests.
+	maxBatchSize = 64 << 10
+	// maxRetainedBatchSize is the largest batch buffer that is reused.
+	maxRetainedBatchSize = 4 * maxBatchSize
+)
+
+// connection implements routing.Socket. Its writer goroutine sends everything that is queued in one
+// write, and its reader goroutine passes the replies to the router. The shard's mutex guards all mutable fields.
 type connection struct {
-	socket
-	shard     *shard
-	route     *routing.Connection[*request]
-	isFilling bool // the writer is taking requests from the router
+	shard       *shard
+	route       *routing.Connection[*request]
+	closeSocket context.CancelFunc
+	canWrite    sync.Cond
+	batch       []byte // the next write
+	isFilling   bool   // the writer is taking requests from the router
+	isClosed    bool
 }
 
 // OpenSocket requires the mutex.
 func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
-	c := &connection{shard: s, route: route}
-	ctx := c.initialize(&s.mutex)
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &connection{shard: s, route: route, closeSocket: cancel}
+	c.canWrite.L = &s.mutex
 	s.client.goroutines.Go(func() {
-		stream, err := c.dialVerified(ctx)
+		socket, err := c.dialVerified(ctx)
 		if err == nil {
+			context.AfterFunc(ctx, func() { socket.Close() })
 			s.runLocked(route.HandleOpen)
-			err = c.runStream(ctx, s.client, stream, c)
+			s.client.goroutines.Go(func() { c.writeRequests(socket) })
+			err = c.readReplies(socket)
 		}
 		s.runLocked(func() { route.HandleClose(err) })
 	})
@@ -43,38 +59,104 @@ func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 	return verified.DetachSocket(), err
 }
 
-func (c *connection) fillBatch() {
-	c.isFilling = true
-	c.route.ResumeSending()
-	c.isFilling = false
+func (c *connection) writeRequests(socket net.Conn) {
+	var batch []byte
+	for {
+		if batch = c.waitForBatch(batch[:0]); batch == nil {
+			return
+		}
+		if _, err := socket.Write(batch); err != nil {
+			return // the reader takes the replies that did arrive, and then fails or times out
+		}
+		if cap(batch) > maxRetainedBatchSize {
+			batch = nil
+		}
+	}
 }
 
-func (c *connection) handleReplies(replies []Reply, completions []completion, isOpen bool) []completion {
-	return c.shard.matchReplies(c.route, replies, completions, isOpen)
+// waitForBatch exchanges emptyBuffer for at least one request, or returns nil if the connection is closed.
+func (c *connection) waitForBatch(emptyBuffer []byte) (batch []byte) {
+	c.shard.mutex.Lock()
+	defer c.shard.mutex.Unlock()
+	for !c.isClosed {
+		c.isFilling = true
+		c.route.ResumeSending()
+		c.isFilling = false
+		if len(c.batch) > 0 {
+			batch, c.batch = c.batch, emptyBuffer
+			return batch
+		}
+		c.canWrite.Wait()
+		// The scheduler runs a woken goroutine next, which would send each request by itself even
+		// while other callers are runnable. Yielding lets them join the batch.
+		c.shard.mutex.Unlock()
+		runtime.Gosched()
+		c.shard.mutex.Lock()
+	}
+	return nil
 }
 
-// matchReplies implements socketOwner.handleReplies for the replies to one connection of the shard.
-func (s *shard) matchReplies(route *routing.Connection[*request], replies []Reply, completions []completion, isOpen bool) []completion {
-	s.mutex.Lock()
-	defer s.unlockAndDeliver()
+func (c *connection) readReplies(socket net.Conn) error {
+	var reader respconn.Reader
+	var completions []completion
+	for {
+		replies, err := reader.ReadReplies(socket)
+		c.shard.mutex.Lock()
+		completions = c.matchReplies(replies, completions[:0])
+		if err == nil {
+			c.route.HandleProgress()
+		}
+		c.shard.unlockAndDeliver()
+		for index := range completions {
+			current := &completions[index]
+			if _, isCall := current.request.handler.(*call); isCall {
+				current.reply.Bytes = reader.TakeBytes(current.reply.Bytes)
+			}
+			current.deliverResult()
+		}
+		clear(completions)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// The remaining methods require the mutex.
+
+func (c *connection) matchReplies(replies []Reply, completions []completion) []completion {
 	for index := range replies {
 		reply := &replies[index]
-		routed, hasResult := route.HandleReply(reply)
-		if !hasResult || !s.releaseRequest(routed.Payload) {
+		routed, hasResult := c.route.HandleReply(reply)
+		if !hasResult || !c.shard.releaseRequest(routed.Payload) {
 			continue
 		}
 		result := completion{request: routed.Payload, reply: *reply}
 		if reply.Kind == resp.KindError {
+			// NOKEY and IDCONFLICT are decided by the log and hold for every attempt. Any other error
+			// may have been raised before the log, and then says nothing about an earlier attempt.
 			cause := &ServerError{Message: string(reply.Bytes)}
-			result.request.mayBeExecuted = routed.IsUncertain && !cause.coversEveryAttempt()
+			result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil
 			result.reply, result.err = Reply{}, result.request.describeFailure(cause)
 		}
 		completions = append(completions, result)
 	}
-	if isOpen {
-		route.HandleProgress()
-	}
 	return completions
+}
+
+func (c *connection) SendRequest(routed *routedRequest) {
+	request := routed.Payload
+	request.mayBeExecuted = true
+	if len(c.batch) == 0 && len(request.data) > maxRetainedBatchSize {
+		// It is too large for the writer or a pool to reuse, so nothing modifies it.
+		c.batch = request.data[:len(request.data):len(request.data)]
+	} else {
+		c.batch = append(c.batch, request.data...)
+	}
+}
+
+func (c *connection) SendCommand(arguments ...string) {
+	c.batch = resp.AppendCommand(c.batch, arguments...)
+	c.canWrite.Signal()
 }
 
 // CanSend leaves the requests to the writer, so that callers on other CPUs do not touch the batch.
@@ -83,4 +165,10 @@ func (c *connection) CanSend() bool {
 		c.canWrite.Signal()
 	}
 	return c.isFilling && len(c.batch) < maxBatchSize
+}
+
+func (c *connection) Close() {
+	c.isClosed = true
+	c.closeSocket()
+	c.canWrite.Signal()
 }

@@ -28,18 +28,16 @@ var (
 	ErrWrongNode = routing.ErrWrongNode
 	// ErrClosed reports that the Client is closed.
 	ErrClosed = errors.New("the client is closed")
-	// ErrNoKey reports a Debit, Credit or Authorize of a key that does not exist.
+	// ErrNoKey reports a Debit or Credit of a key that does not exist.
 	ErrNoKey = errors.New("the key does not exist")
 	// ErrIDConflict reports a request ID that was already used on the key with other arguments.
 	ErrIDConflict = errors.New("the request ID was used with other arguments")
-	// ErrNoHold reports a capture or a raise of a request ID whose status does not permit it.
-	ErrNoHold = errors.New("the request ID is not a hold")
 )
 
 // UnknownOutcomeError reports a write that may or may not take effect.
 type UnknownOutcomeError struct {
-	// RequestID is set if the write has one. Repeating the call with it returns the outcome, and
-	// applies the write only if no earlier attempt did.
+	// RequestID is set for DEBIT and CREDIT. Repeating the call with it returns the outcome, and
+	// applies the amount only if no earlier attempt did.
 	RequestID string
 	Cause     error
 }
@@ -62,23 +60,15 @@ type ServerError struct {
 
 func (e *ServerError) Error() string { return e.Message }
 
-// Unwrap returns ErrNoKey, ErrIDConflict or ErrNoHold for those codes, and otherwise nil.
+// Unwrap returns ErrNoKey or ErrIDConflict for those codes, and otherwise nil.
 func (e *ServerError) Unwrap() error {
 	switch code, _, _ := strings.Cut(e.Message, " "); code {
 	case "NOKEY":
 		return ErrNoKey
 	case "IDCONFLICT":
 		return ErrIDConflict
-	case "NOHOLD":
-		return ErrNoHold
 	}
 	return nil
-}
-
-// coversEveryAttempt reports whether the log has decided the error for all attempts of a request. Any other error may
-// have been raised before the log, and an ID that is unknown now may be a hold when a delayed attempt arrives.
-func (e *ServerError) coversEveryAttempt() bool {
-	return e.Unwrap() != nil && !strings.HasPrefix(e.Message, "NOHOLD "+string(StatusUnknown))
 }
 
 type notExecutedError struct{ cause error }

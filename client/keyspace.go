@@ -27,7 +27,7 @@ func (c *Client) visitShards(ctx context.Context, visit func(context.Context, *s
 func (c *Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
 	var total atomic.Int64
 	err = c.visitShards(ctx, func(ctx context.Context, shard *shard) error {
-		count, err := getInteger(readShard(ctx, shard, routing.Scan, "DBSIZE"))
+		count, err := getInteger(readShard(ctx, shard, routing.Read, "DBSIZE"))
 		total.Add(count)
 		return err
 	})

@@ -12,17 +12,6 @@ import (
 
 var retentionPattern = regexp.MustCompile(`(?m)^request_id_retention_ms:(\d+)`)
 
-// RetentionError is the error of Dial for an Options.RetryTimeout that outlasts the cluster's request IDs.
-type RetentionError struct{ RetryTimeout, Retention time.Duration }
-
-func (e *RetentionError) Error() string {
-	return fmt.Sprintf("%v: RetryTimeout %v must be less than the cluster's request_id_retention %v, or a debit could be applied twice",
-		ErrInvalidArgument, e.RetryTimeout, e.Retention)
-}
-
-// Unwrap returns ErrInvalidArgument.
-func (e *RetentionError) Unwrap() error { return ErrInvalidArgument }
-
 // checkRetryTimeout fails if the client could resend a debit whose request ID the cluster has
 // forgotten. Every cluster remembers IDs for longer than the default timeout.
 func (c *Client) checkRetryTimeout(ctx context.Context) error {
@@ -35,7 +24,8 @@ func (c *Client) checkRetryTimeout(ctx context.Context) error {
 		return fmt.Errorf("leasekv: no address returned request_id_retention: %w", err)
 	}
 	if retention > 0 && timeout >= retention {
-		return &RetentionError{RetryTimeout: timeout, Retention: retention}
+		return fmt.Errorf("%w: RetryTimeout %v must be less than the cluster's request_id_retention %v, or a debit could be applied twice",
+			ErrInvalidArgument, timeout, retention)
 	}
 	return nil
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// shard runs the router of one shard, as its routing.Host. Shards share only the connections to
-// endpoints, which answer out of order, so the outage of one does not delay another.
+// shard runs the router of one shard, as its routing.Host. Shards share no lock or queue,
+// so the outage of one does not delay another.
 type shard struct {
 	client *Client
 	index  int
@@ -26,11 +26,10 @@ type pendingTotals struct{ count, size int }
 
 type routedRequest = routing.Request[*request]
 
-func newShard(client *Client, index int, description routing.Shard, tolerance *routing.Tolerance) *shard {
+func newShard(client *Client, index int, description routing.Shard) *shard {
 	s := &shard{client: client, index: index}
 	pipeline := routing.PipelineOptions{ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout}
-	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline, Tolerance: tolerance})
-	s.router.UseEndpoints(index, client.findEndpoint)
+	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
 	return s
 }
 

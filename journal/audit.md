@@ -84,22 +84,3 @@ On one 32-vCPU machine that was busy with other work, 64 x 5 nodes at peak passe
 | Chaos repeats a transfer that another node wins | No promise names the winner, but the repetition had no limit of its own, and hid that `leasekv transfer` waited until its timeout | The admin client sends at most three requests, and chaos fails if they do not suffice |
 | The simulator omits rollbacks after a promotion | The limit is real, but it also omitted volumes that included the promotion | Only volumes that may lack it are omitted |
 | The simulator ends the lag at a snapshot transfer | Sound if the majority waits for it, but a transfer to the faulty minority ended the leader's lag too | Only transfers within the majority end it |
-
-## Endpoints, shared logs and payments
-
-The audit saw only go-redis on nodes, its faults ended before P5's limit, and its test allowed 20 election timeouts. It was extended from the manual alone.
-
-- **P5 at two timeouts.** The test now uses the profile `medium`. With `fast`, three separate clusters missed 2 s in the same seconds, at a load average of about 180. Cuts and kills of leaders now last until a successor acknowledges a debit.
-- **Each account has its own range of balances.** Two rarely used accounts often had equal balances, which would have hidden swapped replies.
-- **Late pipelines are longer.** With fixed sizes, 64 x 5 on an overloaded host answered 22,000 of 400,000 reads/s. With this and fewer round trips, a run of another scenario answered 399,000.
-- **A node that was on its own log may ignore a lost shared log.** On an overloaded host, 17 of 64 did not recover. So only the shards of recovering nodes must stay silent, and the record judges the others.
-
-The payment model disagreed with the nodes twice, and both were its own errors: a raise of its own ID, and the balance of a missing `INIT` key in the reply to a blocked ID.
-
-| Planted defect | Result |
-|---|---|
-| `query-ignores-commits`, `apply-before-confirmation` | P2 violated |
-| `authorize-checks-first-key`, `expired-hold-returns-twice`, `return-ignores-generation`, `void-does-not-block` | Wrong replies to payments |
-| `checkpoint-omits-tail` | No debit in the 44 s after `power-loss`, when the run was ended |
-| `dead-node-lease-stands` | **Not detected**, also by `crash-behind-endpoint` |
-| `release-ignores-deadline` | **Not detected**, in a run whose raises did not yet postpone holds |

@@ -18,9 +18,9 @@ Each node now has two probe connections, one with `READONLY`, and `INFO replicat
 - Counting a leader's `READONLY` answers gave false P3 violations in `late-acks`, `clock-stop` and `clock-suspend`. The node led when
   the probe arrived, held it for 1.1 to 1.3 s, and answered correctly as a follower after it was reconnected. A follower that hears no
   leader answers on any connection, so an answer counts as a leader's only if the node also led at the first probe sent after it.
-- With `read_mode = "client-lease"` probes first got quorum reads, so a new leader answered them before its first serving interval began.
-  That made P3 inconclusive in 14 of 53 scenarios, and exempting them left unverified that nodes record all their lease reads. Probes now send
-  `CLIENT LEASE ON` without timing the lease, except in `unbounded-freeze` and `observe`. A timer would hide a defect such as `lease-from-ack`.
+- With `read_mode = "client-lease"` probes get quorum reads, so a new leader answers them before its first serving interval begins.
+  That made P3 inconclusive in 14 of 53 scenarios. In that mode an answer during another node's interval is still a violation, and a shard
+  without intervals is still inconclusive, but only `read_mode = "lease"` verifies from outside that nodes record all their lease reads.
 - `stale-follower` detects the planted defect `query-ignores-commits` as a violation of P2.
 - The test of `failover` required a read gap of 500 ms for a paused leader. It now requires that of a shard whose nodes all pause for 1 s.
   A crash of all nodes gave no such bound: they served again after 327 ms.
@@ -40,13 +40,10 @@ It costs one branch in an iteration. A FIN, and the rest of a bulk reply that ha
 
 `chaos availability` runs only the checked load. Probes would make followers exchange commits, which helps the client under test.
 
-Eight events with ten trials of a minute would take 80 minutes. A trial instead holds 1 s before the fault, the fault until its
-leaders have moved, and the 2 s of the deadline. The return of the nodes and leaders is measured too. The p99 of the minute fills the rest with the first
-and the last second of all trials of the event. Filling with healthy time alone would hide a cluster that stays slow. With
+Eight events with ten trials of a minute would take 80 minutes. A trial instead holds 2 s before the fault, the fault until its
+leaders have moved, and 3 s more: 19 s with the repair, at the default timing. The p99 of the minute fills the rest with the 2 s
+before and the last 2 s of all trials of the event. Filling with healthy time alone would hide a cluster that stays slow. With
 few trials those periods repeat, and one stall in them weighs too much.
-
-Every early run reported 21 to 81 reads that had failed "between trials" with an error reply, and we blamed the returning machines. Printing each error showed
-`the client is closed`: a time limit had interrupted those runs, and the signal closed the client under the reads in flight. An interruption now ends only the trials.
 
 A gap is measured for each shard and cannot show one blocked key, so the table also has the slowest read. An answer after the
 deadline counts as failed.

@@ -43,27 +43,3 @@ loading and has heard no leader after E/20 now takes all 24: 15.7 s. A node that
 the leaders' CPUs. A loading thread in `SCHED_IDLE` was rejected without being built, because other busy processes would starve it.
 
 Moving at each change of role also slowed elections; see [failover-time.md](failover-time.md).
-
-## A home CPU for each shard
-
-Once endpoints answered the reads, the division by role left the followers short of CPUs. On 6 CPUs the kernel also left 1.3 idle while 65 threads waited. With all replicas of a shard on one CPU,
-their wake-ups need no interrupt, and an entry takes 0.72 ms instead of 1.05. Single runs of 2 to 3 s at peak, steal at most 0.2, all but the last two rows without hedged reads; read / debit p99 in ms:
-
-| Placement | 24 CPUs | 6 CPUs |
-|---|---|---|
-| By role | 4.35 / 16.4 | |
-| None | 1.15 / 12.4 | 184 / 231 |
-| Nodes at nice 10 | | 426 / 426 |
-| The same in `SCHED_BATCH`, and services with a slice of 100 us | | 109 / 160 |
-| Nodes in `SCHED_IDLE` | 6.46 / 49 | Timeouts |
-| A third of the CPUs for the endpoints | 0.72 / 15.6 | Timeouts |
-| The same with home CPUs | 0.66 / 11.8 | |
-| **Home CPUs, and nodes 10 nice levels below the services** | | 10 / 65 |
-| That with the final batch interval, endpoints anywhere (4 runs) | 1.1-1.6 / 9.1-10 | |
-| **Endpoints confined to a quarter** (2 runs) | 1.0-1.1 / 6.5-6.7 | |
-
-A fixed assignment failed: with separate logs and reads at the leaders, requests timed out. One CPU also takes all disk interrupts. So the supervisor assigns by measured load, moves shards off a saturated CPU,
-and releases a heavy shard, a node that catches up, and all of them while leaders answer most reads. Pinned leaders that answered ten times peak had a read p99 of 41 ms instead of 5.
-
-Services raise their own priority, because lowering that of the nodes would let other programs starve them. That needs a privilege; home CPUs without it were not measured under reads.
-Replicas share a host only under `local`, so all placement, and the staggered load, are now confined to it.

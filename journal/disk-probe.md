@@ -22,9 +22,6 @@ The first version exempted only a leader that had never served. It refused the t
 `regressions.txt`, whose leader has an expired lease, so that script no longer reached the election that it tests. The exemption
 is now "holds no lease", and is evaluated again at the release, because the lease can return during the drain.
 
-The handover of a [slow leader](slow-leaders.md) skipped the probe even if the cause was a stalled disk, which does not delay the probe. In seed 60,491,176 at 8256556, the followers'
-disks stalled at that moment, and the leader released its lease although no election could succeed. That handover now has the probe.
-
 ## Limits
 
 A disk that stalls after the probe still fails the election. A leader whose own disk is stalled allows 4 s, and takes a follower

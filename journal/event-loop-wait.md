@@ -125,18 +125,3 @@ Node cores at peak, alternating runs of 4 s. Steal, in parentheses, lowers the c
 At equal steal (13.9 at 0.9 before), the timer saves about 0.6 cores and the omitted pass 0.4. Read p99 followed the generator's lag
 in every variant. Rejected, in runs with a steal below 1: always parking used 14.8 cores, which settles the question above in favour of
 the raw wait; 13 leader CPUs instead of 16 used 13.1, but ten times peak needs them. Turning preemption signals off showed no gain through the noise.
-
-## A raw wait without the monitor thread
-
-A follower wakes 200 to 800 times a second, so it parked, and the Go runtime had 14% of the nodes' samples on 6 CPUs. But a raw wait does not wake a monitor thread that is already asleep.
-The only loop of a process therefore waits raw from 32 waits a second. It parks for 1 s after a new goroutine or a preemption signal, so that the
-thread falls asleep again. With 32 ms, its context switches doubled at ten times peak, to 30,000 a second. `runtime.Gosched` at the change of mode leaves a second thread in the runtime's poller; without it, other goroutines' sockets starve.
-
-"One timer for many waits" had become a loss: the hedge timer of each entry expired in vain and woke the leader. The timer is now moved unless it is in the second half of the wait.
-[debit-roofline.md](debit-roofline.md#what-each-change-gained) has both gains.
-
-### An admin server that stopped answering
-
-In three of three availability runs, one or two of 64 isolated nodes answered no admin request. A loop started the thread that polls for other goroutines only when it changed from parking to raw waits.
-After a burst at the end of its parking time, it already waited raw, and started none. An isolated node has no disk job that would wake the monitor thread. The loop now starts that thread whenever it begins
-to rely on it, and again each second.

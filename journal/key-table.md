@@ -72,5 +72,5 @@ Duplicates are now found at the trailer, so a load and a transfer verify that th
 
 The index never shrinks: its memory is reused, not returned. Values above 64 bytes waste up to a fifth of their
 cell. A record that is written during a snapshot is held twice until the snapshot's next steps take it. Each
-distinct expiry millisecond [within two minutes](expiry-horizon.md) costs an estimated 64 bytes of Go heap. The 34-bit references bound a shard, so writes
+distinct expiry millisecond costs an estimated 64 bytes of Go heap. The 34-bit references bound a shard, so writes
 are refused from 8 GiB.

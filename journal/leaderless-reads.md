@@ -54,10 +54,6 @@ returns as soon as the replica is the slower one. Four later runs had a p50 of 3
 
 ## Still open
 
-[Results](../docs/results.md#machine-failures) has the figures. With two machines lost at peak, reads failed in 4 of 20 trials, and some periods without a fault that followed had a p99 of 2 s.
-The host withheld 0.08 CPUs, but the generator's lag had a p99 of 21 ms. In one sample of a later event, 70 to 90 threads were runnable while 30% of the CPU time was idle.
-Without CPU placement, coalescing by load and the floor of the batch interval, eight trials of `two-machines-cut` on a new cluster had no failed read, gaps of 108 to 603 ms and a p99 of 21 to 50 ms.
-So placement is a suspect, as is a Go client that stays saturated once it has left the endpoints. Neither is proven.
-
-The checks that preceded confirmed commits (checksums, snapshot verification, the clock probe) had already raised the read p99 at peak
+[Results](../docs/results.md#machine-failures) has the figures. We have not traced two of them: a killed machine gives gaps of 111 ms where a paused one gives 39, and some tens of
+reads fail while a machine returns. The checks that preceded confirmed commits (checksums, snapshot verification, the clock probe) had already raised the read p99 at peak
 from 0.48 to 0.54 ms. A profile showed that cost spread over dozens of functions, led by snapshot verification and CRC-32C.

@@ -45,21 +45,10 @@ AIO with `RWF_DSYNC | RWF_NOWAIT`. The goroutine reaches the disk's limit, but s
 - **It is durable.** During 14,087 AIO writes from one writer, `/sys/block/vda/stat` counted 14,087 cache flushes.
 - **`io_submit` does not wait for the disk.** It took 25-40 us at the median while writes took 20 ms. With more writers than the
   device queue has slots (256) it could, hence `RWF_NOWAIT`; on `EAGAIN` a goroutine repeats the write. That never happened
-  on this disk. On XFS it happened for 76 of 76 writes, presumably for the timestamp update.
+  on this disk. On XFS it happened for 76 of 76 writes, presumably for the timestamp update, so XFS pays the goroutine's cost.
 - **Journalled ext4 accepts the write on the loop.** On a loop device the call had a p99 of 0.18 ms. Beside a loop of 200 MiB
   synced writes, which raised the write p99 to 139 ms, it had a p99 of 0.56 ms and a maximum of 8.7 ms.
 - **A killed process takes about 75 ms to exit**, against under 1 ms for one without an AIO context. That delays the restart of
   a crashed leader. In exchange, the kernel waits for the write in flight before it releases the directory lock.
 
 io_uring was not tried.
-
-## XFS
-
-After the first `EAGAIN` on XFS, a process submits without `RWF_NOWAIT`. On a loop-mounted image, 200 writes 10 ms apart, three alternating runs beside other load:
-
-| | CPU per write | Context switches | Call on the loop: median, p99 |
-|---|---|---|---|
-| Goroutine after `EAGAIN` | 1,010-1,280 us | 17-25 | 28-32 us, 64-212 us |
-| AIO that may wait (chosen) | 245-272 us | 2.0 | 118-134 us, 266-510 us |
-
-The first fix changed nothing, because it expected the `EAGAIN` from `io_submit`. It arrives as a completion.

@@ -51,5 +51,5 @@ new message. It cannot tell a crash from a lost quorum, so the old leader counts
 
 **Sync time** needs a gauge beside the histogram: a write that never completes adds no sample.
 
-**The page** is rendered by `html/template`, and its script only applies a new copy, so text is escaped in one place. The
+**The page** is rendered by `html/template`, and its script only swaps in a new copy, so text is escaped in one place. The
 first version showed no load until its first refresh, which a screenshot made obvious; the first request now takes two samples.

@@ -1,4 +1,4 @@
-# The Debian package and Kubernetes
+# The Debian package
 
 **Problem.** Ordinary packaging habits can stop this cluster. A node takes changed file attributes for a restored copy and
 recovers (copy-detection.md), and configuration management upgrades many machines in the same minute.
@@ -22,15 +22,3 @@ clone) on 3, and from a clone on 2. lintian 2.116 reports no error or warning, w
 
 **Not checked.** The test machine does not boot with systemd, so the unit has passed `systemd-analyze verify` but has never
 been started by it. The arm64 files were built and not run.
-
-## Kubernetes
-
-| Habit | Why not | Instead |
-|---|---|---|
-| The default `fsGroupChangePolicy` | Emulated: after all pods were killed, the cluster did not become ready within the 35 s allowed | `OnRootMismatch` |
-| DNS records for ready pods only, and an ordered start | No pod is ready before a majority runs | `publishNotReadyAddresses` and `Parallel` |
-| An `emptyDir` for `/dev/shm` | `fsGroup` can make it group-writable, and the lock tokens are then ignored | The pod's own |
-| A Job for `init` | Run again on lost volumes, it would serve an empty cluster | A command in an admin pod |
-| An image `FROM scratch` | `kubectl cp` of a file to import needs tar | Debian's slim image |
-
-Only the first row was tried; the others are reasoned. No container engine or API server was available, so `tools/kubernetes` runs the manifests' commands in namespaces.

@@ -35,12 +35,6 @@ The last change of the table is not included.
 The remaining tail combines that lag with partial links, a stalled disk or a snapshot. A node assumes for E/5 that it is electable, which delays the others if it is not.
 Probing before the promise ends was [added later](takeover-round-trips.md).
 
-## The order outlasts a change of term
-
-Seed 60,300,523 at 8256556 violated P5. Two nodes campaigned for one term, because the worse one could not hear the better one. Both voters withheld their votes
-from the worse one, until its pre-vote response raised their term and so cleared the first contender. The vote was split, and the second election ended too late under lag.
-A voter now keeps the contender, and reserves its vote while that contender's last request is from an earlier term. The seed elects a leader at 1.37 E instead of 1.73 E.
-
 ## A lag of 300 ms with the fast profile
 
 A round trip then takes 0.9 s, the whole lease, and the leader stepped down one lease after it had sent the last confirmed round. Reads that wait for

@@ -42,11 +42,4 @@ Earlier runs of 10,000 took 12.5 and 15.2 s. A connection costs the node 0.7 to 
 Before a storm the p99 of PING was 0.5 to 3.6 ms, and on an idle node during the storm 2 to 5 ms, so the tail does rise.
 `GOGC=off`, `GOMAXPROCS=4` and a loop that never parks changed nothing. In an execution trace, 230 of the loop's
 271 intervals above 4 ms outside the poller were in the running state, which fits preemption by the overloaded host but does not prove it.
-
-On an idle host, 10,000 clients connected in 4.5 and 5.3 s, and the p99 rose from 0.4-0.5 ms to 3.6 and 4.8 ms, with a maximum of 55 ms. So the host caused most of the tail, but not all.
-Timing the loop on the busy host showed waits in the runtime's poller, preemptions, and iterations of 128 events whose flush took 5 ms of CPU time.
-
-| Attempt | Result |
-|---|---|
-| Waiting in raw epoll while handshakes run | No clear gain in four pairs on a busy host |
-| Two more Go processors (commit "Give the TLS handshakes of a node their own processors") | 2.95 against 3.61 ms in one idle pair, with a maximum of 77 against 50 ms. Removed. Larger gains on the busy host had followed its load |
+An idle host was not available.

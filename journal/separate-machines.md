@@ -48,65 +48,6 @@ At commits ad6a07a and 1bef306, with 100 million keys, against 1b7021c: `restart
 `backup` 14 and 20 s, `restore` 33 and 29 s, `recover` 61 and 46 s. The longest read gap was 1 and 0.34 s. These are single runs on different
 machines, so the cause of the slower backup is unknown.
 
-## Disks capped at 3,000 operations a second
-
-This and the next two sections used five servers and one load machine of 8 vCPUs each, with 64 x 5 nodes, default settings and 25,000 writes/s. A server's steal was 0 to 1 core. No answer was wrong.
-A UDP probe beside the load timed one round trip, and a debit's three in sequence: to a server, and twice from there to the fastest two of the other four. 84f4b83 needs only two.
-
-100 million keys, no reads, runs of 60 s, p50 / p99 in ms:
-
-| Build | Debit | One round trip | Three in sequence |
-|---|---|---|---|
-| 7d54a15 | 17.9 / 30.7 | 4.0 / 10.3 | 12.0 / 21.3 |
-| 7d54a15 | 16.1 / 28.4 | 3.6 / 9.2 | 10.9 / 19.8 |
-| 7d54a15 | 15.7 / 31.0 | 3.5 / 13.4 | 10.8 / 21.8 |
-| 7d54a15, no cap | 18.4 / 32.5 | 4.2 / 10.8 | 12.5 / 22.9 |
-| 84f4b83 | 42.5 / 89.1 | 3.2 / 9.0 | 7.2 / 15.7 |
-| 84f4b83 | 43.0 / 89.1 | 3.0 / 9.0 | 7.2 / 16.6 |
-| 84f4b83 | 43.0 / 89.1 | 3.0 / 9.5 | 7.1 / 17.7 |
-
-The p99 is 9 ms above that of the round trips, and the target is 5. The cap is not the cause. 84f4b83 reaches it, but 7d54a15 makes 1,750 to 2,200 requests a second:
-about 1,600 for the shared log, 85 for checkpoints, and 250 that the file system below the volume adds. Over 3 cores of each server are idle, and its tunnel takes 0.8.
-A bare synced write beside the load takes 0.6 to 0.9 ms at the median, and 3.6 to 5.8 ms at p99.
-
-Checkpoints and snapshots therefore got no I/O budget. But snapshots were rare, one in the cluster in the run that counted them, and catch-up under the cap was not measured.
-
-Three changes were tried under the cap, with 2 million keys and one run of 13 s each. Each raised the median, so none was kept. The p99s cannot be compared, because the network was slow at times in the first run.
-
-| Variant | Debit | Three round trips |
-|---|---|---|
-| Unchanged | 17.9 / 57.9 | 12.4 / 50.7 |
-| A fixed batch interval of 2 ms | 21.0 / 37.9 | 15.4 / 27.3 |
-| No follower's entries are deferred | 22.5 / 39.4 | 17.6 / 32.9 |
-| No time between the shared log's syncs, which reaches the cap | 20.5 / 39.4 | 12.5 / 23.8 |
-
-## Power loss with the shared log
-
-Commit ddb5418, 10,000 reads/s, restarts without `--recover`. No request failed, and no acknowledged write was lost.
-
-| Power loss on | Nodes that restored entries from the shared log | Nodes that had to recover | Longest read gap |
-|---|---|---|---|
-| All servers | 304 of 320 | 0 | 5.9 s |
-| All servers | 311 of 320 | 0 | 5.7 s |
-| All servers, `--workload authorize` | 314 of 320 | 0 | 7.0 s |
-| One server | 58 of 64 | 0 | Below 0.14 s |
-| Two servers, one right after the other | 120 of 128 | 0 | 0.16 s |
-| One server, whose shared log was then deleted | 0 of 64 | 64, and all did | Below 0.14 s |
-
-## Reads while a machine fails
-
-Commit 7d54a15, 50,000 reads/s on 2 million keys through the endpoints, with a timeout of 2 s. The round trip was 6 ms at the median and 14 to 27 ms at p99; its median was 8 ms at 100,000 reads/s and 15 at 200,000.
-One run had a fault every 22 s, so some machines led more than a fifth of the shards. None of 10.2 million reads failed. Each figure is one trial:
-
-| Fault | Longest read gap, ms | Slowest read, ms | Leaders |
-|---|---|---|---|
-| Power loss | 85, 110 | 104, 115 | Elected after 10 s |
-| Pause | 192, 123 | 322, 199 | Elected after 10 s |
-| Partition | 118, 132 | 128, 158 | Elected after 10 s |
-| 150 ms of delay and 5% loss | 94, 152, 117 | 154, 159, 120 | All moved after 3.3, 3.5 and 4.0 s |
-
-Seven of nine gaps exceed the target of 100 ms. They began with the fault, while no probe to another server took over 27 ms, so the network does not explain them. The cause was not traced.
-
 ## Bugs
 
 None in the product. One surprise: after `member grow`, a bench that was given `db1:7000` could not start, because

@@ -60,11 +60,3 @@ without faults, the read p99 rose from 2.24 to 3.81 ms between the last two thir
 The p99 did not rise steadily. Its highest minutes, 37 to 197 ms, were in the first quarter of an hour, and its lowest, 1.1 ms, was the 36th. The generator's own lag p99
 was 10 ms over the run, and the host withheld 1.7 vCPUs on average over the two hours that include it. That points to the host, but the steal was not recorded for each minute,
 so it is not proof. The next run should record it (`mpstat 60`).
-
-## Telling the host from the nodes
-
-Each interval now records the steal and two controls. A p99 that grows still fails; the controls only add the cause, by the same thirds and the same 50%.
-
-- **A plain timer is no control,** because nodes that use more CPU time delay it too, and would be excused. The wake-up control therefore subtracts the thread's wait in the run queue.
-- **The sync control shares the nodes' disk,** so if only it grows, the verdict names both possible causes.
-- **Faults of services reach the shards without faults.** In every round they would have set the median p99, and hidden a growth below it. So they begin in at most one of five intervals.

@@ -53,14 +53,3 @@ With `-outage-shards 64 -parallel 1` (load on five of the shards), only two case
 
 So the target of 500 ms for refused connections is not always met with two killed machines. The last row tried
 `disableOfflineQueue` in node-redis, which left its median unchanged and was removed.
-
-## A hedge delay of 100 ms
-
-A killed process is silent until the kernel has freed its memory, so two of them can cost two hedge delays. The delay is now 100 ms for the first five attempts and 500 ms afterwards,
-which also sends 8 copies in 2 s instead of 10. Two killed machines, five trials, at a load average of 70 to 100; the first two rows ran at the same time. No read failed.
-
-| | go-redis | rueidis | ioredis | node-redis | redis-py |
-|---|---|---|---|---|---|
-| 200 ms, 32 shards | 291 / 404 | 226 / 284 | 317 / 490 | 413 / 554 | 355 / 582 |
-| 100 ms, 32 shards | 198 / 273 | 155 / 237 | 213 / 541 | 324 / 538 | 275 / 599 |
-| 100 ms, 64 shards, with [less work after a kill](killed-machine-gap.md) | 193 / 266 | 177 / 274 | 243 / 575 | 208 / 360 | 208 / 329 |

@@ -219,11 +219,3 @@ Limits of these series:
   on a new machine had a steal of 3.5 and a p99 of 4.22 ms. The benchmarks now touch the memory first.
 - **Preemption of the generator's loops.** The runtime stops each pinned loop every 20 ms, for 0.07 ms at the median and 3 ms at p99, on a
   busy machine. That is 0.4% of the time, too little for the read p99, and was left.
-
-## A period from measured CPU pressure
-
-Nodes now publish how late their timers wake them. The average is 0.13 to 0.25 ms at peak on 24 CPUs, and 0.6 to 1.3 ms on 6. From 0.3 ms on, it is the period of endpoints and leaders, up to 0.6 ms, and log writers
-space their syncs by twice as much. This rule runs under every supervisor. On 6 CPUs the endpoints take 4.0 cores for the reads alone, and 1.4 once debits compete. Syncs 3 ms apart cut the log writers from 0.73 cores to 0.51.
-
-It could not replace the period from the host's load. Without that, leaders that answered ten times peak took a core more, and the read p99 was 52 to 124 ms instead of 27 to 44
-(three runs, before the [floor](write-batching.md#a-floor-for-hosts-that-are-busy-with-reads)). The older rule stays, but only under `local`.

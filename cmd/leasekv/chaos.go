@@ -53,7 +53,7 @@ func (f *chaosFlags) registerClusterFlags(flags *pflag.FlagSet) {
 	options := &f.options
 	flags.IntVar(&options.ShardCount, "shards", topology.DefaultShardCount, "number of shards")
 	flags.IntVar(&options.ReplicaCount, "replicas", topology.DefaultReplicaCount, "nodes per shard: odd, at least 3")
-	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, "timing: default (10s election timeout), medium (4s) or fast (1s)")
+	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, "timing: default (10s election timeout) or fast (1s)")
 	flags.StringVar(&options.ReadMode, "read-mode", "", "lease, client-lease or quorum; the default depends on --profile")
 	flags.BoolVar(&options.UsesTLS, "tls", false, "require TLS and authentication on every port")
 	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")
@@ -99,7 +99,7 @@ func newChaosCommand() *cobra.Command {
 		Use:   "chaos SCENARIO...",
 		Short: "Run a cluster under load and faults, and check the promises",
 		Long: `Start a cluster on this host for each scenario, inject its faults under load, record what
-clients see, and check the promises P1 to P8. The name "all" selects every standard scenario.`,
+clients see, and check the promises P1 to P7. The name "all" selects every standard scenario.`,
 		Example: "  leasekv chaos list\n  leasekv chaos f3-machine --profile fast\n  leasekv chaos random --shards 64 --duration 30m\n  leasekv chaos soak --shards 64 --duration 60m",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    f.runScenarios,

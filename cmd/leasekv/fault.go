@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/injector"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
@@ -20,20 +19,17 @@ import (
 // faultFlags are common to the subcommands of fault.
 type faultFlags struct {
 	clusterFlags
-	targets nodeSelector
-	isAll   bool
-	// serviceKind, unless empty, replaces the selected machines' nodes by that service.
-	serviceKind service.Kind
-	timeout     time.Duration
-	duration    time.Duration
+	targets  nodeSelector
+	isAll    bool
+	timeout  time.Duration
+	duration time.Duration
 }
 
 // faultTarget is what a subcommand of fault acts on.
 type faultTarget struct {
 	*injector.Injector
-	client   *adminclient.Client
-	nodes    []topology.Node
-	services []service.Instance
+	client *adminclient.Client
+	nodes  []topology.Node
 }
 
 type faultAction func(ctx context.Context, target faultTarget) error
@@ -46,8 +42,7 @@ func newFaultCommand() *cobra.Command {
 		Long: `Inject faults into nodes that run with --enable-faults.
 
 Faults accumulate and last until heal. Link faults affect only traffic between nodes, so clients
-can still reach an isolated leader. Signals reach only processes on this host. A signal for all nodes
-of a machine also reaches the services that they share.`,
+can still reach an isolated leader. Signals reach only nodes on this host.`,
 		Example: `  leasekv fault isolate --data-dir DIR --leader 0 --for 15s
   leasekv fault cut --data-dir DIR --machine m1 --peer-machine m2,m3 --direction out
   leasekv fault heal --data-dir DIR`,
@@ -61,9 +56,8 @@ of a machine also reaches the services that they share.`,
 	flags.DurationVar(&f.timeout, "timeout", 10*time.Second, "how long to wait for nodes")
 	command.AddCommand(
 		f.newIsolateCommand(), f.newCutCommand(), f.newLinkCommand(), f.newClockCommand(), f.newLagCommand(), f.newDiskCommand(),
-		f.newShowCommand(),
+		f.newPauseCommand(), f.newResumeCommand(), f.newKillCommand(), f.newHealCommand(), f.newShowCommand(),
 	)
-	command.AddCommand(f.registerServiceFlag(f.newPauseCommand(), f.newResumeCommand(), f.newKillCommand(), f.newHealCommand())...)
 	return command
 }
 
@@ -82,7 +76,7 @@ func (f *faultFlags) newInjectionCommand(name, summary string, inject faultActio
 		if err := f.runAction(command.Context(), target, inject); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, target.describeProcesses())
+		fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, formatNodes(target.nodes))
 		if f.duration == 0 {
 			return nil
 		}
@@ -120,7 +114,7 @@ func (f *faultFlags) resolveTarget(ctx context.Context) (faultTarget, error) {
 	case f.isAll:
 		nodes = cluster.Nodes
 	}
-	return f.selectServices(faultTarget{Injector: injector.New(client, supervisor.Directory(f.dataDirectory)), client: client, nodes: nodes})
+	return faultTarget{Injector: injector.New(client, supervisor.Directory(f.dataDirectory)), client: client, nodes: nodes}, nil
 }
 
 func (f *faultFlags) runAction(ctx context.Context, target faultTarget, action faultAction) error {
@@ -130,7 +124,7 @@ func (f *faultFlags) runAction(ctx context.Context, target faultTarget, action f
 }
 
 func healTarget(ctx context.Context, target faultTarget) error {
-	return errors.Join(target.HealNodes(ctx, target.nodes), target.forEachService(target.HealService))
+	return target.HealNodes(ctx, target.nodes)
 }
 
 func formatNodes(nodes []topology.Node) string {

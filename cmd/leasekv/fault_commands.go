@@ -15,7 +15,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/injector"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -130,13 +129,13 @@ func (f *faultFlags) newDiskCommand() *cobra.Command {
 
 func (f *faultFlags) newPauseCommand() *cobra.Command {
 	return f.newInjectionCommand("pause", "Send SIGSTOP", func(_ context.Context, target faultTarget) error {
-		return errors.Join(target.PauseNodes(target.nodes), target.forEachService(target.PauseService))
+		return target.PauseNodes(target.nodes)
 	})
 }
 
 func (f *faultFlags) newResumeCommand() *cobra.Command {
 	return f.newMaintenanceCommand("resume", "Send SIGCONT", func(_ context.Context, target faultTarget) error {
-		return errors.Join(target.ResumeNodes(target.nodes), target.forEachService(target.ResumeService))
+		return target.ResumeNodes(target.nodes)
 	})
 }
 
@@ -144,14 +143,12 @@ func (f *faultFlags) newKillCommand() *cobra.Command {
 	var isHeld bool
 	command := f.newInjectionCommand("kill", "Send SIGKILL and wait for the exit", func(ctx context.Context, target faultTarget) error {
 		if isHeld {
-			return errors.Join(target.KillAndHold(ctx, target.nodes),
-				target.forEachService(func(instance service.Instance) error { return target.KillAndHoldService(ctx, instance) }))
+			return target.KillAndHold(ctx, target.nodes)
 		}
 		if f.duration != 0 {
 			return errors.New("--for needs --hold, because the supervisor otherwise restarts the nodes at once")
 		}
-		return errors.Join(target.KillNodes(ctx, target.nodes),
-			target.forEachService(func(instance service.Instance) error { return target.KillService(ctx, instance) }))
+		return target.KillNodes(ctx, target.nodes)
 	})
 	command.Flags().BoolVar(&isHeld, "hold", false, "postpone the restart until heal; needs the supervisor's --data-dir")
 	return command

@@ -42,18 +42,13 @@ func findInFile(path, expected string) error {
 	return nil
 }
 
-func writeFixtureClusterFile(t *testing.T) (clusterFile string, cluster *topology.Cluster) {
+// startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
+func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, adminClient *adminclient.Client, stop func() error) {
 	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "127.0.0.1")))
 	require.NoError(t, err)
 	cluster.ID, clusterFile = "fixture", filepath.Join(t.TempDir(), "cluster.toml")
 	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
-	return clusterFile, cluster
-}
-
-// startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
-func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, adminClient *adminclient.Client, stop func() error) {
-	clusterFile, cluster := writeFixtureClusterFile(t)
 	process := testcluster.StartCommand(t, "node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory)
 	return clusterFile, adminclient.NewClient(cluster), process.Stop
 }

@@ -14,14 +14,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func TestLocalLeavesNoProcessAndReopens(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	directory := string(cluster.Directory)
-	requireProcessCount(t, directory, 7+3*len(service.SelectKinds(cluster.Topology, "m1")))
+	requireProcessCount(t, directory, 7)
 
 	writeKey(t, cluster.Admin, 1, "before SIGTERM")
 	require.NoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))

@@ -34,9 +34,9 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Run a cluster:", newDemoCommand(), newLocalCommand(), newConfigCommand(), newMachineCommand(), newNodeCommand(), newInitCommand())
 	addCommandGroup(root, "Operate it:", newStatusCommand(), newTransferCommand(), newDrainCommand(), newRestartCommand(), newMemberCommand(),
 		newCertsCommand(), newUserCommand())
-	addCommandGroup(root, "Load and protect its data:", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand())
+	addCommandGroup(root, "Protect its data:", newBackupCommand(), newRestoreCommand(), newRecoverCommand())
 	addCommandGroup(root, "Test it:", newBenchCommand(), newFaultCommand(), newChaosCommand(), newCheckCommand())
-	root.AddCommand(newVersionCommand(), newServiceCommand())
+	root.AddCommand(newVersionCommand())
 	return root
 }
 
@@ -61,10 +61,8 @@ func describeFlagError(command *cobra.Command, err error) error {
 }
 
 func main() {
-	// The first signal cancels the command's context, and a later SIGINT ends the process. A later SIGTERM does not:
-	// if a whole cgroup is stopped, a node gets one from the process manager and one from its supervisor.
+	// The first signal cancels the command's context, and the second ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		for line := range strings.FieldsFuncSeq(err.Error(), func(character rune) bool { return character == '\n' }) {

@@ -10,17 +10,6 @@ import (
 
 const recoverUsage = "catch up before voting; required for the first start after the volume was rolled back to a snapshot"
 
-const membersUsage = "`FILE` with newer members than the cluster file, as leasekv machine keeps it"
-
-// loadClusterWithMembers accepts an empty membersFile.
-func loadClusterWithMembers(clusterFile, membersFile string) (*topology.Cluster, error) {
-	cluster, err := topology.LoadCluster(clusterFile)
-	if err != nil || membersFile == "" {
-		return cluster, err
-	}
-	return cluster.MergeMembersFile(membersFile)
-}
-
 func newNodeCommand() *cobra.Command {
 	var (
 		options                  node.Options
@@ -36,7 +25,10 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
 			node.ConfigureRuntime()
-			cluster, err := loadClusterWithMembers(clusterFile, membersFile)
+			cluster, err := topology.LoadCluster(clusterFile)
+			if err == nil && membersFile != "" {
+				cluster, err = cluster.MergeMembersFile(membersFile)
+			}
 			if err != nil {
 				return err
 			}
@@ -51,7 +43,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&clusterFile, "config", "", "cluster `FILE`")
-	flags.StringVar(&membersFile, "members", "", membersUsage)
+	flags.StringVar(&membersFile, "members", "", "`FILE` with newer members than the cluster file, as leasekv machine keeps it")
 	flags.UintVar(&id, "id", 0, "`ID` of this node in the cluster file")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -51,7 +50,6 @@ func TestRecoverAShardThatWaitsForALostCommit(t *testing.T) {
 	writeKey(t, cluster.Admin, 0, "kept")
 	waitUntilHealthy(t, cluster.Admin)
 	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[2:]))
-	rollBackSharedLog := captureSegments(t, service.Machine{Name: rolledBack.Machine, Directory: string(cluster.Directory)}.GetDirectory(service.Log))
 	rollBack := captureSegments(t, cluster.Directory.GetNodeDirectory(rolledBack.ID))
 	// A node stores the commit index of one write with the next.
 	for range 5 {
@@ -59,7 +57,6 @@ func TestRecoverAShardThatWaitsForALostCommit(t *testing.T) {
 	}
 	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[:2]))
 	rollBack()
-	rollBackSharedLog()
 	// Changed file attributes make the holder recover: it answers from its log, but cannot pass it on.
 	require.NoError(t, exec.Command("chmod", "-R", "g+rX", cluster.Directory.GetNodeDirectory(holder.ID)).Run())
 	releaseNodes(t, cluster, holder, rolledBack)

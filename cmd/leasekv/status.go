@@ -8,54 +8,47 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
 func newStatusCommand() *cobra.Command {
 	var (
-		location                                     clusterFlags
-		isJSON, showsNodes, showsHotKeys, isWatching bool
-		interval                                     time.Duration
+		location                       clusterFlags
+		isJSON, showsNodes, isWatching bool
+		interval                       time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the health of every shard, and the machines at fault",
-		Long: `Show the leader and the health of every shard. Problems are also summarized by machine, on standard error.
-The exit status is 1 if a shard cannot read, cannot write, or has no leader with a lease.`,
-		Args: cobra.NoArgs,
+		Short: "Show the leader, lease and members of every shard",
+		Long:  "Show the leader, lease and members of every shard. The exit status is 1 if a shard is not serving.",
+		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := location.loadCluster()
 			if err != nil {
 				return err
 			}
-			ctx, output, client := command.Context(), command.OutOrStdout(), adminclient.NewClient(cluster)
 			if isWatching {
-				return watchStatus(ctx, output, client, interval)
+				return watchStatus(command.Context(), command.OutOrStdout(), adminclient.NewClient(cluster), interval)
 			}
-			if showsHotKeys {
-				return printHotKeys(ctx, output, client, isJSON)
-			}
-			status := client.ProbeCluster(ctx)
-			switch {
+			status := adminclient.NewClient(cluster).GetClusterStatus(command.Context())
+			switch output := command.OutOrStdout(); {
 			case isJSON:
-				return cmp.Or(printJSON(output, status), status.CheckAvailable())
+				err = printJSON(output, status)
 			case showsNodes:
 				err = printNodeTable(output, status)
 			default:
 				err = printShardTable(output, status)
 			}
-			return cmp.Or(err, printProblemTable(command.ErrOrStderr(), status.ListProblems().GroupByMachine()), status.CheckAvailable())
+			return cmp.Or(err, status.CheckServing())
 		},
 	}
 	location.registerFlags(command.Flags())
 	command.Flags().BoolVar(&isJSON, "json", false, "print the full status of every node as JSON")
 	command.Flags().BoolVar(&showsNodes, "nodes", false, "print one row per node instead of one per shard")
-	command.Flags().BoolVar(&showsHotKeys, "hot-keys", false, "print the most used keys of the last 10 s instead; needs the role admin")
-	command.Flags().BoolVar(&isWatching, "watch", false, "refresh until interrupted, with replication lag, load and latency")
+	command.Flags().BoolVar(&isWatching, "watch", false, "refresh until interrupted, with replication lag and load")
 	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between the refreshes of --watch")
 	command.MarkFlagsMutuallyExclusive("watch", "json")
-	command.MarkFlagsMutuallyExclusive("watch", "nodes", "hot-keys")
+	command.MarkFlagsMutuallyExclusive("watch", "nodes")
 	return command
 }
 
@@ -68,7 +61,7 @@ func printShardTable(output io.Writer, status adminclient.ClusterStatus) error {
 			columns = fmt.Sprintf("%d\t%s\t%s\t%d\t%v\t%d\t%d", leader.ID, leader.Machine, leader.Address,
 				replica.Term, replica.LeaseRemaining.Round(time.Millisecond), replica.CommitIndex, replica.KeyCount)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\n", shard.Shard, columns, cmp.Or(shard.DescribeHealth(), "ok"))
+		fmt.Fprintf(table, "%d\t%s\t%s\n", shard.Shard, columns, cmp.Or(shard.DescribeProblems(), "ok"))
 	}
 	return table.Flush()
 }
@@ -76,7 +69,6 @@ func printShardTable(output io.Writer, status adminclient.ClusterStatus) error {
 func printNodeTable(output io.Writer, status adminclient.ClusterStatus) error {
 	table := newTable(output, "NODE\tSHARD\tMACHINE\tADDRESS\tPID\tTERM\tAPPLIED\tKEYS\tFEATURES\tROLE")
 	for _, shard := range status.Shards {
-		problems := shard.ListProblems()
 		for _, member := range shard.Members {
 			columns := "-\t-\t-\t-\t-\tunreachable (" + member.Error + ")"
 			if member.Status != nil {
@@ -86,11 +78,6 @@ func printNodeTable(output io.Writer, status adminclient.ClusterStatus) error {
 					role += ", recovering (" + replica.RecoveryCause + ")"
 				} else if shard.CheckCaughtUp(member.ID) != nil {
 					role += ", not caught up"
-				}
-				for _, problem := range problems.SelectNode(member.ID) {
-					if problem.Kind.GetClass() != health.ClassWaiting {
-						role += ", " + problem.Kind.FormatWords()
-					}
 				}
 				columns = fmt.Sprintf("%d\t%d\t%d\t%d\t%d/%d\t%s", member.Status.ProcessID, replica.Term, replica.AppliedIndex, replica.KeyCount,
 					replica.FeatureVersion, replica.SupportedFeatureVersion, role)

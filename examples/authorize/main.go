@@ -1,66 +1,78 @@
-// Authorize is a card issuer's service, modelled as in docs/spending-limits.md. It reads one JSON message from each
-// line of its input, and prints one answer for each:
+// Authorize approves or declines one card payment against a running cluster:
 //
-//	sed "s/NOW/$(date -u +%FT%TZ)/" examples/authorize/messages.jsonl | go run ./examples/authorize
-//
-// It has no state of its own, so it may be killed at any time. The sender then repeats the unanswered
-// message, or sends a reversal if that was an authorization.
+//	go run ./examples/authorize -card 42 -open-with 10000 -amount 2500 -payment swipe-1
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
 )
 
-// messageTimeout is two default election timeouts, which covers a failover.
-const messageTimeout = 20 * time.Second
+// paymentTimeout is two default election timeouts, which covers a failover.
+const paymentTimeout = 20 * time.Second
+
+type payment struct {
+	card, id             string
+	amount, openingLimit int64
+}
 
 func main() {
+	var p payment
 	addresses := flag.String("addresses", "127.0.0.1:7000", "client addresses of some nodes, separated by commas")
-	var service issuer
-	flag.DurationVar(&service.hold, "hold", 7*24*time.Hour, "time after which an authorization that is not captured returns")
-	flag.Int64Var(&service.dailyLimit, "daily-limit", 50_000, "cents that a card may spend in a day")
-	flag.Int64Var(&service.dailySwipeCount, "daily-swipes", 20, "payments that a card may make in a day")
+	flag.StringVar(&p.card, "card", "", "the card's token")
+	flag.StringVar(&p.id, "payment", "", "the payment's unique ID; repeating it returns the first decision")
+	flag.Int64Var(&p.amount, "amount", 0, "the amount in cents")
+	flag.Int64Var(&p.openingLimit, "open-with", 0, "create the card with this limit in cents, unless it exists")
 	flag.Parse()
-	if err := service.serveMessages(strings.Split(*addresses, ","), os.Stdin, os.Stdout); err != nil {
+
+	decision, err := authorizePayment(strings.Split(*addresses, ","), p)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+	fmt.Println(decision)
 }
 
-// serveMessages stops at the first message whose outcome it cannot tell, and leaves that unanswered.
-func (s *issuer) serveMessages(addresses []string, input io.Reader, output io.Writer) (err error) {
-	if s.hold <= 0 {
-		return fmt.Errorf("hold %v must be positive", s.hold)
+// authorizePayment returns the decision as text.
+func authorizePayment(addresses []string, p payment) (string, error) {
+	if p.card == "" || p.id == "" || p.amount <= 0 {
+		return "", errors.New("-card, -payment and a positive -amount are required")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), messageTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), paymentTimeout)
 	defer cancel()
-	if s.store, err = client.Dial(ctx, client.Options{Addresses: addresses}); err != nil {
-		return err
+	store, err := client.Dial(ctx, client.Options{Addresses: addresses})
+	if err != nil {
+		return "", err
 	}
-	defer s.store.Close()
-	decoder := json.NewDecoder(input)
-	decoder.DisallowUnknownFields()
-	for {
-		var m message
-		if err := decoder.Decode(&m); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("read a message: %w", err)
+	defer store.Close()
+
+	key := "limit:" + p.card
+	if p.openingLimit > 0 {
+		limit := strconv.AppendInt(nil, p.openingLimit, 10)
+		if _, err := store.SetWithOptions(ctx, key, limit, client.SetOptions{IfAbsent: true}); err != nil {
+			return "", fmt.Errorf("create the card: %w", err)
 		}
-		answer, err := s.answerMessage(&m)
-		if err != nil {
-			return fmt.Errorf("%s %q is unanswered: %w", m.Type, m.ID, err)
-		}
-		fmt.Fprintf(output, "%s %s: %s\n", m.Type, m.ID, answer)
 	}
+
+	// One command checks and subtracts, so concurrent payments cannot overspend.
+	decision, err := store.DebitWithID(ctx, key, p.amount, p.id)
+	switch {
+	case errors.Is(err, client.ErrNoKey):
+		return "declined: unknown card", nil
+	case errors.Is(err, client.ErrUnknownOutcome):
+		return "", fmt.Errorf("the card may have been charged; repeat the call with the same -payment: %w", err)
+	case err != nil:
+		return "", fmt.Errorf("this call charged nothing: %w", err)
+	case decision.IsApproved:
+		return fmt.Sprintf("approved: %d remaining", decision.Remaining), nil
+	}
+	return fmt.Sprintf("declined: %d remaining", decision.Remaining), nil
 }

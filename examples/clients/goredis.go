@@ -8,10 +8,7 @@ import (
 )
 
 // GoRedisStore uses separate clients, so that waiting writes cannot exhaust the pool of the reads.
-type GoRedisStore struct {
-	Payments
-	reader, replicaReader, writer *redis.ClusterClient
-}
+type GoRedisStore struct{ reader, replicaReader, writer *redis.ClusterClient }
 
 // leaderAttemptPeriod selects the attempts of a read that ask the leader in the slot map of replicaReader. A map
 // from an earlier outage omits the nodes that had failed then, so its leader may be its only running node.
@@ -37,7 +34,6 @@ func NewGoRedisStore(addresses []string) *GoRedisStore {
 		})
 	}
 	store := &GoRedisStore{reader: newClient(false), replicaReader: newClient(true), writer: newClient(false)}
-	store.Payments = Payments{store.executeCommand}
 	// Otherwise it loads its first slot map during an outage, possibly from a silent node.
 	store.replicaReader.ReloadState(context.Background())
 	return store
@@ -48,34 +44,29 @@ func isFinalGoRedisError(err error) bool {
 	return isReply && !isRetryableReply(reply.Error())
 }
 
-// processCommand names the key's position. Otherwise go-redis would route AUTHORIZE by its first argument.
-func processCommand(ctx context.Context, client redis.UniversalClient, request command) (any, error) {
-	var arguments []any
-	for _, argument := range request.arguments {
-		arguments = append(arguments, argument)
-	}
-	call := redis.NewCmd(ctx, arguments...)
-	call.SetFirstKeyPos(int8(request.keyIndex))
-	err := client.Process(ctx, call)
-	return call.Val(), err
+// Get returns the value of key, or redis.Nil.
+func (s *GoRedisStore) Get(ctx context.Context, key string) (string, error) {
+	return retryCall(ctx, readHedgeDelay, isFinalGoRedisError, func(ctx context.Context, attemptIndex int) (string, error) {
+		switch {
+		case attemptIndex == 0:
+			return s.reader.Get(ctx, key).Result()
+		case attemptIndex%leaderAttemptPeriod != 0:
+			return s.replicaReader.Get(ctx, key).Result()
+		}
+		leader, err := s.replicaReader.MasterForKey(ctx, key)
+		if err != nil {
+			return "", err
+		}
+		return leader.Get(ctx, key).Result()
+	})
 }
 
-func (s *GoRedisStore) executeCommand(ctx context.Context, request command) (any, error) {
-	return retryCall(ctx, request.getHedgeDelay(), isFinalGoRedisError, func(ctx context.Context, attemptIndex int) (any, error) {
-		switch {
-		case !request.isRead:
-			return processCommand(ctx, s.writer, request)
-		case attemptIndex == 0:
-			return processCommand(ctx, s.reader, request)
-		case attemptIndex%leaderAttemptPeriod != 0:
-			return processCommand(ctx, s.replicaReader, request)
-		}
-		leader, err := s.replicaReader.MasterForKey(ctx, request.arguments[request.keyIndex])
-		if err != nil {
-			return nil, err
-		}
-		return processCommand(ctx, leader, request)
+// Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
+func (s *GoRedisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
+	reply, err := retryCall(ctx, attemptTimeout, isFinalGoRedisError, func(ctx context.Context, _ int) ([]int64, error) {
+		return s.writer.Do(ctx, "DEBIT", key, amount, requestID).Int64Slice()
 	})
+	return parseDecision(reply, err)
 }
 
 // Close closes all connections.

@@ -1,4 +1,4 @@
-// Package clients configures go-redis and rueidis to read and charge card limits through failovers.
+// Package clients configures go-redis and rueidis to read and debit card limits through failovers.
 // The directories node and python do the same for other libraries; see docs/clients.md.
 package clients
 
@@ -17,27 +17,34 @@ const (
 	slotMapInterval = time.Second
 	// readHedgeDelay is how long a read waits for a reply before it also asks a replica. Replicas confirm
 	// each read with a majority, so they are never stale, and they answer while a shard has no leader.
-	readHedgeDelay = 100 * time.Millisecond
-	// Once a call has asked replicaCount nodes, its hedge delay is slowHedgeFactor times longer, so that it adds little to an overload.
-	replicaCount, slowHedgeFactor = 5, 5
+	readHedgeDelay = 200 * time.Millisecond
 	// The delay after a failed attempt grows by retryDelayStep for each attempt, up to maxRetryDelay.
 	retryDelayStep = 10 * time.Millisecond
 	maxRetryDelay  = 100 * time.Millisecond
 )
 
-// ErrUnknownOutcome means that a write may have been applied. Repeating its request ID returns the outcome.
+// Decision is the reply to a debit.
+type Decision struct {
+	IsApproved bool
+	Remaining  int64
+}
+
+// ErrUnknownOutcome means that a debit may have been applied. Repeating its request ID returns the outcome.
 var ErrUnknownOutcome = errors.New("outcome unknown")
 
-// classifyWriteError trusts only NOKEY, IDCONFLICT and NOHOLD to mean "not applied". Any other error,
-// such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
-func classifyWriteError(err error) error {
-	if err == nil {
-		return nil
+// parseDecision trusts only NOKEY and IDCONFLICT to mean "not applied". Any other error, such as
+// OOM, describes the last attempt alone, and an earlier one may have succeeded.
+func parseDecision(reply []int64, err error) (Decision, error) {
+	if err != nil {
+		if code, _, _ := strings.Cut(err.Error(), " "); code != "NOKEY" && code != "IDCONFLICT" {
+			err = fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+		}
+		return Decision{}, err
 	}
-	if code, _, _ := strings.Cut(err.Error(), " "); code == "NOKEY" || code == "IDCONFLICT" || code == "NOHOLD" {
-		return err
+	if len(reply) != 2 {
+		return Decision{}, fmt.Errorf("DEBIT returned %d integers, expected 2", len(reply))
 	}
-	return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+	return Decision{IsApproved: reply[0] == 1, Remaining: reply[1]}, nil
 }
 
 func isRetryableReply(message string) bool {
@@ -79,9 +86,7 @@ func retryCall[T any](ctx context.Context, hedgeDelay time.Duration, isFinal fun
 	for timer := time.NewTimer(hedgeDelay); ; {
 		select {
 		case <-timer.C:
-			if newestIndex++; newestIndex == replicaCount-1 {
-				hedgeDelay = min(slowHedgeFactor*hedgeDelay, attemptTimeout)
-			}
+			newestIndex++
 			go runAttempt(newestIndex)
 			timer.Reset(hedgeDelay)
 		case last = <-results:

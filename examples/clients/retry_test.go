@@ -9,12 +9,11 @@ func TestOnlyRememberedErrorsSettleADebit(t *testing.T) {
 	for message, expected := range map[string]bool{
 		"NOKEY the key does not exist":      false,
 		"IDCONFLICT request_id was used":    false,
-		"NOHOLD voided":                     false,
 		"OOM the shard is full":             true,
 		"ERR max number of clients reached": true,
 		"WRONGPASS invalid secret":          true,
 	} {
-		err := classifyWriteError(errors.New(message))
+		_, err := parseDecision(nil, errors.New(message))
 		if actual := errors.Is(err, ErrUnknownOutcome); err == nil || actual != expected {
 			t.Errorf("%s: expected an unknown outcome to be %v, actual error %v", message, expected, err)
 		}

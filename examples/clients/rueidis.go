@@ -5,16 +5,14 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strconv"
 
 	"github.com/redis/rueidis"
 )
 
 // RueidisStore uses separate clients, because rueidis pipelines concurrent calls on one connection,
 // where a read would wait for the commit of the writes before it.
-type RueidisStore struct {
-	Payments
-	reader, replicaReader, writer rueidis.Client
-}
+type RueidisStore struct{ reader, replicaReader, writer rueidis.Client }
 
 func newRueidisClient(addresses []string, usesReplicas bool) (rueidis.Client, error) {
 	options := rueidis.ClientOption{
@@ -39,7 +37,6 @@ func newRueidisClient(addresses []string, usesReplicas bool) (rueidis.Client, er
 // NewRueidisStore takes the addresses of nodes on several machines.
 func NewRueidisStore(addresses []string) (*RueidisStore, error) {
 	store := &RueidisStore{}
-	store.Payments = Payments{store.executeCommand}
 	for _, field := range []*rueidis.Client{&store.reader, &store.replicaReader, &store.writer} {
 		client, err := newRueidisClient(addresses, field == &store.replicaReader)
 		if err != nil {
@@ -55,18 +52,24 @@ func isFinalRueidisError(err error) bool {
 	return rueidis.IsRedisNil(err) || isReply && !isRetryableReply(reply.Error())
 }
 
-func (s *RueidisStore) executeCommand(ctx context.Context, request command) (any, error) {
-	return retryCall(ctx, request.getHedgeDelay(), isFinalRueidisError, func(ctx context.Context, attemptIndex int) (any, error) {
-		arguments, keyIndex := request.arguments, request.keyIndex
-		builder := s.writer.B().Arbitrary(arguments[:keyIndex]...).Keys(arguments[keyIndex]).Args(arguments[keyIndex+1:]...)
-		switch {
-		case !request.isRead:
-			return s.writer.Do(ctx, builder.Build()).ToAny()
-		case attemptIndex == 0:
-			return s.reader.Do(ctx, builder.ReadOnly()).ToAny()
+// Get returns the value of key, or rueidis.Nil.
+func (s *RueidisStore) Get(ctx context.Context, key string) (string, error) {
+	return retryCall(ctx, readHedgeDelay, isFinalRueidisError, func(ctx context.Context, attemptIndex int) (string, error) {
+		client := s.reader
+		if attemptIndex > 0 {
+			client = s.replicaReader
 		}
-		return s.replicaReader.Do(ctx, builder.ReadOnly()).ToAny()
+		return client.Do(ctx, client.B().Get().Key(key).Build()).ToString()
 	})
+}
+
+// Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
+func (s *RueidisStore) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
+	reply, err := retryCall(ctx, attemptTimeout, isFinalRueidisError, func(ctx context.Context, _ int) ([]int64, error) {
+		command := s.writer.B().Arbitrary("DEBIT").Keys(key).Args(strconv.FormatInt(amount, 10), requestID).Build()
+		return s.writer.Do(ctx, command).AsIntSlice()
+	})
+	return parseDecision(reply, err)
 }
 
 // Close closes all connections.

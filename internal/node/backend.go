@@ -9,26 +9,18 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
-	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // adminBackend implements adminserver.Backend. It runs on the admin server's goroutines, and reaches the
 // node through the event loop.
 type adminBackend struct{ node *node }
 
-func (b adminBackend) GetStatus(ctx context.Context, startsProbe bool) (adminapi.NodeStatus, error) {
+func (b adminBackend) GetStatus(ctx context.Context) (adminapi.NodeStatus, error) {
 	n := b.node
 	var status adminapi.NodeStatus
 	var counterSets map[string]any
 	if err := n.loop.Call(ctx, func() {
-		if startsProbe {
-			n.startWriteProbe()
-		}
 		status.Replica, status.Loop, status.Metrics = n.replica.GetStatus(), n.loop.GetStats(), n.meter.getMetrics()
-		status.Conditions = n.getConditions()
-		for _, recorder := range n.listRecorders() {
-			status.Metrics.Latencies.AddLatencies(recorder.Latencies)
-		}
 		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount, "memory_limit_bytes": uint64(n.options.Cluster.MemoryLimit)}
 		counterSets = map[string]any{"": n.server.GetCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
 	}); err != nil {
@@ -40,27 +32,6 @@ func (b adminBackend) GetStatus(ctx context.Context, startsProbe bool) (adminapi
 		}
 	}
 	return status, nil
-}
-
-func (b adminBackend) ListHotKeys(ctx context.Context) ([]traffic.HotKey, error) {
-	var copies []*traffic.Recorder
-	if err := b.node.loop.Call(ctx, func() {
-		for _, recorder := range b.node.listRecorders() {
-			copies = append(copies, new(*recorder))
-		}
-	}); err != nil {
-		return nil, err
-	}
-	return traffic.ListHotKeys(copies...), nil
-}
-
-// listRecorders returns the recorder of each thread that answers requests for this node.
-func (n *node) listRecorders() []*traffic.Recorder {
-	recorders := []*traffic.Recorder{n.server.GetRecorder()}
-	if n.endpoint != nil {
-		recorders = append(recorders, n.endpoint.ListRecorders()...)
-	}
-	return recorders
 }
 
 // addCounters adds the fields of the struct counterSet to counters, under their JSON names.

@@ -2,12 +2,9 @@ package node
 
 import (
 	"fmt"
-	"sync"
+	"os"
 	"sync/atomic"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 )
@@ -37,7 +34,7 @@ type coalescer struct {
 	hostLoad             *atomic.Uint64
 	cpuCount             int
 	countRunnableThreads func() (int, error)
-	period               time.Duration
+	setPeriod            func(time.Duration)
 
 	// requestCount of this node's requests are included in hostLoad.
 	requestCount uint64
@@ -49,8 +46,18 @@ type loadSample struct {
 	requestCount, hostLoad uint64
 }
 
+// startCoalescer needs hostCounters. The nodes of the host share cpuCount CPUs.
+func (n *node) startCoalescer(cpuCount int) {
+	n.coalescer = &coalescer{hostLoad: &n.hostCounters.RequestLoad, cpuCount: cpuCount, countRunnableThreads: countRunnableThreads, setPeriod: n.loop.SetCoalescingPeriod}
+}
+
+func (n *node) stopCoalescer(cause error) {
+	n.logger.Warn("wake-ups will not be coalesced", "error", cause)
+	n.coalescer = nil
+}
+
 // updatePeriod publishes the node's new requests, and ends the window of the measurement if it is long enough.
-func (c *coalescer) updatePeriod(now time.Time, counters *server.Counters) error {
+func (c *coalescer) updatePeriod(now time.Time, counters server.Counters) error {
 	c.publishLoad(counters)
 	start := c.windowStart
 	elapsed := now.Sub(start.time)
@@ -59,7 +66,7 @@ func (c *coalescer) updatePeriod(now time.Time, counters *server.Counters) error
 	}
 	end := loadSample{now, c.requestCount, c.hostLoad.Load()}
 	c.windowStart = end
-	c.period = 0
+	c.setPeriod(0)
 	period := computeCoalescingPeriod(float64(end.hostLoad-start.hostLoad) / elapsed.Seconds() / float64(c.cpuCount))
 	if requestRate := float64(end.requestCount-start.requestCount) / elapsed.Seconds(); requestRate*period.Seconds() < minRequestsPerPeriod {
 		return nil
@@ -67,12 +74,12 @@ func (c *coalescer) updatePeriod(now time.Time, counters *server.Counters) error
 	// A client that awaits each reply loses throughput with every delay, so the node sleeps only while CPUs are scarce.
 	runnableCount, err := c.countRunnableThreads()
 	if err == nil && runnableCount >= c.cpuCount/2 {
-		c.period = period
+		c.setPeriod(period)
 	}
 	return err
 }
 
-func (c *coalescer) publishLoad(counters *server.Counters) {
+func (c *coalescer) publishLoad(counters server.Counters) {
 	load := counters.LeaseReads + counters.AppliedWrites - c.requestCount
 	if load == 0 {
 		return // a write would take the cache line from the leaders
@@ -91,21 +98,12 @@ func computeCoalescingPeriod(loadPerCPU float64) time.Duration {
 	return time.Duration(min(float64(minCoalescingPeriod)*loadPerCPU/minLoadPerCPU, float64(maxCoalescingPeriod)))
 }
 
-var openLoadAverage = sync.OnceValues(func() (int, error) { return unix.Open("/proc/loadavg", unix.O_RDONLY|unix.O_CLOEXEC, 0) })
-
 // countRunnableThreads returns the number of the host's threads that run or wait for a CPU (proc_loadavg(5)).
 func countRunnableThreads() (count int, err error) {
-	fd, err := openLoadAverage()
+	text, err := os.ReadFile("/proc/loadavg")
 	if err != nil {
-		return 0, fmt.Errorf("open /proc/loadavg: %w", err)
+		return 0, err
 	}
-	// A raw call, because an ordinary one wakes the Go runtime's monitor thread.
-	var buffer [128]byte
-	size, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(fd), uintptr(unsafe.Pointer(&buffer)), uintptr(len(buffer)), 0, 0, 0)
-	if errno != 0 {
-		return 0, fmt.Errorf("read /proc/loadavg: %w", errno)
-	}
-	text := buffer[:size]
 	var average float64
 	if _, err := fmt.Sscanf(string(text), "%f %f %f %d/", &average, &average, &average, &count); err != nil {
 		return 0, fmt.Errorf("parse /proc/loadavg %q: %w", text, err)

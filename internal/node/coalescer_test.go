@@ -21,11 +21,13 @@ func TestCoalescingPeriodFollowsTheHostLoad(t *testing.T) {
 	)
 	var runnableCount int
 	var readErr error
+	var actual time.Duration
 	var counters server.Counters
 	now := time.Now()
 	c := &coalescer{
 		hostLoad: new(atomic.Uint64), cpuCount: cpuCount, windowStart: loadSample{time: now},
 		countRunnableThreads: func() (int, error) { return runnableCount, readErr },
+		setPeriod:            func(period time.Duration) { actual = period },
 	}
 	for _, step := range []struct {
 		name                           string
@@ -49,9 +51,9 @@ func TestCoalescingPeriodFollowsTheHostLoad(t *testing.T) {
 		counters.LeaseReads += step.rate
 		counters.ConnectedClients = step.connectionCount
 		c.hostLoad.Add(step.otherNodesLoad)
-		require.ErrorIs(t, c.updatePeriod(now, &counters), step.readErr, step.name)
-		require.NoError(t, c.updatePeriod(now.Add(loadWindow/2), &counters), step.name)
-		require.Equal(t, step.expected, c.period, step.name)
+		require.ErrorIs(t, c.updatePeriod(now, counters), step.readErr, step.name)
+		require.NoError(t, c.updatePeriod(now.Add(loadWindow/2), counters), step.name)
+		require.Equal(t, step.expected, actual, step.name)
 	}
 }
 
@@ -59,7 +61,7 @@ func TestCoalescerPublishesEachRequestOnceWithinAWindow(t *testing.T) {
 	now := time.Now()
 	c := &coalescer{hostLoad: new(atomic.Uint64), windowStart: loadSample{time: now}}
 	for range 2 {
-		require.NoError(t, c.updatePeriod(now, &server.Counters{Counters: session.Counters{LeaseReads: 3, AppliedWrites: 2}}))
+		require.NoError(t, c.updatePeriod(now, server.Counters{Counters: session.Counters{LeaseReads: 3, AppliedWrites: 2}}))
 		require.EqualValues(t, 5, c.hostLoad.Load())
 	}
 }

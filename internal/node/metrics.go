@@ -20,12 +20,9 @@ type meter struct {
 	events                  map[raft.EventKind]uint64
 	campaigns, electionsWon map[raft.ElectionCause]uint64
 	campaignCause           raft.ElectionCause
-	conditions              conditionMeter
 
-	syncTimes         eventloop.Histogram
-	syncStartTime     time.Time
-	lastSyncTime      time.Duration
-	sharedRecordCount uint64
+	syncTimes     eventloop.Histogram
+	syncStartTime time.Time
 	// pendingDone is nil unless a write is in flight. onWritten is finishWrite, bound once.
 	pendingDone, onWritten func(error)
 }
@@ -49,8 +46,7 @@ func (m *meter) WriteDurably(file vfs.File, data []byte, offset int64, done func
 }
 
 func (m *meter) finishWrite(err error) {
-	m.lastSyncTime = time.Since(m.syncStartTime)
-	m.syncTimes.AddSample(m.lastSyncTime)
+	m.syncTimes.AddSample(time.Since(m.syncStartTime))
 	done := m.pendingDone
 	m.pendingDone = nil
 	done(err)
@@ -73,7 +69,6 @@ func (m *meter) getMetrics() adminapi.NodeMetrics {
 		Version: getVersionOnce(), Events: maps.Clone(m.events),
 		Campaigns: maps.Clone(m.campaigns), ElectionsWon: maps.Clone(m.electionsWon), SyncTimes: m.syncTimes,
 	}
-	metrics.SharedLogRecords = m.sharedRecordCount
 	if m.pendingDone != nil {
 		metrics.PendingSyncTime = time.Since(m.syncStartTime)
 	}

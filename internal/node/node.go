@@ -17,11 +17,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
 	"github.com/bellhaven-pay/leasekv/internal/node/diskio"
-	"github.com/bellhaven-pay/leasekv/internal/node/endpoint"
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
-	"github.com/bellhaven-pay/leasekv/internal/node/pressure"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
-	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -76,21 +73,14 @@ type node struct {
 	store    *storage.Store
 	faults   *fault.Interceptor // nil without EnableFaults
 	security *security.Store    // nil unless the cluster is secured
-	endpoint *endpoint.Provider // nil unless the machine has an endpoint
 	network  *network
 	replica  *replica.Replica
 	server   *server.Server
 
-	// These are nil without a supervisor.
+	// These are nil without PlacesByRole, and the last two also without a supervisor.
+	placer       *placer
 	hostCounters *affinity.SharedCounters
-	pressure     *pressure.Gauge
-	// hostCounters includes these reads.
-	publishedReadCount, publishedDirectReadCount uint64
-	// placer needs a supervisor or PlacesByRole, and coalescer both.
-	placer    *placer
-	coalescer *coalescer
-
-	sharedLog *sharedlog.Client
+	coalescer    *coalescer
 
 	members *members
 	stopper *stopper // nil until the node is asked to stop
@@ -120,7 +110,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openFaultInterceptor, n.bindPorts, n.mapHostCounters, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -206,8 +196,6 @@ func (n *node) startReplica() error {
 	}
 	isClockRunning := n.selectClockProbe()
 	n.replica = replica.New(replica.Options{
-		RequestIDRetention: cluster.ComputeEffectiveRetention(),
-
 		ID:              n.self.ID,
 		Members:         n.members.configured,
 		PreferredLeader: cluster.GetPreferredLeader(n.self.Shard),
@@ -223,7 +211,6 @@ func (n *node) startReplica() error {
 		Executor:        n.delayLoad(n.executor),
 		Seed:            rand.Uint64(),
 		Logger:          n.logger,
-		Sharing:         n.shareWithEndpoint(),
 		OnFatal:         n.handleFatalError,
 		OnRouteChange:   n.handleRouteChange,
 		OnLeaseRead:     onLeaseRead,
@@ -239,8 +226,6 @@ func (n *node) startReplica() error {
 		Hints:         n.network.gossip,
 		DataDirectory: n.options.DataDirectory,
 		Logger:        n.logger,
-
-		CountEndpointReads: n.countEndpointReads,
 	})
 	n.applySecurity()
 	n.members.applyView()
@@ -287,17 +272,18 @@ func (n *node) runLoop(ctx context.Context) error {
 	}
 	// Most iterations of a leader answer only lease reads, which change nothing that process acts on.
 	n.loop.SkipProcessWhile(func() bool { return (n.faults == nil || !n.faults.IsLagging()) && n.server.FinishIdleIteration() })
-	n.loop.ObserveIterations(n.observeIteration)
 	err := n.loop.Run(process)
 	return cmp.Or(n.fatalErr, err)
 }
 
 // processIteration runs once in each iteration of the loop, after the reads and before the writes.
 func (n *node) processIteration() time.Duration {
-	sleep := min(n.processReplica(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
-	n.shareWakeUps()
-	n.updateEndpointStatus()
-	return sleep
+	if n.coalescer != nil {
+		if err := n.coalescer.updatePeriod(time.Now(), n.server.GetCounters()); err != nil {
+			n.stopCoalescer(err)
+		}
+	}
+	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
 }
 
 func (n *node) handleRouteChange() {

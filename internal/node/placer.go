@@ -16,42 +16,35 @@ const (
 	outageDelayDivisor = 20
 	// moveDelay lets a new leader answer the waiting requests before its threads migrate.
 	moveDelay = 20 * time.Millisecond
-	// A node that answers maxHomeReadRate reads a second itself leaves its home CPU for homeReturnDelay.
-	maxHomeReadRate = 20_000
-	homeReturnDelay = time.Second
 )
 
 // placer moves the process between the leaders' CPUs and the followers'. While the whole cluster
 // is starting there are no reads to protect, so the node loads its data on all of them
-// (journal/cpu-placement.md). A home CPU from the supervisor takes precedence.
+// (journal/cpu-placement.md).
 type placer struct {
 	node                               *node
 	loadCPUs, leaderCPUs, followerCPUs unix.CPUSet
-	// roleCPUs points to one of the three sets.
-	roleCPUs    *unix.CPUSet
-	homeCPU     int
-	busyTime    time.Time
-	currentCPUs unix.CPUSet
-	moveTimer   *eventloop.Timer
+	// currentCPUs and nextCPUs each point to one of the three sets.
+	currentCPUs, nextCPUs *unix.CPUSet
+	moveTimer             *eventloop.Timer
 }
 
 func (n *node) startPlacer() error {
-	if !n.options.PlacesByRole && n.hostCounters == nil {
+	if !n.options.PlacesByRole {
 		return nil
 	}
-	p := &placer{node: n, homeCPU: affinity.NoCPU}
+	p := &placer{node: n}
 	allowedCPUs, err := affinity.GetAllowed()
 	if err != nil {
 		return err
 	}
 	p.leaderCPUs, p.followerCPUs = affinity.SplitByRole(allowedCPUs)
-	p.currentCPUs, p.roleCPUs, p.moveTimer = p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
-	if n.placer = p; !n.options.PlacesByRole {
-		p.leaderCPUs, p.followerCPUs, p.currentCPUs = allowedCPUs, allowedCPUs, allowedCPUs
-		return nil
-	}
-	if n.hostCounters != nil {
-		n.coalescer = &coalescer{hostLoad: &n.hostCounters.RequestLoad, cpuCount: allowedCPUs.Count(), countRunnableThreads: countRunnableThreads}
+	p.currentCPUs, p.nextCPUs, p.moveTimer = &p.followerCPUs, &p.followerCPUs, n.loop.NewTimer(p.moveProcess)
+	n.placer = p
+	if n.hostCounters, err = affinity.MapInheritedCounters(); err != nil {
+		n.logger.Warn("the node will neither coalesce wake-ups nor stagger its load", "error", err)
+	} else {
+		n.startCoalescer(allowedCPUs.Count())
 	}
 	p.loadCPUs = allowedCPUs
 	if n.options.LoadsOnAllCPUs {
@@ -64,7 +57,7 @@ func (n *node) startPlacer() error {
 			p.scheduleMove(&p.loadCPUs)
 		}
 	}).Reset(n.options.Cluster.Timing.ElectionTimeout / outageDelayDivisor)
-	return affinity.ConfineProcess(&p.currentCPUs)
+	return affinity.ConfineProcess(p.currentCPUs)
 }
 
 // updatePlacement follows a change of the route. A node stays where it is during a handover or an
@@ -79,38 +72,18 @@ func (p *placer) updatePlacement() {
 }
 
 func (p *placer) scheduleMove(cpus *unix.CPUSet) {
-	if cpus != p.roleCPUs {
-		p.roleCPUs = cpus
+	if cpus != p.nextCPUs {
+		p.nextCPUs = cpus
 		p.moveTimer.Reset(moveDelay)
 	}
 }
 
-// followHomeCPU runs in each iteration. A node that loads or recovers would take the CPU from its leader.
-func (p *placer) followHomeCPU(now time.Time) {
-	if p.node.pressure.GetReadRate() > maxHomeReadRate {
-		p.busyTime = now
-	}
-	homeCPU := p.node.hostCounters.GetHomeCPU(p.node.self.Shard)
-	if homeCPU != affinity.NoCPU && (p.node.replica.IsCatchingUp() || now.Sub(p.busyTime) < homeReturnDelay) {
-		homeCPU = affinity.NoCPU
-	}
-	if homeCPU != p.homeCPU {
-		p.homeCPU = homeCPU
-		p.moveTimer.Reset(0)
-	}
-}
-
 func (p *placer) moveProcess() {
-	cpus := *p.roleCPUs
-	if p.homeCPU != affinity.NoCPU {
-		cpus.Zero()
-		cpus.Set(p.homeCPU)
-	}
-	if cpus == p.currentCPUs {
+	if p.nextCPUs == p.currentCPUs {
 		return
 	}
-	p.currentCPUs = cpus
-	if err := affinity.ConfineProcess(&p.currentCPUs); err != nil {
+	p.currentCPUs = p.nextCPUs
+	if err := affinity.ConfineProcess(p.currentCPUs); err != nil {
 		p.node.logger.Warn("the node stays on its previous CPUs", "error", err)
 	}
 }

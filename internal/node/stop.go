@@ -41,7 +41,6 @@ func (n *node) beginStop() {
 	}
 	n.logger.Info("node is stopping")
 	n.replica.StopBalancing()
-	n.leaveSharedLog()
 	n.stopper = &stopper{node: n, startTime: time.Now(), activityTime: time.Now(), redirectCount: n.server.GetCounters().Redirects}
 	n.stopper.timer = n.loop.NewTimer(n.stopper.advanceStop)
 	n.stopper.advanceStop()
@@ -49,7 +48,7 @@ func (n *node) beginStop() {
 
 func (s *stopper) advanceStop() {
 	timeout := min(stopTimeout+stopRoundTripCount*s.node.replica.GetRoundTrip(), maxStopTimeout)
-	if now := time.Now(); now.Sub(s.startTime) > timeout || !s.isNeeded(now) && s.node.leaveSharedLog() {
+	if now := time.Now(); now.Sub(s.startTime) > timeout || !s.isNeeded(now) {
 		s.node.loop.Stop()
 	} else {
 		s.timer.Reset(stopCheckInterval)
@@ -79,5 +78,5 @@ func (s *stopper) isNeeded(now time.Time) bool {
 	if counters.Redirects != s.redirectCount {
 		s.redirectCount, s.activityTime = counters.Redirects, now
 	}
-	return counters.ConnectedClients+counters.ForwardedClients > 0 && now.Sub(s.activityTime) < clientIdleTimeout
+	return counters.ConnectedClients > 0 && now.Sub(s.activityTime) < clientIdleTimeout
 }

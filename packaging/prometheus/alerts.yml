@@ -2,76 +2,25 @@
 groups:
   - name: leasekv
     rules:
-      # The nodes judge their health as leasekv status does. These first rules add only how long a problem may last.
-      - alert: LeasekvClusterDown
-        expr: max by (job) (up{job=~"leasekv.*"}) == 0 or absent(up{job=~"leasekv.*"})
-        for: 20s
-        labels: {severity: critical}
-        annotations:
-          summary: "No machine of the cluster responds."
-
-      - alert: LeasekvReadsUnavailable
-        # A node of an earlier release reports only its lease.
-        expr: >
-          count by (job, shard) (leasekv_node_up)
-          unless on (job, shard) (leasekv_can_read or leasekv_lease_remaining_seconds) > 0
-        for: 20s
-        labels: {severity: critical}
-        annotations:
-          summary: "Shard {{ $labels.shard }} answers no reads."
-          causes: &shard_causes >-
-            {{ range printf "count by (machine, kind) (leasekv_problem{job=%q, shard=%q})" $labels.job $labels.shard | query | sortByLabel "kind" | sortByLabel "machine" -}}
-            {{ with .Labels.machine }}{{ . }}: {{ end }}{{ .Labels.kind }}; {{ end -}}
-            {{ range printf "up{job=%q} == 0" $labels.job | query | sortByLabel "instance" }}{{ .Labels.instance }}: down; {{ end -}}
-            see leasekv status.
-
-      - alert: LeasekvWritesUnavailable
-        expr: >
-          count by (job, shard) (leasekv_node_up)
-          unless on (job, shard) (leasekv_can_write or leasekv_lease_remaining_seconds) > 0
+      - alert: LeasekvShardNotServing
+        expr: count by (job, shard) (leasekv_node_up) unless on (job, shard) leasekv_lease_remaining_seconds > 0
         # An ordinary failover takes up to two election timeouts.
         for: 20s
         labels: {severity: critical}
         annotations:
-          summary: "Shard {{ $labels.shard }} commits no writes that add data."
-          causes: *shard_causes
+          summary: "No node of shard {{ $labels.shard }} holds a lease; leasekv status says why."
 
-      # The kind is no label of these alerts: a fault that alternates between kinds would restart their timers.
-      - alert: LeasekvMachineUnsafe
-        expr: count by (job, machine) (leasekv_problem{class="unsafe"})
+      - alert: LeasekvStateDiverged
+        expr: leasekv_state_diverged == 1
         labels: {severity: critical}
         annotations:
-          summary: "Machine {{ $labels.machine }} may cause wrong answers."
-          causes: &machine_causes >-
-            {{ range printf "count by (kind) (leasekv_problem{job=%q, machine=%q})" $labels.job $labels.machine | query | sortByLabel "kind" -}}
-            {{ .Labels.kind }}; {{ end -}}
-            see leasekv status.
+          summary: "Node {{ $labels.follower }} holds other data than the leader of shard {{ $labels.shard }}."
 
-      - alert: LeasekvMachineFailing
-        expr: count by (job, machine) (leasekv_problem{class="failed"})
-        for: 1m
-        labels: {severity: warning}
+      - alert: LeasekvClockDrift
+        expr: increase(leasekv_events_total{event="drift-exceeded"}[5m]) > 0
+        labels: {severity: critical}
         annotations:
-          summary: "Machine {{ $labels.machine }} needs repair."
-          causes: *machine_causes
-
-      - alert: LeasekvMachineDegraded
-        expr: >
-          count by (job, machine) (leasekv_problem{class=~"degraded|failed"})
-          unless on (job, machine) ALERTS{alertname="LeasekvMachineFailing", alertstate="firing"}
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "Machine {{ $labels.machine }} is degraded."
-          causes: *machine_causes
-
-      - alert: LeasekvNodesNotReady
-        expr: count by (job, machine) (leasekv_problem{class="waiting"})
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "Nodes on machine {{ $labels.machine }} have not caught up for 10 minutes."
-          causes: *machine_causes
+          summary: "Clock rates in shard {{ $labels.shard }} differ by more than max_clock_drift allows, so lease reads may be stale."
 
       - alert: LeasekvNoFailureTolerated
         expr: min by (job, shard) (leasekv_tolerated_failures) <= 0
@@ -110,25 +59,48 @@ groups:
         annotations:
           summary: "The supervisor at {{ $labels.instance }} does not respond."
 
+      - alert: LeasekvNodesDown
+        expr: count by (job, machine) (leasekv_node_up == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that do not respond on machine {{ $labels.machine }}: {{ $value }}."
+
+      - alert: LeasekvNodesNotReady
+        expr: count by (job, machine) (leasekv_node_ready == 0 and leasekv_node_up == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes that load, recover or have no leader on machine {{ $labels.machine }}: {{ $value }}."
+
       - alert: LeasekvFrequentElections
         expr: sum by (job, shard) (increase(leasekv_elections_won_total{cause!="transfer"}[15m])) > 3
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} had more than 3 unplanned elections in 15 minutes."
 
-      - alert: LeasekvSlowReads
-        expr: histogram_quantile(0.99, sum by (job, machine, le) (rate(leasekv_read_duration_seconds_bucket[5m]))) > 0.005
-        for: 10m
+      - alert: LeasekvReplicationLag
+        expr: max by (job, shard, follower) (leasekv_replication_lag_entries) > 10000
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "More than 1% of the reads on machine {{ $labels.machine }} take over 5 ms."
+          summary: "Node {{ $labels.follower }} is more than 10,000 entries behind the leader of shard {{ $labels.shard }}."
 
-      - alert: LeasekvSlowWrites
-        expr: histogram_quantile(0.99, sum by (job, machine, le) (rate(leasekv_write_duration_seconds_bucket[5m]))) > 0.25
-        for: 10m
+      - alert: LeasekvSlowDisk
+        expr: >
+          histogram_quantile(0.99, sum by (job, machine, le) (rate(leasekv_sync_duration_seconds_bucket[1m]))) > 0.25
+          or max by (job, machine) (leasekv_sync_pending_seconds) > 1
+        for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "More than 1% of the writes that machine {{ $labels.machine }} leads take over 250 ms."
+          summary: "Log writes on machine {{ $labels.machine }} are slow or stalled."
+
+      - alert: LeasekvLoopLag
+        expr: max by (job, machine) (leasekv_loop_lag_recent_max_seconds and leasekv_leader == 1) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A leader's event loop on machine {{ $labels.machine }} keeps lagging by more than 100 ms, which delays reads."
 
       - alert: LeasekvCertificateExpiring
         expr: min by (job, machine) (leasekv_certificate_expiry_timestamp_seconds) - time() < 21 * 86400

@@ -7,22 +7,22 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// checkAccess expects that no node or endpoint of shard 0 returns a value without TLS or without the secret.
+// checkAccess expects that no node of shard 0 returns a value without TLS or without the secret.
 func checkAccess(g *group) {
-	for _, address := range append(getAddresses(g.shards[0].Members, false), getAddresses(g.shards[0].Members, true)...) {
+	for _, member := range g.shards[0].Members {
 		for description, weaken := range map[string]func(*redis.Options){
 			"TLS":              func(o *redis.Options) { o.TLSConfig = nil },
 			"a secret":         func(o *redis.Options) { o.Username, o.Password = "", "" },
 			"the right secret": func(o *redis.Options) { o.Password = "wrong" },
 		} {
-			nodeOptions := g.cluster.getNodeOptions(address)
+			nodeOptions := g.cluster.getNodeOptions(member.Address)
 			weaken(nodeOptions)
 			client := redis.NewClient(nodeOptions)
 			err := client.Get(g.ctx, g.records[0].keys[0]).Err()
 			client.Close()
 			g.report.addEvidence(promiseAccess, 1)
 			if class, _ := classifyError(err, false); err == nil || class == "MOVED" {
-				g.report.addViolation(promiseAccess, "%s executed a GET without %s", address, description)
+				g.report.addViolation(promiseAccess, "node %d executed a GET without %s", member.ID, description)
 			}
 		}
 	}
@@ -39,7 +39,7 @@ func checkRoles(g *group) {
 	if g.err = userCluster.loadCredentials(); g.err != nil {
 		return
 	}
-	client, key := userCluster.newClusterClient(getAddresses(g.shards[0].Members, false)), g.records[0].keys[0]
+	client, key := userCluster.newClusterClient(g.shards), g.records[0].keys[0]
 	defer client.Close()
 	if g.err = waitUntil(g.ctx, "a read by "+user, func() bool { return client.Get(g.ctx, key).Err() == nil }); g.err != nil {
 		return

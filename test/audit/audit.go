@@ -7,16 +7,18 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 )
 
 // minLoadFraction is the part of the requested rates below which a run is inconclusive.
-// Shards are unavailable for much of a run, and a blocked client catches up by at most maxBacklog.
+// Shards are unavailable for much of a run, and a blocked client does not catch up.
 const minLoadFraction = 0.1
 
 type audit struct {
@@ -29,12 +31,10 @@ type audit struct {
 	cluster        *cluster
 	shards         []shardStatus
 	records        []*shardRecord
-	reader, writer redisClient
-	routeClients   map[route]sender
+	reader, writer *redis.ClusterClient
 	requestCount   atomic.Int64
 	clients        errgroup.Group
-	isProbed       map[readSource]bool
-	minorityFaults []minorityFault
+	probeCancels   map[nodeID]context.CancelFunc
 	nodeMachines   map[nodeID]string
 	loadSpan       span
 	backupSpan     span
@@ -44,20 +44,23 @@ type audit struct {
 func runAudit(ctx context.Context, o options, logf func(string, ...any)) (*report, error) {
 	a := &audit{
 		options: o, timing: profiles[o.profile], report: newReport(), random: rand.New(rand.NewPCG(o.seed, 0)),
-		isProbed: map[readSource]bool{}, routeClients: map[route]sender{}, nodeMachines: map[nodeID]string{},
+		probeCancels: map[nodeID]context.CancelFunc{}, nodeMachines: map[nodeID]string{},
 		logf: func(format string, arguments ...any) {
 			logf("[%.3fs] %s", getInstant().Seconds(), fmt.Sprintf(format, arguments...))
 		},
 	}
-	a.report.optionalPromises = o.listOptionalPromises()
-	if o.readMode != leaseReadMode {
+	a.report.isPartial = o.scenario != ""
+	if o.readMode == quorumReadMode {
 		a.effectiveLease = 0
 	}
-	var err error
-	if a.directory, err = os.MkdirTemp(o.tempDirectory, "leasekv-audit-"); err != nil {
+	err := o.validate()
+	if err == nil {
+		a.directory, err = os.MkdirTemp(o.tempDirectory, "leasekv-audit-")
+	}
+	if err != nil {
 		return a.report, err
 	}
-	if err = a.recordRun(ctx); err == nil && a.backupSpan.end != 0 {
+	if err = a.recordRun(ctx); err == nil && !a.report.isPartial {
 		a.logf("restoring the backup")
 		err = a.restoreBackup(ctx)
 	}
@@ -69,6 +72,17 @@ func runAudit(ctx context.Context, o options, logf func(string, ...any)) (*repor
 	return a.report, errors.Join(err, a.visitRecords(func(r *shardRecord) error { return r.writeFile(a.directory) }))
 }
 
+// startCluster starts a local cluster, with the defect if there is one.
+func (a *audit) startCluster(ctx context.Context) (err error) {
+	a.cluster, err = createCluster(ctx, a.options, filepath.Join(a.directory, "cluster"), a.shardCount)
+	if err != nil || a.defect == "" {
+		return err
+	}
+	// Some defects prevent the initialization, so the defect is planted by a restart.
+	a.cluster.stopSupervisor()
+	return a.cluster.startSupervisor(ctx, []string{"LEASEKV_DEFECT=" + a.defect})
+}
+
 // recordRun starts or opens the cluster, runs the load and the faults, and reads the final state.
 func (a *audit) recordRun(ctx context.Context) (err error) {
 	if a.binary == "" {
@@ -78,8 +92,8 @@ func (a *audit) recordRun(ctx context.Context) (err error) {
 	}
 	if a.isExternal() {
 		a.cluster, err = openCluster(a.binary, a.configPath)
-	} else if a.cluster, err = createCluster(ctx, a.options, filepath.Join(a.directory, "cluster"), a.shardCount); err == nil {
-		defer a.cluster.stopSupervisors()
+	} else if err = a.startCluster(ctx); err == nil {
+		defer a.cluster.stopSupervisor()
 	}
 	if err != nil {
 		return err
@@ -88,9 +102,7 @@ func (a *audit) recordRun(ctx context.Context) (err error) {
 		return err
 	}
 	a.shardCount, a.records = len(a.shards), createRecords(a.shards)
-	addresses := getAddresses(a.shards[0].Members, false)
-	a.reader, a.writer = a.cluster.newClusterClient(addresses), a.cluster.newClusterClient(addresses)
-	defer a.closeRoutes()
+	a.reader, a.writer = a.cluster.newClusterClient(a.shards), a.cluster.newClusterClient(a.shards)
 	defer a.reader.Close()
 	defer a.writer.Close()
 	if a.isExternal() {
@@ -111,7 +123,15 @@ func (a *audit) recordRun(ctx context.Context) (err error) {
 func (a *audit) runLoadAndFaults(ctx context.Context) error {
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	a.loadSpan.start = getInstant()
-	err := a.runSuite(ctx, loadCtx)
+	for _, record := range a.records {
+		a.startClients(ctx, loadCtx, record)
+	}
+	var err error
+	if a.isExternal() {
+		err = a.runExternalOperations(loadCtx)
+	} else if err = a.runScenarios(loadCtx); err == nil && !a.report.isPartial {
+		err = a.runOperations(loadCtx)
+	}
 	a.loadSpan.end = getInstant()
 	if a.isExternal() {
 		err = errors.Join(err, a.applyFaultLog())
@@ -123,92 +143,22 @@ func (a *audit) runLoadAndFaults(ctx context.Context) error {
 	return errors.Join(err, a.clients.Wait())
 }
 
-// runSuite starts the clients, and runs the faults. The clients stop with loadCtx, and finish their writes within ctx.
-func (a *audit) runSuite(ctx, loadCtx context.Context) error {
-	g := &group{audit: a, ctx: loadCtx}
-	g.runAction(func() error { return a.refreshStatus(loadCtx) })
-	g.runAction(func() error { return a.startBasicClients(ctx, loadCtx) })
-	if a.suite == machineSuite && a.oldBinary != "" {
-		g.runAction(func() error { return a.runOperation(loadCtx, upgradeMachines) })
+// startClients starts the clients of one shard. They stop with loadCtx, and finish their writes within ctx.
+func (a *audit) startClients(ctx, loadCtx context.Context, record *shardRecord) {
+	startClient := func(run func(*rand.Rand)) {
+		random := a.forkRandom()
+		a.clients.Go(func() error { run(random); return nil })
 	}
-	g.runAction(func() error { return a.startFeatureClients(ctx, loadCtx) })
-	switch {
-	case g.err != nil:
-		return g.err
-	case a.isExternal():
-		return a.runExternalOperations(loadCtx)
-	case a.suite == machineSuite:
-		return a.runMachineScenarios(loadCtx)
+	for range workerCount {
+		startClient(func(random *rand.Rand) { a.runReader(loadCtx, record, a.newWorker(random, a.readRate)) })
+		writer := a.newWorker(a.forkRandom(), a.writeRate)
+		a.clients.Go(func() error { return a.runWriter(ctx, loadCtx, record, writer) })
 	}
-	if err := a.runScenarios(loadCtx); err != nil || a.scenario != "" {
-		return err
-	}
-	return a.runOperations(loadCtx)
-}
-
-func (a *audit) startClient(run func(*rand.Rand)) {
-	random := a.forkRandom()
-	a.clients.Go(func() error { run(random); return nil })
-}
-
-// startLoad starts the readers and writers of routes.
-func (a *audit) startLoad(ctx, loadCtx context.Context, routes ...route) error {
-	for _, r := range routes {
-		client, err := a.connectRoute(ctx, r)
-		if err != nil {
-			return err
-		}
-		readInterval := batchInterval
-		if r.isGoClient() {
-			readInterval = goReadInterval
-		}
-		for _, record := range a.records {
-			reader, writer := a.newWorker(a.readRate, readInterval), a.newWorker(a.writeRate, batchInterval)
-			a.startClient(func(*rand.Rand) { a.runReader(loadCtx, record, readSource{sender: client, route: r}, reader) })
-			a.clients.Go(func() error { return a.runWriter(ctx, loadCtx, record, client, writer) })
-		}
-	}
-	return nil
-}
-
-// startBasicClients starts the clients that also work before an upgrade.
-func (a *audit) startBasicClients(ctx, loadCtx context.Context) error {
-	if err := a.startLoad(ctx, loadCtx, redisRoute, goRoute, goNodeRoute); err != nil {
-		return err
-	}
-	client := a.routeClients[goRoute]
-	for _, record := range a.records {
-		a.startClient(func(random *rand.Rand) {
-			a.runSequences(ctx, loadCtx, record, a.newRouter(record, random, false), random)
-		})
-		a.startClient(func(random *rand.Rand) { a.runSequences(ctx, loadCtx, record, client, random) })
-		a.startClient(func(random *rand.Rand) { a.runReadChains(loadCtx, record, random) })
-		a.startClient(func(random *rand.Rand) { a.runAtomicWriter(loadCtx, record, random) })
-		a.startClient(func(*rand.Rand) { a.runAtomicReader(loadCtx, record) })
-		a.startClient(func(random *rand.Rand) { a.runExpiries(loadCtx, record, random) })
-		a.startClient(func(random *rand.Rand) { a.runScans(loadCtx, record, random) })
-	}
-	return nil
-}
-
-// startFeatureClients starts the clients that need endpoints or feature version 3.
-func (a *audit) startFeatureClients(ctx, loadCtx context.Context) error {
-	err := errors.Join(a.startLoad(ctx, loadCtx, redisEndpointRoute, rueidisEndpointRoute),
-		a.visitRecords(func(r *shardRecord) error { return a.createTotals(ctx, r) }))
-	if err != nil {
-		return err
-	}
-	for _, record := range a.records {
-		a.startClient(func(random *rand.Rand) {
-			a.runSequences(ctx, loadCtx, record, a.newRouter(record, random, true), random)
-		})
-		for r := range route(loadRouteCount) {
-			source, random := readSource{sender: a.routeClients[r], route: r}, a.forkRandom()
-			a.clients.Go(func() error { return a.runPayments(ctx, loadCtx, record, source, random) })
-			a.startClient(func(*rand.Rand) { a.runTotalsReader(loadCtx, record, source) })
-		}
-	}
-	return nil
+	startClient(func(random *rand.Rand) { a.runSequences(ctx, loadCtx, record, random) })
+	startClient(func(random *rand.Rand) { a.runAtomicWriter(loadCtx, record, random) })
+	startClient(func(*rand.Rand) { a.runAtomicReader(loadCtx, record) })
+	startClient(func(random *rand.Rand) { a.runExpiries(loadCtx, record, random) })
+	startClient(func(random *rand.Rand) { a.runScans(loadCtx, record, random) })
 }
 
 // forkRandom returns a generator for another goroutine.
@@ -216,7 +166,10 @@ func (a *audit) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(a.seed, a.
 
 // runScenarios runs rounds in which each shard gets one scenario, until the duration has passed and all have run.
 func (a *audit) runScenarios(ctx context.Context) error {
-	selected := selectScenarios(scenarios, a.scenario)
+	selected := selectScenarios(a.scenario)
+	if err := a.refreshStatus(ctx); err != nil {
+		return err
+	}
 	for offset := 0; offset < len(selected) || getInstant() < a.loadSpan.start+a.duration; offset += a.shardCount {
 		assignments := make([][]shardStatus, len(selected))
 		for i, shard := range a.shards {
@@ -241,7 +194,12 @@ func (a *audit) runScenarios(ctx context.Context) error {
 }
 
 func (g *group) runScenario(s scenario) error {
-	g.logf("scenario %s on shards %s", s.name, g.formatShards())
+	var indexes []int
+	for record := range g.nodes {
+		indexes = append(indexes, record.index)
+	}
+	slices.Sort(indexes)
+	g.logf("scenario %s on shards %v", s.name, indexes)
 	g.waitForDebits()
 	s.run(g)
 	g.injectFault(allRoles, "heal")
@@ -273,12 +231,9 @@ func (a *audit) refreshStatus(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	endpoints, err := a.cluster.readEndpoints()
 	a.shards = shards
+	isMember := map[nodeID]bool{}
 	for _, shard := range shards {
-		for i, member := range shard.Members {
-			shard.Members[i].endpointAddress = endpoints[member.Machine]
-		}
 		record := a.records[shard.Shard]
 		record.updateLocked(func() { record.members = shard.Members })
 		for _, member := range shard.Members {
@@ -286,10 +241,19 @@ func (a *audit) refreshStatus(ctx context.Context) error {
 			if divergences := member.Status.Replica.Divergences; len(divergences) > 0 {
 				a.report.addViolation(promiseMaintenance, "shard %d: replicas differ: %s", shard.Shard, divergences)
 			}
-			a.startProbes(ctx, record, member)
+			if isMember[member.ID] = true; a.probeCancels[member.ID] == nil {
+				probeCtx, cancel := context.WithCancel(ctx)
+				a.probeCancels[member.ID] = cancel
+				a.clients.Go(func() error { return a.runProbe(probeCtx, record, member) })
+			}
 		}
 	}
-	return err
+	for node, cancel := range a.probeCancels {
+		if !isMember[node] {
+			cancel()
+		}
+	}
+	return nil
 }
 
 func (a *audit) runCommand(ctx context.Context, arguments ...string) error {
@@ -315,30 +279,18 @@ func (a *audit) checkRecords() error {
 	var mutex sync.Mutex
 	var readCount, debitCount int
 	var longestGap time.Duration
-	var routeReadCounts [routeCount]int
 	err := a.visitRecords(func(record *shardRecord) error {
 		shardReadCount := checkAccounts(record, a.report)
 		checkExclusions(record, a.report)
-		gap := checkResumption(record, a.loadSpan, a.scaleTimeout(resumeTimeoutCount), a.report)
+		gap := checkResumption(record, a.loadSpan, a.scaleTimeout(a.resumeTimeoutCount), a.report)
 		mutex.Lock()
 		defer mutex.Unlock()
-		for _, batch := range record.reads {
-			routeReadCounts[batch.route] += len(batch.observations)
-		}
 		readCount, debitCount, longestGap = readCount+shardReadCount, debitCount+len(record.debits), max(longestGap, gap)
 		return nil
 	})
-	for _, fault := range a.minorityFaults {
-		checkAvailability(a.records, fault, a.report)
-	}
-	for r, count := range routeReadCounts {
-		if a.report.notes = append(a.report.notes, fmt.Sprintf("reads by %v: %d", route(r), count)); count == 0 {
-			err = errors.Join(err, fmt.Errorf("no read by %v was answered", route(r)))
-		}
-	}
 	seconds := (a.loadSpan.end - a.loadSpan.start).Seconds()
 	readRate, writeRate := float64(readCount)/seconds, float64(debitCount)/seconds
-	a.report.notes = append(a.report.notes, fmt.Sprintf("%.0f s of load: %.0f reads/s and %.0f debits/s answered; longest time with a majority but no leader %v",
+	a.report.notes = append(a.report.notes, fmt.Sprintf("%.0f s of load: %.0f reads/s and %.0f debits/s answered; longest read gap with a majority %v",
 		seconds, readRate, writeRate, longestGap.Round(time.Millisecond)))
 	if readRate < minLoadFraction*float64(a.readRate) || writeRate < minLoadFraction*float64(a.writeRate) {
 		return fmt.Errorf("the answered load is below %v of -read-rate %d or -write-rate %d", minLoadFraction, a.readRate, a.writeRate)

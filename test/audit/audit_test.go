@@ -2,41 +2,25 @@ package main
 
 import "testing"
 
-// getShortOptions selects the medium profile, whose limit of P5 leaves 4 s for a test that shares two cores with many others.
-func getShortOptions(t *testing.T, suite string) options {
+// getShortOptions gives P5 a limit of 20 s, because a test may share two cores with many others.
+func getShortOptions(t *testing.T) options {
 	o := defaultOptions
-	o.tempDirectory, o.suite, o.profile, o.shardCount, o.readRate, o.writeRate, o.duration = t.TempDir(), suite, "medium", 2, 1500, 300, 0
+	o.tempDirectory, o.shardCount, o.readRate, o.writeRate, o.duration, o.resumeTimeoutCount = t.TempDir(), 3, 1500, 300, 0, 20
 	return o
 }
 
-func requirePass(t *testing.T, o options) {
-	result, err := runAudit(t.Context(), o, t.Logf)
+func TestShortAuditPasses(t *testing.T) {
+	result, err := runAudit(t.Context(), getShortOptions(t), t.Logf)
 	if err != nil || !result.hasPassed() {
 		t.Fatalf("expected a pass, actual error %v and\n%v", err, result)
 	}
 }
 
-func TestShardSuitePasses(t *testing.T) {
-	o := getShortOptions(t, shardSuite)
-	o.shardCount = 6
-	requirePass(t, o)
-}
-
-// These scenarios have no deadline for reads, which a loaded host could miss.
-func TestMachineScenariosPass(t *testing.T) {
-	o := getShortOptions(t, machineSuite)
-	o.scenario = "deposed-endpoint,old-log"
-	requirePass(t, o)
-}
-
-func TestAuditDetectsPlantedDefects(t *testing.T) {
-	for defect, expected := range map[string]promise{"no-deduplication": promiseSingleDebit, "void-does-not-block": promisePayments} {
-		t.Run(defect, func(t *testing.T) {
-			o := getShortOptions(t, shardSuite)
-			o.defect, o.scenario = defect, "handovers"
-			if result, err := runAudit(t.Context(), o, t.Logf); result.verdicts[expected].violationCount == 0 {
-				t.Fatalf("expected a violation of %q, actual error %v and\n%v", expected, err, result)
-			}
-		})
+func TestAuditDetectsPlantedDefect(t *testing.T) {
+	o := getShortOptions(t)
+	o.shardCount, o.defect, o.scenario = 1, "no-deduplication", "cut-leader"
+	result, err := runAudit(t.Context(), o, t.Logf)
+	if result.verdicts[promiseSingleDebit].violationCount == 0 {
+		t.Fatalf("expected a violation of P7, actual error %v and\n%v", err, result)
 	}
 }

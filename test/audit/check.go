@@ -7,12 +7,7 @@ import (
 	"time"
 )
 
-const (
-	never = instant(math.MaxInt64)
-	// readDeadline is the deadline of a card authorization.
-	readDeadline  = 2 * time.Second
-	readGapTarget = 100 * time.Millisecond
-)
+const never = instant(math.MaxInt64)
 
 // versionBounds brackets the moment at which each version of one account took effect.
 type versionBounds struct {
@@ -37,8 +32,8 @@ func computeBounds(record *shardRecord, result *report) []versionBounds {
 	for _, d := range record.debits {
 		maxVersions[d.account] = max(maxVersions[d.account], int(d.version))
 	}
-	for account, lastVersion := range maxVersions {
-		bounds[account] = versionBounds{slices.Repeat([]instant{never}, lastVersion+2), slices.Repeat([]instant{never}, lastVersion+2)}
+	for account, maxVersion := range maxVersions {
+		bounds[account] = versionBounds{slices.Repeat([]instant{never}, maxVersion+2), slices.Repeat([]instant{never}, maxVersion+2)}
 		bounds[account].earliest[0] = 0
 	}
 	for _, d := range record.debits {
@@ -80,9 +75,9 @@ func checkAccounts(record *shardRecord, result *report) (readCount int) {
 			lifetime := bounds[o.account].getLifetime(o.version)
 			// In an incomplete run, the debit of an unknown version may have had no reply.
 			isUnresolved := lifetime.start == never && record.finalRead == nil
-			if isStale := lifetime.end < batch.start && !record.mayBeStale(batch); isStale || lifetime.start > batch.end && !isUnresolved {
-				result.addViolation(promiseFreshness, "%s: a read during %v by %v from node %d returned version %d, whose lifetime is within %v",
-					record.keys[o.account], batch.span, batch.route, batch.node, o.version, lifetime)
+			if lifetime.end < batch.start || lifetime.start > batch.end && !isUnresolved {
+				result.addViolation(promiseFreshness, "%s: a read during %v from node %d returned version %d, whose lifetime is within %v",
+					record.keys[o.account], batch.span, batch.node, o.version, lifetime)
 			}
 		}
 	}
@@ -97,36 +92,6 @@ func checkAccounts(record *shardRecord, result *report) (readCount int) {
 	checkFinalBalances(record, result)
 	checkBackup(record, bounds, result)
 	return readCount
-}
-
-func (s span) overlaps(other span) bool { return s.start <= other.end && other.start <= s.end }
-
-func (r *shardRecord) mayBeStale(batch readBatch) bool {
-	return !batch.route.isGoClient() && slices.ContainsFunc(r.freezes, batch.overlaps)
-}
-
-// checkAvailability expects that no read of the Go client fails or misses its deadline during fault.
-func checkAvailability(records []*shardRecord, fault minorityFault, result *report) {
-	var longestRead time.Duration
-	for _, record := range records {
-		for _, failure := range record.failedReads {
-			if failure.start >= fault.start && failure.start <= fault.end {
-				result.addViolation(promiseAvailability, "%s, shard %d: a read failed during %v", fault.name, record.index, failure)
-			}
-		}
-		readCount := 0
-		for _, batch := range record.reads {
-			if !batch.route.isGoClient() || !batch.overlaps(fault.span) {
-				continue
-			}
-			duration := batch.end - max(batch.start, fault.start)
-			if readCount, longestRead = readCount+len(batch.observations), max(longestRead, duration); duration > readDeadline {
-				result.addViolation(promiseAvailability, "%s, shard %d: a read by %v lasted %v; the limit is %v", fault.name, record.index, batch.route, batch.span, readDeadline)
-			}
-		}
-		result.addEvidence(promiseAvailability, readCount)
-	}
-	result.addTarget(fault.name+": longest read of the Go client", longestRead, readGapTarget)
 }
 
 // checkFinalBalances expects that each balance fell by exactly the number of request IDs.
@@ -186,8 +151,8 @@ func checkExclusions(record *shardRecord, result *report) {
 		}
 		for _, batch := range excludedReads {
 			if batch.start > e.start+e.leaseAllowance {
-				result.addViolation(e.promise, "shard %d: node %d answered a %v sent %v after it lost its majority at %v; the limit is %v",
-					record.index, batch.node, batch.route, batch.start-e.start, e.start, e.leaseAllowance)
+				result.addViolation(e.promise, "shard %d: node %d answered a read sent %v after it lost its majority at %v; the limit is %v",
+					record.index, batch.node, batch.start-e.start, e.start, e.leaseAllowance)
 			}
 			if batch.start > firstOtherAnswer {
 				result.addViolation(promiseSingleLease, "shard %d: node %d, cut off since %v, answered a read sent at %v; another leader had answered by %v",
@@ -205,7 +170,7 @@ func checkExclusions(record *shardRecord, result *report) {
 	}
 }
 
-// checkResumption returns the longest time, outside the outages, for which the shard or its leaders answered nothing. Followers
+// checkResumption returns the longest time, outside the outages, for which the shard answered no read. Followers
 // would hide a shard that elects no leader, so limit also applies to the answers of leaders. Those include
 // debits, because a new member can lead before it is probed.
 func checkResumption(record *shardRecord, load span, limit time.Duration, result *report) (longestGap time.Duration) {
@@ -220,8 +185,8 @@ func checkResumption(record *shardRecord, load span, limit time.Duration, result
 		leaderTimes = append(leaderTimes, min(d.end, load.end))
 	}
 	result.addEvidence(promiseResumption, len(record.outages)+len(record.exclusions))
-	return max(checkGaps(record, "no leader answered", leaderTimes, load, limit, result),
-		checkGaps(record, "no read was answered", readTimes, load, limit, result))
+	checkGaps(record, "no leader answered", leaderTimes, load, limit, result)
+	return checkGaps(record, "no read was answered", readTimes, load, limit, result)
 }
 
 func checkGaps(record *shardRecord, description string, answerTimes []instant, load span, limit time.Duration, result *report) (longestGap time.Duration) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 )
@@ -30,13 +29,6 @@ func TestChecksReportEachViolation(t *testing.T) {
 	addRead := func(batch readBatch) func(*shardRecord) {
 		return func(r *shardRecord) { r.reads = append(r.reads, batch) }
 	}
-	addReadDuringFreeze := func(clientRoute route) func(*shardRecord) {
-		return func(r *shardRecord) {
-			batch := newRead(0, 21, 22, 0)
-			batch.route = clientRoute
-			r.reads, r.freezes = append(r.reads, batch), []span{{20, 25}}
-		}
-	}
 	for name, test := range map[string]struct {
 		modify   func(*shardRecord)
 		expected []promise
@@ -44,8 +36,6 @@ func TestChecksReportEachViolation(t *testing.T) {
 		"valid":                   {func(*shardRecord) {}, nil},
 		"stale read":              {addRead(newRead(0, 21, 22, 0)), []promise{promiseFreshness}},
 		"read older than a read":  {addRead(newRead(0, 10, 11, 1)), []promise{promiseFreshness}},
-		"freeze and go-redis":     {addReadDuringFreeze(redisRoute), nil},
-		"freeze and Go client":    {addReadDuringFreeze(goRoute), []promise{promiseFreshness}},
 		"future read":             {addRead(newRead(0, 50, 51, 2)), []promise{promiseFreshness}},
 		"unknown version":         {addRead(newRead(0, 90, 91, 9)), []promise{promiseFreshness}},
 		"lost debit":              {func(r *shardRecord) { r.finalRead.observations[0].version = 1 }, []promise{promiseDurability}},
@@ -94,31 +84,5 @@ func TestKeyspaceChecksReportEachViolation(t *testing.T) {
 		result := newReport()
 		test.check(result)
 		assertViolations(t, name, test.expected, result)
-	}
-}
-
-func TestAvailabilityCheckReportsEachViolation(t *testing.T) {
-	newRecord := func(r route, end instant) *shardRecord {
-		return &shardRecord{reads: []readBatch{{span: span{20, end}, route: r}}}
-	}
-	for name, test := range map[string]struct {
-		record   *shardRecord
-		expected []promise
-	}{
-		"timely read":               {newRecord(goRoute, 20+readDeadline), nil},
-		"late read":                 {newRecord(goRoute, 21+readDeadline), []promise{promiseAvailability}},
-		"late read of go-redis":     {newRecord(redisRoute, 21+readDeadline), nil},
-		"failure":                   {&shardRecord{failedReads: []span{{20, 200}}}, []promise{promiseAvailability}},
-		"failure before the period": {&shardRecord{failedReads: []span{{5, 20}}}, nil},
-	} {
-		result := newReport()
-		checkAvailability([]*shardRecord{test.record}, minorityFault{span{10, 100}, name}, result)
-		assertViolations(t, name, test.expected, result)
-	}
-}
-
-func TestBalanceOfAnotherAccountIsAnError(t *testing.T) {
-	if version, err := parseBalance(newReply([]any{"GET", "a"}, fmt.Sprint(getInitialBalance("b")), nil)); err == nil {
-		t.Errorf("expected an error, actual version %d", version)
 	}
 }

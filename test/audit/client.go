@@ -23,14 +23,16 @@ const connectionErrorClass = "connection error"
 
 func init() { logging.Disable() }
 
-type redisClient struct{ redis.UniversalClient }
-
-func (c *cluster) newClusterClient(addresses []string) redisClient {
-	return redisClient{redis.NewClusterClient(&redis.ClusterOptions{
+func (c *cluster) newClusterClient(shards []shardStatus) *redis.ClusterClient {
+	var addresses []string
+	for _, member := range shards[0].Members {
+		addresses = append(addresses, member.Address)
+	}
+	return redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: addresses, TLSConfig: c.tlsConfig, Username: c.user, Password: c.secret,
 		DialTimeout: attemptTimeout, DialerRetries: 1, ReadTimeout: attemptTimeout,
 		ContextTimeoutEnabled: true, ClusterStateReloadInterval: time.Second,
-	})}
+	})
 }
 
 // getNodeOptions configures a client that sends each request once, to one node.
@@ -51,12 +53,11 @@ func classifyError(err error, isWrite bool) (class string, isRetryable bool) {
 	return class, slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, class) || isWrite && class == "UNCERTAIN"
 }
 
-func (c redisClient) sendPipeline(ctx context.Context, requests [][]any) []*redis.Cmd {
-	pipeline := c.Pipeline()
+func sendPipeline(ctx context.Context, client redis.Cmdable, requests [][]any) []*redis.Cmd {
+	pipeline := client.Pipeline()
 	replies := make([]*redis.Cmd, len(requests))
 	for i, request := range requests {
 		replies[i] = pipeline.Do(ctx, request...)
-		replies[i].SetFirstKeyPos(int8(getFirstKeyIndex(request)))
 	}
 	if _, err := pipeline.Exec(ctx); err != nil {
 		for _, reply := range replies {
@@ -69,7 +70,7 @@ func (c redisClient) sendPipeline(ctx context.Context, requests [][]any) []*redi
 }
 
 // resolveRequests resends each idempotent request until it has a final reply, and passes that to handleReply.
-func (a *audit) resolveRequests(ctx context.Context, client sender, requests [][]any, handleReply func(index int, reply *redis.Cmd)) error {
+func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, requests [][]any, handleReply func(index int, reply *redis.Cmd)) error {
 	pendingIndexes := make([]int, len(requests))
 	for i := range pendingIndexes {
 		pendingIndexes[i] = i
@@ -78,9 +79,9 @@ func (a *audit) resolveRequests(ctx context.Context, client sender, requests [][
 		var retryIndexes []int
 		var retryRequests [][]any
 		var lastErr error
-		for i, reply := range client.sendPipeline(ctx, requests) {
+		for i, reply := range sendPipeline(ctx, client, requests) {
 			if err := reply.Err(); err != nil {
-				if class, isRetryable := classifyError(err, !slices.Contains([]string{"get", "mget", "ttl", "outcome"}, reply.Name())); isRetryable {
+				if class, isRetryable := classifyError(err, !slices.Contains([]string{"get", "mget", "ttl"}, reply.Name())); isRetryable {
 					a.report.countError("resent after " + class)
 					retryIndexes, retryRequests, lastErr = append(retryIndexes, pendingIndexes[i]), append(retryRequests, requests[i]), err
 					continue
@@ -103,29 +104,17 @@ func parseBalance(reply *redis.Cmd) (int32, error) {
 	if err != nil {
 		return 0, err
 	}
-	balance, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		return 0, err
-	}
-	return computeVersion(reply, balance)
-}
-
-func computeVersion(reply *redis.Cmd, balance int64) (int32, error) {
-	key, _ := reply.Args()[1].(string)
-	version := getInitialBalance(key) - balance
-	if version < 0 || version > maxVersion {
-		return 0, fmt.Errorf("expected a balance of %s, actual %d", key, balance)
-	}
-	return int32(version), nil
+	balance, err := strconv.ParseInt(text, 10, 32)
+	return initialBalance - int32(balance), err
 }
 
 // parseDebit returns the version in the reply to an approved DEBIT.
 func parseDebit(reply *redis.Cmd) (int32, error) {
 	values, err := reply.Int64Slice()
-	if err != nil || len(values) != 2 || values[0] != 1 {
+	if err != nil || len(values) != 2 || values[0] != 1 || values[1] < 0 || values[1] >= initialBalance {
 		return 0, fmt.Errorf("expected an approval, actual %v", reply)
 	}
-	return computeVersion(reply, values[1])
+	return int32(initialBalance - values[1]), nil
 }
 
 // computeShard returns the shard of a key without a hash tag, from the CRC16 of Redis Cluster.

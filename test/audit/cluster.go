@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -17,7 +16,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -36,9 +34,7 @@ type memberStatus struct {
 	ID      nodeID
 	Machine string
 	Address string
-	// endpointAddress is from the cluster file, and empty if the machine has no endpoint.
-	endpointAddress string
-	Status          *struct {
+	Status  *struct {
 		ProcessID int `json:"process_id"`
 		Metrics   struct{ Events map[string]int }
 		Replica   struct {
@@ -62,15 +58,13 @@ func (s shardStatus) isHealthy() bool {
 	})
 }
 
-// cluster has TLS. An external one has no supervisors.
+// cluster is one leasekv local process with TLS and faults enabled, or an external cluster without a supervisor.
 type cluster struct {
-	binary, directory, configPath string
-	basePort                      int
-	// supervisors holds leasekv local, or each running machine by its name.
-	supervisors  map[string]*supervisor
-	environment  []string
-	tlsConfig    *tls.Config
-	user, secret string
+	binary, directory string
+	supervisor        *exec.Cmd
+	exited            chan struct{}
+	tlsConfig         *tls.Config
+	user, secret      string
 	// locationFlags tell a leasekv command where the cluster is.
 	locationFlags []string
 }
@@ -111,68 +105,57 @@ func createCluster(ctx context.Context, o options, directory string, shardCount 
 	basePort := o.basePort
 	var err error
 	if basePort == 0 {
-		if basePort, err = findBasePort(5*replicaCount*shardCount + 80); err != nil {
+		if basePort, err = findBasePort(4*replicaCount*shardCount + 16); err != nil {
 			return nil, err
 		}
 	}
-	c := &cluster{
-		binary: o.binary, directory: directory, configPath: filepath.Join(directory, "cluster.toml"), basePort: basePort,
-		supervisors: map[string]*supervisor{}, user: adminUser,
-	}
-	if o.defect != "" {
-		// Some defects prevent the initialization, so the defect is planted by a restart.
-		c.environment = []string{"LEASEKV_DEFECT=" + o.defect}
-	}
-	flags := []string{"--tls", "--profile", o.profile, "--read-mode", o.readMode, "--shards", strconv.Itoa(shardCount), "--base-port", strconv.Itoa(basePort)}
-	if o.suite == machineSuite {
-		err = c.createMachines(ctx, cmp.Or(o.oldBinary, o.binary), flags)
-	} else {
-		err = c.createLocal(ctx, flags)
-	}
-	if err == nil {
-		err = c.loadCredentials()
-	}
+	c := &cluster{binary: o.binary, directory: directory, user: adminUser, locationFlags: []string{"--data-dir", directory}}
+	err = c.startSupervisor(ctx, nil, "--tls", "--profile", o.profile, "--read-mode", o.readMode,
+		"--shards", strconv.Itoa(shardCount), "--base-port", strconv.Itoa(basePort))
 	if err != nil {
-		c.stopSupervisors()
+		return nil, err
+	}
+	if err := c.loadCredentials(); err != nil {
+		c.stopSupervisor()
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *cluster) createLocal(ctx context.Context, flags []string) error {
-	c.locationFlags = []string{"--data-dir", c.directory}
-	creator, arguments := *c, []string{"local", "--data-dir", c.directory}
-	creator.environment = nil
-	if err := creator.startSupervisor(ctx, "local", append(arguments, flags...)...); err != nil || c.environment == nil {
+// startSupervisor runs leasekv local, and returns once it has printed its ready line.
+func (c *cluster) startSupervisor(ctx context.Context, environment []string, flags ...string) error {
+	output, err := os.Create(c.directory + ".log")
+	if err != nil {
 		return err
 	}
-	c.stopSupervisors()
-	return c.startSupervisor(ctx, "local", arguments...)
-}
-
-func (c *cluster) startSupervisor(ctx context.Context, name string, arguments ...string) error {
-	outputPath := fmt.Sprintf("%s-%s-%d.log", c.directory, name, getInstant().Milliseconds())
-	started, err := startSupervisor(ctx, c.binary, outputPath, c.environment, arguments...)
-	if err == nil {
-		c.supervisors[name] = started
+	defer output.Close()
+	supervisor := exec.Command(c.binary, append([]string{"local", "--enable-faults", "--data-dir", c.directory}, flags...)...)
+	supervisor.Env = append(os.Environ(), environment...)
+	supervisor.Stdout, supervisor.Stderr = output, output
+	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := supervisor.Start(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	exited := make(chan struct{})
+	c.supervisor, c.exited = supervisor, exited
+	go func() {
+		cancel(errors.Join(errors.New("leasekv local exited"), supervisor.Wait()))
+		close(exited)
+	}()
+	err = waitUntil(ctx, "the ready line in "+output.Name(), func() bool {
+		text, _ := os.ReadFile(output.Name())
+		return bytes.Contains(append([]byte("\n"), text...), []byte("\nready"))
+	})
+	if err != nil {
+		c.stopSupervisor()
 	}
 	return err
 }
 
-func (c *cluster) stopSupervisor(name string, signal syscall.Signal) {
-	if running := c.supervisors[name]; running != nil {
-		running.stopProcess(signal)
-		delete(c.supervisors, name)
-	}
-}
-
-func (c *cluster) stopSupervisors() {
-	var stops sync.WaitGroup
-	for _, running := range c.supervisors {
-		stops.Go(func() { running.stopProcess(syscall.SIGTERM) })
-	}
-	stops.Wait()
-	clear(c.supervisors)
+func (c *cluster) stopSupervisor() {
+	_ = c.supervisor.Process.Signal(syscall.SIGTERM) // It fails only if the process has exited.
+	<-c.exited
 }
 
 func (c *cluster) loadCredentials() error {

@@ -15,12 +15,15 @@ import (
 
 // openCluster connects to the cluster of configPath, with the security directory beside that file.
 func openCluster(binary, configPath string) (*cluster, error) {
-	c := &cluster{binary: binary, directory: filepath.Dir(configPath), configPath: configPath, user: adminUser, locationFlags: []string{"--config", configPath}}
+	c := &cluster{binary: binary, directory: filepath.Dir(configPath), user: adminUser, locationFlags: []string{"--config", configPath}}
 	return c, c.loadCredentials()
 }
 
 // runExternalOperations spreads the operations over the duration.
 func (a *audit) runExternalOperations(ctx context.Context) error {
+	if err := a.refreshStatus(ctx); err != nil {
+		return err
+	}
 	operations := []func(*group){checkAccess, takeBackup, replaceMachine, drainMachine, restartAll}
 	for i, run := range operations {
 		sleepFor(ctx, a.loadSpan.start+a.duration*time.Duration(i)/time.Duration(len(operations))-getInstant())
@@ -53,13 +56,13 @@ func parseFaultLog(text string) ([]externalFault, error) {
 		}
 		now := time.UnixMicro(int64(seconds * 1e6)).Sub(processStart)
 		switch event, machines := fields[1], fields[2:]; {
-		case event == "outage", event == "minority", (event == "isolated" || event == "incomplete") && len(machines) > 0:
+		case event == "outage", (event == "isolated" || event == "incomplete") && len(machines) > 0:
 			open = append(open, externalFault{span{start: now}, event, machines})
 		case event == "end" && len(open) > 0:
 			open[len(open)-1].end = now
 			closed, open = append(closed, open[len(open)-1]), open[:len(open)-1]
 		default:
-			return nil, fmt.Errorf("line %q: expected outage, minority, isolated MACHINES, incomplete MACHINES, or the end of an open period", line)
+			return nil, fmt.Errorf("line %q: expected outage, isolated MACHINES, incomplete MACHINES, or the end of an open period", line)
 		}
 	}
 	if len(open) > 0 {
@@ -79,10 +82,6 @@ func (a *audit) applyFaultLog() error {
 		return fmt.Errorf("-fault-log %s: %w", a.faultLogPath, err)
 	}
 	for _, fault := range faults {
-		if fault.kind == "minority" {
-			a.minorityFaults = append(a.minorityFaults, minorityFault{fault.span, fmt.Sprint("minority at ", fault.start.Round(time.Second))})
-			continue
-		}
 		var nodes []nodeID
 		for node, machine := range a.nodeMachines {
 			if slices.Contains(fault.machines, machine) {

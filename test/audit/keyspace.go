@@ -63,7 +63,6 @@ func (a *audit) runExpiries(ctx context.Context, record *shardRecord, random *ra
 		}
 		// The polls are closest around the deadline.
 		for sleepFor(ctx, min(max((deadline-getInstant()).Abs()/2, time.Millisecond), 5*pollInterval)) {
-			record.waitForBoundedClocks(redisRoute)
 			if count, err := a.reader.Exists(ctx, key).Result(); err == nil && count == 0 {
 				checkExpiry(key, deadline, getInstant(), a.report)
 				record.updateLocked(func() { record.expiredKeys = append(record.expiredKeys, key) })
@@ -83,8 +82,8 @@ func checkExpiry(key string, deadline, absenceTime instant, result *report) {
 
 // runScans iterates slowly over a shard, so that a cursor outlives leaders and the growth of the table.
 func (a *audit) runScans(ctx context.Context, record *shardRecord, random *rand.Rand) {
-	router := a.newRouter(record, random, false)
-	defer router.Close()
+	router := a.newRouter(record, random)
+	defer router.closeClients()
 	for ctx.Err() == nil {
 		presentKeys := slices.Clone(record.keys)
 		var expiredKeys []string
@@ -96,8 +95,7 @@ func (a *audit) runScans(ctx context.Context, record *shardRecord, random *rand.
 		})
 		isReturned := map[any]bool{}
 		for cursor := any("0"); sleepFor(ctx, pollInterval); {
-			record.waitForBoundedClocks(redisRoute)
-			reply := router.sendPipeline(ctx, [][]any{{"SCAN", cursor, "COUNT", scanCount}})[0]
+			reply := router.sendOnce(ctx, [][]any{{"SCAN", cursor, "COUNT", scanCount}})[0]
 			page, err := reply.Slice()
 			if err != nil || len(page) != 2 {
 				if _, isRetryable := classifyError(reply.Err(), false); reply.Err() == nil || !isRetryable {

@@ -16,11 +16,9 @@ import (
 )
 
 const (
-	// Each shard has a reader and a writer on each route. Each sends a pipeline every batchInterval,
-	// except the readers of the Go client, whose gaps are measured.
-	batchInterval     = 50 * time.Millisecond
-	goReadInterval    = 20 * time.Millisecond
-	maxBacklog        = 500 * time.Millisecond
+	// Each shard has workerCount readers and workerCount writers. Each sends a pipeline every batchInterval.
+	workerCount       = 2
+	batchInterval     = 20 * time.Millisecond
 	batchesPerReceipt = 5
 	receiptTTLSeconds = 86400
 )
@@ -45,7 +43,7 @@ func (a *audit) createAccounts(ctx context.Context, record *shardRecord) error {
 	var requests [][]any
 	for _, key := range record.keys {
 		// NX makes a delayed duplicate harmless.
-		requests = append(requests, []any{"SET", key, getInitialBalance(key), "NX"})
+		requests = append(requests, []any{"SET", key, initialBalance, "NX"})
 	}
 	return a.resolveRequests(ctx, a.writer, requests, func(int, *redis.Cmd) {})
 }
@@ -54,30 +52,25 @@ func (a *audit) createAccounts(ctx context.Context, record *shardRecord) error {
 type worker struct {
 	random   *rand.Rand
 	accounts *rand.Zipf
-	// rate is in requests per second.
-	rate          float64
-	ticker        *time.Ticker
-	lastBatchTime instant
+	// batchSize is the mean number of requests in a pipeline.
+	batchSize float64
+	ticker    *time.Ticker
 }
 
-func (a *audit) newWorker(rate int, interval time.Duration) *worker {
-	random := a.forkRandom()
+func (a *audit) newWorker(random *rand.Rand, rate int) *worker {
 	return &worker{
-		random: random, accounts: rand.NewZipf(random, 1.2, 1, accountsPerShard-1), ticker: time.NewTicker(interval),
-		rate: float64(rate) / float64(a.shardCount*loadRouteCount), lastBatchTime: getInstant(),
+		random: random, accounts: rand.NewZipf(random, 1.2, 1, accountsPerShard-1), ticker: time.NewTicker(batchInterval),
+		batchSize: float64(rate) * batchInterval.Seconds() / float64(a.shardCount*workerCount),
 	}
 }
 
 // waitForBatch returns the accounts of the next pipeline, or nil once ctx has ended.
-// A late pipeline is longer, so that slow replies do not lower the load.
 func (w *worker) waitForBatch(ctx context.Context) []int32 {
 	for range w.ticker.C {
 		if ctx.Err() != nil {
 			break
 		}
-		elapsed := getInstant() - w.lastBatchTime
-		w.lastBatchTime += elapsed
-		accounts := make([]int32, int(w.rate*min(elapsed, maxBacklog).Seconds()+w.random.Float64()))
+		accounts := make([]int32, int(w.batchSize+w.random.Float64()))
 		for i := range accounts {
 			accounts[i] = int32(w.accounts.Uint64())
 		}
@@ -88,21 +81,65 @@ func (w *worker) waitForBatch(ctx context.Context) []int32 {
 	return nil
 }
 
-func (a *audit) runReader(ctx context.Context, record *shardRecord, source readSource, w *worker) {
+func (a *audit) runReader(ctx context.Context, record *shardRecord, w *worker) {
 	for accounts := w.waitForBatch(ctx); accounts != nil; accounts = w.waitForBatch(ctx) {
-		a.readAccounts(context.WithoutCancel(ctx), source, record, accounts)
+		a.readAccounts(ctx, a.reader, 0, record, accounts)
 	}
 }
 
+// runProbe reads the most frequently written account from one node, whatever its role. When the node
+// begins to answer, it debits that account there, so that a predecessor that still answers is stale.
+func (a *audit) runProbe(ctx context.Context, record *shardRecord, member memberStatus) error {
+	client := redis.NewClient(a.cluster.getNodeOptions(member.Address))
+	defer client.Close()
+	for wasAnswered := false; ; {
+		start := getInstant()
+		isAnswered := a.readAccounts(ctx, client, member.ID, record, []int32{0})
+		if isAnswered && !wasAnswered {
+			a.clients.Go(func() error { return a.debitAtNode(context.WithoutCancel(ctx), client, record) })
+		}
+		// INFO follows the answer, so that a read which waited for an election counts too.
+		if isAnswered && strings.Contains(client.Info(ctx, "replication").Val(), "raft_role:leader\r") {
+			read := leaderRead{span{start, getInstant()}, member.ID}
+			record.updateLocked(func() { record.leaderReads = append(record.leaderReads, read) })
+		}
+		interval := a.scaleTimeout(0.02)
+		if wasAnswered = isAnswered; isAnswered {
+			interval = 10 * time.Millisecond
+		}
+		if !sleepFor(ctx, interval) {
+			return nil
+		}
+	}
+}
+
+// debitAtNode sends the first attempt of one debit through client, and any others through the cluster client.
+func (a *audit) debitAtNode(ctx context.Context, client *redis.Client, record *shardRecord) error {
+	d := debit{span: span{start: getInstant()}, requestNumber: a.requestCount.Add(1)}
+	request := record.buildDebitRequest(d)
+	reply := client.Do(ctx, request...)
+	if reply.Err() != nil {
+		if err := a.resolveRequests(ctx, a.writer, [][]any{request}, func(_ int, final *redis.Cmd) { reply = final }); err != nil {
+			return err
+		}
+	}
+	d.end = getInstant()
+	var err error
+	if d.version, err = parseDebit(reply); err == nil {
+		record.updateLocked(func() { record.debits = append(record.debits, d) })
+	}
+	return err
+}
+
 // readAccounts records one pipeline of reads, and reports whether any was answered.
-func (a *audit) readAccounts(ctx context.Context, source readSource, record *shardRecord, accounts []int32) bool {
+func (a *audit) readAccounts(ctx context.Context, client redis.Cmdable, node nodeID, record *shardRecord, accounts []int32) bool {
 	requests := make([][]any, len(accounts))
 	for i, account := range accounts {
 		requests[i] = []any{"GET", record.keys[account]}
 	}
-	batch := readBatch{node: source.node, route: source.route, observations: make([]observation, 0, len(accounts))}
+	batch := readBatch{node: node, observations: make([]observation, 0, len(accounts))}
 	batch.start = getInstant()
-	replies := source.sendPipeline(ctx, requests)
+	replies := sendPipeline(ctx, client, requests)
 	batch.end = getInstant()
 	for i, reply := range replies {
 		if version, err := parseBalance(reply); err == nil {
@@ -111,15 +148,12 @@ func (a *audit) readAccounts(ctx context.Context, source readSource, record *sha
 			a.report.addViolation(promiseFreshness, "at %v: expected a balance, actual %v", batch.end, reply)
 		} else if class, isRetryable := classifyError(err, false); !isRetryable {
 			a.report.addViolation(promiseRefusal, "at %v: expected a retryable error, actual %v", batch.end, reply)
-		} else if source.node == 0 && ctx.Err() == nil {
-			a.report.countError(fmt.Sprintf("reads by %v failed with %s", source.route, class))
+		} else if node == 0 && ctx.Err() == nil {
+			a.report.countError("reads failed with " + class)
 		}
 	}
 	if len(batch.observations) > 0 {
 		record.updateLocked(func() { record.reads = append(record.reads, batch) })
-	}
-	if source.route.isGoClient() && len(batch.observations) < len(accounts) {
-		record.updateLocked(func() { record.failedReads = append(record.failedReads, batch.span) })
 	}
 	return len(batch.observations) > 0
 }
@@ -129,9 +163,9 @@ func (r *shardRecord) buildDebitRequest(d debit) []any {
 }
 
 // runWriter sends pipelines until loadCtx ends. It resolves the last one too, so no outcome stays unknown.
-func (a *audit) runWriter(ctx, loadCtx context.Context, record *shardRecord, client sender, w *worker) error {
+func (a *audit) runWriter(ctx, loadCtx context.Context, record *shardRecord, w *worker) error {
 	for accounts := w.waitForBatch(loadCtx); accounts != nil; accounts = w.waitForBatch(loadCtx) {
-		if err := a.writeBatch(ctx, record, client, w.random, accounts); err != nil {
+		if err := a.writeBatch(ctx, record, w.random, accounts); err != nil {
 			return err
 		}
 	}
@@ -139,7 +173,7 @@ func (a *audit) runWriter(ctx, loadCtx context.Context, record *shardRecord, cli
 }
 
 // writeBatch sends new debits, repeats an earlier one, and sometimes writes a receipt.
-func (a *audit) writeBatch(ctx context.Context, record *shardRecord, client sender, random *rand.Rand, accounts []int32) error {
+func (a *audit) writeBatch(ctx context.Context, record *shardRecord, random *rand.Rand, accounts []int32) error {
 	var debits []debit
 	for _, account := range accounts {
 		debits = append(debits, debit{observation: observation{account: account}, requestNumber: a.requestCount.Add(1)})
@@ -158,7 +192,7 @@ func (a *audit) writeBatch(ctx context.Context, record *shardRecord, client send
 		requests = append(requests, []any{"SET", receiptKey, getReceiptValue(receiptKey), "EX", receiptTTLSeconds})
 	}
 	start := getInstant()
-	return a.resolveRequests(ctx, client, requests, func(i int, reply *redis.Cmd) {
+	return a.resolveRequests(ctx, a.writer, requests, func(i int, reply *redis.Cmd) {
 		record.mutex.Lock()
 		defer record.mutex.Unlock()
 		period := span{start, getInstant()}

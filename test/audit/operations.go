@@ -26,14 +26,10 @@ func (a *audit) runOperation(ctx context.Context, run func(*group)) error {
 	return a.refreshStatus(ctx)
 }
 
-func (g *group) runAction(action func() error) {
-	if g.err == nil {
-		g.err = action()
-	}
-}
-
 func (g *group) runStep(arguments ...string) {
-	g.runAction(func() error { return g.runCommand(g.ctx, arguments...) })
+	if g.err == nil {
+		g.err = g.runCommand(g.ctx, arguments...)
+	}
 }
 
 func cutMachine(g *group) {
@@ -73,27 +69,20 @@ func takeBackup(g *group) {
 	g.err = errors.Join(g.err, err)
 }
 
-func (g *group) buildMoveCommand() []string {
+// replaceMachine moves all nodes of one machine to a new one. As documented, an interrupted move is run again.
+func replaceMachine(g *group) {
 	move := []string{"member", "move", "--from", g.oldMachine, g.newMachine, "--parallel", "32", "--timeout", settleTimeout.String()}
 	if g.listenHost != "" {
 		move = append(move, "--listen-host", g.listenHost)
 	}
-	return move
-}
-
-// replaceMachine moves all nodes of one machine to a new one. As documented, an interrupted move is run again.
-func replaceMachine(g *group) {
-	move := g.buildMoveCommand()
 	if err := g.runDuringCrash("m4", 500*time.Millisecond, move...); err != nil {
 		g.logf("repeating the interrupted move: %v", err)
 		g.waitForDebits()
 		g.runStep(move...)
 	}
-	g.checkReplacement()
-}
-
-func (g *group) checkReplacement() {
-	g.runAction(func() error { return g.refreshStatus(g.ctx) })
+	if g.err == nil {
+		g.err = g.refreshStatus(g.ctx)
+	}
 	g.checkMembers(func(shard shardStatus, member memberStatus) bool {
 		return member.Machine != g.oldMachine && len(shard.Members) == replicaCount
 	}, "expected 5 members, none on "+g.oldMachine)

@@ -16,7 +16,7 @@ const (
 )
 
 // readBalances reads every account of a shard.
-func (a *audit) readBalances(ctx context.Context, client sender, record *shardRecord, p promise) (*readBatch, error) {
+func (a *audit) readBalances(ctx context.Context, client redis.Cmdable, record *shardRecord, p promise) (*readBatch, error) {
 	var requests [][]any
 	for _, key := range record.keys {
 		requests = append(requests, []any{"GET", key})
@@ -34,7 +34,7 @@ func (a *audit) readBalances(ctx context.Context, client sender, record *shardRe
 }
 
 // repeatDebits resends evenly spaced debits, and expects the original replies.
-func (a *audit) repeatDebits(ctx context.Context, client sender, record *shardRecord, debits []debit, p promise) error {
+func (a *audit) repeatDebits(ctx context.Context, client redis.Cmdable, record *shardRecord, debits []debit, p promise) error {
 	var requests [][]any
 	stride := len(debits)/maxRepeatedDebits + 1
 	for i := 0; i < len(debits); i += stride {
@@ -43,13 +43,13 @@ func (a *audit) repeatDebits(ctx context.Context, client sender, record *shardRe
 	a.report.addEvidence(p, len(requests))
 	return a.resolveRequests(ctx, client, requests, func(i int, reply *redis.Cmd) {
 		if actual, err := parseDebit(reply); err != nil || actual != debits[i*stride].version {
-			a.report.addViolation(p, "expected version %d for a repeated ID, actual %v", debits[i*stride].version, reply)
+			a.report.addViolation(p, "expected balance %d for a repeated ID, actual %v", initialBalance-debits[i*stride].version, reply)
 		}
 	})
 }
 
 // readReceipts expects, with their TTLs, the receipts acknowledged before period, and none sent after it.
-func (a *audit) readReceipts(ctx context.Context, client sender, record *shardRecord, period span, p promise) error {
+func (a *audit) readReceipts(ctx context.Context, client redis.Cmdable, record *shardRecord, period span, p promise) error {
 	for receipts := range slices.Chunk(record.receipts, readBackBatchSize) {
 		var requests [][]any
 		for _, r := range receipts {
@@ -83,7 +83,6 @@ func (a *audit) readFinalState(ctx context.Context, record *shardRecord) error {
 	record.finalRead = finalRead
 	return errors.Join(
 		a.readReceipts(ctx, a.reader, record, finalRead.span, promiseDurability),
-		a.readCards(ctx, a.reader, record, never, promiseDurability),
 		a.repeatDebits(ctx, a.writer, record, record.debits, promiseSingleDebit),
 		a.readSequences(ctx, a.writer, record.sequences, func(s *sequence) promise {
 			if s.refusedCount > 0 {
@@ -99,7 +98,7 @@ func (a *audit) restoreBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer target.stopSupervisors()
+	defer target.stopSupervisor()
 	if _, err := target.runCommand(ctx, "restore", "--input", a.getBackupDirectory(), "--timeout", settleTimeout.String()); err != nil {
 		return err
 	}
@@ -107,7 +106,7 @@ func (a *audit) restoreBackup(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("restored cluster: %w", err)
 	}
-	client := target.newClusterClient(getAddresses(shards[0].Members, false))
+	client := target.newClusterClient(shards)
 	defer client.Close()
 	return a.visitRecords(func(record *shardRecord) error {
 		restored, err := a.readBalances(ctx, client, record, promiseBackup)
@@ -124,7 +123,6 @@ func (a *audit) restoreBackup(ctx context.Context) error {
 		})
 		return errors.Join(
 			a.readSequences(ctx, client, earlierSequences, func(*sequence) promise { return promiseBackup }),
-			a.readCards(ctx, client, record, a.backupSpan.start, promiseBackup),
 			a.readReceipts(ctx, client, record, a.backupSpan, promiseBackup),
 			a.repeatDebits(ctx, client, record, included, promiseBackup))
 	})

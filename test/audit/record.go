@@ -4,24 +4,18 @@ import (
 	"compress/gzip"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
 )
 
-// Every debit subtracts 1 from an account. A balance thus identifies a version
-// of the account, and the replies alone give the order in which the debits took effect.
+// Every debit subtracts 1 from an account that starts at initialBalance. A balance thus identifies
+// a version of the account, and the replies alone give the order in which the debits took effect.
 const (
-	maxVersion       = 100_000_000
+	initialBalance   = 1_000_000_000
 	accountsPerShard = 32
 )
-
-// getInitialBalance gives each account its own range of balances, which reveals a reply to another request.
-func getInitialBalance(key string) int64 {
-	return (int64(crc32.ChecksumIEEE([]byte(key))) + 1) * 10 * maxVersion
-}
 
 // instant is a reading of this process's monotonic clock, relative to processStart.
 type instant = time.Duration
@@ -33,15 +27,14 @@ func getInstant() instant { return time.Since(processStart) }
 // span runs from before a request was first sent until after its reply was received.
 type span struct{ start, end instant }
 
-// observation is one balance in a reply. version is the initial balance minus that balance.
+// observation is one balance in a reply. version is initialBalance minus that balance.
 type observation struct{ account, version int32 }
 
-// readBatch holds the answered reads of one pipeline. node is 0 if the client chose the node.
+// readBatch holds the answered reads of one pipeline. node is 0 if go-redis chose the node.
 type readBatch struct {
 	span
 	node         nodeID
 	observations []observation
-	route        route
 }
 
 // leaderRead is an answered probe whose node then reported that it leads. Its span includes that report.
@@ -80,12 +73,6 @@ type exclusion struct {
 	promise promise
 }
 
-// minorityFault is a period in which a majority of caught-up nodes stays connected, so that reads must continue.
-type minorityFault struct {
-	span
-	name string
-}
-
 // shardRecord is everything that the clients of one shard sent and received, and the shard's faults.
 type shardRecord struct {
 	mutex       sync.Mutex
@@ -98,14 +85,6 @@ type shardRecord struct {
 	receipts    []receipt
 	expiredKeys []string
 	sequences   []*sequence
-	cards       []*card
-	probes      []*probe
-	// failedReads are the pipelines in which a read of the Go client failed.
-	failedReads []span
-	// freezes are the periods in which a leader's clocks are out of bounds, and only the Go client is promised current reads.
-	freezes []span
-	// freezeMutex is locked during those periods.
-	freezeMutex sync.RWMutex
 	members     []memberStatus
 	exclusions  []exclusion
 	// outages are the periods without a connected majority, which P5 does not count.
@@ -120,22 +99,6 @@ func (r *shardRecord) updateLocked(update func()) {
 	update()
 }
 
-// waitForBoundedClocks suspends a client that checks each reply at once, while its route may return stale reads.
-func (r *shardRecord) waitForBoundedClocks(clientRoute route) {
-	if !clientRoute.isGoClient() {
-		r.freezeMutex.RLock()
-		defer r.freezeMutex.RUnlock()
-	}
-}
-
-// hasOtherLeader reports whether the latest probe of a leader was sent after start, and not to node.
-func (r *shardRecord) hasOtherLeader(node nodeID, start instant) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	last := len(r.leaderReads) - 1
-	return last >= 0 && r.leaderReads[last].start > start && r.leaderReads[last].node != node
-}
-
 // writeFile saves the record as text, with times in nanoseconds.
 func (r *shardRecord) writeFile(directory string) error {
 	file, err := os.Create(filepath.Join(directory, fmt.Sprintf("record-%d.txt.gz", r.index)))
@@ -148,7 +111,7 @@ func (r *shardRecord) writeFile(directory string) error {
 		fmt.Fprintf(output, "debit %d %d id=%d %v\n", d.start, d.end, d.requestNumber, d.observation)
 	}
 	for _, batch := range r.reads {
-		fmt.Fprintf(output, "read %d %d node=%d route=%q %v\n", batch.start, batch.end, batch.node, batch.route, batch.observations)
+		fmt.Fprintf(output, "read %d %d node=%d %v\n", batch.start, batch.end, batch.node, batch.observations)
 	}
 	for _, read := range r.leaderReads {
 		fmt.Fprintf(output, "leader-read %d %d node=%d\n", read.start, read.end, read.node)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 )
 
 type promise string
@@ -19,12 +18,6 @@ const (
 	promiseResumption   promise = "P5 reads resume"
 	promiseRecovery     promise = "P6 a bad disk catches up first"
 	promiseSingleDebit  promise = "P7 a debit is applied once"
-	promiseConservation promise = "P8 money is conserved"
-	promisePayments     promise = "authorizations reply as documented"
-	promiseAvailability promise = "reads continue while a minority fails"
-	promiseLeadership   promise = "slow leaders hand over, paused ones stay"
-	promiseMistakes     promise = "a harmful command is refused"
-	promiseUpgrade      promise = "a rolling upgrade completes"
 	promiseCommands     promise = "commands reply as documented"
 	promiseRefusedWrite promise = "a refused write is never executed"
 	promiseAtomicity    promise = "a command on several keys is atomic"
@@ -38,9 +31,8 @@ const (
 
 var allPromises = []promise{
 	promiseDurability, promiseFreshness, promiseSingleLease, promiseRefusal, promiseResumption,
-	promiseRecovery, promiseSingleDebit, promiseConservation, promisePayments, promiseCommands, promiseRefusedWrite, promiseAtomicity,
+	promiseRecovery, promiseSingleDebit, promiseCommands, promiseRefusedWrite, promiseAtomicity,
 	promiseExpiry, promiseScan, promiseBackup, promiseMaintenance, promiseAccess,
-	promiseAvailability, promiseLeadership, promiseMistakes, promiseUpgrade,
 }
 
 type verdict struct {
@@ -54,8 +46,8 @@ type report struct {
 	verdicts    map[promise]*verdict
 	errorCounts map[string]int
 	notes       []string
-	// optionalPromises are those for which the selected scenarios need not give evidence.
-	optionalPromises []promise
+	// isPartial is set if only one scenario ran, so that some promises cannot have evidence.
+	isPartial bool
 }
 
 func newReport() *report {
@@ -81,21 +73,6 @@ func (r *report) addViolation(p promise, format string, arguments ...any) {
 	}
 }
 
-func (r *report) checkCondition(p promise, isMet bool, format string, arguments ...any) {
-	if r.addEvidence(p, 1); !isMet {
-		r.addViolation(p, format, arguments...)
-	}
-}
-
-// addTarget reports a speed target. A miss does not fail the run, because the audit competes with the nodes for CPUs.
-func (r *report) addTarget(name string, actual, target time.Duration) {
-	note := fmt.Sprintf("%s: %v", name, actual.Round(time.Millisecond))
-	if actual > target {
-		note += fmt.Sprint(", MISSED the target of ", target)
-	}
-	r.notes = append(r.notes, note)
-}
-
 func (r *report) countError(class string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -104,7 +81,7 @@ func (r *report) countError(class string) {
 
 func (r *report) hasPassed() bool {
 	return !slices.ContainsFunc(allPromises, func(p promise) bool {
-		return r.verdicts[p].violationCount > 0 || r.verdicts[p].evidenceCount == 0 && !slices.Contains(r.optionalPromises, p)
+		return r.verdicts[p].violationCount > 0 || r.verdicts[p].evidenceCount == 0 && !r.isPartial
 	})
 }
 
@@ -114,8 +91,6 @@ func (r *report) String() string {
 		v, outcome := r.verdicts[p], "passed"
 		if v.violationCount > 0 {
 			outcome = fmt.Sprintf("VIOLATED %d times", v.violationCount)
-		} else if v.evidenceCount == 0 && slices.Contains(r.optionalPromises, p) {
-			outcome = "not part of this run"
 		} else if v.evidenceCount == 0 {
 			outcome = "NOT CHECKED"
 		}

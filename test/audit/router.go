@@ -11,33 +11,29 @@ import (
 // router follows the leader of one shard for one goroutine. Unlike the cluster client it never resends,
 // so each reply describes the only attempt.
 type router struct {
-	cluster       *cluster
-	record        *shardRecord
-	random        *rand.Rand
-	clients       map[string]sender
-	address       string
-	usesEndpoints bool
+	cluster *cluster
+	record  *shardRecord
+	random  *rand.Rand
+	clients map[string]*redis.Client
+	address string
 }
 
-func (a *audit) newRouter(record *shardRecord, random *rand.Rand, usesEndpoints bool) *router {
-	r := &router{cluster: a.cluster, record: record, random: random, usesEndpoints: usesEndpoints, clients: map[string]sender{}}
+func (a *audit) newRouter(record *shardRecord, random *rand.Rand) *router {
+	r := &router{cluster: a.cluster, record: record, random: random, clients: map[string]*redis.Client{}}
 	r.selectRandomMember()
 	return r
 }
 
 func (r *router) selectRandomMember() {
-	r.record.updateLocked(func() {
-		addresses := getAddresses(r.record.members, r.usesEndpoints)
-		r.address = addresses[r.random.IntN(len(addresses))]
-	})
+	r.record.updateLocked(func() { r.address = r.record.members[r.random.IntN(len(r.record.members))].Address })
 }
 
-// sendPipeline sends one pipeline to the current node, and selects the node for the next one.
-func (r *router) sendPipeline(ctx context.Context, requests [][]any) []*redis.Cmd {
+// sendOnce sends one pipeline to the current node, and selects the node for the next one.
+func (r *router) sendOnce(ctx context.Context, requests [][]any) []*redis.Cmd {
 	if r.clients[r.address] == nil {
-		r.clients[r.address] = redisClient{redis.NewClient(r.cluster.getNodeOptions(r.address))}
+		r.clients[r.address] = redis.NewClient(r.cluster.getNodeOptions(r.address))
 	}
-	replies := r.clients[r.address].sendPipeline(ctx, requests)
+	replies := sendPipeline(ctx, r.clients[r.address], requests)
 	if err := replies[len(replies)-1].Err(); err != nil {
 		switch class, _ := classifyError(err, false); class {
 		case "MOVED":
@@ -49,9 +45,8 @@ func (r *router) sendPipeline(ctx context.Context, requests [][]any) []*redis.Cm
 	return replies
 }
 
-func (r *router) Close() error {
+func (r *router) closeClients() {
 	for _, client := range r.clients {
 		client.Close()
 	}
-	return nil
 }

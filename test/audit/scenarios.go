@@ -24,9 +24,6 @@ type group struct {
 	ctx   context.Context
 	nodes map[*shardRecord][]nodeID
 	err   error
-	// name and machines are set in a machine scenario.
-	name     string
-	machines []string
 }
 
 type scenario struct {
@@ -35,7 +32,7 @@ type scenario struct {
 }
 
 var scenarios = []scenario{
-	{"cut-leader", func(g *group) { cutLeader(g, "isolate") }},
+	{"cut-leader", cutLeader},
 	{"wipe", func(g *group) { loseDisk(g, os.RemoveAll) }},
 	{"kill-minority", killMinority},
 	{"late-acks", delayAcknowledgements},
@@ -46,88 +43,23 @@ var scenarios = []scenario{
 	{"bit-flip", func(g *group) { loseDisk(g, flipBit) }},
 	{"crash-loop", crashRepeatedly},
 	{"recover", recoverFromMinority},
-	{"cut-inbound", func(g *group) { cutLeader(g, "isolate", "--direction", "in") }},
-	{"cut-partly", func(g *group) { cutLeader(g, "cut", "--peer-node", g.formatNodes(roles{2, 3, 4})) }},
-	{"star", cutAroundFollower},
-	{"freeze-raw-clock", func(g *group) { suspendLeader(g, "raw") }},
-	{"freeze-boot-clock", func(g *group) { suspendLeader(g, "boot") }},
-	{"freeze-leader", freezeLeader},
-	{"handovers", handOverRepeatedly},
 }
 
-// selectScenarios takes comma-separated names. An empty string selects all.
-func selectScenarios(all []scenario, names string) []scenario {
-	return slices.DeleteFunc(slices.Clone(all), func(s scenario) bool { return names != "" && !slices.Contains(strings.Split(names, ","), s.name) })
+func selectScenarios(name string) []scenario {
+	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool { return name != "" && s.name != name })
 }
 
-// cutLeader keeps the fault until a successor acknowledges debits, so that the end of the fault cannot satisfy P5.
-func cutLeader(g *group, fault ...string) {
-	g.injectFault(leaderRole, fault...)
+func cutLeader(g *group) {
+	g.injectFault(leaderRole, "isolate")
 	start := getInstant()
 	g.sleepTimeouts(1.5)
-	g.waitForDebits()
 	g.recordExclusion(leaderRole, start, g.effectiveLease, promiseRefusal)
-}
-
-// cutAroundFollower leaves only the links of node 1, whose log is the shortest. No majority is fully connected.
-func cutAroundFollower(g *group) {
-	outageStart, others := getInstant(), roles{0, 2, 3, 4}
-	g.injectFault(roles{1}, "isolate")
-	g.waitForDebits()
-	for i, role := range others[:len(others)-1] {
-		g.injectFault(roles{role}, "cut", "--peer-node", g.formatNodes(others[i+1:]))
-	}
-	start := getInstant()
-	g.injectFault(roles{1}, "heal")
-	g.sleepTimeouts(1.7)
-	g.recordExclusion(others, start, g.effectiveLease, promiseRefusal)
-	g.endOutage(outageStart)
-}
-
-// suspendLeader pauses a leader, but not its endpoint, while one of its clocks stands still. The other must end the lease.
-func suspendLeader(g *group, frozenSource string) {
-	g.injectFault(leaderRole, "clock", "--freeze", "--source", frozenSource)
-	pauseLeader(g)
-}
-
-// freezeLeader stops a leader with both clocks for longer than max_clock_pause. In read mode lease, only the Go client is protected.
-func freezeLeader(g *group) {
-	start := getInstant()
-	for record := range g.nodes {
-		if g.readMode == leaseReadMode {
-			record.freezeMutex.Lock()
-			defer func() {
-				record.freezes = append(record.freezes, span{start, getInstant()})
-				record.freezeMutex.Unlock()
-			}()
-		}
-	}
-	g.injectFault(leaderRole, "isolate")
-	g.injectFault(leaderRole, "clock", "--skew=-0.99")
-	g.injectFault(leaderRole, "pause")
-	g.sleepTimeouts(1.3)
-	g.injectFault(leaderRole, "resume")
-	g.sleepTimeouts(0.4)
-	g.injectFault(leaderRole, "heal")
-	sleepFor(g.ctx, g.effectiveLease)
-}
-
-// handOverRepeatedly ends leases early, by transfers and by crashes, while the endpoints read from them.
-func handOverRepeatedly(g *group) {
-	for end := getInstant() + g.scaleTimeout(1.5); g.err == nil && getInstant() < end; {
-		g.runStep("transfer", "--shard", g.formatShards())
-		g.waitForDebits()
-		g.runStep("fault", "kill", "--leader", g.formatShards())
-		g.waitForDebits()
-		g.sleepTimeouts(0.2)
-	}
 }
 
 func killMinority(g *group) {
 	g.injectFault(roles{0, 1}, "disk", "--drop-unsynced")
 	g.injectFault(roles{0, 1}, "kill", "--hold")
 	g.sleepTimeouts(1.5)
-	g.waitForDebits()
 }
 
 // delayAcknowledgements lets acknowledgements reach a lagging leader after it can no longer send.
@@ -244,44 +176,26 @@ func recoverFromMinority(g *group) {
 	g.endOutage(outageStart)
 }
 
-// visitMembers calls visit with the current status of each target.
-func (g *group) visitMembers(targets roles, visit func(*shardRecord, memberStatus)) {
-	members := map[nodeID]memberStatus{}
-	isMissing := func(node nodeID) bool { return members[node].Status == nil }
-	g.runAction(func() error {
-		return waitUntil(g.ctx, "the status of the nodes "+g.formatNodes(targets), func() bool {
-			shards, _ := g.cluster.getStatus(g.ctx) // After an error, the members stay missing.
-			for _, shard := range shards {
-				for _, member := range shard.Members {
-					if isMissing(member.ID) {
-						members[member.ID] = member
-					}
-				}
-			}
-			for _, nodes := range g.nodes {
-				if slices.ContainsFunc(targets.selectNodes(nodes), isMissing) {
-					return false
-				}
-			}
-			return true
-		})
-	})
-	if g.err != nil {
-		return
-	}
-	for record, nodes := range g.nodes {
-		for _, node := range targets.selectNodes(nodes) {
-			visit(record, members[node])
-		}
-	}
-}
-
 // countElectionsWon returns the number of elections that the current process of each target has won.
 func (g *group) countElectionsWon(targets roles) map[nodeID]int {
+	var shards []shardStatus
+	if g.err == nil {
+		shards, g.err = g.cluster.getStatus(g.ctx)
+	}
 	winCounts := map[nodeID]int{}
-	g.visitMembers(targets, func(_ *shardRecord, member memberStatus) {
-		winCounts[member.ID] = member.Status.Metrics.Events["election-won"]
-	})
+	for _, shard := range shards {
+		nodes, isInGroup := g.nodes[g.records[shard.Shard]]
+		for _, member := range shard.Members {
+			if !isInGroup || !slices.Contains(targets.selectNodes(nodes), member.ID) {
+				continue
+			}
+			if member.Status == nil {
+				g.err = fmt.Errorf("node %d did not report its status", member.ID)
+				return nil
+			}
+			winCounts[member.ID] = member.Status.Metrics.Events["election-won"]
+		}
+	}
 	return winCounts
 }
 
@@ -296,15 +210,6 @@ func restoreDirectory(directory string) error {
 // flipBit damages the first batch of each log segment, and keeps the rest of the file.
 func flipBit(directory string) error {
 	const firstPayloadOffset = 4096 + 40
-	return modifySegments(directory, func(_ string, content []byte) ([]byte, error) {
-		if firstPayloadOffset < len(content) {
-			content[firstPayloadOffset] ^= 1
-		}
-		return content, nil
-	})
-}
-
-func modifySegments(directory string, modify func(path string, content []byte) ([]byte, error)) error {
 	paths, _ := filepath.Glob(filepath.Join(directory, "segment-*"))
 	if len(paths) == 0 {
 		return fmt.Errorf("%s has no segment", directory)
@@ -314,8 +219,8 @@ func modifySegments(directory string, modify func(path string, content []byte) (
 		if err != nil {
 			return err
 		}
-		if content, err = modify(path, content); err != nil {
-			return err
+		if len(content) > firstPayloadOffset {
+			content[firstPayloadOffset] ^= 1
 		}
 		if err := os.WriteFile(path, content, 0o600); err != nil {
 			return err
@@ -331,28 +236,17 @@ func (r roles) selectNodes(nodes []nodeID) (selected []nodeID) {
 	return selected
 }
 
-func (g *group) formatShards() string {
-	var indexes []string
-	for _, record := range g.records {
-		if g.nodes[record] != nil {
-			indexes = append(indexes, strconv.Itoa(record.index))
-		}
+func (g *group) injectFault(targets roles, arguments ...string) {
+	if g.err != nil {
+		return
 	}
-	return strings.Join(indexes, ",")
-}
-
-func (g *group) formatNodes(targets roles) string {
 	var ids []string
 	for _, nodes := range g.nodes {
 		for _, node := range targets.selectNodes(nodes) {
 			ids = append(ids, strconv.Itoa(int(node)))
 		}
 	}
-	return strings.Join(ids, ",")
-}
-
-func (g *group) injectFault(targets roles, arguments ...string) {
-	g.runStep(slices.Concat([]string{"fault"}, arguments, []string{"--node", g.formatNodes(targets)})...)
+	g.err = g.runCommand(g.ctx, slices.Concat([]string{"fault"}, arguments, []string{"--node", strings.Join(ids, ",")})...)
 }
 
 func (g *group) modifyDirectories(targets roles, modify func(string) error) {

@@ -90,30 +90,24 @@ func (s *sequence) acceptPipeline(commands []command, replies []*redis.Cmd, resu
 	}
 }
 
-// runSequences runs one sequence after another on a shard, until loadCtx ends. client is a router or the Go client, which orders no pipeline.
-func (a *audit) runSequences(ctx, loadCtx context.Context, record *shardRecord, client sender, random *rand.Rand) {
-	nodeRouter, isRouter := client.(*router)
-	if isRouter {
-		defer client.Close()
-	}
+// runSequences runs one sequence after another on a shard, until loadCtx ends.
+func (a *audit) runSequences(ctx, loadCtx context.Context, record *shardRecord, random *rand.Rand) {
+	router := a.newRouter(record, random)
+	defer router.closeClients()
 	for loadCtx.Err() == nil {
 		s := newSequence(fmt.Sprintf("sequence:{%s}:%d", record.keys[0], a.requestCount.Add(1)))
 		for s.refusedCount == 0 && !s.isUncertain && sleepFor(loadCtx, sequenceInterval) {
-			commands := make([]command, 1)
-			if isRouter {
-				record.waitForBoundedClocks(redisRoute)
-				commands = make([]command, 1+random.IntN(maxPipelineSize))
-			}
+			commands := make([]command, 1+random.IntN(maxPipelineSize))
 			for i := range commands {
 				commands[i] = s.keys.drawCommand(random)
 			}
-			if isRouter && random.IntN(pipelinesPerMisdirection) == 0 {
-				nodeRouter.selectRandomMember()
+			if random.IntN(pipelinesPerMisdirection) == 0 {
+				router.selectRandomMember()
 			}
-			s.acceptPipeline(commands, client.sendPipeline(ctx, getRequests(commands)), a.report)
+			s.acceptPipeline(commands, router.sendOnce(ctx, getRequests(commands)), a.report)
 		}
 		s.end = getInstant()
-		record.updateLocked(func() { record.sequences = append(record.sequences, s) })
+		record.sequences = append(record.sequences, s)
 	}
 }
 
@@ -125,7 +119,7 @@ func getRequests(commands []command) (requests [][]any) {
 }
 
 // readSequences compares the values, TTLs and remembered outcomes of each sequence with its states.
-func (a *audit) readSequences(ctx context.Context, client sender, sequences []*sequence, getPromise func(*sequence) promise) error {
+func (a *audit) readSequences(ctx context.Context, client redis.Cmdable, sequences []*sequence, getPromise func(*sequence) promise) error {
 	for batch := range slices.Chunk(sequences, readBackBatchSize/25) {
 		var commands []command
 		var owners []*sequence

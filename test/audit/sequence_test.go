@@ -7,7 +7,12 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-func newValueOrError(value any) *redis.Cmd {
+type errorReply string
+
+func (e errorReply) Error() string { return string(e) }
+func (errorReply) RedisError()     {}
+
+func newReply(value any) *redis.Cmd {
 	if err, isError := value.(error); isError {
 		return redis.NewCmdResult(nil, err)
 	}
@@ -39,10 +44,10 @@ func TestSequenceReportsEachViolation(t *testing.T) {
 		s, result := &sequence{states: map[modelState]bool{{values: [modelKeyCount]modelValue{{exists: true, number: 5}}}: true}}, newReport()
 		var replies []*redis.Cmd
 		for _, value := range test.replies {
-			replies = append(replies, newValueOrError(value))
+			replies = append(replies, newReply(value))
 		}
 		s.acceptPipeline(test.commands, replies, result)
-		s.acceptReply(keys.newMultipleGet(), newValueOrError([]any{test.finalBalance, nil, nil}), promiseDurability, result)
+		s.acceptReply(keys.newMultipleGet(), newReply([]any{test.finalBalance, nil, nil}), promiseDurability, result)
 		assertViolations(t, name, test.expected, result)
 	}
 }

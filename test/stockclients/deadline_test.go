@@ -21,7 +21,7 @@ func TestCallsEndAtTheirDeadline(t *testing.T) {
 	libraries := findInstalledLibraries(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cards := createCards(t, cluster, 1)
-	callers := openCallers(t, libraries, cluster.GetAddresses(), cards)
+	callers := openCallers(t, libraries, cluster, cards)
 	require.NoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes))
 	clocktest.WaitUntil(t, testcluster.Timeout, "every node has stopped", func() bool {
 		return !slices.ContainsFunc(cluster.Topology.Nodes, func(node topology.Node) bool { return !cluster.Faults.IsPaused(node) })

@@ -14,7 +14,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/injector"
-	"github.com/bellhaven-pay/leasekv/internal/check/launcher"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -105,9 +104,9 @@ func createCards(t *testing.T, cluster *testcluster.Cluster, cardCount int) (car
 }
 
 // openCallers returns a caller for each library, after one successful round.
-func openCallers(t *testing.T, libraries []library, addresses []string, cards []*card) (callers []*caller) {
+func openCallers(t *testing.T, libraries []library, cluster *testcluster.Cluster, cards []*card) (callers []*caller) {
 	for _, entry := range libraries {
-		opened := entry.open(t, addresses[:3])
+		opened := entry.open(t, cluster.GetAddresses()[:3])
 		t.Cleanup(func() { opened.Close() })
 		callers = append(callers, &caller{t: t, name: entry.name, store: opened, cards: cards})
 	}
@@ -143,37 +142,20 @@ func TestFailover(t *testing.T) {
 			if *measuresRecovery {
 				t.Parallel()
 			}
-			runFailover(t, libraries, inject, (*launcher.Cluster).GetAddresses)
+			runFailover(t, libraries, inject)
 		})
 	}
 }
 
-func TestFailoverThroughEndpoints(t *testing.T) {
-	libraries := findInstalledLibraries(t)
-	for name, inject := range nodeFaults {
-		t.Run(name, func(t *testing.T) { runFailover(t, libraries, inject, listEndpoints) })
-	}
-}
-
-func listEndpoints(cluster *launcher.Cluster) (addresses []string) {
-	for _, machine := range cluster.Topology.Machines {
-		addresses = append(addresses, machine.GetEndpointAddress())
-	}
-	return addresses
-}
-
-func runFailover(t *testing.T, libraries []library, inject nodeFault, listSeeds func(*launcher.Cluster) []string) {
+func runFailover(t *testing.T, libraries []library, inject nodeFault) {
 	options := testcluster.Options{ShardCount: 2}
 	if *measuresRecovery {
 		options.Profile, options.ReplicaCount = topology.ProfileDefault, 5
 	}
 	cluster := testcluster.Start(t, options)
-	callers := openCallers(t, libraries, listSeeds(cluster.Cluster), createCards(t, cluster, options.ShardCount))
+	callers := openCallers(t, libraries, cluster, createCards(t, cluster, options.ShardCount))
 
 	leader := []topology.Node{cluster.WaitForLeader(0)}
-	stopPayments := startPayments(callers)
-	defer stopPayments()
-	runRounds(callers)
 	stopLoad := startLoad(callers)
 	defer stopLoad()
 	require.NoError(t, inject(testcluster.NewContext(t), cluster, leader))
@@ -185,7 +167,6 @@ func runFailover(t *testing.T, libraries []library, inject nodeFault, listSeeds 
 	for range 5 {
 		runRounds(callers)
 	}
-	stopPayments()
 	for _, c := range callers {
 		c.checkOutcome(2 * cluster.Topology.Timing.ElectionTimeout)
 	}

@@ -19,7 +19,6 @@ const (
 )
 
 type store interface {
-	paymentStore
 	Get(ctx context.Context, key string) (string, error)
 	Debit(ctx context.Context, key string, amount int64, requestID string) (clients.Decision, error)
 	Close() error

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
@@ -78,7 +77,7 @@ func TestReadsContinueDuringOutage(t *testing.T) {
 
 func runOutages(t *testing.T, libraries []library, plan outagePlan) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: *outageShardCount, ReplicaCount: outageMachineCount, Profile: topology.ProfileDefault})
-	callers := openCallers(t, libraries, cluster.GetAddresses(), createCards(t, cluster, min(*outageShardCount, outageMachineCount)))
+	callers := openCallers(t, libraries, cluster, createCards(t, cluster, min(*outageShardCount, outageMachineCount)))
 	records := make([]readRecord, len(callers))
 	for index := range records {
 		records[index].longestReads = make([]time.Duration, plan.trialCount)
@@ -126,7 +125,7 @@ func waitUntilReady(t *testing.T, cluster *testcluster.Cluster, nodes []topology
 			if err != nil {
 				return err
 			}
-			return health.CheckReady(&status)
+			return status.CheckReady()
 		})
 	}
 }

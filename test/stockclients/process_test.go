@@ -19,19 +19,20 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
 
-// processCall is one line of a driver's input. Method is the name that it has in JavaScript.
+// processCall is one line of a driver's input. It is a debit if it has a RequestID, and otherwise a read.
 type processCall struct {
 	ID             int64   `json:"id"`
-	Method         string  `json:"method"`
-	Arguments      []any   `json:"arguments"`
+	Key            string  `json:"key"`
+	Amount         int64   `json:"amount"`
+	RequestID      string  `json:"requestID"`
 	TimeoutSeconds float64 `json:"timeoutSeconds"`
 }
 
 // processReply is one line of a driver's output.
 type processReply struct {
-	ID     int64
-	Result json.RawMessage
-	Error  string
+	ID           int64
+	Value, Error string
+	clients.Decision
 }
 
 // processStore passes calls to a driver in testdata.
@@ -100,20 +101,14 @@ func (s *processStore) runCall(ctx context.Context, call processCall) (reply pro
 	}
 }
 
-func callMethod[T any](ctx context.Context, s *processStore, method string, arguments ...any) (result T, err error) {
-	reply, err := s.runCall(ctx, processCall{Method: method, Arguments: arguments})
-	if err == nil {
-		err = json.Unmarshal(reply.Result, &result)
-	}
-	return result, err
-}
-
 func (s *processStore) Get(ctx context.Context, key string) (string, error) {
-	return callMethod[string](ctx, s, "get", key)
+	reply, err := s.runCall(ctx, processCall{Key: key})
+	return reply.Value, err
 }
 
 func (s *processStore) Debit(ctx context.Context, key string, amount int64, requestID string) (clients.Decision, error) {
-	return callMethod[clients.Decision](ctx, s, "debit", key, amount, requestID)
+	reply, err := s.runCall(ctx, processCall{Key: key, Amount: amount, RequestID: requestID})
+	return reply.Decision, err
 }
 
 func (s *processStore) Close() error { return s.process.Process.Kill() }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"testing"
@@ -78,7 +77,6 @@ func startCluster(t *testing.T, binary binaryPath) *cluster {
 	}, slices.Repeat([]string{"127.0.0.1"}, len(machineNames))...)
 	content, err := exec.Command(string(binary), arguments...).Output()
 	require.NoError(t, err)
-	content = regexp.MustCompile(`(?m)^endpoint_port = .*$`).ReplaceAll(content, nil) // The released program refuses it.
 	require.NoError(t, os.WriteFile(c.getPath("cluster.toml"), content, 0o600))
 	t.Cleanup(c.stopAndLogOutput)
 	for _, machine := range machineNames {

@@ -73,7 +73,6 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 	c := startCluster(t, released)
 	c.requireSuccess(released, "init")
 	load := startLoad(c)
-	newPaymentChecker(c).requireReplies(releasedExchanges...)
 	compactLogs(c, load)
 
 	lastIndex := len(machineNames) - 1
@@ -82,10 +81,6 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 		releasedMachine := machineNames[index+1]
 		injectFaults(c, released, upgradedMachine, releasedMachine)
 		injectFaults(c, current, releasedMachine, upgradedMachine)
-		for _, leaderMachine := range []string{upgradedMachine, releasedMachine} {
-			c.transferLeaders(current, leaderMachine)
-			newPaymentChecker(c).requireRefusals()
-		}
 		c.waitForMembers(func(_ int, member memberStatus) error {
 			require.Equal(t, releasedFeatureVersion, member.Status.Replica.FeatureVersion, "feature_version of node %d", member.ID)
 			return nil
@@ -95,17 +90,11 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 
 	upgradeMachine(c, machineNames[lastIndex], current)
 	c.waitForNewestFeatureVersion()
-	newPaymentChecker(c).requireUpgraded()
-	injectFaults(c, current, machineNames[0], machineNames[1])
-	// The released program still operates the cluster, but must refuse records that it cannot verify.
-	c.transferLeaders(released, machineNames[1])
-	_, err := c.runCommand(released, "backup", "--output", t.TempDir())
-	require.ErrorContains(t, err, "snapshot version 2 is not the supported version 1")
+	injectFaults(c, released, machineNames[0], machineNames[1])
 	crashMachines(c, machineNames...)
 	c.waitForNewestFeatureVersion()
 	load.stopWorkers()
 	load.requireAccounts(c)
-	newPaymentChecker(c).requireUpgraded()
 }
 
 // The supervisors keep running the released build, and start nodes from the installed binary.
@@ -132,7 +121,6 @@ func TestRestoreOfReleasedBackup(t *testing.T) {
 	source := startCluster(t, released)
 	source.requireSuccess(released, "init")
 	load := startLoad(source)
-	newPaymentChecker(source).requireReplies(releasedExchanges...)
 	compactLogs(source, load)
 	load.stopWorkers()
 	backupDirectory := t.TempDir()
@@ -147,5 +135,4 @@ func TestRestoreOfReleasedBackup(t *testing.T) {
 	target.requireSuccess(current, "restore", "--input", backupDirectory)
 	load.requireAccounts(target)
 	target.waitForNewestFeatureVersion()
-	newPaymentChecker(target).requireUpgraded()
 }

@@ -1,7 +1,6 @@
 // @ts-check
 import { Cluster, ReplyError } from "ioredis";
-import { createPayments } from "./payments.js";
-import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwWriteError } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
 
 /** @type {(error: any) => boolean} */
 const isFinal = (error) => error instanceof ReplyError && !isRetryableReply(error.message);
@@ -26,34 +25,29 @@ function createClient(addresses, scaleReads) {
  * @param {import("./retry.js").Address[]} addresses nodes on several machines
  */
 export async function createStore(addresses) {
-  // ioredis selects the node inside call, from a list that starts with the leader.
+  // ioredis selects the node inside get, from a list that starts with the leader.
   let nodeIndex = 0;
   const reader = createClient(addresses, (/** @type {unknown[]} */ nodes) => nodes[nodeIndex % nodes.length]);
   const writer = createClient(addresses, "master");
 
-  /** @type {import("./payments.js").Sender} */
-  const sendRead = (signal, _key, [name, ...rest]) =>
-    retryCall(signal, READ_HEDGE_DELAY_MS, isFinal, (attemptIndex) => {
-      nodeIndex = attemptIndex;
-      const reply = reader.call(name, ...rest);
-      nodeIndex = 0;
-      return applyTimeout(reply);
-    });
-
-  /** @type {import("./payments.js").Sender} */
-  const sendWrite = (signal, _key, [name, ...rest]) => retryCall(signal, ATTEMPT_TIMEOUT_MS, isFinal, () => applyTimeout(writer.call(name, ...rest)));
+  /** @type {(key: string, attemptIndex: number) => Promise<string | null>} */
+  function sendRead(key, attemptIndex) {
+    nodeIndex = attemptIndex;
+    const reply = reader.get(key);
+    nodeIndex = 0;
+    return applyTimeout(reply);
+  }
 
   return {
-    ...createPayments(sendRead, sendWrite),
-
     /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
-    get: (signal, key) => sendRead(signal, key, ["get", key]),
+    get: (signal, key) => retryCall(signal, READ_HEDGE_DELAY_MS, isFinal, (attemptIndex) => sendRead(key, attemptIndex)),
 
     /**
      * ioredis finds the key of FCALL, but would send DEBIT to a random node.
      * @type {(signal: AbortSignal, key: string, amount: number, requestId: string) => Promise<import("./retry.js").Decision>}
      */
-    debit: (signal, key, amount, requestId) => sendWrite(signal, key, ["fcall", "debit", "1", key, String(amount), requestId]).then(parseDecision, throwWriteError),
+    debit: (signal, key, amount, requestId) =>
+      retryCall(signal, ATTEMPT_TIMEOUT_MS, isFinal, () => applyTimeout(writer.fcall("debit", 1, key, amount, requestId))).then(parseDecision, throwDebitError),
 
     close: () => [reader, writer].forEach((client) => client.disconnect()),
   };

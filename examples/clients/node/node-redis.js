@@ -1,8 +1,7 @@
 // @ts-check
 import calculateSlot from "cluster-key-slot";
 import { ErrorReply, createCluster } from "redis";
-import { createPayments } from "./payments.js";
-import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwWriteError } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
 
 const CONNECT_TIMEOUT_MS = 10_000;
 
@@ -66,11 +65,12 @@ async function createReplaceableClient(addresses, isReader) {
   }
 
   return {
-    /** @type {import("./payments.js").Sender} */
-    sendCommand: (signal, key, command) =>
+    /** @type {(signal: AbortSignal, name: string, key: string, ...rest: string[]) => Promise<any>} */
+    sendCommand: (signal, name, key, ...rest) =>
       retryCall(signal, isReader ? READ_HEDGE_DELAY_MS : ATTEMPT_TIMEOUT_MS, isFinal, async (attemptIndex) => {
         const current = client;
         try {
+          const command = [name, key, ...rest];
           const { replicas = [] } = current.slots[calculateSlot(key)];
           const nodeIndex = isReader ? attemptIndex % (1 + replicas.length) : 0;
           if (nodeIndex === 0) return await applyTimeout(current.sendCommand(key, false, command));
@@ -94,13 +94,11 @@ async function createReplaceableClient(addresses, isReader) {
 export async function createStore(addresses) {
   const [reader, writer] = [await createReplaceableClient(addresses, true), await createReplaceableClient(addresses, false)];
   return {
-    ...createPayments(reader.sendCommand, writer.sendCommand),
-
     /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
-    get: (signal, key) => reader.sendCommand(signal, key, ["GET", key]),
+    get: (signal, key) => reader.sendCommand(signal, "GET", key),
 
     /** @type {(signal: AbortSignal, key: string, amount: number, requestId: string) => Promise<import("./retry.js").Decision>} */
-    debit: (signal, key, amount, requestId) => writer.sendCommand(signal, key, ["DEBIT", key, String(amount), requestId]).then(parseDecision, throwWriteError),
+    debit: (signal, key, amount, requestId) => writer.sendCommand(signal, "DEBIT", key, String(amount), requestId).then(parseDecision, throwDebitError),
 
     close: () => [reader, writer].forEach((client) => client.close()),
   };

@@ -6,10 +6,7 @@ export const ATTEMPT_TIMEOUT_MS = 2000;
  * How long a read waits for a reply before it also asks a replica. Replicas confirm each read with a
  * majority, so they are never stale, and they answer while a shard has no leader.
  */
-export const READ_HEDGE_DELAY_MS = 100;
-/** Once a call has asked REPLICA_COUNT nodes, its hedge delay is SLOW_HEDGE_FACTOR times longer, so that it adds little to an overload. */
-const REPLICA_COUNT = 5;
-const SLOW_HEDGE_FACTOR = 5;
+export const READ_HEDGE_DELAY_MS = 200;
 /** The delay after a failed attempt grows by RETRY_DELAY_STEP_MS for each attempt, up to MAX_RETRY_DELAY_MS. */
 const RETRY_DELAY_STEP_MS = 10;
 const MAX_RETRY_DELAY_MS = 100;
@@ -23,16 +20,16 @@ export const isRetryableReply = (message) => /^(MOVED|TRYAGAIN|CLUSTERDOWN|UNCER
 /** @type {(reply: any) => Decision} */
 export const parseDecision = ([approved, remaining]) => ({ isApproved: approved === 1, remaining });
 
-/** The write may have been applied. Repeating its request ID returns the outcome. */
+/** The debit may have been applied. Repeating its request ID returns the outcome. */
 export class UnknownOutcomeError extends Error {}
 
 /**
- * Trusts only NOKEY, IDCONFLICT and NOHOLD to mean "not applied". Any other error, such as OOM, describes
+ * Trusts only NOKEY and IDCONFLICT to mean "not applied". Any other error, such as OOM, describes
  * the last attempt alone, and an earlier one may have succeeded.
  * @type {(error: any) => never}
  */
-export const throwWriteError = (error) => {
-  throw /^(NOKEY|IDCONFLICT|NOHOLD) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
+export const throwDebitError = (error) => {
+  throw /^(NOKEY|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
 };
 
 /** @type {<T>(promise: Promise<T>) => Promise<T>} */
@@ -67,7 +64,6 @@ export async function retryCall(signal, hedgeDelayMs, isFinal, attempt) {
       signal.addEventListener("abort", handleAbort);
       async function runAttempt() {
         const attemptNumber = ++attemptCount;
-        if (attemptNumber === REPLICA_COUNT) hedgeDelayMs = Math.min(SLOW_HEDGE_FACTOR * hedgeDelayMs, ATTEMPT_TIMEOUT_MS);
         timer = setTimeout(runAttempt, hedgeDelayMs);
         try {
           resolve(await attempt(attemptNumber - 1));

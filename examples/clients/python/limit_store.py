@@ -1,4 +1,4 @@
-"""Reads and charges card limits through failovers with redis-py."""
+"""Reads and debits card limits through failovers with redis-py."""
 
 import threading
 import time
@@ -18,10 +18,7 @@ if redis.VERSION < (7, 4):
 ATTEMPT_TIMEOUT_SECONDS = 2.0
 # How long a read waits for a reply before it also asks a replica. Replicas confirm each read with a
 # majority, so they are never stale, and they answer while a shard has no leader.
-READ_HEDGE_DELAY_SECONDS = 0.1
-# Once a call has asked REPLICA_COUNT nodes, its hedge delay is SLOW_HEDGE_FACTOR times longer, so that it adds little to an overload.
-REPLICA_COUNT = 5
-SLOW_HEDGE_FACTOR = 5
+READ_HEDGE_DELAY_SECONDS = 0.2
 # The delay after a failed attempt grows by RETRY_DELAY_STEP_SECONDS for each attempt, up to MAX_RETRY_DELAY_SECONDS.
 RETRY_DELAY_STEP_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.1
@@ -35,21 +32,8 @@ class Decision(NamedTuple):
     remaining: int
 
 
-class Authorization(NamedTuple):
-    is_approved: bool
-    amount: int
-    reason: str
-    key: str | None
-    balances: list[int]
-
-
-class Outcome(NamedTuple):
-    status: str
-    amount: int
-
-
 class UnknownOutcomeError(TimeoutError):
-    """The write may have been applied. Repeating its request ID returns the outcome."""
+    """The debit may have been applied. Repeating its request ID returns the outcome."""
 
 
 def is_final_error(error: Exception) -> bool:
@@ -71,10 +55,7 @@ def retry_call(timeout_seconds: float, hedge_delay_seconds: float, start_attempt
             if now >= next_attempt_time:
                 newest = start_attempt(attempt_count)
                 pending.add(newest)
-                attempt_count += 1
-                if attempt_count == REPLICA_COUNT:
-                    hedge_delay_seconds = min(SLOW_HEDGE_FACTOR * hedge_delay_seconds, ATTEMPT_TIMEOUT_SECONDS)
-                next_attempt_time = now + hedge_delay_seconds
+                attempt_count, next_attempt_time = attempt_count + 1, now + hedge_delay_seconds
             wait_seconds = min(next_attempt_time, deadline) - now
             if not pending:
                 time.sleep(wait_seconds)
@@ -136,53 +117,26 @@ class LimitStore:
         self._executors: dict[tuple[str, str], ThreadPoolExecutor] = defaultdict(lambda: ThreadPoolExecutor(MAX_THREAD_COUNT))
 
     def get(self, timeout_seconds: float, key: str) -> str | None:
-        return self._send_read(timeout_seconds, key, "GET", key)
+        return retry_call(timeout_seconds, READ_HEDGE_DELAY_SECONDS, lambda attempt_index: self._start_attempt(attempt_index, "GET", key))
 
     def debit(self, timeout_seconds: float, key: str, amount: int, request_id: str) -> Decision:
-        approved, remaining = self._send_write(timeout_seconds, key, "DEBIT", key, amount, request_id)
+        """Subtracts amount at most once for each request_id. See UnknownOutcomeError."""
+        try:
+            approved, remaining = retry_call(timeout_seconds, ATTEMPT_TIMEOUT_SECONDS, lambda _: self._start_attempt(0, "DEBIT", key, amount, request_id))
+        except (ResponseError, TimeoutError) as error:
+            # Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
+            if str(error).startswith(("NOKEY ", "IDCONFLICT ")):
+                raise
+            raise UnknownOutcomeError(f"outcome unknown: {error}") from error
         return Decision(approved == 1, remaining)
-
-    def authorize(self, timeout_seconds: float, keys: list[str], amount: int, request_id: str, *options: str | int) -> Authorization:
-        """Charges all keys or none. The options are those of AUTHORIZE, such as "HOLD", 600."""
-        approved, *details = self._send_write(timeout_seconds, keys[0], "AUTHORIZE", len(keys), *keys, amount, request_id, *options)
-        return Authorization(approved == 1, *details)
-
-    def capture(self, timeout_seconds: float, key: str, amount: int, request_id: str) -> Outcome:
-        return Outcome(*self._send_write(timeout_seconds, key, "CAPTURE", key, amount, request_id))
-
-    def void(self, timeout_seconds: float, key: str, request_id: str) -> Outcome:
-        return Outcome(*self._send_write(timeout_seconds, key, "VOID", key, request_id))
-
-    def get_outcome(self, timeout_seconds: float, key: str, request_id: str) -> Outcome:
-        return Outcome(*self._send_read(timeout_seconds, key, "OUTCOME", key, request_id))
-
-    def set_once(self, timeout_seconds: float, key: str, value: str, request_id: str) -> None:
-        self._send_write(timeout_seconds, key, "SET", key, value, "ID", request_id)
-
-    def lower_limit(self, timeout_seconds: float, key: str, amount: int, request_id: str) -> int:
-        """Subtracts amount, even below 0, and returns the balance."""
-        return self._send_write(timeout_seconds, key, "DEBIT", key, amount, request_id, "FORCE")[1]
 
     def close(self) -> None:
         for executor in list(self._executors.values()):
             executor.shutdown(wait=False, cancel_futures=True)
         self._client.close()
 
-    def _send_read(self, timeout_seconds: float, key: str, command: str, *arguments: str | int) -> Any:
-        return retry_call(timeout_seconds, READ_HEDGE_DELAY_SECONDS, lambda attempt_index: self._start_attempt(attempt_index, key, command, *arguments))
-
-    def _send_write(self, timeout_seconds: float, key: str, command: str, *arguments: str | int) -> Any:
-        """The command has a request ID, so it takes effect at most once. See UnknownOutcomeError."""
-        try:
-            return retry_call(timeout_seconds, ATTEMPT_TIMEOUT_SECONDS, lambda _: self._start_attempt(0, key, command, *arguments))
-        except (ResponseError, TimeoutError) as error:
-            # Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
-            if str(error).startswith(("NOKEY ", "IDCONFLICT ", "NOHOLD ")):
-                raise
-            raise UnknownOutcomeError(f"outcome unknown: {error}") from error
-
-    def _start_attempt(self, node_index: int, key: str, command: str, *arguments: str | int) -> Future[Any]:
+    def _start_attempt(self, node_index: int, command: str, key: str, *arguments: str | int) -> Future[Any]:
         """node_index 0 is the leader of the key's shard. With target_nodes, redis-py does not retry after a timeout."""
         nodes = self._client.nodes_manager.slots_cache[self._client.keyslot(key)]
         node = nodes[node_index % len(nodes)]
-        return self._executors[node.name, command].submit(self._client.execute_command, command, *arguments, target_nodes=node)
+        return self._executors[node.name, command].submit(self._client.execute_command, command, key, *arguments, target_nodes=node)

@@ -14,11 +14,11 @@ func (o *Options) newConn(address string) *respconn.Conn {
 func (c *connection) beginAuthentication() {
 	current, err := c.driver.options.GetCredentials()
 	if err != nil {
-		c.events.HandleClose(err)
+		c.route.HandleClose(err)
 		return
 	}
 	if current.TLS != nil {
-		c.socket.ConnectTLS(current.ConfigureTLS(c.events.GetAddress()))
+		c.socket.ConnectTLS(current.ConfigureTLS(c.route.GetAddress()))
 	}
 	c.isAuthenticating = true
 	c.SendCommand(respconn.ListAuthArguments(current)...)
@@ -30,12 +30,12 @@ func (c *connection) handleAuthReply(input []byte) (consumed int) {
 		err = respconn.CheckAuthReply(reply)
 	}
 	if err != nil {
-		c.events.HandleClose(err)
+		c.route.HandleClose(err)
 		return len(input)
 	}
 	if consumed > 0 {
 		c.isAuthenticating = false
-		c.events.HandleOpen()
+		c.route.HandleOpen()
 	}
 	return consumed
 }

@@ -35,7 +35,6 @@ type call struct {
 	ctx      context.Context
 	name     keyName
 	argument []byte // the value of a SET, or the request ID of a debit
-	encoder  paymentEncoder
 }
 
 func (d *callDriver) runLoad(ctx context.Context) error {
@@ -127,7 +126,7 @@ func (c *call) finishCall(err error, complete func(w *worker, now time.Duration)
 func (c *call) handleError(err error, now time.Duration) {
 	w, req := c.driver.worker, &c.request
 	switch {
-	case errors.Is(err, ErrKeyMissing), errors.Is(err, errHoldMissing):
+	case errors.Is(err, ErrKeyMissing):
 		w.rejectAnswer(req, LostWrite, err.Error(), now)
 	case errors.Is(err, errIDConflict):
 		w.rejectAnswer(req, WrongValue, err.Error(), now)

@@ -34,7 +34,7 @@ func dialClientCaller(ctx context.Context, options *Options, table *routing.Tabl
 	dialClient := func(timeout time.Duration) (*client.Client, error) {
 		return client.Dial(ctx, client.Options{
 			Addresses: options.Addresses, RetryTimeout: timeout, MaxPendingCount: maxClientPendingCount, MaxPendingSize: maxClientPendingSize,
-			GetCredentials: options.GetCredentials, BypassesEndpoints: options.BypassesEndpoints,
+			GetCredentials: options.GetCredentials,
 		})
 	}
 	reader, err := dialClient(options.ReadTimeout)
@@ -65,8 +65,6 @@ func (s *clientCaller) startCall(_ context.Context, c *call) {
 	switch target, load := s.clients[c.op], c.driver.worker.load; {
 	case c.op == opRead:
 		err = target.Submit(c, getCommand, c.name[:])
-	case load.options.hasHolds():
-		err = target.Submit(c, c.encoder.buildArguments(c.driver.worker, &c.request)...)
 	case load.options.ValueSize > 0:
 		err = target.Submit(c, setCommand, c.name[:], c.argument)
 	case load.hasRequestIDs:

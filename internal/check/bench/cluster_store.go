@@ -27,37 +27,12 @@ func connectCluster(ctx context.Context, options *Options) (*clusterStore, error
 	if err := s.discoverCluster(ctx); err != nil {
 		return nil, err
 	}
-	err := s.checkTimeout(ctx, "write-timeout", options.WriteTimeout)
-	if err == nil && options.Driver == DriverClient {
-		err = s.checkTimeout(ctx, "read-timeout", options.ReadTimeout)
-	}
-	if err == nil {
-		s.client, err = s.dialClient(ctx, batchTimeout)
-	}
+	var err error
+	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: batchTimeout, GetCredentials: options.GetCredentials})
 	if err != nil {
 		return nil, err
 	}
 	return s, nil
-}
-
-func (s *clusterStore) dialClient(ctx context.Context, retryTimeout time.Duration) (*client.Client, error) {
-	return client.Dial(ctx, client.Options{Addresses: s.options.Addresses, RetryTimeout: retryTimeout, GetCredentials: s.options.GetCredentials})
-}
-
-// checkTimeout applies the client's limit on retries to the option name. A resend after the retention of its
-// request ID would be reported as a violation.
-func (s *clusterStore) checkTimeout(ctx context.Context, name string, timeout time.Duration) error {
-	if timeout <= batchTimeout {
-		return nil
-	}
-	probe, err := s.dialClient(ctx, timeout)
-	if refusal, isRefusal := errors.AsType[*client.RetentionError](err); isRefusal {
-		return fmt.Errorf("%w: %s %v must be less than the cluster's request_id_retention %v", ErrInvalidOptions, name, timeout, refusal.Retention)
-	}
-	if err != nil {
-		return err
-	}
-	return probe.Close()
 }
 
 // discoverCluster asks the first address that answers for the slot map and whether it knows DEBIT.
@@ -66,8 +41,8 @@ func (s *clusterStore) discoverCluster(ctx context.Context) error {
 		var errs []error
 		for _, address := range s.options.Addresses {
 			err := s.queryNode(ctx, address, timeout)
-			if err == nil || errors.Is(err, ErrInvalidOptions) {
-				return err
+			if err == nil {
+				return nil
 			}
 			errs = append(errs, fmt.Errorf("%s: %w", address, err))
 		}
@@ -93,22 +68,13 @@ func (s *clusterStore) queryNode(ctx context.Context, address string, timeout ti
 	if s.table != nil && !s.table.HasSameRanges(table) {
 		return errors.New("the slot ranges have changed")
 	}
-	if !s.options.BypassesEndpoints {
-		if reply, err = connection.Execute(ctx, routing.ListEndpointArguments()...); err != nil {
-			return err
-		}
-		table.Endpoints = routing.ParseEndpoints(reply)
-	}
-	if reply, err = connection.Execute(ctx, "COMMAND", "INFO", "debit", "authorize"); err != nil {
+	if reply, err = connection.Execute(ctx, "COMMAND", "INFO", "debit"); err != nil {
 		return err
 	}
 	if reply.Kind != resp.KindArray {
 		return fmt.Errorf("COMMAND INFO returned %.200q, expected an array", reply.Bytes)
 	}
 	s.table, s.hasRequestIDs = table, reply.PopElement().Kind == resp.KindArray
-	if s.options.hasHolds() && reply.PopElement().Kind != resp.KindArray {
-		return fmt.Errorf("%w: workload %s needs AUTHORIZE, which the node does not know", ErrInvalidOptions, s.options.Workload)
-	}
 	return nil
 }
 
@@ -175,8 +141,6 @@ func convertClientError(err error) error {
 		return ErrKeyMissing
 	case errors.Is(err, client.ErrIDConflict):
 		return errIDConflict
-	case errors.Is(err, client.ErrNoHold):
-		return errHoldMissing
 	case errors.Is(err, client.ErrOverloaded):
 		return errBacklogFull
 	case errors.Is(err, client.ErrNotExecuted):

@@ -27,23 +27,12 @@ const maxUnsentSize = 32 << 10
 // dialTimeout only ends a dial that the router has abandoned.
 const dialTimeout = routing.DefaultRetryTimeout
 
-// socketEvents is common to routing.Connection and routing.Link.
-type socketEvents interface {
-	GetAddress() string
-	HandleOpen()
-	HandleProgress()
-	HandleClose(cause error)
-}
-
 // connection implements routing.Socket on the event loop.
 type connection struct {
 	driver *loopDriver
-	events socketEvents // link, unless that is nil, or else route
-	link   *routing.Link[request]
-	// route is, with a link, the receiver of the last reply.
 	route  *routing.Connection[request]
 	socket *eventloop.Conn // nil while dialing
-	// sendTimes has one element for each unanswered write, unless the connection also carries reads.
+	// sendTimes has one element for each unanswered write.
 	sendTimes fifo.Queue[time.Duration]
 
 	isDeferred bool // is in driver.deferred
@@ -53,28 +42,24 @@ type connection struct {
 }
 
 func (r *route) OpenSocket(routed *routing.Connection[request]) routing.Socket[request] {
-	c := &connection{driver: r.driver, events: routed, route: routed}
-	c.startDial()
+	c := &connection{driver: r.driver, route: routed}
+	r.driver.loop.Dial(routed.GetAddress(), dialTimeout, eventloop.PriorityClient, c.finishDial)
 	return c
-}
-
-func (c *connection) startDial() {
-	c.driver.loop.Dial(c.events.GetAddress(), dialTimeout, eventloop.PriorityClient, c.finishDial)
 }
 
 func (c *connection) finishDial(socket *eventloop.Conn, err error) eventloop.Handler {
 	if err != nil {
-		c.events.HandleClose(err)
+		c.route.HandleClose(err)
 	}
 	if c.isClosed {
 		return nil
 	}
 	c.socket = socket
 	if c.driver.options.GetCredentials != nil {
-		c.events.HandleProgress()
+		c.route.HandleProgress()
 		c.beginAuthentication()
 	} else {
-		c.events.HandleOpen()
+		c.route.HandleOpen()
 	}
 	return c
 }
@@ -108,8 +93,6 @@ func (c *connection) SendRequest(routed *routedRequest) {
 	switch {
 	case req.op == opRead:
 		output = c.appendKey(append(output, getHeader...), req.key)
-	case d.options.hasHolds():
-		output = resp.AppendCommand(output, d.encoder.buildArguments(d.worker, req)...)
 	case d.options.ValueSize > 0:
 		d.argument = d.appendArgument(d.argument[:0], req)
 		output = resp.AppendBulk(c.appendKey(append(output, setHeader...), req.key), d.argument)
@@ -121,7 +104,7 @@ func (c *connection) SendRequest(routed *routedRequest) {
 	}
 	c.socket.Output = output
 	c.socket.MarkDirty()
-	if req.op == opWrite && d.options.SharedConnectionCount == 0 {
+	if req.op == opWrite {
 		c.sendTimes.Push(d.load.getTime())
 	}
 }
@@ -141,33 +124,17 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 	for consumed < len(input) {
 		reply, size, err := resp.ParseReply(input[consumed:])
 		if err != nil {
-			c.events.HandleClose(err)
+			c.route.HandleClose(err)
 			return len(input)
 		}
 		if size == 0 {
 			break
 		}
 		consumed += size
-		if c.link != nil {
-			c.switchRoute(c.link.MatchReply(&reply))
-		}
-		if c.route != nil {
-			c.handleReply(&reply, now)
-		}
+		c.handleReply(&reply, now)
 	}
-	if c.link != nil {
-		c.switchRoute(nil)
-	}
-	c.events.HandleProgress()
+	c.route.HandleProgress()
 	return consumed
-}
-
-// switchRoute ends a run of replies that a link has matched to one connection.
-func (c *connection) switchRoute(next *routing.Connection[request]) {
-	if c.route != nil && c.route != next {
-		c.route.HandleProgress()
-	}
-	c.route = next
 }
 
 func (c *connection) handleReply(reply *resp.Reply, now time.Duration) {
@@ -193,16 +160,14 @@ func (c *connection) handleFinalError(req *request, text []byte, now time.Durati
 	switch d := c.driver; {
 	case bytes.HasPrefix(text, []byte("NOKEY")):
 		d.rejectAnswer(req, LostWrite, ErrKeyMissing.Error(), now)
-	case bytes.HasPrefix(text, []byte("NOHOLD")):
-		d.rejectAnswer(req, LostWrite, errHoldMissing.Error(), now)
 	case bytes.HasPrefix(text, []byte("IDCONFLICT")):
 		d.rejectAnswer(req, WrongValue, errIDConflict.Error(), now)
 	default:
 		req.isUncertain = req.op == opWrite // an unknown error promises nothing
-		d.recordError(fmt.Errorf("%s replied %.200q", c.events.GetAddress(), text))
+		d.recordError(fmt.Errorf("%s replied %.200q", c.route.GetAddress(), text))
 		d.failRequest(req, FailureError, now)
 	}
 }
 
 // HandleClose implements eventloop.Handler.
-func (c *connection) HandleClose(err error) { c.events.HandleClose(err) }
+func (c *connection) HandleClose(err error) { c.route.HandleClose(err) }

@@ -31,22 +31,15 @@ const (
 	minRawWaitRate = 10_000
 )
 
-// routerGroup is what the routers of all loops share.
-type routerGroup struct {
-	createTime time.Time
-	tolerance  routing.Tolerance
-}
-
 // loopDriver sends one worker's requests from an event loop. Except where noted, its methods and
 // those of its routes and connections run on that loop.
 type loopDriver struct {
 	*worker
-	loop      *eventloop.Loop
-	routes    []*route // by shard; nil for the shards of other threads
-	endpoints *endpointSet
-	monitor   *eventloop.Timer
+	loop    *eventloop.Loop
+	routes  []*route // by shard; nil for the shards of other threads
+	monitor *eventloop.Timer
 	// The routers' clock starts at createTime, and reads loadStartTime when the load's clock starts.
-	*routerGroup
+	createTime    time.Time
 	loadStartTime time.Duration
 
 	isRunning    bool
@@ -55,8 +48,7 @@ type loopDriver struct {
 	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
 	issued      []request
 	argument    []byte // scratch space for a value or request ID
-	encoder     paymentEncoder
-	lastFailure error // of a connection
+	lastFailure error  // of a connection
 
 	connected chan struct{} // closed once every connection has been open
 	stopped   chan struct{} // closed once loopErr is set
@@ -71,10 +63,9 @@ func (l *Load) createLoopDrivers(ctx context.Context) error {
 	// Setting even the same value stops the runtime from lowering it to the number of allowed CPUs.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(l.workers)+spareProcessorCount))
 	connections := apportioner{total: l.options.ConnectionCount}
-	group := &routerGroup{createTime: time.Now()}
 	var drivers []*loopDriver
 	for index, w := range l.workers {
-		d, err := startLoopDriver(w, index, l.cluster.table, &connections, group)
+		d, err := startLoopDriver(w, index, l.cluster.table, &connections)
 		if err != nil {
 			return err
 		}
@@ -95,7 +86,7 @@ func (l *Load) createLoopDrivers(ctx context.Context) error {
 	return nil
 }
 
-func startLoopDriver(w *worker, index int, table *routing.Table, connections *apportioner, group *routerGroup) (*loopDriver, error) {
+func startLoopDriver(w *worker, index int, table *routing.Table, connections *apportioner) (*loopDriver, error) {
 	loop, err := eventloop.New()
 	if err != nil {
 		return nil, err
@@ -104,14 +95,12 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 		loop.DisableRawWait()
 	}
 	d := &loopDriver{
-		worker: w, loop: loop, routes: make([]*route, len(table.Shards)), routerGroup: group,
+		worker: w, loop: loop, routes: make([]*route, len(table.Shards)), createTime: time.Now(),
 		issued:    make([]request, 0, maxIssueCount),
 		connected: make(chan struct{}), stopped: make(chan struct{}),
 	}
-	d.endpoints = newEndpointSet(d, table.Endpoints)
 	for index, shard := range w.shards {
 		d.routes[shard] = newRoute(d, table.Shards[shard], w.weights[index], connections)
-		d.routes[shard].routers[0].UseEndpoints(shard, d.endpoints.findEndpoint)
 	}
 	d.monitor = loop.NewTimer(d.checkRoutes)
 	d.monitor.Reset(0)
@@ -213,13 +202,10 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 }
 
 func (d *loopDriver) checkRoutes() {
-	d.endpoints.checkTimeouts()
 	isConnected := true
 	for _, shard := range d.shards {
-		for _, router := range d.routes[shard].routers {
-			router.CheckTimeouts()
-			isConnected = isConnected && router.IsConnected()
-		}
+		d.routes[shard].router.CheckTimeouts()
+		isConnected = isConnected && d.routes[shard].router.IsConnected()
 	}
 	select {
 	case <-d.connected:

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 
@@ -27,34 +26,17 @@ const (
 	DriverClient Driver = "client"
 )
 
-// Workload selects the writes of a load.
-type Workload string
-
-const (
-	// WorkloadDebit writes single keys, as Options.ValueSize describes.
-	WorkloadDebit Workload = "debit"
-	// WorkloadAuthorize alternates between an AUTHORIZE on three limits with HOLD, and the CAPTURE of an earlier one.
-	WorkloadAuthorize Workload = "authorize"
-	// WorkloadHold sends only such authorizations, and leaves their holds open.
-	WorkloadHold Workload = "hold"
-	// WorkloadExpire sends them only during the warm-up. All holds then expire together, during the measured reads.
-	WorkloadExpire Workload = "expire"
-)
-
-var workloads = []Workload{WorkloadDebit, WorkloadAuthorize, WorkloadHold, WorkloadExpire}
-
 // Limits on Options.
 const (
 	MaxKeyCount  = 1 << 30
 	MinValueSize = 16
 	MaxValueSize = 4 << 10
 
-	maxRate                  = 100_000_000
-	maxThreadCount           = 256
-	maxConnectionCount       = 1 << 20
-	maxSharedConnectionCount = 1024
-	maxHotKeyCount           = 1024
-	maxBurstSize             = 10_000_000
+	maxRate            = 100_000_000
+	maxThreadCount     = 256
+	maxConnectionCount = 1 << 20
+	maxHotKeyCount     = 1024
+	maxBurstSize       = 10_000_000
 )
 
 const threadsPerCallDriver = 4
@@ -74,10 +56,6 @@ type Options struct {
 	// Store, if set, replaces Addresses and requires DriverClient. The caller closes it.
 	Store  Store  `json:"-"`
 	Driver Driver `json:"driver"`
-
-	Workload Workload `json:"workload"`
-	// CardsPerAccount cards share the third limit of their authorizations.
-	CardsPerAccount int `json:"cards_per_account"`
 
 	ReadRate  float64 `json:"read_rate"`  // per second
 	WriteRate float64 `json:"write_rate"` // per second
@@ -116,13 +94,6 @@ type Options struct {
 	// Any other value opens that many connections, with at most PipelineDepth unanswered requests on each.
 	ConnectionCount int `json:"connection_count"`
 	PipelineDepth   int `json:"pipeline_depth"`
-	// BypassesEndpoints sends reads straight to the nodes.
-	BypassesEndpoints bool `json:"bypasses_endpoints"`
-	// IsStockClient sends every request to the leader and takes the replies in order, as a Redis library does.
-	IsStockClient bool `json:"is_stock_client"`
-	// SharedConnectionCount, unless 0, emulates that many stock clients. Each pipelines reads and writes on one
-	// connection to each shard, with ReadTimeout for both. Each request comes from a random one.
-	SharedConnectionCount int `json:"shared_connection_count"`
 
 	// SeriesInterval is the resolution of the Timeline.
 	SeriesInterval time.Duration `json:"series_interval_ns"`
@@ -137,8 +108,6 @@ func NewDefaultOptions() Options {
 	return Options{
 		Addresses:         []string{"127.0.0.1:7000"},
 		Driver:            DriverLoop,
-		Workload:          WorkloadDebit,
-		CardsPerAccount:   1,
 		ReadRate:          400_000,
 		WriteRate:         25_000,
 		BurstInterval:     5 * time.Second,
@@ -183,16 +152,6 @@ func (o *Options) Validate() error {
 	}
 	require(o.Store != nil || len(o.Addresses) > 0, "address", o.Addresses, "at least one host:port")
 	require(o.Driver == DriverClient || o.Driver == DriverLoop && o.Store == nil, "driver", o.Driver, "%q or %q", DriverLoop, DriverClient)
-	require(slices.Contains(workloads, o.Workload), "workload", o.Workload, "one of %v", workloads)
-	require(!o.hasHolds() || o.ValueSize == 0 && o.Store == nil, "workload", o.Workload, "%q with value-size or another store", WorkloadDebit)
-	require(o.CardsPerAccount >= 1 && o.CardsPerAccount <= MaxKeyCount, "cards-per-account", o.CardsPerAccount, "from 1 to %d", MaxKeyCount)
-	require(o.CardsPerAccount <= 1 || o.hasHolds(), "cards-per-account", o.CardsPerAccount, "1 with workload %q", o.Workload)
-	require(!o.hasHolds() || o.KeyCount >= o.countAccountKeys(), "keys", o.KeyCount, "at least %d for an account with %d cards", o.countAccountKeys(), o.CardsPerAccount)
-	if o.Workload == WorkloadExpire {
-		minDuration := o.getExpiryTime() + time.Second - o.WarmUp
-		require(o.WarmUp > 0 && o.WriteRate > 0 || o.WarmUp >= o.BurstInterval && o.BurstSize > 0, "warm-up", o.WarmUp, "a time with writes for workload %q", o.Workload)
-		require(o.Duration == 0 || o.Duration >= minDuration, "duration", o.Duration, "at least %v for workload %q", minDuration, o.Workload)
-	}
 	require(o.ReadRate >= 0 && o.ReadRate <= maxRate, "read-rate", o.ReadRate, "from 0 to %d", maxRate)
 	require(o.WriteRate >= 0 && o.WriteRate <= maxRate, "write-rate", o.WriteRate, "from 0 to %d", maxRate)
 	require(o.ReadRate != 0 || o.hasWrites(), "read-rate", o.ReadRate, "positive if there are no writes")
@@ -215,9 +174,6 @@ func (o *Options) Validate() error {
 	require(o.ThreadCount >= 1 && o.ThreadCount <= maxThreadCount, "threads", o.ThreadCount, "from 1 to %d", maxThreadCount)
 	require(o.ConnectionCount >= 0 && o.ConnectionCount <= maxConnectionCount, "connections", o.ConnectionCount, "from 0 to %d", maxConnectionCount)
 	require(o.ConnectionCount == 0 || o.Driver == DriverLoop, "connections", o.ConnectionCount, "0 with driver %q", o.Driver)
-	require(!o.IsStockClient || o.Driver == DriverLoop, "stock-client", o.IsStockClient, "false with driver %q", o.Driver)
-	require(o.SharedConnectionCount >= 0 && o.SharedConnectionCount <= maxSharedConnectionCount, "shared-connections", o.SharedConnectionCount, "from 0 to %d", maxSharedConnectionCount)
-	require(o.SharedConnectionCount <= 0 || o.Driver == DriverLoop && o.ConnectionCount == 0, "shared-connections", o.SharedConnectionCount, "0 with connections or driver %q", DriverClient)
 	require(o.PipelineDepth >= 1 && o.PipelineDepth <= routing.MaxWindow, "pipeline-depth", o.PipelineDepth, "from 1 to %d", routing.MaxWindow)
 	require(o.PipelineDepth <= 1 || o.ConnectionCount != 0, "pipeline-depth", o.PipelineDepth, "1 unless connections is set")
 	require(o.SeriesInterval >= time.Millisecond, "series-interval", o.SeriesInterval, "at least 1ms")
@@ -235,16 +191,6 @@ func (o *Options) countWorkers() int {
 }
 
 func (o *Options) hasWrites() bool { return o.WriteRate != 0 || o.BurstSize != 0 }
-
-func (o *Options) hasHolds() bool { return o.Workload != WorkloadDebit }
-
-// limitWriteTime returns intendedTime, or never if the workload sends no write then.
-func (o *Options) limitWriteTime(intendedTime time.Duration) time.Duration {
-	if o.Workload == WorkloadExpire && intendedTime > o.WarmUp {
-		return never
-	}
-	return intendedTime
-}
 
 func (o *Options) getTimeout(op operation) time.Duration {
 	if op == opRead {

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -20,8 +19,7 @@ const (
 	maxBatchSize     = 128 << 10 // bytes of keys and values
 	batchesPerShard  = 8         // pending at once, on average
 	maxBatchCount    = 1024      // pending at once
-	// batchTimeout is a retry timeout that the client accepts for every cluster.
-	batchTimeout = topology.MinRequestIDRetention - time.Second
+	batchTimeout     = time.Minute
 	// maxReusedVersion leaves space for 2^31 further writes to a key.
 	maxReusedVersion = math.MaxUint32 / 2
 )
@@ -149,10 +147,6 @@ func (l *Load) preloadBatch(ctx context.Context, b *batch) error {
 func (l *Load) readBackKeys(ctx context.Context) (int64, error) {
 	var keyCount atomic.Int64
 	err := l.visitBatches(ctx, l.checker.isWritten, func(ctx context.Context, b *batch) error {
-		keyCount.Add(int64(len(b.keys)))
-		if l.expiry != nil {
-			return l.waitForExpiry(ctx, b)
-		}
 		values, err := l.readBatch(ctx, b)
 		if err != nil {
 			return err
@@ -160,6 +154,7 @@ func (l *Load) readBackKeys(ctx context.Context) (int64, error) {
 		for index, key := range b.keys {
 			l.checker.checkFinalValue(key, values[index])
 		}
+		keyCount.Add(int64(len(b.keys)))
 		return nil
 	})
 	return keyCount.Load(), err

@@ -9,11 +9,11 @@ import (
 
 type routedRequest = routing.Request[request]
 
-// route runs one loopDriver's routers of one shard, as their routing.Host.
+// route runs one loopDriver's router of one shard, as its routing.Host.
 type route struct {
 	driver       *loopDriver
-	routers      []*routing.Router[request] // one, or Options.SharedConnectionCount
-	backlogLimit int                        // of the reads, and of the writes
+	router       *routing.Router[request]
+	backlogLimit int // of the reads, and of the writes
 }
 
 func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *apportioner) *route {
@@ -33,27 +33,11 @@ func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *a
 		}
 		return options
 	}
-	options := routing.Options{Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true}
-	options.Tolerance = &d.tolerance
-	if d.options.SharedConnectionCount > 0 {
-		options.Emulation, options.Reads.ConnectionCount, options.Writes.ConnectionCount = routing.EmulateSharedConnections, 1, 0
-	} else if d.options.IsStockClient {
-		options.Emulation = routing.EmulateSeparateConnections
-	}
-	routerCount := max(d.options.SharedConnectionCount, 1)
-	r := &route{driver: d, backlogLimit: max(int(weight*maxBacklogCount), minBacklogLimit) / routerCount}
-	for range routerCount {
-		r.routers = append(r.routers, routing.NewRouter(r, shard, options))
-	}
+	r := &route{driver: d, backlogLimit: max(int(weight*maxBacklogCount), minBacklogLimit)}
+	r.router = routing.NewRouter(r, shard, routing.Options{
+		Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true,
+	})
 	return r
-}
-
-// selectRouter is random, because in rotation a request would rarely be pipelined behind another.
-func (r *route) selectRouter() *routing.Router[request] {
-	if len(r.routers) == 1 {
-		return r.routers[0]
-	}
-	return r.routers[r.driver.random.IntN(len(r.routers))]
 }
 
 func (r *route) submitRequest(req *request, now time.Duration) {
@@ -63,13 +47,12 @@ func (r *route) submitRequest(req *request, now time.Duration) {
 	} else if d.load.hasRequestIDs && d.options.ValueSize == 0 {
 		class = routing.DeduplicatedWrite
 	}
-	router := r.selectRouter()
-	if router.CountUnsent(class) >= r.backlogLimit {
+	if r.router.CountUnsent(class) >= r.backlogLimit {
 		d.failRequest(req, FailureBacklog, now)
 		return
 	}
 	d.pendingCount++
-	router.SubmitRequest(routedRequest{Payload: *req, StartTime: d.loadStartTime + req.intendedTime, Class: class})
+	r.router.SubmitRequest(routedRequest{Payload: *req, StartTime: d.loadStartTime + req.intendedTime, Class: class})
 }
 
 func (r *route) ReadClock() time.Duration { return time.Since(r.driver.createTime) }

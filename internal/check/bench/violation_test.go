@@ -3,7 +3,6 @@ package bench
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"testing"
 
@@ -61,8 +60,6 @@ type defectCase struct {
 	adjust       func(*Options)
 	newIntercept func() interceptor
 	expected     ViolationKind
-	// needsExcessCapture repeats the load until it has sent one. Captures wait for replies, which a slow host delays.
-	needsExcessCapture bool
 }
 
 func disableReads(o *Options) { o.ReadRate = 0 }
@@ -142,25 +139,14 @@ var defectCases = []defectCase{
 }
 
 func TestWrongServerIsCaught(t *testing.T) {
-	for _, test := range slices.Concat(defectCases, paymentDefectCases) {
+	for _, test := range defectCases {
 		runWithEachDriver(t, test.name, func(t *testing.T, driver Driver) {
-			mock := startMockCluster(t, 2, !test.lacksDebit, test.newIntercept())
-			options := newTestOptions(mock, driver)
+			options := newTestOptions(startMockCluster(t, 2, !test.lacksDebit, test.newIntercept()), driver)
 			options.DuplicateFraction = 0
 			if test.adjust != nil {
 				test.adjust(&options)
 			}
 			result := runTestLoad(t, options)
-			for test.needsExcessCapture && !mock.hasExcessCapture.Load() {
-				options.Duration *= 2
-				result = runTestLoad(t, options)
-			}
-			// A read is stale only if it is sent after the reply to a write. A load that is stalled for its whole duration
-			// sends all requests before the first reply. Each attempt has a new mock, so that the preload proves no write.
-			for test.expected == StaleRead && len(result.Violations) == 0 && result.Writes.P50 > options.Duration/4 {
-				options.Addresses, options.Duration = startMockCluster(t, 2, !test.lacksDebit, test.newIntercept()).addresses[:1], 2*options.Duration
-				result = runTestLoad(t, options)
-			}
 			if result.ViolationCounts[test.expected] == 0 {
 				t.Errorf("expected a violation of kind %q, actual %v", test.expected, result.Violations)
 			}

@@ -15,12 +15,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
-// A trial is steadyDuration without a fault, the fault until its leaders have moved, and requestDeadline
-// more, so that every delayed request has ended. Then the nodes and the leaders return, and the next trial starts.
+// A trial is steadyDuration without a fault, the fault until its leaders have moved, settleDuration,
+// and steadyDuration again. The last two exceed requestDeadline, so every delayed request has ended.
 const (
 	// requestDeadline is that of a card authorization.
 	requestDeadline = 2 * time.Second
-	steadyDuration  = time.Second
+	steadyDuration  = 2 * time.Second
+	settleDuration  = time.Second
 	// handoverTimeout, beyond one election timeout, ends the wait for leaders that do not move.
 	handoverTimeout = 10 * time.Second
 	trialResolution = 250 * time.Millisecond
@@ -33,17 +34,15 @@ type availabilityEvent struct {
 	machineCount int
 	// leaderFaultDuration, unless 0, limits the fault to this time and to the machine's leaders.
 	leaderFaultDuration time.Duration
-	// holdsNodes creates the hold files before the trial. Otherwise they spread the kills over 100 ms, and delay the load.
-	holdsNodes bool
 }
 
 func listAvailabilityEvents() []availabilityEvent {
 	slowLinks := faultapi.LinkRule{Direction: faultapi.DirectionOut, Delay: 150 * time.Millisecond, Loss: 0.05}
 	return []availabilityEvent{
-		{name: "machine-killed", kind: keepDown(), machineCount: 1, holdsNodes: true},
+		{name: "machine-killed", kind: keepDown(), machineCount: 1},
 		{name: "machine-paused", kind: pauseProcess(), machineCount: 1},
 		{name: "machine-cut", kind: cutPeersAndClients(), machineCount: 1},
-		{name: "two-machines-killed", kind: keepDown(), machineCount: 2, holdsNodes: true},
+		{name: "two-machines-killed", kind: keepDown(), machineCount: 2},
 		{name: "two-machines-cut", kind: cutPeersAndClients(), machineCount: 2},
 		{name: "leaders-paused", kind: pauseProcess(), machineCount: 1, leaderFaultDuration: leaderPauseDuration},
 		{name: "slow-links", kind: disturbLinks("delay and loss", slowLinks), machineCount: 1},
@@ -66,9 +65,6 @@ type availabilityTrial struct {
 	// readsBefore covers the first steadyDuration, and readsAfter and writesAfter cover the last.
 	readsBefore, readsAfter, writesAfter *bench.Statistics
 	longestGap                           time.Duration
-	// These cover the time after duration, while the nodes and the leaders return.
-	returnReads, returnWrites *bench.Statistics
-	returnDuration, returnGap time.Duration
 	// handoverDuration lasts until no faulty node leads. It is 0 for a fault that ends by itself, or noHandover.
 	handoverDuration time.Duration
 	// electionCount is the sum of the increases of all terms. A handover is an election too.
@@ -77,8 +73,7 @@ type availabilityTrial struct {
 
 // MeasureAvailability starts a cluster, runs the trials of each event under a checked load through the Go
 // client, and writes a table to output. It runs no probes, whose reads would make followers exchange
-// commits. A wrong answer is an error, and a failed request is not. Ending ctx ends the trials, and the
-// load then completes its requests and its checks.
+// commits. A wrong answer is an error, and a failed request is not.
 func MeasureAvailability(ctx context.Context, options Options, output io.Writer) (err error) {
 	if err := errors.Join(options.validateEvents(ListAvailabilityEvents()), options.validateCluster()); err != nil {
 		return err
@@ -108,18 +103,13 @@ func MeasureAvailability(ctx context.Context, options Options, output io.Writer)
 		s.startTime = s.load.WaitForStart()
 		trialErr = s.runOnCluster(trialContext, func(s *script) { rows = s.measureEvents() })
 	})
-	result, err := s.load.Run(context.WithoutCancel(ctx))
+	result, err := s.load.Run(ctx)
 	cancelTrials()
 	trials.Wait()
 	return errors.Join(trialErr, err, writeAvailabilityReport(output, s.cluster, rows, result), result.Check(true))
 }
 
 func (s *script) measureEvents() (rows []availabilityRow) {
-	s.restorePreferredLeaders()
-	s.sleepUntilInterval(steadyDuration)
-	if s.options.OnStart != nil {
-		s.options.OnStart()
-	}
 	for _, event := range listAvailabilityEvents() {
 		if len(s.options.Events) > 0 && !slices.Contains(s.options.Events, event.name) {
 			continue
@@ -129,7 +119,8 @@ func (s *script) measureEvents() (rows []availabilityRow) {
 			// The preferred leaders of consecutive shards are on different machines.
 			if trial := s.runTrial(event, index%s.cluster.ShardCount); s.err == nil {
 				row.trials = append(row.trials, trial)
-				s.options.Logger.Info("trial", append([]any{"event", event.name, "index", index}, trial.listAttributes()...)...)
+				s.options.Logger.Info("trial", "event", event.name, "index", index, "failed_reads", countLateRequests(trial.reads),
+					"failed_debits", countLateRequests(trial.writes), "longest_gap", trial.longestGap, "elections", trial.electionCount)
 			}
 		}
 		if len(row.trials) > 0 {
@@ -141,17 +132,13 @@ func (s *script) measureEvents() (rows []availabilityRow) {
 
 // runTrial applies event to the machine that leads shard. Its result is invalid after an error.
 func (s *script) runTrial(event availabilityEvent, shard int) (trial availabilityTrial) {
+	s.restorePreferredLeaders()
 	leaders, firstTerms := s.findLeaders()
 	nodes := s.selectMachineNodes(leaders[shard].Machine, event.machineCount)
 	if event.leaderFaultDuration > 0 {
 		nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool { return node.ID != leaders[node.Shard].ID })
 	}
-	if event.holdsNodes {
-		for _, node := range nodes {
-			s.runStep("hold a node", func(context.Context) error { return s.local.Directory.HoldNode(node.ID) })
-		}
-	}
-	start := s.sleepUntilInterval(0)
+	start := s.sleepUntilInterval(settleDuration)
 	// The random part varies the phase of the fault against the heartbeats that began with the transfers.
 	s.sleepFor(steadyDuration + time.Duration(s.random.Int64N(int64(trialResolution))))
 	fault := s.beginFault(event.kind, nodes...)
@@ -161,33 +148,28 @@ func (s *script) runTrial(event availabilityEvent, shard int) (trial availabilit
 	} else {
 		trial.handoverDuration = s.measureHandover(nodes, fault.record.Start)
 	}
-	end := s.sleepUntilInterval(requestDeadline)
+	end := s.sleepUntilInterval(settleDuration + steadyDuration)
+	s.sleepFor(trialResolution) // The timeline shows an interval only once a later request has ended.
 	s.endFault(fault)
-	s.waitUntilHealthy(s.listShards()...)
-	_, lastTerms := s.findLeaders()
-	for shard, term := range lastTerms {
-		trial.electionCount += int64(term - firstTerms[shard])
-	}
-	s.restorePreferredLeaders()
-	returnEnd := s.sleepUntilInterval(0)
-	// The timeline shows an interval only once a later request has ended.
-	if s.waitForReads(s.listShards(), returnEnd-trialResolution) != nil {
+	if s.waitForReads(s.listShards(), end) != nil {
 		return trial
 	}
 
 	timeline := s.load.GetTimeline()
-	trial.duration, trial.returnDuration = end-start, returnEnd-end
+	trial.duration = end - start
 	trial.reads, trial.writes = timeline.GetStatistics(nil, start, end)
 	trial.readsBefore, _ = timeline.GetStatistics(nil, start, start+steadyDuration)
 	trial.readsAfter, trial.writesAfter = timeline.GetStatistics(nil, end-steadyDuration, end)
-	trial.returnReads, trial.returnWrites = timeline.GetStatistics(nil, end, returnEnd)
-	trial.longestGap, trial.returnGap = s.findLongestGapWithin(start, end), s.findLongestGapWithin(end, returnEnd)
+	gaps := slices.DeleteFunc(timeline.GetGaps(nil), func(gap bench.Gap) bool { return gap.End < start || gap.Start > end })
+	trial.longestGap = bench.FindLongestGap(gaps).GetDuration()
+	for shard := range s.cluster.ShardCount {
+		s.waitUntilHealthy(shard)
+	}
+	_, lastTerms := s.findLeaders()
+	for shard, term := range lastTerms {
+		trial.electionCount += int64(term - firstTerms[shard])
+	}
 	return trial
-}
-
-func (s *script) findLongestGapWithin(start, end time.Duration) time.Duration {
-	gaps := slices.DeleteFunc(s.load.GetTimeline().GetGaps(nil), func(gap bench.Gap) bool { return gap.End < start || gap.Start > end })
-	return bench.FindLongestGap(gaps).GetDuration()
 }
 
 func (s *script) restorePreferredLeaders() {

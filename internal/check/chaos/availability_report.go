@@ -29,18 +29,6 @@ func countLateRequests(statistics *bench.Statistics) int64 {
 	return statistics.Latency.CountAtLeast(requestDeadline)
 }
 
-// listAttributes returns the keys and values that are logged when the trial ends.
-func (t *availabilityTrial) listAttributes() []any {
-	const precision = time.Millisecond
-	return []any{
-		"failed_reads", countLateRequests(t.reads), "failed_debits", countLateRequests(t.writes), "longest_gap", t.longestGap.Round(precision),
-		"slowest_read", t.reads.Latency.GetPercentiles().Max.Round(precision), "read_p99", t.reads.Latency.GetPercentile(99).Round(precision / 100),
-		"elections", t.electionCount, "leaders_moved_in", formatTrialDuration(t.handoverDuration), "duration", t.duration,
-		"return_failed_reads", countLateRequests(t.returnReads), "return_failed_debits", countLateRequests(t.returnWrites),
-		"return_gap", t.returnGap.Round(precision), "return_duration", t.returnDuration,
-	}
-}
-
 // computeMinuteP99 returns the read p99 of trial extended to at most a minute with the steady periods of all
 // trials of the event. Periods before a fault alternate with periods at the end of a trial, and they repeat
 // if there are too few.
@@ -77,7 +65,7 @@ func formatTrialDuration(duration time.Duration) string {
 }
 
 const availabilityHeader = "event\ttrials\tfailed reads\tfailed debits\tlongest read gap\tslowest read\tread p99 of the minute\t" +
-	"elections\tleaders moved in\tread p99 before\tread p99 after\tdebit p99 after\tfailed reads of the return\tread gap of the return"
+	"elections\tleaders moved in\tread p99 before\tread p99 after\tdebit p99 after"
 
 func (r availabilityRow) formatCells() []string {
 	type trial = availabilityTrial
@@ -93,8 +81,6 @@ func (r availabilityRow) formatCells() []string {
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.readsBefore.Latency.GetPercentile(99) }),
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.readsAfter.Latency.GetPercentile(99) }),
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.writesAfter.Latency.GetPercentile(99) }),
-		summarizeTrials(r, console.FormatCount, func(t trial) int64 { return countLateRequests(t.returnReads) }),
-		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.returnGap }),
 	}
 }
 

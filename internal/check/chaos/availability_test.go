@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"context"
 	"strings"
 	"testing"
 	"time"
@@ -31,12 +30,12 @@ func TestMinuteP99WeighsTheTrialAndTheSteadyPeriods(t *testing.T) {
 	for _, test := range []struct {
 		slowCount, slowCountAfter int
 		isSlow                    bool
-	}{{60, 0, false}, {61, 0, true}, {2, 2, false}, {3, 3, true}} {
+	}{{60, 0, false}, {61, 0, true}, {4, 4, false}, {5, 5, true}} {
 		trial := availabilityTrial{
 			duration:    12 * time.Second,
 			reads:       newStatistics(map[time.Duration]int{time.Millisecond: 1200 - test.slowCount, time.Second: test.slowCount}),
-			readsBefore: newStatistics(map[time.Duration]int{time.Millisecond: 100}),
-			readsAfter:  newStatistics(map[time.Duration]int{time.Millisecond: 100 - test.slowCountAfter, time.Second: test.slowCountAfter}),
+			readsBefore: newStatistics(map[time.Duration]int{time.Millisecond: 200}),
+			readsAfter:  newStatistics(map[time.Duration]int{time.Millisecond: 200 - test.slowCountAfter, time.Second: test.slowCountAfter}),
 		}
 		actual := availabilityRow{trials: []availabilityTrial{trial}}.computeMinuteP99(trial)
 		require.Equal(t, test.isSlow, actual == time.Second, "%+v: p99 %v", test, actual)
@@ -49,17 +48,4 @@ func TestAvailabilityCommandReportsTheElection(t *testing.T) {
 	// The cells are the trial count, two counts, three durations, the elections and the time until they ended.
 	require.Regexp(t, `machine-cut 1 (\S+ / \S+ ){2}((-|\S+ m?s) / (-|\S+ m?s) ){3}[1-9] / [1-9] \S+ m?s /`, strings.Join(strings.Fields(output), " "))
 	require.Contains(t, output, "verdict:   no violation")
-}
-
-// The debits wait for the paused leader when the measurement is interrupted.
-func TestInterruptedMeasurementCompletesItsRequestsAndChecks(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	options := newTestOptions(t)
-	options.Events, options.TrialCount = []string{"machine-paused"}, 1000
-	options.OnStart = func() { time.AfterFunc(steadyDuration+3*trialResolution, cancel) }
-	var output strings.Builder
-	require.ErrorIs(t, MeasureAvailability(ctx, options, &output), context.Canceled)
-	require.NotContains(t, output.String(), bench.FailureError)
-	require.Contains(t, output.String(), "verdict:   no violation")
 }

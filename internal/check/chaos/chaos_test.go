@@ -25,6 +25,8 @@ func newTestOptions(t *testing.T) Options {
 	return Options{
 		OutputDirectory: t.TempDir(), DataDirectory: t.TempDir(), Executable: testcluster.GetBinary(t), Seed: 1, Load: load,
 		ShardCount: 1, ReplicaCount: 5, Profile: topology.ProfileFast, TrialCount: 2, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
+		// The probes keep no timer, so only this mode lets them test the leader's lease.
+		ReadMode: topology.ReadModeLease,
 	}
 }
 
@@ -56,12 +58,10 @@ func checkStatus(t *testing.T, report *history.Report, expected history.Status, 
 }
 
 func TestScenariosKeepThePromises(t *testing.T) {
-	for _, name := range []string{"f1-handover", "f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "log-writer", "log-power-loss", "log-bit-flip", "machine-cut", "two-machines", "pause-leader-2s", "stale-follower"} {
+	for _, name := range []string{"f1-handover", "f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "machine-cut", "two-machines", "pause-leader-2s", "stale-follower"} {
 		t.Run(name, func(t *testing.T) {
-			options := newTestOptions(t)
-			options.ReadMode = topology.ReadModeLease
-			report := runAndCheck(t, name, options)
-			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7, history.P8)
+			report := runAndCheck(t, name, newTestOptions(t))
+			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7)
 			if err := report.GetError(); err != nil || len(report.Run.Faults) == 0 {
 				t.Errorf("expected faults and no failure, actual %d faults and error %v", len(report.Run.Faults), err)
 			}
@@ -79,11 +79,9 @@ func TestDialingTheShardsIsNoReadGap(t *testing.T) {
 }
 
 func TestUnboundedFreezeBreaksLeaseReadsButNotQuorumReads(t *testing.T) {
-	options := newTestOptions(t)
-	options.ReadMode = topology.ReadModeLease
-	checkStatus(t, runAndCheck(t, "unbounded-freeze", options), history.Violated, history.P2, history.P3, history.P4)
+	checkStatus(t, runAndCheck(t, "unbounded-freeze", newTestOptions(t)), history.Violated, history.P2, history.P3, history.P4)
 
-	options = newTestOptions(t)
+	options := newTestOptions(t)
 	options.ReadMode = topology.ReadModeQuorum
 	report := runAndCheck(t, "unbounded-freeze", options)
 	checkStatus(t, report, history.Passed, history.P2, history.P4)
@@ -91,7 +89,9 @@ func TestUnboundedFreezeBreaksLeaseReadsButNotQuorumReads(t *testing.T) {
 }
 
 func TestUnboundedFreezeBreaksNoReadOfTheFastProfile(t *testing.T) {
-	checkStatus(t, runAndCheck(t, "unbounded-freeze", newTestOptions(t)), history.Passed, history.P2, history.P4)
+	options := newTestOptions(t)
+	options.ReadMode = ""
+	checkStatus(t, runAndCheck(t, "unbounded-freeze", options), history.Passed, history.P2, history.P4)
 }
 
 func TestScenariosDetectPlantedDefects(t *testing.T) {
@@ -106,7 +106,6 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		"lease-from-ack":        {"late-acks", history.P3},
 		"query-ignores-commits": {"stale-follower", history.P2},
 		"no-deduplication":      {"transfer", history.P7},
-		"void-does-not-block":   {"transfer", history.P8},
 	} {
 		t.Run(defect, func(t *testing.T) {
 			options := newTestOptions(t)
@@ -145,7 +144,6 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 func TestFailoverMeasuresTheGapOfAPausedShard(t *testing.T) {
 	options := newTestOptions(t)
 	options.ShardCount, options.ReplicaCount, options.Events = 2, 3, []string{"leader-paused", "shard-paused"}
-	options.Load.BypassesEndpoints = true // An endpoint answers for a paused leader until its lease ends.
 	events := append(listFailoverEvents(time.Second), failoverEvent{name: "shard-paused", shardSteps: func(s *script) {
 		s.holdFault(1, markOutage(pauseProcess()), s.cluster.GetShardNodes(s.shard)...)
 	}})
@@ -243,7 +241,7 @@ func TestMaintenanceKeepsThePromises(t *testing.T) {
 			options := newTestOptions(t)
 			options.ShardCount, options.ReplicaCount = 2, 3
 			report := runAndCheck(t, name, options)
-			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P7, history.P8, history.Expectations)
+			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P7, history.Expectations)
 			if err := report.GetError(); err != nil {
 				t.Error(err)
 			}

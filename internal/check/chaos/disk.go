@@ -162,13 +162,33 @@ func (s *script) findHighestTerm(nodes []topology.Node) (term raft.Term) {
 	return term
 }
 
+// inlineExecutor runs disk jobs at once, and their callbacks when drained.
+type inlineExecutor struct{ callbacks []func() }
+
+func (e *inlineExecutor) Run(work func() error, done func(error)) {
+	err := work()
+	e.callbacks = append(e.callbacks, func() { done(err) })
+}
+
+func (e *inlineExecutor) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
+	e.Run(func() error { return file.WriteDurably(data, offset) }, done)
+}
+
+func (e *inlineExecutor) runCallbacks() {
+	for len(e.callbacks) > 0 {
+		callback := e.callbacks[0]
+		e.callbacks = e.callbacks[1:]
+		callback()
+	}
+}
+
 const termIncrease = 100
 
 // raiseTerm stores a higher term in the directory of a node that is kept down. Pre-vote prevents
 // any network fault from raising a term that far, so this fault alone uses the storage format.
 func raiseTerm() faultKind {
 	begin := func(_ context.Context, cluster *localCluster, node topology.Node) (err error) {
-		executor := &storage.InlineExecutor{}
+		executor := &inlineExecutor{}
 		store, err := storage.Open(storage.Options{
 			FS: vfs.OS, Executor: executor, Directory: cluster.Directory.GetNodeDirectory(node.ID),
 			Identity: storage.Identity{ClusterID: cluster.Topology.ID, Shard: node.Shard, Node: node.ID},
@@ -185,7 +205,7 @@ func raiseTerm() faultKind {
 		state.Term, state.Vote = state.Term+termIncrease, node.ID
 		err = errors.New("the write did not complete")
 		store.AppendWrite(&raft.Write{State: state, Commit: contents.Commit}, func(result error) { err = result })
-		executor.RunJobs()
+		executor.runCallbacks()
 		return err
 	}
 	return faultKind{description: fmt.Sprintf("term raised by %d", termIncrease), begin: begin}

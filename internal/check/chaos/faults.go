@@ -10,7 +10,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/injector"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
@@ -18,31 +17,11 @@ import (
 // nodeAction does something to one node.
 type nodeAction func(ctx context.Context, cluster *localCluster, node topology.Node) error
 
-// serviceAction does something to a process that the nodes of a machine share.
-type serviceAction func(faults *injector.Injector, ctx context.Context, instance service.Instance) error
-
-// applyActions calls actOnService, unless it is nil, for the machines whose nodes are all among nodes.
-func (c *localCluster) applyActions(ctx context.Context, nodes []topology.Node, actOnNode nodeAction, actOnService serviceAction) error {
-	return c.Faults.ForEachProcess(nodes, func(node topology.Node) error { return actOnNode(ctx, c, node) }, func(instance service.Instance) error {
-		if actOnService == nil {
-			return nil
-		}
-		return actOnService(c.Faults, ctx, instance)
-	})
-}
-
-func ignoreContext(act func(*injector.Injector, service.Instance) error) serviceAction {
-	return func(faults *injector.Injector, _ context.Context, instance service.Instance) error {
-		return act(faults, instance)
-	}
-}
-
 // faultKind describes a fault. begin returns nil only once it has observed the fault's effect.
 type faultKind struct {
-	description                  string
-	begin, end                   nodeAction    // end may be nil
-	beginOnService, endOnService serviceAction // may be nil
-	isOutage, replacesDisk       bool
+	description            string
+	begin, end             nodeAction // end may be nil
+	isOutage, replacesDisk bool
 }
 
 // markOutage states that the fault may leave no connected majority.
@@ -234,10 +213,7 @@ func pauseProcess() faultKind {
 	end := func(_ context.Context, cluster *localCluster, node topology.Node) error {
 		return cluster.Faults.ResumeNodes([]topology.Node{node})
 	}
-	return faultKind{
-		description: "paused", begin: begin, end: end,
-		beginOnService: ignoreContext((*injector.Injector).PauseService), endOnService: ignoreContext((*injector.Injector).ResumeService),
-	}
+	return faultKind{description: "paused", begin: begin, end: end}
 }
 
 func waitForProcess(ctx context.Context, cluster *localCluster, node topology.Node) error {
@@ -252,7 +228,7 @@ func killProcess() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		return cluster.Faults.KillNodes(ctx, []topology.Node{node})
 	}
-	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess, beginOnService: (*injector.Injector).KillService}
+	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess}
 }
 
 // keepDown kills the node, and lets it restart only when the fault ends.
@@ -261,19 +237,12 @@ func keepDown() faultKind {
 		return cluster.Faults.KillAndHold(ctx, []topology.Node{node})
 	}
 	end := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
-		err := cluster.Directory.ReleaseNode(node.ID)
-		for _, instance := range cluster.Faults.FindServices([]topology.Node{node}) {
-			err = errors.Join(err, cluster.Faults.HealService(instance))
-		}
-		if err != nil {
+		if err := cluster.Directory.ReleaseNode(node.ID); err != nil {
 			return err
 		}
 		return waitForProcess(ctx, cluster, node)
 	}
-	return faultKind{
-		description: "killed and kept down", begin: begin, end: end,
-		beginOnService: (*injector.Injector).KillAndHoldService, endOnService: ignoreContext((*injector.Injector).HealService),
-	}
+	return faultKind{description: "killed and kept down", begin: begin, end: end}
 }
 
 // receiveLeadership transfers the leadership of the node's shard to it.

@@ -6,18 +6,15 @@ import (
 	"fmt"
 	"iter"
 	"net"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -37,7 +34,8 @@ const (
 type prober struct {
 	*shardWorkload
 	node topology.Node
-	kind probeKind
+	// isReadOnly means that each connection begins with READONLY, after which followers answer too.
+	isReadOnly bool
 	// leaderDeadline is the time until which the node counts as a current or deposed leader.
 	leaderDeadline atomic.Int64
 	// becameLeader ends a follower's probe interval early, which would otherwise count as a read gap.
@@ -45,12 +43,12 @@ type prober struct {
 }
 
 // probeNode calls waitForStart after each dial, before it reads the session's clock.
-func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, kind probeKind, waitForStart func()) {
-	p := &prober{shardWorkload: w, node: node, kind: kind, becameLeader: make(chan struct{}, 1)}
+func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, isReadOnly bool, waitForStart func()) {
+	p := &prober{shardWorkload: w, node: node, isReadOnly: isReadOnly, becameLeader: make(chan struct{}, 1)}
 	dial := respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(w.session.cluster))
 	for ctx.Err() == nil {
 		dialContext, cancel := context.WithTimeout(ctx, routing.ReadTimeout)
-		socket, err := dial(dialContext, p.getAddress())
+		socket, err := dial(dialContext, node.GetClientAddress())
 		cancel()
 		waitForStart()
 		if err == nil {
@@ -61,7 +59,7 @@ func (w *shardWorkload) probeNode(ctx context.Context, node topology.Node, kind 
 }
 
 func (p *prober) getInterval() time.Duration {
-	if p.kind == probeReadOnly {
+	if p.isReadOnly {
 		return min(max(leaderProbeInterval, time.Duration(len(p.shards))*readOnlyProbeSpacing), p.session.scaleTimeout(0.1))
 	}
 	if p.session.readClock() < time.Duration(p.leaderDeadline.Load()) {
@@ -83,30 +81,14 @@ func (p *prober) probeConnection(ctx context.Context, socket net.Conn) {
 	}
 }
 
-// getSetupCommand returns the first command of a connection, or nil. A probe accepts lease reads without
-// timing the lease, because a client's timer would hide the defects of the leader's.
-func (p *prober) getSetupCommand() []string {
-	switch {
-	case p.kind == probeReadOnly:
-		return []string{"READONLY"}
-	case p.session.cluster.GetReadMode() == topology.ReadModeClientLease && !p.session.run.HasQuorumProbes:
-		arguments := clientlease.Probe{AcceptsLease: true}.ListArguments()
-		if p.kind == probeThroughEndpoint {
-			return append(arguments, strconv.Itoa(p.node.Shard))
-		}
-		return arguments
-	}
-	return nil
-}
-
 func (p *prober) sendProbes(ctx context.Context, socket net.Conn, pending chan<- history.Operation) {
 	defer close(pending)
 	var requests []byte
-	if arguments := p.getSetupCommand(); arguments != nil {
-		requests = resp.AppendCommand(requests, arguments...)
+	if p.isReadOnly {
+		requests = resp.AppendCommand(requests, "READONLY")
 	}
 	for ; ctx.Err() == nil; requests = requests[:0] {
-		operation := history.Operation{Command: history.Get, Key: p.getRegister(), Node: p.node.ID, IsReadOnly: p.kind == probeReadOnly, UsesEndpoint: p.kind == probeThroughEndpoint}
+		operation := history.Operation{Command: history.Get, Key: p.getRegister(), Node: p.node.ID, IsReadOnly: p.isReadOnly}
 		operation.Start = p.session.readClock()
 		pending <- operation
 		requests = resp.AppendCommand(resp.AppendCommand(requests, "GET", operation.Key), "INFO", "replication")
@@ -153,8 +135,8 @@ func (p *prober) readReplies(socket net.Conn) iter.Seq2[resp.Reply, time.Duratio
 func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operation) {
 	readReply, stopReading := iter.Pull2(p.readReplies(socket))
 	defer stopReading()
-	if p.getSetupCommand() != nil {
-		readReply() // After an error the expected answers are missing, and the run is inconclusive.
+	if p.isReadOnly {
+		readReply() // After an error no follower answers, and the run is inconclusive.
 	}
 	roles := roleTracker{recordOperation: func(operation history.Operation) { p.recorder.Record(p.shard, operation) }}
 	defer roles.flushAnswers()
@@ -167,27 +149,19 @@ func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operatio
 		decodeReply(&operation, reply)
 		info, _, hasInfo := readReply()
 		if operation.Outcome == history.Answered {
-			if p.answerTimes.Store(probeTarget{p.node.ID, p.kind}, operation.Start); p.kind != probeReadOnly {
+			if p.isReadOnly {
+				p.readOnlyAnswers.Store(p.node.ID, operation.Start)
+			} else {
 				p.extendLeaderDeadline(now)
 			}
 		}
-		roles.addProbe(operation, operation.UsesEndpoint || hasInfo && bytes.Contains(info.Bytes, []byte("raft_role:leader\r")))
+		roles.addProbe(operation, hasInfo && bytes.Contains(info.Bytes, []byte("raft_role:leader\r")))
 	}
-}
-
-type probeTarget struct {
-	id   raft.NodeID
-	kind probeKind
-}
-
-func (w *workload) hasAnswered(node topology.Node, kind probeKind, start time.Duration) bool {
-	sendTime, found := w.answerTimes.Load(probeTarget{node.ID, kind})
-	return found && sendTime.(time.Duration) >= start
 }
 
 // checkReadOnlyAnswer returns an error unless node has answered a READONLY probe that was sent after start.
 func (w *workload) checkReadOnlyAnswer(node topology.Node, start time.Duration) error {
-	if !w.hasAnswered(node, probeReadOnly, start) {
+	if sendTime, found := w.readOnlyAnswers.Load(node.ID); !found || sendTime.(time.Duration) < start {
 		return fmt.Errorf("node %d has answered no READONLY probe since %.3f s", node.ID, start.Seconds())
 	}
 	return nil

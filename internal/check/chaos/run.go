@@ -1,4 +1,4 @@
-// Package chaos tests the promises P1 to P8 from outside. It runs a cluster of real processes under
+// Package chaos tests the promises P1 to P7 from outside. It runs a cluster of real processes under
 // load, injects the faults of a scenario, and records a history for package history to check.
 package chaos
 
@@ -120,9 +120,6 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	s := newSession(scenario.Name, local.Topology, options)
 	s.local, s.run.HasServingIntervals = local, !local.Topology.IsQuorumRead
 	s.isPlanned = scenario.isPlanned
-	if !scenario.exceedsClockBounds {
-		s.run.HasQuorumProbes = local.Topology.IsQuorumRead
-	}
 	return s.recordHistory(ctx, func() error {
 		s.workload.areWritesPaused.Store(scenario.isIdle)
 		defer s.workload.areWritesPaused.Store(false)

@@ -24,8 +24,6 @@ type Scenario struct {
 	// keepsProcesses means that shardSteps restarts no node.
 	keepsProcesses bool
 	isSoak         bool
-	// exceedsClockBounds means that only a client that times the lease may accept lease reads.
-	exceedsClockBounds bool
 	// isPlanned means that no request may fail. rebalanceDelay 0 keeps leaders where they are.
 	isPlanned      bool
 	rebalanceDelay time.Duration
@@ -43,7 +41,7 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	scenarios := slices.Concat(listStandardScenarios(), listSharedLogScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios())
+	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios())
 	for index := range scenarios {
 		scenarios[index].IsStandard = true
 	}
@@ -51,7 +49,7 @@ func ListScenarios() []Scenario {
 		Scenario{Name: "random", Description: "a seeded random schedule of the fault scenarios above and of mixed faults, for --duration", schedule: runRandomSchedule},
 		Scenario{Name: "soak", Description: "random faults on part of the shards for --duration; memory, disk use, descriptors and p99 must level off", schedule: runSoak, isSoak: true},
 		Scenario{Name: "failover", Description: "measures the read gap of each kind of failover, --trials times", schedule: measureFailovers, needsClientDriver: true},
-		Scenario{Name: "unbounded-freeze", Description: "unobservably stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with read mode lease", shardSteps: cutWithStoppedClock(injector.BothClocks, true), exceedsClockBounds: true},
+		Scenario{Name: "unbounded-freeze", Description: "unobservably stops both clocks of a cut-off leader beyond max_clock_pause; MUST FAIL with read mode lease", shardSteps: cutWithStoppedClock(injector.BothClocks, true)},
 	)
 }
 
@@ -85,8 +83,6 @@ func listStandardScenarios() []Scenario {
 		{Name: "two-machines", Description: "likewise, two machines (one, with three replicas) killed at once", clusterSteps: loseMachines(2, keepDown())},
 		{Name: "pause-leader-2s", Description: "the leader pauses for 2 s; its followers answer reads; no election if E is at least 4 s", shardSteps: pauseLeaderBriefly, keepsProcesses: true},
 		{Name: "stale-follower", Description: "a minority loses its links to the leader under writes, and is read; no election", shardSteps: cutReadersFromLeader, keepsProcesses: true},
-		{Name: "endpoint-killed", Description: "a leader's endpoint is killed, with no election; then again while that leader crashes", clusterSteps: disturbEndpoint(killEndpoint())},
-		{Name: "endpoint-paused", Description: "likewise, paused", clusterSteps: disturbEndpoint(pauseEndpoint())},
 		{Name: "kill-leader", Description: "the leader is killed three times while its messages are delayed", shardSteps: killLeaders},
 		{Name: "kill-minority", Description: "the leader and a follower (of five) lose power and stay down", shardSteps: killMinority},
 		{Name: "kill-all", Description: "every node loses power at once, twice", clusterSteps: killAllTwice},

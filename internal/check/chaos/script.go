@@ -74,7 +74,9 @@ func (s *session) runOnCluster(ctx context.Context, steps func(*script)) error {
 	current := s.newScript(ctx)
 	steps(current)
 	current.endAllFaults()
-	current.waitUntilHealthy(s.listShards()...)
+	for shard := range s.cluster.ShardCount {
+		current.waitUntilHealthy(shard)
+	}
 	return current.err
 }
 
@@ -149,23 +151,10 @@ func (s *script) splitFollowers() (supporters, others []topology.Node) {
 	return slices.Clip(s.followers[:half]), s.followers[half:]
 }
 
-// waitUntilHealthy waits until each of shards serves, and each of its nodes votes and has caught up.
-func (s *script) waitUntilHealthy(shards ...int) {
-	// Every shard waits for its deferred followers, and the requests for all shards at once would delay the load.
-	const parallelism = 12
-	s.runStep("wait until the shards are healthy", func(ctx context.Context) error {
-		return adminclient.RunLimited(ctx, len(shards), parallelism, func(ctx context.Context, index int) error {
-			if err := s.pollHealth(ctx, shards[index]); err != nil {
-				return fmt.Errorf("shard %d: %w", shards[index], err)
-			}
-			return nil
-		})
-	})
-}
-
-func (s *session) pollHealth(ctx context.Context, shard int) error {
+// waitUntilHealthy waits until shard serves, and each of its nodes votes and has caught up.
+func (s *script) waitUntilHealthy(shard int) {
 	var commitIndex raft.Index
-	return adminclient.RetryUntilSuccess(ctx, func() error {
+	s.retryStep(fmt.Sprintf("wait until shard %d is healthy", shard), func(ctx context.Context) error {
 		status := s.local.Admin.GetShardStatus(ctx, shard)
 		if problems := status.DescribeProblems(); problems != "" {
 			return errors.New(problems)
@@ -190,12 +179,12 @@ func (s *script) beginFault(kind faultKind, nodes ...topology.Node) *activeFault
 		if kind.end == nil {
 			return nil
 		}
-		return s.local.applyActions(ctx, nodes, kind.end, kind.endOnService)
+		return adminclient.ForEachNode(nodes, func(node topology.Node) error { return kind.end(ctx, s.local, node) })
 	}}
 	s.runStep(kind.description, func(ctx context.Context) error {
 		current.record.Start = s.readClock()
 		s.active = append(s.active, current)
-		err := s.local.applyActions(ctx, nodes, kind.begin, kind.beginOnService)
+		err := adminclient.ForEachNode(nodes, func(node topology.Node) error { return kind.begin(ctx, s.local, node) })
 		current.record.TookEffect = err == nil
 		return err
 	})

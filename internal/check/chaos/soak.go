@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -53,8 +52,6 @@ func runSoak(ctx context.Context, s *session) error {
 	soak := &history.Soak{Interval: max(s.options.Duration/soakIntervalCount, seriesInterval), RequestIDRetention: s.cluster.RequestIDRetention}
 	var sampler sync.WaitGroup
 	sampler.Go(func() { s.sampleProcesses(ctx, soak) })
-	var hostErr error
-	sampler.Go(func() { soak.Host, hostErr = s.sampleHost(ctx, soak.Interval) })
 
 	shardSteps := map[shardGroup][]func(*script){allFaults: listRandomShardSteps()}
 	for _, scenario := range listStandardScenarios() {
@@ -64,7 +61,6 @@ func runSoak(ctx context.Context, s *session) error {
 	}
 	clusterSteps := []func(*script){disturbMachine, disturbMachine, disturbMachine, wipeMachine, cutLeadingMachine, killAllTwice}
 	shards := slices.Concat(s.listGroupShards(noRestarts), s.listGroupShards(allFaults))
-	var nextServiceFault time.Duration
 	for round := 1; s.readClock() < s.options.Duration && ctx.Err() == nil; round++ {
 		s.options.Logger.Info("soak", "round", round, "remaining", (s.options.Duration - s.readClock()).Round(time.Second))
 		err := s.runOnShards(ctx, shards, func(s *script) { pickRandom(s.random, shardSteps[getShardGroup(s.shard)])(s) })
@@ -74,10 +70,6 @@ func runSoak(ctx context.Context, s *session) error {
 				pickRandom(s.random, clusterSteps)(s)
 			})
 		}
-		if err == nil && s.readClock() >= nextServiceFault {
-			nextServiceFault = s.readClock() + soakIntervalsPerServiceFault*soak.Interval
-			err = s.runOnCluster(ctx, disturbServices)
-		}
 		if err != nil {
 			s.options.Logger.Error("the round failed", "round", round, "error", err)
 			s.recordError(err)
@@ -85,16 +77,11 @@ func runSoak(ctx context.Context, s *session) error {
 		}
 	}
 	sampler.Wait()
-	// After an interruption, the two samplers can differ by one interval.
-	soak.Host = soak.Host[:min(len(soak.Host), soak.IntervalCount)]
-	if len(soak.Host) < soak.IntervalCount {
-		soak.Host = nil
-	}
 	s.updateRun(func(run *history.Run) { run.Soak = soak })
-	return hostErr
+	return nil
 }
 
-// sampleProcesses fills in the samples of soak: a group for each shardGroup, the supervisor, and each kind of service.
+// sampleProcesses fills in the samples of soak: a group for each shardGroup, and then the supervisor.
 func (s *session) sampleProcesses(ctx context.Context, soak *history.Soak) {
 	for group := range shardGroupCount {
 		record := history.ProcessGroup{Name: group.String(), HasFaults: group != noFaults, HasRestarts: group == allFaults}
@@ -105,17 +92,6 @@ func (s *session) sampleProcesses(ctx context.Context, soak *history.Soak) {
 	}
 	supervisor := []history.Process{{Name: "the supervisor"}}
 	soak.Groups = append(soak.Groups, history.ProcessGroup{Name: "supervisor", Processes: supervisor})
-	services := map[service.Instance]*history.Process{}
-	for _, kind := range service.Kinds {
-		instances := slices.DeleteFunc(s.listLastingServices(), func(instance service.Instance) bool { return instance.Kind != kind })
-		record := history.ProcessGroup{Name: fmt.Sprint("service ", kind), HasFaults: true, Processes: make([]history.Process, len(instances))}
-		for index, instance := range instances {
-			record.Processes[index].Name, services[instance] = fmt.Sprint("service ", instance), &record.Processes[index]
-		}
-		if len(instances) > 0 {
-			soak.Groups = append(soak.Groups, record)
-		}
-	}
 	for end := soak.Interval; end <= s.options.Duration; end += soak.Interval {
 		if clock.SleepUntilDone(ctx, end-s.readClock()); ctx.Err() != nil {
 			return
@@ -127,9 +103,6 @@ func (s *session) sampleProcesses(ctx context.Context, soak *history.Soak) {
 			}
 		}
 		supervisor[0].Samples = append(supervisor[0].Samples, measureProcess(s.local.Process.GetProcessID()))
-		for instance, process := range services {
-			process.Samples = append(process.Samples, s.measureService(instance))
-		}
 		soak.IntervalCount++
 	}
 }
@@ -169,7 +142,7 @@ func measureProcess(processID int) history.ResourceUsage {
 	if statusErr != nil || err != nil {
 		return history.ResourceUsage{}
 	}
-	return history.ResourceUsage{ProcessID: processID, MemorySize: int64(status.RssAnon + status.RssShmem), DescriptorCount: int64(descriptorCount)}
+	return history.ResourceUsage{ProcessID: processID, MemorySize: int64(status.RssAnon), DescriptorCount: int64(descriptorCount)}
 }
 
 // measureDirectory returns the bytes allocated to the files in directory, except those that are removed meanwhile.

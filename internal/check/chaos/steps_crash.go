@@ -36,27 +36,24 @@ func killMinority(s *script) {
 	s.holdFault(2.2, keepDown(), minority...)
 }
 
+// killAll pauses the nodes first, so that none outlives the others to replicate what it holds.
 func killAll(s *script) {
 	dropping := s.beginFault(dropUnsyncedWrites(), s.targetNodes...)
 	s.sleepFor(200 * time.Millisecond)
-	pauseAndKill(s, s.targetNodes, func() {})
-	s.endFault(dropping)
-}
-
-// pauseAndKill pauses the nodes first, so that none outlives the others to replicate what it holds.
-func pauseAndKill(s *script, nodes []topology.Node, whilePaused func()) {
 	pause := markOutage(pauseProcess())
 	pause.end = nil
-	paused := s.beginFault(pause, nodes...)
-	whilePaused()
-	down := s.beginFault(markOutage(keepDown()), nodes...)
+	paused := s.beginFault(pause, s.targetNodes...)
+	down := s.beginFault(markOutage(keepDown()), s.targetNodes...)
 	s.endFault(paused)
 	s.endFault(down)
+	s.endFault(dropping)
 }
 
 func killAllTwice(s *script) {
 	killAll(s)
-	s.waitUntilHealthy(s.listShards()...)
+	for shard := range s.cluster.ShardCount {
+		s.waitUntilHealthy(shard)
+	}
 	killAll(s)
 }
 

@@ -47,8 +47,8 @@ type workload struct {
 	client          *client.Client
 	shards          []*shardWorkload
 	areWritesPaused atomic.Bool
-	// answerTimes maps each probeTarget to the send time of its last answered probe.
-	answerTimes sync.Map
+	// readOnlyAnswers maps each raft.NodeID to the start of the last READONLY probe that it answered.
+	readOnlyAnswers sync.Map
 	// startProbe is set by connectClients.
 	startProbe func(node topology.Node)
 }
@@ -58,7 +58,6 @@ type shardWorkload struct {
 	*workload
 	shard     int
 	keyPrefix string
-	payments  *paymentWorkload
 	// sequence makes values and request IDs unique.
 	sequence  atomic.Int64
 	lastValue atomic.Int64 // of a register; the expected value of the next compare-and-swap
@@ -88,7 +87,6 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 		prefix := fmt.Sprintf("chaos:%s{%d}", nonce, tag)
 		if shard := connection.FindShard(prefix); w.shards[shard] == nil {
 			w.shards[shard] = &shardWorkload{workload: w, shard: shard, keyPrefix: prefix}
-			w.shards[shard].payments = newPaymentWorkload(w.shards[shard])
 			missingCount--
 		}
 	}
@@ -102,13 +100,13 @@ func (w *workload) connectClients(ctx context.Context) (start, stop func()) {
 	var goroutines, dials sync.WaitGroup
 	started := make(chan struct{})
 	w.startProbe = func(node topology.Node) {
-		for _, kind := range w.session.listProbeKinds(node) {
+		for _, isReadOnly := range []bool{false, true} {
 			dials.Add(1)
 			waitForStart := sync.OnceFunc(func() {
 				dials.Done()
 				<-started
 			})
-			goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node, kind, waitForStart) })
+			goroutines.Go(func() { w.shards[node.Shard].probeNode(ctx, node, isReadOnly, waitForStart) })
 		}
 	}
 	for _, shard := range w.shards {
@@ -116,15 +114,11 @@ func (w *workload) connectClients(ctx context.Context) (start, stop func()) {
 			time.Sleep(cmp.Or(w.session.options.shardDialInterval, defaultShardDialInterval))
 		}
 		dials.Go(func() { shard.openConnections(ctx) })
-		workers := []func(context.Context){shard.payments.runWriter, shard.payments.runReader}
 		for worker := range workersPerShard {
 			random := rand.New(rand.NewPCG(w.session.options.Seed, uint64(1+shard.shard*workersPerShard+worker)))
-			workers = append(workers, func(ctx context.Context) { shard.runWorker(ctx, random) })
-		}
-		for _, runWorker := range workers {
 			goroutines.Go(func() {
 				<-started
-				runWorker(ctx)
+				shard.runWorker(ctx, random)
 			})
 		}
 		for _, node := range w.session.cluster.GetShardNodes(shard.shard) {
@@ -294,7 +288,6 @@ func (w *workload) readFinalValues(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	for _, shard := range w.shards {
 		goroutines.Go(func() { shard.readFinalShardValues(ctx) })
-		goroutines.Go(func() { shard.payments.readFinalBalances(ctx) })
 	}
 	goroutines.Wait()
 }

@@ -1,5 +1,5 @@
 // Package history stores what clients saw during a fault test, and checks it against the promises
-// P1 to P8. The checks are a function of the stored files alone and use no knowledge of the protocol.
+// P1 to P7. The checks are a function of the stored files alone and use no knowledge of the protocol.
 //
 // A history is a directory with run.json and one file of operations for each shard.
 package history
@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
-	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -136,8 +135,6 @@ const (
 	Create Command = "create"
 	// Debit subtracts Argument unless the result would be negative, and returns the new value.
 	Debit Command = "debit"
-	// Pay is any command of package ledger. Key names a group of keys, which may hold a value twice.
-	Pay Command = "pay"
 )
 
 // Outcome is what the client learned about an Operation.
@@ -165,29 +162,22 @@ type Operation struct {
 	Argument  int64   `json:"argument,omitzero"`
 	Expected  int64   `json:"expected,omitzero"`
 	RequestID string  `json:"request_id,omitzero"`
-	// Payment is set for Pay, whose result is Reply.
-	Payment *ledger.Command `json:"payment,omitzero"`
 	// Node is set for a probe, which reads from that node directly.
 	Node raft.NodeID `json:"node,omitzero"`
 	// IsReadOnly marks a probe on a connection that has sent READONLY.
 	IsReadOnly bool `json:"is_read_only,omitzero"`
-	// UsesEndpoint marks a probe through the endpoint of the machine of Node, whose role is then unknown.
-	UsesEndpoint bool `json:"uses_endpoint,omitzero"`
 	// IsFromFollower marks the answer to a probe from a node that did not lead, and so used no lease.
 	IsFromFollower bool `json:"is_from_follower,omitzero"`
 	// IsFinal marks a read after all faults have ended.
 	IsFinal bool `json:"is_final,omitzero"`
 
-	Outcome    Outcome      `json:"outcome"`
-	Value      int64        `json:"value,omitzero"`
-	IsApproved bool         `json:"is_approved,omitzero"`
-	Reply      ledger.Reply `json:"reply,omitzero"`
-	Error      string       `json:"error,omitzero"`
+	Outcome    Outcome `json:"outcome"`
+	Value      int64   `json:"value,omitzero"`
+	IsApproved bool    `json:"is_approved,omitzero"`
+	Error      string  `json:"error,omitzero"`
 }
-
-func (o *Operation) isRead() bool { return o.Command == Get || o.Command == Pay && o.Payment.IsRead() }
 
 // isLeaderAnswer reports whether o is a probe without READONLY that a leader answered. Any replica may answer the client.
 func (o *Operation) isLeaderAnswer() bool {
-	return o.Node != 0 && o.Outcome == Answered && !o.IsFromFollower && !o.IsReadOnly && !o.UsesEndpoint
+	return o.Node != 0 && o.Outcome == Answered && !o.IsFromFollower && !o.IsReadOnly
 }

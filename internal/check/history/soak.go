@@ -12,8 +12,6 @@ type Soak struct {
 	IntervalCount      int            `json:"interval_count"`
 	RequestIDRetention time.Duration  `json:"request_id_retention_ns"`
 	Groups             []ProcessGroup `json:"groups"`
-	// Host has one element for each interval, or none in an older history.
-	Host []HostSample `json:"host,omitempty"`
 }
 
 // ProcessGroup is a set of processes that receive the same kinds of faults.
@@ -45,7 +43,7 @@ type ResourceUsage struct {
 }
 
 func (s *Soak) isConsistent() bool {
-	return s.Interval > 0 && s.IntervalCount >= 0 && (len(s.Host) == 0 || len(s.Host) == s.IntervalCount) && !slices.ContainsFunc(s.Groups, func(group ProcessGroup) bool {
+	return s.Interval > 0 && s.IntervalCount >= 0 && !slices.ContainsFunc(s.Groups, func(group ProcessGroup) bool {
 		return len(group.ReadP99) != len(group.WriteP99) || len(group.ReadP99) != 0 && len(group.ReadP99) != s.IntervalCount ||
 			slices.ContainsFunc(group.Processes, func(process Process) bool { return len(process.Samples) != s.IntervalCount })
 	})
@@ -119,19 +117,12 @@ func convertToMilliseconds(durations []time.Duration) (milliseconds []float64) {
 type Trend struct {
 	Name                string
 	Middle, Last, Limit float64
-	isLatency           bool
 }
 
 func newTrend(name string, series []float64, summarize func([]float64) float64, maxGrowth, tolerance float64) Trend {
 	third := len(series) / 3
 	middle, last := summarize(series[len(series)-2*third:len(series)-third]), summarize(series[len(series)-third:])
-	return Trend{Name: name, Middle: middle, Last: last, Limit: middle*(1+maxGrowth) + tolerance}
-}
-
-func newLatencyTrend(name string, latencies []time.Duration) Trend {
-	trend := newTrend(name, convertToMilliseconds(latencies), computeMedian, maxLatencyGrowth, 0)
-	trend.isLatency = true
-	return trend
+	return Trend{name, middle, last, middle*(1+maxGrowth) + tolerance}
 }
 
 func (t Trend) isLevel() bool { return t.Last <= t.Limit }
@@ -152,7 +143,8 @@ func (g *ProcessGroup) listTrends(intervalCount int) (trends []Trend) {
 		}
 	}
 	if !g.HasFaults && len(g.ReadP99) > 0 {
-		trends = append(trends, newLatencyTrend(g.Name+": read p99 ms", g.ReadP99), newLatencyTrend(g.Name+": write p99 ms", g.WriteP99))
+		trends = append(trends, newTrend(g.Name+": read p99 ms", convertToMilliseconds(g.ReadP99), computeMedian, maxLatencyGrowth, 0),
+			newTrend(g.Name+": write p99 ms", convertToMilliseconds(g.WriteP99), computeMedian, maxLatencyGrowth, 0))
 	}
 	return trends
 }
@@ -189,11 +181,7 @@ func (r *Report) checkSoak() {
 		if trend.Middle == 0 || trend.Last == 0 {
 			r.addFinding(SteadyState, Inconclusive, wholeRun, 0, "%s has too few samples", trend.Name)
 		} else if !trend.isLevel() {
-			var cause string
-			if trend.isLatency {
-				cause = "; " + soak.explainLatencyGrowth()
-			}
-			r.addFinding(SteadyState, Violated, wholeRun, 0, "%s grew from %.2f to %.2f, expected at most %.2f%s", trend.Name, trend.Middle, trend.Last, trend.Limit, cause)
+			r.addFinding(SteadyState, Violated, wholeRun, 0, "%s grew from %.2f to %.2f, expected at most %.2f", trend.Name, trend.Middle, trend.Last, trend.Limit)
 		}
 	}
 	r.setEvidence(SteadyState, len(r.Trends) > 0, "%d series of %d intervals of %v; request_id_retention %v", len(r.Trends), soak.IntervalCount, soak.Interval, soak.RequestIDRetention)
@@ -217,9 +205,6 @@ func (r *Report) formatSoak() (tables [][][]string) {
 	}
 	for _, group := range r.Run.Soak.Groups {
 		tables = append(tables, group.formatIntervals(r.Run.Soak))
-	}
-	if len(r.Run.Soak.Host) > 0 {
-		tables = append(tables, r.Run.Soak.formatHost())
 	}
 	rows := [][]string{{"series", "middle third", "last third", "change", "limit", "result"}}
 	for _, trend := range r.Trends {

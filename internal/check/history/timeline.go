@@ -178,9 +178,6 @@ func (v *timelineView) listBars(shard int) (bars []bar) {
 			bars = append(bars, v.newBar("gap", Span{gap.Start, gap.End}, "read gap of %s", formatDuration(gap.GetDuration())))
 		}
 	}
-	for _, outage := range v.writeOutages[shard] {
-		bars = append(bars, v.newBar("write-outage", outage, "write outage of %s", formatDuration(outage.GetDuration())))
-	}
 	for _, verdict := range v.Verdicts {
 		for _, finding := range verdict.Findings {
 			if finding.Shard == shard {

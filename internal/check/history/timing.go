@@ -84,7 +84,7 @@ func (c *shardChecker) checkExclusions() {
 			if probe.Node != exclusion.Node || !exclusion.Contains(probe.Start) {
 				continue
 			}
-			if !probe.IsReadOnly && !probe.UsesEndpoint {
+			if !probe.IsReadOnly {
 				probeCount++
 			}
 			if probe.Outcome == Answered && exclusion.Contains(probe.End) {

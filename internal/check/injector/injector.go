@@ -57,7 +57,7 @@ func (i *Injector) lockNode(node topology.Node) *sync.Mutex {
 // HealNodes ends every fault of the nodes: it releases holds, resumes paused processes and clears the
 // settings. It retries until ctx is done, because a node may be restarting.
 func (i *Injector) HealNodes(ctx context.Context, nodes []topology.Node) error {
-	return i.ForEachProcess(nodes, func(node topology.Node) error {
+	return adminclient.ForEachNode(nodes, func(node topology.Node) error {
 		if i.directory != "" {
 			if err := i.directory.ReleaseNode(node.ID); err != nil {
 				return err
@@ -74,5 +74,5 @@ func (i *Injector) HealNodes(ctx context.Context, nodes []topology.Node) error {
 			}
 			return err
 		})
-	}, i.HealService)
+	})
 }

@@ -8,58 +8,48 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
-var errNoDirectory = errors.New("holding a process needs the --data-dir of its supervisor")
-
-// PauseNodes sends SIGSTOP to the nodes. Like the other signals, it also reaches the services of whole machines.
+// PauseNodes sends SIGSTOP to the nodes.
 func (i *Injector) PauseNodes(nodes []topology.Node) error {
-	return i.ForEachProcess(nodes, func(node topology.Node) error { return i.signalNode(node, unix.SIGSTOP) }, i.PauseService)
+	return adminclient.ForEachNode(nodes, func(node topology.Node) error { return i.signalNode(node, unix.SIGSTOP) })
 }
 
 // ResumeNodes sends SIGCONT to the nodes.
 func (i *Injector) ResumeNodes(nodes []topology.Node) error {
-	return i.ForEachProcess(nodes, i.resumeNode, i.ResumeService)
+	return adminclient.ForEachNode(nodes, i.resumeNode)
 }
 
 func (i *Injector) resumeNode(node topology.Node) error { return i.signalNode(node, unix.SIGCONT) }
 
 // KillNodes sends SIGKILL to the nodes and waits until they have exited. A supervisor restarts them.
 func (i *Injector) KillNodes(ctx context.Context, nodes []topology.Node) error {
-	return i.ForEachProcess(nodes, func(node topology.Node) error { return i.killNode(ctx, node) },
-		func(instance service.Instance) error { return i.KillService(ctx, instance) })
+	return adminclient.ForEachNode(nodes, func(node topology.Node) error { return i.killNode(ctx, node) })
 }
 
 // KillAndHold is KillNodes, but the supervisor restarts the nodes only after HealNodes. Until then the
 // caller may modify their data directories.
 func (i *Injector) KillAndHold(ctx context.Context, nodes []topology.Node) error {
 	if i.directory == "" {
-		return errNoDirectory
+		return errors.New("holding a node needs the --data-dir of its supervisor")
 	}
-	return i.ForEachProcess(nodes, func(node topology.Node) error {
-		if i.directory.IsHeld(node.ID) {
-			return i.killNode(ctx, node)
-		}
+	return adminclient.ForEachNode(nodes, func(node topology.Node) error {
+		wasHeld := i.directory.IsHeld(node.ID)
 		if err := i.directory.HoldNode(node.ID); err != nil {
 			return err
 		}
-		if err := i.killNode(ctx, node); err != nil {
+		err := i.killNode(ctx, node)
+		if err != nil && !wasHeld {
 			return errors.Join(err, i.directory.ReleaseNode(node.ID))
 		}
-		return nil
-	}, func(instance service.Instance) error { return i.KillAndHoldService(ctx, instance) })
+		return err
+	})
 }
 
 func (i *Injector) signalNode(node topology.Node, signal unix.Signal) error {
-	return signalProcess(adminapi.FormatProcessSocket(i.client.GetCluster().ID, node), signal)
-}
-
-func signalProcess(socket string, signal unix.Signal) error {
-	process, err := openProcess(socket)
+	process, err := i.openProcess(node)
 	if err != nil {
 		return err
 	}
@@ -68,12 +58,8 @@ func signalProcess(socket string, signal unix.Signal) error {
 }
 
 func (i *Injector) killNode(ctx context.Context, node topology.Node) error {
-	return killProcess(ctx, adminapi.FormatProcessSocket(i.client.GetCluster().ID, node))
-}
-
-func killProcess(ctx context.Context, socket string) error {
 	const pollTimeoutMilliseconds = 50
-	process, err := openProcess(socket)
+	process, err := i.openProcess(node)
 	if err != nil {
 		return err
 	}
@@ -91,10 +77,10 @@ func killProcess(ctx context.Context, socket string) error {
 	return fmt.Errorf("wait for the process to exit: %w", context.Cause(ctx))
 }
 
-// openProcess returns a pidfd of the owner of socket. It looks the process up again after opening, so that
+// openProcess returns a pidfd of the node. It looks the process up again after opening, so that
 // a reused process ID never receives a signal.
-func openProcess(socket string) (int, error) {
-	processID, err := adminclient.FindSocketOwner(socket)
+func (i *Injector) openProcess(node topology.Node) (int, error) {
+	processID, err := i.client.FindProcessID(node)
 	if err != nil {
 		return 0, err
 	}
@@ -104,7 +90,7 @@ func openProcess(socket string) (int, error) {
 	} else if err != nil {
 		return 0, os.NewSyscallError("pidfd_open", err)
 	}
-	if currentID, _ := adminclient.FindSocketOwner(socket); currentID != processID {
+	if currentID, _ := i.client.FindProcessID(node); currentID != processID {
 		unix.Close(process)
 		return 0, adminclient.ErrNoProcess
 	}

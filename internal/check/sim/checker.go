@@ -34,7 +34,6 @@ type checker struct {
 	nextEpoch    *epochStart
 	logTime      logTimeChecker
 	confirmation confirmationChecker
-	payments     paymentChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 }
@@ -56,7 +55,7 @@ type committedEntry struct {
 }
 
 func newChecker() checker {
-	return checker{states: make([]modelState, 1), writes: map[string]*write{}, leaders: map[raft.Term]*process{}, payments: newPaymentChecker(nil, 0)}
+	return checker{states: make([]modelState, 1), writes: map[string]*write{}, leaders: map[raft.Term]*process{}}
 }
 
 func (c *checker) getLastVersion() version { return version(len(c.states) - 1) }
@@ -134,7 +133,6 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 		c.states = append(c.states, next.state)
 		c.committed = []committedEntry{{Entry: raft.Entry{Index: next.index}, version: c.getLastVersion()}}
 		c.observedVersion, c.nextEpoch = c.getLastVersion(), nil
-		c.payments = newPaymentChecker(c.payments.ledgers, c.getLastVersion())
 	} else if next != nil && slices.Contains(next.seeds, n) {
 		return
 	}
@@ -169,7 +167,6 @@ func (c *cluster) checkState(n *node) {
 	if expected.hashSource == nil {
 		expected.stateHash, expected.hashSource = status.StateHash, n
 		c.checkRetention(n, expected)
-		c.checkBalances(n, expected)
 		if actual := readModelKeys(n.process.replica.GetState()); actual != c.states[expected.version] {
 			c.reportViolation(CheckEqualState, "%v holds %q at index %d, expected %q", n, actual, expected.Index, c.states[expected.version])
 		}
@@ -189,10 +186,9 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 		c.reportViolation(CheckDurability, "%v applies index %d, term %d, log time %d after index %d, term %d, log time %d",
 			n, entry.Index, entry.Term, entry.Time, previous.Index, previous.Term, previous.Time)
 	}
-	c.payments.featureVersion = n.process.replica.GetFeatureVersion()
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-			c.recordExecution(reader.ReadBytes(), entry.Time)
+			c.recordExecution(reader.ReadBytes())
 		}
 	}
 	c.checkLogTime(entry)
@@ -204,20 +200,16 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 }
 
 // recordExecution applies a command to the model, unless it repeats a request ID (P7).
-func (c *cluster) recordExecution(encoded []byte, logTime raft.LogTime) {
-	request, state := c.writes[string(encoded)], c.states[c.getLastVersion()]
+func (c *cluster) recordExecution(encoded []byte) {
+	request := c.writes[string(encoded)]
 	if request == nil {
-		c.recordExpiry(encoded, logTime)
-		c.states = append(c.states, state)
-		return
+		c.reportViolation(CheckLinearizability, "the log holds the command %q, which no client sent", encoded)
 	}
+	state := c.states[c.getLastVersion()]
 	request.lastVersion = c.getLastVersion() + 1
-	switch request.executionCount++; {
-	case request.payment != nil:
-		c.recordPayment(request, logTime)
-	case request.executionCount == 1:
+	if request.executionCount++; request.executionCount == 1 {
 		request.firstVersion, request.expected = request.lastVersion, state.executeCommand(&request.command)
-	default:
+	} else {
 		c.countPath(pathRequestIDRepeated)
 	}
 	c.states = append(c.states, state)
@@ -232,23 +224,20 @@ func (c *cluster) checkExecutionCount(request *write) {
 	}
 }
 
-// checkWrite verifies an acknowledged write, and returns the lowest version at which it can have taken effect.
-func (c *cluster) checkWrite(attempt *writeAttempt, actual result) version {
+// checkWrite verifies an acknowledged write.
+func (c *cluster) checkWrite(attempt *writeAttempt, actual outcome) {
 	request := attempt.write
 	if request.lastVersion <= attempt.startVersion {
 		c.reportViolation(CheckLinearizability, "%v was acknowledged but has not been committed since it was sent", request)
 	}
-	if request.payment != nil {
-		return c.checkPayment(attempt, actual.reply)
-	}
-	if actual.outcome != request.expected {
+	if actual != request.expected {
 		check := CheckLinearizability
 		if request.executionCount > 1 {
 			check = CheckExactlyOnce
 		}
-		c.reportViolation(check, "%v returned %+v, expected %+v", request, actual.outcome, request.expected)
+		c.reportViolation(check, "%v returned %+v, expected %+v", request, actual, request.expected)
 	}
-	return request.firstVersion
+	c.observedVersion = max(c.observedVersion, request.firstVersion)
 }
 
 // checkRead verifies that actual is the state of a committed version no older than startVersion,

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -32,15 +31,9 @@ type write struct {
 	// These are set once the command is in the committed log.
 	firstVersion, lastVersion version
 	expected                  outcome
-	// payment, unless nil, is the command for package ledger, whose replies are in executions.
-	payment    *ledger.Command
-	executions []execution
 }
 
 func (w *write) String() string {
-	if w.payment != nil {
-		return w.payment.String()
-	}
 	return fmt.Sprintf("write(op=%d key=%s value=%.12q amount=%d id=%s)", w.command.Op, w.command.Keys[0], w.command.Values, w.command.Amount, w.command.RequestID)
 }
 
@@ -74,23 +67,21 @@ func (a *writeAttempt) queueOn(k *connection) {
 	a.write.attemptCount++
 	a.startVersion = k.cluster.getLastVersion()
 	command := &session.Command{AppendResult: func(output []byte, _ resp.Version, applied *kv.Result) []byte {
-		if a.write.payment != nil {
-			return k.appendResult(output, result{request: a, reply: convertResult(applied)})
-		}
 		return k.appendResult(output, result{request: a, outcome: outcome{kind: applied.Kind, integer: applied.Integer, isApproved: applied.IsApproved}})
 	}}
-	k.queueWrite(command, &a.write.command)
+	if err := k.session.QueueWrite(command, resp.Version2, 0, &a.write.command); err != nil {
+		k.cluster.reportViolation(CheckProcessFailure, "%v is invalid: %v", a.write, err)
+	}
 }
 
 func (a *writeAttempt) checkReply(k *connection, actual result, err error) {
 	c := k.cluster
-	c.writeTrace("%v %v: %+v%s, error %v", k, a.write, actual.outcome, actual.reply, err)
+	c.writeTrace("%v %v: %+v, error %v", k, a.write, actual.outcome, err)
 	switch {
 	case err == nil:
 		c.countPath(pathWriteAcknowledged)
-		executed := c.checkWrite(a, actual)
-		c.observedVersion = max(c.observedVersion, executed)
-		k.checkWriteOrder(a, executed)
+		c.checkWrite(a, actual.outcome)
+		k.checkWriteOrder(a)
 	case errors.Is(err, replica.ErrUncertain):
 		c.countPath(pathWriteUncertain)
 	default:
@@ -141,7 +132,7 @@ func (r *read) queueOn(k *connection) {
 		}
 	}
 	k.session.SetFollowerReads(r.acceptsAnyNode)
-	k.queueRead(command, keys)
+	k.session.QueueRead(command, resp.Version2, 0, keys)
 }
 
 func (r *read) checkReply(k *connection, actual result, err error) {

@@ -20,10 +20,8 @@ type timedConnection struct {
 
 // isServingInBounds is isServing, unless an unbounded freeze may have prolonged the lease of n. Only the
 // replies of such a node are checked.
-func (n *node) isServingInBounds() bool { return n.isServing() && n.isClockInBounds() }
-
-func (n *node) isClockInBounds() bool {
-	return !n.cluster.settings.RequiresClientLease || len(n.clock.freezes) == 0
+func (n *node) isServingInBounds() bool {
+	return n.isServing() && (!n.cluster.settings.RequiresClientLease || len(n.clock.freezes) == 0)
 }
 
 func (w *workload) scheduleTimedRead(span time.Duration) {
@@ -46,8 +44,9 @@ func (w *workload) sendTimedRead(n *node, reportDelay time.Duration) {
 	probe, isProbeDue := k.timer.PrepareRead(scaleDuration(w.now, 1-raft.MaxClientClockDrift))
 	if isProbeDue {
 		w.writeTrace("%v %v", k, probe.ListArguments())
-		k.postTask(func() {
-			report := k.probeLease(probe.AcceptsLease)
+		n.postTask(func() {
+			k.session.SetLeaseReads(probe.AcceptsLease)
+			report := p.replica.ReportClientLease()
 			w.scheduleTask(reportDelay, func() { k.timer.HandleReport(probe, report) })
 		})
 		if probe.AcceptsLease {
@@ -57,7 +56,7 @@ func (w *workload) sendTimedRead(n *node, reportDelay time.Duration) {
 		}
 	}
 	r := &read{startVersion: w.observedVersion, beginsWhenSent: true}
-	k.postTask(func() { k.receiveRequests(r) })
+	n.postTask(func() { k.receiveRequests(r) })
 }
 
 // freezeBeyondPromises cuts the leader off while a client holds a lease on it, and stops its clocks

@@ -19,9 +19,6 @@ const (
 
 // cluster is one shard and everything around it.
 type cluster struct {
-	// cancelFunctions end the coroutines of endpoints.
-	cancelFunctions []func()
-
 	seed     uint64
 	settings settings
 	options  Options
@@ -58,9 +55,6 @@ func newCluster(seed uint64, settings settings, options Options) *cluster {
 }
 
 func (c *cluster) closeNodes() {
-	for _, cancel := range c.cancelFunctions {
-		cancel()
-	}
 	for _, n := range c.listMachines() {
 		if n.process != nil {
 			n.process.closeReplica()

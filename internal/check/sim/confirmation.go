@@ -3,7 +3,6 @@ package sim
 import (
 	"strconv"
 
-	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -25,9 +24,6 @@ type confirmationChecker struct {
 type unaffectedKeys struct {
 	commitIndex raft.Index
 	keys        [][]byte
-	// balances, unless empty, is the reply to balanceRead.
-	balanceRead ledger.Command
-	balances    ledger.Reply
 }
 
 // checkCommitReport observes a message that n sends.
@@ -85,7 +81,6 @@ func (p *process) recordUnaffectedKeys() {
 		return
 	}
 	p.unaffected = unaffectedKeys{commitIndex: p.replica.GetStatus().CommitIndex}
-	p.unaffected.balanceRead, p.unaffected.balances = p.listUnaffectedBalances()
 	for number := range fillerCount {
 		key := []byte(fillerPrefix + strconv.Itoa(number))
 		if _, exists := p.replica.GetState().GetValue(key); exists && !p.replica.IsKeyPending(key) {
@@ -98,9 +93,6 @@ func (p *process) recordUnaffectedKeys() {
 func (c *cluster) checkUnaffectedKeys(n *node, index raft.Index) {
 	if index > n.process.unaffected.commitIndex {
 		return
-	}
-	if covered := &n.process.unaffected; covered.balances != "" && executePaymentRead(n.process.replica.GetState(), &covered.balanceRead) != covered.balances {
-		c.reportViolation(CheckConfirmation, "the lease of %v covered %v although the committed index %d changes its reply", n, &covered.balanceRead, index)
 	}
 	for _, key := range n.process.unaffected.keys {
 		if _, exists := n.process.replica.GetState().GetValue(key); !exists {

@@ -9,9 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
-	"github.com/bellhaven-pay/leasekv/internal/shard/proxy"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
@@ -27,8 +25,6 @@ type result struct {
 	request request
 	values  modelState
 	outcome outcome
-	// reply is set for the commands of package ledger.
-	reply ledger.Reply
 }
 
 // connection is a client's connection to a process. It implements session.Connection, without limits on
@@ -38,14 +34,10 @@ type connection struct {
 	process *process
 	number  int
 	session session.Session
-	// proxy is nil unless the connection is to the endpoint of process. hasEnded is set if that accepts no more requests.
-	proxy    *proxy.Connection
-	hasEnded bool
 	// output holds errors, and indexes into results.
-	output        []byte
-	results       []result
-	unanswered    []request
-	deferredReads []deferredRead
+	output     []byte
+	results    []result
+	unanswered []request
 	// version is the lowest at which the last successful request can have executed.
 	version               version
 	isScheduled, isPolled bool
@@ -54,11 +46,10 @@ type connection struct {
 	needsLeader bool
 }
 
-func (p *process) openNodeConnection() *connection {
+func (p *process) openConnection() *connection {
 	p.connectionCount++
 	k := &connection{cluster: p.node.cluster, process: p, number: p.connectionCount}
 	k.session.Init(&p.group, k, &k.output)
-	k.session.SetDeferral(k.number%deferralPeriod == 0)
 	return k
 }
 
@@ -67,7 +58,7 @@ func (k *connection) String() string { return fmt.Sprintf("%v/%d", k.process.nod
 // receiveSingleRequest runs r on a connection of its own. The client disconnects if the node neither answers
 // r nor passes it to the replica, so the outcome describes the node at this instant.
 func (p *process) receiveSingleRequest(r request) {
-	k, waiterCount := p.openNodeConnection(), p.countWaiters()
+	k, waiterCount := p.openConnection(), p.countWaiters()
 	singleRead, isRead := r.(*read)
 	k.needsLeader = !isRead || !singleRead.acceptsAnyNode
 	if k.receiveRequests(r); p.countWaiters() == waiterCount {
@@ -77,10 +68,6 @@ func (p *process) receiveSingleRequest(r request) {
 
 // receiveRequests handles one input on the event loop.
 func (k *connection) receiveRequests(requests ...request) {
-	if k.proxy != nil {
-		k.process.endpoint.receiveRequests(k, requests)
-		return
-	}
 	if p := k.process; !slices.Contains(p.connections, k) {
 		p.connections = append(p.connections, k)
 	}
@@ -97,33 +84,19 @@ func (k *connection) receiveRequests(requests ...request) {
 func (k *connection) checkReplies() {
 	for len(k.output) > 0 {
 		reply, size, err := resp.ParseReply(k.output)
-		if reply.Kind == resp.KindDeferredHeader {
-			k.output = k.output[size:]
-			k.checkDeferredReply(reply.Integer)
-			continue
-		}
 		if err != nil || size == 0 || len(k.unanswered) == 0 {
 			k.cluster.reportViolation(CheckConnectionOrder, "%v has the output %q for %d requests", k, k.output, len(k.unanswered))
 		}
 		oldest := k.unanswered[0]
 		k.output, k.unanswered = k.output[size:], k.unanswered[1:]
-		k.checkResult(oldest, reply)
-	}
-}
-
-func (k *connection) checkResult(r request, reply resp.Reply) {
-	if k.isUnordered() {
-		k.version = 0
-	}
-	switch {
-	case reply.Kind == resp.KindPlaceholder:
-		k.recordPlaceholder(r, reply.Integer)
-	case reply.Kind != resp.KindInteger:
-		r.checkReply(k, result{}, parseError(reply.Bytes))
-	case k.results[reply.Integer].request != r:
-		k.cluster.reportViolation(CheckConnectionOrder, "%v answers a request with the result of another", k)
-	default:
-		r.checkReply(k, k.results[reply.Integer], nil)
+		switch {
+		case reply.Kind != resp.KindInteger:
+			oldest.checkReply(k, result{}, parseError(reply.Bytes))
+		case k.results[reply.Integer].request != oldest:
+			k.cluster.reportViolation(CheckConnectionOrder, "%v answers a request other than the oldest", k)
+		default:
+			oldest.checkReply(k, k.results[reply.Integer], nil)
+		}
 	}
 }
 
@@ -143,10 +116,7 @@ func (k *connection) appendResult(output []byte, evaluated result) []byte {
 func (k *connection) failRequests(err error) {
 	k.session.Close()
 	unanswered := k.unanswered
-	for _, r := range k.deferredReads {
-		unanswered = append(unanswered, r.request)
-	}
-	k.output, k.unanswered, k.deferredReads = nil, nil, nil
+	k.output, k.unanswered = nil, nil
 	for _, r := range unanswered {
 		r.checkReply(k, result{}, err)
 	}
@@ -154,24 +124,21 @@ func (k *connection) failRequests(err error) {
 
 // checkWriteOrder verifies that an acknowledged write executed after the requests before it, and that
 // the client's retry of a refused write cannot execute after it.
-func (k *connection) checkWriteOrder(attempt *writeAttempt, executed version) {
+func (k *connection) checkWriteOrder(attempt *writeAttempt) {
 	if attempt.followsRefusal {
 		k.cluster.reportViolation(CheckConnectionOrder, "%v executes %v, which was pipelined behind a refused write", k, attempt.write)
 	}
 	if attempt.write.lastVersion <= k.version {
 		k.cluster.reportViolation(CheckConnectionOrder, "%v executes %v at version %d, but an earlier request at version %d", k, attempt.write, attempt.write.lastVersion, k.version)
 	}
-	k.version = max(k.version, executed)
+	k.version = max(k.version, attempt.write.firstVersion)
 }
 
 // recordRefusal marks the writes behind a refused one. A refusal that only follows from an earlier one
 // propagates for promisedRefusalDuration, or a client that never stops sending could not recover.
 func (k *connection) recordRefusal(err error) {
 	switch isConsequence := strings.Contains(err.Error(), "an earlier write"); {
-	case strings.Contains(err.Error(), replica.ErrFeatureVersion.Error()):
-		k.cluster.countPath(pathPaymentNeedsUpgrade)
-		return // The error is not retryable, so no order is promised.
-	case k.isUnordered(), isConsequence && k.cluster.now >= k.refusalEndTime:
+	case isConsequence && k.cluster.now >= k.refusalEndTime:
 		return
 	case !isConsequence && !strings.HasPrefix(err.Error(), "MOVED"):
 		k.refusalEndTime = k.cluster.now + promisedRefusalDuration
@@ -198,4 +165,4 @@ func (*connection) HasFullQuota() bool       { return true }
 func (*connection) SuspendIfOverQuota() bool { return false }
 func (k *connection) ScheduleAdvance()       { k.isScheduled = true }
 func (k *connection) SchedulePoll()          { k.isPolled = true }
-func (k *connection) FinishCallback()        { k.isScheduled = k.isScheduled || !k.session.IsIdle() }
+func (k *connection) FinishCallback()        { k.isScheduled = k.isScheduled || !k.session.IsEmpty() }

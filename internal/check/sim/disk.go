@@ -74,7 +74,6 @@ func (n *node) stallDiskFor(duration time.Duration) {
 			}
 			p.stalledJobs = nil
 		}
-		n.resumeSharedWriter()
 	})
 }
 

@@ -145,10 +145,10 @@ func (d *divergence) interruptRepair() {
 	}
 }
 
-func (d *divergence) isRepaired() bool { return d.hasConverged() && d.hasLeaderState() }
-
-// hasLeaderState reports whether the corrupted node agrees with the leader. The replicas must have converged.
-func (d *divergence) hasLeaderState() bool {
+func (d *divergence) isRepaired() bool {
+	if !d.hasConverged() {
+		return false
+	}
 	leader, target := d.findLeader().process.replica.GetStatus(), d.corrupted.process
 	return len(leader.Divergences) == 0 && target.replica.GetStatus().StateHash == leader.StateHash && !target.replica.HasFailed()
 }
@@ -178,10 +178,9 @@ func (d *divergence) checkRepair() {
 		// The shard waits for an operator, who stops the node whose state is wrong.
 		d.countPath(pathNoMajorityOfHashes)
 		target.endProcess(exitKill, d.scaleTimeout(2))
-		d.runWhileCorrupted(d.scaleTimeout(5), d.isRepaired)
+		isRepaired = d.runWhileCorrupted(d.scaleTimeout(5), d.isRepaired)
 	}
-	// A client may still be retrying at a removed node. checkConvergence requires the end of its request.
-	if !d.haveReplicasConverged() || !d.hasLeaderState() {
+	if !isRepaired {
 		d.reportViolation(CheckLiveness, "%v has not replaced its diverged state:%s", target, d.describeNodes())
 	}
 	d.corrupted, d.isStopped, target.hasDiskFault = nil, true, false

@@ -35,10 +35,6 @@ var faults = []fault{
 	{"transfer", 5, (*faultGenerator).transferLeadership},
 	{"transfer-during-disk-stall", 1, (*faultGenerator).transferDuringDiskStall},
 
-	{"endpoint-pause", 3, (*faultGenerator).pauseEndpoint},
-	{"kill-under-endpoint", 2, (*faultGenerator).killUnderEndpoint},
-	{"pause-after-send", 2, (*faultGenerator).pauseAfterSend},
-
 	{"clock-rate", 1, (*faultGenerator).changeClockRate},
 	{"clock-freeze", 2, (*faultGenerator).freezeClock},
 	{"one-clock-unbounded", 2, (*faultGenerator).disturbOneClock},
@@ -78,11 +74,6 @@ var faults = []fault{
 	{"rollback-with-recover", 1, (*faultGenerator).rollBackWithRecovery},
 	{"rollback-with-repeated-recover", 1, (*faultGenerator).rollBackWithRepeatedRecovery},
 	{"rollback", 2, (*faultGenerator).rollBackUnnoticed},
-
-	{"shared-log-writer", 3, (*faultGenerator).disturbSharedWriter},
-	{"shared-log-power-loss", 2, (*faultGenerator).cutPowerOfRelyingNode},
-	{"shared-log-compaction", 1, (*faultGenerator).compactBesideStoppedNode},
-	{"shared-log-loss", 3, (*faultGenerator).loseSharedLog},
 }
 
 // faultGenerator draws and applies the faults of a run.

@@ -130,21 +130,10 @@ func (i *faultGenerator) restoreCopy(target *node, duration time.Duration) bool 
 	return true
 }
 
-// faultyDirectory is a directory of node's machine whose files a fault damages.
-type faultyDirectory struct {
-	node *node
-	disk *vfs.Memory
-	path string
-}
-
-func (n *node) getOwnDirectory() faultyDirectory {
-	return faultyDirectory{n, n.disk.Memory, dataDirectory}
-}
-
 // pickFile returns the name and size of a random file that is not empty, or size 0.
-func (i *faultGenerator) pickFile(target faultyDirectory) (name string, size int) {
-	for _, name := range drawPermutation(i.random, target.disk.ListFiles(target.path)) {
-		if size := len(target.disk.GetContents(target.path, name)); size > 0 {
+func (i *faultGenerator) pickFile(target *node) (name string, size int) {
+	for _, name := range drawPermutation(i.random, target.disk.ListFiles(dataDirectory)) {
+		if size := len(target.disk.GetContents(dataDirectory, name)); size > 0 {
 			return name, size
 		}
 	}
@@ -152,30 +141,29 @@ func (i *faultGenerator) pickFile(target faultyDirectory) (name string, size int
 }
 
 // flipBit favors the first sector of a block, where batches and headers begin.
-func (i *faultGenerator) flipBit(target faultyDirectory, name string, size int) {
+func (i *faultGenerator) flipBit(target *node, name string, size int) {
 	offset := i.random.IntN(size)
 	if i.random.drawBool(0.7) {
 		offset = min(size-1, offset/vfs.BlockSize*vfs.BlockSize+offset%64)
 	}
-	i.writeTrace("%v has a flipped bit in %s at offset %d", target.node, name, offset)
-	target.disk.FlipBit(target.path, name, 8*offset+i.random.IntN(8))
+	i.writeTrace("%v has a flipped bit in %s at offset %d", target, name, offset)
+	target.disk.FlipBit(dataDirectory, name, 8*offset+i.random.IntN(8))
 }
 
 func (i *faultGenerator) damageFile(target *node, duration time.Duration) bool {
-	return i.stopForDamage(target, i.drawDowntime(duration)) && i.damageRandomFile(target.getOwnDirectory())
-}
-
-func (i *faultGenerator) damageRandomFile(target faultyDirectory) bool {
+	if !i.stopForDamage(target, i.drawDowntime(duration)) {
+		return false
+	}
 	name, size := i.pickFile(target)
 	switch choice := i.random.IntN(4); {
 	case size == 0:
 		return false
 	case choice == 0:
-		i.writeTrace("%v loses %s", target.node, name)
-		target.disk.RemoveFile(target.path, name)
+		i.writeTrace("%v loses %s", target, name)
+		target.disk.RemoveFile(dataDirectory, name)
 	case choice == 1:
-		i.writeTrace("%v loses the end of %s", target.node, name)
-		target.disk.TruncateFile(target.path, name, i.random.IntN(size))
+		i.writeTrace("%v loses the end of %s", target, name)
+		target.disk.TruncateFile(dataDirectory, name, i.random.IntN(size))
 	default:
 		i.flipBit(target, name, size)
 	}
@@ -184,11 +172,11 @@ func (i *faultGenerator) damageRandomFile(target faultyDirectory) bool {
 
 // flipBitWhileRunning causes damage that the process may find when it sends a snapshot.
 func (i *faultGenerator) flipBitWhileRunning(target *node, duration time.Duration) bool {
-	name, size := i.pickFile(target.getOwnDirectory())
+	name, size := i.pickFile(target)
 	if size == 0 || !i.beginDamage(target) {
 		return false
 	}
-	i.flipBit(target.getOwnDirectory(), name, size)
+	i.flipBit(target, name, size)
 	i.expectDiskFault(target, duration)
 	return true
 }

@@ -31,15 +31,7 @@ func (i *faultGenerator) transferDuringDiskStall(target *node, duration time.Dur
 	// The lease may expire meanwhile, and a leader without one has nothing to give up.
 	var leaseEnd clock.Reading
 	hasLease := func() bool { now := leader.clock.Now(); return now.Raw < leaseEnd.Raw && now.Boot < leaseEnd.Boot }
-	sampleLease := func() {
-		now, remaining := leader.clock.Now(), p.replica.GetStatus().LeaseRemaining
-		leaseEnd = clock.Reading{Raw: now.Raw.Add(remaining), Boot: now.Boot.Add(remaining)}
-	}
 	i.onEvent = func(n *node, event raft.Event) {
-		// A follower that has lost its disk takes its promise out of the lease.
-		if n == leader && event.Kind == raft.EventRecoveryRequested {
-			sampleLease()
-		}
 		// Like a transfer in progress, the handover of a slow leader may rest on syncs from just before the stall.
 		if n == leader && event.Kind == leadership.EventLeaderSlow && i.now-stallTime < time.Second {
 			isChecked = false
@@ -54,7 +46,8 @@ func (i *faultGenerator) transferDuringDiskStall(target *node, duration time.Dur
 		if leader.process != p {
 			return true
 		}
-		sampleLease()
+		now, remaining := leader.clock.Now(), p.replica.GetStatus().LeaseRemaining
+		leaseEnd = clock.Reading{Raw: now.Raw.Add(remaining), Boot: now.Boot.Add(remaining)}
 		return isRequested && (!isChecked || !p.replica.IsTransferring() || slices.ContainsFunc(i.nodes, needsSnapshot))
 	})
 	i.onEvent = nil

@@ -151,13 +151,6 @@ func (c *cluster) checkConvergence() {
 }
 
 func (c *cluster) hasConverged() bool {
-	hasWaiters := func(n *node) bool {
-		return n.process != nil && len(n.process.connections)+n.process.countWaiters()+n.process.endpoint.countConnections() > 0
-	}
-	return c.haveReplicasConverged() && !slices.ContainsFunc(c.nodes, hasWaiters)
-}
-
-func (c *cluster) haveReplicasConverged() bool {
 	leader := c.findLeader()
 	if leader == nil {
 		return false
@@ -179,5 +172,8 @@ func (c *cluster) haveReplicasConverged() bool {
 		status := n.process.replica.GetStatus()
 		return status.IsRecovering || status.AppliedIndex < leaderStatus.AppliedIndex
 	}
-	return !slices.ContainsFunc(members, isBehind)
+	hasWaiters := func(n *node) bool {
+		return n.process != nil && len(n.process.connections)+n.process.countWaiters() > 0
+	}
+	return !slices.ContainsFunc(members, isBehind) && !slices.ContainsFunc(c.nodes, hasWaiters)
 }

@@ -63,9 +63,6 @@ func (c *cluster) checkLogTime(entry *raft.Entry) {
 	}
 	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
 		request := c.writes[string(reader.ReadBytes())]
-		if request == nil {
-			continue // the expiry of a hold
-		}
 		if offset := time.Duration(entry.Time) - request.sendTime; state.reference == nil || offset < state.maxOffset {
 			state.reference, state.maxOffset = request, offset
 		}

@@ -10,10 +10,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 const (
-	clusterID     = "simulated"
 	dataDirectory = "data"
 	// maxInboxLength bounds the messages that wait for a paused process.
 	maxInboxLength = 256
@@ -27,9 +27,7 @@ type node struct {
 	members raft.Membership
 	timing  raft.Timing
 	clock   nodeClock
-	disk    machineDisk
-	// sharedWriter is nil while no process writes the shared log.
-	sharedWriter *sharedWriter
+	disk    *vfs.Memory
 
 	// process is nil until startTime.
 	process   *process
@@ -70,7 +68,6 @@ type process struct {
 	// failure is the argument of OnFatal.
 	failure error
 	diskJobs
-	sharedLogUse
 	sessions
 
 	hasLoaded bool
@@ -102,13 +99,10 @@ func (c *cluster) addNode(members raft.Membership) *node {
 func (c *cluster) newNode(id raft.NodeID, members raft.Membership) *node {
 	n := &node{
 		cluster: c, id: id, members: members, timing: c.settings.Timing,
-		clock: nodeClock{now: &c.now}, disk: newMachineDisk(uint64(c.random.Uint32())), restartDelay: never,
+		clock: nodeClock{now: &c.now}, disk: vfs.NewMemory(uint64(c.random.Uint32())), restartDelay: never,
 	}
 	n.clock.resetOrigin(c.random)
 	n.clock.setRate(1)
-	if c.settings.HasSharedLogs {
-		n.startSharedWriter()
-	}
 	return n
 }
 
@@ -167,7 +161,7 @@ func (n *node) startProcess() {
 	p := &process{node: n}
 	n.hasDiskFault = n.hasDiskFault || n.isDiskFull
 	store, err := storage.Open(storage.Options{
-		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: clusterID, Node: n.id},
+		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
 		ForceRecovery: n.forcesRecovery, Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
 		FeatureVersion: new(n.getBuildVersion()),
 	})
@@ -178,7 +172,7 @@ func (n *node) startProcess() {
 	}
 	n.process, n.forcesRecovery, p.store = p, false, store
 	p.replica = replica.New(replica.Options{
-		ID: n.id, Members: n.members, PreferredLeader: c.settings.PreferredLeader, Timing: n.timing, RequestIDRetention: requestIDRetention,
+		ID: n.id, Members: n.members, PreferredLeader: c.settings.PreferredLeader, Timing: n.timing,
 		IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout, RebalanceDelay: c.settings.RebalanceDelay,
 		Clock: &n.clock, IsClockRunning: n.clock.isRunning, Network: n, Store: store, Executor: p, Seed: c.random.Uint64(),
 		SnapshotLogSize: c.settings.SnapshotLogSize, RetainedLogSize: c.settings.RetainedLogSize, SnapshotChunkSize: c.settings.SnapshotChunkSize,
@@ -186,7 +180,7 @@ func (n *node) startProcess() {
 		OnApply: func(entry *raft.Entry) { c.checkApplied(n, entry) },
 		OnEvent: func(event raft.Event) { c.checkEvent(n, event) },
 
-		OnRouteChange: p.handleRouteChange, Sharing: p.startEndpoint(),
+		OnRouteChange: p.handleRouteChange,
 	})
 	p.startSessions()
 	c.reportConnections(n)
@@ -214,7 +208,6 @@ func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 	case exitPowerLoss:
 		n.disk.Crash()
 	}
-	n.endSharedWriter(kind, downtime)
 	n.clock.resetOrigin(c.random)
 }
 
@@ -254,7 +247,6 @@ func (n *node) runIteration() {
 		return
 	}
 	p.wakeTime = n.clock.computeWakeTime(p.replica.Process())
-	p.advanceSharedLog()
 	c.checkLease(n)
 	p.runSessions()
 	if p.failure != nil {

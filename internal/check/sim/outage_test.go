@@ -75,7 +75,7 @@ func TestReadsContinueThroughAnOutageAndItsElection(t *testing.T) {
 			request := &read{}
 			sendRead := func() {
 				p := master.process
-				master.postTask(func() { p.openNodeConnection().receiveRequests(request) })
+				master.postTask(func() { p.openConnection().receiveRequests(request) })
 			}
 			request.onReply = func(_ modelState, err error) {
 				if isAnswered = err == nil; !isAnswered {

@@ -58,7 +58,7 @@ func runOverload(t *testing.T, seed uint64, linkLatency time.Duration, run func(
 		c.initializeShard()
 		c.checkConvergence()
 		leader := c.findLeader()
-		run(&bulkLoader{cluster: c, leader: leader, connection: leader.process.openNodeConnection(), valueSize: drawElement(c.random, 1<<10, 10<<10, 100<<10)})
+		run(&bulkLoader{cluster: c, leader: leader, connection: leader.process.openConnection(), valueSize: drawElement(c.random, 1<<10, 10<<10, 100<<10)})
 		c.checkConvergence()
 	}))
 }

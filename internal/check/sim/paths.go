@@ -49,7 +49,7 @@ func (c *cluster) countPath(path Path) { c.paths[path]++ }
 func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
-		pathReadAfterPendingEntry, pathReadDeferred, pathReadWithoutLeader, pathLeaderlessReadInTime,
+		pathReadAfterPendingEntry, pathReadWithoutLeader, pathLeaderlessReadInTime,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated, pathReadByNextWrite, pathWriteBehindRefusal,
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,
 		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRemovalAnnounced, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,
@@ -68,10 +68,7 @@ func listRequiredPaths() []Path {
 		paths = append(paths, getEventPath(kind))
 	}
 	paths = append(paths, divergencePaths...)
-	paths = append(paths, endpointPaths...)
 	paths = append(paths, leadershipPaths...)
-	paths = append(paths, sharedLogPaths...)
-	paths = append(paths, listPaymentPaths()...)
 	for _, injected := range faults {
 		paths = append(paths, getFaultPath(injected))
 	}

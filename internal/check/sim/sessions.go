@@ -20,8 +20,6 @@ const pollIntervalDivisor = 8
 // sessions is the part of a process that runs the sessions of its clients.
 type sessions struct {
 	group session.Group
-	// endpoint is nil without settings.HasEndpoints.
-	endpoint *endpoint
 	// connections includes all that have unanswered requests.
 	connections     []*connection
 	connectionCount int
@@ -63,24 +61,20 @@ func (p *process) runSessions() {
 	p.group.HasReplicaInput = false
 	p.group.AdmitThrottledWrites()
 	for _, k := range p.connections {
-		k.advanceSession(isPollDue)
+		if k.isScheduled || k.isPolled && isPollDue {
+			k.isScheduled, k.isPolled = false, k.isPolled && !isPollDue
+			k.session.RunQueue()
+		}
 		if k.checkReplies(); k.needsLeader && !k.session.HasWritesInFlight() && !p.node.isLeader() {
 			k.failRequests(errHeld)
 		}
-		if k.isPolled && k.countUnanswered() > 0 {
+		if k.isPolled && len(k.unanswered) > 0 {
 			p.wakeTime = min(p.wakeTime, p.nextPollTime)
 		}
 	}
-	p.connections = slices.DeleteFunc(p.connections, func(k *connection) bool { return k.countUnanswered() == 0 })
-	if p.endpoint.runStreams(isPollDue); p.group.HasReplicaInput {
+	p.connections = slices.DeleteFunc(p.connections, func(k *connection) bool { return len(k.unanswered) == 0 })
+	if p.group.HasReplicaInput {
 		p.wakeTime = 0
-	}
-}
-
-func (k *connection) advanceSession(isPollDue bool) {
-	if k.isScheduled || k.isPolled && isPollDue {
-		k.isScheduled, k.isPolled = false, k.isPolled && !isPollDue
-		k.session.RunQueue()
 	}
 }
 
@@ -89,11 +83,7 @@ func (p *process) closeReplica() {
 	if p.cancelPause != nil {
 		p.cancelPause()
 	}
-	if p.endpoint != nil {
-		p.endpoint.closeReplica()
-	} else {
-		p.replica.Close()
-	}
+	p.replica.Close()
 }
 
 // runWithLeaseCheckPause calls task, and pauses the process for duration inside its first lease check, or
@@ -125,9 +115,6 @@ type sessionHost struct{ node *node }
 func (h sessionHost) Now() clock.Instant     { return clock.Instant(h.node.cluster.now) }
 func (sessionHost) GuessLeader() string      { return "peer" }
 func (sessionHost) CheckMemory([]byte) error { return nil }
-
-// UpdateEncoding keeps the encoding that the workload has selected and registered with the model.
-func (sessionHost) UpdateEncoding([]byte) {}
 
 func (h sessionHost) FindOtherLeader(route replica.Route) string {
 	if route.Leader == raft.None || route.Leader == h.node.id {

@@ -31,13 +31,6 @@ type settings struct {
 	ChangesMembership bool
 	// RequiresClientLease adds clients that time the lease, and freezes beyond max_clock_pause.
 	RequiresClientLease bool
-
-	HasSharedLogs                           bool
-	CheckpointInterval, SharedRecordTimeout time.Duration
-	// HasPayments adds the commands of package ledger.
-	HasPayments bool
-	// HasEndpoints sends most pipelines through a client endpoint.
-	HasEndpoints bool
 }
 
 func drawSettings(seed uint64) settings {
@@ -61,12 +54,6 @@ func drawSettings(seed uint64) settings {
 		RebalanceDelay:    drawElement(random, 0, timing.ElectionTimeout/2, 3*timing.ElectionTimeout),
 
 		RequiresClientLease: random.drawBool(0.15),
-
-		HasSharedLogs:       random.drawBool(0.6),
-		CheckpointInterval:  random.drawLogUniform(timing.ElectionTimeout/100, 3*timing.ElectionTimeout),
-		SharedRecordTimeout: timing.ElectionTimeout / drawElement[time.Duration](random, 50, 200),
-		HasPayments:         random.drawBool(0.4),
-		HasEndpoints:        random.drawBool(0.4),
 	}
 }
 

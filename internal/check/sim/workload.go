@@ -52,7 +52,6 @@ func (w *workload) scheduleReads(count int, span time.Duration) {
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendRead(&read{node: w.pickServer()}) })
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendReadChain(drawElement(w.random, w.nodes...), 3) })
 		w.scheduleTimedRead(span)
-		w.schedulePaymentRead(span)
 	}
 }
 
@@ -75,7 +74,6 @@ func (w *workload) drawPipeline(writeCount int) (requests []request) {
 			return requests
 		}
 		requests = append(requests, w.newAttempt(w.registerWrite(w.drawCommand()), 0))
-		requests = append(requests, w.drawPayments()...)
 	}
 }
 
@@ -94,7 +92,7 @@ func (w *workload) sendInputs(k *connection, requests []request, maxGap time.Dur
 		return
 	}
 	count := drawElement(w.random, len(requests), 1+w.random.IntN(len(requests)))
-	k.postTask(func() { k.receiveRequests(requests[:count]...) })
+	n.postTask(func() { k.receiveRequests(requests[:count]...) })
 	if count < len(requests) {
 		gap := w.random.drawUniform(0, drawElement(w.random, maxGap, min(maxGap, w.settings.LinkLatency+w.settings.DiskLatency)))
 		w.scheduleRequest(gap, func() { w.sendInputs(k, requests[count:], maxGap) })
@@ -105,7 +103,7 @@ func (w *workload) sendInputs(k *connection, requests []request, maxGap time.Dur
 // a client does that has lost the reply.
 func (w *workload) newAttempt(command *write, retryCount int) *writeAttempt {
 	return &writeAttempt{write: command, onReply: func(_ outcome, err error) {
-		if len(command.command.RequestID) > 0 && retryCount < maxRetryCount && (err != nil || w.random.drawBool(0.1)) {
+		if command.command.RequestID != nil && retryCount < maxRetryCount && (err != nil || w.random.drawBool(0.1)) {
 			delay := w.random.drawLogUniform(w.settings.LinkLatency, w.scaleTimeout(1.5))
 			w.scheduleRequest(delay, func() { w.sendPipeline([]request{w.newAttempt(command, retryCount+1)}, 0) })
 		}

@@ -1,6 +1,8 @@
 package adminapi
 
 import (
+	"errors"
+
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -16,9 +18,6 @@ type NodeStatus struct {
 	Replica          replica.Status  `json:"replica"`
 	Loop             eventloop.Stats `json:"loop"`
 	Metrics          NodeMetrics     `json:"metrics"`
-	// Conditions and Disk are zero from a node of an earlier release.
-	Conditions Conditions `json:"conditions,omitzero"`
-	Disk       DiskSpace  `json:"disk,omitzero"`
 	// Security is nil unless the cluster is secured.
 	Security *security.Status `json:"security,omitempty"`
 	// Counters holds totals since the start of the process, by name.
@@ -31,8 +30,29 @@ const (
 	ReadinessPath = "/readyz"
 )
 
+// CheckReady returns nil if the node serves reads or has caught up with a leader, and otherwise the reason.
+func (s *NodeStatus) CheckReady() error {
+	switch replica := &s.Replica; {
+	case s.IsLoading():
+		return errors.New("loading")
+	case replica.IsEmpty:
+		return errors.New("empty")
+	case replica.IsRecovering:
+		return errors.New("recovering")
+	case replica.IsLogObsolete:
+		return errors.New("old epoch")
+	case replica.Leader == raft.None:
+		return errors.New("no leader")
+	case replica.IsLagging:
+		return errors.New("lagging")
+	case replica.Role == raft.RoleLeader && !s.IsServing():
+		return errors.New("no lease")
+	}
+	return nil
+}
+
 // IsLoading reports whether the node is still reading its data directory.
 func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == raft.RoleLoading }
 
-// IsServing reports whether the node leads with a lease.
+// IsServing reports whether the node can answer reads.
 func (s *NodeStatus) IsServing() bool { return s.Replica.LeaseRemaining > 0 }

@@ -3,7 +3,6 @@ package admission
 import (
 	"hash/maphash"
 	"net/netip"
-	"sync"
 	"time"
 )
 
@@ -24,9 +23,8 @@ var (
 )
 
 // Throttle tracks failed authentications by source address. It never refuses a source, so wrong
-// secrets cannot lock a right one out. The zero value is ready, and safe for concurrent use.
+// secrets cannot lock a right one out. The zero value is ready; it is not safe for concurrent use.
 type Throttle struct {
-	mutex sync.Mutex
 	// clearTimes holds the time since startTime at which each bucket has forgotten all failures.
 	clearTimes [bucketCount]time.Duration
 }
@@ -37,15 +35,11 @@ func (t *Throttle) getBucket(address netip.Addr) *time.Duration {
 
 // RecordFailure counts one wrong secret from address.
 func (t *Throttle) RecordFailure(address netip.Addr, now time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	bucket, elapsed := t.getBucket(address), now.Sub(startTime)
 	*bucket = min(max(*bucket, elapsed)+failureInterval, elapsed+2*FailureBurst*failureInterval)
 }
 
 // IsThrottled reports whether a secret from address must wait for ThrottleDelay before it is checked.
 func (t *Throttle) IsThrottled(address netip.Addr, now time.Time) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	return *t.getBucket(address)-now.Sub(startTime) > (FailureBurst-1)*failureInterval
 }

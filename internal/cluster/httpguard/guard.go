@@ -38,13 +38,13 @@ type Guard struct {
 	authenticationLog, serverLog admission.RefusalLog
 	// handshakeSlot is a semaphore of capacity 1.
 	handshakeSlot chan struct{}
-	throttle      admission.Throttle
 
 	mutex         sync.Mutex // guards the fields below
 	pending       *admission.PendingSet[net.Conn]
 	authenticated map[net.Conn]bool
 	// cancelFunctions end the waits of each connection.
 	cancelFunctions map[net.Conn]context.CancelFunc
+	throttle        admission.Throttle
 }
 
 type connectionKey struct{}
@@ -157,12 +157,16 @@ func (g *Guard) admitConnection(ctx context.Context) bool {
 }
 
 func (g *Guard) isThrottled(address netip.Addr) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	return g.throttle.IsThrottled(address, time.Now())
 }
 
 // recordFailure does not log the user name, which may be a misplaced secret.
 func (g *Guard) recordFailure(address netip.Addr) {
 	g.authenticationLog.LogRefusal(g.logger, "HTTP authentication failed", "address", address)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	g.throttle.RecordFailure(address, time.Now())
 }
 

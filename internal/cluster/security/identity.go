@@ -114,7 +114,7 @@ func readKeyPair(path string) (tls.Certificate, error) {
 	}
 	pair, err := tls.X509KeyPair(data, data)
 	if err != nil {
-		return pair, fmt.Errorf("certificate file %s: %w; restore the file, or replace a machine's with leasekv certs --renew", path, err)
+		return pair, fmt.Errorf("certificate file %s: %w", path, err)
 	}
 	return pair, nil
 }

@@ -84,7 +84,7 @@ func (d Directory) ReadUsers() (*Users, error) {
 	}
 	users, err := ParseUsers(data)
 	if err != nil {
-		return nil, fmt.Errorf("users file %s: %w; correct the file, or copy it from another host", d.GetUsersFile(), err)
+		return nil, fmt.Errorf("users file %s: %w", d.GetUsersFile(), err)
 	}
 	return users, nil
 }

@@ -65,8 +65,6 @@ type Machine struct {
 	Host string
 	// ListenHost is the address that listeners bind to. Empty means Host.
 	ListenHost string
-	// EndpointPort is the client port that serves all nodes of the machine, or 0 for none.
-	EndpointPort int
 }
 
 // Node is one replica of one shard.

@@ -61,7 +61,6 @@ max_clock_pause = "%v"
 heartbeat_interval = "%v"
 
 # Clients and peers connect to host. Nodes bind listen_host if it is set, otherwise host.
-# On endpoint_port, if it is set, leasekv machine serves the clients of all nodes of the machine.
 # Adding a machine moves no node: only the [[shard]] tables assign nodes to machines.
 `
 
@@ -78,9 +77,6 @@ func (c *Cluster) Format() []byte {
 		data = fmt.Appendf(data, "[[machine]]\nname = %q\nhost = %q\n", machine.Name, machine.Host)
 		if machine.ListenHost != "" {
 			data = fmt.Appendf(data, "listen_host = %q\n", machine.ListenHost)
-		}
-		if machine.EndpointPort != 0 {
-			data = fmt.Appendf(data, "endpoint_port = %d\n", machine.EndpointPort)
 		}
 		data = append(data, '\n')
 	}

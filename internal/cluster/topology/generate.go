@@ -20,7 +20,6 @@ const (
 	ReadModeClientLease = "client-lease"
 	ReadModeQuorum      = "quorum"
 	ProfileDefault      = "default"
-	ProfileMedium       = "medium"
 	ProfileFast         = "fast"
 )
 
@@ -41,20 +40,10 @@ const (
 	// MaxMemoryLimitMiB is the maximum and the default of memory_limit_mib.
 	MaxMemoryLimitMiB = kv.MaxMemoryUsage / mebibyte
 	mebibyte          = 1 << 20
-	// PortsPerNode counts the client, peer and admin ports, and space for a machine's monitor or endpoint port.
+	// PortsPerNode counts the client, peer and admin ports, and space for a machine's monitor port.
 	PortsPerNode = 4
 	maxPort      = 65535
 )
-
-// newMediumTiming returns the profile with a 4 s election timeout, whose lease is 975 ms.
-func newMediumTiming() raft.Timing {
-	timing := raft.NewDefaultTiming()
-	timing.ElectionTimeout = 4 * time.Second
-	timing.LeaseDuration = 3600 * time.Millisecond
-	timing.MaxClockPause = 3 * time.Second
-	timing.HeartbeatInterval = 100 * time.Millisecond
-	return timing
-}
 
 // NewFastTiming returns the profile with a 1 s election timeout. A leader whose event loop lags
 // 300 ms handles each acknowledgement one lag after the send, and the next one another lag
@@ -74,12 +63,10 @@ func FindProfile(name string) (raft.Timing, error) {
 	switch name {
 	case ProfileDefault:
 		return raft.NewDefaultTiming(), nil
-	case ProfileMedium:
-		return newMediumTiming(), nil
 	case ProfileFast:
 		return NewFastTiming(), nil
 	}
-	return raft.Timing{}, fmt.Errorf("profile %q must be %q, %q or %q", name, ProfileDefault, ProfileMedium, ProfileFast)
+	return raft.Timing{}, fmt.Errorf("profile %q must be %q or %q", name, ProfileDefault, ProfileFast)
 }
 
 func getDefaultReadMode(profile string) string {
@@ -119,7 +106,7 @@ func NewLocalMachines(count int) []Machine {
 
 // GenerateCluster returns a cluster with a random ID. The node at index i has ID i+1 and the ports
 // BasePort+i (client), BasePort+nodeCount+i (peer) and BasePort+2*nodeCount+i (admin).
-// The monitor and endpoint ports follow.
+// The monitor ports follow.
 func GenerateCluster(plan Plan) (*Cluster, error) {
 	plan.ShardCount = cmp.Or(plan.ShardCount, DefaultShardCount)
 	plan.ReplicaCount = cmp.Or(plan.ReplicaCount, DefaultReplicaCount)
@@ -146,8 +133,7 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 		file.SecurityDirectory = DefaultSecurityDirectory
 	}
 	file.ShardCount, file.ReplicaCount = plan.ShardCount, plan.ReplicaCount
-	for index, machine := range plan.Machines {
-		machine.EndpointPort = plan.computeEndpointPort(index)
+	for _, machine := range plan.Machines {
 		file.Machines = append(file.Machines, machineTable(machine))
 	}
 	file.MonitorPort = plan.BasePort + (PortsPerNode-1)*plan.ShardCount*plan.ReplicaCount

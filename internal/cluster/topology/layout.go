@@ -125,9 +125,6 @@ func (c *Cluster) ValidateChange(next Layout) error {
 		if node.ID <= current.GetLastNodeID() {
 			return fmt.Errorf("new node ID %d must exceed %d, because IDs are never reused", node.ID, current.GetLastNodeID())
 		}
-		if slices.ContainsFunc(node.ListPorts(), func(port int) bool { return port != 0 && c.IsEndpointPort(node.Host, port) }) {
-			return fmt.Errorf("new node %d would share a port with an endpoint on host %s", node.ID, node.Host)
-		}
 		for _, other := range c.Nodes {
 			if NormalizeHost(other.Host) == NormalizeHost(node.Host) && slices.ContainsFunc(other.ListPorts(), func(port int) bool { return slices.Contains(node.ListPorts(), port) }) {
 				return fmt.Errorf("new node %d would share a port with node %d on host %s", node.ID, other.ID, node.Host)

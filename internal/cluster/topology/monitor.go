@@ -6,17 +6,17 @@ import (
 )
 
 // FindMonitorPort returns the port of the named machine's metrics and status page. Machines that
-// share a host take consecutive ports from MonitorPort, in file order, without those of endpoints.
-// found is false if the machine is unknown or MonitorPort is 0.
+// share a host take consecutive ports from MonitorPort, in file order. found is false if the machine
+// is unknown or MonitorPort is 0.
 func (c *Cluster) FindMonitorPort(name string) (port int, found bool) {
 	index := slices.IndexFunc(c.Machines, func(machine Machine) bool { return machine.Name == name })
 	if index < 0 || c.MonitorPort == 0 {
 		return 0, false
 	}
-	port, host := c.MonitorPort-1, c.Machines[index].Host
-	for remainingCount := countOnHost(c.Machines[:index+1], host); remainingCount > 0; {
-		if port++; !c.IsEndpointPort(host, port) {
-			remainingCount--
+	port, host := c.MonitorPort, c.Machines[index].Host
+	for _, earlier := range c.Machines[:index] {
+		if earlier.Host == host || IsLoopback(earlier.Host) && IsLoopback(host) {
+			port++
 		}
 	}
 	return port, true
@@ -33,7 +33,7 @@ func (b *builder) checkMonitorPorts() {
 		isChecked[node.Machine] = true
 		port, _ := b.cluster.FindMonitorPort(node.Machine)
 		subject := fmt.Sprintf("machine %s would use port %d", node.Machine, port)
-		if owner, found := b.portOwners[hostPort{node.Host, port}]; found {
+		if owner, found := b.portOwners[endpoint{node.Host, port}]; found {
 			b.rejectValue("monitor_port", b.cluster.MonitorPort, "%s, which node %d already uses", subject, owner)
 		} else if port > maxPort {
 			b.rejectValue("monitor_port", b.cluster.MonitorPort, "%s, which exceeds %d", subject, maxPort)

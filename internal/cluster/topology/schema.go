@@ -44,10 +44,9 @@ type timingTable struct {
 }
 
 type machineTable struct {
-	Name         string `toml:"name"`
-	Host         string `toml:"host"`
-	ListenHost   string `toml:"listen_host"`
-	EndpointPort int    `toml:"endpoint_port"`
+	Name       string `toml:"name"`
+	Host       string `toml:"host"`
+	ListenHost string `toml:"listen_host"`
 }
 
 type shardTable struct {
@@ -107,17 +106,17 @@ type builder struct {
 	machines map[string]Machine
 	nodeIDs  map[int64]bool
 	// portOwners maps each advertised host and port to the ID of its node.
-	portOwners map[hostPort]int64
+	portOwners map[endpoint]int64
 	err        error
 }
 
-type hostPort struct {
+type endpoint struct {
 	host string
 	port int
 }
 
 func (f *clusterFile) buildCluster() (*Cluster, error) {
-	b := builder{machines: map[string]Machine{}, nodeIDs: map[int64]bool{}, portOwners: map[hostPort]int64{}}
+	b := builder{machines: map[string]Machine{}, nodeIDs: map[int64]bool{}, portOwners: map[endpoint]int64{}}
 	b.addSettings(f)
 	b.addTiming(f.Timing)
 	if len(f.Machines) > MaxMachineCount {
@@ -132,7 +131,6 @@ func (f *clusterFile) buildCluster() (*Cluster, error) {
 	for index := 0; index < len(f.Shards) && b.err == nil; index++ {
 		b.addShard(index, f.Shards[index])
 	}
-	b.checkEndpointPorts()
 	b.checkMonitorPorts()
 	if b.err != nil {
 		return nil, b.err
@@ -294,9 +292,9 @@ func (b *builder) addNode(prefix string, shard, replica int, node nodeTable) {
 	if b.cluster.Revisions[shard].Number == 0 && (node.IsLearner || node.IsDrained || node.Replaces != 0) {
 		b.rejectValue(prefix+"id", node.ID, "only leasekv member and leasekv drain may set learner, drained and replaces")
 	}
-	b.addPort(prefix+"client_port", hostPort{machine.Host, node.ClientPort}, node.ID)
-	b.addPort(prefix+"peer_port", hostPort{machine.Host, node.PeerPort}, node.ID)
-	b.addPort(prefix+"admin_port", hostPort{machine.Host, node.AdminPort}, node.ID)
+	b.addPort(prefix+"client_port", endpoint{machine.Host, node.ClientPort}, node.ID)
+	b.addPort(prefix+"peer_port", endpoint{machine.Host, node.PeerPort}, node.ID)
+	b.addPort(prefix+"admin_port", endpoint{machine.Host, node.AdminPort}, node.ID)
 	b.cluster.Nodes = append(b.cluster.Nodes, Node{
 		ID: raft.NodeID(node.ID), Shard: shard, Replica: replica,
 		Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost,
@@ -305,7 +303,7 @@ func (b *builder) addNode(prefix string, shard, replica int, node nodeTable) {
 	})
 }
 
-func (b *builder) addPort(key string, address hostPort, id int64) {
+func (b *builder) addPort(key string, address endpoint, id int64) {
 	b.checkRange(key, int64(address.port), 1, maxPort)
 	// A changed shard may reuse the port of a removed node that an outdated shard still lists.
 	if b.cluster.Revisions[len(b.cluster.Revisions)-1].Number > 0 {

@@ -8,17 +8,14 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
-	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // Backend is the node behind the server. Its methods are called concurrently, off the event
 // loop, and must return once ctx is done.
 type Backend interface {
 	DataBackend
-	// GetStatus sets Replica, Conditions, Loop, Metrics and Counters. The server sets the other fields.
-	// With startsProbe, a leader first starts an adminapi.WriteProbe.
-	GetStatus(ctx context.Context, startsProbe bool) (adminapi.NodeStatus, error)
-	ListHotKeys(ctx context.Context) ([]traffic.HotKey, error)
+	// GetStatus sets Replica, Loop, Metrics and Counters. The server sets the other fields.
+	GetStatus(ctx context.Context) (adminapi.NodeStatus, error)
 	AssignOrigin(ctx context.Context, request replica.OriginRequest) error
 	PrepareInit(ctx context.Context, ids []storage.DirectoryID) error
 	ActivateNode(ctx context.Context) error

@@ -14,7 +14,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
-	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 type handler struct {
@@ -33,11 +32,7 @@ func newHandler(options Options) *handler {
 	if options.Security != nil {
 		h.guard = httpguard.New(options.Security, options.Logger)
 	}
-	h.addRoute(security.RoleReadOnly, "GET "+adminapi.StatusPath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		handleQuery(h.newStatusQuery(request.URL.Query().Has(adminapi.ProbeParameter)))(writer, request)
-	}))
-	// Keys are client data, so the logins of monitoring systems and the certificates of machines do not suffice.
-	h.routes.Handle("GET "+adminapi.HotKeysPath, handleQuery(func(ctx context.Context) ([]traffic.HotKey, error) { return h.Backend.ListHotKeys(ctx) }))
+	h.addRoute(security.RoleReadOnly, "GET "+adminapi.StatusPath, handleQuery(h.getStatus))
 	h.addRoute(security.RoleReadOnly, "GET "+adminapi.SecurityPath, handleQuery(h.getSecurityStatus))
 	h.routes.Handle("POST "+adminapi.OriginPath, handleCommand(func(ctx context.Context, request replica.OriginRequest) error {
 		return h.Backend.AssignOrigin(ctx, request)
@@ -54,7 +49,7 @@ func newHandler(options Options) *handler {
 	h.addDataRoutes()
 	h.addHealthRoutes()
 	if options.NewMetricsHandler != nil {
-		h.addRoute(security.RoleReadOnly, "GET /metrics", options.NewMetricsHandler(options.Node, h.newStatusQuery(true)))
+		h.addRoute(security.RoleReadOnly, "GET /metrics", options.NewMetricsHandler(options.Node, h.getStatus))
 	}
 	if options.Members != nil {
 		h.addMemberRoutes()
@@ -102,13 +97,8 @@ func (h *handler) checkOrigin(request *http.Request) error {
 	return nil
 }
 
-func (h *handler) newStatusQuery(startsProbe bool) func(context.Context) (adminapi.NodeStatus, error) {
-	return func(ctx context.Context) (adminapi.NodeStatus, error) { return h.getStatus(ctx, startsProbe) }
-}
-
-func (h *handler) getStatus(ctx context.Context, startsProbe bool) (adminapi.NodeStatus, error) {
-	status, err := h.Backend.GetStatus(ctx, startsProbe)
-	status.Disk = adminapi.ReadDiskSpace(h.DataDirectory)
+func (h *handler) getStatus(ctx context.Context) (adminapi.NodeStatus, error) {
+	status, err := h.Backend.GetStatus(ctx)
 	status.ClusterID, status.ProcessID = h.ClusterID, os.Getpid()
 	status.DataDirectory, status.AreFaultsEnabled = h.DataDirectory, h.EnableFaults
 	if h.Security != nil {

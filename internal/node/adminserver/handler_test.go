@@ -20,7 +20,7 @@ type transferBackend struct {
 	callCount int
 }
 
-func (b *transferBackend) GetStatus(context.Context, bool) (adminapi.NodeStatus, error) {
+func (b *transferBackend) GetStatus(context.Context) (adminapi.NodeStatus, error) {
 	return adminapi.NodeStatus{}, nil
 }
 

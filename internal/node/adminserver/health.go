@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 )
 
@@ -16,17 +15,17 @@ const healthTimeout = time.Second
 
 // addHealthRoutes serves the probes of a process manager that runs each node by itself.
 func (h *handler) addHealthRoutes() {
-	h.addRoute(security.RoleNone, "GET "+adminapi.LivenessPath, h.handleHealthCheck("live", false))
-	h.addRoute(security.RoleNone, "GET "+adminapi.ReadinessPath, h.handleHealthCheck("ready", true))
+	h.addRoute(security.RoleNone, "GET "+adminapi.LivenessPath, h.handleHealthCheck("live", func(*adminapi.NodeStatus) error { return nil }))
+	h.addRoute(security.RoleNone, "GET "+adminapi.ReadinessPath, h.handleHealthCheck("ready", (*adminapi.NodeStatus).CheckReady))
 }
 
-func (h *handler) handleHealthCheck(condition string, checksReadiness bool) http.HandlerFunc {
+func (h *handler) handleHealthCheck(condition string, check func(*adminapi.NodeStatus) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), healthTimeout)
 		defer cancel()
-		status, err := h.Backend.GetStatus(ctx, checksReadiness)
-		if err == nil && checksReadiness {
-			err = health.CheckReady(&status)
+		status, err := h.Backend.GetStatus(ctx)
+		if err == nil {
+			err = check(&status)
 		}
 		if err != nil {
 			http.Error(writer, fmt.Sprintf("not %s: %v", condition, err), http.StatusServiceUnavailable)

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-// AdvertiseProcess listens at an abstract address, so that adminclient.FindSocketOwner finds this process.
-func AdvertiseProcess(address string) (net.Listener, error) {
+func advertiseProcess(clusterID string, node topology.Node) (net.Listener, error) {
 	const acceptRetryDelay = 100 * time.Millisecond
-	listener, err := net.Listen("unix", address)
+	listener, err := net.Listen("unix", adminapi.FormatProcessSocket(clusterID, node))
 	if err != nil {
 		return nil, fmt.Errorf("process socket: %w", err)
 	}

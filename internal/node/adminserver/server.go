@@ -51,7 +51,7 @@ func StartServer(options Options) (*Server, error) {
 	server := &Server{}
 	var err error
 	if options.EnableFaults {
-		if server.processListener, err = AdvertiseProcess(adminapi.FormatProcessSocket(options.ClusterID, options.Node)); err != nil {
+		if server.processListener, err = advertiseProcess(options.ClusterID, options.Node); err != nil {
 			return nil, err
 		}
 	}

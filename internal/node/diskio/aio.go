@@ -47,8 +47,6 @@ type completion struct {
 type aioContext struct {
 	id      uintptr
 	eventFD int
-	// noWaitFlag is RWF_NOWAIT until allowWaitOnXFS clears it.
-	noWaitFlag uint32
 	// The arguments of the system calls live here so that a write does not allocate.
 	block        controlBlock
 	blockPointer *controlBlock
@@ -60,7 +58,7 @@ func newAIOContext() (*aioContext, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}
-	c := &aioContext{eventFD: eventFD, noWaitFlag: unix.RWF_NOWAIT}
+	c := &aioContext{eventFD: eventFD}
 	c.blockPointer = &c.block
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxWriteCount, uintptr(unsafe.Pointer(&c.id)), 0); errno != 0 {
 		err := fmt.Errorf("io_setup for %d requests (limited by the sysctl fs.aio-max-nr): %w", maxWriteCount, errno)
@@ -75,7 +73,7 @@ func newAIOContext() (*aioContext, error) {
 func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno {
 	c.block = controlBlock{
 		tag:        uint64(tag),
-		writeFlags: unix.RWF_DSYNC | c.noWaitFlag,
+		writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT,
 		command:    commandWrite,
 		descriptor: uint32(descriptor),
 		address:    uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))),
@@ -86,21 +84,6 @@ func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, 
 	}
 	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blockPointer)))
 	return errno
-}
-
-// allowWaitOnXFS reports whether it has just permitted submissions to wait. XFS otherwise declines every write
-// that updates the timestamps, which ext4 does within the submission (journal/log-write-submission.md).
-func (c *aioContext) allowWaitOnXFS(descriptor uintptr) bool {
-	if c.noWaitFlag == 0 || !isOnXFS(descriptor) {
-		return false
-	}
-	c.noWaitFlag = 0
-	return true
-}
-
-func isOnXFS(descriptor uintptr) bool {
-	var status unix.Statfs_t
-	return unix.Fstatfs(int(descriptor), &status) == nil && status.Type == unix.XFS_SUPER_MAGIC
 }
 
 // collectCompletions does not wait. It resets the eventfd first, so that a completion that it

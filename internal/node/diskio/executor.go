@@ -25,13 +25,6 @@ type Executor struct {
 	writes [maxWriteCount]pendingWrite
 	// writeGroup counts the durable writes that run on goroutines.
 	writeGroup sync.WaitGroup
-	// fallbackCount is the number of writes that AIO did not perform.
-	fallbackCount int
-
-	// blockingTimer, which completes blockingWrite, replaces aio after NewBlockingExecutor.
-	blockingTimer  *eventloop.Timer
-	blockingWrite  pendingWrite
-	blockingResult int64
 
 	faults Faults
 	// stalledOperations restart the operations that Faults.IsStalled holds, oldest first.
@@ -84,10 +77,6 @@ func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done f
 		e.writeWithFaults(write)
 		return
 	}
-	if e.blockingTimer != nil {
-		e.writeOnLoop(write)
-		return
-	}
 	slot := slices.IndexFunc(e.writes[:], func(write pendingWrite) bool { return write.done == nil })
 	if slot < 0 || len(data) > maxSubmitSize {
 		e.writeOnGoroutine(write)
@@ -101,17 +90,12 @@ func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done f
 }
 
 func (e *Executor) writeOnGoroutine(write pendingWrite) {
-	e.fallbackCount++
 	e.writeGroup.Go(func() { e.postResult(write.done, write.file.WriteDurably(write.data, write.offset)) })
 }
 
 // handleFailure repeats a write only if the kernel declined to perform it without blocking. Any
 // other error is final, because a second sync could succeed although the first one lost data.
 func (e *Executor) handleFailure(write pendingWrite, errno unix.Errno) {
-	if errno == unix.EAGAIN && e.aio != nil && e.aio.allowWaitOnXFS(write.file.GetDescriptor()) {
-		e.WriteDurably(write.file, write.data, write.offset, write.done)
-		return
-	}
 	if errno == unix.EAGAIN || errno == unix.EOPNOTSUPP {
 		e.writeOnGoroutine(write)
 		return
@@ -123,20 +107,15 @@ func (e *Executor) finishWrites() {
 	for _, event := range e.aio.collectCompletions() {
 		write := e.writes[event.tag]
 		e.writes[event.tag] = pendingWrite{}
-		e.finishWrite(write, event.result)
-	}
-}
-
-// finishWrite takes a byte count or a negated errno.
-func (e *Executor) finishWrite(write pendingWrite, result int64) {
-	switch {
-	case result == int64(len(write.data)):
-		write.done(nil)
-	case result < 0:
-		e.handleFailure(write, unix.Errno(-result))
-	default:
-		// The blocking call completes a short write, or names the cause.
-		e.writeOnGoroutine(write)
+		switch {
+		case event.result == int64(len(write.data)):
+			write.done(nil)
+		case event.result < 0:
+			e.handleFailure(write, unix.Errno(-event.result))
+		default:
+			// The blocking call completes a short write, or names the cause.
+			e.writeOnGoroutine(write)
+		}
 	}
 }
 
@@ -144,8 +123,5 @@ func (e *Executor) finishWrite(write pendingWrite, result int64) {
 // after the loop has stopped and before the files are closed.
 func (e *Executor) Close() error {
 	e.writeGroup.Wait()
-	if e.aio == nil {
-		return nil
-	}
 	return e.aio.close()
 }

@@ -87,29 +87,6 @@ func TestWriteDurablyStoresData(t *testing.T) {
 	}
 }
 
-func TestWritesOnXFSNeedNoGoroutine(t *testing.T) {
-	f := newFixture(t)
-	if !isOnXFS(f.file.(vfs.OSFile).GetDescriptor()) {
-		t.Skip("needs TMPDIR on XFS")
-	}
-	// After this, the write must update the timestamps.
-	time.Sleep(20 * time.Millisecond)
-	require.NoError(t, <-f.startWrite(makeBlocks(vfs.BlockSize, 1), 0))
-	require.Zero(t, f.executor.fallbackCount)
-}
-
-func TestBlockingExecutorWritesAndReportsErrors(t *testing.T) {
-	f, data := newFixture(t), makeBlocks(vfs.BlockSize, 1)
-	aioExecutor := f.executor
-	defer func() { f.executor = aioExecutor }()
-	f.executor = NewBlockingExecutor(f.loop)
-	require.NoError(t, <-f.startWrite(data, vfs.BlockSize))
-	f.requireContents(data, vfs.BlockSize)
-	require.NoError(t, f.file.Close())
-	require.ErrorIs(t, <-f.startWrite(data, 0), syscall.EBADF)
-	require.NoError(t, f.executor.Close())
-}
-
 func TestMoreWritesThanSlotsComplete(t *testing.T) {
 	f := newFixture(t)
 	const writeCount = 3 * maxWriteCount

@@ -43,9 +43,6 @@ func (e *Executor) SetFaults(faults Faults) {
 	}
 }
 
-// GetFaults returns the value of SetFaults.
-func (e *Executor) GetFaults() Faults { return e.faults }
-
 // CountFaultedOperations returns how many operations have been stalled, failed or delayed.
 func (e *Executor) CountFaultedOperations() uint64 { return e.faultCount }
 

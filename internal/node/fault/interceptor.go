@@ -39,7 +39,7 @@ type Interceptor struct {
 	settings          faultapi.Settings
 	clock             *clock.Faulty
 	inbound, outbound *linkFilter
-	record            *ServingRecord
+	record            *servingRecord
 	laggedIterations  uint64
 	// updateMutex keeps the stored and the applied settings in the same order.
 	updateMutex sync.Mutex
@@ -51,7 +51,7 @@ func NewInterceptor(options Options) (*Interceptor, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := OpenServingRecord(options.DataDirectory)
+	record, err := openServingRecord(getRecordPath(options.DataDirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func NewInterceptor(options Options) (*Interceptor, error) {
 }
 
 // Close releases the serving record. The loop must have stopped.
-func (i *Interceptor) Close() error { return i.record.Close() }
+func (i *Interceptor) Close() error { return i.record.close() }
 
 // SetSettings validates, stores and applies settings. It must not be called on the event loop.
 func (i *Interceptor) SetSettings(ctx context.Context, settings faultapi.Settings) error {
@@ -142,5 +142,5 @@ func (i *Interceptor) IsLagging() bool { return i.settings.LoopLag > 0 }
 // RecordLeaseRead records that a lease check of term passed on the last reading of GetClock.
 // The clock must not be read between that check and this call.
 func (i *Interceptor) RecordLeaseRead(term raft.Term) {
-	i.record.AddCheck(term, i.clock.GetLastHostReading().Raw)
+	i.record.addCheck(term, i.clock.GetLastHostReading().Raw)
 }

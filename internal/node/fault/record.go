@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -37,25 +36,23 @@ type ServingInterval struct {
 // each store is in the page cache at once and survives SIGKILL.
 type recordLayout struct {
 	format atomic.Uint64
-	// intervalCount exceeds maxIntervalCount if an interval was lost. An interval counts once it has a checkCount.
+	// intervalCount is raised after the new interval is complete. It exceeds maxIntervalCount
+	// if an interval was lost.
 	intervalCount atomic.Uint64
-	intervals     [maxIntervalCount]storedInterval
+	intervals     [maxIntervalCount]struct {
+		term, checkCount atomic.Uint64
+		start, end       atomic.Int64
+	}
 }
 
-type storedInterval struct {
-	term, checkCount atomic.Uint64
-	start, end       atomic.Int64
-}
-
-// ServingRecord is a mapped record file. A node and the event loops of its machine's endpoint write it concurrently.
-type ServingRecord struct {
+// servingRecord is a mapped record file.
+type servingRecord struct {
 	mapping []byte
 	layout  *recordLayout
 }
 
-// OpenServingRecord opens the record for writing, and keeps the intervals of earlier processes.
-func OpenServingRecord(dataDirectory string) (*ServingRecord, error) {
-	path := getRecordPath(dataDirectory)
+// openServingRecord opens the record for writing, and keeps the intervals of earlier processes.
+func openServingRecord(path string) (*servingRecord, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
@@ -73,7 +70,7 @@ func OpenServingRecord(dataDirectory string) (*ServingRecord, error) {
 	return record, nil
 }
 
-func mapServingRecord(file *os.File, protection int) (*ServingRecord, error) {
+func mapServingRecord(file *os.File, protection int) (*servingRecord, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -85,44 +82,36 @@ func mapServingRecord(file *os.File, protection int) (*ServingRecord, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
 	}
-	record := &ServingRecord{mapping: mapping, layout: (*recordLayout)(unsafe.Pointer(&mapping[0]))}
+	record := &servingRecord{mapping: mapping, layout: (*recordLayout)(unsafe.Pointer(&mapping[0]))}
 	// The format of a new file is 0.
 	if format := record.layout.format.Load(); format != recordFormat && format != 0 {
-		return nil, errors.Join(fmt.Errorf("serving record %s has format %#x, expected %#x", file.Name(), format, uint64(recordFormat)), record.Close())
+		return nil, errors.Join(fmt.Errorf("serving record %s has format %#x, expected %#x", file.Name(), format, uint64(recordFormat)), record.close())
 	}
 	return record, nil
 }
 
-// Close unmaps the record.
-func (r *ServingRecord) Close() error { return unix.Munmap(r.mapping) }
+func (r *servingRecord) close() error { return unix.Munmap(r.mapping) }
 
-// AddCheck extends the interval of term to instant. It takes no lock, because another writer may be paused or dead.
-func (r *ServingRecord) AddCheck(term raft.Term, instant clock.Instant) {
-	if interval := r.claimInterval(uint64(term)); interval != nil {
-		for start := interval.start.Load(); (start == 0 || int64(instant) < start) && !interval.start.CompareAndSwap(start, int64(instant)); {
-			start = interval.start.Load()
-		}
-		for end := interval.end.Load(); int64(instant) > end && !interval.end.CompareAndSwap(end, int64(instant)); {
-			end = interval.end.Load()
-		}
-		interval.checkCount.Add(1)
+func (r *servingRecord) addCheck(term raft.Term, instant clock.Instant) {
+	count := r.layout.intervalCount.Load()
+	if count > maxIntervalCount {
+		return
 	}
-}
-
-// claimInterval returns the last interval if it has term, and otherwise a new one, or nil if the record is full.
-func (r *ServingRecord) claimInterval(term uint64) *storedInterval {
-	for layout := r.layout; ; {
-		count := layout.intervalCount.Load()
-		switch {
-		case count > maxIntervalCount:
-			return nil
-		case count > 0 && layout.intervals[count-1].term.Load() == term:
-			return &layout.intervals[count-1]
-		case count < maxIntervalCount:
-			layout.intervals[count].term.CompareAndSwap(0, term)
+	if count > 0 {
+		if last := &r.layout.intervals[count-1]; last.term.Load() == uint64(term) {
+			last.end.Store(int64(instant))
+			last.checkCount.Add(1)
+			return
 		}
-		layout.intervalCount.CompareAndSwap(count, count+1)
 	}
+	if count < maxIntervalCount {
+		next := &r.layout.intervals[count]
+		next.term.Store(uint64(term))
+		next.start.Store(int64(instant))
+		next.end.Store(int64(instant))
+		next.checkCount.Store(1)
+	}
+	r.layout.intervalCount.Store(count + 1)
 }
 
 // ReadServingIntervals returns, oldest first, the serving intervals of the node with the given
@@ -140,17 +129,17 @@ func ReadServingIntervals(dataDirectory string) ([]ServingInterval, error) {
 	}
 	count := record.layout.intervalCount.Load()
 	if count > maxIntervalCount {
-		return nil, errors.Join(fmt.Errorf("serving record %s is incomplete: the node served in more than %d terms", file.Name(), maxIntervalCount), record.Close())
+		return nil, errors.Join(fmt.Errorf("serving record %s is incomplete: the node served in more than %d terms", file.Name(), maxIntervalCount), record.close())
 	}
 	intervals := make([]ServingInterval, count)
 	for index := range intervals {
 		stored := &record.layout.intervals[index]
 		intervals[index] = ServingInterval{
-			CheckCount: stored.checkCount.Load(),
 			Term:       raft.Term(stored.term.Load()),
 			Start:      clock.Instant(stored.start.Load()),
 			End:        clock.Instant(stored.end.Load()),
+			CheckCount: stored.checkCount.Load(),
 		}
 	}
-	return slices.DeleteFunc(intervals, func(interval ServingInterval) bool { return interval.CheckCount == 0 }), record.Close()
+	return intervals, record.close()
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -25,12 +23,4 @@ func TestDelayedPublishWaitsForOneSendInterval(t *testing.T) {
 	if gossip.Process(); sendCount != 1 {
 		t.Fatalf("expected 1 message after the delay, actual %d", sendCount)
 	}
-}
-
-func TestDelayedSubstitutionDoesNotHoldALeaderHint(t *testing.T) {
-	gossip := NewGossip(Options{ShardCount: 1, DelaysPublish: true, Now: func() time.Time { return time.Unix(1, 0) }})
-	gossip.PublishSubstitution(0, Substitution{Substitute: 1})
-	require.Equal(t, substitutionDelay, gossip.Process())
-	gossip.PublishLeader(0, 1, 1)
-	require.Equal(t, sendInterval, gossip.Process())
 }

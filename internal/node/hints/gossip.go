@@ -12,8 +12,6 @@ const (
 	// sendInterval is the least time between two rounds of sends. The first change is sent at once,
 	// and the changes that follow share one message per link.
 	sendInterval = 50 * time.Millisecond
-	// substitutionDelay, with Options.DelaysPublish, lets hedging clients reach the followers before the flood.
-	substitutionDelay = 250 * time.Millisecond
 	// retryInterval is the time after which a hint that a peer has not echoed is sent again.
 	retryInterval = 400 * time.Millisecond
 	// fullDataSize is the size of Hint.Data at which a message takes no further hints.
@@ -28,8 +26,8 @@ type Options struct {
 	Send func(peer raft.NodeID, payload []byte)
 	// AcceptsSubstitutions reports whether peer can decode them. If it is nil, none is sent.
 	AcceptsSubstitutions func(peer raft.NodeID) bool
-	// DelaysPublish holds a hint from PublishLeader for one sendInterval, and a substitution for substitutionDelay. A flood wakes
-	// every node, so on a host with many nodes it would delay the elections and the reads that the same fault causes.
+	// DelaysPublish holds a hint from PublishLeader for one sendInterval. A flood wakes every node, so on
+	// a host with many nodes it would delay the elections that other shards hold at the same time.
 	// It is off elsewhere, where it would only delay the hint (journal/failover-time.md).
 	DelaysPublish bool
 	// Now defaults to time.Now. It is not called while there is nothing to send.
@@ -84,20 +82,11 @@ func (g *Gossip) GetCounters() Counters { return g.counters }
 
 // PublishLeader records that leader won term in shard. It ignores raft.None and terms that are already known.
 func (g *Gossip) PublishLeader(shard int, leader raft.NodeID, term raft.Term) {
-	g.publishAfterDelay(shard, Hint{Leader: leader, Version: Version(term)}, sendInterval)
-}
-
-// publishAfterDelay is PublishHint, but applies delay with Options.DelaysPublish. It postpones no earlier change.
-func (g *Gossip) publishAfterDelay(index int, hint Hint, delay time.Duration) {
-	if !g.table.updateHint(index, hint) {
-		return
+	hadChanges := g.hasChanges
+	g.PublishHint(shard, Hint{Leader: leader, Version: Version(term)})
+	if g.options.DelaysPublish && g.hasChanges && !hadChanges {
+		g.nextSendTime = g.options.Now().Add(sendInterval)
 	}
-	if g.options.DelaysPublish {
-		if sendTime := g.options.Now().Add(delay); !g.hasChanges || sendTime.Before(g.nextSendTime) {
-			g.nextSendTime = sendTime
-		}
-	}
-	g.hasChanges = true
 }
 
 // PublishHint records hint, unless its version or a later one is known.

@@ -1,8 +1,6 @@
 package hints
 
 import (
-	"time"
-
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -11,7 +9,7 @@ import (
 // is the term and the unreachable nodes as varints, or empty once the leader has withdrawn it.
 
 // SubstitutionProtocolVersion is the first version whose nodes accept that hint.
-const SubstitutionProtocolVersion = raft.ChecksumProtocolVersion
+const SubstitutionProtocolVersion raft.ProtocolVersion = 3
 
 // publisherBits is the part of a version that holds the ID of its publisher, so that no two hints share one.
 const publisherBits = 32
@@ -47,16 +45,16 @@ func (g *Gossip) PublishSubstitution(shard int, substitution Substitution) {
 	for _, id := range substitution.Unreachable {
 		data = wire.AppendUint(data, id)
 	}
-	g.replaceSubstitution(shard, substitution.Substitute, string(data), substitutionDelay)
+	g.replaceSubstitution(shard, substitution.Substitute, string(data))
 }
 
 // WithdrawSubstitution is called on a leader that is heard again.
 func (g *Gossip) WithdrawSubstitution(shard int, leader raft.NodeID) {
-	g.replaceSubstitution(shard, leader, "", sendInterval)
+	g.replaceSubstitution(shard, leader, "")
 }
 
-func (g *Gossip) replaceSubstitution(shard int, publisher raft.NodeID, data string, delay time.Duration) {
+func (g *Gossip) replaceSubstitution(shard int, publisher raft.NodeID, data string) {
 	index := g.table.getSubstitutionIndex(shard)
 	counter := g.table.hints[index].Version>>publisherBits + 1
-	g.publishAfterDelay(index, Hint{Leader: publisher, Version: counter<<publisherBits | Version(publisher), Data: data}, delay)
+	g.PublishHint(index, Hint{Leader: publisher, Version: counter<<publisherBits | Version(publisher), Data: data})
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -38,7 +37,7 @@ var (
 type admissionState struct {
 	pending                         *admission.HandshakeScheduler[*connection]
 	handshakeTimer                  *eventloop.Timer
-	throttle                        *admission.Throttle
+	throttle                        admission.Throttle
 	authenticationLog, handshakeLog admission.RefusalLog
 }
 
@@ -59,7 +58,7 @@ type pendingState struct {
 // SetSecurity replaces the certificate for new connections, and the users for all of them.
 func (s *Server) SetSecurity(state *security.State) {
 	if s.admission == nil {
-		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit), throttle: cmp.Or(s.options.Throttle, new(admission.Throttle))}
+		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit)}
 	}
 	s.options.Security, s.users = state, state.Users
 }
@@ -113,10 +112,6 @@ func (c *connection) logHandshakeFailure(err error) {
 func (c *connection) refreshRole() bool {
 	if c.pending != nil {
 		return false
-	}
-	if c.isForwarded {
-		c.users = c.server.users
-		return true
 	}
 	c.users, c.role = c.server.users, c.server.users.FindRole(c.login.user, c.login.secretHash)
 	c.isEnding = c.role == roleConnect

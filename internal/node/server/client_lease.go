@@ -1,20 +1,16 @@
 package server
 
 import (
+	"fmt"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 )
 
 // answerClientLease handles the probe of a client-timed lease.
 func answerClientLease(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
-	acceptsLease, err := parseSwitch("CLIENT LEASE", arguments[2])
-	if err != nil {
-		return nil, err
-	}
-	if c.proxy != nil {
-		return c.answerEndpointLease(output, acceptsLease, arguments[3:])
-	}
-	if len(arguments) > 3 {
-		return nil, newArityError("client|lease")
+	acceptsLease := isKeyword(arguments[2], "on")
+	if !acceptsLease && !isKeyword(arguments[2], "off") {
+		return nil, fmt.Errorf("mode %s of CLIENT LEASE must be ON or OFF", quoteArgument(arguments[2]))
 	}
 	c.session.SetLeaseReads(acceptsLease)
 	return clientlease.AppendReport(output, c.server.replica.ReportClientLease()), nil

@@ -18,25 +18,24 @@ const (
 )
 
 type slotMapKey struct {
-	format         slotMapFormat
-	version        resp.Version
-	namesEndpoints bool
+	format  slotMapFormat
+	version resp.Version
 }
 
 // slotMapCache holds the encoded maps for one version of the hints and one master of this shard.
 // Some clients fetch a map after every redirect.
 type slotMapCache struct {
 	hintVersion uint64
-	master      *clusterNode
+	master      *endpoint
 	encodings   map[slotMapKey][]byte
 }
 
-// shardView is one master of the slot map.
+// shardView is one shard of the slot map.
 type shardView struct {
-	slots []slot.Range
+	slots slot.Range
 	term  raft.Term
 	// nodes starts with the master.
-	nodes []*clusterNode
+	nodes []*endpoint
 }
 
 func newSlotMapAnswer(format slotMapFormat) answerFunc {
@@ -46,7 +45,7 @@ func newSlotMapAnswer(format slotMapFormat) answerFunc {
 		if route := s.replica.GetRoute(); route.IsCutOff || s.hasGuessed && s.findOtherLeader(route) == nil {
 			return nil, codedError(fmt.Sprintf("CLUSTERDOWN node %d is cut off from shard %d: ask another node for the slot map", s.self.id, s.self.shard))
 		}
-		return append(output, s.getSlotMap(slotMapKey{format, c.version, c.namesEndpoints})...), nil
+		return append(output, s.getSlotMap(slotMapKey{format, c.version})...), nil
 	}
 }
 
@@ -57,17 +56,13 @@ func (s *Server) getSlotMap(key slotMapKey) []byte {
 	}
 	encoding, isCached := s.slotMaps.encodings[key]
 	if !isCached {
-		shards, self := s.listShards(), s.self
-		if key.namesEndpoints {
-			shards, self = s.directory.groupByEndpoint(shards), s.directory.findEndpoint(self)
-		}
-		switch key.format {
+		switch shards := s.listShards(); key.format {
 		case formatSlots:
 			encoding = encodeSlots(shards)
 		case formatShards:
 			encoding = encodeShards(shards, key.version)
 		case formatNodes:
-			encoding = encodeNodes(shards, self)
+			encoding = encodeNodes(shards, s.self)
 		}
 		s.slotMaps.encodings[key] = encoding
 	}
@@ -77,14 +72,14 @@ func (s *Server) getSlotMap(key slotMapKey) []byte {
 func (s *Server) listShards() []shardView {
 	views := make([]shardView, len(s.directory.shards))
 	for shard, members := range s.directory.shards {
-		nodes := []*clusterNode{s.chooseMaster(shard)}
+		nodes := []*endpoint{s.chooseMaster(shard)}
 		unreachable := s.options.Hints.GetTable().GetSubstitution(shard).Unreachable
 		for _, member := range members {
 			if member != nodes[0] && (member == s.self || !slices.Contains(unreachable, member.id)) {
 				nodes = append(nodes, member)
 			}
 		}
-		views[shard] = shardView{slots: []slot.Range{slot.GetRange(shard, len(views))}, term: s.options.Hints.GetTable().GetHint(shard).GetTerm(), nodes: nodes}
+		views[shard] = shardView{slots: slot.GetRange(shard, len(views)), term: s.options.Hints.GetTable().GetHint(shard).GetTerm(), nodes: nodes}
 	}
 	return views
 }
@@ -94,29 +89,22 @@ func appendSlotRange(output []byte, slots slot.Range) []byte {
 }
 
 func encodeSlots(shards []shardView) []byte {
-	var entries []byte
-	entryCount := 0
+	output := resp.AppendArrayHeader(nil, len(shards))
 	for _, shard := range shards {
-		for _, slots := range shard.slots {
-			entries = appendSlotRange(resp.AppendArrayHeader(entries, 2+len(shard.nodes)), slots)
-			for _, node := range shard.nodes {
-				entries = resp.AppendBulk(resp.AppendArrayHeader(entries, 3), node.host)
-				entries = resp.AppendBulk(resp.AppendInteger(entries, int64(node.clientPort)), node.name)
-			}
-			entryCount++
+		output = appendSlotRange(resp.AppendArrayHeader(output, 2+len(shard.nodes)), shard.slots)
+		for _, node := range shard.nodes {
+			output = resp.AppendBulk(resp.AppendArrayHeader(output, 3), node.host)
+			output = resp.AppendBulk(resp.AppendInteger(output, int64(node.clientPort)), node.name)
 		}
 	}
-	return append(resp.AppendArrayHeader(nil, entryCount), entries...)
+	return output
 }
 
 func encodeShards(shards []shardView, version resp.Version) []byte {
 	output := resp.AppendArrayHeader(nil, len(shards))
 	for _, shard := range shards {
 		output = resp.AppendBulk(resp.AppendMapHeader(output, version, 2), "slots")
-		output = resp.AppendArrayHeader(output, 2*len(shard.slots))
-		for _, slots := range shard.slots {
-			output = appendSlotRange(output, slots)
-		}
+		output = appendSlotRange(resp.AppendArrayHeader(output, 2), shard.slots)
 		output = resp.AppendArrayHeader(resp.AppendBulk(output, "nodes"), len(shard.nodes))
 		nodeRole := "master"
 		for _, node := range shard.nodes {
@@ -133,12 +121,8 @@ func encodeShards(shards []shardView, version resp.Version) []byte {
 	return output
 }
 
-func encodeNodes(shards []shardView, self *clusterNode) []byte {
+func encodeNodes(shards []shardView, self *endpoint) []byte {
 	var text []byte
-	// Clients require a line for self, which an endpoint without leaders lacks.
-	if self.id == raft.None && !slices.ContainsFunc(shards, func(shard shardView) bool { return shard.nodes[0] == self }) {
-		shards = append(shards, shardView{nodes: []*clusterNode{self}})
-	}
 	for _, shard := range shards {
 		for index, node := range shard.nodes {
 			text = fmt.Appendf(text, "%s %s:%d@%d ", node.name, node.host, node.clientPort, node.peerPort)
@@ -146,11 +130,7 @@ func encodeNodes(shards []shardView, self *clusterNode) []byte {
 				text = append(text, "myself,"...)
 			}
 			if index == 0 {
-				text = fmt.Appendf(text, "master - 0 0 %d connected", shard.term)
-				for _, slots := range shard.slots {
-					text = fmt.Appendf(text, " %d-%d", slots.First, slots.Last)
-				}
-				text = append(text, '\n')
+				text = fmt.Appendf(text, "master - 0 0 %d connected %d-%d\n", shard.term, shard.slots.First, shard.slots.Last)
 			} else {
 				text = fmt.Appendf(text, "slave %s 0 0 %d connected\n", shard.nodes[0].name, shard.term)
 			}
@@ -160,34 +140,16 @@ func encodeNodes(shards []shardView, self *clusterNode) []byte {
 }
 
 // isMaster reports whether this node's slot map names the node itself for its shard.
-func (s *Server) isMaster() bool { return s.endpoint != nil || s.chooseMaster(s.self.shard) == s.self }
+func (s *Server) isMaster() bool { return s.chooseMaster(s.self.shard) == s.self }
 
 // answerClusterInfo always reports ok: some clients use no shard at all while the state is fail.
 func answerClusterInfo(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	nodes, table := c.server.directory, c.server.options.Hints.GetTable()
-	counters := c.server.options.Hints.GetCounters()
-	var highestTerm raft.Term
-	// The slots of a shard without a known leader, or with a silent one, are possibly failing.
-	suspectedSlotCount := 0
-	for shard := range nodes.shards {
-		highestTerm = max(highestTerm, table.GetHint(shard).GetTerm())
-		if table.GetHint(shard).Leader == raft.None || table.GetSubstitution(shard).Substitute != raft.None {
-			slots := slot.GetRange(shard, len(nodes.shards))
-			suspectedSlotCount += slots.Last - slots.First + 1
-		}
-	}
+	nodes := c.server.directory
 	return resp.AppendBulk(output, appendInfoFields(nil, []infoField{
 		{"cluster_state", "ok"},
 		{"cluster_slots_assigned", slot.Count},
-		{"cluster_slots_ok", slot.Count - suspectedSlotCount},
-		{"cluster_slots_pfail", suspectedSlotCount},
-		{"cluster_slots_fail", 0},
 		{"cluster_known_nodes", len(nodes.nodes)},
 		{"cluster_size", len(nodes.shards)},
-		{"cluster_current_epoch", highestTerm},
-		{"cluster_my_epoch", table.GetHint(c.server.self.shard).GetTerm()},
-		{"cluster_stats_messages_sent", counters.SentMessages},
-		{"cluster_stats_messages_received", counters.ReceivedMessages},
 	})), nil
 }
 
@@ -196,11 +158,7 @@ func answerKeySlot(_ *connection, output []byte, arguments [][]byte) ([]byte, er
 }
 
 func answerNodeName(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	self := c.server.self
-	if c.namesEndpoints {
-		self = c.server.directory.findEndpoint(self)
-	}
-	return resp.AppendBulk(output, self.name), nil
+	return resp.AppendBulk(output, c.server.self.name), nil
 }
 
 // newFollowerReadsAnswer answers READONLY or READWRITE. Unlike in Redis, a follower's reads are linearizable.

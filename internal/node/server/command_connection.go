@@ -40,10 +40,6 @@ func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.version, c.mode, c.name = resp.Version2, modeNormal, ""
 	c.session.SetFollowerReads(false)
 	c.session.ResetLeaseReads()
-	if c.namesEndpoints = c.proxy != nil; c.proxy != nil {
-		c.proxy.ResetLeaseReads()
-	}
-	c.session.SetDeferral(false)
 	if c.server.admission != nil {
 		c.beginAuthentication()
 	}

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
-	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 type infoField struct {
@@ -47,10 +45,7 @@ func answerInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error
 }
 
 func (s *Server) listInfoSections() []infoSection {
-	if s.endpoint != nil {
-		return s.listEndpointSections()
-	}
-	status, counters, hintCounters := s.replica.GetStatus(), s.GetCounters(), s.options.Hints.GetCounters()
+	status, counters, hintCounters := s.replica.GetStatus(), s.counters, s.options.Hints.GetCounters()
 	nodeRole := "slave"
 	if s.isMaster() {
 		nodeRole = "master"
@@ -61,7 +56,10 @@ func (s *Server) listInfoSections() []infoSection {
 			{"process_id", os.Getpid()}, {"data_dir", s.options.DataDirectory}, {"tcp_port", s.self.clientPort},
 			{"uptime_in_seconds", int64(time.Since(s.startTime).Seconds())},
 		}},
-		s.getClientsSection(),
+		{"Clients", []infoField{
+			{"connected_clients", counters.ConnectedClients}, {"maxclients", s.options.MaxConnections},
+			{"client_buffer_bytes", counters.BufferBytes},
+		}},
 		{"Memory", []infoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
 		// A node that is loading holds or redirects requests, so clients need not wait for it.
 		{"Persistence", []infoField{{"loading", 0}}},
@@ -80,29 +78,13 @@ func (s *Server) listInfoSections() []infoSection {
 			{"commit_index", status.CommitIndex}, {"applied_index", status.AppliedIndex},
 			{"lease_remaining_ms", status.LeaseRemaining.Milliseconds()}, {"read_mode", s.options.Cluster.GetReadMode()},
 		}},
-		s.getClusterSection(status.GetHistory(), infoField{"node_id", s.self.id}, infoField{"shard", s.self.shard}),
-		newKeyspaceSection(s.replica.GetState().GetKeyStatistics()),
+		{"Cluster", []infoField{
+			{"cluster_enabled", 1}, {"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
+			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
+			{"request_id_retention_ms", s.options.Cluster.ComputeEffectiveRetention().Milliseconds()},
+		}},
+		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d", status.KeyCount)}}},
 	}
-}
-
-func newKeyspaceSection(keys kv.KeyStatistics) infoSection {
-	return infoSection{"Keyspace", []infoField{
-		{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())},
-	}}
-}
-
-func (s *Server) getClientsSection() infoSection {
-	return infoSection{"Clients", []infoField{
-		{"connected_clients", s.counters.ConnectedClients}, {"maxclients", s.options.MaxConnections}, {"client_buffer_bytes", s.counters.BufferBytes},
-	}}
-}
-
-func (s *Server) getClusterSection(history raft.History, identity ...infoField) infoSection {
-	cluster := s.options.Cluster
-	return infoSection{"Cluster", slices.Concat([]infoField{{"cluster_enabled", 1}, {"cluster_id", cluster.ID}}, identity, []infoField{
-		{"origin_id", history.Origin}, {"backup_source", history.BackupSource},
-		{"request_id_retention_ms", cluster.ComputeEffectiveRetention().Milliseconds()},
-	})}
 }
 
 func (s *Server) listSettings() []infoField {
@@ -142,14 +124,14 @@ func answerCommandInfo(c *connection, output []byte, arguments [][]byte) ([]byte
 	if len(arguments) <= 2 {
 		output = resp.AppendArrayHeader(output, len(commands))
 		for index := range commands {
-			output = commands[index].appendDescription(output, c.version)
+			output = commands[index].appendDescription(output)
 		}
 		return output, nil
 	}
 	output = resp.AppendArrayHeader(output, len(arguments)-2)
 	for _, name := range arguments[2:] {
 		if found := findCommand(name); found != nil {
-			output = found.appendDescription(output, c.version)
+			output = found.appendDescription(output)
 		} else {
 			output = resp.AppendNull(output, c.version)
 		}
@@ -159,10 +141,11 @@ func answerCommandInfo(c *connection, output []byte, arguments [][]byte) ([]byte
 
 var roleCategories = [...]string{roleConnect: "@connection", roleRead: "@read", roleWrite: "@write", roleAdmin: "@admin"}
 
-// appendDescription appends the ten fields of Redis 7. The tips and the subcommands are empty.
-func (c *command) appendDescription(output []byte, version resp.Version) []byte {
+// appendDescription appends the ten fields of Redis 7. The last three (tips, key specifications and
+// subcommands) are empty.
+func (c *command) appendDescription(output []byte) []byte {
 	flag := "fast"
-	if c.read != nil || c.callsFunction && c.role == roleRead {
+	if c.read != nil {
 		flag = "readonly"
 	} else if c.parseWrite != nil {
 		flag = "write"
@@ -173,5 +156,8 @@ func (c *command) appendDescription(output []byte, version resp.Version) []byte 
 		output = resp.AppendInteger(output, int64(position))
 	}
 	output = resp.AppendSimpleString(resp.AppendArrayHeader(output, 1), roleCategories[c.role])
-	return resp.AppendArrayHeader(c.appendKeySpecifications(resp.AppendArrayHeader(output, 0), version), 0)
+	for range 3 {
+		output = resp.AppendArrayHeader(output, 0)
+	}
+	return output
 }

@@ -37,8 +37,7 @@ func TestConnectionCommands(t *testing.T) {
 		CONFIG GET append* save => %%[save  appendonly yes appendfsync always]
 		RESET => +RESET
 		CONFIG GET unknown => *[]
-		COMMAND INFO debit unknown => *[*[debit :-4 *[+write] :1 :1 :1 *[+@write] *[] *[*[flags *[+RW +access +update] `+
-		`begin_search *[type index spec *[index :1]] find_keys *[type range spec *[lastkey :0 keystep :1 limit :0]]]] *[]] nil]
+		COMMAND INFO debit unknown => *[*[debit :4 *[+write] :1 :1 :1 *[+@write] *[] *[] *[]] nil]
 		COMMAND => *[*[get :2 *[+readonly] :1 :1 :1 ...
 		COMMAND COUNT => :%d
 		INFO => # Server...process_id:%d...data_dir:/data\r\nrole:forged...loading:0...cluster_enabled:1...
@@ -107,6 +106,7 @@ func TestSlotMapFollowsHintsAndRoute(t *testing.T) {
 	client.runScript(`
 		SET a 1 => -MOVED 15495 127.0.0.1:7005
 		GET b => -MOVED 3300 127.0.0.1:7001
+		DBSIZE => -MOVED 0 127.0.0.1:7001
 		CLUSTER SLOTS => *[*[:0 :8191 *[127.0.0.1 :7001 ...]] *[:8192 :16383 *[127.0.0.1 :7005 ...
 		CLUSTER SHARDS => *[*[slots *[:0 :8191] nodes *[*[id ... port :7001 ip 127.0.0.1 endpoint 127.0.0.1 role master ...
 		CLUSTER NODES => ...127.0.0.1:7000@7006 myself,slave ...`)

@@ -12,11 +12,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// MaxTTL keeps the expiry time of a key within an int64 of nanoseconds.
+// maxTTL keeps the expiry time of a key within an int64 of nanoseconds.
 const (
 	maxTTLYears = 100
-	// MaxTTL bounds the duration of a key or a hold.
-	MaxTTL = maxTTLYears * 365 * 24 * time.Hour
+	maxTTL      = maxTTLYears * 365 * 24 * time.Hour
 )
 
 type writeParser = func(write *kv.Command, arguments [][]byte) error
@@ -31,7 +30,7 @@ func parseTTL(commandName, argument []byte, unit time.Duration) (time.Duration, 
 		return 0, errNotInteger
 	case count > maxCount || count < -maxCount:
 		return 0, newExpireTimeError(commandName)
-	case count > int64(MaxTTL/unit):
+	case count > int64(maxTTL/unit):
 		return 0, fmt.Errorf("%w: %d exceeds the maximum of %d years", newExpireTimeError(commandName), count, maxTTLYears)
 	}
 	return time.Duration(max(count, 0)) * unit, nil
@@ -49,74 +48,47 @@ func newExpireTimeError(commandName []byte) error {
 	return fmt.Errorf("invalid expire time in '%s' command", bytes.ToLower(commandName))
 }
 
-// setOptions holds the arguments of SET that are parsed last. As in Valkey, an option may be repeated, and
-// only the last TTL counts or has to be valid.
-type setOptions struct {
-	ttlText []byte
-	// ttlUnit is 0 without EX or PX.
-	ttlUnit time.Duration
-}
-
-func parseSet(write *kv.Command, arguments [][]byte) (err error) {
+func parseSet(write *kv.Command, arguments [][]byte) error {
 	write.Op, write.Values = kv.OpSet, append(write.Values, arguments[2])
-	var deferred setOptions
 	for options := arguments[3:]; len(options) > 0; {
-		size, err := deferred.parseOption(write, options)
+		size, err := parseSetOption(write, options)
 		if err != nil {
 			return err
 		}
 		options = options[size:]
 	}
-	if deferred.ttlUnit != 0 {
-		write.TTL, err = parsePositiveTTL([]byte("set"), deferred.ttlText, deferred.ttlUnit)
-	}
-	return err
+	return nil
 }
 
-// parseOption parses the first of options, and returns the number of arguments that it has.
-func (o *setOptions) parseOption(write *kv.Command, options [][]byte) (size int, err error) {
-	switch name := options[0]; {
+// parseSetOption parses the first of options, and returns the number of arguments that it has.
+func parseSetOption(write *kv.Command, options [][]byte) (size int, err error) {
+	name, hasValue := options[0], len(options) > 1
+	allowsCondition := write.Condition == kv.ConditionNone
+	allowsExpiry := write.TTL == 0 && !write.KeepsTTL
+	switch {
 	case isKeyword(name, "get"):
 		write.ReturnsPrevious = true
-	case isKeyword(name, "nx"):
-		return 1, setCondition(write, kv.ConditionIfAbsent)
-	case isKeyword(name, "xx"):
-		return 1, setCondition(write, kv.ConditionIfPresent)
-	case isKeyword(name, "keepttl") && o.ttlUnit == 0:
+	case isKeyword(name, "nx") && allowsCondition:
+		write.Condition = kv.ConditionIfAbsent
+	case isKeyword(name, "xx") && allowsCondition:
+		write.Condition = kv.ConditionIfPresent
+	case isKeyword(name, "ifeq") && allowsCondition && hasValue:
+		write.Condition, write.Expected = kv.ConditionIfEqual, options[1]
+		return 2, nil
+	case isKeyword(name, "keepttl") && allowsExpiry:
 		write.KeepsTTL = true
+	case isKeyword(name, "ex") && allowsExpiry && hasValue:
+		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], seconds)
+		return 2, err
+	case isKeyword(name, "px") && allowsExpiry && hasValue:
+		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], milliseconds)
+		return 2, err
 	case isKeyword(name, "exat") || isKeyword(name, "pxat"):
 		return 0, errors.New("EXAT and PXAT are not supported, because expiry does not use the wall clock: use EX or PX")
-	case len(options) > 1:
-		return 2, o.parseValueOption(write, name, options[1])
 	default:
 		return 0, errSyntax
 	}
 	return 1, nil
-}
-
-func (o *setOptions) parseValueOption(write *kv.Command, name, value []byte) error {
-	switch {
-	case isKeyword(name, "ifeq") && write.Condition == kv.ConditionNone:
-		write.Condition, write.Expected = kv.ConditionIfEqual, value
-	case isKeyword(name, "ex") && o.ttlUnit != milliseconds && !write.KeepsTTL:
-		o.ttlText, o.ttlUnit = value, seconds
-	case isKeyword(name, "px") && o.ttlUnit != seconds && !write.KeepsTTL:
-		o.ttlText, o.ttlUnit = value, milliseconds
-	case isKeyword(name, "id") && write.Op == kv.OpSet:
-		write.Op = kv.OpSetWithID
-		return parseRequestID(write, value)
-	default:
-		return errSyntax
-	}
-	return nil
-}
-
-func setCondition(write *kv.Command, condition kv.Condition) error {
-	if write.Condition != kv.ConditionNone && write.Condition != condition {
-		return errSyntax
-	}
-	write.Condition = condition
-	return nil
 }
 
 func parseSetNX(write *kv.Command, arguments [][]byte) error {
@@ -212,13 +184,7 @@ func parsePersist(write *kv.Command, _ [][]byte) error {
 }
 
 func parseDebit(write *kv.Command, arguments [][]byte) error {
-	op := kv.OpDebit
-	for _, option := range arguments[4:] {
-		if op = kv.OpForcedDebit; !isKeyword(option, "force") {
-			return fmt.Errorf("%w: %s is not FORCE", errSyntax, quoteArgument(option))
-		}
-	}
-	return parseAmountAndID(write, op, arguments[2], arguments[3])
+	return parseAmountAndID(write, kv.OpDebit, arguments[2], arguments[3])
 }
 
 func parseCredit(write *kv.Command, arguments [][]byte) error {
@@ -230,8 +196,12 @@ func parseAmountAndID(write *kv.Command, op kv.Op, amountText, requestID []byte)
 	if !isValid || amount <= 0 {
 		return fmt.Errorf("amount %s is not a positive 64-bit integer", quoteArgument(amountText))
 	}
-	write.Op, write.Amount = op, amount
-	return parseRequestID(write, requestID)
+	// An unset variable in the caller must not make all of its debits duplicates of the first.
+	if len(requestID) == 0 {
+		return errors.New("request_id is empty")
+	}
+	write.Op, write.Amount, write.RequestID = op, amount, requestID
+	return nil
 }
 
 // appendIntegerResult is appendResult for a command with repliesWithInteger.
@@ -255,35 +225,16 @@ func appendResult(output []byte, version resp.Version, result *kv.Result) []byte
 		return resp.AppendBulk(output, result.Value)
 	case kv.ResultDecision:
 		return resp.AppendInteger(appendFlag(resp.AppendArrayHeader(output, 2), result.IsApproved), result.Integer)
-	case kv.ResultAuthorization:
-		return appendAuthorization(output, version, result)
-	case kv.ResultStatus:
-		return appendStatus(output, result.Status, result.Integer)
-	}
-	message := describeFailure(result)
-	if len(result.Value) > 0 {
-		message += ": " + quoteArgument(result.Value)
-	}
-	return resp.AppendError(output, message)
-}
-
-// describeFailure returns the error reply for result, without the key.
-func describeFailure(result *kv.Result) string {
-	switch result.Kind {
 	case kv.ResultNotInteger:
-		return "ERR " + errNotInteger.Error()
+		return appendError(output, errNotInteger)
 	case kv.ResultOverflow:
-		return "ERR " + errOverflow.Error()
+		return appendError(output, errOverflow)
 	case kv.ResultNoKey:
-		return "NOKEY the key does not exist"
+		return resp.AppendError(output, "NOKEY the key does not exist")
 	case kv.ResultIDConflict:
-		return "IDCONFLICT request_id was already used on this key with another command or amount, or other keys or options"
-	case kv.ResultOtherKeys:
-		return "IDCONFLICT the hold of hold_id has other keys, another order of keys, or other COUNT options"
-	case kv.ResultNoHold:
-		return "NOHOLD " + result.Status.String() + " is the status of that ID, which names no open hold"
+		return resp.AppendError(output, "IDCONFLICT request_id was already used on this key with another command or amount")
 	}
-	return fmt.Sprintf("ERR the state machine refused the command with result kind %d", result.Kind)
+	return appendError(output, fmt.Errorf("the state machine refused the command with result kind %d", result.Kind))
 }
 
 func appendFlag(output []byte, isSet bool) []byte {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
-	"github.com/bellhaven-pay/leasekv/internal/shard/proxy"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -20,9 +19,6 @@ type connection struct {
 	session session.Session
 	version resp.Version
 	mode    connectionMode
-	// proxy is nil unless the server is an endpoint. On a node, isForwarded marks a connection from an endpoint.
-	proxy                       *proxy.Connection
-	isForwarded, namesEndpoints bool
 
 	// role is valid while users equals the server's. Both are nil unless the cluster is secured.
 	users   *security.Users
@@ -40,8 +36,6 @@ type connection struct {
 	quota          int
 	quotaIteration uint64
 	hasFullQuota   bool
-
-	writeRunLength int
 
 	keptInputSize, trackedSize int
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.
@@ -64,7 +58,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			}
 			continue
 		}
-		if c.mode == modeNormal && (c.proxy != nil || c.session.IsEmpty() && c.session.MayUseLease()) {
+		if c.session.IsEmpty() && c.mode == modeNormal && c.session.MayUseLease() {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
 			}
@@ -129,7 +123,7 @@ func (c *connection) isFull() bool {
 
 // GetInputDelay implements session.Connection.
 func (c *connection) GetInputDelay() (delay, stallDuration time.Duration) {
-	return c.socket.GetInputDelay(), c.socket.GetStallDuration()
+	return c.socket.GetInputDelay(), c.socket.GetLoop().GetStallDuration()
 }
 
 // addReply answers the request being parsed, after the requests before it.
@@ -148,11 +142,9 @@ func (c *connection) addError(err error) {
 // use schedule instead.
 func (c *connection) advanceQueue() {
 	if !c.session.IsClosed() {
-		if c.session.RunQueue(); c.proxy != nil {
-			c.proxy.ResumeStreams()
-		}
+		c.session.RunQueue()
 		switch {
-		case c.isEnding && c.session.IsIdle():
+		case c.isEnding && c.session.IsEmpty():
 			c.closeAfterReplies()
 		case c.IsOutputFull():
 			c.pauseInput() // The loop calls HandleDrain only during a pause.
@@ -166,7 +158,7 @@ func (c *connection) advanceQueue() {
 
 // FinishCallback ends a callback of the replica.
 func (c *connection) FinishCallback() {
-	if !c.session.IsIdle() || c.isPaused || c.isEnding {
+	if !c.session.IsEmpty() || c.isPaused || c.isEnding {
 		c.ScheduleAdvance()
 	}
 	c.commitOutput()
@@ -200,9 +192,7 @@ func (c *connection) SchedulePoll() {
 
 // dropRequests abandons the queue. Proposed writes still take their course.
 func (c *connection) dropRequests() {
-	if c.isEnding = true; c.proxy != nil {
-		c.proxy.Close()
-	}
+	c.isEnding = true
 	c.session.Close()
 }
 
@@ -227,9 +217,5 @@ func (c *connection) HandleClose(err error) {
 	c.dropRequests()
 	c.keptInputSize = 0
 	c.trackMemory()
-	if c.isForwarded {
-		c.server.counters.ForwardedClients--
-	} else {
-		c.server.counters.ConnectedClients--
-	}
+	c.server.counters.ConnectedClients--
 }

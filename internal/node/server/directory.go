@@ -12,11 +12,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// clusterNode is a node or an endpoint as clients see it.
-type clusterNode struct {
+// endpoint is a node as clients see it.
+type endpoint struct {
 	id                   raft.NodeID
 	shard                int
-	machine, host        string
+	host                 string
 	clientPort, peerPort int
 	// name is the 40 hexadecimal digits that Redis Cluster uses as a node ID.
 	name string
@@ -24,8 +24,8 @@ type clusterNode struct {
 	address string
 }
 
-// getAddress returns "" for a nil clusterNode.
-func (e *clusterNode) getAddress() string {
+// getAddress returns "" for a nil endpoint.
+func (e *endpoint) getAddress() string {
 	if e == nil {
 		return ""
 	}
@@ -35,19 +35,14 @@ func (e *clusterNode) getAddress() string {
 // directory is the server's only source of node addresses.
 type directory struct {
 	// shards lists the voters of each shard, the preferred leader first.
-	shards         [][]*clusterNode
-	nodes          map[raft.NodeID]*clusterNode
-	nodesByAddress map[string]*clusterNode
-	// endpoints is indexed by machine name.
-	endpoints map[string]*clusterNode
+	shards [][]*endpoint
+	nodes  map[raft.NodeID]*endpoint
 	// cluster is the one that the other fields describe.
 	cluster *topology.Cluster
 }
 
 func newDirectory(cluster *topology.Cluster) *directory {
-	d := &directory{shards: make([][]*clusterNode, cluster.ShardCount), nodes: make(map[raft.NodeID]*clusterNode, len(cluster.Nodes)), cluster: cluster}
-	d.nodesByAddress = make(map[string]*clusterNode, len(cluster.Nodes))
-	d.addEndpoints()
+	d := &directory{shards: make([][]*endpoint, cluster.ShardCount), nodes: make(map[raft.NodeID]*endpoint, len(cluster.Nodes)), cluster: cluster}
 	for shard := range d.shards {
 		d.addShard(shard)
 	}
@@ -58,48 +53,28 @@ func newDirectory(cluster *topology.Cluster) *directory {
 func (d *directory) setCluster(cluster *topology.Cluster) {
 	previous := d.cluster
 	d.cluster = cluster
-	d.addEndpoints()
 	for shard, revision := range cluster.Revisions {
 		if revision == previous.Revisions[shard] {
 			continue
 		}
 		for _, node := range previous.GetShardNodes(shard) {
-			if removed := d.nodes[node.ID]; d.nodesByAddress[removed.getAddress()] == removed {
-				delete(d.nodesByAddress, removed.getAddress())
-			}
 			delete(d.nodes, node.ID)
 		}
 		d.addShard(shard)
 	}
 }
 
-func (d *directory) newClusterNode(identity any, host string, clientPort int) *clusterNode {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%v", d.cluster.ID, identity))
-	return &clusterNode{host: host, clientPort: clientPort, name: hex.EncodeToString(digest[:20]), address: host + ":" + strconv.Itoa(clientPort)}
-}
-
-func (d *directory) addEndpoints() {
-	d.endpoints = map[string]*clusterNode{}
-	for _, machine := range d.cluster.Machines {
-		if machine.EndpointPort != 0 {
-			d.endpoints[machine.Name] = d.newClusterNode("endpoint/"+machine.Name, machine.Host, machine.EndpointPort)
-		}
-	}
-}
-
-// findEndpoint returns the endpoint of the machine of node, or node itself if there is none.
-func (d *directory) findEndpoint(node *clusterNode) *clusterNode {
-	return cmp.Or(d.endpoints[node.machine], node)
-}
-
 func (d *directory) addShard(shard int) {
-	var voters []*clusterNode
+	var voters []*endpoint
 	for _, node := range d.cluster.GetShardNodes(shard) {
-		added := d.newClusterNode(uint64(node.ID), node.Host, node.ClientPort)
-		added.id, added.shard, added.machine, added.peerPort = node.ID, shard, node.Machine, node.PeerPort
-		d.nodes[node.ID], d.nodesByAddress[added.address] = added, added
+		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", d.cluster.ID, node.ID))
+		added := &endpoint{
+			id: node.ID, shard: shard, host: node.Host, clientPort: node.ClientPort, peerPort: node.PeerPort,
+			name: hex.EncodeToString(digest[:20]), address: node.Host + ":" + strconv.Itoa(node.ClientPort),
+		}
+		d.nodes[node.ID] = added
 		if node.ID == d.cluster.GetPreferredLeader(shard) {
-			voters = append([]*clusterNode{added}, voters...)
+			voters = append([]*endpoint{added}, voters...)
 		} else if !node.IsLearner {
 			voters = append(voters, added)
 		}
@@ -108,10 +83,10 @@ func (d *directory) addShard(shard int) {
 }
 
 // findNode returns nil for an unknown id.
-func (d *directory) findNode(id raft.NodeID) *clusterNode { return d.nodes[id] }
+func (d *directory) findNode(id raft.NodeID) *endpoint { return d.nodes[id] }
 
 // findMember returns nil unless id is a node of shard.
-func (d *directory) findMember(shard int, id raft.NodeID) *clusterNode {
+func (d *directory) findMember(shard int, id raft.NodeID) *endpoint {
 	if node := d.nodes[id]; node != nil && node.shard == shard {
 		return node
 	}

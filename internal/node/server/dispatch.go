@@ -31,12 +31,9 @@ func (c *connection) runCommand(arguments [][]byte) error {
 		return err
 	}
 	if command.callsFunction {
-		if command, arguments, err = resolveFunction(command, arguments); err != nil {
+		if command, arguments, err = resolveFunction(arguments); err != nil {
 			return err
 		}
-	}
-	if c.proxy != nil && (command.answer == nil || found.needsNode) {
-		return c.proxyRequest(command, arguments)
 	}
 	if command.answer == nil {
 		return c.queueDataCommand(command, arguments)
@@ -54,11 +51,10 @@ func (c *connection) runCommand(arguments [][]byte) error {
 func (c *connection) queueDataCommand(command *command, arguments [][]byte) error {
 	s := c.server
 	write := &s.write
-	keys, err := command.keys.appendKeys(write.Keys[:0], arguments)
-	if err != nil {
-		return err
+	*write = kv.Command{
+		Keys: command.keys.appendKeys(write.Keys[:0], arguments), Values: write.Values[:0],
+		Retention: s.options.Cluster.ComputeEffectiveRetention(), HasExactRetention: s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion,
 	}
-	*write = kv.Command{Keys: keys, Values: write.Values[:0], KeyOptions: write.KeyOptions[:0], Retention: s.options.Cluster.ComputeEffectiveRetention()}
 	keySlot, err := s.findSlot(write.Keys)
 	if err != nil {
 		return err
@@ -71,19 +67,28 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 			return err
 		}
 	}
-	c.countDataCommand(command.parseWrite != nil)
 	if !s.slots.Contains(keySlot) {
 		target := s.chooseMaster(slot.FindShard(keySlot, s.options.Cluster.ShardCount))
-		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, c.convertAddress(target.address))
+		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)
 		c.addReply(s.reply)
 		return nil
 	}
-	s.traffic.recordKeys(command.parseWrite != nil, write.Keys)
 	if command.parseWrite != nil {
 		return c.session.QueueWrite(&command.execution, c.version, keySlot, write)
 	}
 	c.session.QueueRead(&command.execution, c.version, keySlot, arguments[1:])
 	return nil
+}
+
+func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {
+	last := p.last
+	if last < 0 {
+		last += len(arguments)
+	}
+	for index := p.first; p.step > 0 && index <= last; index += p.step {
+		keys = append(keys, arguments[index])
+	}
+	return keys
 }
 
 // findSlot returns the slot that all keys share. A command without keys addresses this node's shard.

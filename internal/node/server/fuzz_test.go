@@ -2,7 +2,6 @@ package server
 
 import (
 	"path"
-	"regexp"
 	"strings"
 	"testing"
 )
@@ -16,9 +15,6 @@ func FuzzCommands(f *testing.F) {
 		"SET b 1\nGET b\nMGET b {b}1\nDEL b", "EXPIRE b 9000000000 XX LT", "SETEX b 9223372036854775807 1", "MULTI\nDISCARD", "SELECT 0",
 	} {
 		f.Add(seed)
-	}
-	for _, script := range authorizationScripts {
-		f.Add(regexp.MustCompile(`\t| => .*`).ReplaceAllString(strings.TrimSpace(script), ""))
 	}
 	addMinimalRequest := func(name string, arity int) {
 		f.Add(name + " b" + strings.Repeat(" 1", max(arity, -arity, 2)-2))

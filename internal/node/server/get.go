@@ -4,11 +4,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
-	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 const (
-	getBatchSize     = 32
+	getBatchSize     = 16
 	minPrefetchCount = 4
 )
 
@@ -18,11 +17,10 @@ type getBatch struct {
 	sizes [getBatchSize]int
 }
 
-// parseRequests stops before a key for which isExcluded, unless nil, returns true.
-func (b *getBatch) parseRequests(parser *resp.RequestParser, input []byte, isExcluded func(key []byte) bool) (requestCount int) {
+func (b *getBatch) parseRequests(parser *resp.RequestParser, input []byte) (requestCount int) {
 	for ; requestCount < getBatchSize; requestCount++ {
 		key, size := parser.ParseGet(input)
-		if size == 0 || isExcluded != nil && isExcluded(key) {
+		if size == 0 {
 			break
 		}
 		b.keys[requestCount], b.sizes[requestCount] = key, size
@@ -34,45 +32,35 @@ func (b *getBatch) parseRequests(parser *resp.RequestParser, input []byte, isExc
 // serveGets is the fast path. It answers the GET requests at the start of input under one lease check, and
 // returns their size. If the check fails, it leaves the output as it was and returns 0.
 func (c *connection) serveGets(input []byte) (consumed int) {
-	if c.proxy != nil {
-		return c.serveSharedGets(input)
-	}
 	output, consumed, readCount := c.appendGetReplies(input)
 	if readCount == 0 || !c.server.sessions.CheckLease(readCount) {
 		return 0
 	}
-	c.countDataCommand(false)
 	c.SpendQuota(len(output) - len(c.socket.Output))
 	c.socket.Output = output
-	c.server.traffic.immediateReadCount += readCount
 	return consumed
 }
 
 // appendGetReplies returns the connection's output extended by the replies, without storing it.
 func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, readCount int) {
 	s, batch := c.server, &c.server.getBatch
-	state := s.replica.GetState()
-	var isKeyPending func(key []byte) bool
-	if s.replica.HasPendingEntries() {
-		isKeyPending = s.replica.IsKeyPending
-	}
+	state, hasPendingEntries := s.replica.GetState(), s.replica.HasPendingEntries()
 	output = c.socket.Output
 	maxOutputSize := len(output) + min(s.getUnreadReplyLimit()-c.socket.CountUnsent(), c.GetQuota())
 	for requestCount := getBatchSize; requestCount == getBatchSize; {
-		requestCount = batch.parseRequests(&c.parser, input[consumed:], isKeyPending)
+		requestCount = batch.parseRequests(&c.parser, input[consumed:])
 		if requestCount >= minPrefetchCount {
 			state.PrefetchKeys(batch.keys[:requestCount])
 		}
 		for index, key := range batch.keys[:requestCount] {
 			// The state holds only valid keys of this shard, so only a miss needs the slot.
 			value, found := state.GetValue(key)
-			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || c.DeferBulkRead(len(value)) {
+			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
 				return output, consumed, readCount
 			}
 			output = appendValue(output, c.version, value, found)
 			consumed += batch.sizes[index]
 			readCount++
-			s.traffic.recorder.RecordKey(traffic.Read, key)
 		}
 	}
 	return output, consumed, readCount

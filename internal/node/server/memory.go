@@ -32,7 +32,7 @@ func (c *connection) IsOutputFull() bool {
 }
 
 // checkUnreadReplies closes a connection that is at its limit of unread replies and has stopped reading.
-// A node has no write in flight then, so the error says correctly that the later requests were not executed.
+// No write is in flight then, so the error says correctly that the later requests were not executed.
 func (c *connection) checkUnreadReplies() {
 	c.SchedulePoll() // The loop sends output without notice.
 	now := time.Now()
@@ -42,17 +42,14 @@ func (c *connection) checkUnreadReplies() {
 	}
 	c.lastBlockedTime = now
 	c.session.RestartTimeout()
-	if now.Sub(c.lastDrainTime) >= UnreadReplyTimeout && (c.proxy != nil || !c.session.HasWritesInFlight()) && !c.socket.IsOutputDraining() {
+	if now.Sub(c.lastDrainTime) >= UnreadReplyTimeout && !c.session.HasWritesInFlight() && !c.socket.IsOutputDraining() {
 		c.closeWithLimitError(fmt.Sprintf("unread replies exceed %d bytes, and none was read for %v", c.server.getUnreadReplyLimit(), UnreadReplyTimeout))
 	}
 }
 
-// closeWithLimitError omits the error on an endpoint with unanswered requests, which nodes may have executed.
 func (c *connection) closeWithLimitError(cause string) {
 	c.logEviction(cause)
-	if c.proxy == nil || c.session.IsIdle() {
-		c.socket.Output = resp.AppendError(c.socket.Output, "ERR limit exceeded: "+cause+"; closing the connection")
-	}
+	c.socket.Output = resp.AppendError(c.socket.Output, "ERR limit exceeded: "+cause+"; closing the connection")
 	c.closeAfterReplies()
 }
 

@@ -23,7 +23,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
-	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // Replica is the part of *replica.Replica that the server uses.
@@ -45,21 +44,17 @@ type Options struct {
 	// Hints supplies the leaders of other shards. The server publishes each term that this node wins.
 	Hints         *hints.Gossip
 	DataDirectory string
-	// CountEndpointReads, unless nil, returns the lease reads that the machine's endpoint has answered for this node.
-	CountEndpointReads func() uint64
 	// Security is nil unless the cluster is secured. SetSecurity replaces it.
 	Security *security.State
-	// The fields below have defaults. The servers of one port share a Throttle.
-	Throttle        *admission.Throttle
+	// Logger, MaxConnections and MaxBufferMemory have defaults.
 	Logger          *slog.Logger
 	MaxConnections  int
 	MaxBufferMemory int
 }
 
-// Counters describes the client traffic since the start. The fields of type int are gauges.
+// Counters describes the client traffic since the start. ConnectedClients and BufferBytes are gauges.
 type Counters struct {
 	ConnectedClients    int    `json:"connected_clients"`
-	ForwardedClients    int    `json:"forwarded_clients"`
 	BufferBytes         int    `json:"buffer_bytes"`
 	AcceptedConnections uint64 `json:"accepted_connections"`
 	RefusedConnections  uint64 `json:"refused_connections"`
@@ -76,17 +71,10 @@ type Server struct {
 	options   Options
 	replica   Replica
 	directory *directory
-	self      *clusterNode
+	self      *endpoint
 	slots     slot.Range
 	startTime time.Time
 	counters  Counters
-	traffic   trafficMeter
-
-	// endpoint is nil on a node. Otherwise replica, directory and self are.
-	endpoint *EndpointOptions
-
-	forwardedWriteRunLength int
-	voidReserve             voidReserve
 
 	// users and gate are nil unless the cluster is secured.
 	users     *security.Users
@@ -112,31 +100,21 @@ type Server struct {
 	iteration uint64
 
 	// Scratch space, valid while one request is parsed.
-	arguments            [][]byte
-	getBatch             getBatch
-	write                kv.Command
-	reply, sharedReplies []byte
+	arguments [][]byte
+	getBatch  getBatch
+	write     kv.Command
+	reply     []byte
 }
 
-// newServer gives the server one of shareCount equal shares of the default limits.
-func newServer(options Options, shareCount, descriptorLimit int) *Server {
-	options.Logger = cmp.Or(options.Logger, slog.Default())
-	admittedLimit, pendingLimit := computeConnectionLimits(descriptorLimit)
-	options.MaxConnections = cmp.Or(options.MaxConnections, admittedLimit/shareCount)
-	options.MaxBufferMemory = cmp.Or(options.MaxBufferMemory, DefaultMaxBufferMemory/shareCount)
-	s := &Server{options: options, startTime: time.Now(), pendingLimit: pendingLimit / shareCount}
-	s.refused = admission.NewPendingSet[*eventloop.Conn](s.pendingLimit)
-	s.iteration = 1 // A new connection has no quota for it yet.
-	if options.Security != nil {
-		s.SetSecurity(options.Security)
-	}
-	return s
-}
-
-// New returns the Server of a node, without connections.
+// New returns a Server without connections.
 func New(options Options) *Server {
-	s := newServer(options, 1, readDescriptorLimit())
-	s.replica, s.directory = options.Replica, newDirectory(options.Cluster)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	admittedLimit, pendingLimit := computeConnectionLimits(readDescriptorLimit())
+	options.MaxConnections = cmp.Or(options.MaxConnections, admittedLimit)
+	options.MaxBufferMemory = cmp.Or(options.MaxBufferMemory, DefaultMaxBufferMemory)
+	s := &Server{options: options, replica: options.Replica, directory: newDirectory(options.Cluster), startTime: time.Now()}
+	s.pendingLimit, s.refused = pendingLimit, admission.NewPendingSet[*eventloop.Conn](pendingLimit)
+	s.iteration = 1 // A new connection has no quota for it yet.
 	if s.self = s.directory.findNode(options.ID); s.self == nil {
 		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
 	}
@@ -144,9 +122,11 @@ func New(options Options) *Server {
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
 		RequiresClientLease: options.Cluster.RequiresClientLease,
-		Replica:             options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters, OnReply: s.traffic.addReply,
+		Replica:             options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
 	}
-	s.traffic.recorder = new(traffic.Recorder)
+	if options.Security != nil {
+		s.SetSecurity(options.Security)
+	}
 	s.HandleRouteChange()
 	return s
 }
@@ -159,33 +139,17 @@ func (s *Server) AcceptConnection(socket *eventloop.Conn) eventloop.Handler {
 		}
 	}
 	s.counters.ConnectedClients++
-	c := s.newConnection(socket)
+	s.counters.AcceptedConnections++
+	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
+	c.session.Init(&s.sessions, c, &socket.Output)
 	if s.admission != nil {
 		c.beginHandshake()
 	}
 	return c
 }
 
-func (s *Server) newConnection(socket *eventloop.Conn) *connection {
-	s.counters.AcceptedConnections++
-	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
-	c.session.Init(&s.sessions, c, &socket.Output)
-	if s.endpoint != nil {
-		c.proxy, c.namesEndpoints = s.endpoint.Machine.NewConnection(&c.session, c), true
-	} else {
-		c.session.ConvertAddress = c.convertAddress
-	}
-	return c
-}
-
 // GetCounters returns the traffic counters.
-func (s *Server) GetCounters() Counters {
-	counters := s.counters
-	if s.options.CountEndpointReads != nil {
-		counters.LeaseReads += s.options.CountEndpointReads()
-	}
-	return counters
-}
+func (s *Server) GetCounters() Counters { return s.counters }
 
 // HandleRouteChange must be called whenever the replica's route changes. It is safe inside a callback of
 // the replica. Held requests are executed or redirected in the next Process.
@@ -218,9 +182,7 @@ func (s *Server) FinishIdleIteration() bool {
 func (s *Server) Process() time.Duration {
 	s.iteration++
 	s.sessions.HasReplicaInput = false
-	if s.endpoint == nil {
-		s.publishSubstitution()
-	}
+	s.publishSubstitution()
 	if !s.hasWaitingConnections() {
 		return eventloop.Forever
 	}
@@ -257,7 +219,7 @@ func (s *Server) Process() time.Duration {
 // would otherwise disable FinishIdleIteration for a whole pollInterval.
 func (s *Server) cancelIdlePolls() {
 	for index, c := range slices.Backward(s.polled) {
-		if !c.session.IsIdle() || c.isPaused {
+		if !c.session.IsEmpty() || c.isPaused {
 			return
 		}
 		c.isPolled, s.polled = false, slices.Delete(s.polled, index, index+1)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -13,10 +12,6 @@ import (
 type sessionHost struct{ *Server }
 
 func (h sessionHost) Now() clock.Instant { return clock.Instant(time.Since(h.startTime)) }
-
-func (h sessionHost) UpdateEncoding(command []byte) {
-	kv.UpdateEncoding(command, h.replica.GetFeatureVersion())
-}
 
 func (h sessionHost) FindOtherLeader(route replica.Route) string {
 	return h.findOtherLeader(route).getAddress()
@@ -31,9 +26,8 @@ func (h sessionHost) CheckMemory(command []byte) error {
 		state.BeginSweep()
 		err = fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
 	}
-	if err == nil || state.IsDuplicateRequest(command) ||
-		kv.PeekOp(command) == kv.OpVoid && h.voidReserve.admitVoid(command, h.Now(), h.options.Cluster.ComputeEffectiveRetention()) {
-		return nil
+	if err != nil && !state.IsDuplicateRequest(command) {
+		return err
 	}
-	return err
+	return nil
 }

@@ -19,6 +19,16 @@ const (
 	roleAdmin   = security.RoleAdmin
 )
 
+// keyPositions locates the keys among the arguments, as COMMAND reports it. A negative last counts from
+// the end, and the zero value means that there are no keys.
+type keyPositions struct{ first, last, step int }
+
+var (
+	singleKey     = keyPositions{1, 1, 1}
+	allKeys       = keyPositions{1, -1, 1}
+	keyValuePairs = keyPositions{1, -1, 2}
+)
+
 // command is a row of the command table. Exactly one of answer, read, parseWrite, subcommands and callsFunction is set;
 // answer may also accompany subcommands, for a request that names none.
 type command struct {
@@ -39,11 +49,9 @@ type command struct {
 	// parseWrite fills in write, whose Keys are set already.
 	parseWrite  func(write *kv.Command, arguments [][]byte) error
 	subcommands []command
-	// callsFunction executes the command that the first argument names, which must have isFunction and no higher role.
+	// callsFunction executes the command that the first argument names, which must have isFunction.
 	callsFunction, isFunction bool
 
-	// needsNode makes an endpoint forward the command, or its subcommands, instead of calling answer.
-	needsNode                bool
 	isAllowedUnauthenticated bool
 	isAllowedAtMemoryLimit   bool
 	// allowedModes are the modes that do not refuse the command, besides modeNormal.
@@ -57,7 +65,6 @@ type command struct {
 
 func (c *command) describeExecution() session.Command {
 	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
-	execution.IsKeyless = c.read != nil && c.keys == keyPositions{}
 	if c.repliesWithInteger {
 		execution.AppendResult = appendIntegerResult
 	} else if c.parseWrite != nil {
@@ -99,14 +106,9 @@ func init() {
 		{name: "expire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(seconds), isAllowedAtMemoryLimit: true},
 		{name: "pexpire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(milliseconds), isAllowedAtMemoryLimit: true},
 		{name: "persist", arity: 2, role: roleWrite, keys: singleKey, parseWrite: parsePersist, isAllowedAtMemoryLimit: true},
-		{name: "debit", arity: -4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true},
+		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true},
 		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit, isFunction: true},
-		{name: "authorize", arity: -5, role: roleWrite, keys: countedKeys, parseWrite: parseAuthorize, isFunction: true},
-		{name: "capture", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCapture, isFunction: true, isAllowedAtMemoryLimit: true},
-		{name: "void", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseVoid, isFunction: true},
-		{name: "outcome", arity: 3, role: roleRead, keys: singleKey, read: readOutcome, isFunction: true},
-		{name: "fcall", arity: -4, role: roleWrite, keys: functionKeys, callsFunction: true},
-		{name: "fcall_ro", arity: -4, role: roleRead, keys: functionKeys, callsFunction: true},
+		{name: "fcall", arity: 6, role: roleWrite, keys: keyPositions{3, 3, 1}, callsFunction: true},
 
 		{name: "hello", arity: -1, answer: answerHello, isAllowedUnauthenticated: true},
 		{name: "auth", arity: -2, answer: answerAuth, isAllowedUnauthenticated: true},
@@ -127,19 +129,15 @@ func init() {
 			{name: "setname", arity: 3, answer: answerSetName},
 			{name: "setinfo", arity: 4, answer: answerOK},
 			{name: "info", arity: 2, answer: answerClientInfo},
-			{name: "redirect", arity: 3, answer: answerClientRedirect},
-			{name: "lease", arity: -3, answer: answerClientLease},
-			{name: "defer", arity: 3, answer: answerClientDefer},
+			{name: "lease", arity: 3, answer: answerClientLease},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
 		}},
 		{name: "command", arity: -1, role: roleRead, answer: answerCommandInfo, subcommands: []command{
 			{name: "info", arity: -2, role: roleRead, answer: answerCommandInfo},
 			{name: "count", arity: 2, role: roleRead, answer: answerCommandCount},
-			{name: "getkeys", arity: -3, role: roleRead, answer: answerGetKeys},
 		}},
-		{name: "cluster", arity: -2, role: roleRead, needsNode: true, subcommands: []command{
-			{name: "endpoints", arity: 2, role: roleRead, cost: formattingCost, answer: answerEndpoints},
+		{name: "cluster", arity: -2, role: roleRead, subcommands: []command{
 			{name: "slots", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatSlots)},
 			{name: "shards", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatShards)},
 			{name: "nodes", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatNodes)},

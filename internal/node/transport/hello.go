@@ -67,7 +67,7 @@ func decodeHello(data []byte) (hello, error) {
 	h.sender.ID = raft.ReadNodeID(&reader)
 	h.receiver = raft.ReadNodeID(&reader)
 	h.rank = rank{incarnation: reader.ReadUint(), sequence: reader.ReadUint()}
-	if h.versions.highest >= raft.ChecksumProtocolVersion {
+	if h.versions.highest >= raft.RegistryProtocolVersion {
 		h.generation = raft.ReadGeneration(&reader)
 	}
 	return h, reader.Err()

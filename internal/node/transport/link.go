@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"errors"
-	"syscall"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
@@ -67,9 +65,6 @@ func (l *link) handleDialResult(conn *eventloop.Conn, err error) eventloop.Handl
 	switch {
 	case err != nil:
 		l.transport.options.Logger.Debug("cannot connect to peer", "peer", l.peer.ID, "error", err)
-		if errors.Is(err, syscall.ECONNREFUSED) { // The peer does not run, and dials when it starts.
-			l.redialDelay = l.transport.getRedialInterval()
-		}
 		l.ensureConnection()
 		return nil
 	case l.isClosed || l.current != nil:

@@ -51,12 +51,8 @@ func (c *Client) GetCluster() *topology.Cluster { return c.cluster }
 
 // GetStatus returns the status of node.
 func (c *Client) GetStatus(ctx context.Context, node topology.Node) (adminapi.NodeStatus, error) {
-	return c.queryStatus(ctx, node, adminapi.StatusPath)
-}
-
-func (c *Client) queryStatus(ctx context.Context, node topology.Node, path string) (adminapi.NodeStatus, error) {
 	var status adminapi.NodeStatus
-	if err := c.sendQuery(ctx, node, path, &status); err != nil {
+	if err := c.sendQuery(ctx, node, adminapi.StatusPath, &status); err != nil {
 		return status, err
 	}
 	return status, c.checkSettings(node, &status.Replica)

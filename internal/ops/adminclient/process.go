@@ -15,17 +15,12 @@ var ErrNoProcess = errors.New("no process of this node runs on this host with --
 
 // FindProcessID returns the process ID of a node that runs on this host with --enable-faults.
 func (c *Client) FindProcessID(node topology.Node) (int, error) {
-	return FindSocketOwner(adminapi.FormatProcessSocket(c.cluster.ID, node))
-}
-
-// FindSocketOwner returns the ID of the process that listens at a Unix socket address.
-func FindSocketOwner(address string) (int, error) {
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return 0, fmt.Errorf("create socket: %w", err)
 	}
 	defer unix.Close(socket)
-	err = unix.Connect(socket, &unix.SockaddrUnix{Name: address})
+	err = unix.Connect(socket, &unix.SockaddrUnix{Name: adminapi.FormatProcessSocket(c.cluster.ID, node)})
 	if errors.Is(err, unix.ECONNREFUSED) {
 		return 0, ErrNoProcess
 	} else if err != nil {

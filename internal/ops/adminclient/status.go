@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -17,8 +17,6 @@ import (
 type ClusterStatus struct {
 	ClusterID string        `json:"cluster_id"`
 	Shards    []ShardStatus `json:"shards"`
-	// MachineProblems is set by QueryHealth.
-	MachineProblems health.Problems `json:"machine_problems,omitempty"`
 }
 
 // ShardStatus is the state of one shard.
@@ -26,7 +24,7 @@ type ShardStatus struct {
 	Shard int `json:"shard"`
 	// Leader is the responding leader of the highest term, or raft.None.
 	Leader raft.NodeID `json:"leader"`
-	// IsServing is true if Leader holds a lease.
+	// IsServing is true if Leader can answer reads.
 	IsServing bool           `json:"is_serving"`
 	Members   []MemberStatus `json:"members"`
 }
@@ -42,13 +40,9 @@ type MemberStatus struct {
 
 // GetClusterStatus queries every node.
 func (c *Client) GetClusterStatus(ctx context.Context) ClusterStatus {
-	return c.queryShards(ctx, c.GetShardStatus)
-}
-
-func (c *Client) queryShards(ctx context.Context, getShard func(context.Context, int) ShardStatus) ClusterStatus {
 	status := ClusterStatus{ClusterID: c.cluster.ID, Shards: make([]ShardStatus, c.cluster.ShardCount)}
 	_ = runConcurrently(len(status.Shards), func(shard int) error { // Failures are in MemberStatus.Error.
-		status.Shards[shard] = getShard(ctx, shard)
+		status.Shards[shard] = c.GetShardStatus(ctx, shard)
 		return nil
 	})
 	return status
@@ -56,53 +50,41 @@ func (c *Client) queryShards(ctx context.Context, getShard func(context.Context,
 
 // GetShardStatus queries every node of shard.
 func (c *Client) GetShardStatus(ctx context.Context, shard int) ShardStatus {
-	return c.queryShard(ctx, shard, c.GetStatus)
-}
-
-type statusQuery func(context.Context, topology.Node) (adminapi.NodeStatus, error)
-
-func (c *Client) queryShard(ctx context.Context, shard int, getStatus statusQuery) ShardStatus {
-	nodes := c.cluster.GetShardNodes(shard)
-	status := ShardStatus{Shard: shard, Members: make([]MemberStatus, len(nodes))}
-	status.updateMembers(ctx, nodes, getStatus)
-	return status
-}
-
-// updateMembers replaces the statuses of nodes, and determines the leader.
-func (s *ShardStatus) updateMembers(ctx context.Context, nodes []topology.Node, getStatus statusQuery) {
-	_ = ForEachNode(nodes, func(node topology.Node) error { // Failures are in MemberStatus.Error.
-		member := &s.Members[node.Replica]
-		*member = MemberStatus{ID: node.ID, Machine: node.Machine, Address: node.GetClientAddress()}
-		if status, err := getStatus(ctx, node); err != nil {
-			member.Error = err.Error()
-		} else {
-			member.Status = &status
-		}
-		return nil
-	})
-	s.Leader, s.IsServing = raft.None, false
-	var leaderTerm raft.Term
-	for _, member := range s.Members {
-		if status := member.Status; status != nil && status.Replica.Role == raft.RoleLeader && status.Replica.Term >= leaderTerm {
-			s.Leader, s.IsServing, leaderTerm = member.ID, status.IsServing(), status.Replica.Term
-		}
-	}
+	return c.queryShard(ctx, shard, func(*adminapi.NodeStatus) bool { return false })
 }
 
 // cancellationDelay lets the responsive members answer, because a cancelled query closes its connection.
 const cancellationDelay = 20 * time.Millisecond
 
-// FindLeader returns the node that serves shard. It does not wait for paused followers.
-func (c *Client) FindLeader(ctx context.Context, shard int) (topology.Node, error) {
+// queryShard cancels the remaining queries cancellationDelay after isSufficient has accepted a status.
+func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*adminapi.NodeStatus) bool) ShardStatus {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	status := c.queryShard(ctx, shard, func(ctx context.Context, node topology.Node) (adminapi.NodeStatus, error) {
-		status, err := c.GetStatus(ctx, node)
-		if err == nil && status.IsServing() {
+	nodes := c.cluster.GetShardNodes(shard)
+	members := make([]MemberStatus, len(nodes))
+	_ = ForEachNode(nodes, func(node topology.Node) error { // Failures are in MemberStatus.Error.
+		member := &members[node.Replica]
+		*member = MemberStatus{ID: node.ID, Machine: node.Machine, Address: node.GetClientAddress()}
+		if status, err := c.GetStatus(ctx, node); err != nil {
+			member.Error = err.Error()
+		} else if member.Status = &status; isSufficient(&status) {
 			time.AfterFunc(cancellationDelay, cancel)
 		}
-		return status, err
+		return nil
 	})
+	result := ShardStatus{Shard: shard, Members: members}
+	var leaderTerm raft.Term
+	for _, member := range members {
+		if status := member.Status; status != nil && status.Replica.Role == raft.RoleLeader && status.Replica.Term >= leaderTerm {
+			result.Leader, result.IsServing, leaderTerm = member.ID, status.IsServing(), status.Replica.Term
+		}
+	}
+	return result
+}
+
+// FindLeader returns the node that serves shard. It does not wait for paused followers.
+func (c *Client) FindLeader(ctx context.Context, shard int) (topology.Node, error) {
+	status := c.queryShard(ctx, shard, (*adminapi.NodeStatus).IsServing)
 	if !status.IsServing {
 		return topology.Node{}, fmt.Errorf("shard %d: %s", shard, status.DescribeProblems())
 	}
@@ -127,7 +109,7 @@ func (c *Client) WaitUntilServing(ctx context.Context) error {
 	})
 }
 
-// CheckServing returns an error that describes the shards without a lease.
+// CheckServing returns an error that describes the shards that cannot answer reads.
 func (s ClusterStatus) CheckServing() error {
 	var failures []error
 	for _, shard := range s.Shards {
@@ -163,4 +145,67 @@ func (s ShardStatus) CheckCaughtUp(id raft.NodeID) error {
 		}
 	}
 	return nil
+}
+
+// DescribeProblems says why the shard is not serving and which members cannot vote or are not caught up.
+// It returns an empty string for a healthy shard.
+func (s ShardStatus) DescribeProblems() string {
+	problems := s.describeRefusals()
+	emptyCount, recoveringCount, obsoleteCount := 0, 0, 0
+	var maxLastIndex, maxKnownCommitIndex raft.Index
+	for _, member := range s.Members {
+		if status := member.Status; status != nil {
+			maxLastIndex, maxKnownCommitIndex = max(maxLastIndex, status.Replica.LastIndex), max(maxKnownCommitIndex, status.Replica.KnownCommitIndex)
+		}
+		switch status := member.Status; {
+		case status == nil:
+			problems = append(problems, fmt.Sprintf("node %d is unreachable (%s)", member.ID, member.Error))
+		case status.IsLoading():
+			problems = append(problems, fmt.Sprintf("node %d is loading", member.ID))
+		case s.describeExclusion(status) != "":
+			problems = append(problems, fmt.Sprintf("node %d is excluded (%s)", member.ID, s.describeExclusion(status)))
+		case status.Replica.IsEmpty:
+			emptyCount++
+			recoveringCount++
+			problems = append(problems, fmt.Sprintf("node %d is empty", member.ID))
+		case status.Replica.IsRecovering:
+			recoveringCount++
+			problems = append(problems, fmt.Sprintf("node %d is recovering (%s)", member.ID, status.Replica.RecoveryCause))
+		case status.Replica.IsRollbackSuspected:
+			problems = append(problems, fmt.Sprintf("node %d was started with --recover again, and waits for an answer from every voter", member.ID))
+		case status.Replica.IsLogObsolete:
+			obsoleteCount++
+			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))
+		case !s.IsServing && status.Replica.KnownCommitIndex > 0:
+			problems = append(problems, fmt.Sprintf("node %d votes only for a log with the committed index %d", member.ID, status.Replica.KnownCommitIndex))
+		default:
+			if err := s.CheckCaughtUp(member.ID); err != nil {
+				problems = append(problems, err.Error())
+			}
+		}
+	}
+	for _, member := range s.Members {
+		if member.Status != nil && member.Status.Replica.MachineMemory.IsRefusingWrites {
+			problems = append(problems, fmt.Sprintf("the machine of node %d is low on memory, so writes that add data are refused", member.ID))
+		}
+	}
+	if leader := s.FindLeaderMember(); leader != nil {
+		for _, divergence := range leader.Status.Replica.Divergences {
+			problems = append(problems, fmt.Sprintf("the state of node %d differs from the leader's since index %d", divergence.Peer, divergence.Index))
+		}
+	}
+	switch {
+	case s.IsServing:
+	case emptyCount == len(s.Members):
+		return "every node is empty: run leasekv init for a new cluster, or leasekv restore if the shard has lost its data"
+	case 2*recoveringCount >= len(s.Members):
+		problems = slices.Insert(problems, 0, "too many nodes are empty or recovering to form a majority: see leasekv recover")
+	case 2*obsoleteCount > len(s.Members):
+		problems = slices.Insert(problems, 0, "leasekv restore or recover is in progress, or was interrupted and must be run again")
+	case maxLastIndex < maxKnownCommitIndex:
+		problems = slices.Insert(problems, 0, "no responding node holds the committed entries: wait for a node that does, or see leasekv recover")
+	default:
+		problems = slices.Insert(problems, 0, "no node holds a lease")
+	}
+	return strings.Join(problems, "; ")
 }

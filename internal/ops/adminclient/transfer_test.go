@@ -24,7 +24,7 @@ type electionBackend struct {
 	requestCount *atomic.Int32
 }
 
-func (b electionBackend) GetStatus(context.Context, bool) (status adminapi.NodeStatus, _ error) {
+func (b electionBackend) GetStatus(context.Context) (status adminapi.NodeStatus, _ error) {
 	if b.leaders[b.requestCount.Load()] == b.id {
 		status.Replica.Role, status.Replica.LeaseRemaining = raft.RoleLeader, time.Second
 	}

@@ -95,9 +95,9 @@ func (c *recordCursor) collectRecord(record kv.Record) error {
 	return nil
 }
 
-// getMergeOrder puts the keys and transactions first, then the request IDs by expiry time, and the trailer last.
+// getMergeOrder puts the keys first, then the request IDs by expiry time, and the trailer last.
 func getMergeOrder(record *kv.Record) uint64 {
-	switch record.Kind.GetSection() {
+	switch record.Kind {
 	case kv.RecordKey:
 		return 0
 	case kv.RecordRequest:

@@ -92,7 +92,7 @@ type recordChecker struct {
 }
 
 func (c *recordChecker) checkRecord(record kv.Record) error {
-	if (record.Kind == kv.RecordHeader) != (c.lastKind == 0) || record.Kind.GetSection() < c.lastKind.GetSection() || c.lastKind == kv.RecordTrailer {
+	if (record.Kind == kv.RecordHeader) != (c.lastKind == 0) || record.Kind < c.lastKind || c.lastKind == kv.RecordTrailer {
 		return fmt.Errorf("%w: a record of kind %d follows kind %d", shardfile.ErrInvalid, record.Kind, c.lastKind)
 	}
 	switch c.lastKind = record.Kind; record.Kind {
@@ -105,7 +105,7 @@ func (c *recordChecker) checkRecord(record kv.Record) error {
 		return nil
 	case kv.RecordKey:
 		c.summary.KeyCount++
-	case kv.RecordRequest, kv.RecordHold, kv.RecordTransaction:
+	case kv.RecordRequest:
 		c.summary.RequestIDCount++
 	}
 	if actual := record.GetSlot(); !c.slots.Contains(actual) {

@@ -247,7 +247,7 @@ func (p *Plan) placeNode(shard int, machine topology.Machine, replaced raft.Node
 
 func (p *Plan) allocatePort(host string) int {
 	host, port := topology.NormalizeHost(host), p.BasePort
-	for p.usedPorts[endpoint{host, port}] || p.isMonitorPort(port) || p.cluster.IsEndpointPort(host, port) {
+	for p.usedPorts[endpoint{host, port}] || p.isMonitorPort(port) {
 		port++
 	}
 	p.usedPorts[endpoint{host, port}] = true

@@ -11,14 +11,13 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 // NewNodeMetricsHandler returns the handler of /metrics on a node's own admin port.
 func NewNodeMetricsHandler(node topology.Node, getStatus func(context.Context) (adminapi.NodeStatus, error)) http.Handler {
-	return newMetricsHandler(newNodeCollector(func() []nodeSample { return []nodeSample{sampleNode(node, getStatus)} }))
+	return newMetricsHandler(collector(func() []nodeSample { return []nodeSample{sampleNode(node, getStatus)} }))
 }
 
 func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
@@ -27,40 +26,25 @@ func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
-func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Collector {
-	return collector(func(output chan<- prometheus.Metric) {
-		status, problems := getStatus(), problemSet{}
-		output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, status.Name, status.ClusterID, adminapi.GetVersion())
-		// A full disk ends the nodes, so the supervisor reports the space too.
-		metricWriter{output, []string{status.Name, "", ""}}.writeDiskSpace(status.Disk)
-		problems.addProblems("", health.ListMachineProblems(status))
-		problems.writeProblems(output)
+func newMachineCollector(clusterID, machineName string) prometheus.Collector {
+	return prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, machineName, clusterID, adminapi.GetVersion())
 	})
 }
 
-// collector is an unchecked collector, which describes nothing in advance, because nodes and problems change at run time.
-type collector func(chan<- prometheus.Metric)
+// collector converts the statuses that it returns to metrics. The nodes change at run time,
+// so it is an unchecked collector, which describes nothing in advance.
+type collector func() []nodeSample
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(output chan<- prometheus.Metric) { c(output) }
-
-func newNodeCollector(getSamples func() []nodeSample) prometheus.Collector {
-	return collector(func(output chan<- prometheus.Metric) { writeNodes(output, getSamples()) })
-}
-
-func writeNodes(output chan<- prometheus.Metric, samples []nodeSample) {
-	problems := problemSet{}
-	for _, sample := range samples {
-		problems.addNode(sample)
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	for _, sample := range c() {
 		node, status := sample.node, sample.status
-		writer := metricWriter{output, []string{node.Machine, strconv.Itoa(node.Shard), formatNodeID(node.ID)}}
+		writer := metricWriter{output, []string{node.Machine, strconv.Itoa(node.Shard), strconv.FormatUint(uint64(node.ID), 10)}}
 		writer.writeFlag(nodeUp, status != nil)
-		writer.writeFlag(nodeReady, health.CheckReady(status) == nil)
+		writer.writeFlag(nodeReady, describeProblem(status) == "")
 		if status != nil {
-			writer.writeFlag(canRead, health.CanRead(status))
-			writer.writeFlag(canWrite, health.CanWrite(status))
-			writer.writeDiskSpace(status.Disk)
 			writer.writeReplica(status)
 			writer.writeFollowers(&status.Replica)
 			writer.writeElections(&status.Metrics)
@@ -69,7 +53,6 @@ func writeNodes(output chan<- prometheus.Metric, samples []nodeSample) {
 			writer.writeProcess(status.ProcessID)
 		}
 	}
-	problems.writeProblems(output)
 }
 
 // metric is a gauge or a counter with the labels of a node.

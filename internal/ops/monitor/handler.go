@@ -4,7 +4,6 @@ package monitor
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -13,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -28,8 +26,6 @@ type Options struct {
 	Machine topology.Machine
 	// GetClient returns a client for the newest version of the cluster. It is called concurrently.
 	GetClient func() *adminclient.Client
-	// GetMachineStatus may wait for a stalled process.
-	GetMachineStatus func() adminapi.MachineStatus
 	// Guard is nil unless the cluster is secured.
 	Guard  *httpguard.Guard
 	Logger *slog.Logger
@@ -39,7 +35,6 @@ type handler struct {
 	Options
 	routes   *http.ServeMux
 	samples  cache[[]nodeSample]
-	machine  cache[adminapi.MachineStatus]
 	overview cache[*Overview]
 	watcher  Watcher // guarded by overview
 }
@@ -47,9 +42,8 @@ type handler struct {
 // NewHandler returns the handler of a monitor port.
 func NewHandler(options Options) http.Handler {
 	h := &handler{Options: options, routes: http.NewServeMux()}
-	h.samples.query, h.overview.query, h.machine.query = h.queryMachine, h.queryOverview, options.GetMachineStatus
-	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(h.machine.getValue), newNodeCollector(h.samples.getValue)))
-	h.routes.HandleFunc("GET "+adminapi.MachinePath, h.serveMachineStatus)
+	h.samples.query, h.overview.query = h.queryMachine, h.queryOverview
+	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(options.GetClient().GetCluster().ID, options.Machine.Name), collector(h.samples.getValue)))
 	h.routes.HandleFunc("GET /{$}", h.servePage)
 	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
 	h.routes.Handle("GET /page.js", http.FileServerFS(pageFiles))
@@ -103,17 +97,12 @@ func (h *handler) servePage(writer http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-func (h *handler) serveMachineStatus(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Content-Type", adminapi.ContentType)
-	_ = json.NewEncoder(writer).Encode(h.machine.getValue()) // It fails only if the client has disconnected.
-}
-
 // serveReadiness reports only counts, because it needs no login.
 func (h *handler) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	samples, problemCounts := h.samples.getValue(), map[string]int{}
 	for _, sample := range samples {
-		if err := health.CheckReady(sample.status); err != nil {
-			problemCounts[err.Error()]++
+		if problem := describeProblem(sample.status); problem != "" {
+			problemCounts[problem]++
 		}
 	}
 	if len(problemCounts) == 0 {

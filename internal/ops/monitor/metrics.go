@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,7 +18,7 @@ var (
 	machineInfo = prometheus.NewDesc("leasekv_machine_info", "Identity of the supervisor; always 1.", []string{"machine", "cluster_id", "version"}, nil)
 
 	nodeUp     = newGauge("node_up", "1 if the node responded within 1 s.")
-	nodeReady  = newGauge("node_ready", "1 if the node leads or follows a leader, and a quorum can rely on it.")
+	nodeReady  = newGauge("node_ready", "1 if the node serves reads or follows a leader.")
 	nodeInfo   = newGauge("node_info", "Version of the node; always 1.", "version")
 	leader     = newGauge("leader", "1 if the node leads its shard.")
 	recovering = newGauge("recovering", "1 if the node must catch up before it votes.")
@@ -34,7 +35,6 @@ var (
 	loopLag       = newDescription("loop_lag_seconds", "Time from the moment an iteration of the event loop was due to its end.")
 	recentLoopLag = newGauge("loop_lag_recent_max_seconds", "Largest loop lag of the last 5 to 10 s.")
 	syncTime      = newDescription("sync_duration_seconds", "Duration of a durable log write.")
-	sharedRecords = newCounter("shared_log_records_total", "Log writes that went to the shared log of the machine.")
 	pendingSync   = newGauge("sync_pending_seconds", "Age of the log write in flight, or 0.")
 
 	keyCount       = newGauge("keys", "Number of keys.")
@@ -56,8 +56,6 @@ var (
 	certificateExpiry = newGauge("certificate_expiry_timestamp_seconds", "End of the validity of the certificate in use, as a Unix time.")
 	reloadFailed      = newGauge("security_reload_failed", "1 if the security files on disk are invalid, and older ones are in use.")
 
-	readTime    = newDescription("read_duration_seconds", "Time from receiving a read to sending its reply.")
-	writeTime   = newDescription("write_duration_seconds", "Time from receiving a write to sending its reply.")
 	reads       = newCounter("reads_total", "Reads by outcome.", "outcome")
 	writes      = newCounter("writes_total", "Writes by outcome.", "outcome")
 	connections = newCounter("client_connection_events_total", "Client connections by outcome.", "outcome")
@@ -116,12 +114,9 @@ func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
 	w.writeValue(keyCount, float64(state.KeyCount))
 	w.writeValue(requestIDCount, float64(state.RequestIDCount))
 	w.writeValue(stateMemory, float64(state.MemoryBytes))
-	w.writeHistogram(readTime, &status.Metrics.Latencies.Reads)
-	w.writeHistogram(writeTime, &status.Metrics.Latencies.Writes)
 	w.writeHistogram(loopLag, &status.Loop.Lags)
 	w.writeValue(recentLoopLag, status.Loop.RecentLag.Seconds())
 	w.writeHistogram(syncTime, &status.Metrics.SyncTimes)
-	w.writeValue(sharedRecords, float64(status.Metrics.SharedLogRecords))
 	w.writeValue(pendingSync, status.Metrics.PendingSyncTime.Seconds())
 }
 
@@ -131,7 +126,7 @@ func (w metricWriter) writeFollowers(state *replica.Status) {
 	}
 	voterCount, availableCount := 1, 1
 	for _, peer := range state.Peers {
-		follower := formatNodeID(peer.ID)
+		follower := strconv.FormatUint(uint64(peer.ID), 10)
 		w.writeValue(replicationLag, float64(computeLag(state.CommitIndex, peer.MatchIndex)), follower)
 		w.writeValue(clockDrift, peer.ClockDrift, follower)
 		w.writeFlag(stateDiverged, slices.ContainsFunc(state.Divergences, func(d replica.Divergence) bool { return d.Peer == peer.ID }), follower)

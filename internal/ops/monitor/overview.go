@@ -2,14 +2,11 @@ package monitor
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -20,6 +17,14 @@ type Sample struct {
 	Status adminclient.ClusterStatus
 }
 
+// Load is a number of reads and writes per second.
+type Load struct{ ReadRate, WriteRate float64 }
+
+func (l *Load) addLoad(other Load) {
+	l.ReadRate += other.ReadRate
+	l.WriteRate += other.WriteRate
+}
+
 // Overview is what the status page and status --watch show.
 type Overview struct {
 	ClusterID string
@@ -27,12 +32,9 @@ type Overview struct {
 	// HasLoad is false if there was no previous sample. Every Load is then zero.
 	HasLoad bool
 	Load
-	ReadableCount, WritableCount, NodeCount, ReadyCount int
-	// Problems has one group for each kind and machine. WorstProblem is empty if there is none.
-	Problems     []health.Problems
-	WorstProblem health.Kind
-	Machines     []MachineSummary
-	Shards       []ShardSummary
+	ServingCount, NodeCount, ReadyCount int
+	Machines                            []MachineSummary
+	Shards                              []ShardSummary
 }
 
 // MachineSummary holds the totals of one machine.
@@ -41,16 +43,13 @@ type MachineSummary struct {
 	Load
 	NodeCount, ReadyCount, LeaderCount int
 	StateMemory                        int64
-	// Disk is the fullest one of the nodes, and Problem the most important for which the machine is at fault.
-	Disk    adminapi.DiskSpace
-	Problem health.Kind
 }
 
 // ShardSummary is one shard. Nodes has the indexes of Overview.Machines, with nil for no replica.
 type ShardSummary struct {
-	Index             int
-	CanRead, CanWrite bool
-	Problems          string
+	Index     int
+	IsServing bool
+	Problems  string
 	Load
 	// Leader is an element of Nodes, or nil.
 	Leader *NodeSummary
@@ -59,11 +58,11 @@ type ShardSummary struct {
 	MaxLag uint64
 }
 
-// NodeSummary is one node. Problem is the most important one, or empty.
+// NodeSummary is one node. Problem is empty if it is ready.
 type NodeSummary struct {
 	adminclient.MemberStatus
-	Problem            health.Kind
-	IsReady, IsLearner bool
+	Problem   string
+	IsLearner bool
 	// Lag counts the committed entries that the node has not confirmed to the leader.
 	Lag uint64
 }
@@ -80,48 +79,19 @@ func NewOverview(previous, current Sample) *Overview {
 	machineIndexes := overview.addMachines(current.Status)
 	for _, shard := range current.Status.Shards {
 		summary := ShardSummary{
-			Index: shard.Shard, CanRead: shard.CanRead(), CanWrite: shard.CanWrite(), Problems: shard.DescribeHealth(),
+			Index: shard.Shard, IsServing: shard.IsServing, Problems: shard.DescribeProblems(),
 			Nodes: make([]*NodeSummary, len(overview.Machines)),
 		}
-		problems := shard.ListProblems()
 		for _, member := range shard.Members {
 			load := computeLoad(previousStatuses[member.ID], member.Status, current.Time.Sub(previous.Time))
-			overview.addNode(&summary, machineIndexes[member.Machine], summarizeNode(member, shard.FindLeaderMember(), problems), load, member.ID == shard.Leader)
+			overview.addNode(&summary, machineIndexes[member.Machine], summarizeNode(member, shard.FindLeaderMember()), load, member.ID == shard.Leader)
+		}
+		if shard.IsServing {
+			overview.ServingCount++
 		}
 		overview.Shards = append(overview.Shards, summary)
 	}
-	overview.ReadableCount, overview.WritableCount = current.Status.CountAvailable()
-	overview.Problems = current.Status.ListProblems().GroupByMachine()
-	for _, group := range slices.Backward(overview.Problems) {
-		overview.WorstProblem = group[0].Kind
-		if index, found := machineIndexes[group[0].Machine]; found {
-			overview.Machines[index].Problem = group[0].Kind
-		}
-	}
 	return overview
-}
-
-// DescribeState says in one line which requests fail, and which machines are at fault.
-func (o *Overview) DescribeState() string {
-	state, shardCount := "degraded", len(o.Shards)
-	switch {
-	case o.ReadableCount < shardCount:
-		state = fmt.Sprintf("%d of %d shards cannot read, %d cannot write", shardCount-o.ReadableCount, shardCount, shardCount-o.WritableCount)
-	case o.WritableCount < shardCount:
-		state = fmt.Sprintf("%d of %d shards cannot write", shardCount-o.WritableCount, shardCount)
-	case len(o.Problems) == 0:
-		return "healthy"
-	}
-	var names []string
-	for _, machine := range o.Machines {
-		if machine.Problem != "" {
-			names = append(names, machine.Name)
-		}
-	}
-	if len(names) == 0 {
-		return state
-	}
-	return state + "; at fault: " + strings.Join(names, ", ")
 }
 
 // addMachines lists the machines that have nodes, shorter names first so that m2 precedes m10.
@@ -147,15 +117,12 @@ func (o *Overview) addNode(shard *ShardSummary, machineIndex int, node *NodeSumm
 	machine.addLoad(load)
 	o.NodeCount++
 	machine.NodeCount++
-	if node.IsReady {
+	if node.Problem == "" {
 		o.ReadyCount++
 		machine.ReadyCount++
 	}
 	if node.Status != nil {
 		machine.StateMemory += node.Status.Replica.MemoryBytes
-		if disk := node.Status.Disk; disk.TotalBytes > 0 && (machine.Disk.TotalBytes == 0 || disk.AvailableBytes < machine.Disk.AvailableBytes) {
-			machine.Disk = disk
-		}
 	}
 	if isLeader {
 		shard.Leader = node
@@ -163,12 +130,8 @@ func (o *Overview) addNode(shard *ShardSummary, machineIndex int, node *NodeSumm
 	}
 }
 
-func summarizeNode(member adminclient.MemberStatus, leader *adminclient.MemberStatus, problems health.Problems) *NodeSummary {
-	problems = problems.SelectNode(member.ID)
-	node := &NodeSummary{MemberStatus: member, IsReady: problems.FindUnready() == ""}
-	if len(problems) > 0 {
-		node.Problem = problems[0].Kind
-	}
+func summarizeNode(member adminclient.MemberStatus, leader *adminclient.MemberStatus) *NodeSummary {
+	node := &NodeSummary{MemberStatus: member, Problem: describeProblem(member.Status)}
 	if leader == nil {
 		return node
 	}
@@ -177,6 +140,18 @@ func summarizeNode(member adminclient.MemberStatus, leader *adminclient.MemberSt
 			continue
 		}
 		node.Lag, node.IsLearner = computeLag(leader.Status.Replica.CommitIndex, peer.MatchIndex), peer.IsLearner
+		node.Problem = cmp.Or(node.Problem, peer.DescribeProblem())
 	}
 	return node
+}
+
+// computeLoad returns zero unless both statuses come from one process, whose counters never decrease.
+func computeLoad(previous, current *adminapi.NodeStatus, interval time.Duration) Load {
+	if previous == nil || current == nil || previous.ProcessID != current.ProcessID || interval <= 0 {
+		return Load{}
+	}
+	computeRate := func(name string) float64 {
+		return float64(current.Counters[name]-min(current.Counters[name], previous.Counters[name])) / interval.Seconds()
+	}
+	return Load{ReadRate: computeRate("lease_reads") + computeRate("quorum_reads"), WriteRate: computeRate("applied_writes")}
 }

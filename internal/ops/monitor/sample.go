@@ -44,14 +44,9 @@ type nodeSample struct {
 
 func queryNodes(client *adminclient.Client, nodes []topology.Node) []nodeSample {
 	samples := make([]nodeSample, len(nodes))
-	var group sync.WaitGroup
-	for index, node := range nodes {
-		group.Go(func() {
-			staggerStart(index, len(nodes))
-			samples[index] = sampleNode(node, func(ctx context.Context) (adminapi.NodeStatus, error) { return client.ProbeNode(ctx, node) })
-		})
-	}
-	group.Wait()
+	runStaggered(len(nodes), func(index int) {
+		samples[index] = sampleNode(nodes[index], func(ctx context.Context) (adminapi.NodeStatus, error) { return client.GetStatus(ctx, nodes[index]) })
+	})
 	return samples
 }
 
@@ -66,15 +61,33 @@ func sampleNode(node topology.Node, getStatus func(context.Context) (adminapi.No
 }
 
 func queryCluster(ctx context.Context, client *adminclient.Client) Sample {
-	return Sample{Time: time.Now(), Status: client.QueryHealth(ctx, func(ctx context.Context, shard int) adminclient.ShardStatus {
-		staggerStart(shard, client.GetCluster().ShardCount)
-		return client.ProbeShard(ctx, shard)
-	})}
+	cluster := client.GetCluster()
+	sample := Sample{Time: time.Now(), Status: adminclient.ClusterStatus{ClusterID: cluster.ID, Shards: make([]adminclient.ShardStatus, cluster.ShardCount)}}
+	runStaggered(cluster.ShardCount, func(shard int) { sample.Status.Shards[shard] = client.GetShardStatus(ctx, shard) })
+	return sample
 }
 
-// staggerStart spreads the starts of count queries over time. Started at once, the connections and TLS
-// handshakes would occupy every CPU that the leaders need.
-func staggerStart(index, count int) {
+// runStaggered runs call for each index concurrently, and spreads the starts over time. Started at
+// once, the connections and TLS handshakes would occupy every CPU that the leaders need.
+func runStaggered(count int, call func(index int)) {
 	const maxInterval, maxTotalDelay = 4 * time.Millisecond, 500 * time.Millisecond
-	time.Sleep(time.Duration(index) * min(maxInterval, maxTotalDelay/time.Duration(count)))
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() {
+			time.Sleep(time.Duration(index) * min(maxInterval, maxTotalDelay/time.Duration(count)))
+			call(index)
+		})
+	}
+	group.Wait()
+}
+
+// describeProblem returns why a node with this status is not ready, or an empty string.
+func describeProblem(status *adminapi.NodeStatus) string {
+	if status == nil {
+		return "down"
+	}
+	if err := status.CheckReady(); err != nil {
+		return err.Error()
+	}
+	return ""
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,7 +23,6 @@ import (
 //	security/       certificates, users and secrets (RunLocal with TLS)
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
-//	service-<name>/ the files of a service
 //	logs/           node-<id>.log and its predecessor node-<id>.log.1
 //	hold/           node-<id> postpones the restart of that node (only with faults enabled)
 type Directory string
@@ -49,10 +49,31 @@ func (d Directory) GetClusterFile() string { return d.joinPath(clusterFileName) 
 func (d Directory) GetNodeDirectory(id raft.NodeID) string { return d.joinPath(formatNodeName(id)) }
 
 // GetLogFile returns the path of a node's log.
-func (d Directory) GetLogFile(id raft.NodeID) string { return d.getChildLogFile(formatNodeName(id)) }
+func (d Directory) GetLogFile(id raft.NodeID) string {
+	return d.joinPath(logDirectoryName, formatNodeName(id)+".log")
+}
 
-func (d Directory) getChildLogFile(name string) string {
-	return d.joinPath(logDirectoryName, name+".log")
+func (d Directory) getHoldFile(id raft.NodeID) string {
+	return d.joinPath(holdDirectoryName, formatNodeName(id))
+}
+
+// HoldNode prevents the restart of a node until ReleaseNode, or until the supervisor restarts.
+// It fails unless the supervisor runs with faults enabled.
+func (d Directory) HoldNode(id raft.NodeID) error {
+	err := os.WriteFile(d.getHoldFile(id), nil, fileMode)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is not the --data-dir of a supervisor with --enable-faults", d)
+	}
+	return err
+}
+
+// ReleaseNode ends the effect of HoldNode, if any.
+func (d Directory) ReleaseNode(id raft.NodeID) error { return os.RemoveAll(d.getHoldFile(id)) }
+
+// IsHeld reports whether HoldNode is in effect.
+func (d Directory) IsHeld(id raft.NodeID) bool {
+	_, err := os.Lstat(d.getHoldFile(id))
+	return err == nil
 }
 
 // acquireLock creates the directory if necessary and locks it until the file is closed.
@@ -83,7 +104,7 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
 	uninitializedEntryPattern = regexp.MustCompile(`^(lost\+found|init-pending|(init-pending|cluster\.toml)\.\d+\.tmp)$`)
-	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|security|members\.json|node-\d+|service-.+|.*\.toml)$`)
+	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|security|members\.json|node-\d+|.*\.toml)$`)
 )
 
 // checkEntries returns an error if the name of an entry does not match allowed.

@@ -95,7 +95,6 @@ func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) e
 		return err
 	}
 	s.cluster.Store(cluster)
-	s.startServices()
 	nodes := s.selectNodes(cluster)
 	for id, stop := range s.stopFunctions {
 		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.ID == id }) {

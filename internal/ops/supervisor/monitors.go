@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -35,8 +34,6 @@ func (s *supervisor) startMonitors(ctx context.Context) error {
 			GetClient: func() *adminclient.Client { return s.client.WithCluster(s.cluster.Load()) },
 			Guard:     guard,
 			Logger:    s.Logger,
-
-			GetMachineStatus: func() adminapi.MachineStatus { return s.getMachineStatus(node.Machine) },
 		}), guard, s.Logger)
 		if err != nil {
 			return fmt.Errorf("monitor port of machine %s: %w", node.Machine, err)

@@ -1,11 +1,9 @@
 // Package supervisor runs node processes: all nodes of a cluster (RunLocal) or those of one
-// machine (RunMachine). It also runs the services that they share. It restarts processes that exit,
-// and none of them outlives it.
+// machine (RunMachine). It restarts nodes that exit, and its nodes never outlive it.
 package supervisor
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"os"
@@ -16,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-pay/leasekv/internal/cluster/service"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -50,15 +47,11 @@ type supervisor struct {
 	cluster  atomic.Pointer[topology.Cluster]
 	lock     *os.File
 	monitors monitorSet
-	services serviceSet
-	runID    string
 	// counterFile holds the affinity.SharedCounters of the nodes. It is nil if it could not be created.
 	counterFile *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
 	processIDs sync.Map
-	// failures maps the name of a child to its childFailure.
-	failures sync.Map
-	isReady  atomic.Bool
+	isReady    atomic.Bool
 	// hasReservedCPUs is true if it was given all CPUs of the host, and has left some to clients.
 	hasReservedCPUs bool
 }
@@ -68,14 +61,13 @@ type supervisor struct {
 func RunMachine(ctx context.Context, options Options, clusterFile, machineName string) error {
 	cluster, err := topology.LoadCluster(clusterFile)
 	if err != nil {
-		return fmt.Errorf("%w; correct the file, or copy it from another machine", err)
+		return err
 	}
-	cluster, isDamaged, err := options.mergeMembersFile(cluster)
-	if err != nil {
+	if cluster, err = cluster.MergeMembersFile(options.Directory.GetMembersFile()); err != nil {
 		return err
 	}
 	nodes, err := cluster.FindMachineNodes(machineName)
-	if err != nil && !options.IsJoining && !isDamaged && !slices.Contains(cluster.GetMachineNames(), machineName) {
+	if err != nil && !options.IsJoining && !slices.Contains(cluster.GetMachineNames(), machineName) {
 		return fmt.Errorf("%w; a new machine needs --join", err)
 	}
 	s, err := newSupervisor(ctx, options)
@@ -93,12 +85,7 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err := s.client.CheckCredentials(); err != nil {
 		return err
 	}
-	if isDamaged {
-		err = s.rebuildMembersFile(ctx)
-	} else {
-		err = s.replaceForeignMembers(ctx)
-	}
-	if err != nil {
+	if err := s.replaceForeignMembers(ctx); err != nil {
 		return err
 	}
 	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
@@ -112,7 +99,7 @@ func newSupervisor(ctx context.Context, options Options) (*supervisor, error) {
 	}
 	options.Directory = Directory(path)
 	lock, err := options.Directory.acquireLock(ctx)
-	return &supervisor{Options: options, lock: lock, monitors: monitorSet{}, runID: rand.Text(), services: serviceSet{stopFunctions: map[service.Instance]context.CancelFunc{}}}, err
+	return &supervisor{Options: options, lock: lock, monitors: monitorSet{}}, err
 }
 
 // runNodes returns after every process has exited. finishStartup runs once all nodes respond.
@@ -131,15 +118,7 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		defer file.Close()
 		s.counterFile = file
 	}
-	defer s.services.stopServices()
-	s.startServices()
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if err := s.balanceShards(groupContext); err != nil {
-			s.Logger.Warn("shards get no home CPUs", "error", err)
-		}
-		return nil
-	})
 	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}}
 	for _, node := range s.nodes {
 		running.startNode(groupContext, node)

@@ -56,9 +56,3 @@ func (t *Timer) HandleReport(probe Probe, report Report) {
 	}
 	t.pendingReport, t.pendingSendTime = report, probe.sendTime
 }
-
-// CreateSuccessor returns the timer of another connection to the same node. It starts without a lease, but
-// its first report can confirm the round that t awaits, if it is of the same term.
-func (t *Timer) CreateSuccessor() Timer {
-	return Timer{pendingReport: t.pendingReport, pendingSendTime: t.pendingSendTime}
-}

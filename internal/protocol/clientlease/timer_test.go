@@ -50,19 +50,3 @@ func TestParseReport(t *testing.T) {
 		require.Equal(t, expected == report, isValid, encoded)
 	}
 }
-
-func TestSuccessorNeedsOneReportOfTheSameTerm(t *testing.T) {
-	var first Timer
-	probe, _ := first.PrepareRead(0)
-	first.HandleReport(probe, Report{Term: 2, NextRound: 5, Duration: time.Second})
-	for report, expected := range map[Report]bool{{Term: 2, ConfirmedRound: 5}: true, {Term: 2, ConfirmedRound: 4}: false, {Term: 1, ConfirmedRound: 5}: false} {
-		successor := first.CreateSuccessor()
-		probe, isDue := successor.PrepareRead(time.Second / 2)
-		require.True(t, isDue && !probe.AcceptsLease)
-		successor.HandleReport(probe, report)
-		probe, _ = successor.PrepareRead(time.Second / 2)
-		require.Equal(t, expected, probe.AcceptsLease)
-		probe, isDue = successor.PrepareRead(time.Second)
-		require.True(t, isDue && !probe.AcceptsLease)
-	}
-}

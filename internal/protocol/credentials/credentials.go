@@ -97,7 +97,7 @@ func ReadAuthorities(path string) ([]*x509.Certificate, error) {
 	}
 	authorities, err := ParseAuthorities(data)
 	if err != nil {
-		return nil, fmt.Errorf("authority file %s: %w; copy the file from another host", path, err)
+		return nil, fmt.Errorf("authority file %s: %w", path, err)
 	}
 	return authorities, nil
 }

@@ -108,17 +108,15 @@ func parseElement(input []byte) (Reply, int, error) {
 		return Reply{Kind: KindError, Bytes: line}, size, nil
 	case '_':
 		return Reply{Kind: KindNull}, size, nil
-	case ':', '?', '@', '$', '=', '!', '*', '~', '>', '%':
+	case ':', '$', '=', '!', '*', '~', '>', '%':
 		number, isValid := ParseInteger(line)
 		if !isValid {
 			return Reply{}, 0, fmt.Errorf("%w: invalid integer after %q in a reply", ErrProtocol, prefix)
 		}
-		switch kind := Kind(prefix); kind {
-		case KindInteger, KindPlaceholder, KindDeferredHeader:
-			return Reply{Kind: kind, Integer: number}, size, nil
-		default:
-			return parseSizedElement(input, size, number)
+		if prefix == ':' {
+			return Reply{Kind: KindInteger, Integer: number}, size, nil
 		}
+		return parseSizedElement(input, size, number)
 	}
 	return Reply{}, 0, fmt.Errorf("%w: unknown reply type %+q", ErrProtocol, prefix)
 }

@@ -15,19 +15,17 @@ var (
 	errUnused        = errors.New("the connection is no longer needed")
 )
 
-// Connection is the router's state of one socket. It matches replies to requests.
+// Connection is the router's state of one socket. It matches replies to requests in order.
 // The host reports the socket's events to it. After HandleClose, it ignores them.
 type Connection[P any] struct {
 	router   *Router[P]
 	pipeline *pipeline[P] // nil while it has carried only probes
 	address  string
 	socket   Socket[P]
-	link     *Link[P] // nil unless socket shares it
 
 	inFlight      fifo.Queue[Request[P]]
 	answeredCount int // requests that have left inFlight
 	hedgedCount   int // requests, from the first, that need no further copy
-	deferred      deferredReplies[P]
 	wait          waitMeter
 	lease         connectionLease
 	commands      fifo.Queue[command]
@@ -58,9 +56,6 @@ func (r *Router[P]) openConnection(address string) *Connection[P] {
 // GetAddress returns the host and port of the node.
 func (c *Connection[P]) GetAddress() string { return c.address }
 
-// GetHost returns the host of the connection's router. It needs no serialization.
-func (c *Connection[P]) GetHost() Host[P] { return c.router.host }
-
 // HandleOpen reports that the socket is ready for requests.
 func (c *Connection[P]) HandleOpen() {
 	if c.isClosed {
@@ -78,38 +73,23 @@ func (c *Connection[P]) HandleOpen() {
 
 // HandleReply takes the next reply. If hasResult is true, reply ends request: it is an answer or a Final error.
 func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasResult bool) {
-	switch {
-	case c.isClosed:
-	case c.deferred.hasNextTag || reply.IsDeferralMarker():
-		return c.handleDeferral(reply)
-	case c.isCommandNext():
+	if c.isClosed {
+		return request, false
+	}
+	if next := c.commands.Peek(); next != nil && next.precedingCount == c.answeredCount {
 		c.silence = 0
 		c.commands.Pop().handleReply(*reply)
-	case c.inFlight.GetLength() > 0:
-		c.answeredCount++
-		return c.endAttempt(c.inFlight.Pop(), reply)
-	default:
-		c.HandleClose(describeUnexpectedReply(reply))
+		return request, false
 	}
-	return request, false
-}
-
-func describeUnexpectedReply(reply *resp.Reply) error {
-	return fmt.Errorf("%w: a reply of type %q arrived without a request", resp.ErrProtocol, reply.Kind)
-}
-
-func (c *Connection[P]) isCommandNext() bool {
-	next := c.commands.Peek()
-	return next != nil && next.precedingCount == c.answeredCount
-}
-
-func (c *Connection[P]) endAttempt(request Request[P], reply *resp.Reply) (_ Request[P], hasResult bool) {
+	if c.inFlight.GetLength() == 0 {
+		c.HandleClose(fmt.Errorf("%w: a reply of type %q arrived without a request", resp.ErrProtocol, reply.Kind))
+		return request, false
+	}
+	request = c.inFlight.Pop()
+	c.answeredCount++
 	if reply.Kind == resp.KindError && ClassifyError(reply.Bytes) != Final {
 		c.handleRefusal(request, reply.Bytes)
 		return request, false
-	}
-	if len(reply.Bytes) > maxLinkedReplySize && request.Class == Read {
-		c.router.handleLargeReply()
 	}
 	if !c.pipeline.hedges.claimResult(request.hedgeID) {
 		return Request[P]{}, false
@@ -150,14 +130,8 @@ func (c *Connection[P]) HandleClose(cause error) {
 	r, p := c.router, c.pipeline
 	r.connections = slices.DeleteFunc(r.connections, func(other *Connection[P]) bool { return other == c })
 	cause = fmt.Errorf("connection to %s: %w", c.address, cause)
-	for _, request := range c.iterateUnanswered(0) {
-		p.retryRequest(*request, true, cause)
-	}
-	c.inFlight, c.deferred = fifo.Queue[Request[P]]{}, deferredReplies[P]{}
-	if c.isActive && c.link != nil { // This says nothing about the node.
-		p.deactivateConnection(c)
-		r.beginBypass()
-		p.beginBackOff()
+	for c.inFlight.GetLength() > 0 {
+		p.retryRequest(c.inFlight.Pop(), true, cause)
 	}
 	if c.isActive || errors.Is(cause, ErrWrongNode) {
 		r.lastFailure = cause
@@ -182,15 +156,11 @@ func (c *Connection[P]) sendCommand(handleReply func(resp.Reply), arguments ...s
 	c.socket.SendCommand(arguments...)
 }
 
-// runWhenOpen calls task now, or else once the connection is open. task sends commands for the node
-// itself, which an endpoint cannot answer, so a connection that shares a link is closed instead.
+// runWhenOpen calls task now, or else once the connection is open.
 func (c *Connection[P]) runWhenOpen(task func()) {
-	switch {
-	case c.link != nil:
-		c.HandleClose(errEndpointBypassed)
-	case c.isOpen:
+	if c.isOpen {
 		task()
-	default:
+	} else {
 		c.onOpen = task
 	}
 }
@@ -198,10 +168,8 @@ func (c *Connection[P]) runWhenOpen(task func()) {
 func (c *Connection[P]) handleRefusal(request Request[P], text []byte) {
 	class := ClassifyError(text)
 	c.pipeline.retryRequest(request, class == Uncertain, &RefusalError{Message: string(text)})
-	redirect, _ := ParseMoved(text, c.address)
-	if c.link != nil && (redirect == "" || redirect == c.address) {
-		c.HandleClose(errEndpointBypassed)
-	} else if _, isUsable := c.router.locator.GetLeader(); class == Moved && c.isActive && isUsable {
+	if _, isUsable := c.router.locator.GetLeader(); class == Moved && c.isActive && isUsable {
+		redirect, _ := ParseMoved(text, c.address)
 		c.router.search.reportFailure(c.address, redirect, nil)
 	} else if c == c.pipeline.replica {
 		c.router.search.continueSearch() // an election may be under way
@@ -211,7 +179,7 @@ func (c *Connection[P]) handleRefusal(request Request[P], text []byte) {
 func (c *Connection[P]) countSent() int { return c.answeredCount + c.inFlight.GetLength() }
 
 func (c *Connection[P]) isWaiting() bool {
-	return !c.isOpen || c.countOutstanding()+c.commands.GetLength() > 0
+	return !c.isOpen || c.inFlight.GetLength()+c.commands.GetLength() > 0
 }
 
 func (c *Connection[P]) isSilent() bool { return c.silence >= SuspicionTimeout }
@@ -243,7 +211,7 @@ func (c *Connection[P]) isTimedOut() bool {
 
 // getMaxSilence returns the time after which a reply is useless. A dial or a probe also serves later requests.
 func (c *Connection[P]) getMaxSilence() time.Duration {
-	if c.pipeline != nil && c.countOutstanding() > 0 {
+	if c.inFlight.GetLength() > 0 {
 		return c.pipeline.RetryTimeout
 	}
 	return max(c.router.reads.RetryTimeout, c.router.writes.RetryTimeout, DefaultRetryTimeout)
@@ -256,7 +224,7 @@ func (c *Connection[P]) retireConnection() {
 	if c.isRetired = true; c.isActive {
 		c.pipeline.deactivateConnection(c)
 	}
-	if c.countOutstanding() == 0 || c.isSilent() {
+	if c.inFlight.GetLength() == 0 || c.isSilent() {
 		c.HandleClose(errLeaderChanged)
 	}
 }

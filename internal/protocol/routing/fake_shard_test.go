@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
 
@@ -194,8 +193,6 @@ func (s *fakeSocket) SendCommand(arguments ...string) {
 	case arguments[0] == "READONLY":
 		s.isReadOnly = true
 	case s.shard.isRedis:
-	case len(arguments) > 1 && arguments[1] == "LEASE":
-		reply, _, _ = resp.ParseReply(clientlease.AppendReport(nil, clientlease.Report{}))
 	case s.node == s.shard.leader:
 		reply.Bytes = []byte("role:master\r\nraft_role:leader\r\n")
 	default:

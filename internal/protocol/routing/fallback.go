@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// The leader gets the reads back after this many consecutive timely probes, or fewer that take as long
-	// at a raised interval. The number doubles whenever it is overdue again within relapseWindow.
+	// The leader gets the reads back after this many consecutive timely probes. The number doubles
+	// whenever it is overdue again within relapseWindow.
 	minRecoveryCount, maxRecoveryCount = 2, 128
 	relapseWindow                      = time.Second
 	// slowProbePeriod is the number of checks between probes once each replica has had two.
@@ -34,9 +34,6 @@ type readFallback[P any] struct {
 	// probeCount and overdueCount count the probes and the checks since the current node became overdue.
 	probeCount, overdueCount int
 	isAwaitingReplica        bool // no replica has answered since then
-
-	// expectsReplicaAnswer is true from a reply to CLIENT LEASE, which only leasekv gives, until a replica refuses a probe.
-	expectsReplicaAnswer bool
 
 	timelyCount, recoveryCount int
 	relapseEndTime             time.Duration
@@ -66,31 +63,21 @@ func (f *readFallback[P]) checkReads() {
 	if f.isScheduled = false; r.isClosed {
 		return
 	}
-	hasFalseSuspicion := false
 	for _, c := range r.connections {
 		if c.pipeline == reads {
-			if c.wait.recordCheck(c.countSent(), c.countAnswered()); f.receivesReads(c) {
+			if c.wait.recordCheck(c.countSent(), c.answeredCount); f.receivesReads(c) {
 				checkCount = max(checkCount, c.wait.checkCount)
 			}
-			hasFalseSuspicion = hasFalseSuspicion || c.wait.wasFalselySuspected
 		}
 	}
 	newResultCount := reads.resultCount - f.resultCount
 	f.resultCount = reads.resultCount
 	reads.hedges.budget += newResultCount
-	if newResultCount == 0 && r.bypassStalledEndpoint() {
-		hasFalseSuspicion = true // Its late replies are ignored, so the opposite cannot be shown.
-	}
-	minInterval := r.tolerance.updateInterval(r.host.ReadClock(), hasFalseSuspicion || newResultCount > 0 && checkCount == overdueCheckCount)
-	if minInterval >= overloadInterval && reads.replica == nil && reads.resultCount > 0 {
-		checkCount = min(checkCount, overdueCheckCount-1)
-	}
 	// The first dial is no stall. Otherwise clients that start together would dial every replica.
 	isStarting := reads.resultCount == 0 && !r.locator.IsSearching()
 	f.detector.recordCheck(checkCount, reads.pendingCount > 0 && !isStarting, newResultCount > 0)
 	// A late check shows that this process lacks CPU time, which delays both a request and its reply.
 	f.detector.raiseInterval(2 * (r.host.ReadClock() - f.checkTime))
-	f.detector.interval = max(f.detector.interval, minInterval)
 	switch {
 	case !f.detector.isOverdue():
 		f.probeCount, f.overdueCount = 0, 0
@@ -163,15 +150,8 @@ func (f *readFallback[P]) probeReplica(address string) {
 		c.sendProbe(func(result probeResult) {
 			if result.isLinearizable {
 				f.handleReplicaAnswer(c, result.latency)
-			} else if f.expectsReplicaAnswer = false; f.router.reads.replica == c {
-				f.redirectReads(nil)
-				f.detector.markOverdue()
 			}
 		})
-		// While no node answers, the probe's latency would decide nothing, so the reads share its query.
-		if f.expectsReplicaAnswer && f.router.reads.replica == nil && f.detector.stallCount >= overdueCheckCount {
-			f.adoptReplica(c)
-		}
 	})
 }
 
@@ -190,11 +170,7 @@ func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Dur
 	if f.detector.stallCount == 0 && latency > f.detector.interval/idleLatencyDivisor && !isPreferred {
 		return
 	}
-	f.adoptReplica(c)
-}
-
-func (f *readFallback[P]) adoptReplica(c *Connection[P]) {
-	if f.router.reads.replica == nil {
+	if current == nil {
 		f.timelyCount, f.recoveryCount = 0, min(2*f.recoveryCount, maxRecoveryCount)
 		if f.router.host.ReadClock() >= f.relapseEndTime {
 			f.recoveryCount = minRecoveryCount
@@ -222,7 +198,7 @@ func (f *readFallback[P]) probeLeader() {
 		if f.timelyCount++; !result.isLeader || result.latency > f.detector.getOverdueLatency() {
 			f.timelyCount = 0
 		}
-		if time.Duration(f.timelyCount)*f.detector.interval >= time.Duration(f.recoveryCount)*minCheckInterval && r.reads.replica != nil {
+		if f.timelyCount >= f.recoveryCount && r.reads.replica != nil {
 			f.relapseEndTime = r.host.ReadClock() + relapseWindow
 			f.redirectReads(nil)
 		}

@@ -52,11 +52,8 @@ func (p *pipeline[P]) hedgeRequests(c *Connection[P]) {
 	if c.isSilent() {
 		cost = 0
 	}
-	for index, request := range c.iterateUnanswered(c.hedgedCount) {
-		if p.hedges.budget < cost {
-			return
-		}
-		c.hedgedCount = index + 1
+	for c.hedgedCount = max(c.hedgedCount, c.answeredCount); c.hedgedCount < c.countSent() && p.hedges.budget >= cost; c.hedgedCount++ {
+		request := c.inFlight.PeekAt(c.hedgedCount - c.answeredCount)
 		if request.hedgeID == 0 {
 			request.hedgeID = p.hedges.registerRead()
 		}

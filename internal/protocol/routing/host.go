@@ -8,7 +8,7 @@ type Class uint8
 const (
 	// Read is a request that changes nothing, and that any replica may answer.
 	Read Class = iota
-	// Scan is a read without a key, which an endpoint cannot route. It stays with the leader, because another node would restart a cursor.
+	// Scan is a read that stays with the leader, because another node would restart its cursor.
 	Scan
 	// DeduplicatedWrite is a write with a request ID, which the cluster applies once.
 	DeduplicatedWrite

@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"strconv"
-
 	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
@@ -29,14 +27,7 @@ func (c *Connection[P]) prepareReads() {
 		return
 	}
 	if probe, isDue := c.lease.timer.PrepareRead(c.router.host.ReadClock()); isDue {
-		arguments := probe.ListArguments()
-		if c.link != nil {
-			arguments = append(arguments, strconv.Itoa(c.router.endpoints.shardIndex))
-		}
-		c.sendCommand(func(reply resp.Reply) {
-			c.lease.handleReply(probe, reply)
-			c.router.fallback.expectsReplicaAnswer = c.lease.support == leaseSupported
-		}, arguments...)
+		c.sendCommand(func(reply resp.Reply) { c.lease.handleReply(probe, reply) }, probe.ListArguments()...)
 	}
 }
 

@@ -15,16 +15,12 @@ const (
 type waitMeter struct {
 	sentCounts [overdueCheckCount]int // at the last checks, newest first
 	checkCount int
-	// wasFalselySuspected means that the requests that were overdue at the previous check have been answered.
-	wasFalselySuspected bool
 }
 
 func (m *waitMeter) recordCheck(sentCount, answeredCount int) {
-	wasOverdue := m.checkCount == overdueCheckCount
 	for m.checkCount = 0; m.checkCount < overdueCheckCount && m.sentCounts[m.checkCount] > answeredCount; {
 		m.checkCount++
 	}
-	m.wasFalselySuspected = wasOverdue && m.checkCount < overdueCheckCount
 	copy(m.sentCounts[1:], m.sentCounts[:])
 	m.sentCounts[0] = sentCount
 }

@@ -40,9 +40,6 @@ type pipeline[P any] struct {
 	// activeCount counts the active connections, of which dialingCount are not open yet.
 	activeCount, dialingCount int
 
-	// lastActive is the connection that was deactivated last, or nil.
-	lastActive *Connection[P]
-
 	backOffTimer Timer
 	isBackingOff bool
 	refusalCount int // back-off periods since the last result
@@ -88,11 +85,7 @@ func (p *pipeline[P]) dispatchRequests() {
 		return
 	}
 	for isUsable && p.activeCount < p.ConnectionCount && p.dialingCount < maxDialCount {
-		c := p.connectToLeader(leader)
-		if p.lastActive != nil && p.lastActive.address == leader {
-			c.lease.timer = p.lastActive.lease.timer.CreateSuccessor()
-		}
-		p.activateConnection(c)
+		p.activateConnection(r.openConnection(leader))
 	}
 	if p.replica != nil {
 		p.sendRequests(p.replica, MaxWindow)
@@ -103,7 +96,7 @@ func (p *pipeline[P]) dispatchRequests() {
 		// A write on a silent connection risks an unknown outcome. A read risks nothing, and holding
 		// it back would double its latency on a slow node.
 		if c.isActive && (p != &r.writes || !c.isSilent()) {
-			if p.sendRequests(c, p.Window); c.countOutstanding() < p.Window {
+			if p.sendRequests(c, p.Window); c.inFlight.GetLength() < p.Window {
 				return
 			}
 		}
@@ -113,14 +106,13 @@ func (p *pipeline[P]) dispatchRequests() {
 
 // sendRequests moves queued requests to c until window requests are in flight or its socket takes no more.
 func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
-	isPrepared := p == &p.router.writes || p.router.emulation != EmulateNone
-	for p.hasQueued() && c.countOutstanding() < window && c.socket.CanSend() {
+	isPrepared := p == &p.router.writes
+	for p.hasQueued() && c.inFlight.GetLength() < window && c.socket.CanSend() {
 		if queue := p.selectQueue(); p.isAbandoned(queue.Peek()) {
 			p.failRequest(queue.Pop(), context.Canceled)
 		} else {
 			if !isPrepared {
 				isPrepared = true
-				c.requestDeferral()
 				c.prepareReads()
 			}
 			c.socket.SendRequest(queue.Peek())
@@ -141,11 +133,8 @@ func (p *pipeline[P]) activateConnection(c *Connection[P]) {
 }
 
 func (p *pipeline[P]) deactivateConnection(c *Connection[P]) {
-	c.isActive, p.lastActive = false, c
+	c.isActive = false
 	p.activeCount--
-	if c.link != nil {
-		p.router.endpoints.connection = nil
-	}
 	if !c.isOpen {
 		p.dialingCount--
 	}

@@ -23,25 +23,18 @@ func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 	c.runWhenOpen(func() {
 		c.prepareReads()
 		var result probeResult
-		isAnswered, replyCount, sendTime := false, 0, c.router.host.ReadClock()
-		countReply := func() { // The reply to the read may be deferred.
-			if replyCount++; replyCount == 2 {
-				result.isLeader, result.isLinearizable = result.isLeader && isAnswered, result.isLinearizable && isAnswered
-				result.latency = c.router.host.ReadClock() - sendTime
-				handleResult(result)
-			}
-		}
+		isAnswered, sendTime := false, c.router.host.ReadClock()
 		c.sendCommand(func(reply resp.Reply) {
 			isAnswered = reply.Kind == resp.KindInteger
 			result.redirect, _ = ParseMoved(reply.Bytes, c.address)
-			countReply()
 		}, "EXISTS", c.router.probeKey)
 		c.sendCommand(func(reply resp.Reply) {
-			if reply.Kind != resp.KindError {
+			if isAnswered && reply.Kind != resp.KindError {
 				role, isLeaseKV := parseInfoFields(reply.Bytes)["raft_role"]
 				result.isLeader, result.isLinearizable = role == "leader" || !isLeaseKV, isLeaseKV
 			}
-			countReply()
+			result.latency = c.router.host.ReadClock() - sendTime
+			handleResult(result)
 		}, "INFO", "replication")
 	})
 }

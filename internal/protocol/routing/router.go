@@ -4,7 +4,6 @@
 package routing
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -23,10 +22,7 @@ var ErrRetryTimeout = errors.New("no leader accepted the request within RetryTim
 type Options struct {
 	Reads, Scans, Writes PipelineOptions
 	// IsEager makes the router open its connections, and search for a lost leader, with no request pending.
-	IsEager   bool
-	Emulation Emulation
-	// Tolerance is shared by the routers of all shards. It may be nil if there is only one.
-	Tolerance *Tolerance
+	IsEager bool
 }
 
 // Router holds the pending requests and the connections of one shard. It sends each request to the
@@ -34,16 +30,13 @@ type Options struct {
 // ends once: as a result of Connection.HandleReply, or in Host.FailRequest.
 // A Router is not safe for concurrent use.
 type Router[P any] struct {
-	host      Host[P]
-	isEager   bool
-	probeKey  string
-	emulation Emulation
-	tolerance *Tolerance
+	host     Host[P]
+	isEager  bool
+	probeKey string
 
 	reads, scans, writes pipeline[P]
 	fallback             readFallback[P]
 	search               leaderSearch[P]
-	endpoints            endpointPolicy[P]
 	locator              *Locator
 	connections          []*Connection[P] // all that are not closed
 	lastFailure          error            // explains a retry timeout
@@ -54,8 +47,6 @@ type Router[P any] struct {
 // NewRouter returns a router that assumes that shard.Addresses[0] leads.
 func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
 	r := &Router[P]{host: host, isEager: options.IsEager, probeKey: shard.ProbeKey, locator: NewLocator(shard.Addresses)}
-	r.emulation, r.tolerance = options.Emulation, cmp.Or(options.Tolerance, new(Tolerance))
-	r.tolerance.addRouter()
 	r.reads.initialize(r, options.Reads, ReadTimeout)
 	r.writes.initialize(r, options.Writes, WriteTimeout)
 	r.scans.initialize(r, options.Scans, ReadTimeout)
@@ -69,7 +60,7 @@ func (r *Router[P]) SubmitRequest(request Request[P]) {
 	p := r.selectPipeline(request.Class)
 	p.pendingCount++
 	p.unsent.Push(request)
-	if request.Class == Read && r.emulation == EmulateNone {
+	if request.Class == Read {
 		r.fallback.scheduleCheck()
 	}
 	p.dispatchRequests()
@@ -117,7 +108,6 @@ func (r *Router[P]) CheckTimeouts() {
 	r.locator.SetSuspected(isSuspected)
 	r.locator.SetTimedOut(isTimedOut)
 	r.search.checkSearch()
-	r.CheckEndpoint()
 	if r.idleDuration += MonitorInterval; r.idleDuration >= idleTimeout {
 		r.search.closeProbes()
 		r.fallback.closeCandidates()
@@ -142,10 +132,10 @@ func (r *Router[P]) getPipelines() [3]*pipeline[P] {
 }
 
 func (r *Router[P]) selectPipeline(class Class) *pipeline[P] {
-	switch {
-	case class == Read || r.emulation == EmulateSharedConnections:
+	switch class {
+	case Read:
 		return &r.reads
-	case class == Scan:
+	case Scan:
 		return &r.scans
 	default:
 		return &r.writes

@@ -49,29 +49,6 @@ func TestReadsLeaveKilledNodesWithoutWaitingForACheck(t *testing.T) {
 	}
 }
 
-func TestReadsOfALostLeaderDoNotWaitForTheReplicasProbe(t *testing.T) {
-	const roundTrip, dialRoundTripCount = 4 * time.Millisecond, 3
-	s := newFakeShard(t, readDeadline)
-	s.runReads(time.Second)
-	for _, replica := range s.nodes[1:] {
-		replica.roundTrip = roundTrip
-	}
-	s.killNode(s.leader)
-	require.Equal(t, (dialRoundTripCount+1)*roundTrip, s.getMaxLatency(s.runReads(time.Second)[0]))
-}
-
-func TestReadsPassReplicasThatRefuseTheirFirstProbe(t *testing.T) {
-	for ready := 1; ready < 5; ready++ {
-		s := newFakeShard(t, readDeadline)
-		s.runReads(time.Second)
-		for index, node := range s.nodes {
-			node.isUnready = index != ready
-		}
-		s.pauseNode(s.leader, time.Hour)
-		require.Less(t, s.getMaxLatency(s.runReads(time.Second)...), maxReadGap)
-	}
-}
-
 func TestReadsReturnToAResumedLeaderOrMoveToANewOne(t *testing.T) {
 	for _, leaderIndex := range []int{0, 1, 2} {
 		s := newFakeShard(t, readDeadline)

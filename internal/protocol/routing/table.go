@@ -25,9 +25,7 @@ type Shard struct {
 // Table is an immutable map from keys to shards.
 type Table struct {
 	// Shards is ordered by slot, so its indexes are a leasekv cluster's shard numbers.
-	Shards []Shard
-	// Endpoints is the result of ParseEndpoints, which the caller of ParseTable may add.
-	Endpoints    map[string]string
+	Shards       []Shard
 	shardIndexes [slot.Count]uint16
 }
 

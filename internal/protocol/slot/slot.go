@@ -18,17 +18,6 @@ var crcTable = func() (table [256]uint16) {
 	return table
 }()
 
-// blockTables[i] is crcTable followed by i zero bytes. The lookups for a block then do not wait for each other.
-var blockTables = func() (tables [8][256]uint16) {
-	tables[0] = crcTable
-	for zeroCount := 1; zeroCount < len(tables); zeroCount++ {
-		for index, crc := range tables[zeroCount-1] {
-			tables[zeroCount][index] = crc<<8 ^ crcTable[crc>>8]
-		}
-	}
-	return tables
-}()
-
 // ComputeSlot returns the slot of key. If the first "{" is followed by a "}" and the hash tag
 // between them is not empty, only the tag is hashed.
 func ComputeSlot(key []byte) int {
@@ -38,9 +27,6 @@ func ComputeSlot(key []byte) int {
 		}
 	}
 	var crc uint16
-	for t := &blockTables; len(key) >= len(t); key = key[len(t):] {
-		crc = t[7][key[0]^byte(crc>>8)] ^ t[6][key[1]^byte(crc)] ^ t[5][key[2]] ^ t[4][key[3]] ^ t[3][key[4]] ^ t[2][key[5]] ^ t[1][key[6]] ^ t[0][key[7]]
-	}
 	for _, value := range key {
 		crc = crc<<8 ^ crcTable[byte(crc>>8)^value]
 	}

@@ -23,20 +23,6 @@ var (
 	NoClientDriftMargin bool
 	// LeaseOffIgnored keeps serving lease reads to a client whose own lease has ended.
 	LeaseOffIgnored bool
-	// PublishAfterSend sends messages before it publishes the lease and the pending keys in shared memory.
-	PublishAfterSend bool
-	// SharedIgnoresPending serves a key from shared memory although a pending entry writes it.
-	SharedIgnoresPending bool
-	// SharedLeaseNotReloaded checks the copy of a shared lease that was taken before the values.
-	SharedLeaseNotReloaded bool
-	// DeadNodeLeaseStands serves from the shared memory of a process that has exited.
-	DeadNodeLeaseStands bool
-	// TornReadAccepted serves values from a shared table that changed while they were read.
-	TornReadAccepted bool
-	// SharedReadOvertakes serves a read from shared memory before an earlier write of its connection.
-	SharedReadOvertakes bool
-	// WriteOvertakesHeldRead forwards a write while an earlier read of its connection waits in the endpoint.
-	WriteOvertakesHeldRead bool
 	// ClockStopIgnored treats clocks that stand still as running.
 	ClockStopIgnored bool
 	// LogTimeUnconfirmed advances log time by the leader's clocks alone.
@@ -49,16 +35,6 @@ var (
 	ReadBeforeApply bool
 	// ReplyBeforeSync counts log entries as durable before they are synced.
 	ReplyBeforeSync bool
-	// SharedAckBeforeSync completes the records of a shared log before they are synced.
-	SharedAckBeforeSync bool
-	// SharedRecordsDropped compacts a shared log without the records that nodes still rely on.
-	SharedRecordsDropped bool
-	// SharedTailIgnored restarts a node without its entries in the shared log.
-	SharedTailIgnored bool
-	// SharedLossIgnored starts a node normally although the shared log that it relies on is lost, old or damaged.
-	SharedLossIgnored bool
-	// CheckpointOmitsTail replaces a reliance without copying its entries to the own log.
-	CheckpointOmitsTail bool
 	// HistoryUnchecked handles the messages of a node from another init or restore.
 	HistoryUnchecked bool
 	// WipedNodeVotes lets a recovering node vote.
@@ -101,18 +77,6 @@ var (
 	MembersChangeAtCommit bool
 	// PendingIgnoresExpiry serves lease reads of a key that a committed, unapplied entry expires.
 	PendingIgnoresExpiry bool
-	// ReturnIgnoresGeneration returns an amount to a balance that has replaced the one it was taken from.
-	ReturnIgnoresGeneration bool
-	// AuthorizeChecksFirstKey approves an authorization that only its first key allows.
-	AuthorizeChecksFirstKey bool
-	// ExpiredHoldReturnsTwice settles an expired hold as if its amount had not returned.
-	ExpiredHoldReturnsTwice bool
-	// VoidDoesNotBlock forgets a VOID that arrives before its request.
-	VoidDoesNotBlock bool
-	// ReleaseIgnoresDeadline releases a hold whose deadline a raise has postponed since the leader found it due.
-	ReleaseIgnoresDeadline bool
-	// PendingIgnoresHoldKeys serves lease reads of the keys that a pending CAPTURE or VOID writes without naming them.
-	PendingIgnoresHoldKeys bool
 	// PendingChecksOnlyKeys treats reads such as TTL and SCAN as if they depended only on the values of their arguments.
 	PendingChecksOnlyKeys bool
 	// PendingChecksFirstKey ignores the pending writes to all but the first key of a read.
@@ -139,24 +103,12 @@ var Switches = map[string]*bool{
 	"earlier-round-counts":      &EarlierRoundCounts,
 	"no-client-drift-margin":    &NoClientDriftMargin,
 	"lease-off-ignored":         &LeaseOffIgnored,
-	"publish-after-send":        &PublishAfterSend,
-	"shared-ignores-pending":    &SharedIgnoresPending,
-	"shared-lease-not-reloaded": &SharedLeaseNotReloaded,
-	"dead-node-lease-stands":    &DeadNodeLeaseStands,
-	"torn-read-accepted":        &TornReadAccepted,
-	"shared-read-overtakes":     &SharedReadOvertakes,
-	"write-overtakes-held-read": &WriteOvertakesHeldRead,
 	"clock-stop-ignored":        &ClockStopIgnored,
 	"log-time-unconfirmed":      &LogTimeUnconfirmed,
 	"promise-forgotten":         &PromiseForgotten,
 	"lease-kept-on-transfer":    &LeaseKeptOnRelease,
 	"read-before-apply":         &ReadBeforeApply,
 	"reply-before-sync":         &ReplyBeforeSync,
-	"shared-ack-before-sync":    &SharedAckBeforeSync,
-	"shared-records-dropped":    &SharedRecordsDropped,
-	"shared-tail-ignored":       &SharedTailIgnored,
-	"shared-loss-ignored":       &SharedLossIgnored,
-	"checkpoint-omits-tail":     &CheckpointOmitsTail,
 	"history-unchecked":         &HistoryUnchecked,
 	"wiped-node-votes":          &WipedNodeVotes,
 	"superseded-node-counts":    &SupersededNodeCounts,
@@ -186,13 +138,6 @@ var Switches = map[string]*bool{
 	"pending-checks-only-keys":  &PendingChecksOnlyKeys,
 	"pending-checks-first-key":  &PendingChecksFirstKey,
 	"lease-ignores-pending":     &LeaseIgnoresPending,
-
-	"return-ignores-generation":  &ReturnIgnoresGeneration,
-	"authorize-checks-first-key": &AuthorizeChecksFirstKey,
-	"expired-hold-returns-twice": &ExpiredHoldReturnsTwice,
-	"void-does-not-block":        &VoidDoesNotBlock,
-	"release-ignores-deadline":   &ReleaseIgnoresDeadline,
-	"pending-ignores-hold-keys":  &PendingIgnoresHoldKeys,
 }
 
 func init() {

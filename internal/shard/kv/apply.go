@@ -2,8 +2,12 @@ package kv
 
 import (
 	"fmt"
+	"strconv"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -20,85 +24,40 @@ const (
 // ApplyCommand executes a value of AppendCommand at the current log time. It returns an error, and
 // changes nothing, only if the command cannot be decoded.
 func (s *State) ApplyCommand(encoded []byte, result *Result) error {
-	err := decodeLogCommand(encoded, &s.command)
-	if err == nil {
-		*result = s.executeCommand(&s.command)
-	}
-	return err
-}
-
-func decodeLogCommand(encoded []byte, command *Command) error {
-	if err := DecodeCommand(encoded, command); err != nil {
+	if err := DecodeCommand(encoded, &s.command); err != nil {
 		return fmt.Errorf("decode command of %d bytes: %w", len(encoded), err)
 	}
+	s.sweepExpired(sweepBudgetPerKey * len(s.command.Keys))
+	*result = s.executeCommand(&s.command)
 	return nil
 }
 
 func (s *State) executeCommand(command *Command) Result {
-	s.sweepExpired(sweepBudgetPerKey * len(command.Keys))
 	if command.Validate() != nil {
 		return Result{Kind: ResultInvalid}
 	}
-	command.fillDigest()
-	operation := getOperation(command.Op)
-	s.requiredVersion = max(s.requiredVersion, operation.version)
-	return operation.execute(s, command)
+	return getOperation(command.Op).execute(s, command)
 }
 
 func newIntegerResult(value int64) Result { return Result{Kind: ResultInteger, Integer: value} }
 
-// newBulkResult copies value, which may alias a record.
-func (s *State) newBulkResult(value []byte) Result {
-	s.previousValue = append(s.previousValue[:0], value...)
-	s.copiedSize += len(value)
-	return Result{Kind: ResultBulk, Value: s.previousValue}
-}
-
 func (s *State) executeSet(command *Command) Result {
-	result, _ := s.setValue(command)
-	return result
-}
-
-func (s *State) executeSetWithID(command *Command) Result {
-	current := &s.current
-	switch isKnown, hasConflict := s.beginTransaction(command, kindSet); {
-	case hasConflict:
-		return Result{Kind: ResultIDConflict}
-	case !isKnown:
-		result, isAllowed := s.setValue(command)
-		if current.status = StatusDeclined; isAllowed {
-			current.status = StatusApproved
-		}
-		if current.payload = result.Value; result.Kind == ResultNil {
-			current.outcome = outcomeNil
-		}
-		s.storeTransaction(current, command)
-		return result
-	case current.outcome == outcomeNil:
-		return Result{Kind: ResultNil}
-	case command.ReturnsPrevious:
-		return s.newBulkResult(current.payload)
-	default:
-		return Result{Kind: ResultOK}
-	}
-}
-
-func (s *State) setValue(command *Command) (result Result, isAllowed bool) {
 	lookup := s.keys.findKey(command.Keys[0])
 	previous, expiry := lookup.getVisible()
-	isAllowed = command.Condition == ConditionNone ||
+	isAllowed := command.Condition == ConditionNone ||
 		command.Condition == ConditionIfAbsent && !lookup.isLive ||
 		command.Condition == ConditionIfPresent && lookup.isLive ||
 		command.Condition == ConditionIfEqual && lookup.hasValue(command.Expected)
 
-	result = Result{Kind: ResultNil}
+	result := Result{Kind: ResultNil}
 	if command.ReturnsPrevious && lookup.isLive {
-		result = s.newBulkResult(previous)
+		s.previousValue = append(s.previousValue[:0], previous...)
+		result = Result{Kind: ResultBulk, Value: s.previousValue}
 	} else if !command.ReturnsPrevious && isAllowed {
 		result.Kind = ResultOK
 	}
 	if !isAllowed {
-		return result, false
+		return result
 	}
 	if command.TTL > 0 {
 		expiry = computeExpiry(s.keys.now, command.TTL, keyExpiryGranularity)
@@ -106,7 +65,7 @@ func (s *State) setValue(command *Command) (result Result, isAllowed bool) {
 		expiry = noExpiry
 	}
 	s.keys.putRecord(&lookup, command.Keys[0], command.Values[0], expiry)
-	return result, true
+	return result
 }
 
 func (s *State) executeMSet(command *Command) Result {
@@ -141,16 +100,18 @@ func (s *State) executeDelIfEq(command *Command) Result {
 }
 
 func (s *State) executeIncrBy(command *Command) Result {
-	var stored balance
-	if s.readBalance(command.Keys[0], &stored) == outcomeNotInteger {
+	lookup := s.keys.findKey(command.Keys[0])
+	text, _ := lookup.getVisible()
+	current, isInteger := resp.ParseInteger(text) // 0 for a missing key
+	if lookup.isLive && !isInteger {
 		return Result{Kind: ResultNotInteger}
 	}
-	var isValid bool
-	if stored.value, isValid = addIntegers(stored.value, command.Amount); !isValid {
+	sum, isValid := addIntegers(current, command.Amount)
+	if !isValid {
 		return Result{Kind: ResultOverflow}
 	}
-	s.writeBalance(&stored)
-	return newIntegerResult(stored.value)
+	s.putInteger(&lookup, command.Keys[0], sum)
+	return newIntegerResult(sum)
 }
 
 // addIntegers returns left+right, and whether the sum fits an int64.
@@ -159,9 +120,16 @@ func addIntegers(left, right int64) (sum int64, isValid bool) {
 	return sum, (sum > left) == (right > 0)
 }
 
+// putInteger stores value and keeps the expiry time of key.
+func (s *State) putInteger(lookup *keyLookup, key []byte, value int64) {
+	var buffer [20]byte
+	_, expiry := lookup.getVisible()
+	s.keys.putRecord(lookup, key, strconv.AppendInt(buffer[:0], value, 10), expiry)
+}
+
 func (s *State) executeExpire(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
-	_, oldExpiry := lookup.getVisible()
+	value, oldExpiry := lookup.getVisible()
 	newExpiry := s.keys.now
 	if command.TTL > 0 {
 		newExpiry = computeExpiry(s.keys.now, command.TTL, keyExpiryGranularity)
@@ -170,17 +138,11 @@ func (s *State) executeExpire(command *Command) Result {
 		return newIntegerResult(0)
 	}
 	if command.TTL > 0 {
-		s.changeExpiry(&lookup, newExpiry)
+		s.keys.putRecord(&lookup, command.Keys[0], value, newExpiry)
 	} else {
 		s.keys.removeRecord(&lookup)
 	}
 	return newIntegerResult(1)
-}
-
-// changeExpiry rewrites a live record, because the state hash covers its whole encoding.
-func (s *State) changeExpiry(lookup *keyLookup, expiry raft.LogTime) {
-	s.copiedSize += len(lookup.record.value)
-	s.keys.putGenerationRecord(lookup, lookup.record.key, lookup.record.value, expiry, lookup.record.generation)
 }
 
 func findSatisfiedFlags(oldExpiry, newExpiry raft.LogTime) ExpireFlags {
@@ -198,21 +160,89 @@ func findSatisfiedFlags(oldExpiry, newExpiry raft.LogTime) ExpireFlags {
 
 func (s *State) executePersist(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
-	_, expiry := lookup.getVisible()
+	value, expiry := lookup.getVisible()
 	if expiry == noExpiry {
 		return newIntegerResult(0)
 	}
-	s.changeExpiry(&lookup, noExpiry)
+	s.keys.putRecord(&lookup, command.Keys[0], value, noExpiry)
 	return newIntegerResult(1)
 }
 
-// IsDuplicateRequest reports whether encoded, a value of AppendCommand, has a request ID that is
-// remembered. Applying it now would at most change the status of that ID.
+// preparedRequest is the part of a debit or credit that does not depend on the stored data.
+type preparedRequest struct {
+	key     []byte
+	keyHash keyHash
+	digest  requestDigest
+	// change is the amount, negated for a debit.
+	change            int64
+	retention         time.Duration
+	hasExactRetention bool
+}
+
+func (s *State) prepareRequest(command *Command, sign int64, prepared *preparedRequest) {
+	key := command.Keys[0]
+	prepared.key, prepared.keyHash = key, s.keys.seed.computeHash(key)
+	prepared.digest = computeRequestDigest(key, command.RequestID)
+	prepared.change, prepared.retention, prepared.hasExactRetention = sign*command.Amount, command.Retention, command.HasExactRetention
+}
+
+// executeRequest executes a debit or a credit, unless its request ID is remembered.
+func (s *State) executeRequest(prepared *preparedRequest) Result {
+	if first, found := s.requests.findRequest(prepared.digest); found && !defect.NoDeduplication {
+		if first.change != prepared.change {
+			return Result{Kind: ResultIDConflict}
+		}
+		return first.getResult()
+	}
+	current := request{digest: prepared.digest, slot: uint16(slot.ComputeSlot(prepared.key)), change: prepared.change}
+	current.outcome, current.remaining = s.changeBalance(prepared)
+	granularity := max(1, prepared.retention/cohortsPerRetention)
+	expiry := computeExpiry(s.keys.now, prepared.retention, granularity)
+	if !prepared.hasExactRetention {
+		expiry = max(expiry, s.requests.getLastExpiry())
+	}
+	s.requests.addRequest(&current, expiry)
+	return current.getResult()
+}
+
+func (s *State) changeBalance(prepared *preparedRequest) (result outcome, remaining int64) {
+	key, change := prepared.key, prepared.change
+	lookup := s.keys.findHashedKey(key, prepared.keyHash)
+	if !lookup.isLive {
+		return outcomeNoKey, 0
+	}
+	balance, isInteger := resp.ParseInteger(lookup.record.value)
+	if !isInteger {
+		return outcomeNotInteger, 0
+	}
+	sum, isValid := addIntegers(balance, change)
+	if !isValid || change < 0 && sum < 0 {
+		return outcomeOutOfRange, balance
+	}
+	s.putInteger(&lookup, key, sum)
+	return outcomeApproved, sum
+}
+
+func (r *request) getResult() Result {
+	switch {
+	case r.outcome == outcomeNoKey:
+		return Result{Kind: ResultNoKey}
+	case r.outcome == outcomeNotInteger:
+		return Result{Kind: ResultNotInteger}
+	case r.outcome == outcomeOutOfRange && r.change > 0:
+		return Result{Kind: ResultOverflow}
+	default:
+		return Result{Kind: ResultDecision, IsApproved: r.outcome == outcomeApproved, Integer: r.remaining}
+	}
+}
+
+// IsDuplicateRequest reports whether encoded, a value of AppendCommand, is a debit or credit whose
+// request ID is remembered. Applying it now would add no data.
 func (s *State) IsDuplicateRequest(encoded []byte) bool {
 	var command Command
-	if DecodeCommand(encoded, &command) != nil || !getOperation(command.Op).hasRequestID || command.Validate() != nil {
+	if DecodeCommand(encoded, &command) != nil || !command.isValidRequest() {
 		return false
 	}
-	status, _ := s.GetOutcome(command.Keys[0], command.RequestID)
-	return status != StatusUnknown
+	_, found := s.requests.findRequest(computeRequestDigest(command.Keys[0], command.RequestID))
+	return found
 }

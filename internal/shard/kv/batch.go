@@ -2,59 +2,57 @@ package kv
 
 import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 
+// batchCommand is a command of a batch whose cache lines are being prefetched.
+type batchCommand struct {
+	encoded []byte
+	// request is set if isRequest, which means a valid debit or credit.
+	request   preparedRequest
+	isRequest bool
+}
+
 // ApplyBatch has the effect of ApplyCommand for each length-prefixed command of batch, but overlaps
 // their cache misses (journal/restart-time.md). If onResult is not nil, it runs after each command.
-func (s *State) ApplyBatch(batch []byte, result *Result, onResult func()) (err error) {
-	for reader := wire.NewReader(batch); reader.Len() > 0 && err == nil; {
-		var commands []Command
-		commands, err = s.decodeCommands(&reader)
-		s.prefetchCommands(commands)
+func (s *State) ApplyBatch(batch []byte, result *Result, onResult func()) error {
+	var buffer [prefetchBatchSize]batchCommand
+	for reader := wire.NewReader(batch); reader.Len() > 0; {
+		commands := buffer[:0]
+		for len(commands) < len(buffer) && reader.Len() > 0 {
+			commands = append(commands, batchCommand{encoded: reader.ReadBytes()})
+		}
+		s.prepareCommands(commands)
 		for i := range commands {
-			if *result = s.executeCommand(&commands[i]); onResult != nil {
+			if commands[i].isRequest {
+				s.sweepExpired(sweepBudgetPerKey)
+				*result = s.executeRequest(&commands[i].request)
+			} else if err := s.ApplyCommand(commands[i].encoded, result); err != nil {
+				return err
+			}
+			if onResult != nil {
 				onResult()
 			}
 		}
 	}
-	return err
+	return nil
 }
 
-// decodeCommands returns the next prefetchBatchSize commands, or those before a malformed one with its error.
-func (s *State) decodeCommands(reader *wire.Reader) ([]Command, error) {
-	count := 0
-	for ; count < prefetchBatchSize && reader.Len() > 0; count++ {
-		if count == len(s.batch) {
-			s.batch = append(s.batch, Command{})
-		}
-		if err := decodeLogCommand(reader.ReadBytes(), &s.batch[count]); err != nil {
-			return s.batch[:count], err
-		}
-	}
-	return s.batch[:count], nil
-}
-
-// prefetchCommands computes the digests of commands, and prefetches those and the first keys.
-func (s *State) prefetchCommands(commands []Command) {
-	var requestAddresses prefetchList
-	keyHashes, digestHashes := make([]keyHash, 0, prefetchBatchSize), make([]keyHash, 0, prefetchBatchSize)
+// prepareCommands prepares the requests, and prefetches their IDs and the first key of each command.
+// It skips a malformed command, which ApplyCommand reports in its turn.
+func (s *State) prepareCommands(commands []batchCommand) {
+	var addresses prefetchList
+	keyHashes := make([]keyHash, 0, prefetchBatchSize)
 	for i := range commands {
-		command := &commands[i]
-		if command.fillDigest(); command.Digest != (RequestDigest{}) {
-			requestAddresses.addHome(&s.requests.index, s.requests.computeHash(command.Digest))
-			if s.hasMutableTransactions() {
-				digestHashes = append(digestHashes, s.holds.seed.computeHash(command.Digest[:]))
-			}
+		current := &commands[i]
+		if DecodeCommand(current.encoded, &s.command) != nil || len(s.command.Keys) == 0 {
+			continue
 		}
-		for _, key := range command.Keys[:min(len(command.Keys), MaxAuthorizationKeys)] {
-			if keyHashes = append(keyHashes, s.keys.seed.computeHash(key)); len(keyHashes) == prefetchBatchSize {
-				s.keys.prefetchHashes(keyHashes)
-				keyHashes = keyHashes[:0]
-			}
+		if current.isRequest = s.command.isValidRequest(); current.isRequest {
+			s.prepareRequest(&s.command, getOperation(s.command.Op).requestSign, &current.request)
+			addresses.addHome(&s.requests.index, s.requests.computeHash(current.request.digest))
+			keyHashes = append(keyHashes, current.request.keyHash)
+		} else {
+			keyHashes = append(keyHashes, s.keys.seed.computeHash(s.command.Keys[0]))
 		}
 	}
-	requestAddresses.loadAll()
+	addresses.loadAll()
 	s.keys.prefetchHashes(keyHashes)
-	if len(digestHashes) > 0 {
-		s.holds.prefetchHashes(digestHashes)
-		s.transactions.prefetchHashes(digestHashes)
-	}
 }

@@ -51,7 +51,6 @@ type cellArray struct {
 type cellStore struct {
 	arrays      []cellArray // by size class, up to the largest that was used
 	memoryUsage int64
-	shared      *sharedTable
 }
 
 // getCell returns the memory of a cell, valid until the next allocation or release.
@@ -65,20 +64,16 @@ func (s *cellStore) getLastCell(class int) reference {
 	return newCellReference(class, s.arrays[class].cellCount-1)
 }
 
-func (s *cellStore) getArray(class int) *cellArray {
+func (s *cellStore) allocateCell(class int) reference {
 	for len(s.arrays) <= class {
 		s.arrays = append(s.arrays, cellArray{})
 	}
-	return &s.arrays[class]
-}
-
-func (s *cellStore) allocateCell(class int) reference {
-	array := s.getArray(class)
+	array := &s.arrays[class]
 	if array.cellCount == 1<<positionBits {
 		panic(fmt.Sprintf("kv: %d records of %d bytes exceed MaxMemoryUsage", array.cellCount, cellSizes[class]))
 	}
 	array.cellCount++
-	s.shared.growRegion(&array.memory, firstCellRegion+class, array.cellCount*cellSizes[class])
+	array.memory.growMemory(array.cellCount * cellSizes[class])
 	s.memoryUsage += int64(cellSizes[class])
 	return s.getLastCell(class)
 }

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -49,22 +48,6 @@ const (
 	// These occur only in the encoding, for OpDebit and OpCredit with HasExactRetention.
 	opExactDebit
 	opExactCredit
-	// OpTrackedDebit is OpDebit with an exact retention that also records the generation of the balance, for OpVoid.
-	OpTrackedDebit
-	// OpForcedDebit is OpTrackedDebit that may leave a negative balance. It also returns Overflow.
-	OpForcedDebit
-	// OpSetWithID uses the fields of OpSet, RequestID and Retention. It has the same results, and IDConflict.
-	OpSetWithID
-	// OpAuthorize uses Keys, as many KeyOptions, Amount, RequestID, Retention, Mode, TTL (of the hold, 0 for none)
-	// and HoldID. It returns Authorization, NoKey, NotInteger, Overflow, IDConflict, NoHold or OtherKeys.
-	OpAuthorize
-	// OpCapture uses Keys[0], Amount, RequestID and Retention. It returns Status, NoHold, Overflow or IDConflict.
-	OpCapture
-	// OpVoid uses Keys[0], RequestID and Retention. It returns Status, Overflow or IDConflict.
-	OpVoid
-	// OpReleaseHold uses Digest, Retention, and the charged keys of that hold as Keys. It returns the
-	// Integer 1 if the hold was open and due, and otherwise 0. It comes from State.VisitDueHolds.
-	OpReleaseHold
 	opLimit
 )
 
@@ -109,19 +92,6 @@ type Command struct {
 	// HasExactRetention lets the request ID expire before earlier ones with a longer Retention. Without it, the
 	// ID is kept as long as all of those. It needs ExactRetentionVersion.
 	HasExactRetention bool
-
-	KeyOptions []KeyOption
-	Mode       Mode
-	// HoldID, if not empty, is the request ID of the hold to raise.
-	HoldID []byte
-	// Digest is encoded only for OpReleaseHold. For an operation with a RequestID, the State fills it in.
-	Digest RequestDigest
-}
-
-func (c *Command) fillDigest() {
-	if getOperation(c.Op).hasRequestID && len(c.Keys) > 0 && c.Digest == (RequestDigest{}) {
-		c.Digest = ComputeRequestDigest(c.Keys[0], c.RequestID)
-	}
 }
 
 // Validate returns an error if the operation is unknown, or a field that it uses is out of range. ApplyCommand
@@ -161,27 +131,17 @@ func (c *Command) validateSet() error {
 }
 
 func (c *Command) validateRequest() error {
-	if c.Amount <= 0 {
-		return fmt.Errorf("%w: amount %d must be positive", ErrInvalidCommand, c.Amount)
+	if c.Amount <= 0 || c.Retention <= 0 {
+		return fmt.Errorf("%w: amount %d and retention %v must be positive", ErrInvalidCommand, c.Amount, c.Retention)
 	}
-	return c.validateRequestID()
-}
-
-func (c *Command) validateSetWithID() error { return cmp.Or(c.validateSet(), c.validateRequestID()) }
-
-func (c *Command) validateRequestID() error {
-	if c.Retention <= 0 {
-		return fmt.Errorf("%w: retention %v must be positive", ErrInvalidCommand, c.Retention)
-	}
-	return CheckRequestIDSize(c.RequestID)
-}
-
-// CheckRequestIDSize returns an error if requestID exceeds MaxRequestIDSize.
-func CheckRequestIDSize(requestID []byte) error {
-	if len(requestID) > MaxRequestIDSize {
-		return fmt.Errorf("%w: request ID of %d bytes exceeds the limit of %d", ErrInvalidCommand, len(requestID), MaxRequestIDSize)
+	if len(c.RequestID) > MaxRequestIDSize {
+		return fmt.Errorf("%w: request ID of %d bytes exceeds the limit of %d", ErrInvalidCommand, len(c.RequestID), MaxRequestIDSize)
 	}
 	return nil
+}
+
+func (c *Command) isValidRequest() bool {
+	return getOperation(c.Op).requestSign != 0 && c.Validate() == nil
 }
 
 func checkSizes(name string, items [][]byte, limit int) error {

@@ -65,14 +65,13 @@ func (s *expirySchedule) addTotals(expiry raft.LogTime, change totals) {
 	}
 }
 
-// removeExpired removes the groups that have expired at now, also from expiring, and returns their sum.
-func (s *expirySchedule) removeExpired(now raft.LogTime, expiring *expiryTotals) (expired totals) {
+// removeExpired removes the groups that have expired at now, and returns their sum.
+func (s *expirySchedule) removeExpired(now raft.LogTime) (expired totals) {
 	for s.countGroups() > 0 && s.nextExpiry <= now {
 		group, _ := s.groups.Min()
 		if s.nextExpiry = group.expiry; group.expiry <= now {
 			s.groups.DeleteMin()
 			expired.addTotals(group.totals)
-			expiring.addRecords(group.expiry, -group.count)
 		}
 	}
 	return expired

@@ -80,9 +80,8 @@ func scanAllKeys(state *State) (keys []string) {
 	}
 }
 
-func takeSnapshot(state *State) [][]byte { return finishSnapshot(state.BeginSnapshot()) }
-
-func finishSnapshot(snapshot *Snapshot) (chunks [][]byte) {
+func takeSnapshot(state *State) (chunks [][]byte) {
+	snapshot := state.BeginSnapshot()
 	defer snapshot.Close()
 	for isLast := false; !isLast; {
 		var chunk []byte

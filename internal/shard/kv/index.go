@@ -3,7 +3,6 @@ package kv
 import (
 	"fmt"
 	"iter"
-	"unsafe"
 
 	"github.com/dchest/siphash"
 )
@@ -52,12 +51,10 @@ type segmentPointer struct{ number, depth uint32 }
 type hashIndex struct {
 	memory  region
 	entries []indexEntry // a view of memory
-	shared  *sharedTable
-	// directory is a view of directoryMemory, with 1<<depth elements.
-	directoryMemory region
-	directory       []segmentPointer
-	depth           uint32
-	segmentSize     int
+	// directory has 1<<depth elements.
+	directory   []segmentPointer
+	depth       uint32
+	segmentSize int
 	// entryCounts holds the number of entries in each segment.
 	entryCounts []uint16
 
@@ -116,8 +113,7 @@ func (x *hashIndex) insertEntry(entry indexEntry) {
 		return
 	}
 	if x.directory == nil {
-		x.entryCounts, x.segmentSize = []uint16{0}, minSegmentSize
-		x.growDirectory()
+		x.directory, x.entryCounts, x.segmentSize = []segmentPointer{{}}, []uint16{0}, minSegmentSize
 		x.growMemory()
 	}
 	for !x.tryInsert(entry) {
@@ -171,11 +167,12 @@ func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
 		panic(fmt.Sprintf("kv: too many index entries have hash %#x", hash))
 	}
 	if pointer.depth == x.depth {
-		x.depth++
-		x.growDirectory()
-		for i := len(x.directory) - 1; i > 0; i-- {
-			x.directory[i] = x.directory[i/2]
+		directory := make([]segmentPointer, 2*len(x.directory))
+		for i := range directory {
+			directory[i] = x.directory[i/2]
 		}
+		x.directory = directory
+		x.depth++
 	}
 	aliasCount := 1 << (x.depth - pointer.depth)
 	start := int(hash>>(hashBits-pointer.depth)) * aliasCount
@@ -186,14 +183,9 @@ func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
 	x.entryCounts = append(x.entryCounts, 0)
 }
 
-func (x *hashIndex) growDirectory() {
-	x.shared.growRegion(&x.directoryMemory, directoryRegion, int(unsafe.Sizeof(segmentPointer{}))<<x.depth)
-	x.directory = viewElements[segmentPointer](&x.directoryMemory)[:1<<x.depth]
-}
-
 func (x *hashIndex) growMemory() {
-	x.shared.growRegion(&x.memory, entryRegion, int(x.getMemoryUsage()))
-	x.entries = viewElements[indexEntry](&x.memory)
+	x.memory.growMemory(int(x.getMemoryUsage()))
+	x.entries = viewEntries(&x.memory)
 }
 
 // findEntry returns the position of entry, which must exist.
@@ -224,14 +216,8 @@ func (x *hashIndex) removeEntry(entry indexEntry) {
 	x.entryCounts[pointer.number]--
 }
 
-// A scan stops only at multiples of scanGranularity, which leaves more bits of a cursor to its fingerprint.
-const (
-	scanPositionBits = 23
-	scanGranularity  = 1 << (hashBits - scanPositionBits)
-)
-
 // scanEntries visits about count entries in hash order, beginning at start. It returns the hash at
-// which to continue, or 0 at the end. That hash is a multiple of scanGranularity.
+// which to continue, or 0 at the end. It never stops between entries with equal hashes.
 func (x *hashIndex) scanEntries(start keyHash, count int, visit func(reference)) (next keyHash) {
 	// segmentCost is charged against count, which bounds the work in an almost empty index.
 	const segmentCost = 16
@@ -244,12 +230,11 @@ func (x *hashIndex) scanEntries(start keyHash, count int, visit func(reference))
 			if entry == 0 {
 				continue
 			}
-			position := entry.getHash() / scanGranularity * scanGranularity
-			if count <= 0 && position != previous {
-				return position
+			if count <= 0 && entry.getHash() != previous {
+				return entry.getHash()
 			}
 			visit(entry.getReference())
-			previous = position
+			previous = entry.getHash()
 			count--
 		}
 		pointer, _, _ := x.locateHash(start)
@@ -265,7 +250,6 @@ func (x *hashIndex) getMemoryUsage() int64 {
 
 func (x *hashIndex) freeMemory() {
 	x.memory.freeMemory()
-	x.directoryMemory.freeMemory()
 	x.deferred.freeMemory()
 	*x = hashIndex{}
 }

@@ -1,5 +1,7 @@
 package kv
 
+import "unsafe"
+
 // deferEntries makes the empty index x collect entries without indexing them, until buildSegments.
 // That avoids a cache miss for each entry, and all splits (journal/key-table.md).
 func (x *hashIndex) deferEntries() { x.isDeferring = true }
@@ -7,7 +9,11 @@ func (x *hashIndex) deferEntries() { x.isDeferring = true }
 func (x *hashIndex) appendDeferredEntry(entry indexEntry) {
 	x.deferredCount++
 	x.deferred.growMemory(x.deferredCount * entrySize)
-	viewElements[indexEntry](&x.deferred)[x.deferredCount-1] = entry
+	viewEntries(&x.deferred)[x.deferredCount-1] = entry
+}
+
+func viewEntries(memory *region) []indexEntry {
+	return unsafe.Slice((*indexEntry)(unsafe.Pointer(unsafe.SliceData(memory.data))), len(memory.data)/entrySize)
 }
 
 // buildSegments indexes the deferred entries. It calls isDuplicate for references with equal
@@ -15,8 +21,8 @@ func (x *hashIndex) appendDeferredEntry(entry indexEntry) {
 func (x *hashIndex) buildSegments(isDuplicate func(first, second reference) bool) (hasDuplicate bool) {
 	deferred := x.deferred
 	defer deferred.freeMemory()
-	entries := viewElements[indexEntry](&deferred)[:x.deferredCount]
-	*x = hashIndex{shared: x.shared}
+	entries := viewEntries(&deferred)[:x.deferredCount]
+	*x = hashIndex{}
 	if len(entries) > computeEntryLimit(maxSegmentSize) {
 		entries = x.partitionEntries(entries)
 		for number := range x.entryCounts {
@@ -102,8 +108,7 @@ func (x *hashIndex) partitionEntries(entries []indexEntry) (remaining []indexEnt
 	for len(entries)>>x.depth > computeEntryLimit(maxSegmentSize) {
 		x.depth++
 	}
-	x.growDirectory()
-	x.entryCounts, x.segmentSize = make([]uint16, 1<<x.depth), maxSegmentSize
+	x.directory, x.entryCounts, x.segmentSize = make([]segmentPointer, 1<<x.depth), make([]uint16, 1<<x.depth), maxSegmentSize
 	for number := range x.directory {
 		x.directory[number] = segmentPointer{number: uint32(number), depth: x.depth}
 	}

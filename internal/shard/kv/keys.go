@@ -16,19 +16,12 @@ type keyTable struct {
 	now   raft.LogTime
 	index hashIndex
 	cells cellStore
-	large largeCells
 
 	// live and expired partition the stored records.
 	live, expired totals
+	schedule      expirySchedule
 	isSweeping    bool
 	sweepCursor   reference
-
-	// schedule holds the live records that expire soon, and bounds locates the unscheduledCount others that expire.
-	schedule         expirySchedule
-	bounds           expiryBounds
-	unscheduledCount int
-	horizon          raft.LogTime
-	expiring         expiryTotals
 
 	// snapshot, if not nil, must see every cell before it changes.
 	snapshot *keySnapshot
@@ -79,17 +72,11 @@ func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
 
 // putRecord stores a record. lookup is the result of find for key. value may alias the old record.
 func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
-	t.putGenerationRecord(lookup, key, value, expiry, noGeneration)
-}
-
-// putGenerationRecord is putRecord for a balance that may have been charged.
-func (t *keyTable) putGenerationRecord(lookup *keyLookup, key, value []byte, expiry raft.LogTime, balanceGeneration generation) {
-	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry, balanceGeneration)
+	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry)
 	class := findSizeClass(len(t.scratch))
 	cell := lookup.cell
 	if lookup.isStored && cell.getClass() == class {
 		t.retireRecord(lookup)
-		t.snapshot.preserveRecord(cell, &lookup.record)
 	} else {
 		if lookup.isStored {
 			t.removeRecord(lookup)
@@ -100,13 +87,7 @@ func (t *keyTable) putGenerationRecord(lookup *keyLookup, key, value []byte, exp
 }
 
 func (t *keyTable) addCell(hash keyHash, class int) reference {
-	t.beginWrite()
-	cell, found := t.large.findUnlinked(class)
-	if found {
-		t.claimUnlinkedCell(cell)
-	} else {
-		cell = t.cells.allocateCell(class)
-	}
+	cell := t.cells.allocateCell(class)
 	t.index.insertEntry(newIndexEntry(hash, cell))
 	return cell
 }
@@ -115,71 +96,50 @@ func (t *keyTable) addCell(hash keyHash, class int) reference {
 func (t *keyTable) storeRecord(cell reference, encoded []byte, expiry raft.LogTime) {
 	copy(t.cells.getCell(cell), encoded)
 	record := keyRecord{expiry: expiry, encoded: encoded}
-	t.coverExpiry(cell, expiry)
-	summary := summarizeRecord(&record)
-	if cell.isLarge() {
-		t.large.getCell(cell).hash = summary.hash
-	}
-	t.updateTotals(cell, &record, summary)
+	t.updateTotals(&record, summarizeRecord(&record))
 }
 
-// removeRecord deletes a stored record.
+// removeRecord deletes a stored record, and moves the last record of its size class into the gap.
 func (t *keyTable) removeRecord(lookup *keyLookup) {
 	t.retireRecord(lookup)
 	t.index.removeEntry(newIndexEntry(lookup.hash, lookup.cell))
-	if lookup.cell.isLarge() {
-		t.large.addUnlinked(lookup.cell)
-		return
-	}
-	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
-	t.freeCell(lookup.cell)
-}
-
-// freeCell moves the last record of its size class into cell, which is unused.
-func (t *keyTable) freeCell(cell reference) {
-	t.beginWrite()
-	class := cell.getClass()
-	if last := t.cells.getLastCell(class); last != cell {
+	class := lookup.cell.getClass()
+	if last := t.cells.getLastCell(class); last != lookup.cell {
 		var moved keyRecord
 		t.readRecord(last, &moved)
 		t.snapshot.preserveRecord(last, &moved)
-		t.moveExpiry(&moved, last, cell)
-		t.index.replaceReference(t.seed.computeHash(moved.key), last, cell)
-		copy(t.cells.getCell(cell), moved.encoded)
-		if cell.isLarge() {
-			*t.large.getCell(cell) = *t.large.getCell(last)
-		}
+		t.index.replaceReference(t.seed.computeHash(moved.key), last, lookup.cell)
+		copy(t.cells.getCell(lookup.cell), moved.encoded)
 	}
 	t.cells.releaseLastCell(class)
 }
 
-// retireRecord subtracts a stored record from the totals.
+// retireRecord prepares a stored record for being overwritten.
 func (t *keyTable) retireRecord(lookup *keyLookup) {
-	t.beginWrite()
-	t.updateTotals(lookup.cell, &lookup.record, t.summarizeCell(lookup.cell, &lookup.record).negateTotals())
-}
-
-// summarizeCell is summarizeRecord for a stored record, in constant time.
-func (t *keyTable) summarizeCell(cell reference, record *keyRecord) totals {
-	if cell.isLarge() {
-		return totals{count: 1, size: int64(len(record.encoded)), hash: t.large.getCell(cell).hash}
-	}
-	return summarizeRecord(record)
+	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
+	t.updateTotals(&lookup.record, summarizeRecord(&lookup.record).negateTotals())
 }
 
 func summarizeRecord(record *keyRecord) totals {
 	return totals{count: 1, size: int64(len(record.encoded)), hash: xxhash.Sum64(record.encoded)}
 }
 
-func (t *keyTable) updateTotals(cell reference, record *keyRecord, change totals) {
+func (t *keyTable) updateTotals(record *keyRecord, change totals) {
 	if record.isExpired(t.now) {
 		t.expired.addTotals(change)
 		return
 	}
 	t.live.addTotals(change)
 	if record.expiry != noExpiry {
-		t.updateSchedule(cell, record.expiry, change)
+		t.schedule.addTotals(record.expiry, change)
 	}
+}
+
+func (t *keyTable) advanceTime(now raft.LogTime) {
+	t.now = now
+	expired := t.schedule.removeExpired(now)
+	t.live.addTotals(expired.negateTotals())
+	t.expired.addTotals(expired)
 }
 
 // needsSweep reports whether a pass over the cells is in progress or worthwhile. The ratio
@@ -189,12 +149,10 @@ func (t *keyTable) needsSweep() bool {
 	return t.expired.count > 0 && (t.isSweeping || t.expired.size*liveToExpiredRatio >= t.live.size)
 }
 
-// bytesPerUnit converts a unit of budget, the work of about one random memory access, to bytes of sequential access.
-const bytesPerUnit = 512
-
-// sweepExpired frees expired records.
+// sweepExpired frees expired records. A unit of budget is about the work of one random memory access.
 func (t *keyTable) sweepExpired(budget int) {
-	const inspectionCost, removalCost = 64, 3 * bytesPerUnit
+	// The work is counted in bytes of sequential access.
+	const bytesPerUnit, inspectionCost, removalCost = 512, 64, 3 * 512
 	for remaining := budget * bytesPerUnit; remaining > 0 && t.needsSweep(); remaining -= inspectionCost {
 		class, position := t.sweepCursor.getClass(), t.sweepCursor.getPosition()
 		t.isSweeping = class < len(t.cells.arrays)
@@ -205,10 +163,10 @@ func (t *keyTable) sweepExpired(budget int) {
 			t.sweepCursor = newCellReference(class+1, 0)
 		default:
 			lookup := keyLookup{cell: t.sweepCursor}
-			if t.readRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) && !t.large.isUnlinked(lookup.cell) {
+			if t.readRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) {
 				lookup.hash = t.seed.computeHash(lookup.record.key)
 				t.removeRecord(&lookup)
-				remaining -= removalCost + min(cellSizes[class], minLargeSize)
+				remaining -= removalCost + cellSizes[class]
 			} else {
 				t.sweepCursor++
 			}
@@ -217,26 +175,11 @@ func (t *keyTable) sweepExpired(budget int) {
 	t.isSweeping = t.isSweeping && t.expired.count > 0
 }
 
-// runMaintenance makes one step of the sweep and of the scheduling, and reports whether either has more to do.
-func (t *keyTable) runMaintenance(budget int) (hasMore bool) {
-	const blockCost = boundFanout / 2
-	t.sweepExpired(budget)
-	for ; budget > 0 && t.scheduleBlock(t.horizon); budget -= blockCost {
-	}
-	t.freeUnlinkedCells(budget * bytesPerUnit)
-	return t.needsSweep() || t.needsScheduling() || t.large.unlinkedSize > 0
-}
-
-func (t *keyTable) beginSweep() { t.isSweeping = t.expired.count > 0 }
-
 func (t *keyTable) getMemoryUsage() int64 {
-	return t.index.getMemoryUsage() + t.cells.memoryUsage - t.large.unlinkedSize + t.schedule.getMemoryUsage()
+	return t.index.getMemoryUsage() + t.cells.memoryUsage + t.schedule.getMemoryUsage()
 }
 
 func (t *keyTable) freeMemory() {
-	shared := t.index.shared
-	t.beginWrite()
 	t.index.freeMemory()
 	t.cells.freeMemory()
-	shared.freeMemory()
 }

@@ -35,21 +35,6 @@ var logFormatSamples = []struct {
 	{"0901016b0601690e", raft.FeatureVersionBase, newSampleRequest(OpCredit, false)},
 	{"0a01016b0601690e", ExactRetentionVersion, newSampleRequest(OpDebit, true)},
 	{"0b01016b0601690e", ExactRetentionVersion, newSampleRequest(OpCredit, true)},
-	{"0c01016b0601690e", AuthorizationVersion, newSampleRequest(OpTrackedDebit, false)},
-	{"0d01016b0601690e", AuthorizationVersion, newSampleRequest(OpForcedDebit, false)},
-	{"0e01016b01017603016501000a01690e", AuthorizationVersion, Command{
-		Op: OpSetWithID, Keys: sampleKeys, Values: sampleValues, Condition: ConditionIfEqual, Expected: []byte("e"), ReturnsPrevious: true, TTL: 5,
-		RequestID: []byte("i"), Retention: 7,
-	}},
-	{"0f01016b0601690e0101011210010a0168", AuthorizationVersion, Command{
-		Op: OpAuthorize, Keys: sampleKeys, Amount: 3, RequestID: []byte("i"), Retention: 7, Mode: ModePartial, TTL: 5, HoldID: []byte("h"),
-		KeyOptions: []KeyOption{{Role: RoleCount, HasInitial: true, InitialValue: 9, InitialTTL: 8}},
-	}},
-	{"1001016b0601690e", AuthorizationVersion, newSampleRequest(OpCapture, false)},
-	{"1101016b01690e", AuthorizationVersion, Command{Op: OpVoid, Keys: sampleKeys, RequestID: []byte("i"), Retention: 7}},
-	{"1201016b010000000000000000000000000000020e", AuthorizationVersion, Command{
-		Op: OpReleaseHold, Keys: sampleKeys, Digest: RequestDigest{0: 1, 15: 2}, Retention: 7,
-	}},
 }
 
 func newSampleRequest(op Op, hasExactRetention bool) Command {

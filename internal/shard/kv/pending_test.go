@@ -9,8 +9,8 @@ import (
 )
 
 func TestDamagedEntryMayWriteEveryKey(t *testing.T) {
-	pending := PendingKeys{PendingSet: new(PendingSet)}
-	pending.AddEntry(&raft.Entry{Index: 2, Type: raft.EntryCommands, Checksum: 1}, newTestState(t, 1), 1)
+	var pending PendingKeys
+	pending.AddEntry(&raft.Entry{Index: 2, Type: raft.EntryCommands, Checksum: 1})
 	require.True(t, pending.IsWrittenAfter([]byte("key"), 1))
 	require.False(t, pending.IsWrittenAfter([]byte("key"), 2))
 }

@@ -1,9 +1,6 @@
 package kv
 
-import (
-	"slices"
-	"unsafe"
-)
+import "unsafe"
 
 const (
 	// prefetchBatchSize is about the number of lookups whose cache misses one core can overlap.
@@ -61,50 +58,11 @@ func (t *keyTable) prefetchHashes(hashes []keyHash) {
 	}
 	addresses.loadAll()
 	for _, hash := range hashes {
-		addresses.addRecord(t, hash)
+		for target := range t.index.findReferences(hash) {
+			cell := t.cells.getCell(target)
+			addresses.addPair(&cell[0], &cell[min(len(cell), cacheLineSize)-1])
+			break
+		}
 	}
 	addresses.loadAll()
-}
-
-// addRecord adds the first record with hash, if there is one.
-func (l *prefetchList) addRecord(table *keyTable, hash keyHash) {
-	for target := range table.index.findReferences(hash) {
-		cell := table.cells.getCell(target)
-		l.addPair(&cell[0], &cell[min(len(cell), cacheLineSize)-1])
-		return
-	}
-}
-
-// Lookup is a search for Key in State. PrefetchLookups skips one whose State is nil.
-type Lookup struct {
-	State *State
-	Key   []byte
-	hash  keyHash
-}
-
-// PrefetchLookups is State.PrefetchKeys for keys of several states.
-func PrefetchLookups(lookups []Lookup) {
-	var addresses prefetchList
-	for batch := range slices.Chunk(lookups, prefetchBatchSize) {
-		for i := range batch {
-			if l := &batch[i]; l.State != nil {
-				l.hash = l.State.keys.seed.computeHash(l.Key)
-				addresses.addHome(&l.State.keys.index, l.hash)
-			}
-		}
-		addresses.loadAll()
-		for i := range batch {
-			if l := &batch[i]; l.State != nil {
-				addresses.addRecord(&l.State.keys, l.hash)
-			}
-		}
-		addresses.loadAll()
-	}
-}
-
-// GetValue is State.GetValue. It requires PrefetchLookups.
-func (l *Lookup) GetValue() (value []byte, found bool) {
-	lookup := l.State.keys.findHashedKey(l.Key, l.hash)
-	value, _ = lookup.getVisible()
-	return value, lookup.isLive
 }

@@ -32,8 +32,8 @@ func sampleBytes(items ...string) *rapid.Generator[[]byte] {
 var (
 	keyGenerator   = sampleBytes("a", "ab", "b", "", "c", "d", strings.Repeat("k", 40), strings.Repeat("k", MaxKeySize))
 	valueGenerator = sampleBytes("100", "0", "7", "-3", "", "x", "007", "9223372036854775807", "-9223372036854775808",
-		strings.Repeat("v", 30), strings.Repeat("v", 200), strings.Repeat("v", minLargeSize), strings.Repeat("v", snapshotStepSize))
-	durationGenerator = rapid.SampledFrom([]time.Duration{0, 1, time.Millisecond, 2500 * time.Microsecond, 10 * time.Millisecond, horizonDuration / 2, horizonDuration + time.Millisecond})
+		strings.Repeat("v", 30), strings.Repeat("v", 200), strings.Repeat("v", snapshotStepSize))
+	durationGenerator = rapid.SampledFrom([]time.Duration{0, 1, time.Millisecond, 2500 * time.Microsecond, 10 * time.Millisecond})
 )
 
 func drawCommand(t *rapid.T) *Command {

@@ -12,41 +12,24 @@ const noExpiry raft.LogTime = 0
 
 // keyRecord is a key with its value. Memory and snapshots share its encoding:
 //
-//	varint  2*len(key) + (1 if there is an expiry time) + (generationFlag if there is a generation)
+//	varint  2*len(key) + (1 if there is an expiry time)
 //	varint  len(value)
-//	uint32  generation, little endian, if any
 //	uint64  expiry time, little endian, if any
 //	key, value
 type keyRecord struct {
 	key, value []byte
 	expiry     raft.LogTime
-	generation generation
 	// encoded is the whole encoding. key and value alias it.
 	encoded []byte
 }
 
 func (r *keyRecord) isExpired(now raft.LogTime) bool { return r.expiry != noExpiry && r.expiry <= now }
 
-const (
-	// generationFlag exceeds the first field of every record without a generation.
-	generationFlag = 2 * (MaxKeySize + 1)
-	// maxRecordValueSize allows for the transaction of a SET that returned a value of MaxValueSize.
-	maxRecordValueSize = MaxValueSize + 64
-)
-
-func appendKeyRecord(buffer, key, value []byte, expiry raft.LogTime, balanceGeneration generation) []byte {
-	keyField := 2 * len(key)
-	if expiry != noExpiry {
-		keyField++
-	}
-	if balanceGeneration != noGeneration {
-		keyField += generationFlag
-	}
-	buffer = wire.AppendUint(wire.AppendUint(buffer, keyField), len(value))
-	if balanceGeneration != noGeneration {
-		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(balanceGeneration))
-	}
-	if expiry != noExpiry {
+func appendKeyRecord(buffer, key, value []byte, expiry raft.LogTime) []byte {
+	if expiry == noExpiry {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, 2*len(key)), len(value))
+	} else {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, 2*len(key)+1), len(value))
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(expiry))
 	}
 	return append(append(buffer, key...), value...)
@@ -59,19 +42,12 @@ func (r *keyRecord) decodeRecord(data []byte) (isValid bool) {
 		return false
 	}
 	valueSize, valueFieldSize := binary.Uvarint(data[keyFieldSize:])
-	if valueFieldSize <= 0 || keyField >= 2*generationFlag || valueSize > maxRecordValueSize {
+	if valueFieldSize <= 0 || keyField/2 > MaxKeySize || valueSize > MaxValueSize {
 		return false
-	}
-	keyStart := keyFieldSize + valueFieldSize
-	if r.generation = noGeneration; keyField >= generationFlag {
-		if keyField, keyStart = keyField-generationFlag, keyStart+generationSize; keyStart > len(data) {
-			return false
-		}
-		r.generation = generation(binary.LittleEndian.Uint32(data[keyStart-generationSize:]))
 	}
 	const expirySize = 8
 	hasExpiry := keyField % 2
-	keyStart += int(hasExpiry) * expirySize
+	keyStart := keyFieldSize + valueFieldSize + int(hasExpiry)*expirySize
 	valueStart := keyStart + int(keyField/2)
 	end := valueStart + int(valueSize)
 	if end > len(data) {

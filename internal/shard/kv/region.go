@@ -2,7 +2,6 @@ package kv
 
 import (
 	"fmt"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,15 +20,6 @@ type region struct {
 	data []byte
 	// touchedSize is the length of the prefix of data that may be resident.
 	touchedSize int
-	// shared is nil unless data maps it from offset.
-	shared SharedMemory
-	offset int64
-}
-
-// viewElements returns the data of memory as a slice of Element, which holds no pointer.
-func viewElements[Element any](memory *region) []Element {
-	first := (*Element)(unsafe.Pointer(unsafe.SliceData(memory.data)))
-	return unsafe.Slice(first, len(memory.data)/int(unsafe.Sizeof(*first)))
 }
 
 // growMemory makes the first size bytes usable. Bytes that were never written are zero.
@@ -45,16 +35,11 @@ func (r *region) growCapacity(size int) {
 	for capacity < size {
 		capacity *= 2
 	}
-	switch {
-	case r.shared != nil:
-		data, err := r.shared.MapRange(r.offset, capacity, r.data)
-		checkMemoryCall("shared mapping", capacity, err)
-		r.data = data
-	case r.isLarge():
+	if r.isMapped() {
 		data, err := unix.Mremap(r.data, capacity, unix.MREMAP_MAYMOVE)
 		checkMemoryCall("mremap", capacity, err)
 		r.data = data
-	default:
+	} else {
 		data := allocateMemory(capacity)
 		copy(data, r.data)
 		r.data = data
@@ -65,29 +50,23 @@ func (r *region) growCapacity(size int) {
 // that a size that oscillates causes no system calls.
 func (r *region) shrinkMemory(size int) {
 	keptSize := roundUp(size+releaseSize/2, releaseSize)
-	if !r.isLarge() || keptSize >= r.touchedSize {
+	if !r.isMapped() || keptSize >= r.touchedSize {
 		return
 	}
 	unused := r.data[keptSize:roundUp(r.touchedSize, releaseSize)]
-	if r.shared != nil {
-		checkMemoryCall("fallocate", len(unused), r.shared.FreeRange(r.offset+int64(keptSize), int64(len(unused))))
-	} else {
-		checkMemoryCall("madvise", len(unused), unix.Madvise(unused, unix.MADV_DONTNEED))
-	}
+	checkMemoryCall("madvise", len(unused), unix.Madvise(unused, unix.MADV_DONTNEED))
 	r.touchedSize = keptSize
 }
 
-// freeMemory empties the region. Shared memory is only unmapped, because its table frees it.
+// freeMemory empties the region.
 func (r *region) freeMemory() {
-	if r.shared != nil {
-		checkMemoryCall("munmap", len(r.data), r.shared.UnmapRange(r.data))
-	} else if r.isLarge() {
+	if r.isMapped() {
 		checkMemoryCall("munmap", len(r.data), unix.Munmap(r.data))
 	}
 	*r = region{}
 }
 
-func (r *region) isLarge() bool { return len(r.data) > maxHeapRegionSize }
+func (r *region) isMapped() bool { return len(r.data) > maxHeapRegionSize }
 
 func allocateMemory(size int) []byte {
 	if size <= maxHeapRegionSize {

@@ -7,18 +7,17 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 )
 
-// RequestDigest identifies a request ID on one key: the first 128 bits of a SHA-256 digest.
+// requestDigest identifies a request ID on one key: the first 128 bits of a SHA-256 digest.
 // With a billion IDs remembered, a new one collides with a probability below 1e-29.
-type RequestDigest [16]byte
+type requestDigest [16]byte
 
-// ComputeRequestDigest returns the digest of requestID on key.
-func ComputeRequestDigest(key, requestID []byte) RequestDigest {
+func computeRequestDigest(key, requestID []byte) requestDigest {
 	var buffer [256]byte
 	digest := sha256.Sum256(append(wire.AppendBytes(buffer[:0], key), requestID...))
-	return RequestDigest(digest[:])
+	return requestDigest(digest[:])
 }
 
-// outcome is the remembered result of a command. The values are part of the snapshot format.
+// outcome is the remembered result of a debit or credit. The values are part of the snapshot format.
 type outcome uint8
 
 const (
@@ -27,61 +26,38 @@ const (
 	outcomeOutOfRange
 	outcomeNoKey
 	outcomeNotInteger
-	// Only a transaction can have the following outcomes.
-	outcomeOverflow
-	outcomePartial
-	outcomeBlocked
-	// outcomeNoHold keeps the Status of the ID to raise in transaction.firstAmount.
-	outcomeNoHold
-	outcomeOtherKeys
-	outcomeNil
-	outcomeLimit
-
-	// outcomeCount is the number of outcomes that a request can have.
-	outcomeCount = outcomeOverflow
+	outcomeCount
 )
 
 // request is a remembered debit or credit. Memory and snapshots share its encoding:
 //
 //	[16]byte       digest
 //	uint16         slot*outcomeCount + outcome, little endian
-//	byte, uint32   0, which is no valid change, and the generation, if there is one
 //	zigzag varint  change
 //	zigzag varint  remaining
 type request struct {
-	digest RequestDigest
+	digest requestDigest
 	// slot is the hash slot of the key, which lets a restore assign the request to another shard.
 	slot    uint16
 	outcome outcome
 	// change is the amount, negated for a debit.
 	change    int64
 	remaining int64
-	// generation is that of the balance that an OpTrackedDebit has charged.
-	generation generation
 }
 
-const maxRequestSize = len(RequestDigest{}) + 2 + 1 + generationSize + 2*binary.MaxVarintLen64
+const maxRequestSize = len(requestDigest{}) + 2 + 2*binary.MaxVarintLen64
 
 func appendRequest(buffer []byte, r *request) []byte {
 	buffer = append(buffer, r.digest[:]...)
 	buffer = binary.LittleEndian.AppendUint16(buffer, r.slot*uint16(outcomeCount)+uint16(r.outcome))
-	if r.generation != noGeneration {
-		buffer = binary.LittleEndian.AppendUint32(append(buffer, 0), uint32(r.generation))
-	}
 	return binary.AppendVarint(binary.AppendVarint(buffer, r.change), r.remaining)
 }
 
 // decodeRequest decodes the request at the start of data and returns its encoding, or nil if it is malformed.
 func (r *request) decodeRequest(data []byte) (encoded []byte) {
-	prefixSize := len(r.digest) + 2
+	const prefixSize = len(r.digest) + 2
 	if len(data) < prefixSize {
 		return nil
-	}
-	if r.generation = noGeneration; len(data) > prefixSize && data[prefixSize] == 0 {
-		if prefixSize += 1 + generationSize; len(data) < prefixSize {
-			return nil
-		}
-		r.generation = generation(binary.LittleEndian.Uint32(data[prefixSize-generationSize:]))
 	}
 	change, changeSize := binary.Varint(data[prefixSize:])
 	if changeSize <= 0 {
@@ -92,7 +68,7 @@ func (r *request) decodeRequest(data []byte) (encoded []byte) {
 		return nil
 	}
 	packed := binary.LittleEndian.Uint16(data[len(r.digest):])
-	r.digest, r.slot, r.outcome = RequestDigest(data), packed/uint16(outcomeCount), outcome(packed%uint16(outcomeCount))
+	r.digest, r.slot, r.outcome = requestDigest(data), packed/uint16(outcomeCount), outcome(packed%uint16(outcomeCount))
 	r.change, r.remaining = change, remaining
 	return data[:prefixSize+changeSize+remainingSize]
 }

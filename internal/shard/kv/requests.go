@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -43,29 +42,22 @@ func (t *requestTable) readAt(target reference) (stored request, encoded []byte)
 
 // computeHash needs no SipHash: a digest is already uniform, so one keyed multiplication keeps a
 // client from searching for IDs that collide.
-func (t *requestTable) computeHash(digest RequestDigest) keyHash {
+func (t *requestTable) computeHash(digest requestDigest) keyHash {
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(digest[:])^t.seed[0], binary.LittleEndian.Uint64(digest[8:])^t.seed[1])
 	return max(1, keyHash((high^low)>>referenceBits))
 }
 
-// locateRequest returns the live request with digest, and its location.
-func (t *requestTable) locateRequest(digest RequestDigest) (request, reference, bool) {
+// findRequest returns the live request with digest.
+func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
 	for target := range t.index.findReferences(t.computeHash(digest)) {
 		if block := &t.blocks[target/requestBlockSize]; block.start+queueOffset(target%requestBlockSize) < block.queue.live.start {
 			continue
 		}
 		if stored, _ := t.readAt(target); stored.digest == digest {
-			return stored, target, true
+			return stored, true
 		}
 	}
-	return request{}, 0, false
-}
-
-// findExpiry returns the expiry time of the live request at target.
-func (t *requestTable) findExpiry(target reference) raft.LogTime {
-	block := &t.blocks[target/requestBlockSize]
-	offset, cohorts := block.start+queueOffset(target%requestBlockSize), block.queue.live.cohorts
-	return cohorts[sort.Search(len(cohorts), func(i int) bool { return cohorts[i].end > offset })].expiry
+	return request{}, false
 }
 
 // addRequest remembers r until expiry.
@@ -88,7 +80,7 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 		memory.growMemory(requestBlockSize)
 	}
 	copy(memory.data[start:], encoded)
-	t.index.insertEntry(newIndexEntry(t.computeHash(RequestDigest(encoded)), target))
+	t.index.insertEntry(newIndexEntry(t.computeHash(requestDigest(encoded)), target))
 
 	change := totals{count: 1, hash: computeRequestHash(encoded, expiry)}
 	queue.extendLiveRange(len(encoded), expiry, change)

@@ -12,15 +12,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// A snapshot has the lowest version that can hold its state, so that older members can restore it during an upgrade.
-const (
-	baseSnapshotVersion = 1
-	// authorizationSnapshotVersion adds RecordHold, RecordTransaction, and generations in keys and requests.
-	authorizationSnapshotVersion = 2
-)
+const snapshotVersion = 1
 
-// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, the keys, holds and
-// transactions in any order, the requests in order of expiry, and a trailer. A chunk holds whole elements.
+// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, the keys in
+// any order, the requests in order of expiry, and a trailer. A chunk holds whole elements.
 type RecordKind uint8
 
 // The values are part of the snapshot format.
@@ -34,24 +29,12 @@ const (
 	RecordRequest
 	// RecordTrailer is followed by the state hash, as a little-endian uint64.
 	RecordTrailer
-	// RecordHold is followed by a keyRecord that holds a RequestDigest, a transaction of StatusHeld and its deadline.
-	RecordHold
-	// RecordTransaction is RecordHold for any other status, with the expiry time of the request ID.
-	RecordTransaction
 )
-
-// GetSection returns the kind with which k shares its position in a snapshot. Sections never decrease.
-func (k RecordKind) GetSection() RecordKind {
-	if k == RecordHold || k == RecordTransaction {
-		return RecordKey
-	}
-	return k
-}
 
 // Record is one item of a snapshot.
 type Record struct {
 	Kind RecordKind
-	// Key and Value are set in the section of RecordKey, and alias the chunk.
+	// Key and Value are set in a RecordKey, and alias the chunk.
 	Key, Value []byte
 	// Time is the log time of the snapshot in a RecordHeader. Otherwise it is the expiry time on
 	// the same clock, or 0 for none.
@@ -59,44 +42,16 @@ type Record struct {
 
 	request request
 	// encoded is the keyRecord or the request, and aliases the chunk.
-	encoded    []byte
-	hash       uint64
-	generation generation
-	// transactionSlot is the hash slot of a RecordHold or RecordTransaction.
-	transactionSlot int
-	// version is set in a RecordHeader.
-	version uint64
+	encoded []byte
+	hash    uint64
 }
 
-// GetSlot returns the hash slot of the key that the record belongs to, unless it is a header or a trailer.
+// GetSlot returns the hash slot of the key that a RecordKey or RecordRequest belongs to.
 func (r *Record) GetSlot() int {
-	switch r.Kind {
-	case RecordRequest:
+	if r.Kind == RecordRequest {
 		return int(r.request.slot)
-	case RecordKey:
-		return slot.ComputeSlot(r.Key)
-	default:
-		return r.transactionSlot
 	}
-}
-
-func (r *Record) getRequiredVersion() raft.FeatureVersion {
-	if r.version >= authorizationSnapshotVersion || r.Kind > RecordTrailer || r.generation != noGeneration || r.request.generation != noGeneration {
-		return AuthorizationVersion
-	}
-	return raft.FeatureVersionBase
-}
-
-// getTable returns the table for a kind in the section of RecordKey.
-func (s *State) getTable(kind RecordKind) *keyTable {
-	switch kind {
-	case RecordHold:
-		return &s.holds
-	case RecordTransaction:
-		return &s.transactions
-	default:
-		return &s.keys
-	}
+	return slot.ComputeSlot(r.Key)
 }
 
 // DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error.
@@ -109,13 +64,9 @@ func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
 func decodeChunk(chunk []byte, visit func(*Record) error) error {
 	reader := wire.NewReader(chunk)
 	var record Record
-	var decoded transaction
 	for reader.Len() > 0 {
 		record = Record{Kind: RecordKind(reader.ReadFixed(1)[0])}
 		count := readElement(&reader, chunk[len(chunk)-reader.Len():], &record)
-		if record.Kind == RecordHold || record.Kind == RecordTransaction {
-			checkTransaction(&reader, &record, &decoded)
-		}
 		for range count {
 			if record.Kind == RecordRequest {
 				if record.encoded = record.request.decodeRequest(chunk[len(chunk)-reader.Len():]); record.encoded == nil {
@@ -134,33 +85,22 @@ func decodeChunk(chunk []byte, visit func(*Record) error) error {
 	return reader.Err()
 }
 
-// checkTransaction decodes the transaction of record, and sets its slot or fails reader.
-func checkTransaction(reader *wire.Reader, record *Record, decoded *transaction) {
-	if err := decoded.decodeTransaction(record.Value); err != nil {
-		reader.Fail("transaction record: %v", err)
-	} else if len(record.Key) != len(RequestDigest{}) || record.Time == noExpiry || (decoded.status == StatusHeld) != (record.Kind == RecordHold) {
-		reader.Fail("record of kind %d has a digest of %d bytes, time %d and status %v", record.Kind, len(record.Key), record.Time, decoded.status)
-	}
-	record.transactionSlot = decoded.getSlot()
-}
-
 // readElement reads an element, except its requests, and returns the number of its records.
 // unread holds the remaining bytes of reader.
 func readElement(reader *wire.Reader, unread []byte, record *Record) (count int) {
 	switch record.Kind {
 	case RecordHeader:
-		if record.version = reader.ReadUint(); record.version < baseSnapshotVersion || record.version > authorizationSnapshotVersion {
-			reader.Fail("snapshot version %d is not between %d and %d", record.version, baseSnapshotVersion, authorizationSnapshotVersion)
+		if version := reader.ReadUint(); version != snapshotVersion {
+			reader.Fail("snapshot version %d is not the supported version %d", version, snapshotVersion)
 		}
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
-	case RecordKey, RecordHold, RecordTransaction:
+	case RecordKey:
 		var stored keyRecord
-		if !stored.decodeRecord(unread) || record.Kind == RecordKey && len(stored.value) > MaxValueSize {
+		if !stored.decodeRecord(unread) {
 			reader.Fail("key record is truncated or has a field out of range")
 		}
 		reader.ReadFixed(len(stored.encoded))
 		record.Key, record.Value, record.Time, record.encoded = stored.key, stored.value, stored.expiry, stored.encoded
-		record.generation = stored.generation
 	case RecordRequest:
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
 		if field := reader.ReadFixed(2); field != nil {
@@ -187,22 +127,19 @@ func (s *State) restoreRecord(record *Record) error {
 	if (record.Kind == RecordHeader) != (previous == 0) || previous == RecordTrailer {
 		return fmt.Errorf("%w: snapshot record of kind %d follows kind %d", wire.ErrMalformed, record.Kind, previous)
 	}
-	s.lastRestored, s.requiredVersion = record.Kind, max(s.requiredVersion, record.getRequiredVersion())
+	s.lastRestored = record.Kind
 	switch record.Kind {
 	case RecordHeader:
 		s.AdvanceTime(record.Time)
 		s.keys.index.deferEntries()
 		s.requests.index.deferEntries()
-		s.holds.index.deferEntries()
-		s.transactions.index.deferEntries()
 	case RecordTrailer:
 		if record.hash != s.GetHash() {
 			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
 		}
 		return s.buildIndexes()
-	case RecordKey, RecordHold, RecordTransaction:
-		table := s.getTable(record.Kind)
-		table.storeRecord(table.addCell(table.seed.computeHash(record.Key), findSizeClass(len(record.encoded))), record.encoded, record.Time)
+	case RecordKey:
+		s.keys.storeRecord(s.keys.addCell(s.keys.seed.computeHash(record.Key), findSizeClass(len(record.encoded))), record.encoded, record.Time)
 	case RecordRequest:
 		s.addLiveRequest(record)
 	}
@@ -215,26 +152,15 @@ func (s *State) addLiveRequest(record *Record) {
 	}
 }
 
-// buildIndex returns a key that occurs twice, if there is one.
-func (t *keyTable) buildIndex() (duplicate []byte, found bool) {
+func (s *State) buildIndexes() error {
 	var first, second keyRecord
-	found = t.index.buildSegments(func(firstCell, secondCell reference) bool {
-		t.readRecord(firstCell, &first)
-		t.readRecord(secondCell, &second)
+	found := s.keys.index.buildSegments(func(firstCell, secondCell reference) bool {
+		s.keys.readRecord(firstCell, &first)
+		s.keys.readRecord(secondCell, &second)
 		return bytes.Equal(first.key, second.key)
 	})
-	return first.key, found
-}
-
-func (s *State) buildIndexes() error {
-	key, found := s.keys.buildIndex()
 	if found {
-		return describeDuplicate("key", slot.ComputeSlot(key))
-	}
-	for _, table := range []*keyTable{&s.holds, &s.transactions} {
-		if digest, found := table.buildIndex(); found {
-			return fmt.Errorf("%w: the transaction with digest %x occurs twice", wire.ErrMalformed, digest)
-		}
+		return describeDuplicate("key", slot.ComputeSlot(first.key))
 	}
 	var stored request
 	found = s.requests.index.buildSegments(func(firstRequest, secondRequest reference) bool {
@@ -252,21 +178,19 @@ func describeDuplicate(itemName string, hashSlot int) error {
 	return fmt.Errorf("%w: a %s of slot %d occurs twice", wire.ErrMalformed, itemName, hashSlot)
 }
 
-// AddRecord adds a decoded key, transaction or request, which may come from the snapshot of another shard,
+// AddRecord adds a decoded key or request, which may come from the snapshot of another shard,
 // and ignores the other kinds. record.Time must be on the log clock of s. Requests should be added
 // in order of expiry, because each decrease of the expiry time may need another queue.
 func (s *State) AddRecord(record *Record) error {
-	s.requiredVersion = max(s.requiredVersion, record.getRequiredVersion())
 	switch record.Kind {
-	case RecordKey, RecordHold, RecordTransaction:
-		table := s.getTable(record.Kind)
-		lookup := table.findKey(record.Key)
+	case RecordKey:
+		lookup := s.keys.findKey(record.Key)
 		if lookup.isStored {
-			return describeDuplicate("key or transaction", record.GetSlot())
+			return describeDuplicate("key", record.GetSlot())
 		}
-		table.putGenerationRecord(&lookup, record.Key, record.Value, record.Time, record.generation)
+		s.keys.putRecord(&lookup, record.Key, record.Value, record.Time)
 	case RecordRequest:
-		if _, _, found := s.requests.locateRequest(record.request.digest); found && !defect.NoDeduplication {
+		if _, found := s.requests.findRequest(record.request.digest); found && !defect.NoDeduplication {
 			return describeDuplicate("request ID", record.GetSlot())
 		}
 		s.addLiveRequest(record)

@@ -52,7 +52,7 @@ func TestSnapshotCopiesRequestsThatExpireMeanwhile(t *testing.T) {
 	state.AdvanceTime(raft.LogTime(4 * time.Hour))
 	finishMaintenance(state)
 	require.Equal(t, state.requests.index.getMemoryUsage(), state.GetMemoryUsage())
-	require.GreaterOrEqual(t, snapshot.GetRetainedSize(), int64(requestCount*len(RequestDigest{})))
+	require.GreaterOrEqual(t, snapshot.GetRetainedSize(), int64(requestCount*len(requestDigest{})))
 	addRequests("second")
 
 	restored := newTestState(t, 2)

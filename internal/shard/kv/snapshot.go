@@ -18,7 +18,7 @@ const MaxSnapshotStepSize = MaxValueSize + 2*snapshotStepSize
 // It shares the goroutine of the State.
 type Snapshot struct {
 	state    *State
-	tables   [3]keySnapshot
+	keys     keySnapshot
 	requests requestSnapshot
 	// header is nil once it has been written.
 	header, trailer []byte
@@ -29,19 +29,17 @@ func (s *State) BeginSnapshot() *Snapshot {
 	if s.keys.snapshot != nil {
 		panic("kv: BeginSnapshot was called while another Snapshot is open")
 	}
-	version := baseSnapshotVersion
-	if s.requiredVersion >= AuthorizationVersion {
-		version = authorizationSnapshotVersion
-	}
 	snapshot := &Snapshot{
 		state:    s,
+		keys:     keySnapshot{now: s.keys.now, ranges: make([]cellRange, len(s.keys.cells.arrays))},
 		requests: requestSnapshot{table: &s.requests},
-		header:   wire.AppendUint([]byte{byte(RecordHeader), byte(version)}, s.keys.now),
+		header:   wire.AppendUint([]byte{byte(RecordHeader), snapshotVersion}, s.keys.now),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
-	snapshot.tables[0].attachTable(&s.keys, RecordKey)
-	snapshot.tables[1].attachTable(&s.holds, RecordHold)
-	snapshot.tables[2].attachTable(&s.transactions, RecordTransaction)
+	for class, array := range s.keys.cells.arrays {
+		snapshot.keys.ranges[class].end = array.cellCount
+	}
+	s.keys.snapshot = &snapshot.keys
 	snapshot.requests.pinQueues()
 	return snapshot
 }
@@ -53,49 +51,34 @@ func (s *Snapshot) AppendChunk(buffer []byte) (extended []byte, isLast bool) {
 		panic("kv: AppendChunk was called on a closed Snapshot")
 	}
 	buffer, s.header = append(buffer, s.header...), nil
-	if table := s.findNextTable(); table != nil {
-		buffer = table.appendRecords(buffer)
+	if !s.keys.isComplete() {
+		buffer = s.keys.appendRecords(buffer, &s.state.keys)
 	} else {
 		buffer = s.requests.appendRecords(buffer)
 	}
-	if s.findNextTable() != nil || s.requests.findNextQueue() != nil {
+	if !s.keys.isComplete() || s.requests.findNextQueue() != nil {
 		return buffer, false
 	}
 	buffer, s.trailer = append(buffer, s.trailer...), nil
 	return buffer, true
 }
 
-// findNextTable returns the incomplete table with the most preserved records, or nil if all are copied.
-func (s *Snapshot) findNextTable() (next *keySnapshot) {
-	for i := range s.tables {
-		if table := &s.tables[i]; !table.isComplete() && (next == nil || table.preservedSize > next.preservedSize) {
-			next = table
-		}
-	}
-	return next
-}
-
 // GetRetainedSize returns the bytes of expired, deleted and overwritten data that the snapshot has yet
 // to copy. State.GetMemoryUsage excludes them.
 func (s *Snapshot) GetRetainedSize() int64 {
-	var size int64
-	for i := range s.tables {
-		size += int64(s.tables[i].preservedSize)
-	}
+	size := int64(s.keys.preservedSize)
 	for _, queue := range s.state.requests.queues {
 		size += int64(queue.storedStart - queue.getNeededStart())
 	}
 	return size
 }
 
-func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.tables[0] }
+func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.keys }
 
 // Close ends the snapshot, complete or not. It is idempotent.
 func (s *Snapshot) Close() {
 	if s.isOpen() {
-		for i := range s.tables {
-			s.tables[i].table.snapshot = nil
-		}
+		s.state.keys.snapshot = nil
 		s.requests.unpinQueues()
 	}
 }
@@ -103,24 +86,13 @@ func (s *Snapshot) Close() {
 // keySnapshot copies the cells in memory order. A cell that is about to change before its turn is
 // copied at that moment instead, so each cell is copied once, with its original contents.
 type keySnapshot struct {
-	table *keyTable
-	kind  RecordKind
-	now   raft.LogTime
+	now raft.LogTime
 	// ranges is indexed by size class. The classes before nextClass are complete.
 	ranges    []cellRange
 	nextClass int
 	// preserved holds the records that were copied early, in buffers of about snapshotStepSize.
 	preserved     [][]byte
 	preservedSize int
-}
-
-func (s *keySnapshot) attachTable(table *keyTable, kind RecordKind) {
-	*s = keySnapshot{table: table, kind: kind, now: table.now, ranges: make([]cellRange, len(table.cells.arrays))}
-	for class := range s.ranges {
-		s.ranges[class].end = table.cells.arrays[class].cellCount
-	}
-	table.snapshot = s
-	table.large.snapshotCount++
 }
 
 // cellRange describes the cells of one size class that have yet to be copied.
@@ -152,19 +124,19 @@ func (s *keySnapshot) preserveRecord(cell reference, record *keyRecord) {
 	}
 	last := &s.preserved[len(s.preserved)-1]
 	previousSize := len(*last)
-	*last = s.appendRecord(*last, cell, record)
+	*last = s.appendRecord(*last, record)
 	s.preservedSize += len(*last) - previousSize
 }
 
-func (s *keySnapshot) appendRecord(buffer []byte, cell reference, record *keyRecord) []byte {
-	if record.isExpired(s.now) || !s.table.large.isInSnapshot(cell) {
+func (s *keySnapshot) appendRecord(buffer []byte, record *keyRecord) []byte {
+	if record.isExpired(s.now) {
 		return buffer
 	}
-	return append(append(buffer, byte(s.kind)), record.encoded...)
+	return append(append(buffer, byte(RecordKey)), record.encoded...)
 }
 
 // appendRecords performs one step, and takes the preserved records first to release their memory.
-func (s *keySnapshot) appendRecords(buffer []byte) []byte {
+func (s *keySnapshot) appendRecords(buffer []byte, table *keyTable) []byte {
 	budget := snapshotStepSize
 	if len(s.preserved) > 0 {
 		buffer = append(buffer, s.preserved[0]...)
@@ -180,9 +152,8 @@ func (s *keySnapshot) appendRecords(buffer []byte) []byte {
 			continue
 		}
 		if cells.isPending(cells.next) {
-			cell := newCellReference(s.nextClass, cells.next)
-			s.table.readRecord(cell, &record)
-			buffer = s.appendRecord(buffer, cell, &record)
+			table.readRecord(newCellReference(s.nextClass, cells.next), &record)
+			buffer = s.appendRecord(buffer, &record)
 		}
 		cells.next++
 		budget -= cellSizes[s.nextClass] + 1

@@ -1,12 +1,12 @@
-// Package kv is the replicated state machine: keys, their expiry, holds, and the
-// outcomes of request IDs.
+// Package kv is the replicated state machine: keys, their expiry, and the request IDs of debits
+// and credits.
 //
 // A State is single-threaded and reads no clock. Its results, counts and hash depend only on the
 // sequence of AdvanceTime and ApplyCommand calls. The hash seed, RunMaintenance and snapshots affect only the
 // memory layout and the order of ScanKeys.
 //
-// Keys (keys.go), the IDs of debits and credits (requests.go), open holds and other transactions (transactions.go)
-// each have a hash index (index.go) over records in memory that the garbage collector does not manage (region.go).
+// Keys (keys.go) and request IDs (requests.go) each have a hash index (index.go) over records in
+// memory that the garbage collector does not manage (region.go).
 package kv
 
 import (
@@ -31,26 +31,12 @@ const MaxMemoryUsage = 8 << 30
 type State struct {
 	keys     keyTable
 	requests requestTable
-	// holds and transactions map a RequestDigest to a transaction. The expiry time of an open hold is its deadline.
-	// Time never advances in holds, so only a command removes one.
-	holds, transactions keyTable
-	// requiredVersion is the highest feature version of a command that has contributed to the state.
-	requiredVersion raft.FeatureVersion
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
 	lastRestored RecordKind
 
-	copiedSize int
-	// estimated is reused by EstimateCopiedSize.
-	estimated Command
-
 	// These are reused by each ApplyCommand.
 	command       Command
-	batch         []Command
 	previousValue []byte
-	encoding      []byte
-	changes       []balanceChange
-	// current is the transaction of the command, which its Result may alias. related is any other.
-	current, related storedTransaction
 }
 
 // NewState returns an empty State with a random hash seed.
@@ -65,19 +51,14 @@ func NewState() *State {
 func NewSeededState(seed uint64) *State { return newState(hashSeed{seed, ^seed}) }
 
 func newState(seed hashSeed) *State {
-	s := &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}, holds: keyTable{seed: seed}, transactions: keyTable{seed: seed}}
-	s.keys.advanceTime(0)
-	s.transactions.advanceTime(0)
-	return s
+	return &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}}
 }
 
 // AdvanceTime sets the log time, which expires keys and request IDs. It ignores an earlier time.
 func (s *State) AdvanceTime(now raft.LogTime) {
 	if now > s.keys.now {
-		s.keys.beginWrite()
 		s.keys.advanceTime(now)
 		s.requests.advanceTime(now)
-		s.transactions.advanceTime(now)
 	}
 }
 
@@ -108,20 +89,18 @@ func (s *State) GetTTL(key []byte) (ttl time.Duration, found bool) {
 }
 
 // ScanKeys visits about count keys, at most about 1,000, from cursor (0 at first), and returns the
-// next cursor (0 at the end), which is below 2^53. A whole iteration visits every key that exists
+// next cursor (0 at the end), which fits an int64. A whole iteration visits every key that exists
 // throughout. key is valid only during visit, which must not change s.
 //
 // A cursor is a position in hash order, so growth does not affect it, and a fingerprint of the
 // hash seed. A State with another seed, as after a failover, begins again: keys then repeat.
 func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
 	const maxCount = 1000
-	// Clients in JavaScript and Lua keep the cursor in a float64, which has 53 significant bits.
-	const fingerprintBits = 53 - scanPositionBits
 	// The swapped seed keeps the fingerprint independent of every key's hash.
-	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (64 - fingerprintBits)
+	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (hashBits + 1)
 	var start keyHash
-	if cursor>>scanPositionBits == fingerprint {
-		start = keyHash(cursor%(1<<scanPositionBits)) * scanGranularity
+	if cursor>>hashBits == fingerprint {
+		start = keyHash(cursor % (1 << hashBits))
 	}
 	var record keyRecord
 	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
@@ -132,67 +111,51 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 	if end == 0 {
 		return 0
 	}
-	return fingerprint<<scanPositionBits | uint64(end/scanGranularity)
+	return fingerprint<<hashBits | uint64(end)
 }
 
 // CountKeys returns the number of keys that have not expired.
 func (s *State) CountKeys() int { return s.keys.live.count }
 
-// CountRequestIDs returns the number of request IDs that have not expired. A voided debit counts twice until its first retention ends.
-func (s *State) CountRequestIDs() int {
-	return s.requests.live.count + s.holds.live.count + s.transactions.live.count
-}
+// CountRequestIDs returns the number of request IDs that have not expired.
+func (s *State) CountRequestIDs() int { return s.requests.live.count }
 
 // GetMemoryUsage returns the bytes in records and indexes, in constant time. It differs between replicas.
-func (s *State) GetMemoryUsage() int64 {
-	return s.keys.getMemoryUsage() + s.requests.getMemoryUsage() + s.holds.getMemoryUsage() + s.transactions.getMemoryUsage()
-}
+func (s *State) GetMemoryUsage() int64 { return s.keys.getMemoryUsage() + s.requests.getMemoryUsage() }
 
 // GetNextExpiry returns a lower bound of the next key expiry that is later than the current log
 // time, or false if no key has an expiry time.
 func (s *State) GetNextExpiry() (raft.LogTime, bool) {
-	return s.keys.getNextExpiry()
+	return s.keys.schedule.nextExpiry, s.keys.schedule.countGroups() > 0
 }
 
-// GetNextRequestExpiry returns a lower bound of the expiry times of the request IDs, or false if none has one.
+// GetNextRequestExpiry returns the earliest expiry time of a request ID, or false if none is remembered.
 func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
-	next, found := s.transactions.getNextExpiry()
-	return min(next, s.requests.getNextExpiry()), found || s.requests.live.count > 0
+	return s.requests.getNextExpiry(), s.requests.live.count > 0
 }
 
 // GetHash returns a checksum of the keys, values, request IDs and expiry times, in constant time.
-func (s *State) GetHash() uint64 {
-	return s.keys.live.hash + s.requests.live.hash + s.holds.live.hash + s.transactions.live.hash
-}
+func (s *State) GetHash() uint64 { return s.keys.live.hash + s.requests.live.hash }
 
-// RunMaintenance frees some expired records and schedules some that will expire, in some tens of
-// microseconds. It reports whether another call would do more.
+// RunMaintenance frees some expired keys and request IDs, in some tens of microseconds, and reports
+// whether another call would free more.
 func (s *State) RunMaintenance() (hasMore bool) {
 	const budget = 128
-	s.requests.sweepExpired(budget)
-	hasKeys, hasTransactions := s.keys.runMaintenance(budget), s.transactions.runMaintenance(budget)
-	return s.holds.runMaintenance(budget) || hasKeys || hasTransactions || s.requests.needsSweep()
+	s.sweepExpired(budget)
+	return s.keys.needsSweep() || s.requests.needsSweep()
 }
 
-// BeginSweep makes RunMaintenance free the expired records even if they are few. It is for a state at a memory limit.
-func (s *State) BeginSweep() {
-	s.keys.beginSweep()
-	s.transactions.beginSweep()
-}
+// BeginSweep makes RunMaintenance free the expired keys even if they are few. It is for a state at a memory limit.
+func (s *State) BeginSweep() { s.keys.isSweeping = s.keys.expired.count > 0 }
 
 func (s *State) sweepExpired(budget int) {
 	s.keys.sweepExpired(budget)
-	s.transactions.sweepExpired(budget)
 	s.requests.sweepExpired(budget)
 }
 
 // Close frees the memory of s and leaves it empty. An open Snapshot may afterwards only be closed.
 func (s *State) Close() {
-	shared := s.keys.index.shared
 	s.keys.freeMemory()
 	s.requests.freeMemory()
-	s.holds.freeMemory()
-	s.transactions.freeMemory()
 	*s = *newState(s.keys.seed)
-	s.keys.setShared(shared)
 }

@@ -349,7 +349,7 @@ func TestRestoreDetectsEveryChangedBitOfTheRecords(t *testing.T) {
 func TestRestoreRefusesMisplacedRecordsAndUnknownVersions(t *testing.T) {
 	whole := slices.Concat(takeSnapshot(newTestState(t, 1))...)
 	for name, chunk := range map[string][]byte{
-		"no header": whole[3:], "two snapshots": slices.Concat(whole, whole), "unknown version": {byte(RecordHeader), authorizationSnapshotVersion + 1, 0},
+		"no header": whole[3:], "two snapshots": slices.Concat(whole, whole), "unknown version": {byte(RecordHeader), snapshotVersion + 1, 0},
 	} {
 		checkEqual(t, name, true, errors.Is(newTestState(t, 1).RestoreChunk(chunk), wire.ErrMalformed))
 	}

@@ -16,7 +16,7 @@ type SnapshotVerifier struct {
 func (v *SnapshotVerifier) VerifyChunk(chunk []byte) error {
 	return decodeChunk(chunk, func(record *Record) error {
 		switch {
-		case record.Kind.GetSection() == RecordKey:
+		case record.Kind == RecordKey:
 			v.hash += summarizeRecord(&keyRecord{encoded: record.encoded}).hash
 		case record.Kind == RecordRequest:
 			v.hash += computeRequestHash(record.encoded, record.Time)

@@ -250,9 +250,6 @@ func (c *Core) CompleteWrite() {
 	}
 	c.isWriting, c.stableState = false, c.writingState
 	c.log.stable, c.election.awaitsDiskTest = c.log.writing, false
-	if c.leader != nil {
-		c.updateCommit()
-	}
 }
 
 // IsStateDurable reports whether the current HardState is on stable storage.

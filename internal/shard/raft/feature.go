@@ -21,8 +21,6 @@ const (
 	FeatureVersionRegistry
 	// FeatureVersionConfirmedCommits means that no member applies an entry before it is confirmed.
 	FeatureVersionConfirmedCommits
-	// FeatureVersionAuthorizations means that every member applies AUTHORIZE and the related commands.
-	FeatureVersionAuthorizations
 	// NewestFeatureVersion is the version that this build supports.
 	NewestFeatureVersion FeatureVersion = iota - 1
 )
@@ -78,21 +76,6 @@ func (c *Core) acceptFollowerVersion(follower *progress, version FeatureVersion)
 // isUpgradeRequired reports whether follower is known to run a build that is too old for this log.
 func (c *Core) isUpgradeRequired(follower *progress) bool {
 	return follower.hasFeatureVersion && follower.featureVersion < c.log.getRegistry().FeatureVersion
-}
-
-// IsFeatureVersionPending reports whether this leader has appended version, or expects to because every
-// follower supports it or has had less than maxLag for its first response.
-func (c *Core) IsFeatureVersionPending(version FeatureVersion) bool {
-	if c.leader == nil || version > c.config.FeatureVersion {
-		return false
-	}
-	for _, follower := range c.leader.followers {
-		isReportExpected := !follower.hasFeatureVersion && follower.lastProgress > c.now.Raw.Add(-maxLag)
-		if !isReportExpected && (follower.featureVersion < version || !c.isResponsive(follower)) {
-			return version <= c.log.getRegistry().FeatureVersion
-		}
-	}
-	return true
 }
 
 // raiseFeatureVersion appends the highest version that all members, learners included, support.

@@ -38,11 +38,6 @@ func (c *Core) isLagging(follower *progress) bool {
 	return c.isBehindLog(follower) || follower.match < follower.lag.index && follower.lag.syncedTime < c.now.Raw.Add(-maxLag)
 }
 
-// isLagReported gives follower maxLag for its first response to a new leader, before it is told that it lags.
-func (c *Core) isLagReported(follower *progress) bool {
-	return (follower.lastResponse != beginning || follower.lag.startTime < c.now.Raw.Add(-maxLag)) && c.isLagging(follower)
-}
-
 // isBehindLog reports whether follower needs entries that are no longer in memory.
 func (c *Core) isBehindLog(follower *progress) bool { return follower.sent < c.log.base.Index }
 

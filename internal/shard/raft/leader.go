@@ -99,9 +99,6 @@ func (c *Core) IsAcceptingWrites() bool {
 	return c.leader != nil && c.log.applied >= c.leader.firstIndex && !c.leader.transfer.isDraining && !c.leader.isStateUnconfirmed
 }
 
-// CountUncommittedEntries returns the number of entries after the commit index.
-func (c *Core) CountUncommittedEntries() int { return int(c.log.getLastIndex() - c.log.commit) }
-
 // IsFirstEntryUnapplied reports whether the first entry of the current term is committed, and this node
 // has not applied it.
 func (c *Core) IsFirstEntryUnapplied() bool {

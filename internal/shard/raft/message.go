@@ -10,6 +10,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
+// ProtocolVersion selects the encoding of messages. Nodes of different releases share a shard during an upgrade.
+type ProtocolVersion uint64
+
+// The versions that this build speaks. Version 1 lacks Message.Committed.
+const (
+	OldestProtocolVersion ProtocolVersion = 1
+	NewestProtocolVersion ProtocolVersion = 3
+)
+
 // MessageType says which fields of a Message are set.
 type MessageType uint8
 
@@ -163,7 +172,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 	buffer = wire.AppendUint(buffer, message.From)
 	buffer = wire.AppendUint(buffer, message.To)
 	buffer = wire.AppendUint(buffer, message.Term)
-	if version >= ChecksumProtocolVersion {
+	if version >= RegistryProtocolVersion {
 		buffer = wire.AppendUint(buffer, message.FeatureVersion)
 		buffer = AppendGeneration(AppendGeneration(buffer, message.Generation), message.ReceiverGeneration)
 	}
@@ -180,13 +189,13 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.Duration)
 		buffer = wire.AppendUint(buffer, message.Commit)
 		buffer = wire.AppendUint(buffer, message.RecoveryIndex)
-		if version >= ChecksumProtocolVersion {
+		if version >= 3 {
 			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsLagging), message.Confirmed)
 			buffer = wire.AppendUint(buffer, message.Latency)
 		}
-		buffer = message.appendEntries(buffer, version)
+		buffer = AppendEntries(buffer, message.Entries)
 		if version >= ChecksumProtocolVersion {
-			buffer = wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
+			buffer = wire.AppendUint(wire.AppendUint(AppendChecksums(buffer, message.Entries), message.Applied), message.StateHash)
 		}
 		return buffer
 	case MessageAppendResponse:
@@ -195,7 +204,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.Received)
 		buffer = wire.AppendBool(buffer, message.IsRecovering)
 		buffer = wire.AppendUint(buffer, message.SenderTime)
-		if version >= ChecksumProtocolVersion {
+		if version >= RegistryProtocolVersion {
 			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsOutOfMemory), message.CommitAck)
 			buffer = wire.AppendUint(wire.AppendUint(buffer, message.Latency), message.RoundTrip)
 			buffer = wire.AppendUint(buffer, message.DiskProgressAge)
@@ -205,7 +214,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		return appendReport(buffer, message)
 	case MessageSnapshot, MessageSnapshotResponse:
 		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
-		if version >= ChecksumProtocolVersion {
+		if version >= RegistryProtocolVersion {
 			buffer = wire.AppendBytes(buffer, EncodeRegistry(message.Snapshot.Registry))
 		}
 		buffer = wire.AppendUint(buffer, message.Sequence)
@@ -228,29 +237,12 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 	}
 }
 
-func (m *Message) appendEntries(buffer []byte, version ProtocolVersion) []byte {
-	if buffer = AppendEntries(buffer, m.Entries); version >= ChecksumProtocolVersion {
-		return AppendChecksums(buffer, m.Entries)
-	}
-	return buffer
-}
-
-// readEntries reads a value of appendEntries, and fails reader unless the entries follow previous.
-func (m *Message) readEntries(reader *wire.Reader, previous Position, version ProtocolVersion) {
-	if m.Entries = ReadEntries(reader, m.Entries); version >= ChecksumProtocolVersion {
-		ReadChecksums(reader, m.Entries)
-	}
-	if len(m.Entries) > 0 && m.Entries[0].Index != previous.Index+1 {
-		reader.Fail("entry %d does not follow index %d", m.Entries[0].Index, previous.Index)
-	}
-}
-
 func (m *Message) hasCommitted(version ProtocolVersion) bool {
-	return m.Type == MessageProbeResponse && version >= knownCommitProtocolVersion
+	return m.Type == MessageProbeResponse && version > 1
 }
 
 func (m *Message) hasPrecedence(version ProtocolVersion) bool {
-	return (m.Type == MessagePreVote || m.Type == MessageVote) && version >= ChecksumProtocolVersion
+	return (m.Type == MessagePreVote || m.Type == MessageVote) && version > 2
 }
 
 // DecodeMessage decodes data into message, whose Entries slice it reuses. The result does not
@@ -264,7 +256,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		Term:    readTerm(&reader),
 		Entries: message.Entries[:0],
 	}
-	if version >= ChecksumProtocolVersion {
+	if version >= RegistryProtocolVersion {
 		message.FeatureVersion = readFeatureVersion(&reader)
 		message.Generation, message.ReceiverGeneration = ReadGeneration(&reader), ReadGeneration(&reader)
 	}
@@ -277,18 +269,22 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		message.Round, message.Match = Round(reader.ReadUint()), readIndex(&reader)
 		message.Duration = readPromiseDuration(&reader)
 		message.Commit, message.RecoveryIndex = readIndex(&reader), readIndex(&reader)
-		if message.Confirmed = message.Commit; version >= ChecksumProtocolVersion {
+		if message.Confirmed = message.Commit; version >= 3 {
 			message.IsLagging, message.Confirmed = reader.ReadBool(), readIndex(&reader)
 			message.Latency = readLatency(&reader)
 		}
-		message.readEntries(&reader, message.Position, version)
+		message.Entries = ReadEntries(&reader, message.Entries)
 		if version >= ChecksumProtocolVersion {
+			ReadChecksums(&reader, message.Entries)
 			message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
+		}
+		if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
+			reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
 		}
 	case MessageAppendResponse:
 		message.Round, message.Match, message.Received = Round(reader.ReadUint()), readIndex(&reader), readIndex(&reader)
 		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
-		if version >= ChecksumProtocolVersion {
+		if version >= RegistryProtocolVersion {
 			message.IsOutOfMemory, message.CommitAck = reader.ReadBool(), readIndex(&reader)
 			message.Latency, message.RoundTrip = readLatency(&reader), readLatency(&reader)
 			message.DiskProgressAge = time.Duration(reader.ReadBounded(math.MaxInt64))
@@ -298,12 +294,12 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		readReport(&reader, message)
 	case MessageSnapshot, MessageSnapshotResponse:
 		message.Snapshot = ReadSnapshotMetadata(&reader)
-		if version >= ChecksumProtocolVersion {
+		if version >= RegistryProtocolVersion {
 			message.Snapshot.Registry = ReadRegistry(&reader)
 		}
 		message.Sequence, message.IsLast = reader.ReadBounded(math.MaxInt64), reader.ReadBool()
 		message.Chunk = bytes.Clone(reader.ReadBytes())
-		message.QueuesChunks = message.Type == MessageSnapshotResponse && version >= ChecksumProtocolVersion
+		message.QueuesChunks = message.Type == MessageSnapshotResponse && version >= 3
 	default:
 		message.Release = Release{Leader: ReadNodeID(&reader), Term: readTerm(&reader), Successor: ReadNodeID(&reader)}
 		message.RequestTerm, message.IsStalled, message.Promise = readTerm(&reader), reader.ReadBool(), readPromise(&reader)

@@ -40,7 +40,6 @@ func (c *Core) handleRecoveryRequest(follower *progress, request *Message) {
 	follower.minRound = c.leader.round + 1
 	follower.lastResponse = c.now.Raw
 	follower.recoveryIndex = c.appendRecoveryEntry(request)
-	c.updateLease()
 	c.emitEvent(EventRecoveryRequested, follower.id)
 }
 

@@ -2,6 +2,9 @@ package raft
 
 import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 
+// RegistryProtocolVersion is the first protocol version whose snapshots carry the Registry.
+const RegistryProtocolVersion ProtocolVersion = 3
+
 // Registry is what the log records about the members' builds and directories. It is immutable.
 //
 // An EntryEmpty with data replaces it. Builds of FeatureVersionBase, which reject an unknown entry

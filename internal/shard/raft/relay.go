@@ -138,11 +138,15 @@ func (c *Core) confirmByReports(index Index) {
 func appendReport(buffer []byte, message *Message) []byte {
 	buffer = appendPosition(wire.AppendUint(buffer, message.Query), message.Committed)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, message.CommitAck), message.Confirmed)
-	return message.appendEntries(buffer, ChecksumProtocolVersion)
+	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
 }
 
 func readReport(reader *wire.Reader, message *Message) {
 	message.Query, message.Committed = QueryNumber(reader.ReadUint()), readPosition(reader)
 	message.CommitAck, message.Confirmed = readIndex(reader), readIndex(reader)
-	message.readEntries(reader, message.Position, ChecksumProtocolVersion)
+	message.Entries = ReadEntries(reader, message.Entries)
+	ReadChecksums(reader, message.Entries)
+	if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
+		reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
+	}
 }

@@ -14,8 +14,6 @@ const (
 	// silenceDivisor gives, from the election timeout, the silence after which a follower is
 	// no longer responsive.
 	silenceDivisor = 2
-	// earlyHeartbeatDivisor gives, from the heartbeat interval, the time by which a heartbeat may be early.
-	earlyHeartbeatDivisor = 8
 )
 
 // progress is the leader's record of one follower.
@@ -111,18 +109,18 @@ func (c *Core) replicateLog() clock.Instant {
 	state := c.leader
 	// Waiting reads share a round: the next one starts when the previous one is confirmed.
 	isReadWaiting := state.requestedRound > state.heartbeatRound && state.confirmedRound >= state.heartbeatRound
+	isHeartbeatDue := c.now.Raw >= state.heartbeatTime || isReadWaiting
 	c.raiseFeatureVersion()
+	c.advanceApplyProbe(isHeartbeatDue)
 	c.advanceHedgeTimers()
 	c.selectImmediateFollowers()
-	isHeartbeatDue := isReadWaiting || c.isPeriodicHeartbeatDue()
-	c.advanceApplyProbe(isHeartbeatDue)
 	messageCount, deadline := len(c.outbox), clock.Never
 	if overdueTime := c.getHedgeDeadline(); c.now.Raw < overdueTime {
 		deadline = overdueTime
 	}
 	for _, follower := range state.followers {
 		c.advanceLagProbe(follower)
-		deadline = min(deadline, c.sendEntries(follower, isHeartbeatDue))
+		deadline = min(deadline, c.sendEntries(follower))
 		isRecoveryDue := follower.isRecovering && !follower.isRecoveryAnnounced && c.log.confirmed >= follower.recoveryIndex
 		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue || c.isCommitAnnouncementDue(follower) {
 			c.sendAppend(follower, nil)
@@ -137,13 +135,6 @@ func (c *Core) replicateLog() clock.Instant {
 		state.heartbeatTime, state.heartbeatRound = c.now.Raw.Add(c.config.Timing.HeartbeatInterval), state.round
 	}
 	return min(deadline, state.heartbeatTime)
-}
-
-// isPeriodicHeartbeatDue lets a heartbeat that is almost due share the wake-ups of a commit announcement.
-func (c *Core) isPeriodicHeartbeatDue() bool {
-	remaining := c.leader.heartbeatTime.Sub(c.now.Raw)
-	return remaining <= 0 ||
-		remaining <= c.config.Timing.HeartbeatInterval/earlyHeartbeatDivisor && slices.ContainsFunc(c.leader.followers, c.isCommitAnnouncementDue)
 }
 
 // selectImmediateFollowers marks the followers that complete a quorum with the leader: those that
@@ -166,14 +157,10 @@ func (c *Core) selectImmediateFollowers() {
 	}
 }
 
-// sendEntries sends follower what the window allows, and returns when deferred entries are due. In the
-// second half of their delay they accompany a heartbeat, which wakes the follower anyway.
-func (c *Core) sendEntries(follower *progress, isHeartbeatDue bool) clock.Instant {
+// sendEntries sends follower what the window allows, and returns when deferred entries are due.
+func (c *Core) sendEntries(follower *progress) clock.Instant {
 	if c.isUpgradeRequired(follower) {
 		return clock.Never
-	}
-	if isHeartbeatDue && follower.deferUntil.Sub(c.now.Raw) <= c.config.DeferInterval/2 {
-		follower.deferUntil = min(follower.deferUntil, c.now.Raw)
 	}
 	last := c.log.getLastIndex()
 	for follower.sent < last && !c.isBehindLog(follower) && c.hasWindowSpace(follower) {
@@ -193,7 +180,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
 		Confirmed:      c.log.confirmed,
 		Latency:        c.getRequestedLatency(follower),
-		IsLagging:      c.isLagReported(follower),
+		IsLagging:      follower.lastResponse != beginning && c.isLagging(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
 	}
 	if follower.isRecovering && c.log.confirmed >= follower.recoveryIndex {
@@ -217,6 +204,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	}
 	if message.IsRecovering && message.Nonce != follower.recoveryNonce {
 		c.handleRecoveryRequest(follower, message)
+		c.updateLease()
 		return
 	}
 	c.assignFirstGeneration(c.log.getRegistry().FeatureVersion, c.log.commit)

@@ -124,7 +124,7 @@ func (c *Core) checkCopiedEntries(match Index) {
 
 // hasLogCopy is false before protocol version 3. The restart check waits for the log of such a peer instead.
 func (m *Message) hasLogCopy(version ProtocolVersion) bool {
-	return (m.Type == MessageProbe || m.Type == MessageProbeResponse) && version >= ChecksumProtocolVersion
+	return (m.Type == MessageProbe || m.Type == MessageProbeResponse) && version >= 3
 }
 
 func appendLogCopy(buffer []byte, message *Message, version ProtocolVersion) []byte {
@@ -132,7 +132,7 @@ func appendLogCopy(buffer []byte, message *Message, version ProtocolVersion) []b
 		return buffer
 	}
 	buffer = appendPosition(wire.AppendBool(buffer, message.RequestsEntries), message.Previous)
-	return message.appendEntries(buffer, version)
+	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
 }
 
 func readLogCopy(reader *wire.Reader, message *Message, version ProtocolVersion) {
@@ -140,5 +140,9 @@ func readLogCopy(reader *wire.Reader, message *Message, version ProtocolVersion)
 		return
 	}
 	message.RequestsEntries, message.Previous = reader.ReadBool(), readPosition(reader)
-	message.readEntries(reader, message.Previous, version)
+	message.Entries = ReadEntries(reader, message.Entries)
+	ReadChecksums(reader, message.Entries)
+	if len(message.Entries) > 0 && message.Entries[0].Index != message.Previous.Index+1 {
+		reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Previous.Index)
+	}
 }

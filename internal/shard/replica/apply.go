@@ -27,7 +27,7 @@ func (r *Replica) applyCommitted() {
 			return
 		}
 		r.refreshHash()
-		copiedSize := r.state.GetCopiedSize()
+		size += len(entry.Data) + 1
 		var onResult func()
 		if r.matchBatch(&entry) {
 			onResult = r.completeOldestWrite
@@ -36,7 +36,6 @@ func (r *Replica) applyCommitted() {
 		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
 			return
 		}
-		size += len(entry.Data) + 1 + (r.state.GetCopiedSize()-copiedSize)/(fullBatchCopiedSize/fullBatchSize)
 		r.core.MarkApplied()
 		r.recordHash(&entry)
 		if r.options.OnApply != nil {

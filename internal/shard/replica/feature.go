@@ -15,9 +15,6 @@ func (r *Replica) GetFeatureVersion() raft.FeatureVersion { return r.core.GetFea
 
 func (r *Replica) checkCommandVersion(command []byte) error {
 	if required, current := kv.GetRequiredVersion(command), r.core.GetFeatureVersion(); required > current {
-		if r.core.IsFeatureVersionPending(required) {
-			return ErrNotLeader // As before a leader's first commit, the caller holds the write.
-		}
 		return fmt.Errorf("%w: the command needs feature version %d, and this shard has %d until all of its members run a newer release",
 			ErrFeatureVersion, required, current)
 	}

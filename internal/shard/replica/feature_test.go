@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -38,20 +37,4 @@ func TestFeatureVersionSurvivesSnapshotAndRestart(t *testing.T) {
 	follower.runFor(time.Second)
 	require.Equal(t, lastIndex, follower.GetStatus().SnapshotIndex)
 	require.Equal(t, raft.NewestFeatureVersion, follower.GetStatus().FeatureVersion)
-}
-
-func TestNewShardRefusesNoCommandForItsFeatureVersion(t *testing.T) {
-	shard := startTestNodes(t, 3)
-	for _, n := range shard {
-		n.jobDuration = 5 * time.Millisecond
-	}
-	leader := shard[0]
-	command := kv.AppendCommand(nil, &kv.Command{Op: kv.OpVoid, Keys: [][]byte{[]byte("key")}, RequestID: []byte("id"), Retention: time.Hour})
-	err := ErrNotLeader
-	for stepCount := 0; errors.Is(err, ErrNotLeader) && stepCount < 30_000; stepCount++ {
-		runShard(shard, time.Millisecond)
-		err = leader.ProposeCommand(command, leader)
-	}
-	require.NoError(t, err)
-	runShard(shard, time.Second)
 }

@@ -37,8 +37,6 @@ func (i *Import) AddChunk(chunk []byte) error {
 	if err := i.state.RestoreChunk(chunk); err != nil {
 		return err
 	}
-	// The first chunk has the header. A member that is too old for the state is excluded until its upgrade.
-	i.metadata.Registry.FeatureVersion = max(i.metadata.Registry.FeatureVersion, i.state.GetRequiredVersion())
 	if usage := i.state.GetMemoryUsage(); usage > kv.MaxMemoryUsage {
 		return fmt.Errorf("the data needs more than %d bytes of memory, the limit of one shard", kv.MaxMemoryUsage)
 	}

@@ -61,9 +61,3 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
 		}
 	}
 }
-
-// IsCatchingUp reports whether this node loads its data, recovers, or lags behind its leader.
-func (r *Replica) IsCatchingUp() bool {
-	status := r.core.GetStatus()
-	return !r.isLoaded || status.IsRecovering || status.IsLagging
-}

@@ -10,7 +10,7 @@ import (
 // served its values, so the lease covers only reads that no pending entry affects.
 
 type pendingEntries struct {
-	keys kv.PendingKeys
+	keys *kv.PendingKeys
 	// addedIndex is the last entry that keys holds.
 	addedIndex raft.Index
 }
@@ -26,19 +26,13 @@ func (r *Replica) IsKeyPending(key []byte) bool {
 	if !r.HasPendingEntries() {
 		return false
 	}
-	applied, commit := r.addPendingKeys()
-	return r.pending.keys.IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time) && !defect.PendingIgnoresExpiry
-}
-
-// addPendingKeys records the keys of the pending entries, and returns their range.
-func (r *Replica) addPendingKeys() (applied, commit raft.Index) {
 	pending := &r.pending
-	if pending.keys.PendingSet == nil {
-		pending.keys.PendingSet = new(kv.PendingSet)
+	if pending.keys == nil {
+		pending.keys = new(kv.PendingKeys)
 	}
-	applied, commit = r.core.GetUnappliedRange()
+	applied, commit := r.core.GetUnappliedRange()
 	for pending.addedIndex = max(pending.addedIndex, applied); pending.addedIndex < commit; pending.addedIndex++ {
-		pending.keys.AddEntry(r.core.GetEntry(pending.addedIndex+1), r.state, applied)
+		pending.keys.AddEntry(r.core.GetEntry(pending.addedIndex + 1))
 	}
-	return applied, commit
+	return pending.keys.IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time) && !defect.PendingIgnoresExpiry
 }

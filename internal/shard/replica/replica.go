@@ -33,7 +33,7 @@ const (
 	defaultSnapshotLogSize   = 2 << 20
 	defaultRetainedLogSize   = 2 << 20
 	defaultSnapshotChunkSize = 256 << 10
-	defaultMaxBatchInterval  = 40 * time.Millisecond
+	defaultMaxBatchInterval  = 16 * time.Millisecond
 	defaultDeferInterval     = 100 * time.Millisecond
 )
 
@@ -71,8 +71,6 @@ type Options struct {
 	// Seed must be random and differ between starts. It yields nonces and hash seeds.
 	Seed   uint64
 	Logger *slog.Logger
-	// Sharing is nil unless another process may answer lease reads.
-	Sharing *Sharing
 
 	// The fields of this group have defaults.
 	//
@@ -86,8 +84,6 @@ type Options struct {
 	MaxBatchInterval time.Duration
 	// DeferInterval is raft.Config.DeferInterval.
 	DeferInterval time.Duration
-	// RequestIDRetention is the time for which the ID of an expired hold is remembered.
-	RequestIDRetention time.Duration
 
 	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
@@ -124,12 +120,9 @@ type Replica struct {
 	writes  writeQueue
 	result  kv.Result
 
-	releaser holdReleaser
-
-	// write is the batch in flight to storage since writeStart; onWritten completes it.
-	write      raft.Write
-	writeStart clock.Instant
-	onWritten  func(error)
+	// write is the batch in flight to storage; onWritten completes it.
+	write     raft.Write
+	onWritten func(error)
 	// refusedPeers holds the senders that admitHistory has refused.
 	refusedPeers []RefusedPeer
 	// syncWaiters run once the hard state is durable.
@@ -154,12 +147,11 @@ func New(options Options) *Replica {
 	options.SnapshotLogSize = cmp.Or(options.SnapshotLogSize, defaultSnapshotLogSize)
 	options.RetainedLogSize = cmp.Or(options.RetainedLogSize, defaultRetainedLogSize)
 	options.SnapshotChunkSize = cmp.Or(options.SnapshotChunkSize, defaultSnapshotChunkSize)
+	options.MaxBatchInterval = cmp.Or(options.MaxBatchInterval, defaultMaxBatchInterval)
 	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
-	options.RequestIDRetention = cmp.Or(options.RequestIDRetention, defaultRequestIDRetention)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.clock.source, r.options.Clock = options.Clock, &r.clock
-	r.writes.pacer.maxInterval = cmp.Or(options.MaxBatchInterval, defaultMaxBatchInterval)
 	r.state, r.onWritten = r.newState(), r.completeWrite
 	r.core = raft.New(raft.Config{
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
@@ -168,17 +160,17 @@ func New(options Options) *Replica {
 		FeatureVersion: options.Store.GetSupportedFeatureVersion(), RequestTimeout: options.RequestTimeout,
 	}, options.Store.GetHardState(), options.Clock.Now())
 	r.options.Network = historyNetwork{r.options.Network, r}
-	r.startSharing()
 	r.policy = r.newPolicy()
 	r.deriveHistory()
 	r.loadState()
 	return r
 }
 
+func (r *Replica) newState() *kv.State { return kv.NewSeededState(r.random.Uint64()) }
+
 // Close frees the state machine. The replica must not be used afterwards.
 func (r *Replica) Close() {
 	r.hasFailed = true
-	r.publishState()
 	r.state.Close()
 }
 
@@ -217,7 +209,6 @@ func (r *Replica) ReportConnected(peer raft.NodeID) {
 // Process does the work that inputs and timers have made due, and returns the longest time for
 // which the caller may sleep. The caller runs it after every batch of calls and completions.
 func (r *Replica) Process() time.Duration {
-	defer r.publishState()
 	if r.hasFailed {
 		return time.Hour
 	}
@@ -233,7 +224,7 @@ func (r *Replica) Process() time.Duration {
 		r.recordDiskProgress(r.options.ID, now.Raw)
 		r.core.ReportDiskProgress(now)
 	}
-	deadline := min(r.releaseDueHolds(now), r.proposeBatch(now), r.proposeTick(now))
+	deadline := min(r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	deadline = min(deadline, r.core.AdvanceTimers(now))
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
@@ -257,7 +248,6 @@ func (r *Replica) completeRequests() bool {
 	waiterCount := r.reads.GetLength() + r.writes.waiters.GetLength()
 	r.measureRoundTrip()
 	r.applyCommitted()
-	r.publishState()
 	r.expireWrites()
 	r.completeReads()
 	return r.updateRoute() || waiterCount > 0
@@ -271,7 +261,7 @@ func (r *Replica) hasUnfinishedWork() bool {
 
 func (r *Replica) submitWrite(now clock.Reading) {
 	if write, found := r.core.TakeWrite(now); found && r.verifyEntries(write.Entries) {
-		r.write, r.writeStart = write, now.Raw
+		r.write, r.writes.syncStart = write, now.Raw
 		r.options.Store.AppendWrite(&r.write, r.onWritten)
 	}
 }
@@ -281,7 +271,7 @@ func (r *Replica) completeWrite(err error) {
 		return
 	}
 	r.core.CompleteWrite()
-	r.writes.pacer.syncLatency.addSample(max(r.options.Clock.Now().Raw.Sub(r.writeStart), 0))
+	r.updateAverage(&r.writes.syncLatency, r.options.Clock.Now().Raw.Sub(r.writes.syncStart))
 	if r.write.Snapshot != nil {
 		r.snapshots.completeAdoption(r.write.Snapshot.Index, r.now, r.random)
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// The leader advances log time when a key or a request ID is due, but at most every minTickInterval.
-	// It does so at least every maxTickInterval while keys or holds have an expiry time, and every
+	// It does so at least every maxTickInterval while keys have an expiry time, and every
 	// idleTickInterval while only request IDs do.
 	minTickInterval  = 10 * time.Millisecond
 	maxTickInterval  = time.Second
@@ -31,21 +31,17 @@ func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
 	if expiry, found := r.state.GetNextRequestExpiry(); found {
 		dueTime = min(dueTime, r.computeTickTime(now, expiry, idleTickInterval))
 	}
-	if r.state.CountOpenHolds() > 0 {
-		// A new leader continues from the time of the last entry. The releases are entries themselves.
-		dueTime = min(dueTime, r.writes.pacer.entryTime.Add(maxTickInterval))
-	}
 	if now.Raw < dueTime {
 		return dueTime
 	}
 	// The node accepts writes, so it leads and ProposeEntry cannot fail.
 	_, _ = r.core.ProposeEntry(now, nil)
-	r.writes.pacer.entryTime = now.Raw
+	r.writes.lastTime = now.Raw
 	return clock.Never
 }
 
 // computeTickTime returns when log time reaches expiry, limited to between minTickInterval and maxInterval after the last entry.
 func (r *Replica) computeTickTime(now clock.Reading, expiry raft.LogTime, maxInterval time.Duration) clock.Instant {
 	remaining := min(time.Duration(expiry-r.core.GetLogTime(now)), maxInterval)
-	return min(max(now.Raw.Add(remaining), r.writes.pacer.entryTime.Add(minTickInterval)), r.writes.pacer.entryTime.Add(maxInterval))
+	return min(max(now.Raw.Add(remaining), r.writes.lastTime.Add(minTickInterval)), r.writes.lastTime.Add(maxInterval))
 }

@@ -11,12 +11,19 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
-// fullBatchSize is the size at which a batch becomes an entry without waiting. It also
-// bounds the time for which applying one entry delays reads.
-const fullBatchSize = 16 << 10
-
-// fullBatchCopiedSize bounds that time for small commands that copy large stored values, such as EXPIRE.
-const fullBatchCopiedSize = 1 << 20
+const (
+	// fullBatchSize is the size at which a batch becomes an entry without waiting. It also
+	// bounds the time for which applying one entry delays reads.
+	fullBatchSize = 16 << 10
+	// pipelineDelay is the longest time for which a batch waits for the previous one's commit.
+	pipelineDelay = 20 * time.Millisecond
+	// The time between entries is at least these multiples of the commit latency and of the
+	// duration of this node's log writes. The second is the larger only on a busy disk.
+	commitLatencyFactor = 3
+	syncLatencyFactor   = 6
+	// latencyWeightDivisor gives the weight of the newest sample in an average latency.
+	latencyWeightDivisor = 8
+)
 
 // WriteWaiter receives the outcome of a write.
 type WriteWaiter interface {
@@ -41,10 +48,16 @@ type writeQueue struct {
 	openCount int
 	openTerm  raft.Term
 	openTime  clock.Instant
-	// openCopiedSize is the sum of kv.State.EstimateCopiedSize over the open batch.
-	openCopiedSize int
-	commandSizes   commandSizes
-	pacer          batchPacer
+
+	// lastTime is when the last entry was proposed.
+	lastTime clock.Instant
+	// commitLatency is a moving average of the time from proposing an entry to applying it.
+	commitLatency time.Duration
+	// syncLatency is a moving average of the duration of a log write. The last began at syncStart.
+	syncLatency time.Duration
+	syncStart   clock.Instant
+	// isConcurrent is true if the last batch showed several writes in progress at once.
+	isConcurrent bool
 }
 
 // batch is a run of writes that share an entry. A zero position marks one that missed its term.
@@ -80,38 +93,39 @@ func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, wai
 	queue.open = wire.AppendBytes(queue.open, command)
 	queue.openCount++
 	queue.waiters.Push(waiter)
-	queue.pacer.writerCount.addSample(queue.openTime, queue.waiters.GetLength(), writerCountPeriod)
-	queue.commandSizes.addCommand(len(command))
-	queue.openCopiedSize += r.state.EstimateCopiedSize(command, func() int { return queue.commandSizes.getUpperBound(queue.waiters.GetLength()) })
-	if len(queue.open) >= fullBatchSize || queue.openCopiedSize >= fullBatchCopiedSize {
+	if len(queue.open) >= fullBatchSize {
 		r.closeBatch(r.options.Clock.Now())
 	}
 	return nil
 }
 
-// proposeBatch closes the open batch if it is due, and otherwise returns when it will be.
+// proposeBatch closes the open batch if it is due, and otherwise returns when it will be. Each
+// entry costs a sync on a majority, so concurrent writes share one: they wait for the commit of
+// the previous entry and for an interval that grows with the commit latency, which keeps a shared
+// disk below saturation (journal/write-batching.md). A lone writer never waits.
 func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 	queue := &r.writes
 	if queue.openCount == 0 {
 		return clock.Never
 	}
-	dueTime := queue.pacer.getDueTime(queue.openCount, r.core.CountUncommittedEntries())
+	dueTime := now.Raw
+	interval := min(max(commitLatencyFactor*queue.commitLatency, syncLatencyFactor*queue.syncLatency), r.options.MaxBatchInterval)
+	if queue.batches.GetLength() > 0 {
+		queue.isConcurrent = true
+		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(interval))
+	} else if queue.isConcurrent {
+		dueTime = queue.lastTime.Add(interval)
+	}
 	if now.Raw < dueTime && r.core.IsAcceptingWrites() {
 		return dueTime
 	}
-	writeCount := queue.openCount
 	r.closeBatch(now)
-	queue.pacer.isCollecting = writeCount > 1 && !queue.pacer.hasAllWriters(queue.waiters.GetLength())
 	return clock.Never
 }
 
-// GetBatchDelay returns the time, from the last Process, for which further writes are expected and would only
-// join a waiting batch. The caller need not wake up for them.
-func (r *Replica) GetBatchDelay() time.Duration {
-	if pacer := &r.writes.pacer; pacer.isCollecting && r.core.IsAcceptingWrites() && r.now >= pacer.entryTime {
-		return max(pacer.entryTime.Add(pacer.getInterval()).Sub(r.now), 0)
-	}
-	return 0
+// updateAverage adds sample to a moving average. The limit keeps one stall from outweighing many samples.
+func (r *Replica) updateAverage(average *time.Duration, sample time.Duration) {
+	*average += (min(sample, r.options.MaxBatchInterval) - *average) / latencyWeightDivisor
 }
 
 func (r *Replica) closeBatch(now clock.Reading) {
@@ -125,8 +139,8 @@ func (r *Replica) closeBatch(now clock.Reading) {
 		closed.deadline = min(closed.deadline, now.Raw)
 	}
 	queue.batches.Push(closed)
-	queue.pacer.isCollecting = false
-	queue.open, queue.openCount, queue.openCopiedSize, queue.pacer.entryTime = queue.open[:0], 0, 0, now.Raw
+	queue.isConcurrent = queue.openCount > 1
+	queue.open, queue.openCount, queue.lastTime = queue.open[:0], 0, now.Raw
 	if cap(queue.open) > 4*fullBatchSize {
 		queue.open = nil
 	}
@@ -137,7 +151,7 @@ func (r *Replica) popCommittedBatch() {
 	committed := r.writes.batches.Pop()
 	r.writes.applyingCount = committed.count
 	latency := r.now.Sub(committed.proposalTime)
-	r.writes.pacer.recordLatency(r.now, max(latency, 0))
+	r.updateAverage(&r.writes.commitLatency, latency)
 	r.recordCommit(committed.size, latency)
 }
 

@@ -50,11 +50,9 @@ func (r *Request) DeferForBuffer(replySize int) bool {
 }
 
 // GetDeferredReplySize returns the argument of the head request's DeferForBuffer, or 0.
-func (s *Session) GetDeferredReplySize() (replySize int) {
-	for _, head := range [...]*Request{s.queue.head, s.getDeferredQueue().head} {
-		if head != nil {
-			replySize = max(replySize, head.replySize)
-		}
+func (s *Session) GetDeferredReplySize() int {
+	if s.IsEmpty() {
+		return 0
 	}
-	return replySize
+	return s.queue.head.replySize
 }

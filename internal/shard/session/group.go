@@ -34,8 +34,6 @@ type Host interface {
 	GuessLeader() string
 	// CheckMemory returns the cause of an OOM reply to the encoded kv.Command, or nil.
 	CheckMemory(command []byte) error
-	// UpdateEncoding adapts the encoded kv.Command to the feature version, which may have risen since it was queued.
-	UpdateEncoding(command []byte)
 }
 
 // Options configures a Group.
@@ -50,8 +48,6 @@ type Options struct {
 	RequiresClientLease bool
 	// Counters is incremented by the sessions.
 	Counters *Counters
-	// OnReply, unless nil, is called when the reply to a read or a write has entered the output.
-	OnReply func(isWrite bool, arrivalTime clock.Instant)
 }
 
 // Counters describes the outcomes of reads and writes.
@@ -75,8 +71,6 @@ type Group struct {
 	mayHoldLease, isRemoved bool
 	// throttled sessions wait for the replica to admit their next write.
 	throttled fifo.Queue[*Session]
-	// prefetchKeys is scratch space.
-	prefetchKeys [prefetchCount][]byte
 }
 
 // HandleRouteChange must be called at the start and whenever the replica's route changes.

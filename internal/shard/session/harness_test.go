@@ -106,7 +106,6 @@ func (h *harness) GetTimeSinceProgress() time.Duration { return h.now.Sub(h.prog
 func (h *harness) Now() clock.Instant                 { return h.now }
 func (*harness) FindOtherLeader(replica.Route) string { return "" }
 func (*harness) GuessLeader() string                  { return "peer:1" }
-func (*harness) UpdateEncoding([]byte)                {}
 func (*harness) CheckMemory([]byte) error             { return nil }
 
 func (*harness) GetInputDelay() (_, _ time.Duration) { return 0, 0 }

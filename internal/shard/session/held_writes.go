@@ -19,12 +19,7 @@ var errHeldTooLong = errors.New("the write waited too long for a leader to commi
 
 // RestartTimeout makes request_timeout count from now for the queued requests. The caller uses it after a
 // wait that the shard did not cause, such as for the client to read its replies.
-func (s *Session) RestartTimeout() {
-	s.timeoutStartTime = s.group.Host.Now()
-	if s.deferral.session != nil {
-		s.deferral.session.RestartTimeout()
-	}
-}
+func (s *Session) RestartTimeout() { s.timeoutStartTime = s.group.Host.Now() }
 
 // getHeldTime returns how much of request_timeout r has used.
 func (s *Session) getHeldTime(r *Request, now clock.Instant) time.Duration {

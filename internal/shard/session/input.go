@@ -1,7 +1,5 @@
 package session
 
-import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
-
 // The connection reports the timing of its input, which decides the writes that a refusal covers.
 
 func (s *Session) measureArrival() {
@@ -16,7 +14,7 @@ func (s *Session) measureArrival() {
 func (s *Session) FinishInput(inputSize, keptSize int, isPaused bool) {
 	if keptSize > 0 || inputSize >= backlogInputSize {
 		s.measureArrival()
-		s.extendRefusals((*writeRefusal).extendForBacklog, s.arrivalTime.Add(-s.stallDuration))
+		s.refusal.extendForBacklog(s.arrivalTime.Add(-s.stallDuration), s.group.Host.Now())
 	}
 	s.hasArrivalTime = s.hasArrivalTime && isPaused
 }
@@ -25,12 +23,4 @@ func (s *Session) FinishInput(inputSize, keptSize int, isPaused bool) {
 func (s *Session) ReportPause() { s.pauseTime = s.group.Host.Now() }
 
 // ReportResume reports that the connection reads again.
-func (s *Session) ReportResume() { s.extendRefusals((*writeRefusal).extendForPause, s.pauseTime) }
-
-func (s *Session) extendRefusals(extend func(refusal *writeRefusal, startTime, now clock.Instant), startTime clock.Instant) {
-	now := s.group.Host.Now()
-	extend(&s.refusal, startTime, now)
-	for _, refusal := range s.shardRefusals {
-		extend(&refusal.writeRefusal, startTime, now)
-	}
-}
+func (s *Session) ReportResume() { s.refusal.extendForPause(s.pauseTime, s.group.Host.Now()) }

@@ -18,8 +18,6 @@ const (
 	stateProposed
 	// stateAnswered is a request whose reply waits for the replies before it.
 	stateAnswered
-	// stateReserved is a Reservation.
-	stateReserved
 )
 
 // Request is an element of a session's queue. It owns all of its bytes.
@@ -46,8 +44,6 @@ type Request struct {
 	reply     []byte
 	// replySize is 0 unless the read has been deferred for an output buffer of that size.
 	replySize int
-	// tag is 0 unless a placeholder has taken the position of the reply.
-	tag resp.Tag
 }
 
 const (
@@ -63,18 +59,20 @@ func (r *Request) getSize() int {
 	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize
 }
 
-// CopyArguments appends copies of arguments to copies, with their bytes in data, which must be empty.
-func CopyArguments(copies [][]byte, data []byte, arguments [][]byte) ([][]byte, []byte) {
+func (r *Request) copyArguments(arguments [][]byte) {
 	totalSize := 0
 	for _, argument := range arguments {
 		totalSize += len(argument)
 	}
-	data, copies = slices.Grow(data, totalSize), slices.Grow(copies, len(arguments))
+	r.data, r.Arguments = slices.Grow(r.data, totalSize), slices.Grow(r.Arguments, len(arguments))
 	for _, argument := range arguments {
-		data = append(data, argument...)
-		copies = append(copies, data[len(data)-len(argument):])
+		r.data = append(r.data, argument...)
 	}
-	return copies, data
+	rest := r.data
+	for _, argument := range arguments {
+		r.Arguments = append(r.Arguments, rest[:len(argument)])
+		rest = rest[len(argument):]
+	}
 }
 
 func (r *Request) releaseRequest() {
@@ -106,7 +104,7 @@ func (q *requestQueue) pushRequest(r *Request) {
 	q.size += r.getSize()
 }
 
-func (q *requestQueue) detachHead() *Request {
+func (q *requestQueue) popRequest() {
 	r := q.head
 	if q.head = r.next; q.head == nil {
 		q.tail = nil
@@ -115,8 +113,7 @@ func (q *requestQueue) detachHead() *Request {
 	}
 	q.count--
 	q.size -= r.getSize()
-	r.next = nil
-	return r
+	r.releaseRequest()
 }
 
 // setReply answers r, which is in the queue.

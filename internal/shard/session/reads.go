@@ -5,11 +5,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
-	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
-
-// From minPrefetchCount queued requests, the keys of prefetchCount reads are fetched together.
-const minPrefetchCount, prefetchCount = 4, 16
 
 // readLimits says where a run of reads ends, besides at a write.
 type readLimits struct {
@@ -30,7 +26,7 @@ func (s *Session) getReadLimits() readLimits {
 // runHeadReads handles a read at the head of the queue, and reports whether it was answered.
 func (s *Session) runHeadReads() bool {
 	switch {
-	case s.serveLeaseReads(), s.deferHeadRead():
+	case s.serveLeaseReads():
 		return true
 	case s.connection.SuspendIfOverQuota(): // The read was deferred.
 		return false
@@ -92,27 +88,15 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 			limits.defersBulkReads && !s.wasHeld(end) && s.connection.DeferBulkRead(end.measureCost(state)):
 			return output, end, readCount
 		default:
-			if readCount%prefetchCount == 0 && s.queue.count >= minPrefetchCount {
-				s.group.prefetchReads(state, end)
-			}
-			size, tagged := len(output), end.appendTag(output)
-			if output = end.command.AppendRead(tagged, state, end); len(output) == len(tagged) {
-				return output[:size], end, readCount
+			size := len(output)
+			if output = end.command.AppendRead(output, state, end); len(output) == size {
+				return output, end, readCount
 			}
 			requestCost += end.getCost()
 			readCount++
 		}
 	}
 	return output, nil, readCount
-}
-
-// prefetchReads overlaps the cache misses on the first keys of the reads from start onward.
-func (g *Group) prefetchReads(state *kv.State, start *Request) {
-	keys := g.prefetchKeys[:0]
-	for r := start; r != nil && len(r.Arguments) > 0 && len(keys) < prefetchCount; r = r.next {
-		keys = append(keys, r.Arguments[0])
-	}
-	state.PrefetchKeys(keys)
 }
 
 func (s *Session) acceptReads(output []byte, end *Request) {

@@ -15,10 +15,6 @@ const GuessDelay = 100 * time.Millisecond
 // AppendRedirect appends a MOVED reply, and counts it.
 func (g *Group) AppendRedirect(output []byte, keySlot int, address string) []byte {
 	g.Counters.Redirects++
-	return appendMoved(output, keySlot, address)
-}
-
-func appendMoved(output []byte, keySlot int, address string) []byte {
 	return resp.AppendError(output, fmt.Sprintf("MOVED %d %s", keySlot, address))
 }
 
@@ -36,17 +32,12 @@ func (s *Session) redirectOrHold() bool {
 		target = s.chooseGuess(now)
 	}
 	switch {
-	case target != "" && r.command.IsKeyless && (isPeerBetter || g.isRemoved || r.sequence <= s.redirectedSequence || heldTime >= timeout):
-		s.refuseHead(fmt.Sprintf("CLUSTERDOWN node %d cannot read shard %d: send the command to %s", g.ID, g.Shard, target))
-	case target != "" && !r.command.IsKeyless:
+	case target != "":
 		if r.isWrite() {
 			s.refusal.extendTo(now)
 			s.redirectedSequence = s.queue.lastSequence
 		}
-		if s.ConvertAddress != nil {
-			target = s.ConvertAddress(target)
-		}
-		*s.output = g.AppendRedirect(r.appendTag(*s.output), r.slot, target)
+		*s.output = g.AppendRedirect(*s.output, r.slot, target)
 		s.popRequest()
 	case route.Substitute == g.ID && r.isWrite() && s.lastReadSequence > r.sequence:
 		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d is unreachable, and holding this write would delay the read behind it", g.Shard))
@@ -79,6 +70,6 @@ func (s *Session) refuseHead(message string) {
 	} else {
 		s.group.Counters.RefusedReads++
 	}
-	*s.output = resp.AppendError(s.queue.head.appendTag(*s.output), message)
+	*s.output = resp.AppendError(*s.output, message)
 	s.popRequest()
 }

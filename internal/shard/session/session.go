@@ -54,15 +54,12 @@ type Connection interface {
 	// SchedulePoll requests a call of RunQueue after a route change, or within a small fraction of request_timeout.
 	SchedulePoll()
 	// FinishCallback ends a callback of the replica, which may have added output. Unless the session
-	// is idle, it implies ScheduleAdvance.
+	// is empty, it implies ScheduleAdvance.
 	FinishCallback()
 }
 
 // Session holds the unanswered requests of one connection.
 type Session struct {
-	// ConvertAddress, unless nil, returns the address that a redirect to a node names.
-	ConvertAddress func(nodeAddress string) string
-
 	group      *Group
 	connection Connection
 	output     *[]byte
@@ -87,15 +84,12 @@ type Session struct {
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm raft.Term
 	refusal      writeRefusal
-	// shardRefusals is indexed by shard, and empty on a node.
-	shardRefusals map[int]*shardRefusal
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
 	isThrottled, isInThrottleQueue bool
 
 	readWaits       []readWait
 	acceptsFollower bool
 	leaseMode       leaseMode
-	deferral        deferral
 	// redirectedSequence is the last request that was queued when a write was redirected.
 	redirectedSequence uint64
 	lastReadSequence   uint64
@@ -113,37 +107,29 @@ func (s *Session) Init(group *Group, connection Connection, output *[]byte) {
 	s.ResetLeaseReads()
 }
 
-// IsEmpty reports whether every request has a reply or a placeholder. Only then may the caller add to the output itself.
+// IsEmpty reports whether every request has been answered. Only then may the caller add to the output itself.
 func (s *Session) IsEmpty() bool { return s.queue.head == nil }
-
-// IsIdle is IsEmpty, but false while a deferred read is unanswered.
-func (s *Session) IsIdle() bool { return s.CountRequests() == 0 }
 
 // IsFull reports whether the caller must stop adding requests.
 func (s *Session) IsFull() bool {
-	return s.isThrottled || s.CountRequests()-s.deferral.reservedCount >= MaxQueuedRequests || s.GetQueuedSize() >= MaxQueuedSize
+	return s.isThrottled || s.queue.count >= MaxQueuedRequests || s.queue.size >= MaxQueuedSize
 }
 
 // HasWritesInFlight reports whether a proposed write awaits its outcome.
 func (s *Session) HasWritesInFlight() bool { return s.proposedCount > 0 }
 
 // CountRequests returns the number of unanswered requests.
-func (s *Session) CountRequests() int {
-	return s.queue.count + s.getDeferredQueue().count + s.deferral.reservedCount
-}
+func (s *Session) CountRequests() int { return s.queue.count }
 
 // GetQueuedSize returns the size of the unanswered requests and of their waiting replies.
-func (s *Session) GetQueuedSize() int { return s.queue.size + s.getDeferredQueue().size }
+func (s *Session) GetQueuedSize() int { return s.queue.size }
 
 // QueueRead adds a read. It copies arguments, which excludes the command name.
 func (s *Session) QueueRead(command *Command, version resp.Version, keySlot int, arguments [][]byte) {
 	r := s.newRequest(command, version, keySlot)
-	r.Arguments, r.data = CopyArguments(r.Arguments, r.data, arguments)
-	r.acceptsFollower = r.acceptsFollower || command.IsKeyless
+	r.copyArguments(arguments)
 	s.queue.pushRequest(r)
-	if s.lastReadSequence = r.sequence; r == s.queue.head {
-		s.deferHeadRead() // The caller can then answer the next requests itself.
-	}
+	s.lastReadSequence = r.sequence
 }
 
 // QueueWrite adds a valid write, unless its encoding exceeds kv.MaxCommandSize.
@@ -184,9 +170,6 @@ func (s *Session) RunQueue() {
 	for s.queue.head != nil && s.runHead() {
 	}
 	s.proposePipelinedWrites(math.MaxInt)
-	if s.deferral.session != nil {
-		s.deferral.session.RunQueue()
-	}
 }
 
 // runHead reports whether it answered at least the head request.
@@ -198,7 +181,7 @@ func (s *Session) runHead() bool {
 		return true
 	case r.state == stateProposed:
 		return s.expireHeldWrite()
-	case r.state == stateReserved, s.connection.IsOutputFull():
+	case s.connection.IsOutputFull():
 		return false
 	case r.isWrite():
 		return s.runHeadWrite()
@@ -215,22 +198,14 @@ func (s *Session) popAnswered() {
 
 // popRequest removes the head request, whose reply is in the output.
 func (s *Session) popRequest() {
-	if r := s.queue.head; r.command != nil && s.group.OnReply != nil {
-		s.group.OnReply(r.isWrite(), r.arrivalTime)
-	}
 	if s.nextWrite == s.queue.head {
 		s.skipNextWrite()
 	}
-	s.queue.detachHead().releaseRequest()
+	s.queue.popRequest()
 }
 
 // Close abandons the queue, and no more replies are produced. Proposed writes may still commit.
-func (s *Session) Close() {
-	s.isClosed, s.queue, s.nextWrite = true, requestQueue{}, nil
-	if s.deferral.session != nil {
-		s.deferral.session.Close()
-	}
-}
+func (s *Session) Close() { s.isClosed, s.queue, s.nextWrite = true, requestQueue{}, nil }
 
 // IsClosed reports whether Close has been called.
 func (s *Session) IsClosed() bool { return s.isClosed }

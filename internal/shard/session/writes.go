@@ -91,7 +91,6 @@ func (s *Session) proposeNextWrite() error {
 	if s.isHeldTooLong(r) {
 		return errHeldTooLong
 	}
-	g.Host.UpdateEncoding(r.data)
 	if err := g.Replica.ProposePipelinedCommand(r.data, s.proposedSize, r); err != nil {
 		if errors.Is(err, replica.ErrThrottled) {
 			s.throttleWrites()

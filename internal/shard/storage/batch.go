@@ -20,7 +20,6 @@ type batch struct {
 	snapshot      raft.Position
 	discardsLog   bool
 	entries       []raft.Entry
-	reliance      reliance
 }
 
 func appendBatch(buffer []byte, b *batch) []byte {
@@ -28,7 +27,7 @@ func appendBatch(buffer []byte, b *batch) []byte {
 	buffer = wire.AppendUint(buffer, b.commit)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, b.snapshot.Index), b.snapshot.Term)
 	buffer = raft.AppendEntries(wire.AppendBool(buffer, b.discardsLog), b.entries)
-	return appendReliance(raft.AppendChecksums(buffer, b.entries), &b.reliance)
+	return raft.AppendChecksums(buffer, b.entries)
 }
 
 func decodeBatch(payload []byte) (batch, error) {
@@ -44,9 +43,6 @@ func decodeBatch(payload []byte) (batch, error) {
 	// Before version 3, a batch ends with its entries.
 	if fields.Len() > 0 {
 		raft.ReadChecksums(&fields, b.entries)
-	}
-	if fields.Len() > 0 {
-		b.reliance = readReliance(&fields)
 	}
 	return b, fields.Finish()
 }

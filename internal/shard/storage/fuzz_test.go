@@ -17,8 +17,15 @@ import (
 
 func FuzzDecodeBatch(f *testing.F) {
 	f.Add(appendBatch(nil, &batch{recoveryCause: "cause", commit: 1, entries: []raft.Entry{{Index: 1, Term: 2, Data: []byte("data")}}}))
-	f.Add(appendBatch(nil, &batch{reliance: reliance{1, SharedLogReference{DirectoryID{2}, "../log"}, SharedPosition{3, 4}, 5}}))
-	f.Fuzz(func(t *testing.T, payload []byte) { checkRoundTrip(t, payload, decodeBatch, appendBatch) })
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		expected, err := decodeBatch(payload)
+		if err != nil {
+			return
+		}
+		if actual, err := decodeBatch(appendBatch(nil, &expected)); err != nil || !reflect.DeepEqual(expected, actual) {
+			t.Fatalf("expected %+v, actual %+v, %v", expected, actual, err)
+		}
+	})
 }
 
 func FuzzDecodeManifest(f *testing.F) {

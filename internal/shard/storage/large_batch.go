@@ -40,7 +40,7 @@ func (w *logWriter) encodeLargeBatch(b batch) {
 // failed meanwhile. work owns w.payload and w.blocks, which the loop otherwise reads only while the batch
 // waits for a segment. It may read w.offset and w.nextBatch, which only the pending batch changes.
 func (w *logWriter) runBatchJob(work, next func()) {
-	w.executor.Run(func() error {
+	w.store.options.Executor.Run(func() error {
 		work()
 		return nil
 	}, func(err error) {

@@ -26,15 +26,10 @@ func (c *Contents) getLastIndex() raft.Index { return c.Snapshot.Index + raft.In
 // Damage sets State.IsRecovering. If the snapshot proves damaged after some chunks were delivered,
 // Contents.Snapshot is zero and the caller drops what it restored.
 func (s *Store) LoadContents(restoreChunk func(chunk []byte) error) (contents Contents, err error) {
-	s.loadMutex.Lock()
-	defer s.loadMutex.Unlock()
 	err = s.runUnlessClosed(func() error {
 		contents, err = s.readContents(restoreChunk)
 		return err
 	})
-	if err == nil {
-		err = s.endReliance()
-	}
 	return contents, err
 }
 
@@ -53,9 +48,6 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err := replay.absorbDamage(s.checkUnlistedSegments(names, m)); err != nil {
 		return Contents{}, err
 	}
-	if err := s.replaySharedTail(replay, &buffer); err != nil {
-		return Contents{}, err
-	}
 	snapshot, err := s.restoreSnapshot(replay, &buffer, restoreChunk)
 	if err != nil {
 		return Contents{}, err
@@ -64,8 +56,8 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err := s.omitInvalidData(m, replay, &contents); err != nil {
 		return Contents{}, err
 	}
-	if s.manifest.Load().repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
-		contents.State.IsRecovering, s.log.shared = true, sharedAppender{}
+	if m.repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
+		contents.State.IsRecovering = true
 		err = s.repairLog(replay, &contents, findNextSequence(names, m))
 	} else {
 		err = s.resumeLog(replay)

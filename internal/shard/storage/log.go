@@ -20,8 +20,7 @@ const (
 
 // logWriter appends batches, one at a time. All its methods run on the event loop.
 type logWriter struct {
-	store    *Store
-	executor Executor
+	store *Store
 	// segments mirrors the manifest. Those after activeIndex are prepared and still blank.
 	segments    []*segment
 	activeIndex int
@@ -45,15 +44,12 @@ type logWriter struct {
 	hasStepEnded atomic.Bool
 
 	maintenance
-	shared sharedAppender
 }
 
 // pendingBatch is the batch between AppendWrite and its completion.
 type pendingBatch struct {
 	// done is nil if there is none.
 	done func(error)
-	// isShared is true while the batch waits for the shared log.
-	isShared bool
 	// isWaiting is true while no segment has space for the batch.
 	isWaiting bool
 	// hasJobEnded is true from the end of a job that the batch waited for until TakeWriteProgress.
@@ -63,13 +59,12 @@ type pendingBatch struct {
 	adopted       snapshotFile
 	lastIndex     raft.Index
 	discardsLog   bool
-	reliance      reliance
 	// maxIndex is that of the batch's own entries.
 	maxIndex raft.Index
 }
 
 func (w *logWriter) startWriter(store *Store, contents *Contents) {
-	w.store, w.executor, w.onWritten = store, store.options.Executor, w.finishBatch
+	w.store, w.onWritten = store, w.finishBatch
 	w.state, w.snapshot, w.lastIndex = contents.State, contents.Snapshot.Position, contents.getLastIndex()
 }
 
@@ -80,10 +75,6 @@ func (w *logWriter) startWriter(store *Store, contents *Contents) {
 // in the background. Any error, also from that work, is final: the caller must end the process.
 func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 	w := &s.log
-	if w.shared.isCheckpointing && w.shared.deferredWrite == nil {
-		w.deferWrite(*write, done)
-		return
-	}
 	if w.store == nil || w.pending.done != nil {
 		panic("storage: AppendWrite was called before LoadContents returned or before the previous AppendWrite completed")
 	}
@@ -92,21 +83,10 @@ func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 		w.err = s.wrapError(w.prepareBatch(&b, write.Snapshot))
 	}
 	if err := w.err; err != nil {
-		w.executor.Run(func() error { return err }, done)
+		s.options.Executor.Run(func() error { return err }, done)
 		return
 	}
 	w.pending.done = done
-	w.startBatch(b)
-}
-
-// writeOwnBatch writes the pending batch b to the node's own segments.
-func (w *logWriter) writeOwnBatch(b batch) {
-	if w.err != nil {
-		// Background work has failed while the batch waited for the shared log.
-		w.finishBatch(w.err)
-		return
-	}
-	w.prepareCheckpoint(&b)
 	if b.estimateSize() > maxInlineBatchSize {
 		w.encodeLargeBatch(b)
 		return
@@ -193,7 +173,7 @@ func (w *logWriter) frameBatch(segmentID uint64) {
 }
 
 func (w *logWriter) writeBlocks() {
-	w.executor.WriteDurably(w.getActive().file, w.blocks, w.offset, w.onWritten)
+	w.store.options.Executor.WriteDurably(w.getActive().file, w.blocks, w.offset, w.onWritten)
 }
 
 func (w *logWriter) getActive() *segment { return w.segments[w.activeIndex] }
@@ -220,7 +200,6 @@ func (w *logWriter) finishBatch(err error) {
 		w.startMaintenance()
 	}
 	pending.done(w.err)
-	w.advanceReliance()
 }
 
 func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
@@ -228,7 +207,7 @@ func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 	w.offset += size
 	w.nextBatch++
 	w.averageBatchSize += (size - w.averageBatchSize) / batchSizeWeightDivisor
-	w.state, w.lastIndex, w.shared.synced = synced.state, synced.lastIndex, synced.reliance
+	w.state, w.lastIndex = synced.state, synced.lastIndex
 	if synced.recoveryCause != w.store.GetRecoveryCause() {
 		w.store.setRecoveryCause(synced.recoveryCause)
 	}

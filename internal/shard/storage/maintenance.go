@@ -24,8 +24,6 @@ type maintenance struct {
 	// spares are unlisted segments, oldest first.
 	spares       []segmentRecord
 	nextSequence uint64
-	// minSegmentSize spares a log that is known to grow quickly the small segments.
-	minSegmentSize int64
 	// averageBatchSize is a moving average of the disk bytes of a batch.
 	averageBatchSize int64
 	// previousLogSize is the disk bytes of log between the last two snapshots.
@@ -61,7 +59,7 @@ func (w *logWriter) runJob(work func() error, finish func()) {
 }
 
 func (w *logWriter) runInBackground(work func() error, finish func()) {
-	w.executor.Run(func() error { return w.store.runUnlessClosed(work) }, func(err error) {
+	w.store.options.Executor.Run(func() error { return w.store.runUnlessClosed(work) }, func(err error) {
 		if w.err == nil {
 			w.err = err
 		}
@@ -117,7 +115,7 @@ func (w *logWriter) unlistObsoleteSegments() {
 // costs four syncs, so they are large in relation to a batch (journal/slow-load-after-full-restart.md).
 func (w *logWriter) computeSegmentSize() int64 {
 	dataSize := max(w.store.GetSnapshotSize(), w.store.GetLogSize(), w.previousLogSize)
-	size := max(dataSize/segmentSizeDivisor, minBatchCount*w.averageBatchSize, 2*initialSegmentSize, w.minSegmentSize)
+	size := max(dataSize/segmentSizeDivisor, minBatchCount*w.averageBatchSize, 2*initialSegmentSize)
 	return min(1<<(bits.Len64(uint64(size))-1), 2*w.getActive().size, w.store.options.SegmentSize)
 }
 
@@ -196,7 +194,7 @@ func (w *logWriter) planFill(end int64) func() error {
 func (w *logWriter) listSegment(provideFile func() error) {
 	next, recordProgress := w.unfinished, w.captureProgress()
 	w.runJob(func() error {
-		id, err := w.store.generateRandomID()
+		id, err := w.store.generateSegmentID()
 		if err != nil {
 			return err
 		}

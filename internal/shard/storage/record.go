@@ -27,7 +27,7 @@ const (
 	// MaxChunkSize bounds a snapshot chunk, as it does any record.
 	MaxChunkSize = 16 << 20
 	// Files of version 1 are read alike: they only lack the known commit of the hard state.
-	oldestFormatVersion, formatVersion = 1, 4
+	oldestFormatVersion, formatVersion = 1, 3
 	// transferSize bounds one read or write, so that a log write never queues behind a long one.
 	transferSize = 256 << 10
 )

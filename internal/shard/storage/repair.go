@@ -46,7 +46,7 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 }
 
 func (s *Store) createFirstSegment(sequence, batchNumber uint64, payload []byte) error {
-	id, err := s.generateRandomID()
+	id, err := s.generateSegmentID()
 	if err != nil {
 		return err
 	}

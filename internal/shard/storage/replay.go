@@ -38,7 +38,15 @@ type logReplay struct {
 func (s *Store) replayLog(m *manifest, buffer *loadBuffer) (*logReplay, error) {
 	replay := &logReplay{nextBatch: m.firstBatch}
 	for _, record := range m.segments {
-		if err := replay.replayListedSegment(s, record, buffer); err != nil {
+		header, err := s.readSegmentHeader(record.sequence)
+		if err == nil && header.id != record.id {
+			err = formatDamage("%s is not the segment that the manifest lists", record.getName())
+		}
+		if err := replay.absorbDamage(cmp.Or(err, checkSegmentSize(record, header.size))); err != nil {
+			return nil, err
+		}
+		replay.reader.buffer = buffer.selectBuffer(record.size, replay.reader.buffer)
+		if err := replay.absorbDamage(replay.replaySegment(s.directory, record)); err != nil {
 			return nil, err
 		}
 	}
@@ -47,24 +55,6 @@ func (s *Store) replayLog(m *manifest, buffer *loadBuffer) (*logReplay, error) {
 		replay.newest.state = m.state
 	}
 	return replay, nil
-}
-
-// replayListedSegment reads the header last, so that it also notices a writer that has recycled the file meanwhile.
-func (r *logReplay) replayListedSegment(s *Store, record segmentRecord, buffer *loadBuffer) error {
-	earlierDamage := r.damage
-	r.reader.buffer = buffer.selectBuffer(record.size, r.reader.buffer)
-	if err := r.absorbDamage(r.replaySegment(s.directory, record)); err != nil {
-		return err
-	}
-	header, err := s.readSegmentHeader(record.sequence)
-	if err == nil && header.id != record.id {
-		err = formatDamage("%s is not the segment that the manifest lists", record.getName())
-	}
-	if err = cmp.Or(err, checkSegmentSize(record, header.size)); err != nil {
-		// That explains any damage in the sectors.
-		r.damage = earlierDamage
-	}
-	return r.absorbDamage(err)
 }
 
 func (r *logReplay) recordDamage(damage error) { r.damage = cmp.Or(r.damage, damage) }
@@ -135,27 +125,26 @@ func (r *logReplay) completeBatch(current *segment, end int64) {
 		r.logSize = 0
 	}
 	r.logSize += getFramedSize(len(r.assembler.payload))
-	r.entries = mergeEntries(r.entries, &decoded)
+	r.applyEntries(&decoded)
 	updateMaxIndexes(r.segments, decoded.discardsLog, decoded.getLastIndex())
 	r.last, r.nextBatch, r.tailSegment, r.tailOffset, r.tornSegment = decoded, number+1, current, end, nil
 }
 
-// mergeEntries returns the log that results from writing b after entries, whose memory it reuses.
-func mergeEntries(entries []raft.Entry, b *batch) []raft.Entry {
+func (r *logReplay) applyEntries(b *batch) {
 	if b.discardsLog {
-		entries = nil
+		r.entries = nil
 	}
 	if len(b.entries) == 0 {
-		return entries
+		return
 	}
 	keptCount := 0
-	if len(entries) > 0 && b.entries[0].Index > entries[0].Index {
+	if len(r.entries) > 0 && b.entries[0].Index > r.entries[0].Index {
 		// After a gap, which a snapshot covers, the earlier entries are obsolete.
-		if distance := b.entries[0].Index - entries[0].Index; distance <= raft.Index(len(entries)) {
+		if distance := b.entries[0].Index - r.entries[0].Index; distance <= raft.Index(len(r.entries)) {
 			keptCount = int(distance)
 		}
 	}
-	return append(entries[:keptCount], b.entries...)
+	r.entries = append(r.entries[:keptCount], b.entries...)
 }
 
 // updateMaxIndexes accounts for a batch that was written to the last of segments.

@@ -14,7 +14,9 @@ import (
 // SealDirectory records a clean stop. It blocks. No AppendWrite may start or complete afterwards.
 // It does nothing if the log was not loaded or has failed.
 func (s *Store) SealDirectory() error {
-	defer s.excludeJobs()()
+	// The lock excludes LoadContents and the background jobs.
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
 	if s.isClosed || s.log.store == nil || s.log.err != nil {
 		return nil
 	}

@@ -46,7 +46,7 @@ func (s *Store) writeZeros(file vfs.File, start, end int64) error {
 	return nil
 }
 
-func (s *Store) generateRandomID() (uint64, error) {
+func (s *Store) generateSegmentID() (uint64, error) {
 	var id [8]byte
 	_, err := io.ReadFull(s.options.Random, id[:])
 	return binary.LittleEndian.Uint64(id[:]), err

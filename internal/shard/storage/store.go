@@ -119,8 +119,6 @@ type Store struct {
 	logSize       atomic.Int64
 	snapshotSize  atomic.Int64
 
-	// loadMutex is held during LoadContents, which runs several jobs. It is taken before closeMutex.
-	loadMutex sync.Mutex
 	// closeMutex is held for reading by every job that modifies the directory.
 	closeMutex sync.RWMutex
 	isClosed   bool
@@ -193,16 +191,6 @@ func (s *Store) runUnlessClosed(work func() error) error {
 	return s.wrapError(work())
 }
 
-// excludeJobs waits for LoadContents and the background jobs, and holds new ones until the call of its result.
-func (s *Store) excludeJobs() (unlock func()) {
-	s.loadMutex.Lock()
-	s.closeMutex.Lock()
-	return func() {
-		s.closeMutex.Unlock()
-		s.loadMutex.Unlock()
-	}
-}
-
 func (s *Store) wrapError(err error) error {
 	if err == nil {
 		return nil
@@ -213,7 +201,8 @@ func (s *Store) wrapError(err error) error {
 // Close waits for running jobs and releases the lock. It writes nothing. Call it on the event loop
 // or after the loop has ended, with no Executor.WriteDurably in flight.
 func (s *Store) Close() error {
-	defer s.excludeJobs()()
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
 	if s.isClosed {
 		return nil
 	}

@@ -36,8 +36,24 @@ func ParseList(list string) (*unix.CPUSet, error) {
 
 // ConfineProcess restricts every thread of this process, and the processes that it starts later, to cpus.
 func ConfineProcess(cpus *unix.CPUSet) error {
-	if err := updateThreads(func(threadID int) error { return unix.SchedSetaffinity(threadID, cpus) }); err != nil {
-		return fmt.Errorf("set the CPU affinity: %w", err)
+	confined := map[int]bool{}
+	// A thread that is not confined yet may start another, so the list is read until it has no new thread.
+	for hasNewThread := true; hasNewThread; {
+		hasNewThread = false
+		entries, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			threadID, err := strconv.Atoi(entry.Name())
+			if err != nil || confined[threadID] {
+				continue
+			}
+			confined[threadID], hasNewThread = true, true
+			if err := unix.SchedSetaffinity(threadID, cpus); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("set the CPU affinity: %w", err)
+			}
+		}
 	}
 	actual, err := GetAllowed()
 	if err != nil {
@@ -47,51 +63,6 @@ func ConfineProcess(cpus *unix.CPUSet) error {
 		return fmt.Errorf("only %d of the %d listed CPUs are available", actual.Count(), cpus.Count())
 	}
 	return nil
-}
-
-// RaisePriority lowers the nice value of this process by 10, which gives it the CPU share of nine others.
-// It needs CAP_SYS_NICE or a sufficient RLIMIT_NICE.
-func RaisePriority() error {
-	// The system call returns 20 minus the nice value.
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	if err != nil {
-		return err
-	}
-	return updateThreads(func(threadID int) error { return unix.Setpriority(unix.PRIO_PROCESS, threadID, 20-priority-10) })
-}
-
-// updateThreads sets an attribute that new threads inherit.
-func updateThreads(update func(threadID int) error) error {
-	updated := map[int]bool{}
-	// A thread that is not updated yet may start another, so the list is read until it has no new thread.
-	for hasNewThread := true; hasNewThread; {
-		hasNewThread = false
-		entries, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			threadID, err := strconv.Atoi(entry.Name())
-			if err != nil || updated[threadID] {
-				continue
-			}
-			updated[threadID], hasNewThread = true, true
-			if err := update(threadID); err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// ListCPUs returns cpus in ascending order.
-func ListCPUs(cpus unix.CPUSet) (list []int) {
-	for cpu := range maxCPUCount {
-		if cpus.IsSet(cpu) {
-			list = append(list, cpu)
-		}
-	}
-	return list
 }
 
 // GetAllowed returns the CPUs that this process may use.

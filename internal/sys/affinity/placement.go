@@ -39,11 +39,3 @@ func ReserveClientCPUs(nodeCount int) (isReserved bool, err error) {
 	}
 	return true, ConfineProcess(&nodeCPUs)
 }
-
-// SplitForEndpoints gives the lowest quarter of cpus to the endpoints and the rest to a Balancer. They share few CPUs.
-func SplitForEndpoints(cpus unix.CPUSet) (endpointCPUs, homeCPUs unix.CPUSet) {
-	if cpus.Count() < minPlacementCPUCount {
-		return cpus, cpus
-	}
-	return SplitCPUs(cpus, cpus.Count()/4)
-}

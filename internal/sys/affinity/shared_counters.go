@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 )
 
@@ -18,32 +17,7 @@ type SharedCounters struct {
 	RequestLoad atomic.Uint64
 	// NextLoadTime is the raw clock.Instant from which the next node may load its data.
 	NextLoadTime atomic.Int64
-	// WakeUpDelay is the average time, in nanoseconds, by which timers wake the nodes late.
-	WakeUpDelay atomic.Int64
-	// ReadCount is the number of lease reads. Nodes with CPUs for their role have answered DirectReadCount of them.
-	ReadCount, DirectReadCount atomic.Uint64
-	// The supervisor writes the remaining fields.
-	_ cpu.CacheLinePad
-	// MinBatchInterval is in nanoseconds.
-	MinBatchInterval atomic.Int64
-	// ConfinesEndpoints keeps the endpoints off the home CPUs.
-	ConfinesEndpoints atomic.Bool
-	// homeCPUs is indexed by shard, and offset so that 0 means NoCPU.
-	homeCPUs [maxShardCount]atomic.Int32
 }
-
-// maxShardCount is the number of hash slots.
-const maxShardCount = 1 << 14
-
-// SetHomeCPUs publishes Balancer.HomeCPUs.
-func (c *SharedCounters) SetHomeCPUs(homeCPUs []int) {
-	for shard, homeCPU := range homeCPUs {
-		c.homeCPUs[shard].Store(int32(homeCPU - NoCPU))
-	}
-}
-
-// GetHomeCPU returns the CPU for all replicas of shard, or NoCPU.
-func (c *SharedCounters) GetHomeCPU(shard int) int { return int(c.homeCPUs[shard].Load()) + NoCPU }
 
 const (
 	// descriptorVariable names the descriptor of the counters in a child. Unlike a flag, it is ignored by
@@ -86,11 +60,6 @@ func MapInheritedCounters() (*SharedCounters, error) {
 	if err := unix.Fstat(fd, &status); err != nil || status.Nlink != 0 || status.Size != fileSize {
 		return nil, fmt.Errorf("%s is %d, expected the descriptor of an unlinked file of %d bytes", descriptorVariable, fd, fileSize)
 	}
-	return MapCounters(fd)
-}
-
-// MapCounters maps a file of CreateCounterFile until the process exits.
-func MapCounters(fd int) (*SharedCounters, error) {
 	memory, err := unix.Mmap(fd, 0, int(fileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map the shared counter of descriptor %d: %w", fd, err)

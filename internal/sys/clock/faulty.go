@@ -64,7 +64,7 @@ func (f *Faulty) SetDistortions(raw, boot Distortion) {
 
 // IsRawStopped reports whether the raw source stood still at the last call of Now.
 func (f *Faulty) IsRawStopped() bool {
-	return f.raw.isStopped(f.lastHostReading.Raw)
+	return f.raw.distortion.GetRate() == 0 || f.lastHostReading.Raw < f.raw.hostOrigin
 }
 
 // GetOffsets returns, for each source, this clock minus the host's.

@@ -75,7 +75,7 @@ func (l *steppedLoop) completeHandshakes() *steppedLoop {
 
 // runIteration returns the number of events.
 func (l *steppedLoop) runIteration() int {
-	eventCount, _, err := waitEpoll(l.poller.epollFD, l.events[:], 0)
+	eventCount, err := waitEpoll(l.poller.epollFD, l.events[:], 0)
 	require.NoError(l.t, err)
 	l.budgets.refillBudgets(0)
 	l.clientReadSize = minClientReadSize

@@ -16,9 +16,6 @@ func (l *Loop) SetClientsCut(areCut bool) {
 	}
 }
 
-// AreClientsCut returns the argument of the last SetClientsCut.
-func (l *Loop) AreClientsCut() bool { return l.areClientsCut }
-
 // setPacketsDropped requires the highest TTL, which is above the default of every sender. Unlike a
 // firewall rule, that needs no privilege.
 func setPacketsDropped(fd int, areDropped bool) {

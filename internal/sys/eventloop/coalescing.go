@@ -15,21 +15,9 @@ func (l *Loop) SetCoalescingPeriod(period time.Duration) { l.coalescingPeriod = 
 func (l *Loop) coalesceEvents(events []unix.EpollEvent, startTime, now, deadline time.Duration) time.Duration {
 	sleep := min(startTime+l.coalescingPeriod, deadline) - now
 	// A full batch may have left events in the kernel.
-	if sleep <= 0 || len(events) >= maxEventCount || l.countClientEvents(events) == 0 {
+	if sleep <= 0 || len(events) == maxEventCount || l.countClientEvents(events) == 0 {
 		return now
 	}
 	sleepRaw(sleep)
 	return readMonotonic()
-}
-
-// GetWakeUpDelay returns the time by which the wait before this iteration exceeded its timeout, or 0.
-func (l *Loop) GetWakeUpDelay() time.Duration { return l.wakeUpDelay }
-
-func (l *Loop) measureWakeUp(waitStart, deadline, waitEnd time.Duration) {
-	if l.passive.isMuted {
-		deadline = min(deadline, l.passive.muteEnd)
-	}
-	if l.wakeUpDelay = 0; waitStart < deadline {
-		l.wakeUpDelay = max(waitEnd-deadline, 0)
-	}
 }

@@ -68,7 +68,6 @@ type Conn struct {
 	remoteAddress netip.AddrPort
 	handler       Handler
 	tls           *tlsLayer // nil for a plain connection
-	stream        *stream   // nil unless a Multiplexer carries the connection
 	keptInput     []byte
 	sentSize      int    // the prefix of Output that is already in the socket, or encrypted
 	sendQueueSize int    // an upper bound of the bytes that the socket has not transmitted
@@ -172,9 +171,6 @@ func (c *Conn) closeWithCause(err error) {
 	if c.state == stateOpen {
 		c.closeCause = err
 	}
-	if c.stream != nil {
-		c.stream.sendClose()
-	}
 	c.state = stateClosed
 	c.loop.closedConns = append(c.loop.closedConns, c)
 }
@@ -202,10 +198,6 @@ func (c *Conn) canRead() bool {
 }
 
 func (c *Conn) updateInterest() {
-	if c.stream != nil {
-		c.sendCredit()
-		return
-	}
 	var interest uint32
 	if c.canRead() {
 		interest |= unix.EPOLLIN
@@ -217,7 +209,7 @@ func (c *Conn) updateInterest() {
 		return
 	}
 	c.interest = interest
-	if err := c.loop.controlDescriptor(unix.EPOLL_CTL_MOD, c.fd, interest); err != nil {
+	if err := c.loop.poller.controlDescriptor(unix.EPOLL_CTL_MOD, c.fd, interest); err != nil {
 		c.closeWithCause(err)
 	}
 }
@@ -345,9 +337,6 @@ func (c *Conn) writeOutput(maxSize int) sendResult {
 }
 
 func (c *Conn) sendOutput(maxSize int) (sendResult, error) {
-	if c.stream != nil {
-		return c.sendStreamOutput(), nil
-	}
 	if c.tls != nil {
 		return c.sendEncrypted(maxSize)
 	}
@@ -373,12 +362,8 @@ func (c *Conn) sendOutput(maxSize int) (sendResult, error) {
 
 // releaseSocket frees the socket of a closed connection and notifies its handler.
 func (c *Conn) releaseSocket() {
-	if c.stream != nil {
-		c.stream.releaseStream()
-	} else {
-		c.loop.unregisterDescriptor(c.fd)
-		c.closeOrDeferDescriptor()
-	}
+	c.loop.unregisterDescriptor(c.fd)
+	c.closeOrDeferDescriptor()
 	if c.closeTimer != nil {
 		c.closeTimer.Stop()
 	}

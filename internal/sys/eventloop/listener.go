@@ -164,7 +164,13 @@ func (s *Listener) acceptConn() error {
 	if err != nil {
 		return err
 	}
-	return s.loop.adoptSocket(fd, s.priority, convertSocketAddress(remoteAddress), s.accept)
+	conn, err := s.loop.addConn(fd, s.priority, convertSocketAddress(remoteAddress))
+	if err != nil {
+		return err
+	}
+	conn.usesBudgets = s.priority == PriorityClient
+	conn.setHandler(s.accept(conn))
+	return nil
 }
 
 func (s *Listener) setInterest(events uint32) {

@@ -55,7 +55,6 @@ var ErrStopped = errors.New("event loop stopped")
 // source is a descriptor in the epoll set.
 type source struct {
 	priority    Priority
-	isPassive   bool
 	handleEvent func(events uint32)
 	// release frees the descriptor when the loop stops. It is nil if the loop does not own it.
 	release func()
@@ -65,9 +64,8 @@ type source struct {
 type Loop struct {
 	poller     *poller
 	sources    []source // indexed by descriptor
-	passive    passiveSet
-	events     [2 * maxEventCount]unix.EpollEvent // of both epoll sets
-	readBuffer []byte                             // shared by all connections
+	events     [maxEventCount]unix.EpollEvent
+	readBuffer []byte // shared by all connections
 	// clientReadSize bounds one read of a client connection in this iteration.
 	clientReadSize int
 	isLagging      bool
@@ -107,7 +105,6 @@ type Loop struct {
 	// canSkipProcess is nil unless SkipProcessWhile has set it.
 	canSkipProcess   func() bool
 	coalescingPeriod time.Duration
-	wakeUpDelay      time.Duration
 
 	hasTasks     atomic.Bool
 	isStopping   atomic.Bool
@@ -142,10 +139,6 @@ func New() (*Loop, error) {
 			return nil, err
 		}
 	}
-	if err := l.openPassiveSet(); err != nil {
-		l.Close()
-		return nil, fmt.Errorf("create the epoll set of passive connections: %w", err)
-	}
 	return l, nil
 }
 
@@ -153,17 +146,14 @@ func New() (*Loop, error) {
 // each batch of events and before the writes; process returns the longest permitted sleep.
 func (l *Loop) Run(process func() time.Duration) error {
 	defer l.Close()
-	runningLoopCount.Add(1)
-	defer runningLoopCount.Add(-1)
 	now := readMonotonic()
 	var lag time.Duration
 	for deadline := now; !l.isStopping.Load(); {
-		eventCount, err := l.collectEvents(now, deadline)
+		eventCount, err := l.poller.waitForEvents(l.events[:], now, deadline)
 		if err != nil {
 			return err
 		}
 		startTime := readMonotonic()
-		l.measureWakeUp(now, deadline, startTime)
 		dueTime := max(now, min(startTime, deadline))
 		l.stallStartTime = dueTime - lag
 		l.budgets.refillBudgets(lag)
@@ -223,7 +213,7 @@ func (l *Loop) countClientEvents(events []unix.EpollEvent) (count int) {
 // dispatchEvents reports whether it has handled client events and nothing else.
 func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
 	isClientOnly = len(events) > 0 && len(events) < maxEventCount && l.countClientEvents(events) == len(events)
-	if len(events) >= maxEventCount {
+	if len(events) == maxEventCount {
 		// The kernel may hold peer events behind a backlog of client events.
 		for _, conn := range l.peerConns {
 			conn.readInput()
@@ -343,6 +333,6 @@ func (l *Loop) registerDescriptor(fd int, events uint32, source source) error {
 // unregisterDescriptor removes fd from the epoll set explicitly, because closing it does not do so while
 // a forked child holds a copy.
 func (l *Loop) unregisterDescriptor(fd int) {
-	_ = l.controlDescriptor(unix.EPOLL_CTL_DEL, fd, 0) // fails only if fd is not in the set
+	_ = l.poller.controlDescriptor(unix.EPOLL_CTL_DEL, fd, 0) // fails only if fd is not in the set
 	l.sources[fd] = source{}
 }

@@ -20,13 +20,12 @@ import (
 // The loop runs in a child, because any activity of the test would wake the runtime's monitor thread.
 func TestSaturatedLoopDoesNotStarveOtherGoroutines(t *testing.T) {
 	const variable = "LEASEKV_TEST_SATURATED_LOOP"
-	if iterationDuration, err := time.ParseDuration(os.Getenv(variable)); err == nil {
-		runSaturatedLoop(t, iterationDuration)
+	if os.Getenv(variable) != "" {
+		runSaturatedLoop(t)
 	}
-	// Short iterations reach the raw mode while the monitor thread sleeps, and long ones never reach it.
-	for _, test := range []struct{ processorCount, iterationDuration string }{{"1", "3ms"}, {"2", "3ms"}, {"2", "40ms"}, {"2", "0s"}} {
+	for _, processorCount := range []string{"1", "2"} {
 		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")
-		child.Env = append(os.Environ(), variable+"="+test.iterationDuration, "GOMAXPROCS="+test.processorCount)
+		child.Env = append(os.Environ(), variable+"=1", "GOMAXPROCS="+processorCount)
 		output, err := child.StdoutPipe()
 		if err == nil {
 			err = child.Start()
@@ -47,14 +46,14 @@ func TestSaturatedLoopDoesNotStarveOtherGoroutines(t *testing.T) {
 }
 
 // runSaturatedLoop echoes on the loop and on a goroutine. After its first input, the loop runs
-// iterations of iterationDuration, and never waits.
-func runSaturatedLoop(t *testing.T, iterationDuration time.Duration) {
+// iterations that are too long for the busy mode, and never waits.
+func runSaturatedLoop(t *testing.T) {
 	isSaturated := false
 	loop := looptest.StartWithProcess(t, func() time.Duration {
 		if !isSaturated {
 			return eventloop.Forever
 		}
-		for start := time.Now(); time.Since(start) < iterationDuration; {
+		for start := time.Now(); time.Since(start) < 3*time.Millisecond; {
 		}
 		return 0
 	})

@@ -12,6 +12,11 @@ import (
 )
 
 const (
+	// A loop is busy after busyWaitCount waits within busyWindow.
+	busyWindow    = 32 * time.Millisecond
+	busyWaitCount = 32
+	// maxBlockDuration bounds a raw wait, so that a loop without events returns to the idle mode.
+	maxBlockDuration = 10 * time.Millisecond
 	// A timeout passed to epoll_pwait2 starts and cancels a kernel timer in every wait. From
 	// minTimerFDTimeout on, several waits are likely to share the deadline, so they share the timerfd.
 	minTimerFDTimeout = 500 * time.Microsecond
@@ -19,31 +24,41 @@ const (
 	timerSlack = 50 * time.Microsecond
 )
 
-// poller waits for events, in the mode that wait_mode.go chooses.
+// poller waits for events in one of two ways (journal/event-loop-wait.md has the measurements).
+//
+// A busy loop blocks in a raw epoll_pwait2. That is the cheapest wake-up, but the Go runtime
+// regards the goroutine as running, so its monitor thread polls and sends preemption signals.
+// An idle loop parks in the runtime's poller, with its timeout in a timerfd. With no Go timer
+// and no ordinary system call, the monitor thread stays asleep.
 type poller struct {
 	epollFD int
 	// timerFD must be in the set of epollFD, edge-triggered. It does not expire before timerDeadline.
 	timerFD       int
 	timerDeadline time.Duration
 	// parkFD is an epoll set of epollFD, and is itself in the runtime's poller. While
-	// the loop waits raw, epollFD is disabled in it, so that events wake no second thread.
+	// the loop is busy, epollFD is disabled in it, so that events wake no second thread.
 	parkFD   int
 	parkFile *os.File
 	parkConn syscall.RawConn
-	waitMode
+	// canBlock is false if a raw wait would occupy the runtime's only processor.
+	canBlock bool
+
+	isBusy            bool
+	windowStart       time.Duration
+	windowWaitCount   int
+	hasParkedInWindow bool
 
 	// The fields below are the arguments and results of pollParked, which is bound once to
 	// pollParkedFunc so that a wait does not allocate.
 	pollParkedFunc func(uintptr) bool
 	events         []unix.EpollEvent
-	hasParked      bool
 	eventCount     int
 	err            error
 }
 
 func newPoller() (*poller, error) {
-	p := &poller{epollFD: -1, timerFD: -1, waitMode: waitMode{canBlock: runtime.GOMAXPROCS(0) > 1}}
-	p.pollParkedFunc, p.startNetworkPoller = p.pollParked, runtime.Gosched
+	p := &poller{epollFD: -1, timerFD: -1, canBlock: runtime.GOMAXPROCS(0) > 1}
+	p.pollParkedFunc = p.pollParked
 	if err := p.openDescriptors(); err != nil {
 		p.close()
 		return nil, fmt.Errorf("create event loop descriptors: %w", err)
@@ -84,35 +99,28 @@ func (p *poller) waitForEvents(events []unix.EpollEvent, now, deadline time.Dura
 		return 0, err
 	}
 	timeout := max(deadline-now, 0)
-	if p.isRaw {
-		timeout = min(timeout, p.window/2) // A loop without events must come to park.
+	if p.isBusy {
+		timeout = min(timeout, maxBlockDuration)
 	}
-	if timeout == 0 || p.isRaw && timeout < minTimerFDTimeout {
-		return p.waitRaw(p.epollFD, events, timeout)
+	if timeout == 0 || p.isBusy && timeout < minTimerFDTimeout {
+		return waitEpoll(p.epollFD, events, timeout)
 	}
 	if err := p.armTimer(now, timeout); err != nil {
 		return 0, err
 	}
-	if p.isRaw {
-		return p.waitRaw(p.epollFD, events, Forever)
+	if p.isBusy {
+		return waitEpoll(p.epollFD, events, Forever)
 	}
-	if p.neverParks {
-		return p.waitBlocking(events)
-	}
-	p.events, p.hasParked = events, false
+	p.events = events
 	if err := p.parkConn.Read(p.pollParkedFunc); err != nil {
 		return 0, fmt.Errorf("park in the runtime's poller: %w", err)
-	}
-	if p.hasParked {
-		p.networkPollTime = readMonotonic()
 	}
 	return p.eventCount, p.err
 }
 
-// armTimer makes timerFD expire within timeout. An expiry in vain costs far more than the system call, so
-// it keeps an earlier one only in the second half of timeout, which an event is likely to precede.
+// armTimer makes timerFD expire within timeout. A busy loop keeps an earlier expiry, which costs it one more iteration.
 func (p *poller) armTimer(now, timeout time.Duration) error {
-	if p.isRaw && now+timeout/2 < p.timerDeadline && p.timerDeadline <= now+timeout+timerSlack {
+	if p.isBusy && now < p.timerDeadline && p.timerDeadline <= now+timeout+timerSlack {
 		return nil
 	}
 	p.timerDeadline = now + timeout
@@ -122,10 +130,38 @@ func (p *poller) armTimer(now, timeout time.Duration) error {
 // pollParked reports whether the wait is over. The runtime calls it before it parks the
 // goroutine and after each wake-up.
 func (p *poller) pollParked(uintptr) bool {
-	p.eventCount, p.err = p.waitRaw(p.epollFD, p.events, 0)
+	p.eventCount, p.err = waitEpoll(p.epollFD, p.events, 0)
 	if p.eventCount > 0 || p.err != nil {
 		return true
 	}
-	p.hasParked = true
+	p.hasParkedInWindow = true
 	return false
+}
+
+// updateMode counts one wait and chooses the mode from the rate of waits.
+func (p *poller) updateMode(now time.Duration) error {
+	p.windowWaitCount++
+	hasHighRate := p.windowWaitCount >= busyWaitCount
+	if now-p.windowStart < busyWindow {
+		return p.setBusy(p.isBusy || hasHighRate)
+	}
+	if !p.hasParkedInWindow {
+		// While this goroutine never parks, only the monitor thread polls the network for the
+		// other goroutines, and raw system calls leave that thread asleep for up to a minute.
+		wakeRuntimeMonitor()
+	}
+	p.windowStart, p.windowWaitCount, p.hasParkedInWindow = now, 0, false
+	return p.setBusy(hasHighRate)
+}
+
+func (p *poller) setBusy(isBusy bool) error {
+	if isBusy == p.isBusy || !p.canBlock {
+		return nil
+	}
+	p.isBusy = isBusy
+	events := uint32(unix.EPOLLIN)
+	if isBusy {
+		events = 0
+	}
+	return controlEpoll(p.parkFD, unix.EPOLL_CTL_MOD, p.epollFD, events)
 }

@@ -19,7 +19,9 @@ func readMonotonic() time.Duration { return time.Since(processStart) }
 // wakeRuntimeMonitor makes one ordinary system call.
 func wakeRuntimeMonitor() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
-func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (eventCount int, isInterrupted bool, err error) {
+// waitEpoll returns no event and no error if a signal interrupts it, so that the runtime can
+// preempt the caller. The timeout may be Forever.
+func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (int, error) {
 	timespec := new(unix.NsecToTimespec(int64(timeout)))
 	if timeout == Forever {
 		timespec = nil
@@ -28,11 +30,11 @@ func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (ev
 		uintptr(len(events)), uintptr(unsafe.Pointer(timespec)), 0, 0)
 	switch errno {
 	case 0:
-		return int(count), false, nil
+		return int(count), nil
 	case unix.EINTR:
-		return 0, true, nil
+		return 0, nil
 	}
-	return 0, false, fmt.Errorf("epoll_pwait2 (requires Linux 5.11): %w", errno)
+	return 0, fmt.Errorf("epoll_pwait2 (requires Linux 5.11): %w", errno)
 }
 
 // sleepRaw returns early if a signal interrupts it.
@@ -46,15 +48,6 @@ func controlEpoll(epollFD, operation, fd int, events uint32) error {
 		return fmt.Errorf("epoll_ctl operation %d on descriptor %d: %w", operation, fd, err)
 	}
 	return nil
-}
-
-// enableEpoll decides whether the set outerFD reports the events of the set innerFD, which it contains.
-func enableEpoll(outerFD, innerFD int, isEnabled bool) error {
-	var events uint32
-	if isEnabled {
-		events = unix.EPOLLIN
-	}
-	return controlEpoll(outerFD, unix.EPOLL_CTL_MOD, innerFD, events)
 }
 
 // setTimerFD also clears an earlier expiry, so the descriptor never has to be read.

@@ -65,12 +65,7 @@ func (m *Memory) LockDirectory(path string) (Directory, error) {
 	history := lockHistory{earlier: directory.lockTokens}
 	binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(history.current[:0], m.seed), uint64(m.advanceTime()))
 	directory.lockTokens = append(directory.lockTokens, history.current)
-	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, lockHistory: history, directory: directory, holdsLock: true}, nil
-}
-
-// OpenDirectory implements FS.
-func (m *Memory) OpenDirectory(path string) (Directory, error) {
-	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, directory: m.findDirectory(path)}, nil
+	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, lockHistory: history, directory: directory}, nil
 }
 
 // link is one entry of a directory.
@@ -165,7 +160,6 @@ type directoryHandle struct {
 	handle
 	lockHistory
 	directory *memoryDirectory
-	holdsLock bool
 }
 
 func (h *directoryHandle) List() ([]string, error) {
@@ -235,6 +229,6 @@ func (h *directoryHandle) Close() error {
 	if err := h.checkOpen(); err != nil {
 		return err
 	}
-	h.isClosed, h.directory.isLocked = true, h.directory.isLocked && !h.holdsLock
+	h.isClosed, h.directory.isLocked = true, false
 	return nil
 }

@@ -25,11 +25,9 @@ type FS interface {
 	// LockDirectory durably creates the directory if it is missing, and locks it exclusively
 	// until Directory.Close or the end of the process.
 	LockDirectory(path string) (Directory, error)
-	// OpenDirectory opens an existing directory for reading, without a lock.
-	OpenDirectory(path string) (Directory, error)
 }
 
-// Directory is an open directory. Its changes are durable only after Sync. An error for a
+// Directory is a locked directory. Its changes are durable only after Sync. An error for a
 // missing file matches fs.ErrNotExist.
 type Directory interface {
 	// GetLockTokens returns the token of this lock, and those of the latest earlier locks that the

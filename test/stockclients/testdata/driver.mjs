@@ -9,9 +9,9 @@ const { createStore } = await import(pathToFileURL(modulePath).href);
 const store = await createStore(addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) })));
 
 for await (const line of createInterface({ input: process.stdin })) {
-  const { id, method, arguments: values, timeoutSeconds } = JSON.parse(line);
+  const { id, key, amount, requestID, timeoutSeconds } = JSON.parse(line);
   const signal = AbortSignal.timeout(Math.ceil(timeoutSeconds * 1000));
-  const call = store[method](signal, ...values).then((result = null) => ({ result }));
+  const call = requestID ? store.debit(signal, key, amount, requestID) : store.get(signal, key).then((value) => ({ value }));
   call.catch((error) => ({ error: String(error) })).then((reply) => console.log(JSON.stringify({ id, ...reply })));
 }
 store.close();

@@ -4,7 +4,6 @@ Arguments: the store's module, then the addresses.
 """
 
 import json
-import re
 import runpy
 import sys
 import threading
@@ -18,11 +17,11 @@ output_lock = threading.Lock()
 def run_call(call: dict[str, Any]) -> None:
     reply: dict[str, Any]
     try:
-        method = getattr(store, re.sub("([A-Z])", r"_\1", call["method"]).lower())
-        result = method(call["timeoutSeconds"], *call["arguments"])
-        if hasattr(result, "_asdict"):
-            result = {name.replace("_", ""): value for name, value in result._asdict().items()}
-        reply = {"result": result}
+        if call["requestID"]:
+            decision = store.debit(call["timeoutSeconds"], call["key"], call["amount"], call["requestID"])
+            reply = {"isApproved": decision.is_approved, "remaining": decision.remaining}
+        else:
+            reply = {"value": store.get(call["timeoutSeconds"], call["key"])}
     except Exception as error:
         reply = {"error": f"{type(error).__name__}: {error}"}
     with output_lock:

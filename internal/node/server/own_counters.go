@@ -1,4 +1,0 @@
-package server
-
-// GetOwnCounters returns the counters of the requests that this process has answered itself.
-func (s *Server) GetOwnCounters() *Counters { return &s.counters }
