@@ -216,8 +216,14 @@ func (x *hashIndex) removeEntry(entry indexEntry) {
 	x.entryCounts[pointer.number]--
 }
 
+// A scan stops only at multiples of scanGranularity, which leaves more bits of a cursor to its fingerprint.
+const (
+	scanPositionBits = 23
+	scanGranularity  = 1 << (hashBits - scanPositionBits)
+)
+
 // scanEntries visits about count entries in hash order, beginning at start. It returns the hash at
-// which to continue, or 0 at the end. It never stops between entries with equal hashes.
+// which to continue, or 0 at the end. That hash is a multiple of scanGranularity.
 func (x *hashIndex) scanEntries(start keyHash, count int, visit func(reference)) (next keyHash) {
 	// segmentCost is charged against count, which bounds the work in an almost empty index.
 	const segmentCost = 16
@@ -230,11 +236,12 @@ func (x *hashIndex) scanEntries(start keyHash, count int, visit func(reference))
 			if entry == 0 {
 				continue
 			}
-			if count <= 0 && entry.getHash() != previous {
-				return entry.getHash()
+			position := entry.getHash() / scanGranularity * scanGranularity
+			if count <= 0 && position != previous {
+				return position
 			}
 			visit(entry.getReference())
-			previous = entry.getHash()
+			previous = position
 			count--
 		}
 		pointer, _, _ := x.locateHash(start)

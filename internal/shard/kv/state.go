@@ -89,18 +89,20 @@ func (s *State) GetTTL(key []byte) (ttl time.Duration, found bool) {
 }
 
 // ScanKeys visits about count keys, at most about 1,000, from cursor (0 at first), and returns the
-// next cursor (0 at the end), which fits an int64. A whole iteration visits every key that exists
+// next cursor (0 at the end), which is below 2^53. A whole iteration visits every key that exists
 // throughout. key is valid only during visit, which must not change s.
 //
 // A cursor is a position in hash order, so growth does not affect it, and a fingerprint of the
 // hash seed. A State with another seed, as after a failover, begins again: keys then repeat.
 func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
 	const maxCount = 1000
+	// Clients in JavaScript and Lua keep the cursor in a float64, which has 53 significant bits.
+	const fingerprintBits = 53 - scanPositionBits
 	// The swapped seed keeps the fingerprint independent of every key's hash.
-	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (hashBits + 1)
+	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (64 - fingerprintBits)
 	var start keyHash
-	if cursor>>hashBits == fingerprint {
-		start = keyHash(cursor % (1 << hashBits))
+	if cursor>>scanPositionBits == fingerprint {
+		start = keyHash(cursor%(1<<scanPositionBits)) * scanGranularity
 	}
 	var record keyRecord
 	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
@@ -111,7 +113,7 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 	if end == 0 {
 		return 0
 	}
-	return fingerprint<<hashBits | uint64(end)
+	return fingerprint<<scanPositionBits | uint64(end/scanGranularity)
 }
 
 // CountKeys returns the number of keys that have not expired.
