@@ -142,12 +142,27 @@ func encodeNodes(shards []shardView, self *endpoint) []byte {
 // isMaster reports whether this node's slot map names the node itself for its shard.
 func (s *Server) isMaster() bool { return s.chooseMaster(s.self.shard) == s.self }
 
+// countSuspectedSlots counts the slots of the shards whose leader is unknown or silent, according to the hints.
+func (s *Server) countSuspectedSlots() (slotCount int) {
+	table := s.options.Hints.GetTable()
+	for shard := range s.directory.shards {
+		if table.GetHint(shard).Leader == raft.None || table.GetSubstitution(shard).Substitute != raft.None {
+			slots := slot.GetRange(shard, len(s.directory.shards))
+			slotCount += slots.Last - slots.First + 1
+		}
+	}
+	return slotCount
+}
+
 // answerClusterInfo always reports ok: some clients use no shard at all while the state is fail.
 func answerClusterInfo(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	nodes := c.server.directory
+	nodes, suspectedSlotCount := c.server.directory, c.server.countSuspectedSlots()
 	return resp.AppendBulk(output, appendInfoFields(nil, []infoField{
 		{"cluster_state", "ok"},
 		{"cluster_slots_assigned", slot.Count},
+		{"cluster_slots_ok", slot.Count - suspectedSlotCount},
+		{"cluster_slots_pfail", suspectedSlotCount},
+		{"cluster_slots_fail", 0},
 		{"cluster_known_nodes", len(nodes.nodes)},
 		{"cluster_size", len(nodes.shards)},
 	})), nil
