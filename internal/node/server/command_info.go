@@ -46,6 +46,7 @@ func answerInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error
 
 func (s *Server) listInfoSections() []infoSection {
 	status, counters, hintCounters := s.replica.GetStatus(), s.counters, s.options.Hints.GetCounters()
+	keys := s.replica.GetState().GetKeyStatistics()
 	nodeRole := "slave"
 	if s.isMaster() {
 		nodeRole = "master"
@@ -83,7 +84,7 @@ func (s *Server) listInfoSections() []infoSection {
 			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
 			{"request_id_retention_ms", s.options.Cluster.ComputeEffectiveRetention().Milliseconds()},
 		}},
-		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d", status.KeyCount)}}},
+		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())}}},
 	}
 }
 

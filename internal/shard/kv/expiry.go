@@ -44,6 +44,7 @@ type expirySchedule struct {
 	groups *btree.BTreeG[expiryGroup]
 	// nextExpiry is a lower bound of the expiry times of the groups.
 	nextExpiry raft.LogTime
+	expiring   expiryTotals
 }
 
 // addTotals adds change, which may be negative, to the group of expiry.
@@ -58,6 +59,7 @@ func (s *expirySchedule) addTotals(expiry raft.LogTime, change totals) {
 	group, _ := s.groups.Get(expiryGroup{expiry: expiry})
 	group.expiry = expiry
 	group.addTotals(change)
+	s.expiring.addRecords(expiry, change.count)
 	if group.count == 0 {
 		s.groups.Delete(group)
 	} else {
@@ -72,6 +74,7 @@ func (s *expirySchedule) removeExpired(now raft.LogTime) (expired totals) {
 		if s.nextExpiry = group.expiry; group.expiry <= now {
 			s.groups.DeleteMin()
 			expired.addTotals(group.totals)
+			s.expiring.addRecords(group.expiry, -group.count)
 		}
 	}
 	return expired
