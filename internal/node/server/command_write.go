@@ -48,47 +48,71 @@ func newExpireTimeError(commandName []byte) error {
 	return fmt.Errorf("invalid expire time in '%s' command", bytes.ToLower(commandName))
 }
 
-func parseSet(write *kv.Command, arguments [][]byte) error {
+// setOptions holds the arguments of SET that are parsed last. As in Redis, EX or PX may be repeated, and
+// only the last TTL counts or has to be valid.
+type setOptions struct {
+	ttlText []byte
+	// ttlUnit is 0 without EX or PX.
+	ttlUnit time.Duration
+}
+
+func parseSet(write *kv.Command, arguments [][]byte) (err error) {
 	write.Op, write.Values = kv.OpSet, append(write.Values, arguments[2])
+	var deferred setOptions
 	for options := arguments[3:]; len(options) > 0; {
-		size, err := parseSetOption(write, options)
+		size, err := deferred.parseOption(write, options)
 		if err != nil {
 			return err
 		}
 		options = options[size:]
 	}
-	return nil
+	if deferred.ttlUnit != 0 {
+		write.TTL, err = parsePositiveTTL([]byte("set"), deferred.ttlText, deferred.ttlUnit)
+	}
+	return err
 }
 
-// parseSetOption parses the first of options, and returns the number of arguments that it has.
-func parseSetOption(write *kv.Command, options [][]byte) (size int, err error) {
-	name, hasValue := options[0], len(options) > 1
-	allowsCondition := write.Condition == kv.ConditionNone
-	allowsExpiry := write.TTL == 0 && !write.KeepsTTL
-	switch {
+// parseOption parses the first of options, and returns the number of arguments that it has.
+func (o *setOptions) parseOption(write *kv.Command, options [][]byte) (size int, err error) {
+	switch name := options[0]; {
 	case isKeyword(name, "get"):
 		write.ReturnsPrevious = true
-	case isKeyword(name, "nx") && allowsCondition:
-		write.Condition = kv.ConditionIfAbsent
-	case isKeyword(name, "xx") && allowsCondition:
-		write.Condition = kv.ConditionIfPresent
-	case isKeyword(name, "ifeq") && allowsCondition && hasValue:
-		write.Condition, write.Expected = kv.ConditionIfEqual, options[1]
-		return 2, nil
-	case isKeyword(name, "keepttl") && allowsExpiry:
+	case isKeyword(name, "nx"):
+		return 1, setCondition(write, kv.ConditionIfAbsent)
+	case isKeyword(name, "xx"):
+		return 1, setCondition(write, kv.ConditionIfPresent)
+	case isKeyword(name, "keepttl") && o.ttlUnit == 0:
 		write.KeepsTTL = true
-	case isKeyword(name, "ex") && allowsExpiry && hasValue:
-		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], seconds)
-		return 2, err
-	case isKeyword(name, "px") && allowsExpiry && hasValue:
-		write.TTL, err = parsePositiveTTL([]byte("set"), options[1], milliseconds)
-		return 2, err
 	case isKeyword(name, "exat") || isKeyword(name, "pxat"):
 		return 0, errors.New("EXAT and PXAT are not supported, because expiry does not use the wall clock: use EX or PX")
+	case len(options) > 1:
+		return 2, o.parseValueOption(write, name, options[1])
 	default:
 		return 0, errSyntax
 	}
 	return 1, nil
+}
+
+func (o *setOptions) parseValueOption(write *kv.Command, name, value []byte) error {
+	switch {
+	case isKeyword(name, "ifeq") && write.Condition == kv.ConditionNone:
+		write.Condition, write.Expected = kv.ConditionIfEqual, value
+	case isKeyword(name, "ex") && o.ttlUnit != milliseconds && !write.KeepsTTL:
+		o.ttlText, o.ttlUnit = value, seconds
+	case isKeyword(name, "px") && o.ttlUnit != seconds && !write.KeepsTTL:
+		o.ttlText, o.ttlUnit = value, milliseconds
+	default:
+		return errSyntax
+	}
+	return nil
+}
+
+func setCondition(write *kv.Command, condition kv.Condition) error {
+	if write.Condition != kv.ConditionNone && write.Condition != condition {
+		return errSyntax
+	}
+	write.Condition = condition
+	return nil
 }
 
 func parseSetNX(write *kv.Command, arguments [][]byte) error {
