@@ -27,8 +27,14 @@ func connectCluster(ctx context.Context, options *Options) (*clusterStore, error
 	if err := s.discoverCluster(ctx); err != nil {
 		return nil, err
 	}
+	// Dial refuses a retryTimeout that reaches request_id_retention. That limit applies to WriteTimeout with every
+	// driver, because a later resend would be applied twice and reported as a violation.
+	retryTimeout := max(batchTimeout, options.WriteTimeout)
 	var err error
-	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: batchTimeout, GetCredentials: options.GetCredentials})
+	s.client, err = client.Dial(ctx, client.Options{Addresses: options.Addresses, RetryTimeout: retryTimeout, GetCredentials: options.GetCredentials})
+	if errors.Is(err, client.ErrInvalidArgument) && retryTimeout > batchTimeout {
+		return nil, fmt.Errorf("%w: write-timeout %v: %w", ErrInvalidOptions, options.WriteTimeout, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -19,7 +20,8 @@ const (
 	maxBatchSize     = 128 << 10 // bytes of keys and values
 	batchesPerShard  = 8         // pending at once, on average
 	maxBatchCount    = 1024      // pending at once
-	batchTimeout     = time.Minute
+	// batchTimeout is a retry timeout that the client accepts for every cluster.
+	batchTimeout = topology.MinRequestIDRetention - time.Second
 	// maxReusedVersion leaves space for 2^31 further writes to a key.
 	maxReusedVersion = math.MaxUint32 / 2
 )
