@@ -106,7 +106,6 @@ func TestSlotMapFollowsHintsAndRoute(t *testing.T) {
 	client.runScript(`
 		SET a 1 => -MOVED 15495 127.0.0.1:7005
 		GET b => -MOVED 3300 127.0.0.1:7001
-		DBSIZE => -MOVED 0 127.0.0.1:7001
 		CLUSTER SLOTS => *[*[:0 :8191 *[127.0.0.1 :7001 ...]] *[:8192 :16383 *[127.0.0.1 :7005 ...
 		CLUSTER SHARDS => *[*[slots *[:0 :8191] nodes *[*[id ... port :7001 ip 127.0.0.1 endpoint 127.0.0.1 role master ...
 		CLUSTER NODES => ...127.0.0.1:7000@7006 myself,slave ...`)

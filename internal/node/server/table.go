@@ -65,6 +65,7 @@ type command struct {
 
 func (c *command) describeExecution() session.Command {
 	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
+	execution.IsKeyless = c.read != nil && c.keys == keyPositions{}
 	if c.repliesWithInteger {
 		execution.AppendResult = appendIntegerResult
 	} else if c.parseWrite != nil {

@@ -13,6 +13,9 @@ type Command struct {
 	// ReadsOnlyValues is true if all arguments of a read are keys, and its reply depends only on their values.
 	// Otherwise the read waits for every pending entry, because each one advances log time.
 	ReadsOnlyValues bool
+	// IsKeyless marks a read of the whole shard. Clients cannot follow a redirect without a key, so
+	// a follower answers it, and a node that cannot answer refuses it.
+	IsKeyless bool
 	// Cost is what a read takes of a connection's quota, apart from its bytes.
 	Cost int
 	// AppendResult appends the reply to an applied write.

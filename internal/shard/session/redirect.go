@@ -32,7 +32,10 @@ func (s *Session) redirectOrHold() bool {
 		target = s.chooseGuess(now)
 	}
 	switch {
-	case target != "":
+	// A keyless read is held like a read without a leader, unless this node will not be able to answer it.
+	case target != "" && r.command.IsKeyless && (isPeerBetter || g.isRemoved || r.sequence <= s.redirectedSequence || heldTime >= timeout):
+		s.refuseHead(fmt.Sprintf("CLUSTERDOWN node %d cannot read shard %d: send the command to %s", g.ID, g.Shard, target))
+	case target != "" && !r.command.IsKeyless:
 		if r.isWrite() {
 			s.refusal.extendTo(now)
 			s.redirectedSequence = s.queue.lastSequence

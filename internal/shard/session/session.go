@@ -128,6 +128,7 @@ func (s *Session) GetQueuedSize() int { return s.queue.size }
 func (s *Session) QueueRead(command *Command, version resp.Version, keySlot int, arguments [][]byte) {
 	r := s.newRequest(command, version, keySlot)
 	r.copyArguments(arguments)
+	r.acceptsFollower = r.acceptsFollower || command.IsKeyless
 	s.queue.pushRequest(r)
 	s.lastReadSequence = r.sequence
 }
