@@ -59,7 +59,7 @@ type election struct {
 
 func (e *election) resetForTerm() {
 	e.preVotes, e.votes, e.resendTime = e.preVotes[:0], e.votes[:0], 0
-	e.isCandidate, e.firstContender, e.pendingGrant.To = false, contender{}, None
+	e.isCandidate, e.pendingGrant.To = false, None
 }
 
 // cancelCampaign ends the campaign and clears the waits, because a leader exists.
@@ -249,7 +249,7 @@ func newVoteResponse(request *Message, isGranted bool) Message {
 
 func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
-	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw}
+	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
 	c.recordContender(requester)
 	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
 	canVote = canVote && c.isFirstContender(requester)
@@ -280,11 +280,11 @@ func (c *Core) handleVote(message *Message) {
 		c.sendMessage(newVoteResponse(message, false))
 		return
 	}
+	if c.isVoteReserved(message) {
+		// The candidate repeats its request.
+		return
+	}
 	if message.Term > c.state.Term {
-		if c.isBlockedByPeer(contender{id: message.From, position: message.Position, precedence: message.Precedence}) {
-			// That peer may be about to campaign for the same term. The candidate repeats its request.
-			return
-		}
 		c.adoptTerm(message.Term)
 	}
 	isVoteAvailable := message.Term == c.state.Term && (c.state.Vote == None || c.state.Vote == message.From)

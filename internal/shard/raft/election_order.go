@@ -37,8 +37,9 @@ type contender struct {
 	id         NodeID
 	position   Position
 	precedence Precedence
-	// requestTime is when its last request arrived.
+	// requestTime is when its last request arrived, and requestTerm is the term in which it was sent.
 	requestTime clock.Instant
+	requestTerm Term
 }
 
 func (a contender) isAheadOf(b contender) bool {
@@ -106,6 +107,14 @@ func (c *Core) recordContender(requester contender) {
 func (c *Core) isBlockedByPeer(requester contender) bool {
 	first := c.election.firstContender
 	return first.isBlocking(requester) && c.now.Raw.Sub(first.requestTime) < c.scaleTimeout(contenderTimeoutDivisor)
+}
+
+// isVoteReserved reports whether a peer that precedes the sender of request may be about to campaign for
+// request.Term, in which this node has not voted. Any message may already have raised this node to that term.
+func (c *Core) isVoteReserved(request *Message) bool {
+	isVoteUnused := request.Term > c.state.Term || request.Term == c.state.Term && c.state.Vote == None
+	candidate := contender{id: request.From, position: request.Position, precedence: request.Precedence}
+	return isVoteUnused && c.election.firstContender.requestTerm < request.Term && c.isBlockedByPeer(candidate)
 }
 
 // isFirstContender reports whether requester may be electable, and neither a peer nor this node precedes it.

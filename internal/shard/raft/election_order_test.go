@@ -35,3 +35,37 @@ func TestOnlyAnElectableContenderBlocksThoseAfterIt(t *testing.T) {
 		require.Equal(t, test.expected, test.peer.isBlocking(requester), name)
 	}
 }
+
+func TestVoteIsReservedForFirstContenderWhateverMessageRaisesTheTerm(t *testing.T) {
+	preVote := Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Precedence: successorPrecedence - 1}
+	laterPreVote := preVote
+	laterPreVote.Term = 2
+	response := Message{Type: MessagePreVoteResponse, From: 3, To: 1, Term: 2, RequestTerm: 1, IsRejected: true}
+	for name, test := range map[string]struct {
+		messages     []Message
+		expectedVote NodeID
+	}{
+		"the vote request raises the term":     {[]Message{preVote}, None},
+		"a response raises the term":           {[]Message{preVote, response}, None},
+		"the pre-vote follows the response":    {[]Message{response, preVote}, None},
+		"the contender asks for the next term": {[]Message{preVote, response, laterPreVote}, 3},
+		"no contender":                         {[]Message{response}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := HardState{Term: 1}
+			core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
+			core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+			instant := clock.Instant(0).Add(3 * core.config.Timing.ElectionTimeout)
+			now := clock.Reading{Raw: instant, Boot: instant}
+			for _, peer := range []NodeID{2, 3} {
+				core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1})
+			}
+			core.AdvanceTimers(now)
+			for _, message := range test.messages {
+				core.HandleMessage(now, &message)
+			}
+			core.HandleMessage(now, &Message{Type: MessageVote, From: 3, To: 1, Term: 2, Precedence: preVote.Precedence - 1})
+			require.Equal(t, test.expectedVote, core.state.Vote)
+		})
+	}
+}
