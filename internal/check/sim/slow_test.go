@@ -171,3 +171,24 @@ func TestLagOnAllNodesSoonAfterSlowLeaderCausesNoHandover(t *testing.T) {
 		require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
 	})
 }
+
+// The latencies that the followers have reported predate the stall of their disks.
+func TestLeaderWithStalledDiskKeepsLeaseIfAllDisksStallAtHandover(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		hasHandoverStarted := false
+		c.onEvent = func(_ *node, event raft.Event) {
+			require.NotEqual(t, raft.EventReleaseForTransfer, event.Kind, "seed %d", c.seed)
+			if event.Kind == raft.EventDiskStalled {
+				hasHandoverStarted = true
+				for _, n := range c.nodes {
+					n.stallDiskFor(never)
+				}
+			}
+		}
+		c.startIncrements(time.Second)
+		leader.stallDiskFor(never)
+		c.runFor(c.scaleTimeout(2))
+		require.True(t, hasHandoverStarted, "seed %d", c.seed)
+		require.Positive(t, leader.process.replica.GetStatus().LeaseRemaining, "seed %d", c.seed)
+	})
+}

@@ -114,10 +114,11 @@ func (p *Policy) handOverIfSlow() {
 	if p.handOver(func(id raft.NodeID) bool { return p.core.IsAvoided(id) || !p.isSlowerThan(id) }) != nil {
 		return
 	}
-	p.urgency = urgencyHigh
 	if p.leader.OperationDuration >= slowDuration {
+		// The followers sync the disk probe without this node's disk, so the transfer keeps its preparation.
 		p.reportHandover(raft.EventDiskStalled)
 	} else {
+		p.urgency = urgencyHigh
 		p.reportHandover(EventLeaderSlow)
 	}
 	target := p.core.GetTransferTarget()
