@@ -66,7 +66,7 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 		return Contents{}, err
 	}
 	s.log.nextSequence = findNextSequence(names, s.manifest.Load())
-	return contents, s.finishLoad(names, &contents)
+	return contents, s.finishLoad(&contents)
 }
 
 // checkUnlistedSegments reports a batch in a segment beyond the listed ones: the manifest is stale.
@@ -164,8 +164,11 @@ func (s *Store) resumeLog(replay *logReplay) error {
 
 // finishLoad disposes of the files that the log does not need, and records the synced end of the
 // log in a new manifest, whose new inode also invalidates every earlier copy of the directory.
-func (s *Store) finishLoad(names []string, contents *Contents) error {
-	if err := s.disposeUnlistedFiles(names, contents.Snapshot.Index); err != nil {
+func (s *Store) finishLoad(contents *Contents) error {
+	if err := s.setReplacedLogAside(); err != nil {
+		return err
+	}
+	if err := s.disposeUnlistedFiles(contents.Snapshot.Index); err != nil {
 		return err
 	}
 	stampChangeTime, err := s.renewStamps(s.manifest.Load())
@@ -183,7 +186,11 @@ func (s *Store) finishLoad(names []string, contents *Contents) error {
 	return err
 }
 
-func (s *Store) disposeUnlistedFiles(names []string, snapshotIndex raft.Index) error {
+func (s *Store) disposeUnlistedFiles(snapshotIndex raft.Index) error {
+	names, err := s.directory.List()
+	if err != nil {
+		return err
+	}
 	m := s.manifest.Load()
 	for _, name := range names {
 		var err error

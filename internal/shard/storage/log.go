@@ -59,6 +59,8 @@ type pendingBatch struct {
 	adopted       snapshotFile
 	lastIndex     raft.Index
 	discardsLog   bool
+	// replacesEpoch is true if the discarded log must be set aside (replaced.go).
+	replacesEpoch bool
 	// maxIndex is that of the batch's own entries.
 	maxIndex raft.Index
 }
@@ -122,7 +124,7 @@ func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) erro
 		}
 	}
 	if b.discardsLog {
-		pending.lastIndex = 0
+		pending.lastIndex, pending.replacesEpoch = 0, b.replacesEpoch(w.snapshot, w.lastIndex > 0)
 	}
 	if len(b.entries) > 0 {
 		if limit := max(pending.lastIndex, b.snapshot.Index) + 1; b.entries[0].Index > limit {
@@ -146,7 +148,7 @@ func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) erro
 // submitBatch writes the pending batch to the first segment that has space for it.
 func (w *logWriter) submitBatch() {
 	size := getFramedSize(len(w.payload))
-	for w.offset+size > w.getActive().size {
+	for w.offset+size > w.getActive().size || w.pending.replacesEpoch && w.offset > firstBatchOffset {
 		if w.pending.isWaiting = !w.hasPreparedSegment(); w.pending.isWaiting {
 			w.startMaintenance()
 			return
@@ -210,6 +212,10 @@ func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 	w.state, w.lastIndex = synced.state, synced.lastIndex
 	if synced.recoveryCause != w.store.GetRecoveryCause() {
 		w.store.setRecoveryCause(synced.recoveryCause)
+	}
+	if synced.replacesEpoch {
+		markReplaced(w.segments[:w.activeIndex], w.snapshot, synced.adopted.position.Term.GetEpoch())
+		w.store.snapshots.dropFile(w.snapshot.Index)
 	}
 	if synced.adopted.position.Index > w.snapshot.Index {
 		w.snapshot = synced.adopted.position

@@ -94,13 +94,19 @@ func (w *logWriter) captureProgress() func(*manifest) {
 
 func (w *logWriter) unlistObsoleteSegments() {
 	count, firstBatch, recordProgress := w.obsoleteCount, w.segments[w.obsoleteCount].firstBatch, w.captureProgress()
+	replacedFiles, replacedCount := listReplacedFiles(w.segments[:count])
 	w.runJob(func() error {
-		return w.store.updateManifest(func(m *manifest) {
+		err := w.store.updateManifest(func(m *manifest) {
 			m.segments, m.firstBatch = m.segments[count:], firstBatch
+			m.addPendingRenames(replacedFiles)
 			recordProgress(m)
 		})
+		if err != nil {
+			return err
+		}
+		return w.store.completeRenames()
 	}, func() {
-		for _, obsolete := range w.segments[:count] {
+		for _, obsolete := range w.segments[replacedCount:count] {
 			w.spares = append(w.spares, obsolete.segmentRecord)
 		}
 		w.segments = slices.Delete(w.segments, 0, count)

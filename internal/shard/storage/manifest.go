@@ -40,6 +40,7 @@ type manifest struct {
 	// suspectedBatch numbers the newest batch at the last start that repeated that request. The
 	// request stands until a later batch records it in the hard state.
 	suspectedBatch uint64
+	pendingRenames []pendingRename
 }
 
 // segmentRecord describes one log segment.
@@ -65,6 +66,20 @@ func (m *manifest) listsSegment(name string) bool {
 	return isSegment && slices.ContainsFunc(m.segments, func(record segmentRecord) bool { return record.sequence == sequence })
 }
 
+// encodeHeader returns the header record in the lowest version that can represent m.
+func (m *manifest) encodeHeader(identity Identity) []byte {
+	if len(m.pendingRenames) == 0 {
+		return m.appendFields(appendFileHeader(nil, manifestMagic, identity))
+	}
+	buffer := m.appendFields(appendVersionedHeader(nil, manifestMagic, formatVersion, identity))
+	buffer = wire.AppendUint(buffer, len(m.pendingRenames))
+	for _, rename := range m.pendingRenames {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, rename.oldName), rename.newName)
+	}
+	return buffer
+}
+
+// appendFields appends the fields of version 3.
 func (m *manifest) appendFields(buffer []byte) []byte {
 	buffer = appendInodeStamp(buffer, m.ownStamp)
 	buffer = wire.AppendUint(append(buffer, m.directoryID[:]...), len(m.initRecord))
@@ -107,6 +122,13 @@ func (m *manifest) readFields(fields *wire.Reader) {
 		m.invalidIndex, m.suspectedBatch = raft.Index(fields.ReadUint()), fields.ReadUint()
 		m.isRestoredCopy, m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool(), fields.ReadBool()
 	}
+	// A manifest of version 3 ends here.
+	if fields.Len() > 0 {
+		const minRenameSize = 2
+		for range fields.ReadCount(minRenameSize) {
+			m.pendingRenames = append(m.pendingRenames, pendingRename{string(fields.ReadBytes()), string(fields.ReadBytes())})
+		}
+	}
 }
 
 func readDirectoryID(fields *wire.Reader) (id DirectoryID) {
@@ -131,7 +153,7 @@ func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary 
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	updated := *s.manifest.Load()
-	updated.segments = slices.Clone(updated.segments)
+	updated.segments, updated.pendingRenames = slices.Clone(updated.segments), slices.Clone(updated.pendingRenames)
 	modify(&updated)
 
 	const temporaryName = temporaryPrefix + manifestName
@@ -142,7 +164,7 @@ func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary 
 	attributes, err := file.Stat()
 	if err == nil {
 		updated.ownStamp = getInodeStamp(attributes)
-		err = s.endStep(writeHeaderStream(file, updated.appendFields(appendFileHeader(nil, manifestMagic, s.options.Identity))))
+		err = s.endStep(writeHeaderStream(file, updated.encodeHeader(s.options.Identity)))
 	}
 	if err == nil {
 		err = s.endStep(syncFile(file))

@@ -15,6 +15,7 @@ const (
 	snapshotPrefix  = "snapshot-"
 	temporaryPrefix = "temporary-"
 	damagedPrefix   = "damaged-"
+	replacedPrefix  = "replaced-"
 )
 
 // formatNumberedName pads number, so that names sort in numeric order.
@@ -52,7 +53,7 @@ func isTemporaryName(name string) bool {
 
 // isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
 func isAllowedInEmptyDirectory(name string) bool {
-	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix)
+	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix)
 }
 
 // findNextSequence returns a segment sequence number above those in names and in m.

@@ -27,7 +27,9 @@ const (
 	// MaxChunkSize bounds a snapshot chunk, as it does any record.
 	MaxChunkSize = 16 << 20
 	// Files of version 1 are read alike: they only lack the known commit of the hard state.
-	oldestFormatVersion, formatVersion = 1, 3
+	oldestFormatVersion, formatVersion = 1, 4
+	// baseFormatVersion is that of every file without a field of version 4, so that an upgrade can be undone.
+	baseFormatVersion = 3
 	// transferSize bounds one read or write, so that a log write never queues behind a long one.
 	transferSize = 256 << 10
 )
@@ -44,7 +46,11 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // appendFileHeader appends the fields with which every header record starts.
 func appendFileHeader(buffer []byte, magic string, identity Identity) []byte {
-	buffer = wire.AppendUint(wire.AppendBytes(buffer, magic), formatVersion)
+	return appendVersionedHeader(buffer, magic, baseFormatVersion, identity)
+}
+
+func appendVersionedHeader(buffer []byte, magic string, version int, identity Identity) []byte {
+	buffer = wire.AppendUint(wire.AppendBytes(buffer, magic), version)
 	buffer = wire.AppendBytes(buffer, identity.ClusterID)
 	return wire.AppendUint(wire.AppendUint(buffer, identity.Shard), identity.Node)
 }

@@ -37,7 +37,9 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 	first.maxIndex = contents.getLastIndex()
 	// Without the original manifest, nothing shows that the other files are obsolete.
 	setsAside := replay.damage != nil || m.firstBatch == 0 || m.setsAsideUnlisted
+	replacedFiles, _ := listReplacedFiles(replay.segments)
 	return s.updateManifest(func(m *manifest) {
+		m.addPendingRenames(replacedFiles)
 		m.repairCause, m.setsAsideUnlisted, m.stampChangeTime = "", setsAside, stampChangeTime
 		m.invalidIndex = 0
 		m.firstBatch, m.syncedBatch, m.state = batchNumber, batchNumber, contents.State

@@ -125,6 +125,10 @@ func (r *logReplay) completeBatch(current *segment, end int64) {
 		r.logSize = 0
 	}
 	r.logSize += getFramedSize(len(r.assembler.payload))
+	// An earlier release may have written such a batch in the middle of a segment.
+	if current != r.tailSegment && decoded.replacesEpoch(r.last.snapshot, len(r.entries) > 0) {
+		markReplaced(r.segments[:len(r.segments)-1], r.last.snapshot, decoded.snapshot.Term.GetEpoch())
+	}
 	r.applyEntries(&decoded)
 	updateMaxIndexes(r.segments, decoded.discardsLog, decoded.getLastIndex())
 	r.last, r.nextBatch, r.tailSegment, r.tailOffset, r.tornSegment = decoded, number+1, current, end, nil

@@ -32,6 +32,13 @@ func (c *snapshotCatalog) addFile(added snapshotFile) {
 	c.files = append(c.files, added)
 }
 
+// dropFile unlists the snapshot that ends at index.
+func (c *snapshotCatalog) dropFile(index raft.Index) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.files = slices.DeleteFunc(c.files, func(file snapshotFile) bool { return file.position.Index == index })
+}
+
 func (c *snapshotCatalog) findFile(position raft.Position) (snapshotFile, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
