@@ -99,9 +99,16 @@ func checkAdminLimits(t *testing.T, c *cappedCluster, excess int) {
 func checkConnectionLimit(t *testing.T, c *cappedCluster) {
 	ctx := testcluster.NewContext(t)
 	var err error
+	acceptedCount := 0
 	for index := 0; index < smallDescriptorLimit+50 && ctx.Err() == nil; index++ {
-		_, err = c.dialClient(ctx)
+		// A connection of an earlier check may end at any time, so the last attempt need not be refused.
+		if _, dialErr := c.dialClient(ctx); dialErr == nil {
+			acceptedCount++
+		} else {
+			err = dialErr
+		}
 	}
+	assert.LessOrEqual(t, acceptedCount, c.readInfo("maxclients"))
 	assert.ErrorContains(t, err, fmt.Sprint("the connection limit is ", c.readInfo("maxclients")))
 	for range 24 {
 		c.executeCommand("SET", "{k}large", largestValue)
