@@ -147,6 +147,12 @@ func TestWrongServerIsCaught(t *testing.T) {
 				test.adjust(&options)
 			}
 			result := runTestLoad(t, options)
+			// A read is stale only if it is sent after the reply to a write. A load that is stalled for its whole duration
+			// sends all requests before the first reply. Each attempt has a new mock, so that the preload proves no write.
+			for test.expected == StaleRead && len(result.Violations) == 0 && result.Writes.P50 > options.Duration/4 {
+				options.Addresses, options.Duration = startMockCluster(t, 2, !test.lacksDebit, test.newIntercept()).addresses[:1], 2*options.Duration
+				result = runTestLoad(t, options)
+			}
 			if result.ViolationCounts[test.expected] == 0 {
 				t.Errorf("expected a violation of kind %q, actual %v", test.expected, result.Violations)
 			}
