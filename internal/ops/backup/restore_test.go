@@ -32,8 +32,8 @@ func startEmptyCluster(t *testing.T) (*testcluster.Cluster, *client.Client, Opti
 
 func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 	const keyOfShard0, keyOfShard1 = "b", "a"
-	ctx, directory, shards := testcluster.NewContext(t), t.TempDir(), []int{0, 1}
 	_, sourceStore, options := startEmptyCluster(t)
+	ctx, directory, shards := testcluster.NewContext(t), t.TempDir(), []int{0, 1}
 	requireSuccess(t, sourceStore.Set(ctx, keyOfShard1, []byte("restored")))
 	_, err := CreateBackup(ctx, options, directory)
 	requireSuccess(t, err)
