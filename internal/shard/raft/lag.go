@@ -19,7 +19,17 @@ type lagProbe struct {
 	syncedTime clock.Instant
 }
 
+// syncProbe times a follower's sync of the last entry that it had been sent at startTime. Unlike
+// lagProbe it shows a stalled majority, which also stops the commit index.
+type syncProbe struct {
+	index     Index
+	startTime clock.Instant
+}
+
 func (c *Core) advanceLagProbe(follower *progress) {
+	if follower.lastResponse != beginning && follower.match >= follower.syncProbe.index {
+		follower.syncProbe = syncProbe{index: follower.sent, startTime: c.now.Raw}
+	}
 	probe := &follower.lag
 	if follower.match < probe.index {
 		return
@@ -36,6 +46,21 @@ func (c *Core) advanceLagProbe(follower *progress) {
 // that were committed maxLag ago. A follower that stays within half of maxLag never lags.
 func (c *Core) isLagging(follower *progress) bool {
 	return c.isBehindLog(follower) || follower.match < follower.lag.index && follower.lag.syncedTime < c.now.Raw.Add(-maxLag)
+}
+
+// isStalled reports whether a sync, or the acknowledgement of a heartbeat, is outstanding for more than maxLag.
+func (c *Core) isStalled(follower *progress) bool {
+	cutoff := c.now.Raw.Add(-maxLag)
+	if follower.lastResponse == beginning {
+		return follower.syncProbe.startTime < cutoff
+	}
+	return follower.match < follower.syncProbe.index && follower.syncProbe.startTime < cutoff ||
+		follower.lastResponse.Add(c.config.Timing.HeartbeatInterval-follower.roundTrip) < cutoff
+}
+
+// isLagReported gives follower maxLag for its first response to a new leader, before it is told that it lags.
+func (c *Core) isLagReported(follower *progress) bool {
+	return c.isStalled(follower) || follower.lastResponse != beginning && c.isLagging(follower)
 }
 
 // isBehindLog reports whether follower needs entries that are no longer in memory.

@@ -30,6 +30,7 @@ type progress struct {
 	windowStart Index
 	delivered   deliveryMeter
 	lag         lagProbe
+	syncProbe   syncProbe
 	// snapshotIndex is the last index of the snapshot that the follower receives or waits for.
 	snapshotIndex Index
 	// lastProgress is when the follower last stored something, or had nothing to store.
@@ -74,6 +75,7 @@ func (c *Core) newProgress(id NodeID) progress {
 		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
 		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning,
 		lastProgress: c.now.Raw, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
+		syncProbe: syncProbe{startTime: c.now.Raw},
 	}
 }
 
@@ -180,7 +182,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
 		Confirmed:      c.log.confirmed,
 		Latency:        c.getRequestedLatency(follower),
-		IsLagging:      follower.lastResponse != beginning && c.isLagging(follower),
+		IsLagging:      c.isLagReported(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
 	}
 	if follower.isRecovering && c.log.confirmed >= follower.recoveryIndex {

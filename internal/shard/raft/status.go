@@ -35,7 +35,7 @@ type PeerStatus struct {
 	IsLearner    bool   `json:"is_learner"`
 	IsRecovering bool   `json:"is_recovering"`
 	IsResponsive bool   `json:"is_responsive"`
-	// IsLagging is true unless the follower is known to have synced what was committed 1.5 s ago.
+	// IsLagging is true unless the follower is known to have acknowledged what was committed or sent 1.5 s ago.
 	IsLagging bool `json:"is_lagging"`
 	// FeatureVersion is the highest that the follower has reported to support.
 	FeatureVersion FeatureVersion `json:"feature_version"`
@@ -95,6 +95,6 @@ func (c *Core) GetPeers() []PeerStatus {
 func (c *Core) describePeer(follower *progress) PeerStatus {
 	return PeerStatus{
 		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, FeatureVersion: follower.featureVersion, IsRecovering: follower.isRecovering,
-		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower), ClockDrift: follower.drift.drift, Generation: c.GetGeneration(follower.id),
+		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower) || c.isStalled(follower), ClockDrift: follower.drift.drift, Generation: c.GetGeneration(follower.id),
 	}
 }

@@ -61,7 +61,8 @@ type VoterView struct {
 	// Latency and MajorityRoundTrip are the follower's own, or 0 if it reports none.
 	Latency, MajorityRoundTrip time.Duration
 	IsResponsive               bool
-	// IsUpToDate is true if the follower is caught up and lacks at most two messages of entries.
+	// IsUpToDate is true if the follower responds, keeps up with the commit index and lacks at most two
+	// messages of entries. It ignores isStalled, which a slow leader that must hand over sees in every follower.
 	IsUpToDate bool
 	// IsBehindLog is true if only a snapshot can catch the follower up.
 	IsBehindLog    bool
@@ -80,7 +81,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
 			RoundTrip: follower.roundTrip, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
-			IsUpToDate: hasShortBacklog && c.isCaughtUp(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
+			IsUpToDate: hasShortBacklog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 		})
 	}
 	return views

@@ -1,0 +1,46 @@
+package raft
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLeaderAndFollowersReportLag(t *testing.T) {
+	for name, test := range map[string]struct {
+		script   string
+		expected []NodeID
+	}{
+		"idle":                          {"advance 5s", nil},
+		"write after an idle period":    {"advance 5s; propose 1", nil},
+		"short stall":                   {"stall-disk 3,4,5; propose 1; advance 1400ms", nil},
+		"stalled majority":              {"stall-disk 3,4,5; propose 1; advance 2s", []NodeID{3, 4, 5}},
+		"end of a stall":                {"stall-disk 3,4,5; propose 1; advance 2s; resume 3,4,5; advance 300ms", nil},
+		"lost responses while idle":     {"cut 5 1; advance 2s", []NodeID{5}},
+		"late first response":           {"cut 5 1,2,3,4; transfer 1 2; advance 2s; heal 5 1,2,3,4; advance 1s", nil},
+		"no response to a later leader": {"cut 5 1,2,3,4; transfer 1 2; advance 3s", []NodeID{5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := &testNetwork{t: t}
+			for command := range strings.SplitSeq("create 5; advance 1s; "+test.script, ";") {
+				fields := strings.Fields(command)
+				network.runCommand(fields[0], fields[1:])
+				network.runUntilIdle()
+			}
+			var reportedByLeader, reportedByFollowers []NodeID
+			for _, node := range network.parseNodes("all") {
+				for _, peer := range node.core.GetPeers() {
+					if !peer.IsCaughtUp() {
+						reportedByLeader = append(reportedByLeader, peer.ID)
+					}
+				}
+				if node.core.GetStatus().IsLagging {
+					reportedByFollowers = append(reportedByFollowers, node.id)
+				}
+			}
+			require.Equal(t, test.expected, reportedByLeader)
+			require.Equal(t, test.expected, reportedByFollowers)
+		})
+	}
+}
