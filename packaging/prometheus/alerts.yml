@@ -3,12 +3,24 @@ groups:
   - name: leasekv
     rules:
       - alert: LeasekvShardNotServing
-        expr: count by (job, shard) (leasekv_node_up) unless on (job, shard) leasekv_lease_remaining_seconds > 0
+        # A shard whose machines are all down has no series. Its last samples identify it, and then this alert does.
+        expr: >
+          count by (job, shard) (
+            leasekv_node_up
+            or (last_over_time(leasekv_node_up[5m]) or ALERTS{alertname="LeasekvShardNotServing"}) and on (job) up == 0
+          ) unless on (job, shard) leasekv_lease_remaining_seconds > 0
         # An ordinary failover takes up to two election timeouts.
         for: 20s
         labels: {severity: critical}
         annotations:
           summary: "No node of shard {{ $labels.shard }} holds a lease; leasekv status says why."
+
+      - alert: LeasekvClusterDown
+        expr: max by (job) (up{job=~"leasekv.*"}) == 0
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: "No machine of {{ $labels.job }} responds."
 
       - alert: LeasekvStateDiverged
         expr: leasekv_state_diverged == 1

@@ -172,3 +172,32 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
             exp_annotations: {summary: "Machine m1 has less than twice the available memory at which its shards refuse debits."}
+  # All machines of shard 0 stop. Job leasekv-replaced loses its shard 0 while every machine responds.
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="leasekv",instance="a"}', values: 1x3 0x60}
+      - {series: 'up{job="leasekv",instance="b"}', values: 1x64}
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="0",node="1"}', values: 1x3 stale}
+      - {series: 'leasekv_lease_remaining_seconds{job="leasekv",machine="m1",shard="0",node="1"}', values: 6x3 stale}
+      - {series: 'leasekv_node_up{job="leasekv",machine="m2",shard="1",node="2"}', values: 1x64}
+      - {series: 'leasekv_lease_remaining_seconds{job="leasekv",machine="m2",shard="1",node="2"}', values: 6x64}
+      - {series: 'up{job="leasekv-replaced",instance="c"}', values: 1x64}
+      - {series: 'leasekv_node_up{job="leasekv-replaced",machine="m1",shard="0",node="1"}', values: 1x3 stale}
+    alert_rule_test:
+      - alertname: LeasekvShardNotServing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, shard: "0"}
+            exp_annotations: {summary: "No node of shard 0 holds a lease; leasekv status says why."}
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="leasekv",instance="a"}', values: 0x40}
+      - {series: 'up{job="leasekv",instance="b"}', values: 0x40}
+      - {series: 'up{job="leasekv-other",instance="c"}', values: 0x40}
+      - {series: 'up{job="leasekv-other",instance="d"}', values: 1x40}
+    alert_rule_test:
+      - alertname: LeasekvClusterDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical}
+            exp_annotations: {summary: "No machine of leasekv responds."}
