@@ -49,6 +49,9 @@ func (c *Cluster) MergeLayoutsOfOrigin(origin raft.HistoryID, layouts []Layout) 
 	return merged
 }
 
+// ErrDamagedMembersFile reports a members file that cannot be decoded.
+var ErrDamagedMembersFile = errors.New("the content is damaged")
+
 // MergeMembersFile merges the layouts that SaveMembersFile wrote to path, if it exists.
 func (c *Cluster) MergeMembersFile(path string) (*Cluster, error) {
 	data, err := os.ReadFile(path)
@@ -57,13 +60,15 @@ func (c *Cluster) MergeMembersFile(path string) (*Cluster, error) {
 	}
 	var set LayoutSet
 	if err == nil {
-		err = json.Unmarshal(data, &set)
+		if err = json.Unmarshal(data, &set); err != nil {
+			err = fmt.Errorf("%w: %w", ErrDamagedMembersFile, err)
+		}
 	}
 	if err == nil {
 		c, err = c.MergeSet(set)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("members file %s: %w", path, err)
+		return nil, fmt.Errorf("members file %s: %w; if the cluster file is the right one, delete the members file, which the nodes will rebuild", path, err)
 	}
 	return c, nil
 }

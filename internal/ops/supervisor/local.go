@@ -39,8 +39,12 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 			err = fmt.Errorf("the options contradict %s: %w", s.clusterFile, err)
 		}
 	}
-	if err == nil {
-		cluster, err = cluster.MergeMembersFile(s.Directory.GetMembersFile())
+	if err != nil {
+		return err
+	}
+	cluster, isDamaged, err := options.mergeMembersFile(cluster)
+	if isDamaged { // The cluster file has the same layouts.
+		err = cluster.SaveMembersFile(s.Directory.GetMembersFile())
 	}
 	if err != nil {
 		return err

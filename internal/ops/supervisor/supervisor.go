@@ -63,11 +63,12 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err != nil {
 		return err
 	}
-	if cluster, err = cluster.MergeMembersFile(options.Directory.GetMembersFile()); err != nil {
+	cluster, isDamaged, err := options.mergeMembersFile(cluster)
+	if err != nil {
 		return err
 	}
 	nodes, err := cluster.FindMachineNodes(machineName)
-	if err != nil && !options.IsJoining && !slices.Contains(cluster.GetMachineNames(), machineName) {
+	if err != nil && !options.IsJoining && !isDamaged && !slices.Contains(cluster.GetMachineNames(), machineName) {
 		return fmt.Errorf("%w; a new machine needs --join", err)
 	}
 	s, err := newSupervisor(ctx, options)
@@ -85,7 +86,12 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err := s.client.CheckCredentials(); err != nil {
 		return err
 	}
-	if err := s.replaceForeignMembers(ctx); err != nil {
+	if isDamaged {
+		err = s.rebuildMembersFile(ctx)
+	} else {
+		err = s.replaceForeignMembers(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
