@@ -61,8 +61,14 @@ func describeFlagError(command *cobra.Command, err error) error {
 }
 
 func main() {
-	// The first signal cancels the command's context, and the second ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	// The first signal cancels the command's context. Only SIGINT then ends the process: the others
+	// arrive twice in ordinary use, such as SIGTERM from both a process manager and the supervisor.
+	repeatableSignals := []os.Signal{syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.
+		repeatableSignals = append(repeatableSignals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), append(repeatableSignals, syscall.SIGINT)...)
+	signal.Notify(make(chan os.Signal, 1), repeatableSignals...)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		for line := range strings.FieldsFuncSeq(err.Error(), func(character rune) bool { return character == '\n' }) {

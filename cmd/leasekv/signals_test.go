@@ -1,0 +1,54 @@
+package main_test
+
+import (
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+)
+
+func TestRepeatedStopSignalsEndInACleanStop(t *testing.T) {
+	// Children inherit an ignored SIGHUP, as under nohup, but not a handled one.
+	_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP)
+	defer stop()
+	for _, stopSignal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGHUP} {
+		t.Run(stopSignal.String(), func(t *testing.T) {
+			d := newDeployment(t)
+			leader := testcluster.StartCommand(t, "node", "--config", d.clusterFile, "--id", "1", "--data-dir", t.TempDir())
+			for _, id := range []string{"2", "3", "4", "5", "6"} {
+				testcluster.StartCommand(t, "node", "--config", d.clusterFile, "--id", id, "--data-dir", t.TempDir())
+			}
+			d.runCommand("init")
+			waitUntilHealthy(t, d.client)
+			process, err := os.FindProcess(leader.GetProcessID())
+			require.NoError(t, err)
+			ctx := testcluster.NewContext(t)
+			for ctx.Err() == nil && process.Signal(stopSignal) == nil {
+				time.Sleep(100 * time.Microsecond)
+			}
+			require.NoError(t, leader.WaitForExit(ctx))
+		})
+	}
+}
+
+func TestMachineUnderNohupIgnoresSIGHUP(t *testing.T) {
+	d := newDeployment(t)
+	machine, err := supervisor.StartCommand(exec.Command("nohup", testcluster.GetBinary(t),
+		"machine", "--config", d.clusterFile, "--name", "a", "--data-dir", filepath.Join(d.directory, "a")))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, machine.Stop()) })
+	require.NoError(t, machine.WaitUntilReady(testcluster.NewContext(t)))
+	require.NoError(t, syscall.Kill(machine.GetProcessID(), syscall.SIGHUP))
+	d.startMachine("b")
+	d.startMachine("c")
+	d.runCommand("init")
+	waitUntilHealthy(t, d.client)
+}
