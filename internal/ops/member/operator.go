@@ -20,6 +20,8 @@ const (
 	// returnTimeout is how long a command tries to move leadership to a preferred leader. After
 	// that, the shard's leader does so by itself once that node is stable.
 	returnTimeout = 5 * time.Second
+	// settleTimeout is how long a command waits for an election or a commit that is in progress before it changes anything.
+	settleTimeout = 3 * time.Second
 )
 
 // ErrConcurrentChange means that a shard's layout differs from the one that the plan expects.
@@ -59,10 +61,38 @@ func NewOperator(ctx context.Context, client *adminclient.Client, options Option
 	// Only a leader is certain to know its shard's newest layout. A shard without one fails later, if it has to change.
 	var shards sync.WaitGroup
 	for shard := range cluster.ShardCount {
-		shards.Go(func() { _, _ = o.findLeader(ctx, shard) })
+		shards.Go(func() {
+			_ = o.waitForPendingEntries(ctx, shard)
+			_, _ = o.findLeader(ctx, shard)
+		})
 	}
 	shards.Wait()
 	return o, context.Cause(ctx)
+}
+
+// waitForPendingEntries waits until a leader of shard has applied what its log held at the call. That may
+// include the last step of an interrupted command, which would take the revision of a new plan's first step.
+func (o *Operator) waitForPendingEntries(ctx context.Context, shard int) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	var last raft.Position
+	return adminclient.RetryUntilSuccess(ctx, func() error {
+		leader, err := o.findLeader(ctx, shard)
+		if err != nil {
+			return err
+		}
+		status, err := o.getClient().GetStatus(ctx, leader)
+		if err != nil {
+			return err
+		}
+		if status.Replica.Term != last.Term {
+			last = raft.Position{Term: status.Replica.Term, Index: status.Replica.LastIndex}
+		}
+		if status.Replica.AppliedIndex < last.Index {
+			return fmt.Errorf("node %d has applied index %d of %d", leader.ID, status.Replica.AppliedIndex, last.Index)
+		}
+		return nil
+	})
 }
 
 // GetCluster returns the cluster with the newest layouts that the operator has seen.
@@ -164,9 +194,7 @@ func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step) erro
 	if len(steps) == 0 {
 		return nil
 	}
-	// An election that is in progress is no cause for a refusal.
-	const electionAllowance = 3 * time.Second
-	ctx, cancel := context.WithTimeoutCause(ctx, electionAllowance, errors.New("no leader"))
+	ctx, cancel := context.WithTimeoutCause(ctx, settleTimeout, errors.New("no leader"))
 	defer cancel()
 	var health shardHealth
 	if err := adminclient.RetryUntilSuccess(ctx, func() (err error) {
