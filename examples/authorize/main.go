@@ -56,8 +56,7 @@ func authorizePayment(addresses []string, p payment) (string, error) {
 
 	key := "limit:" + p.card
 	if p.openingLimit > 0 {
-		limit := strconv.AppendInt(nil, p.openingLimit, 10)
-		if _, err := store.SetWithOptions(ctx, key, limit, client.SetOptions{IfAbsent: true}); err != nil {
+		if err := createCard(ctx, store, key, p.openingLimit); err != nil {
 			return "", fmt.Errorf("create the card: %w", err)
 		}
 	}
@@ -75,4 +74,14 @@ func authorizePayment(addresses []string, p payment) (string, error) {
 		return fmt.Sprintf("approved: %d remaining", decision.Remaining), nil
 	}
 	return fmt.Sprintf("declined: %d remaining", decision.Remaining), nil
+}
+
+// createCard repeats SET NX while its outcome is unknown. That is safe because it never changes an existing card.
+func createCard(ctx context.Context, store *client.Client, key string, limit int64) error {
+	for {
+		_, err := store.SetWithOptions(ctx, key, strconv.AppendInt(nil, limit, 10), client.SetOptions{IfAbsent: true})
+		if !errors.Is(err, client.ErrUnknownOutcome) || ctx.Err() != nil {
+			return err
+		}
+	}
 }

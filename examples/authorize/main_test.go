@@ -5,7 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func TestAuthorizePayment(t *testing.T) {
@@ -30,4 +35,13 @@ func TestAuthorizePayment(t *testing.T) {
 			t.Errorf("%+v: expected %q, actual %q", step.payment, step.expected, actual)
 		}
 	}
+}
+
+func TestCardIsCreatedThroughAFailover(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	leader := []topology.Node{cluster.WaitForLeader(0)}
+	require.NoError(t, cluster.Faults.ApplyChanges(testcluster.NewContext(t), leader, injector.IsolateNodes(cluster.Topology, leader, faultapi.DirectionBoth)))
+	actual, err := authorizePayment(cluster.GetAddresses(), payment{card: "42", id: "swipe-1", amount: 60, openingLimit: 100})
+	require.NoError(t, err)
+	require.Equal(t, "approved: 40 remaining", actual)
 }
