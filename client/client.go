@@ -7,7 +7,7 @@
 // deduplicates by request ID.
 //
 // A client stays with the cluster that Dial found. It verifies the cluster and the shard of each new
-// connection before it sends a request.
+// connection before it sends a request. It follows a restore only at the addresses of the cluster's members.
 //
 // An error matches [ErrNotExecuted] if the request had no effect, or [ErrUnknownOutcome] if
 // a write may have taken effect.
@@ -40,8 +40,6 @@ const (
 	idleRefreshInterval = 10 * time.Second
 	// minNodeQueryTimeout limits the first attempt of a refresh. It doubles after each failure, up to RetryTimeout.
 	minNodeQueryTimeout = 5 * time.Second
-	// seedComparisonTimeout is the time after the first answer for which Dial waits for the other addresses.
-	seedComparisonTimeout = 200 * time.Millisecond
 )
 
 // Options configures a Client. Only Addresses is required.
@@ -50,10 +48,12 @@ type Options struct {
 	Addresses []string
 	// ClusterID, if set, is the cluster_id of the cluster file. Dial then ignores the nodes of other
 	// clusters. Otherwise it takes the cluster of the nodes that answer, and fails if they differ.
+	// It always fails if Addresses leads to both a cluster and a restored copy with the same ID.
 	ClusterID string
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
 	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
 	// cluster's request_id_retention, after which a resent DEBIT or CREDIT would be applied again.
+	// Resending also ends 10 s before that retention, so that the last attempt ends within it.
 	RetryTimeout time.Duration
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
@@ -80,16 +80,15 @@ func (o *Options) applyDefaults() error {
 	if o.DialConnection == nil {
 		o.DialConnection = respconn.DialTCP
 	}
-	o.DialConnection = respconn.NewSecureDialer(o.DialConnection, o.GetCredentials)
+	o.DialConnection = respconn.NewSecureDialer(newResettingDialer(o.DialConnection), o.GetCredentials)
 	return nil
 }
 
 // Client is a connection to a whole cluster. Create it with Dial and share it.
 type Client struct {
-	options   Options
-	startTime time.Time
-	verifier  *routing.IdentityVerifier
-	layout    atomic.Pointer[layout]
+	options  Options
+	verifier *routing.IdentityVerifier
+	layout   atomic.Pointer[layout]
 	// refreshRequests asks the refresh goroutine for a new slot map.
 	refreshRequests chan struct{}
 
@@ -105,24 +104,21 @@ type layout struct {
 }
 
 // Dial fetches the slot map from the first of options.Addresses to answer. ctx limits only this call.
+// It waits up to 5 s longer to compare the clusters of the others, or 1 s once a majority has answered.
 func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, startTime: time.Now(), refreshRequests: make(chan struct{}, 1)}
+	c := &Client{options: options, refreshRequests: make(chan struct{}, 1)}
 	c.verifier = routing.NewIdentityVerifier(options.ClusterID)
-	comparisonTimeout := seedComparisonTimeout
-	if options.ClusterID != "" {
-		comparisonTimeout = 0
-	}
-	table, err := c.fetchFirstTable(ctx, options.Addresses, comparisonTimeout)
+	table, err := c.fetchInitialTable(ctx)
 	if errors.Is(err, ErrWrongNode) {
 		return nil, fmt.Errorf("leasekv: check Options.Addresses and Options.ClusterID: %w", err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("leasekv: no address returned a slot map: %w", err)
+		return nil, fmt.Errorf("leasekv: fetch the slot map from Options.Addresses: %w", err)
 	}
-	if err := c.checkRetryTimeout(ctx); err != nil {
+	if err := c.limitRetryTimeout(ctx); err != nil {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -182,12 +178,15 @@ func (c *Client) refreshSlotMap() {
 		current := c.layout.Load()
 		candidates := []string{pickRandom(current.shards).getLeader(), pickRandom(pickRandom(current.table.Shards).Addresses)}
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
-		table, err := c.fetchFirstTable(ctx, append(candidates, pickRandom(c.options.Addresses)), 0)
+		table, err := queryFirstNode(ctx, c, append(candidates, pickRandom(c.options.Addresses)), fetchTable)
 		cancel()
 		if err == nil {
 			timeout = minNodeQueryTimeout
 			c.adoptTable(table)
 		} else {
+			if errors.Is(err, routing.ErrWrongOrigin) {
+				c.followRestore(current, timeout)
+			}
 			timeout = min(2*timeout, c.getMaxQueryTimeout())
 			c.requestRefresh()
 		}
@@ -225,63 +224,4 @@ func (l *layout) close(cause error) {
 	for _, shard := range l.shards {
 		shard.close(cause)
 	}
-}
-
-func (c *Client) fetchFirstTable(ctx context.Context, addresses []string, comparisonTimeout time.Duration) (*routing.Table, error) {
-	return queryFirstNode(ctx, c, addresses, comparisonTimeout, func(ctx context.Context, connection *respconn.Conn) (*routing.Table, error) {
-		reply, err := connection.Execute(ctx, "CLUSTER", "SLOTS")
-		if err != nil {
-			return nil, err
-		}
-		return routing.ParseTable(reply, connection.Address)
-	})
-}
-
-// queryFirstNode runs query on a new connection to each of addresses, and returns the first success. With
-// a comparisonTimeout, it then waits that long for the others, and fails if they belong to several clusters.
-func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, comparisonTimeout time.Duration,
-	query func(context.Context, *respconn.Conn) (T, error),
-) (value T, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.getMaxQueryTimeout())
-	defer cancel()
-	type result struct {
-		value T
-		err   error
-	}
-	results := make(chan result, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
-			defer connection.Close()
-			var value T
-			err := c.connectVerified(ctx, &connection, routing.AnyShard)
-			if err == nil {
-				value, err = query(ctx, &connection)
-			}
-			if err != nil {
-				err = fmt.Errorf("%s: %w", address, err)
-			}
-			results <- result{value, err}
-		}()
-	}
-	var failures []error
-	var comparisonEnd <-chan time.Time // nil until the first success
-	for range addresses {
-		select {
-		case <-comparisonEnd:
-			return value, nil
-		case result := <-results:
-			if comparisonTimeout > 0 && errors.Is(result.err, ErrWrongNode) {
-				return result.value, result.err
-			}
-			if result.err == nil && comparisonEnd == nil {
-				value, comparisonEnd = result.value, time.After(comparisonTimeout)
-			}
-			failures = append(failures, result.err)
-		}
-	}
-	if comparisonEnd != nil {
-		return value, nil
-	}
-	return value, errors.Join(failures...)
 }

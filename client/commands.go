@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"strconv"
 	"time"
@@ -154,11 +155,11 @@ type Decision struct {
 	Remaining  int64
 }
 
-// NewRequestID returns 16 random bytes, which are unique across processes and machines.
+// NewRequestID returns 96 random bits as 16 characters of base64url, which any text format preserves.
 func NewRequestID() string {
-	var id [16]byte
+	var id [12]byte
 	rand.Read(id[:]) // never returns an error
-	return string(id[:])
+	return base64.RawURLEncoding.EncodeToString(id[:])
 }
 
 // Debit subtracts a positive amount from the balance at key, unless the result would be negative.

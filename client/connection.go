@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"runtime"
 	"sync"
@@ -37,6 +38,9 @@ func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*
 	c.canWrite.L = &s.mutex
 	s.client.goroutines.Go(func() {
 		socket, err := c.dialVerified(ctx)
+		if ctx.Err() == nil {
+			s.runLocked(func() { s.recordHandshake(route.GetAddress(), err) })
+		}
 		if err == nil {
 			context.AfterFunc(ctx, func() { socket.Close() })
 			s.runLocked(route.HandleOpen)
@@ -46,6 +50,20 @@ func (s *shard) OpenSocket(route *routing.Connection[*request]) routing.Socket[*
 		s.runLocked(func() { route.HandleClose(err) })
 	})
 	return c
+}
+
+// newResettingDialer makes Close discard unacknowledged data. Otherwise the kernel retransmits an abandoned
+// debit for minutes, possibly beyond request_id_retention.
+func newResettingDialer(dial respconn.DialFunc) respconn.DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := dial(ctx, address)
+		if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP && err == nil {
+			if err := tcpSocket.SetLinger(0); err != nil {
+				return nil, errors.Join(err, socket.Close())
+			}
+		}
+		return socket, err
+	}
 }
 
 // dialVerified reports the end of the dial as progress.

@@ -24,7 +24,7 @@ var (
 	ErrOverloaded = errors.New("the shard's pending requests have reached MaxPendingCount or MaxPendingSize")
 	// ErrRetryTimeout reports that no leader accepted the request within Options.RetryTimeout.
 	ErrRetryTimeout = routing.ErrRetryTimeout
-	// ErrWrongNode reports that Dial found a node of another cluster at one of Options.Addresses.
+	// ErrWrongNode reports a node of another cluster, init or restore at one of Options.Addresses or at a member's address.
 	ErrWrongNode = routing.ErrWrongNode
 	// ErrClosed reports that the Client is closed.
 	ErrClosed = errors.New("the client is closed")

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
+	"sync"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -14,11 +17,7 @@ func (c *Client) connectVerified(ctx context.Context, connection *respconn.Conn,
 	if connection.IsOpen() {
 		return nil
 	}
-	reply, err := connection.Execute(ctx, routing.ListIdentityArguments()...)
-	if err != nil {
-		return err
-	}
-	identity, err := routing.ParseIdentity(reply)
+	identity, err := fetchIdentity(ctx, connection)
 	if err == nil {
 		err = c.verifier.VerifyIdentity(identity, shardIndex)
 	}
@@ -30,4 +29,36 @@ func (c *Client) connectVerified(ctx context.Context, connection *respconn.Conn,
 		connection.Close()
 	}
 	return err
+}
+
+func fetchIdentity(ctx context.Context, connection *respconn.Conn) (routing.Identity, error) {
+	reply, err := connection.Execute(ctx, routing.ListIdentityArguments()...)
+	if err != nil {
+		return routing.Identity{}, err
+	}
+	return routing.ParseIdentity(reply)
+}
+
+// followRestore asks every member of current for its identity, and moves the client to a restored cluster that has replaced them.
+func (c *Client) followRestore(current *layout, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	identities := make([][]routing.Identity, len(current.shards))
+	var queries sync.WaitGroup
+	for shardIndex, shard := range current.table.Shards {
+		identities[shardIndex] = make([]routing.Identity, len(shard.Addresses))
+		for index, address := range shard.Addresses {
+			queries.Go(func() {
+				connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
+				defer connection.Close()
+				identities[shardIndex][index], _ = fetchIdentity(ctx, &connection) // zero after an error
+			})
+		}
+	}
+	if queries.Wait(); !c.verifier.FollowRestore(identities) {
+		return
+	}
+	for _, shard := range current.shards {
+		shard.runLocked(func() { shard.router.CloseConnections(errors.New("the cluster was restored from a backup")) })
+	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
 // addressMap makes another node answer at an address, as when a port is reused.
@@ -64,12 +63,11 @@ func TestNodeOfAnotherShardAtALeaderAddressIsNotCounted(t *testing.T) {
 func TestDialRefusesAddressesOfTwoClustersUnlessOneIsNamed(t *testing.T) {
 	own, unrelated := startMockCluster(t, 1, 1)[0][0], startMockCluster(t, 2, 1)[0][0]
 	unrelated.setIdentity("red", 0)
-	client := &Client{options: Options{DialConnection: respconn.DialTCP}, verifier: routing.NewIdentityVerifier("")}
 	addresses := []string{unrelated.address, own.address}
-	_, err := client.fetchFirstTable(t.Context(), addresses, time.Minute)
+	_, err := Dial(t.Context(), Options{Addresses: addresses})
 	require.ErrorIs(t, err, ErrWrongNode)
 
-	client, err = Dial(t.Context(), Options{Addresses: addresses, ClusterID: "blue"})
+	client, err := Dial(t.Context(), Options{Addresses: addresses, ClusterID: "blue"})
 	require.NoError(t, err)
 	defer client.Close()
 	require.Equal(t, 1, client.CountShards())

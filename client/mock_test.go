@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -202,4 +204,16 @@ func dialMock(t testing.TB, node *mockNode, options Options) *Client {
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	clocktest.WaitUntil(t, 20*time.Second, description, condition)
+}
+
+// waitForReadError repeats a read, which must always fail, until its error matches each of expected.
+func waitForReadError(t *testing.T, client *Client, timeout time.Duration, expected ...error) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("a read fails with %q", expected), func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		value, _, err := client.Get(ctx, "key")
+		require.Error(t, err, "GET returned %q", value)
+		return !slices.ContainsFunc(expected, func(target error) bool { return !errors.Is(err, target) })
+	})
 }

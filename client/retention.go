@@ -12,21 +12,28 @@ import (
 
 var retentionPattern = regexp.MustCompile(`(?m)^request_id_retention_ms:(\d+)`)
 
-// checkRetryTimeout fails if the client could resend a debit whose request ID the cluster has
-// forgotten. Every cluster remembers IDs for longer than the default timeout.
-func (c *Client) checkRetryTimeout(ctx context.Context) error {
+// retentionMargin is the time for which the last attempt can outlast RetryTimeout, and as much for the network.
+const retentionMargin = 2 * routing.WriteTimeout
+
+// limitRetryTimeout keeps the client from resending a debit whose request ID the cluster has
+// forgotten. Every cluster remembers IDs for longer than the default timeout and retentionMargin.
+func (c *Client) limitRetryTimeout(ctx context.Context) error {
 	timeout := c.options.RetryTimeout
 	if timeout <= routing.DefaultRetryTimeout {
 		return nil
 	}
-	retention, err := queryFirstNode(ctx, c, c.options.Addresses, 0, fetchRetention)
+	retention, err := queryFirstNode(ctx, c, c.options.Addresses, fetchRetention)
 	if err != nil {
 		return fmt.Errorf("leasekv: no address returned request_id_retention: %w", err)
 	}
-	if retention > 0 && timeout >= retention {
+	if retention == 0 {
+		return nil
+	}
+	if timeout >= retention {
 		return fmt.Errorf("%w: RetryTimeout %v must be less than the cluster's request_id_retention %v, or a debit could be applied twice",
 			ErrInvalidArgument, timeout, retention)
 	}
+	c.options.RetryTimeout = min(timeout, retention-retentionMargin)
 	return nil
 }
 

@@ -28,6 +28,7 @@ func TestDialRefusesRetryTimeoutThatOutlastsRequestIDs(t *testing.T) {
 		}
 		if actual == nil {
 			client.Close()
+			require.Less(t, client.options.RetryTimeout+routing.WriteTimeout, retention)
 		}
 	}
 }

@@ -2,10 +2,14 @@ package client
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // shard runs the router of one shard, as its routing.Host. Shards share no lock or queue,
@@ -19,6 +23,8 @@ type shard struct {
 	reads, writes pendingTotals
 	failures      []completion // delivered by unlockAndDeliver
 	closeCause    error
+	// handshakeFailure is why the last connection was refused, unless one has opened since.
+	handshakeFailure error
 }
 
 // pendingTotals measures the requests that the router holds.
@@ -57,7 +63,7 @@ func (s *shard) cancelRequest(request *request, cause error) error {
 		return nil
 	}
 	request.isFinished = true
-	return request.describeFailure(cause)
+	return request.describeFailure(s.explainTimeout(cause))
 }
 
 func (s *shard) getLeader() string {
@@ -96,7 +102,8 @@ func (s *shard) selectTotals(request *request) *pendingTotals {
 	return &s.writes
 }
 
-func (s *shard) ReadClock() time.Duration { return time.Since(s.client.startTime) }
+// ReadClock counts a suspend of this machine, during which request IDs and leases expire. Go's monotonic clock does not.
+func (s *shard) ReadClock() time.Duration { return time.Duration(clock.System{}.ReadBoot()) }
 
 func (s *shard) NewTimer(expire func()) routing.Timer {
 	return &timer{expire: func() { s.runLocked(expire) }}
@@ -127,11 +134,29 @@ func (s *shard) releaseRequest(request *request) (isAwaited bool) {
 	return isAwaited
 }
 
+// recordHandshake ignores network errors, so that a node that is down does not hide the refusals of the others.
+func (s *shard) recordHandshake(address string, err error) {
+	if _, isNetworkError := errors.AsType[*net.OpError](err); err == nil {
+		s.handshakeFailure = nil
+	} else if !isNetworkError && !errors.Is(err, io.EOF) {
+		s.handshakeFailure = fmt.Errorf("last handshake, with %s: %w", address, err)
+	}
+}
+
+func (s *shard) explainTimeout(cause error) error {
+	if s.handshakeFailure == nil {
+		return cause
+	}
+	return fmt.Errorf("%w; %w", cause, s.handshakeFailure)
+}
+
 func (s *shard) IsCancelled(request **request) bool { return (*request).isFinished }
 
 func (s *shard) FailRequest(routed routedRequest, cause error) {
 	if refusal, isRefusal := errors.AsType[*routing.RefusalError](cause); isRefusal {
 		cause = &ServerError{Message: refusal.Message}
+	} else if errors.Is(cause, ErrRetryTimeout) {
+		cause = s.explainTimeout(cause)
 	}
 	if request := routed.Payload; s.releaseRequest(request) {
 		request.mayBeExecuted = routed.IsUncertain

@@ -13,6 +13,7 @@ import (
 var (
 	errLeaderChanged = errors.New("another node became the leader")
 	errUnused        = errors.New("the connection is no longer needed")
+	errWriteExpired  = fmt.Errorf("a DEBIT or CREDIT is unanswered %v after RetryTimeout", WriteTimeout)
 )
 
 // Connection is the router's state of one socket. It matches replies to requests in order.
@@ -191,6 +192,8 @@ func (c *Connection[P]) checkSilence() {
 	}
 	c.silence += MonitorInterval
 	switch {
+	case c.hasExpiredWrite():
+		c.HandleClose(errWriteExpired)
 	case c.isRetired:
 		c.retireConnection()
 	case !c.isTimedOut():
@@ -199,6 +202,21 @@ func (c *Connection[P]) checkSilence() {
 	default:
 		c.router.search.handleTimeout(c)
 	}
+}
+
+// hasExpiredWrite reports whether the socket must be closed so that it cannot deliver a resent write after the
+// expiry of its request ID. An attempt that was sent just before RetryTimeout still gets WriteTimeout.
+func (c *Connection[P]) hasExpiredWrite() bool {
+	if c.pipeline != &c.router.writes {
+		return false
+	}
+	expiryTime := c.router.host.ReadClock() - WriteTimeout
+	for index := range c.inFlight.GetLength() {
+		if request := c.inFlight.PeekAt(index); request.Class == DeduplicatedWrite && c.pipeline.isExpired(request, expiryTime) {
+			return true
+		}
+	}
+	return false
 }
 
 // isTimedOut reports whether c is either broken or leads to a slow node. A second connection shows which.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +16,9 @@ import (
 
 // ErrWrongNode means that the node at an address is not of the expected cluster or shard.
 var ErrWrongNode = errors.New("the node is not of the expected cluster or shard")
+
+// ErrWrongOrigin is the ErrWrongNode of a node that has the expected cluster ID.
+var ErrWrongOrigin = fmt.Errorf("%w: its data is from another init or restore", ErrWrongNode)
 
 const (
 	// AnyShard is the expected shard of a connection that carries no keyspace command.
@@ -73,7 +77,7 @@ type IdentityVerifier struct {
 	mutex        sync.Mutex
 	clusterID    string
 	hasClusterID bool
-	// origins holds the first origin, and those of the clusters that were restored from its backups.
+	// origins holds the first origin and those of FollowRestore. Only the last one is accepted.
 	origins []string
 }
 
@@ -104,16 +108,52 @@ func (v *IdentityVerifier) VerifyIdentity(node Identity, shard int) error {
 }
 
 func (v *IdentityVerifier) verifyOrigin(node Identity) error {
-	isAccepted := len(v.origins) == 0
-	for _, origin := range v.origins {
-		if node.origin == origin {
-			return nil
-		}
-		isAccepted = isAccepted || node.backupSource == ComputeSourceID(v.clusterID, origin)
+	if len(v.origins) == 0 {
+		v.origins = []string{node.origin}
 	}
-	if !isAccepted {
-		return fmt.Errorf("%w: origin ID %s differs from %s, so its data is from another init or restore", ErrWrongNode, node.origin, v.origins[0])
+	if expected := v.origins[len(v.origins)-1]; node.origin != expected {
+		return fmt.Errorf("%w: origin ID %s differs from %s", ErrWrongOrigin, node.origin, expected)
 	}
-	v.origins = append(v.origins, node.origin)
 	return nil
+}
+
+// FollowRestore accepts a restored cluster instead of the present one if it has replaced it, and reports
+// whether it has. shards holds the identity at each member address of each shard, zero for no answer.
+//
+// A restored node proves nothing, because a backup can be restored beside its source, and neither does silence.
+// So restored nodes must be the majority of one shard, and of each shard in which a node of the present origin answers.
+func (v *IdentityVerifier) FollowRestore(shards [][]Identity) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	var restoredOrigin string
+	for _, members := range shards {
+		if origin := v.findRestoredMajority(members); origin != "" {
+			restoredOrigin = origin
+		} else if slices.ContainsFunc(members, v.hasCurrentOrigin) {
+			return false
+		}
+	}
+	if restoredOrigin != "" {
+		v.origins = append(v.origins, restoredOrigin)
+	}
+	return restoredOrigin != ""
+}
+
+func (v *IdentityVerifier) hasCurrentOrigin(node Identity) bool {
+	return len(v.origins) > 0 && node.clusterID == v.clusterID && node.origin == v.origins[len(v.origins)-1]
+}
+
+// findRestoredMajority returns the new origin of a majority of members that holds a backup of the cluster, or "".
+func (v *IdentityVerifier) findRestoredMajority(members []Identity) string {
+	memberCounts := map[string]int{}
+	for _, node := range members {
+		isSource := func(origin string) bool { return node.backupSource == ComputeSourceID(v.clusterID, origin) }
+		if node.clusterID != v.clusterID || slices.Contains(v.origins, node.origin) || !slices.ContainsFunc(v.origins, isSource) {
+			continue
+		}
+		if memberCounts[node.origin]++; memberCounts[node.origin] > len(members)/2 {
+			return node.origin
+		}
+	}
+	return ""
 }

@@ -29,7 +29,7 @@ func TestIdentityVerifier(t *testing.T) {
 		"other cluster":     {{withoutOrigin, 0, true}, {"cluster_id:red shard:0 term:4", AnyShard, false}, {"cluster_enabled:1", 0, false}},
 		"other shard":       {{withoutOrigin, AnyShard, true}, {withoutOrigin, 1, false}},
 		"second init":       {{firstInit, 0, true}, {secondInit, 0, false}, {withoutOrigin, 0, false}},
-		"restore":           {{firstInit, 0, true}, {restored, 0, true}},
+		"restored copy":     {{firstInit, 0, true}, {restored, 0, false}, {firstInit, 0, true}},
 		"foreign restore":   {{upgraded, 0, true}, {restored, 0, false}},
 		"dial before init":  {{empty, AnyShard, true}, {empty, 0, false}, {firstInit, 0, true}, {empty, AnyShard, false}},
 		"other server type": {{"cluster_enabled:1", AnyShard, true}, {"cluster_enabled:1", 3, true}, {firstInit, 0, false}},
@@ -43,4 +43,34 @@ func TestIdentityVerifier(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestoreIsFollowedOnlyIfItHasReplacedTheMembers(t *testing.T) {
+	newNode := func(origin, source string) Identity {
+		return Identity{clusterID: "blue", origin: origin, backupSource: ComputeSourceID("blue", source)}
+	}
+	original, restored, foreign, silent := newNode("aa", ""), newNode("bb", "aa"), newNode("cc", "ff"), Identity{}
+	for name, test := range map[string]struct {
+		shards   [][]Identity
+		expected bool
+	}{
+		"all members":         {[][]Identity{{restored, restored, restored}}, true},
+		"old minority":        {[][]Identity{{restored, restored, original}}, true},
+		"fewer shards":        {[][]Identity{{restored, restored, silent}, {silent, silent, silent}}, true},
+		"restored minority":   {[][]Identity{{restored, silent, silent}}, false},
+		"other shard remains": {[][]Identity{{restored, restored, restored}, {original, silent, silent}}, false},
+		"foreign backup":      {[][]Identity{{foreign, foreign, foreign}}, false},
+	} {
+		verifier := NewIdentityVerifier("")
+		require.NoError(t, verifier.VerifyIdentity(original, AnyShard))
+		require.Equal(t, test.expected, verifier.FollowRestore(test.shards), name)
+		require.Equal(t, test.expected, verifier.VerifyIdentity(restored, AnyShard) == nil, name)
+		require.Equal(t, test.expected, verifier.VerifyIdentity(original, AnyShard) != nil, name)
+	}
+
+	verifier := NewIdentityVerifier("")
+	require.NoError(t, verifier.VerifyIdentity(original, AnyShard))
+	require.True(t, verifier.FollowRestore([][]Identity{{restored}}))
+	require.True(t, verifier.FollowRestore([][]Identity{{newNode("dd", "aa")}}), "a second restore of one backup")
+	require.False(t, verifier.FollowRestore([][]Identity{{restored}}), "the return of the first restore")
 }

@@ -106,11 +106,17 @@ func (p *pipeline[P]) dispatchRequests() {
 
 // sendRequests moves queued requests to c until window requests are in flight or its socket takes no more.
 func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
-	isPrepared := p == &p.router.writes
+	if !p.hasQueued() || !c.socket.CanSend() {
+		return
+	}
+	isPrepared, now := p == &p.router.writes, p.router.host.ReadClock()
 	for p.hasQueued() && c.inFlight.GetLength() < window && c.socket.CanSend() {
-		if queue := p.selectQueue(); p.isAbandoned(queue.Peek()) {
+		switch queue := p.selectQueue(); {
+		case p.isAbandoned(queue.Peek()):
 			p.failRequest(queue.Pop(), context.Canceled)
-		} else {
+		case p.isExpired(queue.Peek(), now): // after a pause of this process, expireRequests may not have run yet
+			p.failRequest(queue.Pop(), p.describeRetryTimeout())
+		default:
 			if !isPrepared {
 				isPrepared = true
 				c.prepareReads()

@@ -114,12 +114,17 @@ func (r *Router[P]) CheckTimeouts() {
 	}
 }
 
+// CloseConnections closes the present connections, and retries or fails their requests.
+func (r *Router[P]) CloseConnections(cause error) {
+	for _, c := range slices.Backward(slices.Clone(r.connections)) {
+		c.HandleClose(cause)
+	}
+}
+
 // Close closes all connections and fails all requests with cause. No request may be submitted afterwards.
 func (r *Router[P]) Close(cause error) {
 	r.isClosed = true
-	for _, c := range slices.Backward(r.connections) {
-		c.HandleClose(cause)
-	}
+	r.CloseConnections(cause)
 	for _, p := range r.getPipelines() {
 		for p.hasQueued() {
 			p.failRequest(p.selectQueue().Pop(), cause)

@@ -101,3 +101,22 @@ func (t *Table) FindShardBySlot(slotNumber int) int { return int(t.shardIndexes[
 
 // HasSameRanges reports whether both tables divide the slots alike.
 func (t *Table) HasSameRanges(other *Table) bool { return t.shardIndexes == other.shardIndexes }
+
+// ListKeysOfOtherShards returns a key of each shard that node does not hold. clusterInfo is its reply to CLUSTER INFO.
+func ListKeysOfOtherShards(node Identity, clusterInfo resp.Reply) (keys []string) {
+	shardCount, err := strconv.Atoi(parseInfoFields(clusterInfo.Bytes)["cluster_size"])
+	if err != nil || shardCount < 1 || shardCount > slot.Count {
+		return nil
+	}
+	table := Table{Shards: make([]Shard, shardCount)}
+	for slotNumber := range table.shardIndexes {
+		table.shardIndexes[slotNumber] = uint16(slot.FindShard(slotNumber, shardCount))
+	}
+	table.assignProbeKeys()
+	for index, shard := range table.Shards {
+		if strconv.Itoa(index) != node.shard {
+			keys = append(keys, shard.ProbeKey)
+		}
+	}
+	return keys
+}

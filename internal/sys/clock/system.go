@@ -15,6 +15,9 @@ func (System) Now() Reading {
 	return Reading{Raw: readSource(unix.CLOCK_MONOTONIC_RAW), Boot: readSource(unix.CLOCK_BOOTTIME)}
 }
 
+// ReadBoot returns Now().Boot with one system call instead of two.
+func (System) ReadBoot() Instant { return readSource(unix.CLOCK_BOOTTIME) }
+
 func readSource(clockID int32) Instant {
 	var timespec unix.Timespec
 	// A raw call, because an ordinary one wakes the Go runtime's monitor thread.

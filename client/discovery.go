@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+// Dial waits for the remaining addresses for seedComparisonTimeout after the first slot map, but only
+// for majorityComparisonTimeout once a majority has returned one.
+const (
+	seedComparisonTimeout     = 5 * time.Second
+	majorityComparisonTimeout = time.Second
+)
+
+type nodeQuery[T any] func(context.Context, *respconn.Conn) (T, error)
+
+type queryResult[T any] struct {
+	value T
+	err   error
+}
+
+// startQueries runs query on a new, verified connection to each of addresses. The channel receives one result for each.
+func startQueries[T any](ctx context.Context, c *Client, addresses []string, query nodeQuery[T]) (<-chan queryResult[T], context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, c.getMaxQueryTimeout())
+	results := make(chan queryResult[T], len(addresses))
+	for _, address := range addresses {
+		go func() {
+			connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
+			defer connection.Close()
+			var value T
+			err := c.connectVerified(ctx, &connection, routing.AnyShard)
+			if err == nil {
+				value, err = query(ctx, &connection)
+			}
+			if err != nil {
+				err = fmt.Errorf("%s: %w", address, err)
+			}
+			results <- queryResult[T]{value, err}
+		}()
+	}
+	return results, cancel
+}
+
+// queryFirstNode returns the first success of query at one of addresses.
+func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, query nodeQuery[T]) (value T, err error) {
+	results, cancel := startQueries(ctx, c, addresses, query)
+	defer cancel()
+	for range addresses {
+		result := <-results
+		if result.err == nil {
+			return result.value, nil
+		}
+		err = errors.Join(err, result.err)
+	}
+	return value, err
+}
+
+// fetchInitialTable returns the first slot map from Options.Addresses, and fails if they belong to several clusters.
+func (c *Client) fetchInitialTable(ctx context.Context) (*routing.Table, error) {
+	addresses := c.options.Addresses
+	results, cancel := startQueries(ctx, c, addresses, c.fetchTableThroughSeed)
+	defer cancel()
+	conflict := ErrWrongNode
+	if c.options.ClusterID != "" {
+		conflict = routing.ErrWrongOrigin
+	}
+	var tables []*routing.Table
+	var failures []error
+	var comparisonEnd <-chan time.Time // nil until the first success
+	for range addresses {
+		var result queryResult[*routing.Table]
+		select {
+		case <-comparisonEnd:
+			return tables[0], nil
+		case result = <-results:
+		}
+		if errors.Is(result.err, conflict) {
+			return nil, result.err
+		}
+		if result.err != nil {
+			failures = append(failures, result.err)
+		} else if tables = append(tables, result.value); len(tables) == len(addresses)/2+1 {
+			comparisonEnd = time.After(majorityComparisonTimeout)
+		} else if len(tables) == 1 {
+			comparisonEnd = time.After(seedComparisonTimeout)
+		}
+	}
+	if len(tables) == 0 {
+		return nil, errors.Join(failures...)
+	}
+	return tables[0], nil
+}
+
+func fetchTable(ctx context.Context, connection *respconn.Conn) (*routing.Table, error) {
+	reply, err := connection.Execute(ctx, "CLUSTER", "SLOTS")
+	if err != nil {
+		return nil, err
+	}
+	return routing.ParseTable(reply, connection.Address)
+}
+
+// fetchTableThroughSeed asks the other shards if seed is cut off from its own. It then refuses the
+// slot map, but still redirects their keys.
+func (c *Client) fetchTableThroughSeed(ctx context.Context, seed *respconn.Conn) (*routing.Table, error) {
+	table, err := fetchTable(ctx, seed)
+	if !errors.Is(err, routing.ErrInvalidSlotMap) {
+		return table, err
+	}
+	addresses, redirectErr := fetchRedirects(ctx, seed)
+	if len(addresses) > 0 {
+		if table, redirectErr = queryFirstNode(ctx, c, addresses, fetchTable); redirectErr == nil {
+			return table, nil
+		}
+	}
+	return nil, errors.Join(err, redirectErr)
+}
+
+// fetchRedirects returns the address of one node of each shard other than that of seed.
+func fetchRedirects(ctx context.Context, seed *respconn.Conn) (addresses []string, err error) {
+	identity, err := fetchIdentity(ctx, seed)
+	if err != nil {
+		return nil, err
+	}
+	clusterInfo, err := seed.Execute(ctx, "CLUSTER", "INFO")
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range routing.ListKeysOfOtherShards(identity, clusterInfo) {
+		reply, err := seed.Execute(ctx, "EXISTS", key)
+		if err != nil {
+			return nil, err
+		}
+		if address, isValid := routing.ParseMoved(reply.Bytes, seed.Address); isValid {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses, nil
+}

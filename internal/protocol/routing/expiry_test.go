@@ -1,0 +1,33 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRequestIsNotSentAfterAPauseBeyondRetryTimeout(t *testing.T) {
+	for _, class := range []Class{Read, Scan, DeduplicatedWrite, PlainWrite} {
+		s := newFakeShard(t, DefaultRetryTimeout)
+		request := s.submitRequest(class)
+		// The dial ends before the first CheckTimeouts after the pause.
+		s.now += DefaultRetryTimeout
+		s.leader.sockets[0].connection.HandleOpen()
+		require.Zero(t, request.attemptCount)
+		require.True(t, request.isEnded)
+	}
+}
+
+func TestLateAttemptOfADebitEndsWithItsConnection(t *testing.T) {
+	s := newFakeShard(t, DefaultRetryTimeout)
+	s.leader.isDown = true
+	debit := s.submitRequest(DeduplicatedWrite)
+	s.advanceClock(DefaultRetryTimeout - time.Second)
+	s.leader.isDown, s.leader.serviceTime = false, time.Hour
+	s.advanceClock(WriteTimeout)
+	require.Equal(t, 1, debit.attemptCount)
+	require.False(t, debit.isEnded)
+	s.advanceClock(time.Second)
+	require.True(t, debit.isEnded)
+}
