@@ -39,6 +39,8 @@ type election struct {
 	// votedUntil is the time up to which the election that this node voted in may finish,
 	// which takes up to 0.18 E under F1. The node grants no pre-vote before.
 	votedUntil clock.Instant
+	// isSyncingVote is true until the vote is durable. Only then can it count, so neither wait ends earlier.
+	isSyncingVote bool
 	// isSuccessor is true if a release has named this node, which then skips its rank delay.
 	isSuccessor bool
 	// isBlockingCandidate is true if this node, a learner in its own log, has refused a candidate
@@ -64,7 +66,7 @@ func (e *election) resetForTerm() {
 
 // cancelCampaign ends the campaign and clears the waits, because a leader exists.
 func (e *election) cancelCampaign() {
-	e.isPreVoting, e.isCandidate, e.isSuccessor = false, false, false
+	e.isPreVoting, e.isCandidate, e.isSuccessor, e.isSyncingVote = false, false, false, false
 	e.waitUntil, e.votedUntil, e.isBlockingCandidate, e.peerLogs = 0, 0, false, nil
 }
 
@@ -78,9 +80,15 @@ func (c *Core) postponeCampaign() {
 }
 
 func (c *Core) castVote(candidate NodeID) {
-	c.state.Vote = candidate
+	c.state.Vote, c.election.isSyncingVote = candidate, true
 	c.election.votedUntil = c.now.Raw.Add(2 * c.scaleTimeout(backoffDivisor))
 	c.postponeCampaign()
+}
+
+// completeVoteSync leaves the election at least the shortest backoff to finish, however long the sync took.
+func (c *Core) completeVoteSync() {
+	state, end := &c.election, c.now.Raw.Add(c.scaleTimeout(backoffDivisor))
+	state.isSyncingVote, state.votedUntil, state.waitUntil = false, max(state.votedUntil, end), max(state.waitUntil, end)
 }
 
 // computePriority orders candidates with equal logs; lower is better. The hash spreads the
@@ -141,7 +149,8 @@ func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeou
 
 // getDiskTestTime returns when this node writes an empty batch. A stall shows only in an outstanding
 // write, so the node would otherwise discover it by blocking an election. The tests begin in the second
-// half of a promise, and continue only while the node can be elected, which bounds their number.
+// half of a promise, and continue only while the node can be elected, which bounds their number. The second
+// one is due after the first election, whose votes would otherwise wait for its sync.
 func (c *Core) getDiskTestTime() clock.Instant {
 	if c.isWriting || c.leader != nil {
 		return clock.Never
@@ -150,7 +159,7 @@ func (c *Core) getDiskTestTime() clock.Instant {
 		return c.now.Raw
 	}
 	interval := c.scaleTimeout(diskTestDivisor)
-	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval))
+	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval+c.scaleTimeout(backoffDivisor)))
 	if c.now.Raw < testTime {
 		return testTime
 	}
@@ -167,7 +176,7 @@ func (c *Core) getCampaignTime() clock.Instant {
 	if start == clock.Never || !c.canSyncVote() || c.IsLogObsolete() || c.state.IsRecovering || c.countOwnVote() == 0 && !c.election.isBlockingCandidate {
 		return clock.Never
 	}
-	if c.isSuperseded(c.config.ID, c.state.Generation) {
+	if c.election.isSyncingVote || c.clockStop.isActive || c.isSuperseded(c.config.ID, c.state.Generation) {
 		return clock.Never
 	}
 	if !c.election.isSuccessor {
@@ -180,6 +189,9 @@ func (c *Core) getCampaignTime() clock.Instant {
 func (c *Core) advanceElection() clock.Instant {
 	state := &c.election
 	isVoteDurable := c.stableState.Term == c.state.Term && c.stableState.Vote == c.state.Vote
+	if state.isSyncingVote && isVoteDurable {
+		c.completeVoteSync()
+	}
 	if state.pendingGrant.To != None && isVoteDurable {
 		c.sendMessage(state.pendingGrant)
 		state.pendingGrant.To = None
@@ -252,7 +264,7 @@ func (c *Core) handlePreVote(message *Message) {
 	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
 	c.recordContender(requester)
 	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
-	canVote = canVote && c.isFirstContender(requester)
+	canVote = canVote && !state.isSyncingVote && c.isFirstContender(requester)
 	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleTimeout(1) {
 		// The periodic tests have stopped, because this node cannot be elected itself.
 		state.awaitsDiskTest = true

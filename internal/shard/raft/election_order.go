@@ -61,7 +61,9 @@ func (a contender) isBlocking(b contender) bool {
 // canSupportContenders is false while this node would vote for no log, whatever time passes. A contender
 // that counted on it would block the others without being able to win.
 func (c *Core) canSupportContenders() bool {
-	return c.canSyncVote() && c.getVoteTime(Position{Term: math.MaxInt64}) != clock.Never
+	voteTime := max(c.getVoteTime(Position{Term: math.MaxInt64}), c.election.votedUntil)
+	isWaitEndless := voteTime == clock.Never || c.clockStop.isActive && c.now.Raw < voteTime
+	return c.canSyncVote() && !isWaitEndless
 }
 
 // recordSupport notes whether the sender of answer could vote for this node once its timeouts have passed.
@@ -104,9 +106,10 @@ func (c *Core) recordContender(requester contender) {
 	}
 }
 
+// isBlockedByPeer is false while the clocks stand still, because no request would ever expire.
 func (c *Core) isBlockedByPeer(requester contender) bool {
 	first := c.election.firstContender
-	return first.isBlocking(requester) && c.now.Raw.Sub(first.requestTime) < c.scaleTimeout(contenderTimeoutDivisor)
+	return first.isBlocking(requester) && !c.clockStop.isActive && c.now.Raw.Sub(first.requestTime) < c.scaleTimeout(contenderTimeoutDivisor)
 }
 
 // isVoteReserved reports whether a peer that precedes the sender of request may be about to campaign for

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,15 +53,7 @@ func TestVoteIsReservedForFirstContenderWhateverMessageRaisesTheTerm(t *testing.
 		"no contender":                         {[]Message{response}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			state := HardState{Term: 1}
-			core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
-			core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
-			instant := clock.Instant(0).Add(3 * core.config.Timing.ElectionTimeout)
-			now := clock.Reading{Raw: instant, Boot: instant}
-			for _, peer := range []NodeID{2, 3} {
-				core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1})
-			}
-			core.AdvanceTimers(now)
+			core, now := newLeaderlessCore()
 			for _, message := range test.messages {
 				core.HandleMessage(now, &message)
 			}
@@ -68,4 +61,35 @@ func TestVoteIsReservedForFirstContenderWhateverMessageRaisesTheTerm(t *testing.
 			require.Equal(t, test.expectedVote, core.state.Vote)
 		})
 	}
+}
+
+// newLeaderlessCore returns node 1 of three, whose promise and restart check have ended, and the current time.
+func newLeaderlessCore() (*Core, clock.Reading) {
+	state := HardState{Term: 1}
+	core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
+	core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+	instant := clock.Instant(0).Add(3 * core.config.Timing.ElectionTimeout)
+	now := clock.Reading{Raw: instant, Boot: instant}
+	for _, peer := range []NodeID{2, 3} {
+		core.HandleMessage(now, &Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1})
+	}
+	core.AdvanceTimers(now)
+	return core, now
+}
+
+func TestVoterThatWaitsOnStoppedClockSupportsNobody(t *testing.T) {
+	core, now := newLeaderlessCore()
+	core.promise.until = now.Raw.Add(time.Second)
+	require.True(t, core.canSupportContenders())
+	core.ReportClockState(true)
+	require.False(t, core.canSupportContenders())
+}
+
+func TestVoterWithStoppedClockIsBlockedByNoContender(t *testing.T) {
+	core, now := newLeaderlessCore()
+	core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Precedence: successorPrecedence})
+	core.ReportClockState(true)
+	core.AdvanceTimers(now)
+	require.True(t, core.canSupportContenders())
+	require.True(t, core.isFirstContender(contender{id: 3, precedence: unelectablePrecedence + 1}))
 }
