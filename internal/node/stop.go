@@ -16,6 +16,8 @@ const (
 	stopRoundTripCount = 4
 	maxStopTimeout     = 4500 * time.Millisecond
 	stopCheckInterval  = 5 * time.Millisecond
+	// releaseDuration is the last part of the timeout, in which a leader without a successor sends its release and votes.
+	releaseDuration = 250 * time.Millisecond
 	// clientIdleTimeout is the time without a redirect after which the clients are taken to have left.
 	// Closing a connection earlier would leave the outcome of the writes in its socket unknown.
 	clientIdleTimeout = 100 * time.Millisecond
@@ -27,7 +29,9 @@ type stopper struct {
 	node      *node
 	timer     *eventloop.Timer
 	startTime time.Time
-	hasLed    bool
+	// deadline is zero until the node has resigned.
+	deadline time.Time
+	hasLed   bool
 	// successor is the node that took over. If it hands back, it is stopping too.
 	successor raft.NodeID
 	// activityTime is when the node last had no successor or redirected a request.
@@ -48,7 +52,12 @@ func (n *node) beginStop() {
 
 func (s *stopper) advanceStop() {
 	timeout := min(stopTimeout+stopRoundTripCount*s.node.replica.GetRoundTrip(), maxStopTimeout)
-	if now := time.Now(); now.Sub(s.startTime) > timeout || !s.isNeeded(now) {
+	now := time.Now()
+	if s.deadline.IsZero() && now.Sub(s.startTime) > timeout-releaseDuration {
+		s.node.replica.ResignLeadership()
+		s.deadline = now.Add(releaseDuration)
+	}
+	if !s.deadline.IsZero() && now.After(s.deadline) || !s.isNeeded(now) {
 		s.node.loop.Stop()
 	} else {
 		s.timer.Reset(stopCheckInterval)

@@ -7,7 +7,6 @@ package leadership
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -19,6 +18,12 @@ const (
 	EventReturnStarted raft.EventKind = "return-to-preferred-leader"
 	EventLeaderDrained raft.EventKind = "leader-drained"
 	EventLeaderSlow    raft.EventKind = "leader-slow"
+)
+
+// The events of a release without a transfer. Their peer is the successor, if there is one.
+const (
+	EventReleaseOnCommitStall raft.EventKind = "release-on-commit-stall"
+	EventReleaseOnStop        raft.EventKind = "release-on-stop"
 )
 
 // beginning is earlier than every clock reading.
@@ -53,9 +58,12 @@ type Policy struct {
 	leaderTime clock.Instant
 	// urgency is that of the transfer in progress.
 	urgency urgency
+	// isAlternative accepts the voters that may replace the target of that transfer.
+	isAlternative func(raft.VoterView) bool
 
 	// snapshotJobDuration is for how long a follower's snapshot has been waiting for this node's disk.
 	snapshotJobDuration time.Duration
+	commitTimer         commitTimer
 	latencies           latencyMonitor
 	loadGuard           loadGuard
 	balancer            balancer
@@ -73,7 +81,8 @@ func NewPolicy(core *raft.Core, options Options) *Policy {
 // ApplyRules must precede each raft.Core.AdvanceTimers. It needs no timer, because a leader runs
 // at least once per heartbeat interval.
 func (p *Policy) ApplyRules(now clock.Reading) {
-	if !p.observeLeader(now) {
+	p.observeReturns(now.Raw)
+	if !p.observeLeader(now) || p.releaseIfCommitStalled() {
 		return
 	}
 	p.checkLatencies()
@@ -102,6 +111,7 @@ func (p *Policy) observeLeader(now clock.Reading) (isLeader bool) {
 	p.now, p.leaderTime, p.leader = now, now.Raw, p.core.GetLeaderView(now)
 	if term := p.core.GetTerm(); term != p.term {
 		p.term, p.snapshotJobDuration, p.latencies = term, 0, newLatencyMonitor(now.Raw)
+		p.commitTimer = commitTimer{}
 		p.inheritLatency()
 		p.balancer.restartChecks()
 	}
@@ -143,12 +153,8 @@ func (p *Policy) handOverIfNotVoter() {
 
 // handOverIfClockStopped ends the leadership of a node that has no lease and does not advance log time.
 func (p *Policy) handOverIfClockStopped() {
-	if !p.leader.IsClockStopped {
-		return
-	}
-	for _, voter := range slices.Clone(p.listVoters()) {
-		if !voter.IsClockStopped && p.startTransfer(voter.ID) == nil {
-			return
-		}
+	if p.leader.IsClockStopped {
+		// Without an eligible target, the next call tries again.
+		_ = p.startTransfer(raft.None)
 	}
 }

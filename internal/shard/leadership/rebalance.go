@@ -24,10 +24,12 @@ type returnTimer struct {
 	// so a preferred leader that keeps losing its leadership receives it ever more rarely.
 	currentDelay time.Duration
 	returnTime   clock.Instant
+	// displacedSince is clock.Never unless other nodes than the preferred one have led since then.
+	displacedSince clock.Instant
 }
 
 func newReturnTimer(delay time.Duration) returnTimer {
-	return returnTimer{delay: delay, readySince: clock.Never, returnTime: beginning}
+	return returnTimer{delay: delay, readySince: clock.Never, returnTime: beginning, displacedSince: clock.Never}
 }
 
 // recordCheck takes one observation of the preferred leader, and reports whether a return is due.
@@ -38,15 +40,46 @@ func (t *returnTimer) recordCheck(now clock.Instant, isReady bool) (isDue bool) 
 	}
 	if t.readySince == clock.Never {
 		t.readySince = now
-		if now > t.returnTime.Add(2*t.currentDelay) {
-			t.currentDelay = t.delay
-		}
+		t.expireBackoff(now)
 	}
 	if now.Sub(t.readySince) < t.currentDelay {
 		return false
 	}
-	t.readySince, t.returnTime, t.currentDelay = clock.Never, now, min(2*t.currentDelay, maxReturnBackoff*t.delay)
+	t.recordReturn(now)
 	return true
+}
+
+// expireBackoff resets currentDelay if the wait that begins at startTime does not follow the last return closely.
+func (t *returnTimer) expireBackoff(startTime clock.Instant) {
+	if startTime > t.returnTime.Add(2*t.currentDelay) {
+		t.currentDelay = t.delay
+	}
+}
+
+func (t *returnTimer) recordReturn(now clock.Instant) {
+	t.readySince, t.displacedSince = clock.Never, clock.Never
+	t.returnTime, t.currentDelay = now, min(2*t.currentDelay, maxReturnBackoff*t.delay)
+}
+
+// recordLeader counts the returns that other nodes start, so that every later leader continues the backoff.
+// A return before delay was an operator's.
+func (t *returnTimer) recordLeader(now clock.Instant, isPreferred bool) {
+	if !isPreferred {
+		t.displacedSince = min(t.displacedSince, now)
+		return
+	}
+	if t.displacedSince <= now.Add(-t.delay) {
+		t.expireBackoff(t.displacedSince)
+		t.recordReturn(now)
+	}
+	t.displacedSince = clock.Never
+}
+
+// observeReturns runs on every node, whether it leads or not.
+func (p *Policy) observeReturns(now clock.Instant) {
+	if leader := p.core.GetLeader(); leader != raft.None {
+		p.balancer.timer.recordLeader(now, leader == p.core.GetPreferredLeader())
+	}
 }
 
 // balancer is the state of checkBalance.
@@ -72,21 +105,34 @@ func (p *Policy) checkBalance() {
 		state.preferred, state.isDrained = preferred, isDrained
 		state.restartChecks()
 	}
+	if isDrained {
+		p.core.RequestElectability()
+	}
 	if state.isStopped || preferred == p.options.ID || p.now.Raw < state.nextCheckTime {
 		return
 	}
 	state.nextCheckTime = p.now.Raw.Add(balanceCheckInterval)
 	if isDrained {
-		// After a failure, the next check tries again.
-		if wasTransferring := p.isTransferring(); p.handOver(p.core.IsAvoided) == nil && !wasTransferring {
-			p.reportHandover(EventLeaderDrained)
-		}
+		p.handOverFromDrained()
 		return
 	}
 	isReady := p.options.RebalanceDelay > 0 && p.isStableSuccessor(preferred) && p.isPreferredLeaderFast()
 	if state.timer.recordCheck(p.now.Raw, isReady) && p.startTransfer(preferred) == nil {
 		p.urgency = urgencyLow
 		p.reportHandover(EventReturnStarted)
+	}
+}
+
+// handOverFromDrained keeps no transfer open while no other node can be elected, because a transfer delays
+// changes of the membership. After a failure, the next check tries again.
+func (p *Policy) handOverFromDrained() {
+	wasTransferring := p.isTransferring()
+	err := p.handOver(func(voter raft.VoterView) bool { return p.core.IsAvoided(voter.ID) || p.isCheckOverdue(voter) })
+	switch {
+	case err == nil && !wasTransferring:
+		p.reportHandover(EventLeaderDrained)
+	case err != nil && p.isTargetOverdue() && !p.isDiskStalled():
+		p.core.AbandonTransfer()
 	}
 }
 

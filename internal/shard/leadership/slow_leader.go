@@ -73,9 +73,15 @@ func (p *Policy) checkLatencies() {
 func (p *Policy) sampleReports() {
 	state, preferredRoundTrips := &p.latencies, p.latencies.preferredRoundTrips
 	state.preferredRoundTrips = nil
-	reporters := slices.DeleteFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.Latency == 0 || !p.hasResponded(voter) })
+	// A gap in the responses keeps the history, because this node's own links may be losing them.
+	reporters := slices.DeleteFunc(p.listVoters(), func(voter raft.VoterView) bool {
+		return voter.Latency == 0 || voter.LastResponse < p.now.Raw.Add(-latencyWindow)
+	})
 	maps.DeleteFunc(state.followers, func(id raft.NodeID, _ latencyHistory) bool { return !containsVoter(reporters, id) })
 	for _, voter := range reporters {
+		if !p.hasResponded(voter) {
+			continue
+		}
 		state.followers[voter.ID] = state.followers[voter.ID].appendSample(p.now.Raw, voter.Latency)
 		if voter.ID == p.core.GetPreferredLeader() {
 			state.preferredRoundTrips = preferredRoundTrips.appendSample(p.now.Raw, voter.MajorityRoundTrip)
@@ -111,7 +117,7 @@ func (p *Policy) handOverIfSlow() {
 		return
 	}
 	// A drained node would hand over again at once.
-	if p.handOver(func(id raft.NodeID) bool { return p.core.IsAvoided(id) || !p.isSlowerThan(id) }) != nil {
+	if p.handOver(func(voter raft.VoterView) bool { return p.core.IsAvoided(voter.ID) || !p.isSlowerThan(voter.ID) }) != nil {
 		return
 	}
 	if p.leader.OperationDuration >= slowDuration {

@@ -50,7 +50,15 @@ func (p *Policy) HandOver(now clock.Reading, excluded raft.NodeID) error {
 	if !p.observeLeader(now) {
 		return raft.ErrNotLeader
 	}
-	return p.handOver(func(id raft.NodeID) bool { return id == excluded })
+	return p.handOver(func(voter raft.VoterView) bool { return voter.ID == excluded })
+}
+
+// ResignLeadership releases at once if this node leads, and ends its campaigns, because its process is about to exit.
+func (p *Policy) ResignLeadership(now clock.Reading) {
+	if p.observeLeader(now) {
+		p.core.ReleaseLeadership(raft.None, EventReleaseOnStop)
+	}
+	p.core.DisableCampaigns()
 }
 
 // ListSuccessors returns the voters that could take over from this leader without a delay, best rank first.
@@ -71,7 +79,7 @@ func (p *Policy) listSuccessors() []raft.VoterView {
 		return nil
 	}
 	successors := slices.DeleteFunc(p.listVoters(), func(voter raft.VoterView) bool {
-		return !p.isSyncing(voter) || !p.hasResponded(voter) || !voter.IsUpToDate
+		return !p.isSyncing(voter) || !p.hasResponded(voter) || !voter.IsUpToDate || voter.IsClockStopped
 	})
 	slices.SortFunc(successors, func(a, b raft.VoterView) int { return cmp.Compare(a.Priority, b.Priority) })
 	return successors
@@ -85,9 +93,9 @@ func (p *Policy) hasResponded(voter raft.VoterView) bool {
 	return voter.LastResponse > p.now.Raw.Add(-readyHeartbeatCount*p.options.Timing.HeartbeatInterval)
 }
 
-func (p *Policy) handOver(isExcluded func(raft.NodeID) bool) error {
+func (p *Policy) handOver(isExcluded func(raft.VoterView) bool) error {
 	successors := slices.DeleteFunc(p.listSuccessors(), func(voter raft.VoterView) bool {
-		return p.options.GetConnectionAge(voter.ID) == 0 || isExcluded(voter.ID)
+		return p.options.GetConnectionAge(voter.ID) == 0 || isExcluded(voter)
 	})
 	if len(successors) == 0 {
 		return errors.New("no other voter is connected and caught up")
@@ -96,7 +104,11 @@ func (p *Policy) handOver(isExcluded func(raft.NodeID) bool) error {
 	if containsVoter(successors, p.core.GetTransferTarget()) && p.urgency != urgencyLow {
 		return nil
 	}
-	return p.startTransfer(slices.MinFunc(successors, func(a, b raft.VoterView) int { return cmp.Compare(p.computePenalty(a), p.computePenalty(b)) }).ID)
+	err := p.startTransfer(slices.MinFunc(successors, func(a, b raft.VoterView) int { return cmp.Compare(p.computePenalty(a), p.computePenalty(b)) }).ID)
+	if err == nil {
+		p.isAlternative = func(voter raft.VoterView) bool { return voter.IsUpToDate && !isExcluded(voter) }
+	}
+	return err
 }
 
 // computePenalty orders targets before their rank or their log does; lower is better.
@@ -106,7 +118,7 @@ func (p *Policy) computePenalty(voter raft.VoterView) int {
 		return 3
 	case p.options.GetConnectionAge(voter.ID) < stableConnectionAge:
 		return 2
-	case voter.RoundTrip > p.getSuccessorLimit():
+	case voter.RoundTrip > p.getSuccessorLimit() || voter.HasBacklog:
 		return 1
 	}
 	return 0
@@ -118,22 +130,52 @@ func (p *Policy) startTransfer(target raft.NodeID) error {
 	if target == p.options.ID {
 		return nil
 	}
-	var best raft.VoterView
-	for _, voter := range p.listVoters() {
-		if (target == raft.None || target == voter.ID) && p.isSyncing(voter) && !p.isBlockedByStall(voter) && (best.ID == raft.None || p.isBetterTarget(voter, best)) {
-			best = voter
-		}
-	}
-	if best.ID == raft.None {
-		return fmt.Errorf("%w: target %d must be a voter that responds, syncs its log and is not recovering", raft.ErrNoTransferTarget, target)
+	isEligible := func(voter raft.VoterView) bool { return target == raft.None || target == voter.ID }
+	best := p.findBestTarget(isEligible)
+	if best == raft.None {
+		return fmt.Errorf("%w: target %d must be a voter that responds, syncs its log, has running clocks and is not recovering", raft.ErrNoTransferTarget, target)
 	}
 	if p.core.GetLeaseRemaining(p.now) > 0 && !p.hasSyncingMajority() {
 		return fmt.Errorf("%w: no majority of the voters responds and syncs its log, so no election can succeed", raft.ErrNoTransferTarget)
 	}
-	if best.ID != p.core.GetTransferTarget() || p.urgency == urgencyLow {
+	if best != p.core.GetTransferTarget() || p.urgency == urgencyLow {
 		p.urgency = urgencyNormal
 	}
-	return p.core.StartTransfer(p.now, best.ID)
+	p.isAlternative = isEligible
+	return p.core.StartTransfer(p.now, best)
+}
+
+// findBestTarget returns raft.None if no voter that isEligible accepts could take over.
+func (p *Policy) findBestTarget(isEligible func(raft.VoterView) bool) raft.NodeID {
+	var best raft.VoterView
+	for _, voter := range p.listVoters() {
+		if isEligible(voter) && p.isSyncing(voter) && !voter.IsClockStopped && !p.isBlockedByStall(voter) && (best.ID == raft.None || p.isBetterTarget(voter, best)) {
+			best = voter
+		}
+	}
+	return best.ID
+}
+
+// isCheckOverdue reports whether voter has had time to show that it can be elected, and has not.
+func (p *Policy) isCheckOverdue(voter raft.VoterView) bool {
+	return voter.CheckDuration > min(maxDiskProbeAge, p.options.Timing.ElectionTimeout/2)+roundTripAllowance*max(p.leader.RoundTrip, voter.RoundTrip)
+}
+
+// replaceUnelectableTarget redirects the transfer in progress, if it has an alternative that can be elected.
+func (p *Policy) replaceUnelectableTarget() {
+	if !p.isTargetOverdue() {
+		return
+	}
+	if best := p.findBestTarget(func(voter raft.VoterView) bool { return voter.IsElectable && p.isAlternative(voter) }); best != raft.None {
+		// StartTransfer accepts every voter of listVoters.
+		_ = p.core.StartTransfer(p.now, best)
+	}
+}
+
+func (p *Policy) isTargetOverdue() bool {
+	return slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool {
+		return voter.ID == p.core.GetTransferTarget() && p.isCheckOverdue(voter)
+	})
 }
 
 // isBetterTarget orders the targets of a transfer that names none.
@@ -143,6 +185,7 @@ func (p *Policy) isBetterTarget(voter, best raft.VoterView) bool {
 
 // updateTransfer adjusts the transfer in progress to the round trips and to the state of this node's disk.
 func (p *Policy) updateTransfer() {
+	p.replaceUnelectableTarget()
 	voters, roundTrip := p.listVoters(), p.leader.RoundTrip
 	for _, voter := range voters {
 		if voter.ID == p.core.GetTransferTarget() {

@@ -12,6 +12,8 @@ import (
 const (
 	// rankDelayDivisor gives the delay between the campaigns of consecutive ranks.
 	rankDelayDivisor = 400
+	// avoidedDelayDivisor gives the further delay of a drained node, whose promise may end first or whose log may be the longest.
+	avoidedDelayDivisor = 10
 	// resendDivisor gives the interval at which unanswered requests are sent again.
 	resendDivisor = 200
 	// backoffDivisor gives the shortest wait after standing or voting; the longest is twice that.
@@ -26,6 +28,9 @@ const (
 // election is the state of a node's campaign and of its votes. A candidate that starts a new
 // pre-vote remains a candidate, and counts votes until its term changes.
 type election struct {
+	// isDisabled is set by DisableCampaigns.
+	isDisabled bool
+
 	isPreVoting bool
 	preVotes    nodeTimes
 	isCandidate bool
@@ -69,6 +74,9 @@ func (e *election) cancelCampaign() {
 	e.isPreVoting, e.isCandidate, e.isSuccessor, e.isSyncingVote = false, false, false, false
 	e.waitUntil, e.votedUntil, e.isBlockingCandidate, e.peerLogs = 0, 0, false, nil
 }
+
+// DisableCampaigns keeps this node from becoming the leader again. It still votes.
+func (c *Core) DisableCampaigns() { c.election.isDisabled, c.election.isCandidate = true, false }
 
 func (c *Core) getResendInterval() time.Duration { return c.scaleTimeout(resendDivisor) }
 
@@ -152,11 +160,11 @@ func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeou
 // half of a promise, and continue only while the node can be elected, which bounds their number. The second
 // one is due after the first election, whose votes would otherwise wait for its sync.
 func (c *Core) getDiskTestTime() clock.Instant {
+	if c.election.awaitsDiskTest && !c.isWriting {
+		return c.now.Raw
+	}
 	if c.isWriting || c.leader != nil {
 		return clock.Never
-	}
-	if c.election.awaitsDiskTest {
-		return c.now.Raw
 	}
 	interval := c.scaleTimeout(diskTestDivisor)
 	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval+c.scaleTimeout(backoffDivisor)))
@@ -176,11 +184,14 @@ func (c *Core) getCampaignTime() clock.Instant {
 	if start == clock.Never || !c.canSyncVote() || c.IsLogObsolete() || c.state.IsRecovering || c.countOwnVote() == 0 && !c.election.isBlockingCandidate {
 		return clock.Never
 	}
-	if c.election.isSyncingVote || c.clockStop.isActive || c.isSuperseded(c.config.ID, c.state.Generation) {
+	if c.election.isSyncingVote || c.election.isDisabled || c.clockStop.isActive || c.isSuperseded(c.config.ID, c.state.Generation) {
 		return clock.Never
 	}
 	if !c.election.isSuccessor {
 		start = start.Add(time.Duration(c.computeRank()) * c.scaleTimeout(rankDelayDivisor))
+		if c.IsAvoided(c.config.ID) {
+			start = start.Add(c.scaleTimeout(avoidedDelayDivisor))
+		}
 	}
 	return max(start, c.election.waitUntil)
 }

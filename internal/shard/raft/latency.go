@@ -23,16 +23,21 @@ const (
 type latencyMeter struct {
 	isRunning bool
 	startTime clock.Instant
-	// last is the duration of the last completed operation, or 0 if there is none.
-	last time.Duration
+	// last is the duration of the operation that completed at endTime, or 0 if there is none.
+	last    time.Duration
+	endTime clock.Instant
 }
 
 func (m *latencyMeter) startOperation(now clock.Instant) { m.isRunning, m.startTime = true, now }
 
 func (m *latencyMeter) completeOperation(now clock.Instant) {
 	if m.isRunning {
-		m.last, m.isRunning = max(m.getAge(now), 1), false
+		m.last, m.endTime, m.isRunning = max(m.getAge(now), 1), now, false
 	}
+}
+
+func (m *latencyMeter) hasCompletedSince(since clock.Instant) bool {
+	return m.last != 0 && m.endTime >= since
 }
 
 // getAge returns 0 unless an operation is running.
@@ -57,11 +62,13 @@ type LatencyRequest struct {
 // RequestLatencies replaces the request of this node, which must lead. It returns false if a member
 // may run a build that cannot answer pings.
 func (c *Core) RequestLatencies(request LatencyRequest) (isSupported bool) {
-	if isSupported = c.GetFeatureVersion() >= FeatureVersionRegistry; isSupported {
+	if isSupported = c.arePingsSupported(); isSupported {
 		c.leader.latency.request = request
 	}
 	return isSupported
 }
+
+func (c *Core) arePingsSupported() bool { return c.GetFeatureVersion() >= FeatureVersionRegistry }
 
 // GetLeaderLatency returns the LeaderLatency of the last request that this node received, and its arrival time.
 func (c *Core) GetLeaderLatency() (time.Duration, clock.Instant) {
@@ -83,6 +90,9 @@ type leaderLatency struct {
 	roundTrip latencyMeter
 	round     Round
 	request   LatencyRequest
+	// checks is nil except during a transfer, and until checkUntil.
+	checks     map[NodeID]electabilityCheck
+	checkUntil clock.Instant
 }
 
 // timeHeartbeat counts from the time at which the heartbeat was due, which includes a wait for the CPU.
@@ -130,6 +140,9 @@ type pingState struct {
 	number     uint64
 	sendTime   clock.Instant
 	responders nodeTimes
+
+	// checkAnswers holds the responses to checks that wait for a sync.
+	checkAnswers []Message
 }
 
 func (c *Core) acceptLatencyRequest(message *Message) {
@@ -165,6 +178,10 @@ func (c *Core) advanceLatency() clock.Instant {
 	if !c.isWriting {
 		c.diskLatency.completeOperation(c.now.Raw)
 	}
+	c.sendCheckAnswers()
+	if c.leader != nil {
+		c.sendChecks()
+	}
 	if c.leader != nil || !c.isLatencyRequested() {
 		return c.getLatencyTestTime()
 	}
@@ -190,8 +207,10 @@ func (c *Core) sendPings() {
 
 // handlePing handles a ping or its response.
 func (c *Core) handlePing(message *Message) {
-	switch state := &c.ping; {
+	switch state, nonce := &c.ping, decodeCheckNonce(message.Nonce); {
 	case !c.isLoaded || c.state.IsRecovering:
+	case nonce.kind != checkKindNone:
+		c.handleCheck(message, nonce)
 	case message.Type == MessagePing:
 		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Nonce: message.Nonce})
 	case state.roundTrip.isRunning && message.Nonce == state.number:

@@ -34,7 +34,9 @@ type LeaderView struct {
 	WriteDuration, OperationDuration time.Duration
 	// RoundTrip, to a majority, and DiskLatency are the two parts of this node's latency.
 	RoundTrip, DiskLatency time.Duration
-	LastIndex              Index
+	LastIndex, CommitIndex Index
+	// ProgressTime is when a voter last came closer to an entry that reads wait for.
+	ProgressTime clock.Instant
 }
 
 // GetLeaderView describes this node, which must lead.
@@ -45,6 +47,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.computeQuorumTimeout(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
+		CommitIndex: c.log.commit, ProgressTime: c.leader.progressTime,
 	}
 }
 
@@ -61,9 +64,17 @@ type VoterView struct {
 	// Latency and MajorityRoundTrip are the follower's own, or 0 if it reports none.
 	Latency, MajorityRoundTrip time.Duration
 	IsResponsive               bool
-	// IsUpToDate is true if the follower responds, keeps up with the commit index and lacks at most two
-	// messages of entries. It ignores isStalled, which a slow leader that must hand over sees in every follower.
+	// IsUpToDate is true if the follower responds and keeps up with the commit index.
+	// It ignores isStalled, which a slow leader that must hand over sees in every follower.
 	IsUpToDate bool
+	// HasBacklog is true if the follower lacks more than two messages of committed entries.
+	HasBacklog bool
+	// IsElectable is true if a check has just shown that the follower reaches a majority with working disks.
+	// CheckDuration is the age of a check that has not shown that yet, or 0.
+	IsElectable   bool
+	CheckDuration time.Duration
+	// ReachesOtherVoter is true if that check has reached a voter that the leader does not reach in time.
+	ReachesOtherVoter bool
 	// IsBehindLog is true if only a snapshot can catch the follower up.
 	IsBehindLog    bool
 	IsClockStopped bool
@@ -76,12 +87,14 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 		if !follower.isCounted() {
 			continue
 		}
-		hasShortBacklog := follower.match >= max(c.leader.firstIndex, c.log.base.Index) && c.log.measureSize(follower.match, c.log.getLastIndex()) <= 2*maxAppendSize
+		isWithinLog, checkTimer := follower.match >= max(c.leader.firstIndex, c.log.base.Index), c.leader.latency.checks[follower.id].timer
 		views = append(views, VoterView{
 			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
 			RoundTrip: follower.roundTrip, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
-			IsUpToDate: hasShortBacklog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
+			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
+			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id),
+			IsUpToDate: isWithinLog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 		})
 	}
 	return views

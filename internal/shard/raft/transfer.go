@@ -30,16 +30,17 @@ type TransferOptions struct {
 
 // transfer is a handover of leadership that has not released yet, and so can still be abandoned.
 // The target first catches up to catchUpIndex and acknowledges firstRound, which proves that it
-// still runs, and a majority syncs probe. Then the leader drains: it takes no new writes until the
-// target has its whole log. It serves reads throughout.
+// still runs, and passes a check of electability.go, while a majority syncs probe. Then the leader
+// drains: it takes no new writes until the target has its whole log. It serves reads throughout.
 type transfer struct {
-	target       NodeID
-	options      TransferOptions
-	catchUpIndex Index
-	firstRound   Round
-	probe        diskProbe
-	isDraining   bool
-	deadline     clock.Instant
+	target            NodeID
+	options           TransferOptions
+	catchUpIndex      Index
+	firstRound        Round
+	probe             diskProbe
+	isTargetElectable bool
+	isDraining        bool
+	deadline          clock.Instant
 }
 
 // StartTransfer starts a handover to target. SetTransferOptions must precede the next AdvanceTimers.
@@ -72,6 +73,9 @@ func (c *Core) AbandonTransfer() {
 	c.leader.transfer = transfer{}
 }
 
+// ReleaseLeadership steps down at once, and emits cause. The node must lead. successor may be None.
+func (c *Core) ReleaseLeadership(successor NodeID, cause EventKind) { c.stepDown(successor, cause) }
+
 // GetTransferTarget returns None unless this node leads and has begun a handover.
 func (c *Core) GetTransferTarget() NodeID {
 	if c.leader == nil {
@@ -92,7 +96,10 @@ func (c *Core) advanceTransfer() {
 		return
 	}
 	if !state.isDraining {
-		isPrepared := state.options.SkipsPreparation || target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound
+		// A leader that cannot serve has nothing to lose.
+		state.isTargetElectable = state.isTargetElectable || c.isElectable(target.id) || !c.isStateCurrent()
+		isPrepared := state.options.SkipsPreparation ||
+			target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound && state.isTargetElectable
 		if !isPrepared {
 			return
 		}

@@ -24,6 +24,9 @@ func (r *Replica) HandOver(excluded raft.NodeID) error {
 	return r.policy.HandOver(r.options.Clock.Now(), excluded)
 }
 
+// ResignLeadership releases at once if this node leads, and ends its campaigns, because the process is about to exit.
+func (r *Replica) ResignLeadership() { r.policy.ResignLeadership(r.options.Clock.Now()) }
+
 // ReturnLeadership starts the transfer to the preferred leader without rebalance_delay.
 func (r *Replica) ReturnLeadership() error { return r.policy.ReturnLeadership(r.options.Clock.Now()) }
 

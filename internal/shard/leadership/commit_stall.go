@@ -1,0 +1,41 @@
+package leadership
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// commitStallDivisor gives, from the election timeout, the time for which an entry may wait for its
+// commit before the leader looks for a follower with better links.
+const commitStallDivisor = 4
+
+// commitTimer times the commit of the entry at index, which was the last at startTime.
+type commitTimer struct {
+	index     raft.Index
+	startTime clock.Instant
+}
+
+// releaseIfCommitStalled ends the leadership of a node whose majority acknowledges heartbeats but does not sync. It
+// requires an electable follower that reaches a voter which this node does not. So stalled or saturated
+// disks alone never cost the lease.
+func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
+	timer := &p.commitTimer
+	if p.leader.CommitIndex >= timer.index {
+		*timer = commitTimer{index: p.leader.LastIndex, startTime: p.now.Raw}
+	}
+	// A takeover may need a snapshot, which each release would interrupt.
+	if !p.leader.CanServe {
+		timer.startTime = max(timer.startTime, p.leader.ProgressTime)
+	}
+	if p.now.Raw.Sub(timer.startTime) < p.options.Timing.ElectionTimeout/commitStallDivisor {
+		return false
+	}
+	p.core.RequestElectability()
+	best := p.findBestTarget(func(voter raft.VoterView) bool {
+		return voter.IsElectable && voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex
+	})
+	if best != raft.None {
+		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
+	}
+	return best != raft.None
+}

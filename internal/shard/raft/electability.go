@@ -1,0 +1,183 @@
+package raft
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// A leader sees only its own links. To learn whether a follower could be elected, it sends that follower a
+// check. The follower relays it to the other voters, and reports each one, itself included, that answers.
+// A voter answers only if it could vote after a release, which requires a recent sync. Safety does not
+// depend on the result.
+
+const (
+	// checkIntervalDivisor gives, from the election timeout, the time for which a request for checks lasts,
+	// the time between two checks of a follower, and the age up to which a sync proves a working disk.
+	checkIntervalDivisor = 10
+	// checkLifetimeDivisor gives the time from the start of a check for which an answer counts, unless
+	// twice Config.RequestTimeout is longer.
+	checkLifetimeDivisor = 2
+)
+
+type checkKind uint8
+
+const (
+	// checkKindNone is that of a ping that measures latency.
+	checkKindNone checkKind = iota
+	checkKindDirect
+	checkKindRelayed
+)
+
+// checkNonce is the Nonce of a ping that carries a check. A build without checks echoes it at once, so
+// it counts as able to vote and to be elected.
+type checkNonce struct {
+	kind checkKind
+	// voter is, in the response to a direct check, the node that has answered.
+	voter NodeID
+	// sendTime holds the low checkTimeBits bits of the leader's raw clock, in milliseconds.
+	sendTime uint64
+}
+
+const (
+	checkTimeBits  = 30
+	checkTimeMask  = 1<<checkTimeBits - 1
+	checkKindShift = checkTimeBits + 32
+)
+
+func (n checkNonce) encodeNonce() uint64 {
+	return uint64(n.kind)<<checkKindShift | uint64(n.voter)<<checkTimeBits | n.sendTime
+}
+
+func decodeCheckNonce(nonce uint64) checkNonce {
+	return checkNonce{kind: checkKind(nonce >> checkKindShift), voter: NodeID(nonce >> checkTimeBits & math.MaxUint32), sendTime: nonce & checkTimeMask}
+}
+
+func (c *Core) getCheckTime() uint64 { return uint64(c.now.Raw.Sub(0).Milliseconds()) & checkTimeMask }
+
+// electabilityCheck is a leader's record of the checks of one follower.
+type electabilityCheck struct {
+	// timer runs until a majority has answered.
+	timer    latencyMeter
+	sendTime clock.Instant
+	// voters holds those that have answered, each with the time at which the leader sent the check.
+	voters nodeTimes
+}
+
+// RequestElectability makes this node, which must lead, check its followers for the next E/10. VoterView
+// holds the results. A transfer checks them by itself.
+func (c *Core) RequestElectability() {
+	c.leader.latency.checkUntil = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor))
+}
+
+// sendChecks needs no timer, because a leader runs at least once per heartbeat interval.
+func (c *Core) sendChecks() {
+	state := &c.leader.latency
+	if c.now.Raw >= state.checkUntil && c.leader.transfer.target == None || !c.arePingsSupported() {
+		state.checks = nil
+		return
+	}
+	if state.checks == nil {
+		state.checks = map[NodeID]electabilityCheck{}
+	}
+	for _, follower := range c.leader.followers {
+		check := state.checks[follower.id]
+		if !follower.isCounted() || c.now.Raw < check.sendTime {
+			continue
+		}
+		if !check.timer.isRunning {
+			check.timer.startOperation(c.now.Raw)
+		}
+		check.sendTime = c.now.Raw.Add(c.config.Timing.HeartbeatInterval / 2)
+		state.checks[follower.id] = check
+		c.sendMessage(Message{Type: MessagePing, To: follower.id, Nonce: checkNonce{kind: checkKindDirect, sendTime: c.getCheckTime()}.encodeNonce()})
+	}
+}
+
+func (c *Core) handleCheck(message *Message, nonce checkNonce) {
+	switch {
+	case message.Type == MessagePing:
+		c.acceptCheck(message.From, nonce)
+	case nonce.kind == checkKindDirect && c.leader != nil:
+		c.recordCheckAnswer(message.From, nonce)
+	case nonce.kind == checkKindRelayed && c.follower.leader != None:
+		nonce.kind, nonce.voter = checkKindDirect, message.From
+		c.sendMessage(Message{Type: MessagePingResponse, To: c.follower.leader, Nonce: nonce.encodeNonce()})
+	}
+}
+
+// acceptCheck relays a direct check, and queues this node's answer in place of an earlier one to requester.
+func (c *Core) acceptCheck(requester NodeID, nonce checkNonce) {
+	if nonce.kind == checkKindDirect {
+		if requester != c.follower.leader || c.clockStop.isActive || c.election.isDisabled {
+			return
+		}
+		for _, member := range c.log.getMembership() {
+			if member.ID != c.config.ID && !member.IsLearner {
+				c.sendMessage(Message{Type: MessagePing, To: member.ID, Nonce: checkNonce{kind: checkKindRelayed, sendTime: nonce.sendTime}.encodeNonce()})
+			}
+		}
+		nonce.voter = c.config.ID
+	}
+	answers := slices.DeleteFunc(c.ping.checkAnswers, func(answer Message) bool { return answer.To == requester })
+	answers = append(answers, Message{Type: MessagePingResponse, To: requester, Nonce: nonce.encodeNonce()})
+	c.ping.checkAnswers = answers
+}
+
+// sendCheckAnswers sends the queued answers, or first tests a disk without a recent sync.
+func (c *Core) sendCheckAnswers() {
+	switch {
+	case len(c.ping.checkAnswers) == 0:
+	case c.now.Raw < c.getRestartVoteTime(Position{Term: math.MaxInt64}):
+		c.ping.checkAnswers = nil
+	case !c.diskLatency.hasCompletedSince(c.now.Raw.Add(-c.scaleTimeout(checkIntervalDivisor))):
+		c.election.awaitsDiskTest = true
+	default:
+		for _, answer := range c.ping.checkAnswers {
+			c.sendMessage(answer)
+		}
+		c.ping.checkAnswers = nil
+	}
+}
+
+func (c *Core) recordCheckAnswer(follower NodeID, nonce checkNonce) {
+	check, found := c.leader.latency.checks[follower]
+	if !found {
+		return
+	}
+	// The added millisecond undoes the rounding.
+	sendTime := c.now.Raw.Add(time.Millisecond - time.Duration((c.getCheckTime()-nonce.sendTime)&checkTimeMask)*time.Millisecond)
+	check.voters.addNode(nonce.voter, sendTime)
+	if check.timer.isRunning && (nonce.voter == None || c.isElectedBy(follower, check.voters, check.timer.startTime)) {
+		check.timer.completeOperation(c.now.Raw)
+		check.sendTime = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor))
+	}
+	c.leader.latency.checks[follower] = check
+}
+
+// isElectedBy reports whether a majority that includes follower has answered checks that were sent at or after since,
+// and that have not expired. A check takes two round trips.
+func (c *Core) isElectedBy(follower NodeID, voters nodeTimes, since clock.Instant) bool {
+	since = max(since, c.now.Raw.Add(-max(c.scaleTimeout(checkLifetimeDivisor), 2*c.config.RequestTimeout)))
+	index := voters.findIndex(follower)
+	return index >= 0 && voters[index].time >= since && voters.countVoters(c.log.getMembership(), since) >= c.log.getMembership().CountQuorum()
+}
+
+// isElectable reports whether a check of follower has recently succeeded, or no check is possible.
+func (c *Core) isElectable(follower NodeID) bool {
+	timer := c.leader.latency.checks[follower].timer
+	return !c.arePingsSupported() || timer.hasCompletedSince(c.now.Raw.Add(-2*c.scaleTimeout(checkIntervalDivisor)))
+}
+
+// reachesOtherVoter reports whether a voter has answered a check through follower, although it has acknowledged
+// no round that this leader sent in the E/4 before that check.
+func (c *Core) reachesOtherVoter(follower NodeID) bool {
+	check := c.leader.latency.checks[follower]
+	return slices.ContainsFunc(check.voters, func(answer nodeTime) bool {
+		voter := c.leader.findProgress(answer.id)
+		return voter != nil && voter.id != follower && voter.isCounted() && !c.isUpgradeRequired(voter) && answer.time >= check.timer.startTime &&
+			voter.lastResponse < answer.time.Add(voter.roundTrip-c.scaleTimeout(confirmationTimeoutDivisor))
+	})
+}
