@@ -38,7 +38,7 @@ func (d *deployment) runCommand(arguments ...string) string {
 func (d *deployment) requireOriginalLayouts() {
 	discovered, err := d.client.DiscoverCluster(d.t.Context())
 	require.NoError(d.t, err)
-	require.Zero(d.t, discovered.SumRevisions(), "the layouts of the first history must not spread")
+	require.Equal(d.t, d.client.GetCluster().Nodes, discovered.Nodes, "the layouts of the first history must not spread")
 }
 
 func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {

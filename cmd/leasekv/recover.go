@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -69,7 +71,8 @@ func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Clie
 			return err
 		}
 	}
-	if !isForced {
+	// Without an executable plan, the obstacles are the result.
+	if !isForced && slices.ContainsFunc(plans, func(plan backup.RecoveryPlan) bool { return plan.Obstacle == nil }) {
 		return fmt.Errorf("recovery is needed for %d of the shards; nothing was modified: add --force to proceed", len(plans))
 	}
 	failures := make([]error, len(plans))
@@ -97,17 +100,16 @@ func executeRecoveryPlan(ctx context.Context, output io.Writer, client *admincli
 }
 
 func printRecoveryPlan(output io.Writer, plan *backup.RecoveryPlan) error {
-	fmt.Fprintf(output, "Shard %d cannot elect a leader.\n", plan.Shard)
+	if errors.Is(plan.Obstacle, backup.ErrNoResponse) {
+		fmt.Fprintf(output, "The state of shard %d is unknown.\n", plan.Shard)
+	} else {
+		fmt.Fprintf(output, "Shard %d cannot elect a leader.\n", plan.Shard)
+	}
 	table := newTable(output, "NODE\tMACHINE\tLAST TERM\tLAST INDEX\tCOMMIT\tKEYS\tREQUEST IDS\tSTATE")
 	for _, member := range plan.Members {
-		columns := fmt.Sprintf("-\t-\t-\t-\t-\tunreachable (%v)", member.Err)
+		state := cmp.Or(plan.DescribeDefect(&member), "intact")
+		columns := "-\t-\t-\t-\t-\t" + state
 		if status := member.Inventory.Status; member.Err == nil {
-			state := "intact"
-			if status.IsRecovering {
-				state = "recovering (" + status.RecoveryCause + ")"
-			} else if status.IsLogObsolete {
-				state = fmt.Sprintf("awaits the data of epoch %d", status.Epoch)
-			}
 			columns = fmt.Sprintf("%d\t%d\t%d\t%d\t%d\t%s", member.Inventory.LastTerm, status.LastIndex, status.CommitIndex, status.KeyCount, status.RequestIDCount, state)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\n", member.Node.ID, member.Node.Machine, columns)
@@ -115,12 +117,13 @@ func printRecoveryPlan(output io.Writer, plan *backup.RecoveryPlan) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	if plan.Obstacle != nil {
-		_, err := fmt.Fprintf(output, "It cannot be recovered yet: %v.\n\n", plan.Obstacle)
-		return err
+	if plan.Seed.Node.ID != raft.None {
+		for _, line := range plan.DescribeConsequences() {
+			fmt.Fprintln(output, line)
+		}
 	}
-	for _, line := range plan.DescribeConsequences() {
-		fmt.Fprintln(output, line)
+	if plan.Obstacle != nil {
+		fmt.Fprintf(output, "It cannot be recovered yet: %v.\n", plan.Obstacle)
 	}
 	_, err := fmt.Fprintln(output)
 	return err

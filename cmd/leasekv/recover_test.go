@@ -66,7 +66,15 @@ func TestNodeOfAnEarlierEpochRejoinsByItself(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(cluster.Directory.GetNodeDirectory(nodes[1].ID)))
 	releaseNodes(t, cluster, nodes[1])
-	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "MAY BE LOST", "do not respond (3)", "from the log of node 1")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", location, "--force"), "MAY BE LOST", "do not respond (3)", "--remove-unreachable")
+	// Node 3 responds without its volume, which is mounted again afterwards.
+	directory := cluster.Directory.GetNodeDirectory(nodes[2].ID)
+	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
+	releaseNodes(t, cluster, nodes[2])
+	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "MAY BE LOST", "from the log of node 1")
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[2:]))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(directory+"-unmounted", directory))
 	requireKey(t, cluster.Admin, 0, "kept")
 	finishLoad := startCheckedLoad(t, cluster)
 	releaseNodes(t, cluster, nodes[2])

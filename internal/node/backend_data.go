@@ -19,7 +19,7 @@ func (b adminBackend) RequestSnapshot(ctx context.Context, minIndex raft.Index) 
 }
 
 func (b adminBackend) GetInventory(ctx context.Context) (replica.Inventory, error) {
-	return fetchResult(ctx, b, func(done func(replica.Inventory, error)) { done(b.node.replica.GetInventory()) })
+	return fetchResult(ctx, b, func(done func(replica.Inventory, error)) { done(b.node.network.getInventory()) })
 }
 
 func (b adminBackend) FenceEpoch(ctx context.Context, request replica.FenceRequest) error {

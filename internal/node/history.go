@@ -43,7 +43,7 @@ func (n *network) sendGossip(peer raft.NodeID, channel transport.Channel, payloa
 // receiveGossip passes a payload of sendGossip to receive, unless it is from another origin. Such a node's
 // higher terms would hide the current leaders, and its higher revisions would remove members. An empty
 // node has no origin yet, and gets the payload again because it does not echo it.
-func (n *network) receiveGossip(peer raft.NodeID, payload []byte, receive func(raft.NodeID, []byte) error) error {
+func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, payload []byte, receive func(raft.NodeID, []byte) error) error {
 	local, remote := n.node.replica.GetHistory(), raft.History{}
 	if n.transport.GetVersion(peer).HasHistory() {
 		reader := wire.NewReader(payload)
@@ -59,10 +59,13 @@ func (n *network) receiveGossip(peer raft.NodeID, payload []byte, receive func(r
 	if err == nil {
 		return receive(peer, payload)
 	}
-	if n.node.replica.GetRoute().Term == 0 {
-		return nil
+	if n.node.replica.GetRoute().Term > 0 {
+		return err
 	}
-	return err
+	if channel == transport.ChannelLayouts && remote.Settings.CheckMatch(local.Settings) == nil {
+		return n.recordPeerLayout(peer, remote.Origin, payload)
+	}
+	return nil
 }
 
 func (b adminBackend) AssignOrigin(ctx context.Context, request replica.OriginRequest) error {

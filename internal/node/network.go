@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
 	"github.com/bellhaven-pay/leasekv/internal/node/transport"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 // network connects the replica and the hints to the transport, through the link faults if they
@@ -20,6 +21,8 @@ type network struct {
 
 	// connectionTimes holds the start of each present connection.
 	connectionTimes map[raft.NodeID]time.Time
+	// peerMemberships holds what the connected peers have stated while this node was empty.
+	peerMemberships map[raft.NodeID]replica.PeerMembership
 
 	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
 	hasHeardLeader bool
@@ -34,7 +37,7 @@ type network struct {
 
 func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
-	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}}
+	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]replica.PeerMembership{}}
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:           cluster.ShardCount,
 		AcceptsSubstitutions: func(peer raft.NodeID) bool { return n.transport.GetVersion(peer) >= hints.SubstitutionProtocolVersion },
@@ -82,6 +85,7 @@ func (n *network) handleDisconnected(id raft.NodeID) {
 	n.gossip.HandleDisconnected(id)
 	n.node.members.gossip.HandleDisconnected(id)
 	delete(n.connectionTimes, id)
+	delete(n.peerMemberships, id)
 	n.node.replica.ReportDisconnected(id)
 }
 
@@ -110,9 +114,9 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 	case transport.ChannelRaft:
 		err = n.receiveMessage(peer, payload)
 	case transport.ChannelLayouts:
-		err = n.receiveGossip(peer, payload, n.node.members.gossip.ReceiveMessage)
+		err = n.receiveGossip(peer, channel, payload, n.node.members.gossip.ReceiveMessage)
 	default:
-		err = n.receiveGossip(peer, payload, n.gossip.ReceiveMessage)
+		err = n.receiveGossip(peer, channel, payload, n.gossip.ReceiveMessage)
 	}
 	if err == nil {
 		return

@@ -55,3 +55,15 @@ func decodeMessage(payload []byte, hintCount int, target *message) error {
 	}
 	return nil
 }
+
+// DecodeHint returns the hint for shard in the payload of a Gossip, or the zero value if it has none.
+func DecodeHint(payload []byte, shardCount, shard int) (Hint, error) {
+	var decoded message
+	err := decodeMessage(payload, 2*shardCount, &decoded)
+	for _, item := range decoded.entries {
+		if item.index == shard {
+			return item.hint, err
+		}
+	}
+	return Hint{}, err
+}

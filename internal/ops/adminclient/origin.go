@@ -15,24 +15,29 @@ import (
 // GenerateHistoryID returns a random ID.
 func GenerateHistoryID() raft.HistoryID { return raft.ComputeHistoryID([]byte(rand.Text())) }
 
-// assignOrigin gives all nodes, which must be empty, one random origin. The first node keeps the first
-// origin that it receives, so concurrent runs agree. If a node runs a release without histories, the
-// cluster gets no origin.
+// assignOrigin gives all nodes, which must be empty, one random origin. If a node runs a release without
+// histories, the cluster gets no origin.
 func (c *Client) assignOrigin(ctx context.Context, statuses NodeStatuses) error {
 	if slices.ContainsFunc(statuses, func(status adminapi.NodeStatus) bool { return status.Replica.History == nil }) {
 		return nil
 	}
-	first := c.cluster.Nodes[0]
-	if err := c.sendCommand(ctx, first, adminapi.OriginPath, replica.OriginRequest{Origin: GenerateHistoryID(), KeepsExisting: true}); err != nil {
-		return AnnotateError(first, err)
-	}
-	status, err := c.GetStatus(ctx, first)
+	origin, err := c.ProposeOrigin(ctx, c.cluster.Nodes[0])
 	if err != nil {
-		return AnnotateError(first, err)
+		return err
 	}
 	return ForEachNode(c.cluster.Nodes[1:], func(node topology.Node) error {
-		return c.sendCommand(ctx, node, adminapi.OriginPath, replica.OriginRequest{Origin: status.Replica.GetHistory().Origin})
+		return c.sendCommand(ctx, node, adminapi.OriginPath, replica.OriginRequest{Origin: origin})
 	})
+}
+
+// ProposeOrigin returns the origin of node, which takes a random one if it is empty and has none.
+// So concurrent commands that ask the same node agree.
+func (c *Client) ProposeOrigin(ctx context.Context, node topology.Node) (raft.HistoryID, error) {
+	if err := c.sendCommand(ctx, node, adminapi.OriginPath, replica.OriginRequest{Origin: GenerateHistoryID(), KeepsExisting: true}); err != nil {
+		return 0, AnnotateError(node, err)
+	}
+	status, err := c.GetStatus(ctx, node)
+	return status.Replica.GetHistory().Origin, AnnotateError(node, err)
 }
 
 // checkSettings returns an error if the client's cluster file contradicts that of node. A backup would

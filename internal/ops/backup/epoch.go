@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -19,12 +22,16 @@ const maxQueriedShardCount = 64
 // epochOrigin is the time from which epochs count minutes.
 var epochOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+var errNotQueried = errors.New("the address of the node is unknown")
+
 // Member is one node of a shard, with either its inventory or the reason why that is unknown.
 type Member struct {
 	Node      topology.Node
 	Inventory replica.Inventory
 	Err       error
 }
+
+func (m *Member) isLoading() bool { return m.Err != nil && m.Err.Error() == replica.ErrLoading.Error() }
 
 func queryMembers(ctx context.Context, client *adminclient.Client, nodes []topology.Node) []Member {
 	members := make([]Member, len(nodes))
@@ -40,36 +47,34 @@ func queryMembers(ctx context.Context, client *adminclient.Client, nodes []topol
 	return members
 }
 
-// findNewestLayout follows the memberships in the members' logs, which take effect before their commit.
-func findNewestLayout(ctx context.Context, client *adminclient.Client, shard int) (topology.Layout, []Member) {
-	for layout := client.GetCluster().GetLayout(shard); ; {
-		members := queryMembers(ctx, client, layout.Nodes)
-		newest := selectNewestLayout(layout, members)
-		if newest.Revision == layout.Revision {
-			return layout, members
-		}
-		layout = newest
-	}
-}
-
-// selectNewestLayout ignores a minority of logs from another origin.
-func selectNewestLayout(newest topology.Layout, members []Member) topology.Layout {
-	for _, member := range selectLargestGroup(members, func(a, b *Member) bool { return a.hasLog() && b.hasLog() && haveSameOrigin(a, b) }) {
-		if logged, err := topology.DecodeLayout(newest.Shard, member.Inventory.Members); err == nil && logged.Revision.Number > newest.Revision.Number {
-			newest = logged
-		}
-	}
-	return newest
-}
-
 // queryFencedMembers queries members again, because a log can grow until its node is fenced.
-// It fails if one has received a successor of layout.
-func queryFencedMembers(ctx context.Context, client *adminclient.Client, layout topology.Layout, members []Member) ([]Member, error) {
+// It fails if that has changed the layout.
+func (s *shardSurvey) queryFencedMembers(ctx context.Context, client *adminclient.Client, members []Member) ([]Member, error) {
 	members = queryMembers(ctx, client, listNodes(members))
-	if actual := selectNewestLayout(layout, members).Revision; actual != layout.Revision {
-		return nil, fmt.Errorf("the members have changed from revision %d to %d", layout.Revision.Number, actual.Number)
+	if actual := newShardSurvey(s.layout, members).layout.Revision; actual != s.layout.Revision {
+		return nil, fmt.Errorf("the members have changed from revision %d to %d", s.layout.Revision.Number, actual.Number)
 	}
 	return members, findFailure(members)
+}
+
+func filterMembers(members []Member, isIncluded func(*Member) bool) []Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return !isIncluded(&member) })
+}
+
+func formatIDs(members []Member) string {
+	var ids []string
+	for _, member := range members {
+		ids = append(ids, fmt.Sprint(member.Node.ID))
+	}
+	return strings.Join(ids, ", ")
+}
+
+func mergeLeaderships(members []Member) (merged replica.Leadership) {
+	for _, member := range members {
+		merged = merged.MergeLeadership(member.Inventory.Leadership)
+		merged.HasLeader = merged.HasLeader || member.Inventory.Status.Leader != raft.None
+	}
+	return merged
 }
 
 func listNodes(members []Member) (nodes []topology.Node) {
@@ -93,17 +98,30 @@ func findEpochLimit(members []Member) (epoch raft.Epoch) {
 	return epoch
 }
 
-// fenceMembers ends the current epoch on all of members, and returns the new one.
-func fenceMembers(ctx context.Context, client *adminclient.Client, members []Member, history raft.History, requiresNoData bool) (raft.Epoch, error) {
-	epoch := chooseEpoch(members, time.Now())
-	if history.EpochID = adminclient.GenerateHistoryID(); !supportHistories(members) {
-		history = raft.History{}
+// epochIdentity distinguishes the epochs of two commands that have chosen the same number.
+type epochIdentity struct {
+	number raft.Epoch
+	// id is 0 if a member runs a release without histories.
+	id raft.HistoryID
+}
+
+// fenceMembers ends the current epoch on all of members, and returns the new one, which is at least request.Epoch.
+func fenceMembers(ctx context.Context, client *adminclient.Client, members []Member, request replica.FenceRequest) (epochIdentity, error) {
+	request.Epoch = max(request.Epoch, chooseEpoch(members, time.Now()))
+	if request.History.EpochID = adminclient.GenerateHistoryID(); !supportHistories(members) {
+		request.History = raft.History{}
 	}
+	observed := mergeLeaderships(members).MergeLeadership(replica.Leadership{PromiseDuration: client.GetCluster().Timing.ElectionTimeout})
 	requests := map[raft.NodeID]replica.FenceRequest{}
 	for _, member := range members {
-		requests[member.Node.ID] = replica.FenceRequest{Epoch: epoch, DirectoryID: member.Inventory.Status.DirectoryID, RequiresNoData: requiresNoData, History: history}
+		request.DirectoryID, request.Observed = member.Inventory.Status.DirectoryID, observed
+		if member.Inventory.Leadership == (replica.Leadership{}) {
+			request.Observed = replica.Leadership{}
+		}
+		requests[member.Node.ID] = request
 	}
-	return epoch, adminclient.ForEachNode(listNodes(members), func(node topology.Node) error { return client.FenceEpoch(ctx, node, requests[node.ID]) })
+	err := adminclient.ForEachNode(listNodes(members), func(node topology.Node) error { return client.FenceEpoch(ctx, node, requests[node.ID]) })
+	return epochIdentity{request.Epoch, request.History.EpochID}, err
 }
 
 // waitForPollInterval paces a wait of about an election timeout, in which every member of every shard is queried.
@@ -113,20 +131,57 @@ func waitForPollInterval(ctx context.Context, client *adminclient.Client) {
 }
 
 // waitForEpoch waits until the shard of layout serves in epoch, and its members that respond hold the data.
-func waitForEpoch(ctx context.Context, client *adminclient.Client, layout topology.Layout, epoch raft.Epoch) error {
+func waitForEpoch(ctx context.Context, client *adminclient.Client, layout topology.Layout, epoch epochIdentity, seed raft.NodeID) error {
 	client = client.WithCluster(client.GetCluster().MergeLayouts(layout))
+	monitor := epochMonitor{epoch: epoch, seed: seed, holderTime: time.Now()}
 	return adminclient.RetryUntilSuccess(ctx, func() error {
 		waitForPollInterval(ctx, client)
 		status := client.GetShardStatus(ctx, layout.Shard)
-		isComplete := status.IsServing
-		for _, member := range status.Members {
-			if member.Status != nil && (member.Status.Replica.Epoch < epoch || member.Status.Replica.IsLogObsolete) {
-				isComplete = false
-			}
-		}
-		if !isComplete {
+		switch isComplete, err := monitor.checkProgress(status, time.Now()); {
+		case err != nil:
+			return adminclient.MarkPermanent(err)
+		case !isComplete:
 			return errors.New("the new epoch is not complete: " + status.DescribeProblems())
 		}
 		return nil
 	})
+}
+
+// epochMonitor follows an epoch whose start the seed has accepted.
+type epochMonitor struct {
+	epoch epochIdentity
+	seed  raft.NodeID
+	// seedProcessID is 0 until the seed has responded.
+	seedProcessID int
+	// holderTime is that of the last response of the seed, or of another node with the epoch's log.
+	holderTime time.Time
+}
+
+// checkProgress returns an error if the epoch cannot be expected to complete.
+func (m *epochMonitor) checkProgress(shard adminclient.ShardStatus, now time.Time) (isComplete bool, err error) {
+	isComplete = shard.IsServing
+	for _, member := range shard.Members {
+		if member.Status == nil {
+			continue
+		}
+		status := &member.Status.Replica
+		isInEpoch := status.Epoch == m.epoch.number && (m.epoch.id == 0 || status.GetHistory().EpochID == m.epoch.id)
+		isHolder := isInEpoch && !status.IsLogObsolete
+		if isComplete = isComplete && isHolder; isHolder || member.ID == m.seed {
+			m.holderTime = now
+		}
+		if member.ID == m.seed {
+			m.seedProcessID = cmp.Or(m.seedProcessID, member.Status.ProcessID)
+		}
+		switch {
+		case !isInEpoch && status.Epoch >= m.epoch.number && (member.ID == shard.Leader || member.ID == m.seed):
+			return false, fmt.Errorf("another restore or recover has replaced epoch %d with its own epoch %d on node %d", m.epoch.number, status.Epoch, member.ID)
+		case member.ID == m.seed && (!isInEpoch || !isHolder && member.Status.ProcessID != m.seedProcessID) && shard.Leader == raft.None:
+			return false, fmt.Errorf("node %d has restarted without the data of epoch %d: run the command again", m.seed, m.epoch.number)
+		}
+	}
+	if now.Sub(m.holderTime) > nodeStartTimeout {
+		return false, fmt.Errorf("node %d has the only copy of epoch %d, and has not responded for %v: start it, or run the command again", m.seed, m.epoch.number, nodeStartTimeout)
+	}
+	return isComplete, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -15,6 +16,16 @@ func (m *Member) getHistory() raft.History { return m.Inventory.Status.GetHistor
 
 func (m *Member) hasLog() bool { return m.Inventory.Status.LastIndex > 0 }
 
+func (m *Member) getLogEpoch() raft.Epoch { return m.Inventory.LastTerm.GetEpoch() }
+
+// checkOriginSupport returns an error if one of members cannot store origin, which the other shards have.
+func checkOriginSupport(members []Member, origin raft.HistoryID) error {
+	if outdated := filterMembers(members, func(member *Member) bool { return member.Inventory.Status.History == nil }); origin != 0 && len(outdated) > 0 {
+		return fmt.Errorf("nodes %s cannot store the cluster's origin ID: run a newer release of leasekv on them", formatIDs(outdated))
+	}
+	return nil
+}
+
 // supportHistories reports whether no member runs a release without histories.
 func supportHistories(members []Member) bool {
 	return !slices.ContainsFunc(members, func(member Member) bool { return member.Inventory.Status.History == nil })
@@ -23,7 +34,7 @@ func supportHistories(members []Member) bool {
 // selectLargestGroup returns the most members that match one of them.
 func selectLargestGroup(members []Member, isMatch func(a, b *Member) bool) (largest []Member) {
 	for _, reference := range members {
-		if group := slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return !isMatch(&reference, &member) }); len(group) > len(largest) {
+		if group := filterMembers(members, func(member *Member) bool { return isMatch(&reference, member) }); len(group) > len(largest) {
 			largest = group
 		}
 	}
@@ -43,7 +54,7 @@ func canExchangeVotes(a, b *Member) bool {
 // mergeHistories returns the history that the logs of members share. Positions in logs of different
 // origins are not comparable, so only the operator can choose between them.
 func mergeHistories(members []Member) (merged raft.History, err error) {
-	members = slices.DeleteFunc(slices.Clone(members), func(member Member) bool { return !member.hasLog() })
+	members = filterMembers(members, (*Member).hasLog)
 	for index, member := range members {
 		history := member.getHistory()
 		for _, other := range members[:index] {
@@ -73,42 +84,95 @@ func (m *Manifest) computeSourceID() raft.HistoryID {
 	return raft.HistoryID(routing.ComputeSourceID(m.ClusterID, m.Origin.String()))
 }
 
-// chooseOrigin returns the origin for shards that start again without their logs. They keep the cluster's
-// origin. If it has none, they get a new one, unless another shard holds data or a node cannot store it.
-func chooseOrigin(status adminclient.ClusterStatus, shards []int) (raft.HistoryID, error) {
-	if origin, err := status.FindOrigin(); err != nil || origin != 0 {
-		return origin, err
+// originChoice is the origin for shards that start again without their logs.
+type originChoice struct {
+	existing raft.HistoryID
+	// arbiter, unless raft.None, is the node through which concurrent commands agree on a new origin.
+	arbiter raft.NodeID
+}
+
+func (c originChoice) obtainOrigin(ctx context.Context, client *adminclient.Client) (raft.HistoryID, error) {
+	if c.arbiter == raft.None {
+		return c.existing, nil
 	}
-	var err error
+	node, found := client.GetCluster().FindNode(c.arbiter)
+	if !found {
+		return 0, fmt.Errorf("the cluster file lacks node %d: use the current one", c.arbiter)
+	}
+	return client.ProposeOrigin(ctx, node)
+}
+
+// chooseOrigin keeps the cluster's origin for shards. If it has none, they get a new one, unless another shard holds data
+// or a node cannot store it. Only the responses of all nodes prove that there is none, unless ignoresUnreachable is set.
+func chooseOrigin(status adminclient.ClusterStatus, shards []int, ignoresUnreachable bool) (choice originChoice, err error) {
+	if choice.existing, err = status.FindOrigin(); err != nil || choice.existing != 0 {
+		return choice, err
+	}
 	for _, shard := range status.Shards {
-		isOther := !slices.Contains(shards, shard.Shard)
-		if isOther && !slices.ContainsFunc(shard.Members, func(member adminclient.MemberStatus) bool { return member.Status != nil }) {
-			err = fmt.Errorf("the cluster's origin ID is unknown, because no node with data responds: start a node of shard %d", shard.Shard)
-		}
 		for _, member := range shard.Members {
-			if member.Status != nil && (member.Status.Replica.History == nil || isOther && member.Status.Replica.Term > 0) {
-				return 0, nil
+			switch {
+			case member.Status == nil && ignoresUnreachable:
+			case member.Status == nil:
+				err = cmp.Or(err, fmt.Errorf("the cluster's origin ID is unknown, because no node with data responds: "+
+					"start node %d of shard %d, on an empty directory if its disk is lost", member.ID, shard.Shard))
+			case member.Status.Replica.History == nil || !slices.Contains(shards, shard.Shard) && member.Status.Replica.Term > 0:
+				return originChoice{}, nil
+			case member.Status.Replica.IsEmpty:
+				choice.arbiter = cmp.Or(choice.arbiter, member.ID)
 			}
 		}
 	}
-	return adminclient.GenerateHistoryID(), err
+	if choice.arbiter == raft.None {
+		// No node is empty, so this command covers all shards.
+		choice.existing = adminclient.GenerateHistoryID()
+	}
+	return choice, err
 }
 
-// chooseHistories sets the history of the targets of shards.
+// fetchLeaderEpochs returns, by shard, the newest epoch in the leader hints of a few nodes with data. A shard that
+// has lost its directories must exceed it, or its leaders would never replace those hints.
+func fetchLeaderEpochs(ctx context.Context, client *adminclient.Client, status adminclient.ClusterStatus) map[int]raft.Epoch {
+	const sampleSize = 8
+	var nodes []topology.Node
+	for _, shard := range status.Shards {
+		for _, member := range shard.Members {
+			if member.Status != nil && member.Status.Replica.LastIndex > 0 && len(nodes) < sampleSize {
+				node, _ := client.GetCluster().FindNode(member.ID)
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	epochs := map[int]raft.Epoch{}
+	for _, member := range queryMembers(ctx, client, nodes) {
+		for shard, epoch := range member.Inventory.LeaderEpochs {
+			epochs[shard] = max(epochs[shard], epoch)
+		}
+	}
+	return epochs
+}
+
+// chooseHistories sets the history and the lowest epoch of the targets of shards.
 func (b *Backup) chooseHistories(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
-	origin, err := chooseOrigin(client.GetClusterStatus(ctx), shards)
+	status := client.GetClusterStatus(ctx)
+	choice, err := chooseOrigin(status, shards, false)
 	if err != nil {
 		return err
 	}
+	origin, err := choice.obtainOrigin(ctx, client)
+	if err != nil {
+		return err
+	}
+	leaderEpochs := fetchLeaderEpochs(ctx, client, status)
 	for _, shard := range shards {
 		var history raft.History
 		if origin == 0 {
-			if history, err = mergeHistories(targets[shard].members); err != nil {
-				return err
-			}
+			history, err = mergeHistories(targets[shard].members)
+		}
+		if err = cmp.Or(err, checkOriginSupport(targets[shard].members, origin)); err != nil {
+			return err
 		}
 		history.Origin, history.BackupSource = origin, b.Manifest.computeSourceID()
-		targets[shard].history = history
+		targets[shard].history, targets[shard].minEpoch = history, leaderEpochs[shard]+1
 	}
 	return nil
 }
@@ -138,7 +202,9 @@ func (b *Backup) CheckSource(ctx context.Context, client *adminclient.Client) er
 func checkPlanOrigins(ctx context.Context, client *adminclient.Client, plans []RecoveryPlan) {
 	var executable []*RecoveryPlan
 	var emptyShards []int
+	var layouts []topology.Layout
 	for index := range plans {
+		layouts = append(layouts, plans[index].survey.layout)
 		if plan := &plans[index]; plan.IsNeeded && plan.Obstacle == nil {
 			if executable = append(executable, plan); !plan.Seed.hasLog() {
 				emptyShards = append(emptyShards, plan.Shard)
@@ -148,12 +214,14 @@ func checkPlanOrigins(ctx context.Context, client *adminclient.Client, plans []R
 	if len(executable) == 0 {
 		return
 	}
+	client = client.WithCluster(client.GetCluster().MergeLayouts(layouts...))
 	status := client.GetClusterStatus(ctx)
 	existing, existingErr := status.FindOrigin()
-	chosen, chosenErr := chooseOrigin(status, emptyShards)
+	chosen, chosenErr := chooseOrigin(status, emptyShards, executable[0].options.RemovesUnreachable)
+	leaderEpochs := fetchLeaderEpochs(ctx, client, status)
 	for _, plan := range executable {
-		if !plan.Seed.hasLog() {
-			plan.origin, plan.Obstacle = chosen, chosenErr
+		if plan.minEpoch = leaderEpochs[plan.Shard] + 1; !plan.Seed.hasLog() {
+			plan.origin, plan.Obstacle = chosen, cmp.Or(chosenErr, checkOriginSupport(plan.listReachable(), chosen.existing))
 		} else if err := cmp.Or(existingErr, plan.Seed.getHistory().CheckOrigin(raft.History{Origin: existing})); err != nil {
 			plan.Obstacle = fmt.Errorf("the log of node %d does not match the other shards: %w", plan.Seed.Node.ID, err)
 		}

@@ -1,11 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -15,6 +15,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
+// revisionSpan is the number of layout revisions that an epoch reserves. Epochs count minutes, and no shard changes as often in one.
+const revisionSpan = 10_000
+
 // RecoveryPlan says how a shard without a majority can be restarted, and at what risk.
 type RecoveryPlan struct {
 	Shard   int
@@ -23,19 +26,22 @@ type RecoveryPlan struct {
 	IsNeeded bool
 	// Obstacle, if not nil, is why the plan cannot be executed.
 	Obstacle error
-	// Seed is the member whose log the new epoch continues.
+	// Seed is the member whose log the new epoch continues. Its ID is raft.None if Obstacle prevents the choice.
 	Seed    Member
 	options RecoveryOptions
-	// layout is the newest that is known.
-	layout topology.Layout
+	survey  shardSurvey
+	// divergedIDs lists the members whose data differs from a majority's.
+	divergedIDs []raft.NodeID
 	// origin is the cluster's. It is set only if Seed has no log.
-	origin raft.HistoryID
+	origin originChoice
+	// minEpoch exceeds the epoch of the leader that the other shards remember.
+	minEpoch raft.Epoch
 }
 
 // RecoveryOptions permit the plans that need the operator's explicit consent.
 type RecoveryOptions struct {
-	// RemovesUnreachable gives the new epoch only the members that respond, so that a shard without a
-	// reachable majority can restart. It is off because the others could serve stale data. Turn it on only if
+	// RemovesUnreachable gives the new epoch only the members that respond, so that a shard can
+	// restart without the other voters. It is off because the others could serve stale data. Turn it on only if
 	// they are permanently down (journal/shard-epochs.md).
 	RemovesUnreachable bool
 	// StartsEmpty starts a shard without data if no responding member holds a log. It is off because lost
@@ -50,8 +56,10 @@ func PlanRecovery(ctx context.Context, client *adminclient.Client, shards []int,
 	shards = selectShards(client.GetCluster(), shards)
 	plans := make([]RecoveryPlan, len(shards))
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
-		plans[slices.Index(shards, shard)] = planShardRecovery(ctx, client, shard, options)
-		return context.Cause(ctx)
+		plan := planShardRecovery(ctx, client, shard, options)
+		plans[slices.Index(shards, shard)] = plan
+		denied := filterMembers(plan.Members, func(member *Member) bool { return errors.Is(member.Err, adminclient.ErrAccessDenied) })
+		return cmp.Or(findFailure(denied), context.Cause(ctx))
 	})
 	if err == nil {
 		checkPlanOrigins(ctx, client, plans)
@@ -63,16 +71,16 @@ func PlanRecovery(ctx context.Context, client *adminclient.Client, shards []int,
 // complete that leader's majority. Without a majority, a leader steps down within one election
 // timeout, and the promises to it end within another.
 func planShardRecovery(ctx context.Context, client *adminclient.Client, shard int, options RecoveryOptions) RecoveryPlan {
-	timeout := 3 * client.GetCluster().Timing.ElectionTimeout
-	for deadline := time.Now().Add(timeout); ; waitForPollInterval(ctx, client) {
-		isLastAttempt := time.Now().After(deadline) || ctx.Err() != nil
-		layout, members := findNewestLayout(ctx, client, shard)
-		plan := newRecoveryPlan(layout, members, options)
+	for startTime := time.Now(); ; waitForPollInterval(ctx, client) {
+		elapsed := time.Since(startTime)
+		plan := newRecoveryPlan(surveyShard(ctx, client, shard), options)
+		members := plan.Members
+		timeout := 3 * max(client.GetCluster().Timing.ElectionTimeout, mergeLeaderships(members).PromiseDuration)
 		index := slices.IndexFunc(members, func(member Member) bool { return member.Inventory.Status.Leader != raft.None })
 		if !plan.IsNeeded || plan.Obstacle != nil || index < 0 || findFailure(members) == nil {
 			return plan
 		}
-		if status := members[index].Inventory.Status; isLastAttempt {
+		if status := members[index].Inventory.Status; elapsed > timeout || ctx.Err() != nil {
 			plan.Obstacle = fmt.Errorf("node %d reports after %v that node %d is still the leader, so members that do not respond "+
 				"are running: check the route to their admin ports", status.ID, timeout, status.Leader)
 			return plan
@@ -80,90 +88,85 @@ func planShardRecovery(ctx context.Context, client *adminclient.Client, shard in
 	}
 }
 
-func newRecoveryPlan(layout topology.Layout, members []Member, options RecoveryOptions) RecoveryPlan {
-	plan := RecoveryPlan{Shard: layout.Shard, Members: members, options: options, layout: layout}
-	quorum, reachable := layout.GetMembership().CountQuorum(), plan.listReachable()
-	voters := slices.DeleteFunc(slices.Clone(reachable), func(member Member) bool { return member.Node.IsLearner })
-	intact := slices.DeleteFunc(slices.Clone(voters), func(member Member) bool { return member.Inventory.Status.IsRecovering })
-	intact = selectLargestGroup(intact, canExchangeVotes)
-	connected := slices.DeleteFunc(slices.Clone(voters), func(voter Member) bool { return len(intact) == 0 || !canExchangeVotes(&intact[0], &voter) })
-	_, historyErr := mergeHistories(reachable)
-	plan.IsNeeded = options.isUnconditional || len(intact) < quorum || !canElectLeader(connected) || awaitsLostEntries(intact, quorum)
-	loading := slices.IndexFunc(members, func(member Member) bool { return member.Err != nil && member.Err.Error() == replica.ErrLoading.Error() })
-	switch {
-	case !plan.IsNeeded:
-	case loading >= 0:
-		plan.Obstacle = fmt.Errorf("node %d is still loading its data: wait for it", members[loading].Node.ID)
-	case len(reachable) == 0:
-		plan.Obstacle = errors.New("no member responds")
-	case historyErr != nil:
-		plan.Obstacle = historyErr
-	case len(voters) < quorum && !options.RemovesUnreachable:
-		plan.Obstacle = fmt.Errorf("%d voters respond, and %d must, or the others could still be serving: "+
-			"start the missing nodes, with empty directories if their disks are lost, or add --remove-unreachable if they are permanently down",
-			len(voters), quorum)
-	default:
-		if plan.Seed = selectSeed(reachable); plan.Seed.Inventory.Status.LastIndex == 0 && !options.StartsEmpty {
-			plan.Obstacle = fmt.Errorf("no responding member holds a log: use leasekv restore --shard %d, or add --start-empty for a shard without data", plan.Shard)
+func newRecoveryPlan(survey shardSurvey, options RecoveryOptions) RecoveryPlan {
+	plan := RecoveryPlan{Shard: survey.layout.Shard, Members: survey.listMembers(survey.listPossibleLayouts()...), options: options, survey: survey}
+	if plan.IsNeeded = options.isUnconditional || !survey.canElectLeader(); plan.IsNeeded {
+		if plan.Obstacle = plan.chooseSeed(); plan.Obstacle == nil && !options.RemovesUnreachable {
+			plan.Obstacle = plan.checkUnreachableVoters()
 		}
 	}
 	return plan
 }
 
-// computeNextLayout returns the layout of the new epoch, in which the seed must be a voter. A fenced
+// ErrNoResponse is the obstacle of a shard whose state is unknown.
+var ErrNoResponse = errors.New("no member responds")
+
+// chooseSeed sets Seed, or returns the reason why no log may start the epoch.
+func (p *RecoveryPlan) chooseSeed() (err error) {
+	reachable, layout := p.listReachable(), p.survey.layout
+	if index := slices.IndexFunc(p.Members, func(member Member) bool { return member.isLoading() }); index >= 0 {
+		return fmt.Errorf("node %d is still loading its data: wait for it", p.Members[index].Node.ID)
+	}
+	if len(reachable) == 0 {
+		return ErrNoResponse
+	}
+	history, err := mergeHistories(reachable)
+	if err = cmp.Or(err, checkOriginSupport(reachable, history.Origin)); err != nil {
+		return err
+	}
+	if err := checkAncestry(new(selectSeed(reachable, layout)), reachable); err != nil {
+		return err
+	}
+	if p.divergedIDs, err = findDivergedMembers(reachable, layout); err != nil {
+		return err
+	}
+	hasLog := slices.ContainsFunc(reachable, func(member Member) bool { return member.hasLog() })
+	seed := p.selectSeed(filterMembers(p.survey.queried, func(member *Member) bool {
+		return member.Err == nil && (!hasLog || member.getHistory().CheckOrigin(history) == nil)
+	}))
+	node := layout.FindNode(seed.Node.ID)
+	if node == nil {
+		return fmt.Errorf("node %d has the most up-to-date log, but is not a member at revision %d: start the members that hold data, "+
+			"or stop node %[1]d to continue without its log", seed.Node.ID, layout.Revision.Number)
+	}
+	awaitsRestore := !seed.Inventory.HasData && slices.ContainsFunc(reachable, func(member Member) bool { return member.awaitsRestore() })
+	if (!seed.hasLog() || awaitsRestore) && !p.options.StartsEmpty {
+		if missing := p.listUnreachable(); len(missing) > 0 && !p.options.RemovesUnreachable {
+			return fmt.Errorf("only the nodes that do not respond (%s) may hold data: start them, or add --remove-unreachable if they are permanently down", formatIDs(missing))
+		}
+		return fmt.Errorf("no responding member holds a log with data: use leasekv restore --shard %d, or add --start-empty for a shard without data", p.Shard)
+	}
+	p.Seed, p.Seed.Node = seed, *node
+	return nil
+}
+
+func (p *RecoveryPlan) selectSeed(members []Member) Member {
+	return selectSeed(filterMembers(members, func(member *Member) bool { return !slices.Contains(p.divergedIDs, member.Node.ID) }), p.survey.layout)
+}
+
+// computeNextLayout returns the layout of epoch, in which the seed must be a voter. A fenced
 // majority of the old voters and a promoted seed are a majority of the new ones.
-func (p *RecoveryPlan) computeNextLayout() topology.Layout {
-	next := p.layout.GetNextRevision()
-	if reachable := p.listReachable(); p.options.RemovesUnreachable && len(reachable) < len(p.Members) {
-		next.Nodes, next.PreferredLeader = listNodes(reachable), p.Seed.Node.ID
-	} else if !p.Seed.Node.IsLearner {
-		return p.layout
+func (p *RecoveryPlan) computeNextLayout(epoch raft.Epoch) topology.Layout {
+	layout := p.survey.layout
+	next := layout.GetNextRevision()
+	// Lost entries may have held later revisions, which cluster files and other nodes still remember.
+	next.Revision.Number = max(next.Revision.Number, uint64(epoch)*revisionSpan)
+	if p.options.RemovesUnreachable && findFailure(p.survey.listMembers(layout)) != nil {
+		next.Nodes = slices.DeleteFunc(next.Nodes, func(node topology.Node) bool { return p.survey.getMember(node.ID).Err != nil })
+		next.PreferredLeader = p.Seed.Node.ID
+	} else if !p.Seed.Node.IsLearner && !p.assessLoss(nil).isPossible() {
+		return layout
 	}
 	next.FindNode(p.Seed.Node.ID).IsLearner = false
 	return next
 }
 
-// canElectLeader reports whether a voter that is not recovering has a log of the newest epoch.
-func canElectLeader(voters []Member) bool {
-	var epoch raft.Epoch
-	for _, voter := range voters {
-		epoch = max(epoch, voter.Inventory.Status.Epoch)
-	}
-	return slices.ContainsFunc(voters, func(voter Member) bool {
-		return !voter.Inventory.Status.IsRecovering && voter.Inventory.LastTerm.GetEpoch() == epoch
-	})
-}
-
-// awaitsLostEntries reports whether the intact voters have no leader, and fewer than quorum would vote
-// for their best log, because the others know of a committed entry that it lacks.
-func awaitsLostEntries(intact []Member, quorum int) bool {
-	best, voteCount := selectSeed(intact), 0
-	for _, voter := range intact {
-		if voter.Inventory.Status.Leader != raft.None {
-			return false
-		}
-		if !best.Inventory.GetLastPosition().IsBefore(voter.Inventory.KnownCommit) {
-			voteCount++
-		}
-	}
-	return voteCount < quorum
-}
-
 func (p *RecoveryPlan) listReachable() []Member {
-	return slices.DeleteFunc(slices.Clone(p.Members), func(member Member) bool { return member.Err != nil })
+	return filterMembers(p.Members, func(member *Member) bool { return member.Err == nil })
 }
 
-// selectSeed returns the member with the most up-to-date log. As in an election, that log
-// includes every committed entry that any of the others holds. Among equal logs it prefers a voter.
-func selectSeed(members []Member) Member {
-	seed := members[0]
-	for _, member := range members {
-		best, position := seed.Inventory.GetLastPosition(), member.Inventory.GetLastPosition()
-		if best.IsBefore(position) || best == position && seed.Node.IsLearner {
-			seed = member
-		}
-	}
-	return seed
+func (p *RecoveryPlan) listUnreachable() []Member {
+	return filterMembers(p.Members, func(member *Member) bool { return member.Err != nil })
 }
 
 // DescribeConsequences says what the plan keeps and what it may lose, one statement a line.
@@ -180,84 +183,94 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 	if count := seed.LastIndex - seed.CommitIndex; count > 0 {
 		lines = append(lines, fmt.Sprintf("Its last %d entries are not known to be committed. They will take effect.", count))
 	}
-	if memberCount := len(p.computeNextLayout().Nodes); memberCount < len(p.Members) {
+	if memberCount := len(p.computeNextLayout(0).Nodes); memberCount < len(p.survey.layout.Nodes) {
 		lines = append(lines, fmt.Sprintf("The shard will have only the %d members that respond. If the others are running, they could serve stale data.", memberCount))
 	}
-	var unreachable, possibleHolders, copies []string
-	lostIndex := raft.Index(0)
-	for _, member := range p.Members {
-		if known := member.Inventory.KnownCommit; p.Seed.Inventory.GetLastPosition().IsBefore(known) {
-			lostIndex = max(lostIndex, known.Index)
-		}
-		if id := fmt.Sprint(member.Node.ID); !member.Node.IsLearner {
-			if member.Err != nil {
-				unreachable = append(unreachable, id)
-			}
-			if member.Inventory.Status.IsRestoredCopy {
-				copies = append(copies, id)
-			}
-			// A fenced node no longer knows whether it was recovering.
-			if status := member.Inventory.Status; member.Err != nil || status.IsRecovering || status.IsLogObsolete {
-				possibleHolders = append(possibleHolders, id)
-			}
-		}
-	}
-	quorum := p.layout.GetMembership().CountQuorum()
-	reason := fmt.Sprintf("Nodes %s are a majority and may have acknowledged such writes.", strings.Join(possibleHolders, ", "))
-	if lostIndex > 0 {
-		reason = fmt.Sprintf("Index %d was committed, and no member that responds holds that entry.", lostIndex)
-	} else if len(possibleHolders) < quorum {
+	loss := p.assessLoss(nil)
+	reason := fmt.Sprintf("Nodes %s may have acknowledged such writes without any intact member.", formatIDs(loss.holders))
+	if loss.index > 0 {
+		reason = fmt.Sprintf("Index %d was committed, and no member that responds holds that entry.", loss.index)
+	} else if !loss.isPossible() {
 		return append(lines, "No acknowledged write is lost: every majority includes an intact member that responds.")
 	}
 	lines = append(lines, fmt.Sprintf("MAY BE LOST: every write after index %d, with its request ID. %s", seed.LastIndex, reason))
-	if lostIndex == 0 && len(possibleHolders)-len(copies) < quorum {
-		lines = append(lines, fmt.Sprintf("There is no such write if nodes %s were healthy and only their file attributes changed, as by chown -R or chmod -R: they still hold their logs.",
-			strings.Join(copies, ", ")))
+	isCopy := func(member *Member) bool {
+		return member.Inventory.Status.IsRestoredCopy && member.getLogEpoch() == p.Seed.getLogEpoch() && !slices.Contains(p.divergedIDs, member.Node.ID)
 	}
-	if len(unreachable) > 0 {
-		lines = append(lines, fmt.Sprintf("Nodes that do not respond (%s) may still hold them. Start them first if you can: afterwards their data is replaced.",
-			strings.Join(unreachable, ", ")))
+	if !p.assessLoss(isCopy).isPossible() {
+		lines = append(lines, fmt.Sprintf("There is no such write if nodes %s were healthy and only their file attributes changed, as by chown -R or chmod -R: they still hold their logs.",
+			formatIDs(filterMembers(p.Members, isCopy))))
+	}
+	if earlier := filterMembers(p.Members, func(member *Member) bool {
+		return member.Inventory.HasData && member.getLogEpoch() < p.Seed.getLogEpoch()
+	}); len(earlier) > 0 {
+		lines = append(lines, fmt.Sprintf("MAY BE LOST: every write that only the logs of an earlier epoch hold (nodes %s).", formatIDs(earlier)))
+	}
+	if unreachable := p.listUnreachable(); len(unreachable) > 0 {
+		lines = append(lines, fmt.Sprintf("Nodes that do not respond (%s) may still hold them. Start them first if you can: afterwards their data is not used.",
+			formatIDs(unreachable)))
 	}
 	return lines
 }
 
 // ExecutePlan starts the new epoch, waits until the shard serves, and returns the epoch.
 func (p *RecoveryPlan) ExecutePlan(ctx context.Context, client *adminclient.Client) (raft.Epoch, error) {
+	if err := p.checkCurrent(ctx, client); err != nil {
+		return 0, fmt.Errorf("%w; nothing was modified: run recover again", err)
+	}
 	epoch, err := p.startEpoch(ctx, client)
 	if err != nil {
 		return 0, errors.Join(err, errors.New("the members keep their logs: run recover again"))
 	}
-	return epoch, waitForEpoch(ctx, client, p.computeNextLayout(), epoch)
+	return epoch.number, waitForEpoch(ctx, client, p.computeNextLayout(epoch.number), epoch, p.Seed.Node.ID)
+}
+
+// checkCurrent returns an error if a node has returned or a leader has appeared since the plan. Each node
+// repeats the second check at its fence, but by then others may be fenced.
+func (p *RecoveryPlan) checkCurrent(ctx context.Context, client *adminclient.Client) error {
+	// These queries can take their whole timeout, so they come first.
+	for _, member := range queryMembers(ctx, client, listNodes(p.listUnreachable())) {
+		if member.Err == nil || member.isLoading() {
+			return fmt.Errorf("node %d has returned since the shard was examined", member.Node.ID)
+		}
+	}
+	observed, members := mergeLeaderships(p.Members), queryMembers(ctx, client, listNodes(p.listReachable()))
+	if mergeLeaderships(members).HasAdvancedSince(observed) {
+		return replica.ErrShardResumed
+	}
+	return findFailure(members)
 }
 
 // chooseHistory returns the history of the new epoch, which continues those of the members.
-func (p *RecoveryPlan) chooseHistory() (raft.History, error) {
+func (p *RecoveryPlan) chooseHistory(ctx context.Context, client *adminclient.Client) (raft.History, error) {
 	history, err := mergeHistories(p.listReachable())
 	if err == nil && !p.Seed.hasLog() {
-		history.Origin = p.origin
+		history.Origin, err = p.origin.obtainOrigin(ctx, client)
 	}
-	history.BackupSource, history.AncestorLimit = p.Seed.getHistory().BackupSource, findEpochLimit(p.listReachable())
+	history.BackupSource = p.Seed.getHistory().BackupSource
+	if p.Seed.hasLog() {
+		history.AncestorLimit = findEpochLimit(p.listReachable())
+	}
 	return history, err
 }
 
-func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Client) (raft.Epoch, error) {
-	history, err := p.chooseHistory()
+func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Client) (epoch epochIdentity, err error) {
+	history, err := p.chooseHistory(ctx, client)
 	if err != nil {
-		return 0, err
+		return epoch, err
 	}
-	epoch, err := fenceMembers(ctx, client, p.listReachable(), history, false)
+	if epoch, err = fenceMembers(ctx, client, p.listReachable(), replica.FenceRequest{Epoch: p.minEpoch, History: history}); err != nil {
+		return epoch, err
+	}
+	fenced, err := p.survey.queryFencedMembers(ctx, client, p.listReachable())
 	if err != nil {
-		return 0, err
+		return epoch, err
 	}
-	fenced, err := queryFencedMembers(ctx, client, p.layout, p.listReachable())
-	if err != nil {
-		return 0, err
-	}
-	seed := selectSeed(fenced)
-	if seed.Inventory.GetLastPosition().IsBefore(p.Seed.Inventory.GetLastPosition()) {
-		return 0, fmt.Errorf("node %d has lost entries since it was queried", p.Seed.Node.ID)
+	seed := p.selectSeed(fenced)
+	if seed.Inventory.GetLastPosition().IsBefore(p.Seed.Inventory.GetLastPosition()) || p.survey.layout.FindNode(seed.Node.ID) == nil {
+		return epoch, fmt.Errorf("the log of node %d has lost entries, or has been overtaken, since it was queried", p.Seed.Node.ID)
 	}
 	p.Seed = seed
-	start := adminapi.EpochStart{Epoch: epoch, Members: p.computeNextLayout().GetMembership(), Fenced: listFencedIDs(fenced)}
+	start := adminapi.EpochStart{Epoch: epoch.number, Members: p.computeNextLayout(epoch.number).GetMembership(), Fenced: listFencedIDs(fenced)}
 	return epoch, adminclient.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, start))
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,47 @@ import (
 
 func newMember(lastTerm raft.Term, lastIndex raft.Index, isRecovering bool) Member {
 	return Member{Inventory: replica.Inventory{LastTerm: lastTerm, Status: replica.Status{LastIndex: lastIndex, IsRecovering: isRecovering}}}
+}
+
+// newLayout returns a layout of the voters ids.
+func newLayout(revision uint64, ids ...raft.NodeID) topology.Layout {
+	layout := topology.Layout{Revision: topology.Revision{Number: revision}, PreferredLeader: ids[0]}
+	for _, id := range ids {
+		layout.Nodes = append(layout.Nodes, topology.Node{ID: id})
+	}
+	return layout
+}
+
+// planMembers numbers members from 1, and plans with a cluster file that lists the first configuredCount.
+func planMembers(members []Member, configuredCount int, options RecoveryOptions) RecoveryPlan {
+	var layout topology.Layout
+	members = slices.Clone(members)
+	for index := range members {
+		member := &members[index]
+		member.Node.ID, member.Inventory.Status.ID = raft.NodeID(index+1), raft.NodeID(index+1)
+		if index < configuredCount {
+			layout.Nodes = append(layout.Nodes, member.Node)
+		}
+		if layout.PreferredLeader == raft.None && !member.Node.IsLearner {
+			layout.PreferredLeader = member.Node.ID
+		}
+	}
+	for index := range members {
+		if inventory := &members[index].Inventory; inventory.Members == nil && members[index].Err == nil {
+			inventory.Members = layout.GetMembership()
+		}
+	}
+	return newRecoveryPlan(newShardSurvey(layout, members), options)
+}
+
+func describePlan(plan RecoveryPlan) string {
+	switch {
+	case plan.Obstacle != nil:
+		return plan.Obstacle.Error()
+	case plan.IsNeeded:
+		return fmt.Sprint(plan.DescribeConsequences())
+	}
+	return "not needed"
 }
 
 func TestRecoveryPlans(t *testing.T) {
@@ -36,8 +78,9 @@ func TestRecoveryPlans(t *testing.T) {
 		{[]Member{intact, following, empty}, "not needed"},
 		{[]Member{intact, empty, empty}, "log of node 1 up to index 10"},
 		{[]Member{intact, newMember(1, 30, true), newMember(2, 11, true)}, "log of node 3 up to index 11"},
-		{[]Member{intact, empty, unreachable}, "MAY BE LOST: every write after index 10"},
-		{[]Member{intact, intact, empty, empty}, "No acknowledged write is lost"},
+		{[]Member{intact, empty, unreachable}, "voters that do not respond (3) may hold later writes"},
+		{[]Member{intact, empty}, "No acknowledged write is lost"},
+		{[]Member{intact, intact, empty, empty}, "MAY BE LOST: every write after index 10"},
 		{[]Member{fenced, fenced, intact}, "MAY BE LOST"},
 		{[]Member{intact, unreachable, unreachable}, "1 voters respond, and 2 must"},
 		{[]Member{intact, empty, {Err: replica.ErrLoading}}, "node 3 is still loading"},
@@ -45,18 +88,7 @@ func TestRecoveryPlans(t *testing.T) {
 		{[]Member{learner, intact, empty, empty}, "log of node 2 up to index 10"},
 		{[]Member{empty, empty, empty}, "use leasekv restore --shard 0"},
 	} {
-		var layout topology.Layout
-		for index := range test.members {
-			member := &test.members[index]
-			member.Node.ID, member.Inventory.Status.ID = raft.NodeID(index+1), raft.NodeID(index+1)
-			layout.Nodes = append(layout.Nodes, member.Node)
-		}
-		actual, plan := "not needed", newRecoveryPlan(layout, test.members, RecoveryOptions{})
-		if plan.Obstacle != nil {
-			actual = plan.Obstacle.Error()
-		} else if plan.IsNeeded {
-			actual = fmt.Sprint(plan.DescribeConsequences())
-		}
+		actual := describePlan(planMembers(test.members, len(test.members), RecoveryOptions{}))
 		if !strings.Contains(actual, test.expected) {
 			t.Errorf("expected %q, actual %q", test.expected, actual)
 		}

@@ -20,8 +20,7 @@ const chunkSize = 256 << 10
 
 // readSlots passes a shard file with the data of slots to consume.
 func (b *Backup) readSlots(ctx context.Context, slots slot.Range, consume func(io.Reader) error) error {
-	first, last := slot.FindShard(slots.First, len(b.Manifest.Shards)), slot.FindShard(slots.Last, len(b.Manifest.Shards))
-	if b.getSlots(first) == slots {
+	if first, _ := b.findShards(slots); b.getSlots(first) == slots {
 		file, err := os.Open(getShardPath(b.Directory, first))
 		if err != nil {
 			return err
@@ -29,6 +28,35 @@ func (b *Backup) readSlots(ctx context.Context, slots slot.Range, consume func(i
 		defer file.Close()
 		return consume(file)
 	}
+	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error { return streamState(state, logTime, consume) })
+}
+
+// findShards returns the range of the backup's shards that hold slots.
+func (b *Backup) findShards(slots slot.Range) (first, last int) {
+	return slot.FindShard(slots.First, len(b.Manifest.Shards)), slot.FindShard(slots.Last, len(b.Manifest.Shards))
+}
+
+// checkMemoryLimit returns an error if one of shards combines several shards of the backup, and would then refuse
+// writes. A shard that was already full at the backup remains restorable.
+func (b *Backup) checkMemoryLimit(ctx context.Context, options Options, shards []int) error {
+	cluster := options.Client.GetCluster()
+	return runForShards(ctx, shards, options.Concurrency, func(ctx context.Context, shard int) error {
+		slots := slot.GetRange(shard, cluster.ShardCount)
+		if first, last := b.findShards(slots); first == last {
+			return nil
+		}
+		return b.mergeSlots(ctx, slots, func(state *kv.State, _ raft.LogTime) error {
+			if usage := state.GetMemoryUsage(); usage >= cluster.MemoryLimit {
+				return fmt.Errorf("the data needs %d bytes of memory, and the limit is %d; nothing was modified: use more shards, or raise memory_limit_mib", usage, cluster.MemoryLimit)
+			}
+			return nil
+		})
+	})
+}
+
+// mergeSlots passes a state with the data of slots to consume.
+func (b *Backup) mergeSlots(ctx context.Context, slots slot.Range, consume func(*kv.State, raft.LogTime) error) error {
+	first, last := b.findShards(slots)
 	// Each shard has its own log clock. The merged shard continues the one that is furthest ahead.
 	logTime := slices.MaxFunc(b.Manifest.Shards[first:last+1], func(a, b ShardSummary) int { return cmp.Compare(a.LogTime, b.LogTime) }).LogTime
 	var cursors []*recordCursor
@@ -50,7 +78,7 @@ func (b *Backup) readSlots(ctx context.Context, slots slot.Range, consume func(i
 	if err := mergeRecords(ctx, state, cursors); err != nil {
 		return err
 	}
-	return streamState(state, logTime, consume)
+	return consume(state, logTime)
 }
 
 // computeTimeShift rounds up, so that expiry times remain whole milliseconds and none is early.

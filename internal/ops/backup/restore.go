@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 // nodeStartTimeout is the wait for the nodes of a cluster that was just started.
@@ -28,6 +28,9 @@ var errIncomplete = errors.New("the restore is incomplete, and the shards that i
 // It fences every shard before it loads any, so that none answers from an empty state meanwhile.
 func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []int) error {
 	shards = selectShards(options.Client.GetCluster(), shards)
+	if err := b.checkMemoryLimit(ctx, options, shards); err != nil {
+		return err
+	}
 	targets, err := inspectTargets(ctx, options.Client, shards)
 	if err != nil {
 		return err
@@ -73,16 +76,17 @@ func (b *Backup) loadShards(ctx context.Context, options Options, shards []int, 
 		return errors.Join(err, errIncomplete)
 	}
 	return runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
-		return waitForEpoch(ctx, client, targets[shard].layout, targets[shard].epoch)
+		return waitForEpoch(ctx, client, targets[shard].layout, targets[shard].epoch, targets[shard].layout.PreferredLeader)
 	})
 }
 
 // restoreTarget is a shard that receives data. Its epoch is set once its members are fenced.
 type restoreTarget struct {
-	layout  topology.Layout
-	members []Member
-	epoch   raft.Epoch
-	history raft.History
+	shardSurvey
+	members  []Member
+	minEpoch raft.Epoch
+	epoch    epochIdentity
+	history  raft.History
 	// isWritten is true if a member refused the fence because a client's write had arrived.
 	isWritten bool
 }
@@ -90,16 +94,17 @@ type restoreTarget struct {
 // fenceShard fences all members. If a write has reached only some of them, the others are fenced
 // and follow no leader any more, so it starts another epoch from the most up-to-date log.
 func (t *restoreTarget) fenceShard(ctx context.Context, client *adminclient.Client) (err error) {
-	if t.epoch, err = fenceMembers(ctx, client, t.members, t.history, true); err == nil {
-		_, err = queryFencedMembers(ctx, client, t.layout, t.members)
+	if t.epoch, err = fenceMembers(ctx, client, t.members, replica.FenceRequest{Epoch: t.minEpoch, History: t.history, RequiresNoData: true}); err == nil {
+		_, err = t.queryFencedMembers(ctx, client, t.members)
 		return err
 	}
-	layout, members := findNewestLayout(ctx, client, t.layout.Shard)
+	survey := surveyShard(ctx, client, t.layout.Shard)
+	members := survey.listMembers(survey.listPossibleLayouts()...)
 	if t.isWritten = findFailure(members) == nil && slices.ContainsFunc(members, hasData); !t.isWritten {
 		return err
 	}
-	isFenced := slices.ContainsFunc(members, func(member Member) bool { return member.Inventory.Status.Epoch >= t.epoch })
-	plan := newRecoveryPlan(layout, members, RecoveryOptions{isUnconditional: isFenced})
+	isFenced := slices.ContainsFunc(members, func(member Member) bool { return member.Inventory.Status.Epoch >= t.epoch.number })
+	plan := newRecoveryPlan(survey, RecoveryOptions{isUnconditional: isFenced})
 	if !plan.IsNeeded || plan.Obstacle != nil {
 		return plan.Obstacle
 	}
@@ -124,7 +129,8 @@ func inspectTargets(ctx context.Context, client *adminclient.Client, shards []in
 	targets := make([]restoreTarget, client.GetCluster().ShardCount)
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		return adminclient.RetryUntilSuccess(ctx, func() error {
-			targets[shard].layout, targets[shard].members = findNewestLayout(ctx, client, shard)
+			survey := surveyShard(ctx, client, shard)
+			targets[shard] = restoreTarget{shardSurvey: survey, members: survey.listMembers(survey.listPossibleLayouts()...)}
 			return findFailure(targets[shard].members)
 		})
 	})
@@ -164,7 +170,7 @@ func checkNoData(targets []restoreTarget, shards []int) (err error) {
 func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
 	seed := *target.layout.FindNode(target.layout.PreferredLeader)
 	err := b.readSlots(ctx, slot.GetRange(target.layout.Shard, options.Client.GetCluster().ShardCount), func(input io.Reader) error {
-		start := adminapi.EpochStart{Epoch: target.epoch, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
+		start := adminapi.EpochStart{Epoch: target.epoch.number, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
 		return adminclient.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
 	})
 	if err == nil {

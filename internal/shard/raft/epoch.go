@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -62,7 +63,11 @@ func (c *Core) HasUnappliedCommands() bool {
 // FenceEpoch makes this node a voter of epoch, even if it was recovering. It keeps the log, but no
 // longer acknowledges or elects a leader of an earlier epoch. A node is fenced at most once for
 // each epoch, so of two commands that chose the same one, only one can fence a majority.
-func (c *Core) FenceEpoch(epoch Epoch, history History) error {
+// promiseDuration is the longest promise that the caller knows any member to have made.
+func (c *Core) FenceEpoch(epoch Epoch, history History, promiseDuration time.Duration) error {
+	if promiseDuration > maxPromiseDuration {
+		return fmt.Errorf("%w: the promise duration %v exceeds %v", ErrInvalidTiming, promiseDuration, maxPromiseDuration)
+	}
 	// The term alone proves no earlier fence, since it spreads from the peers that are fenced.
 	if epoch > MaxEpoch || epoch < c.state.Term.GetEpoch() || epoch <= c.state.Promise.Term.GetEpoch() {
 		return fmt.Errorf("%w: epoch %d must exceed the node's epoch %d and be at most %d", ErrWrongEpoch, epoch, c.state.Term.GetEpoch(), MaxEpoch)
@@ -70,7 +75,7 @@ func (c *Core) FenceEpoch(epoch Epoch, history History) error {
 	c.enterHistory(history, epoch)
 	c.state.IsRecovering, c.state.IsRollbackSuspected = false, false
 	c.state.Generation = epoch.getGeneration()
-	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: epoch.getFirstTerm(), Duration: c.config.Timing.ElectionTimeout}
+	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: epoch.getFirstTerm(), Duration: max(promiseDuration, c.GetLastPromise().Duration)}
 	c.emitEvent(EventEpochFenced, None)
 	return nil
 }
@@ -102,7 +107,7 @@ func (c *Core) CommitObsoleteLog() {
 // StartEpoch is InstallSnapshot for a result of DescribeEpochStart. A majority must be fenced.
 //
 // The fenced nodes may have forgotten promises, but no lease of an earlier epoch has been renewed
-// since. Only the seed can be the first leader, so its own promise of one election timeout, which
+// since. Only the seed can be the first leader, so the promise from its fence, which
 // a restart assumes again (L5), outlasts every such lease.
 func (c *Core) StartEpoch(now clock.Reading, snapshot SnapshotMetadata) error {
 	c.now = now

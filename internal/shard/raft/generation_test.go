@@ -121,7 +121,7 @@ func TestGenerationOfNonMemberAppendsNoEntry(t *testing.T) {
 func TestEpochSupersedesOtherDirectoriesOfFencedNodes(t *testing.T) {
 	network, _ := supersedeNode3(t)
 	seed := network.nodes[0].core
-	require.NoError(t, seed.FenceEpoch(1, History{}))
+	require.NoError(t, seed.FenceEpoch(1, History{}, 0))
 	snapshot, err := seed.DescribeEpochStart(1, network.members, []NodeID{1, 2})
 	require.NoError(t, err)
 	fenced := seed.state.Generation

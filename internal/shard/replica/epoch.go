@@ -11,40 +11,8 @@ import (
 // ErrHasData is the refusal to restore a backup over keys or request IDs.
 var ErrHasData = errors.New("the node holds data")
 
-// Inventory describes what a replica holds, for the choice of the state that starts an epoch.
-type Inventory struct {
-	Status Status `json:"status"`
-	// LastTerm is the term of the entry at Status.LastIndex.
-	LastTerm raft.Term `json:"last_term"`
-	// KnownCommit is the entry at Status.KnownCommitIndex.
-	KnownCommit raft.Position `json:"known_commit"`
-	// LogTime is that of the last applied entry.
-	LogTime raft.LogTime    `json:"log_time_ns"`
-	Members raft.Membership `json:"members"`
-	// HasData is true if there is a key, a request ID, or a command that is not yet applied.
-	HasData bool `json:"has_data"`
-}
-
-// GetLastPosition returns the position of the last log entry.
-func (i *Inventory) GetLastPosition() raft.Position {
-	return raft.Position{Index: i.Status.LastIndex, Term: i.LastTerm}
-}
-
-// GetInventory returns the current inventory, or ErrLoading.
-func (r *Replica) GetInventory() (Inventory, error) {
-	if !r.isLoaded {
-		return Inventory{}, ErrLoading
-	}
-	members, _ := r.core.GetMembership()
-	return Inventory{
-		Status: r.GetStatus(), LastTerm: r.core.GetLastPosition().Term, LogTime: r.core.DescribeApplied().Time,
-		Members: members, HasData: r.hasData(), KnownCommit: r.core.GetStatus().KnownCommit,
-	}, nil
-}
-
-func (r *Replica) hasData() bool {
-	return r.state.CountKeys()+r.state.CountRequestIDs() > 0 || r.core.HasUnappliedCommands() || r.receiver.current != nil
-}
+// ErrShardResumed is the refusal to fence a node that has followed a leader, or another command, since the plan.
+var ErrShardResumed = errors.New("the shard has had a leader or another recover since it was examined")
 
 // FenceRequest holds the parameters of FenceEpoch.
 type FenceRequest struct {
@@ -56,6 +24,9 @@ type FenceRequest struct {
 	RequiresNoData bool `json:"requires_no_data"`
 	// History is that of the new epoch. It is zero if the command or a member is of a release without histories.
 	History raft.History `json:"history,omitzero"`
+	// Observed merges the inventories on which the command has decided. Unless RequiresNoData is set, a node
+	// that knows of a later leader refuses. It is zero from a command of an earlier release.
+	Observed Leadership `json:"observed,omitzero"`
 }
 
 // FenceEpoch ends the earlier epochs on this node, and calls done once that is durable.
@@ -77,12 +48,15 @@ func (r *Replica) applyFence(request FenceRequest) error {
 	if request.RequiresNoData && r.hasData() {
 		return ErrHasData
 	}
+	if !request.RequiresNoData && request.Observed != (Leadership{}) && r.getLeadership().HasAdvancedSince(request.Observed) {
+		return ErrShardResumed
+	}
 	if local := r.GetHistory(); request.History == (raft.History{}) {
 		request.History = raft.History{Origin: local.Origin, InitRecordHash: local.InitRecordHash}
 	} else if err := request.History.CheckOrigin(local); err != nil && !request.RequiresNoData && r.core.GetLastPosition().Index > 0 {
 		return err
 	}
-	if err := r.core.FenceEpoch(request.Epoch, request.History); err != nil {
+	if err := r.core.FenceEpoch(request.Epoch, request.History, request.Observed.PromiseDuration); err != nil {
 		return err
 	}
 	r.endReceive()

@@ -25,3 +25,11 @@ func (h *hashHistory) findHash(index raft.Index) (stored indexedHash, found bool
 func (h *hashHistory) containsHash(expected indexedHash) bool {
 	return h[expected.index%hashHistorySize] == expected
 }
+
+// restoreHashes starts the history with the hashes from the replay of the log. Restarted nodes
+// have applied different indexes, and could otherwise not be compared.
+func (r *Replica) restoreHashes(replayed *hashHistory) {
+	r.refreshHash()
+	r.hashes.own = *replayed
+	r.hashes.own.addHash(r.hashes.newest)
+}

@@ -14,6 +14,7 @@ var ErrLoading = errors.New("the node is still loading its data")
 func (r *Replica) loadState() {
 	state := r.newState()
 	var contents storage.Contents
+	var hashes hashHistory
 	r.options.Executor.Run(func() (err error) {
 		restoreChunk := func(chunk []byte) error { return classifyDecodeError(state.RestoreChunk(chunk), firstLogIndex) }
 		if contents, err = r.options.Store.LoadContents(restoreChunk); err != nil {
@@ -27,6 +28,7 @@ func (r *Replica) loadState() {
 		}
 		var result kv.Result
 		for i := range contents.Commit - contents.Snapshot.Index {
+			hashes.addHash(indexedHash{contents.Snapshot.Index + i, state.GetHash()})
 			if err := applyEntry(state, &contents.Entries[i], &result, nil); err != nil {
 				return err
 			}
@@ -38,17 +40,18 @@ func (r *Replica) loadState() {
 			state.Close()
 			return
 		}
-		r.finishLoad(state, &contents)
+		r.finishLoad(state, &contents, &hashes)
 	})
 }
 
 // IsLoaded reports whether the state and the log have been read from storage.
 func (r *Replica) IsLoaded() bool { return r.isLoaded }
 
-func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents) {
+func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes *hashHistory) {
 	r.state.Close()
 	r.state, r.isLoaded = state, true
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
+	r.restoreHashes(hashes)
 	r.deriveHistory()
 	if r.options.Store.IsRecoveryRequestRepeated() {
 		r.options.Logger.Warn("--recover was also given at the previous start, so this node waits for every voter: remove the flag unless the volume was rolled back again")

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+func (n *testNode) requestFence(observed Leadership) error {
+	return n.applyFence(FenceRequest{Epoch: 1, DirectoryID: n.options.Store.GetDirectoryID(), Observed: observed})
+}
+
+func TestFenceIsRefusedAfterAnElectionSinceTheInventory(t *testing.T) {
+	shard := startTestNodes(t, 3)
+	observed := shard[1].getLeadership()
+	runShard(shard, 3*time.Second)
+	require.ErrorIs(t, shard[1].requestFence(observed), ErrShardResumed)
+	require.NoError(t, shard[1].requestFence(shard[0].getLeadership()))
+}
+
+func TestSeedWaitsForTheLongestPromise(t *testing.T) {
+	promiseDuration := 3 * raft.NewDefaultTiming().ElectionTimeout
+	for name, isStored := range map[string]bool{"stored by the seed": true, "reported by the command": false} {
+		t.Run(name, func(t *testing.T) {
+			shard := startTestNodes(t, 2)
+			seed := shard[1]
+			runShard(shard, 3*time.Second)
+			observed := seed.getLeadership()
+			if observed.PromiseDuration = promiseDuration; isStored {
+				seed.ReceiveMessage(&raft.Message{Type: raft.MessageAppend, From: 1, To: 2, Term: observed.Term, History: seed.GetHistory(), Duration: promiseDuration})
+				observed = Leadership{}
+			}
+			require.NoError(t, seed.requestFence(observed))
+			require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil))
+			elapsed := seed.runUntil(2*promiseDuration, seed.IsLeader)
+			require.True(t, seed.IsLeader())
+			require.GreaterOrEqual(t, elapsed, promiseDuration)
+		})
+	}
+}
+
+func TestInventoryHasTheHashesOfReplayedEntries(t *testing.T) {
+	n := startTestNodes(t, 1)[0]
+	for range 4 {
+		n.runFor(time.Second)
+		require.NoError(t, n.proposeValue())
+	}
+	expected := n.listDigests()
+	n.runFor(time.Second)
+	n.Close()
+	require.NoError(t, n.options.Store.Close())
+	n.startProcess()
+	n.runUntil(time.Second, n.IsLoaded)
+	require.Equal(t, expected[:len(expected)-1], n.listDigests()[:len(expected)-1])
+}
