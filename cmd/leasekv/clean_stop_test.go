@@ -40,12 +40,15 @@ func TestRecoverFlagLeftOnEveryMachineSurvivesFullRestart(t *testing.T) {
 	writeSample(t, dialCluster(t, d.client.GetCluster()))
 	for index, name := range []string{"a", "b", "c"} {
 		require.NoError(t, processes[index].Stop())
-		processes[index] = d.startMachine(name, "--recover")
+		processes[index] = d.startMachine(name, "--recover=first")
 		waitUntilHealthy(t, d.client)
 	}
 	stopProcesses(t, processes)
 
-	d.startAllMachines("--recover")
+	d.startMachine("a", "--recover=first")
+	d.startMachine("b", "--recover=first")
+	writeKey(t, d.client, 0, "with one machine down")
+	d.startMachine("c", "--recover=first")
 	waitUntilHealthy(t, d.client)
 	requireSample(t, dialCluster(t, d.client.GetCluster()))
 }

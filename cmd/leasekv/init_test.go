@@ -96,7 +96,7 @@ func TestNodeRecoverFlagForcesRecovery(t *testing.T) {
 	writeKey(t, cluster.Admin, 1, "value")
 	require.NoError(t, cluster.Process.Stop())
 	testcluster.StartCommand(t, "node", "--config", cluster.Directory.GetClusterFile(), "--id", "1",
-		"--data-dir", cluster.Directory.GetNodeDirectory(1), "--recover")
+		"--data-dir", cluster.Directory.GetNodeDirectory(1), "--recover=first")
 	if actual := getStatus(t, cluster.Admin, cluster.Topology.Nodes[0]).Replica; !actual.IsRecovering {
 		t.Errorf("expected a recovering node, actual %+v", actual)
 	}
@@ -109,7 +109,7 @@ func TestMachineRecoverFlagAppliesToTheFirstStartOfEachNode(t *testing.T) {
 	for _, process := range processes {
 		require.NoError(t, process.Stop())
 	}
-	d.startMachine("a", "--recover")
+	d.startMachine("a", "--recover=first")
 	nodes := d.client.GetCluster().GetMachineNodes("a")
 	for _, node := range nodes {
 		testcluster.RequireSubstrings(t, getStatus(t, d.client, node).Replica.RecoveryCause, "--recover")

@@ -8,8 +8,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
 )
 
-const recoverUsage = "catch up before voting; required for the first start after the volume was rolled back to a snapshot"
-
 func newNodeCommand() *cobra.Command {
 	var (
 		options                  node.Options
@@ -47,9 +45,9 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.UintVar(&id, "id", 0, "`ID` of this node in the cluster file")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
-	flags.BoolVar(&options.ForceRecovery, "recover", false, recoverUsage)
-	flags.BoolVar(&options.FollowsForcedRecovery, "after-recover", false, "set by leasekv machine --recover when it restarts a node")
-	flags.Lookup("after-recover").Hidden = true
+	registerRecoverFlag(flags, &options.RecoveryID)
+	flags.BoolVar(&options.AllowsEmptyRecovery, "allow-empty-recovery", false, "set by leasekv machine --recover, which has checked that the volume is mounted")
+	flags.Lookup("allow-empty-recovery").Hidden = true
 	flags.BoolVar(&options.PlacesByRole, "place-by-role", false, "use the lower two thirds of the CPUs while leading and the rest otherwise, for many nodes on one host")
 	flags.BoolVar(&options.LoadsOnAllCPUs, "load-on-all-cpus", false, "with --place-by-role, load the data on all CPUs of the host while the shard has no leader")
 	markFlagsRequired(command, "config", "id", "data-dir")

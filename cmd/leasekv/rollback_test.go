@@ -13,10 +13,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// captureSegments returns a function that writes the present log of a node back in place. Like a
-// rollback at block level, that looks like a crash, provided that the node has not restarted since.
+// captureSegments returns a function that writes the present log of a node back in place. A temporary manifest
+// explains the new modification times. So after removeBootRecords this looks like a power loss, as a rollback
+// at block level does, provided that the node has not restarted since.
 func captureSegments(t *testing.T, directory string) (rollBack func()) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(directory, "segment-*"))
@@ -30,6 +32,17 @@ func captureSegments(t *testing.T, directory string) (rollBack func()) {
 		for index, path := range paths {
 			require.NoError(t, os.WriteFile(path, contents[index], 0o600))
 		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "temporary-manifest"), nil, 0o600))
+	}
+}
+
+// removeBootRecords makes the next start of each of nodes, which are running, the first after a reboot.
+func removeBootRecords(t *testing.T, client *adminclient.Client, nodes ...topology.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		path, err := vfs.GetVolatilePath(getStatus(t, client, node).Replica.DirectoryID.String())
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(path))
 	}
 }
 
@@ -55,6 +68,7 @@ func TestRecoverAShardThatWaitsForALostCommit(t *testing.T) {
 	for range 5 {
 		writeKey(t, cluster.Admin, 0, "lost")
 	}
+	removeBootRecords(t, cluster.Admin, holder, rolledBack)
 	require.NoError(t, cluster.Faults.KillAndHold(ctx, nodes[:2]))
 	rollBack()
 	// Changed file attributes make the holder recover: it answers from its log, but cannot pass it on.

@@ -43,12 +43,12 @@ type Options struct {
 	// EnableFaults accepts injected faults and records the intervals of lease reads. It is off because an
 	// injected clock fault can cause stale reads. Turn it on only in tests (journal/fault-signals.md).
 	EnableFaults bool
-	// ForceRecovery makes the node catch up before it votes, whatever its directory holds. It is off
-	// because a majority that recovers at once stops its shard. Turn it on after a rollback of the volume at
-	// block level, which the node cannot distinguish from a crash (journal/copy-detection.md).
-	ForceRecovery bool
-	// FollowsForcedRecovery is that of storage.Options.
-	FollowsForcedRecovery bool
+	// A new RecoveryID makes the node catch up before it votes, whatever its directory holds. It is empty
+	// because a majority that recovers at once stops its shard. Set it after a rollback of the volume at
+	// block level, which the node cannot distinguish from a power loss (journal/bug-rollback-without-holders.md).
+	RecoveryID string
+	// AllowsEmptyRecovery is that of storage.Options.
+	AllowsEmptyRecovery bool
 	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
 	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).
 	PlacesByRole bool
@@ -132,13 +132,13 @@ func (n *node) openStorage() (err error) {
 	n.meter = newMeter(n.executor)
 	err = retryWhileHeld(func() (err error) {
 		n.store, err = storage.Open(storage.Options{
-			FS:                    vfs.OS,
-			Executor:              n.meter,
-			Directory:             n.options.DataDirectory,
-			Identity:              storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
-			ForceRecovery:         n.options.ForceRecovery,
-			FollowsForcedRecovery: n.options.FollowsForcedRecovery,
-			Logger:                n.logger,
+			FS:                  vfs.OS,
+			Executor:            n.meter,
+			Directory:           n.options.DataDirectory,
+			Identity:            storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
+			RecoveryID:          n.options.RecoveryID,
+			AllowsEmptyRecovery: n.options.AllowsEmptyRecovery,
+			Logger:              n.logger,
 		})
 		return err
 	})

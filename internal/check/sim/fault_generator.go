@@ -73,6 +73,10 @@ var faults = []fault{
 	{"bit-flip-while-running", 1, (*faultGenerator).flipBitWhileRunning},
 	{"rollback-with-recover", 1, (*faultGenerator).rollBackWithRecovery},
 	{"rollback-with-repeated-recover", 1, (*faultGenerator).rollBackWithRepeatedRecovery},
+	{"rollback-within-boot", 2, (*faultGenerator).rollBackWithinBoot},
+	{"overwritten-segments", 1, (*faultGenerator).overwriteChangedFiles},
+	{"attribute-change", 1, (*faultGenerator).changeAttributes},
+	{"file-deleted-while-running", 1, (*faultGenerator).deleteFileWhileRunning},
 	{"rollback", 2, (*faultGenerator).rollBackUnnoticed},
 }
 

@@ -3,12 +3,12 @@ package sim
 import "time"
 
 // rollBackWithRepeatedRecovery starts target with --recover, takes an image once it has recovered,
-// and later returns to that image, so that the next --recover is a repetition.
+// and later returns to that image, which holds the earlier ID. The flag stays in place afterwards.
 func (i *faultGenerator) rollBackWithRepeatedRecovery(target *node, duration time.Duration) bool {
 	if !i.stopForDamage(target, 0) {
 		return false
 	}
-	target.forcesRecovery = true
+	target.forcesRecovery, target.keepsRecoverFlag = true, true
 	i.runUntil(i.scaleTimeout(0.3), func() bool { return !target.isDamaged })
 	i.images[target], i.imagePromotionCounts[target] = target.disk.CaptureImage(dataDirectory), 0
 	i.startTraffic()

@@ -7,7 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// rollBackUnnoticed rolls a volume back at block level, which looks like a crash. It is within
+// rollBackUnnoticed rolls a volume back at block level, across a reboot, which looks like a power loss. It is within
 // the fault model only while a node that holds the newer writes can be reached. So until one has
 // answered, all faults end, except that the tolerated number of nodes may be down. From then until target has
 // caught up, the only further faults are those of runHolderCut. A volume from before a promotion is left
@@ -17,6 +17,7 @@ func (i *faultGenerator) rollBackUnnoticed(target *node, duration time.Duration)
 	if i.paths[pathLearnerPromoted] > i.imagePromotionCounts[target] || !i.stopForDamage(target, 0) {
 		return false
 	}
+	target.endProcess(exitPowerLoss, 0)
 	target.disk.RollBack(dataDirectory, image)
 	i.endFaults()
 	spareCount := i.countTolerated() - len(i.listDamaged())

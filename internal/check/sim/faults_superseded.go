@@ -43,18 +43,18 @@ func (i *faultGenerator) resumeReplacedProcess(target *node, duration time.Durat
 }
 
 // returnToEarlierDirectory runs target on an empty directory, and then on its original one.
-// A pending --recover applies to the original directory too: that may be a rolled-back volume, whose
-// first start requires the flag, and the start on the empty directory clears forcesRecovery.
+// The original may be a rolled-back volume, whose --recover is removed after the first start that succeeds.
 func (i *faultGenerator) returnToEarlierDirectory(target *node, duration time.Duration) bool {
 	if !i.stopForDamage(target, 0) {
 		return false
 	}
-	original, isRecoveryPending := target.disk.CaptureImage(dataDirectory), target.forcesRecovery
+	original := target.disk.CaptureImage(dataDirectory)
+	target.isUnmounted = true
 	target.disk.Wipe(dataDirectory)
 	i.runReplacement(target, duration)
 	target.endProcess(exitPowerLoss, 0)
 	target.disk.RollBack(dataDirectory, original)
-	target.forcesRecovery = target.forcesRecovery || isRecoveryPending
+	target.isUnmounted = false
 	target.isDamaged, target.mayBeSuperseded = true, true
 	i.runFor(i.scaleTimeout(drawElement(i.random, 0, 1.8)))
 	return true
@@ -68,13 +68,18 @@ func (i *faultGenerator) runReplacement(replacement *node, duration time.Duratio
 		return
 	}
 	i.pollUntil(i.scaleTimeout(1.5), func() bool { return replacement.isLoaded() && replacement.process.isDurableVoter() })
-	lagging := slices.DeleteFunc(drawPermutation(i.random, i.nodes), func(n *node) bool { return n == replacement || n.isLeader() })
+	i.separateFromHolders(replacement)
+}
+
+// separateFromHolders commits writes that a minority lacks, and then leaves target with only that minority.
+func (i *faultGenerator) separateFromHolders(target *node) {
+	lagging := slices.DeleteFunc(drawPermutation(i.random, i.nodes), func(n *node) bool { return n == target || n.isLeader() })
 	lagging = lagging[:min(len(lagging), i.settings.NodeCount/2)]
 	span := i.scaleTimeout(0.05)
 	i.partitionSide(lagging, span)
 	i.scheduleWrites(3, span/2)
 	i.runFor(span)
-	i.partitionSide(append(lagging, replacement), i.scaleTimeout(2))
+	i.partitionSide(append(lagging, target), i.scaleTimeout(2))
 }
 
 // listMachines returns the nodes and the duplicates.

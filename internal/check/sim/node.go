@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,9 +34,13 @@ type node struct {
 	process   *process
 	startTime time.Duration
 	// restartDelay follows an exit that a disk fault causes.
-	restartDelay   time.Duration
-	forcesRecovery bool
-	hasOlderBuild  bool
+	restartDelay  time.Duration
+	hasOlderBuild bool
+	// forcesRecovery gives the next start a new recoveryID, which later starts repeat if keepsRecoverFlag is true.
+	forcesRecovery, keepsRecoverFlag bool
+	recoveryID                       string
+	// isUnmounted is true while the directory is an empty mount point.
+	isUnmounted bool
 
 	// Until laggingUntil, each iteration of the event loop takes loopLag.
 	loopLag, laggingUntil time.Duration
@@ -160,11 +165,21 @@ func (n *node) startProcess() {
 	c.writeTrace("%v starts", n)
 	p := &process{node: n}
 	n.hasDiskFault = n.hasDiskFault || n.isDiskFull
+	if n.forcesRecovery {
+		n.recoveryID = fmt.Sprint(c.now, n.disk.CountOperations())
+	} else if !n.keepsRecoverFlag || n.isForeign {
+		n.recoveryID = ""
+	}
 	store, err := storage.Open(storage.Options{
 		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
-		ForceRecovery: n.forcesRecovery, Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
+		RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
+		Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
 		FeatureVersion: new(n.getBuildVersion()),
 	})
+	if errors.Is(err, storage.ErrNothingToRecover) {
+		n.endProcess(exitKill, c.scaleTimeout(0.2))
+		return
+	}
 	if err != nil {
 		c.countPath(pathExitDuringOpen)
 		n.exitOnDiskFault(err)
@@ -180,7 +195,8 @@ func (n *node) startProcess() {
 		OnApply: func(entry *raft.Entry) { c.checkApplied(n, entry) },
 		OnEvent: func(event raft.Event) { c.checkEvent(n, event) },
 
-		OnRouteChange: p.handleRouteChange,
+		OnRouteChange:     p.handleRouteChange,
+		FileCheckInterval: cmp.Or(c.settings.FileCheckInterval, 24*time.Hour),
 	})
 	p.startSessions()
 	c.reportConnections(n)

@@ -206,7 +206,7 @@ func (s *script) startNode(n *node, a arguments) {
 		n.timing = raft.Timing{ElectionTimeout: timeout, LeaseDuration: timeout * 9 / 10, MaxClockDrift: n.timing.MaxClockDrift, HeartbeatInterval: timeout / 40}
 	}
 	n.setDiskFull(false)
-	n.startTime, n.forcesRecovery = s.now, a.hasFlag("recover")
+	n.startTime, n.forcesRecovery, n.keepsRecoverFlag = s.now, a.hasFlag("recover"), a.hasFlag("leftover-recover")
 	n.isDamaged = n.isDamaged || n.forcesRecovery
 }
 

@@ -17,6 +17,8 @@ type settings struct {
 	IsQuorumRead    bool
 	RequestTimeout  time.Duration
 	RebalanceDelay  time.Duration
+	// FileCheckInterval is 0 in a run in which no other program changes the files of a running node.
+	FileCheckInterval time.Duration
 
 	// Without faults, a message or a disk job takes between its latency and Jitter times more.
 	LinkLatency, DiskLatency time.Duration
@@ -41,6 +43,7 @@ func drawSettings(seed uint64) settings {
 		NodeCount:         nodeCount,
 		PreferredLeader:   raft.NodeID(random.IntN(nodeCount + 1)),
 		Timing:            timing,
+		FileCheckInterval: timing.ElectionTimeout / 4,
 		IsQuorumRead:      random.drawBool(0.2),
 		RequestTimeout:    drawElement(random, 1500*time.Millisecond, timing.ElectionTimeout*15/100),
 		LinkLatency:       random.drawLogUniform(20*time.Microsecond, timing.ElectionTimeout/500),

@@ -103,10 +103,8 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	if s.EnableFaults {
 		command.Args = append(command.Args, "--enable-faults")
 	}
-	if s.ForcesRecovery && !s.isReady.Load() {
-		command.Args = append(command.Args, "--recover")
-	} else if s.ForcesRecovery {
-		command.Args = append(command.Args, "--after-recover")
+	if s.RecoveryID != "" {
+		command.Args = append(command.Args, "--recover="+s.RecoveryID, "--allow-empty-recovery")
 	}
 	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.selectNodes(s.cluster.Load()))) {
 		command.Args = append(command.Args, "--place-by-role")

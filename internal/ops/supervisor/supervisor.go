@@ -29,9 +29,9 @@ type Options struct {
 	// IsJoining lets RunMachine start on a machine that has no nodes yet. It is off so that a misspelled
 	// machine name is an error. Turn it on for a machine that leasekv member will fill (journal/switches.md).
 	IsJoining bool
-	// ForcesRecovery starts the nodes with --recover until the supervisor is ready. See node.Options.ForceRecovery.
-	ForcesRecovery bool
-	Logger         *slog.Logger
+	// RecoveryID is passed to every start of every node. See node.Options.RecoveryID.
+	RecoveryID string
+	Logger     *slog.Logger
 	// OnReady is called at most once, on another goroutine.
 	OnReady func(cluster *topology.Cluster)
 }
@@ -83,6 +83,9 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 		}
 	}
 	s.machineName, s.clusterFile, s.client, s.nodes = machineName, clusterFile, adminclient.NewMachineClient(cluster, machineName), nodes
+	if err := s.checkRecoveryTarget(); err != nil {
+		return err
+	}
 	if err := s.client.CheckCredentials(); err != nil {
 		return err
 	}

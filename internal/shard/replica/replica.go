@@ -84,6 +84,8 @@ type Options struct {
 	MaxBatchInterval time.Duration
 	// DeferInterval is raft.Config.DeferInterval.
 	DeferInterval time.Duration
+	// FileCheckInterval bounds how long the node runs without noticing that another program has changed its files.
+	FileCheckInterval time.Duration
 
 	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
@@ -128,7 +130,8 @@ type Replica struct {
 	// syncWaiters run once the hard state is durable.
 	syncWaiters []func(error)
 	// stepTime is the earliest time of the next background step.
-	stepTime clock.Instant
+	stepTime      clock.Instant
+	fileCheckTime clock.Instant
 
 	snapshots snapshotter
 	senders   []*snapshotSender
@@ -149,6 +152,7 @@ func New(options Options) *Replica {
 	options.SnapshotChunkSize = cmp.Or(options.SnapshotChunkSize, defaultSnapshotChunkSize)
 	options.MaxBatchInterval = cmp.Or(options.MaxBatchInterval, defaultMaxBatchInterval)
 	options.DeferInterval = cmp.Or(options.DeferInterval, defaultDeferInterval)
+	options.FileCheckInterval = cmp.Or(options.FileCheckInterval, defaultFileCheckInterval)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	r := &Replica{options: options, random: rand.New(rand.NewPCG(options.Seed, ^uint64(options.ID)))}
 	r.clock.source, r.options.Clock = options.Clock, &r.clock
@@ -162,6 +166,7 @@ func New(options Options) *Replica {
 	r.options.Network = historyNetwork{r.options.Network, r}
 	r.policy = r.newPolicy()
 	r.deriveHistory()
+	r.fileCheckTime = options.Clock.Now().Raw.Add(options.FileCheckInterval)
 	r.loadState()
 	return r
 }
@@ -294,7 +299,7 @@ func (r *Replica) advanceBackground() clock.Instant {
 	if !r.isLoaded {
 		return clock.Never
 	}
-	deadline := min(r.advanceSenders(), r.advanceReceiver())
+	deadline := min(r.advanceSenders(), r.advanceReceiver(), r.advanceFileCheck())
 	if r.now < r.stepTime {
 		return min(deadline, r.stepTime)
 	}

@@ -60,6 +60,8 @@ func (b *batch) getLastIndex() raft.Index {
 //	checksum (4 bytes) | segment ID (8) | batch number (8) | sector index (4) | sector count (4) |
 //	part size (2) | part of the payload, padded with zeros (482)
 //
+// The last 8 bytes of the padding of the last sector hold the write time (write_time.go), or 0 if it is unknown.
+//
 // Integers are little-endian. The checksum is the CRC-32C of the rest of the sector, with the
 // sector's position in the file as its initial value. Zero sectors fill the last block.
 //
@@ -68,6 +70,7 @@ func (b *batch) getLastIndex() raft.Index {
 const (
 	sectorHeaderSize  = 30
 	sectorPayloadSize = vfs.SectorSize - sectorHeaderSize
+	writeTimeSize     = 8
 )
 
 type sectorKind uint8
@@ -86,6 +89,14 @@ type sector struct {
 	part         []byte
 }
 
+// getWriteTime returns the write time of the batch that s ends. An earlier release may have left no room for it.
+func (s sector) getWriteTime() int64 {
+	if len(s.part) > sectorPayloadSize-writeTimeSize {
+		return 0
+	}
+	return int64(binary.LittleEndian.Uint64(s.part[:sectorPayloadSize][sectorPayloadSize-writeTimeSize:]))
+}
+
 // zeroBlocks is never modified, so it occupies no resident memory.
 var zeroBlocks = vfs.AllocateBlocks(transferSize)
 
@@ -93,7 +104,7 @@ var zeroBlocks = vfs.AllocateBlocks(transferSize)
 func isZero(data []byte) bool { return bytes.Equal(data, zeroBlocks[:len(data)]) }
 
 func countSectors(payloadSize int) int {
-	return (payloadSize + sectorPayloadSize - 1) / sectorPayloadSize
+	return (payloadSize + writeTimeSize + sectorPayloadSize - 1) / sectorPayloadSize
 }
 
 // getFramedSize returns the disk bytes that a payload occupies.
@@ -112,7 +123,7 @@ func framePayload(blocks, payload []byte, segmentID, batchNumber uint64, offset 
 	clear(blocks[max(sectorCount-1, 0)*vfs.SectorSize:])
 	for index := range sectorCount {
 		data := blocks[index*vfs.SectorSize:][:vfs.SectorSize]
-		partSize := copy(data[sectorHeaderSize:], payload[index*sectorPayloadSize:])
+		partSize := copy(data[sectorHeaderSize:], payload[min(index*sectorPayloadSize, len(payload)):])
 		binary.LittleEndian.PutUint64(data[4:], segmentID)
 		binary.LittleEndian.PutUint64(data[12:], batchNumber)
 		binary.LittleEndian.PutUint32(data[20:], uint32(index))
@@ -120,6 +131,14 @@ func framePayload(blocks, payload []byte, segmentID, batchNumber uint64, offset 
 		binary.LittleEndian.PutUint16(data[28:], uint16(partSize))
 		binary.LittleEndian.PutUint32(data, computeSectorChecksum(data, offset+int64(index)*vfs.SectorSize))
 	}
+}
+
+// setWriteTime adds writeTime to the result of framePayload.
+func setWriteTime(blocks []byte, payloadSize int, offset, writeTime int64) {
+	start := (countSectors(payloadSize) - 1) * vfs.SectorSize
+	data := blocks[start:][:vfs.SectorSize]
+	binary.LittleEndian.PutUint64(data[vfs.SectorSize-writeTimeSize:], uint64(writeTime))
+	binary.LittleEndian.PutUint32(data, computeSectorChecksum(data, offset+int64(start)))
 }
 
 // parseSector classifies the sector that was read from offset.

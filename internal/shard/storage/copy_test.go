@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -22,6 +23,13 @@ func (n *testNode) runScript(script string) {
 	}
 }
 
+// removeBootRecord has the effect of a reboot on a stopped node.
+func (n *testNode) removeBootRecord() {
+	path, err := vfs.GetVolatilePath(n.store.GetDirectoryID().String())
+	require.NoError(n, err)
+	require.NoError(n, os.Remove(path))
+}
+
 // newRealNode returns a running node on the real file system, with space for 60 more batches in its
 // segment: between a backup and its restore, nothing else need change.
 func newRealNode(t *testing.T) *testNode {
@@ -37,8 +45,6 @@ func newRealNode(t *testing.T) *testNode {
 func TestRealCopyToolsAreDetected(t *testing.T) {
 	for name, tool := range map[string]struct {
 		backup, restore string
-		// needsRestart marks the documented limit: the backup must precede the last manifest update.
-		needsRestart bool
 	}{
 		"cp -a beside":        {backup: "cp -a node backup", restore: "mv node old; mv backup node"},
 		"cp -a after removal": {backup: "cp -a node backup", restore: "rm -r node; cp -a backup node"},
@@ -51,7 +57,7 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 		"rsync -a inplace":    {backup: "rsync -a node/ backup/", restore: "rsync -a --inplace backup/ node/"},
 		"rsync -ac delta":     {backup: "rsync -a node/ backup/", restore: "rsync -ac --inplace --no-whole-file backup/ node/"},
 		"rsync -r both":       {backup: "rsync -r node/ backup/", restore: "rsync -rI --inplace backup/ node/"},
-		"rsync -r inplace":    {backup: "rsync -a node/ backup/", restore: "rsync -r --inplace backup/ node/", needsRestart: true},
+		"rsync -r inplace":    {backup: "rsync -a node/ backup/", restore: "rsync -r --inplace backup/ node/"},
 		"tar":                 {backup: "tar cf backup.tar node", restore: "tar xf backup.tar"},
 		"tar after removal":   {backup: "tar cf backup.tar --format=posix node", restore: "rm -r node; tar xf backup.tar"},
 		"tar overwrite":       {backup: "tar cf backup.tar node", restore: "tar xmf backup.tar --overwrite"},
@@ -63,9 +69,6 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 			"sealed backup":                {isBackupSealed: true, restarts: true},
 			"sealed backup and clean stop": {isBackupSealed: true, restarts: true, isClean: true},
 		} {
-			if tool.needsRestart && !stop.restarts && !stop.isClean {
-				continue
-			}
 			t.Run(name+"/"+variant, func(t *testing.T) {
 				if _, err := exec.LookPath(strings.Fields(tool.backup)[0]); err != nil {
 					t.Skip(err)
@@ -100,11 +103,39 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 					node.stopNode()
 					node.runScript(tool.restore)
 				}
-				if actual := node.restartRecovering(expectedCause); !isEqual(expected, actual) || !node.store.GetHardState().IsRecovering {
+				node.removeBootRecord()
+				// Only the write time reveals this restore, and LoadContents checks that.
+				isFoundByOpen := name != "rsync -r inplace" || variant != "same process"
+				if actual := node.restartRecovering(expectedCause); !isEqual(expected, actual) || isFoundByOpen && !node.store.GetHardState().IsRecovering {
 					t.Fatalf("expected %s from Open and Load, actual %s", describeContents(expected), describeContents(actual))
 				}
 			})
 		}
+	}
+}
+
+func TestHardLinkCopyIsDetected(t *testing.T) {
+	for name, script := range map[string]string{
+		"all files": "cp -al node backup",
+		// This is what remains if the start is killed before it erases the manifest that it replaced.
+		"manifest not erased": "cp -al node backup; cp node/manifest saved",
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newRealNode(t)
+			node.stopCleanly()
+			node.runScript(script)
+			require.NoError(t, node.restartIntact())
+			if name != "all files" {
+				require.NoError(t, node.appendEntries(1))
+				require.NoError(t, node.appendEntries(1))
+			}
+			// This batch needs a segment that the copy lacks.
+			require.NoError(t, node.appendEntries(4*initialSegmentSize))
+			node.stopCleanly()
+			node.removeBootRecord()
+			node.runScript("rm -r node; mv backup node; test ! -e saved || cp saved node/manifest")
+			node.restartRecovering("")
+		})
 	}
 }
 
@@ -125,6 +156,7 @@ func TestRealMaintenanceCommands(t *testing.T) {
 			// File times advance once per kernel tick.
 			time.Sleep(20 * time.Millisecond)
 			node.runScript(script)
+			node.removeBootRecord()
 			if expectsRecovery {
 				node.restartRecovering("")
 			} else {

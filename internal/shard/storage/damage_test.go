@@ -163,6 +163,8 @@ func TestSnapshotBeyondPrefixDropsUnprovenEntries(t *testing.T) {
 func TestRestoredCopyCausesRecovery(t *testing.T) {
 	for _, options := range []vfs.CopyOptions{{}, {IsInPlace: true}, {PreservesTimes: true}, {IsInPlace: true, PreservesTimes: true}} {
 		f := newDamageFixture(t)
+		// Within one boot, the boot record proves that this copy lacks nothing.
+		f.memory.Reboot()
 		f.memory.RestoreCopy(testDirectory, f.image, options)
 		f.requireRecovery(fmt.Sprintf("%+v", options))
 	}

@@ -18,7 +18,7 @@ func TestOpenRefusesLogOfLaterFeatureVersion(t *testing.T) {
 		require.NoError(t, node.appendWrite(write))
 		node.stopNode()
 		node.requireRefusal(raft.ErrFeatureVersion)
-		node.options.ForceRecovery = true
+		node.options.RecoveryID = "a"
 		node.requireRefusal(ErrUnknownVersion)
 	}
 }

@@ -78,6 +78,10 @@ func newNode(t testing.TB, seed uint64, fileSystem vfs.FS, directory string) *te
 		FS: fileSystem, Executor: node.executor, Directory: directory, Identity: testIdentity,
 		Random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}), SegmentSize: testSegmentSize,
 	}
+	if fileSystem == vfs.OS {
+		// Boot records are shared by all processes, so each directory needs an ID of its own.
+		node.options.Random = nil
+	}
 	node.acknowledged.State.IsRecovering = true
 	node.attempted = node.acknowledged
 	return node

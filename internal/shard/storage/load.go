@@ -56,7 +56,10 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err := s.omitInvalidData(m, replay, &contents); err != nil {
 		return Contents{}, err
 	}
-	if m.repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
+	if err := s.checkWriteTimes(replay, names); err != nil {
+		return Contents{}, err
+	}
+	if s.manifest.Load().repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
 		contents.State.IsRecovering = true
 		err = s.repairLog(replay, &contents, findNextSequence(names, m))
 	} else {
@@ -148,6 +151,9 @@ func (s *Store) resumeLog(replay *logReplay) error {
 		writable.file = file
 		if writable == replay.tornSegment {
 			s.options.Logger.Info("truncating a torn batch", "file", writable.getName(), "offset", replay.tornStart)
+			if err := s.announceErasure(); err != nil {
+				return err
+			}
 			if err := s.writeZeros(file, replay.tornStart, replay.tornEnd); err != nil {
 				return err
 			}
@@ -156,7 +162,7 @@ func (s *Store) resumeLog(replay *logReplay) error {
 			return err
 		}
 	}
-	s.log.offset, s.log.nextBatch = replay.tailOffset, replay.nextBatch
+	s.log.offset, s.log.nextBatch, s.log.writeTime = replay.tailOffset, replay.nextBatch, replay.writeTime
 	s.logSize.Store(replay.logSize)
 	s.setRecoveryCause(replay.newest.recoveryCause)
 	return nil
@@ -177,7 +183,7 @@ func (s *Store) finishLoad(contents *Contents) error {
 	}
 	err = s.updateManifest(func(m *manifest) {
 		m.isRestoredCopy = m.isRestoredCopy && contents.State.IsRecovering
-		m.isSealed, m.stampChangeTime, m.wasRecoveryForced = false, stampChangeTime, s.options.ForceRecovery || s.options.FollowsForcedRecovery
+		m.isSealed, m.stampChangeTime, m.recoveryID = false, stampChangeTime, s.options.RecoveryID
 		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
 	})
 	if err == nil {

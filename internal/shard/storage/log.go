@@ -35,6 +35,10 @@ type logWriter struct {
 	snapshot  raft.Position
 	lastIndex raft.Index
 
+	// submitTime is when the newest batch was submitted, and writeTime the time that it records: later by
+	// writeDelay, the duration of the previous write.
+	submitTime, writeTime, writeDelay int64
+
 	pending         pendingBatch
 	payload, blocks []byte
 	// onWritten is the method value of finishBatch, allocated once.
@@ -175,6 +179,9 @@ func (w *logWriter) frameBatch(segmentID uint64) {
 }
 
 func (w *logWriter) writeBlocks() {
+	w.submitTime = w.store.directory.GetTime()
+	w.writeTime = w.submitTime + w.writeDelay
+	setWriteTime(w.blocks, len(w.payload), w.offset, w.writeTime)
 	w.store.options.Executor.WriteDurably(w.getActive().file, w.blocks, w.offset, w.onWritten)
 }
 
@@ -192,6 +199,9 @@ func (w *logWriter) rollOver() {
 }
 
 func (w *logWriter) finishBatch(err error) {
+	if err == nil && w.err == nil {
+		err = w.checkActiveLink()
+	}
 	if w.err == nil {
 		w.err = w.store.wrapError(err)
 	}
@@ -207,7 +217,9 @@ func (w *logWriter) finishBatch(err error) {
 func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 	size := int64(len(w.blocks))
 	w.offset += size
+	w.store.bootRecord.raiseSyncedBatch(w.nextBatch)
 	w.nextBatch++
+	w.writeDelay = min(max(w.store.directory.GetTime()-w.submitTime, 0), maxWriteDelay)
 	w.averageBatchSize += (size - w.averageBatchSize) / batchSizeWeightDivisor
 	w.state, w.lastIndex = synced.state, synced.lastIndex
 	if synced.recoveryCause != w.store.GetRecoveryCause() {

@@ -32,6 +32,8 @@ type maintenance struct {
 	// job owns its fields.
 	unfinished *segment
 	filledSize int64
+	// touchedNames are the files whose stamps must be renewed (verify.go).
+	touchedNames []string
 }
 
 func (w *logWriter) startMaintenance() {
@@ -39,6 +41,8 @@ func (w *logWriter) startMaintenance() {
 	case w.isJobRunning || w.err != nil:
 	case w.obsoleteCount > 0:
 		w.unlistObsoleteSegments()
+	case len(w.touchedNames) > 0 && !w.pending.isWaiting:
+		w.renewTouchedStamps()
 	case !w.hasPreparedSegment():
 		w.prepareSegment()
 	}

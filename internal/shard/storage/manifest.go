@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 	"slices"
 
@@ -14,9 +15,11 @@ import (
 // unlisted before it is deleted or recycled, so a missing segment is always damage.
 type manifest struct {
 	// ownStamp is that of the manifest file itself.
-	ownStamp    inodeStamp
-	directoryID DirectoryID
-	initRecord  []DirectoryID
+	ownStamp inodeStamp
+	// creationTime is an attribute of that file, and is not encoded.
+	creationTime int64
+	directoryID  DirectoryID
+	initRecord   []DirectoryID
 	// repairCause is not empty from the detection of a problem until LoadContents has rebuilt the log.
 	repairCause string
 	// isRestoredCopy is true if the last repairCause was errCopied.
@@ -35,10 +38,9 @@ type manifest struct {
 	segments    []segmentRecord
 	// isSealed is true from a clean stop until the next load: see seal.go.
 	isSealed bool
-	// wasRecoveryForced is true if the last start that loaded the directory was asked to recover.
-	wasRecoveryForced bool
-	// suspectedBatch numbers the newest batch at the last start that repeated that request. The
-	// request stands until a later batch records it in the hard state.
+	// recoveryID is the Options.RecoveryID of the last start.
+	recoveryID string
+	// suspectedBatch, from an earlier release, is a request to recover that stands until a later batch exists.
 	suspectedBatch uint64
 	pendingRenames []pendingRename
 }
@@ -68,7 +70,7 @@ func (m *manifest) listsSegment(name string) bool {
 
 // encodeHeader returns the header record in the lowest version that can represent m.
 func (m *manifest) encodeHeader(identity Identity) []byte {
-	if len(m.pendingRenames) == 0 {
+	if len(m.pendingRenames) == 0 && m.recoveryID == "" {
 		return m.appendFields(appendFileHeader(nil, manifestMagic, identity))
 	}
 	buffer := m.appendFields(appendVersionedHeader(nil, manifestMagic, formatVersion, identity))
@@ -76,7 +78,7 @@ func (m *manifest) encodeHeader(identity Identity) []byte {
 	for _, rename := range m.pendingRenames {
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, rename.oldName), rename.newName)
 	}
-	return buffer
+	return wire.AppendBytes(buffer, m.recoveryID)
 }
 
 // appendFields appends the fields of version 3.
@@ -96,7 +98,8 @@ func (m *manifest) appendFields(buffer []byte) []byte {
 	}
 	buffer = wire.AppendUint(wire.AppendUint(buffer, m.invalidIndex), m.suspectedBatch)
 	buffer = wire.AppendBool(buffer, m.isRestoredCopy)
-	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), m.wasRecoveryForced)
+	// The last field is unused.
+	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), false)
 }
 
 func (m *manifest) readFields(fields *wire.Reader) {
@@ -120,7 +123,7 @@ func (m *manifest) readFields(fields *wire.Reader) {
 	// A manifest of version 1 or 2 ends here.
 	if fields.Len() > 0 {
 		m.invalidIndex, m.suspectedBatch = raft.Index(fields.ReadUint()), fields.ReadUint()
-		m.isRestoredCopy, m.isSealed, m.wasRecoveryForced = fields.ReadBool(), fields.ReadBool(), fields.ReadBool()
+		m.isRestoredCopy, m.isSealed, _ = fields.ReadBool(), fields.ReadBool(), fields.ReadBool()
 	}
 	// A manifest of version 3 ends here.
 	if fields.Len() > 0 {
@@ -128,6 +131,7 @@ func (m *manifest) readFields(fields *wire.Reader) {
 		for range fields.ReadCount(minRenameSize) {
 			m.pendingRenames = append(m.pendingRenames, pendingRename{string(fields.ReadBytes()), string(fields.ReadBytes())})
 		}
+		m.recoveryID = string(fields.ReadBytes())
 	}
 }
 
@@ -139,6 +143,7 @@ func readDirectoryID(fields *wire.Reader) (id DirectoryID) {
 func (s *Store) readManifest() (*manifest, vfs.Attributes, error) {
 	m := &manifest{}
 	attributes, err := s.readHeaderStream(manifestName, manifestMagic, math.MaxInt64, m.readFields)
+	m.creationTime = getCreationTime(attributes)
 	return m, attributes, err
 }
 
@@ -163,7 +168,7 @@ func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary 
 	}
 	attributes, err := file.Stat()
 	if err == nil {
-		updated.ownStamp = getInodeStamp(attributes)
+		updated.ownStamp, updated.creationTime = getInodeStamp(attributes), getCreationTime(attributes)
 		err = s.endStep(writeHeaderStream(file, updated.encodeHeader(s.options.Identity)))
 	}
 	if err == nil {
@@ -172,11 +177,31 @@ func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary 
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if err := s.renameDurably(temporaryName, manifestName); err != nil {
+	s.bootRecord.setManifestStamps(s.manifest.Load().ownStamp, updated.ownStamp)
+	if err := s.publishManifest(temporaryName); err != nil {
 		return err
 	}
 	s.manifest.Store(&updated)
 	return nil
+}
+
+// publishManifest renames temporaryName over the manifest. If a hard link keeps the previous one alive, it
+// erases that file, whose inode stamp would otherwise stay valid in a copy of the directory.
+func (s *Store) publishManifest(temporaryName string) error {
+	previous, err := s.directory.Open(manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.renameDurably(temporaryName, manifestName)
+	} else if err != nil {
+		return err
+	}
+	defer previous.Close()
+	if err := s.renameDurably(temporaryName, manifestName); err != nil {
+		return err
+	}
+	if linkCount, err := previous.CountLinks(); err != nil || linkCount == 0 {
+		return err
+	}
+	return previous.WriteDurably(zeroBlocks[:vfs.BlockSize], 0)
 }
 
 func (s *Store) renameDurably(oldName, newName string) error {

@@ -25,10 +25,10 @@ var (
 // Open locks the directory, checks its identity and stamps, and finds the newest hard state. It
 // reads only the end of the log.
 //
-// ErrLocked, ErrForeignDirectory and ErrUnknownVersion leave the directory unmodified. A directory
+// ErrLocked, ErrForeignDirectory, ErrUnknownVersion and ErrNothingToRecover leave the directory unmodified. A directory
 // that is empty, damaged or copied is no error: it durably sets HardState.IsRecovering.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options}
+	s := &Store{options: options, bootRecord: make(bootRecord, bootRecordSize)}
 	if err := s.options.applyDefaults(); err != nil {
 		return nil, s.wrapError(err)
 	}
@@ -81,15 +81,21 @@ func (s *Store) inspectDirectory() error {
 	if cause == nil && m.repairCause == "" && damage != nil {
 		cause = damage
 	}
-	if cause == nil && s.options.ForceRecovery && m.wasRecoveryForced {
-		if err := s.updateManifest(func(m *manifest) { m.suspectedBatch = search.batchNumber }); err != nil {
-			return err
+	if cause == nil && m.repairCause == "" {
+		cause = cmp.Or(s.bootRecord.checkNewestBatch(search.batchNumber), m.checkSeal(search.batchNumber))
+	}
+	s.isRecoveryRequestRepeated = search.batchNumber != 0 && search.batchNumber <= m.suspectedBatch
+	if id := s.options.RecoveryID; id != "" && id == m.recoveryID {
+		s.options.Logger.Info("--recover was already applied with this ID: another rollback needs another ID", "id", id)
+	} else if id != "" {
+		isEmpty := errors.Is(cause, errEmpty) || newest.recoveryCause == errEmpty.Error() && newest.state.Term == 0
+		if isEmpty && !s.options.AllowsEmptyRecovery {
+			return ErrNothingToRecover
 		}
+		cause = cmp.Or(cause, errForced)
+		s.bootRecord.raiseSyncedBatch(distrustedBatch)
 	}
-	s.isRecoveryRequestRepeated = search.batchNumber != 0 && search.batchNumber <= s.manifest.Load().suspectedBatch
-	if cause == nil && s.options.ForceRecovery && !m.wasRecoveryForced {
-		cause = errForced
-	}
+	s.bootRecord.raiseSyncedBatch(search.batchNumber)
 	if cause != nil {
 		if err := s.requireRepair(cause); err != nil {
 			return err
@@ -112,6 +118,9 @@ func (s *Store) inspectMetadata() (cause, err error) {
 		return nil, err
 	}
 	s.manifest.Store(m)
+	s.openBootRecord(m.directoryID)
+	// An inode number alone does not identify a manifest, because file systems reuse it.
+	s.isLogEndKnown = m.ownStamp.birthTime != 0 && m.isSealed
 	err = checkInodeStamp(manifestName, m.ownStamp, attributes)
 	if err == nil && m.repairCause == "" {
 		err = s.checkStamps(m)
@@ -182,8 +191,10 @@ func (s *Store) requireRepair(cause error) error {
 		s.options.Logger.Warn("the node must recover from its peers", "cause", cause)
 	}
 	s.setRecoveryCause(cause.Error())
+	s.openBootRecord(id)
 	return s.updateManifest(func(m *manifest) {
 		m.repairCause, m.isRestoredCopy, m.directoryID, m.initRecord = cause.Error(), errors.Is(cause, errCopied), id, nil
+		m.recoveryID = s.options.RecoveryID
 	})
 }
 

@@ -33,6 +33,7 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 		_ = s.directory.Remove(formatSegmentName(sequence))
 		return err
 	}
+	s.bootRecord.raiseSyncedBatch(batchNumber)
 	first := s.log.segments[0]
 	first.maxIndex = contents.getLastIndex()
 	// Without the original manifest, nothing shows that the other files are obsolete.

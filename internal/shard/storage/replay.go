@@ -29,6 +29,8 @@ type logReplay struct {
 	tailOffset  int64
 	entries     []raft.Entry
 	logSize     int64
+	// writeTime is that of the last complete batch.
+	writeTime int64
 
 	// The valid sectors after the prefix lie in tornSegment, from tornStart to tornEnd.
 	tornSegment        *segment
@@ -81,6 +83,7 @@ func (r *logReplay) replaySegment(directory vfs.Directory, record segmentRecord)
 			r.damage = r.checkSector(current, next, offset)
 		}
 		if r.assembler.addSector(next) {
+			r.writeTime = next.getWriteTime()
 			r.completeBatch(current, vfs.RoundUpToBlock(offset+vfs.SectorSize))
 		}
 	})

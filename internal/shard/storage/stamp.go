@@ -17,8 +17,8 @@ import (
 //   - One that overwrites only modified files, and restores their modification times, leaves a
 //     segment whose change time differs from its modification time. A write sets both alike.
 //
-// A sealed directory needs only the first kind. Device numbers are not part of any stamp, because
-// they may change in a reboot.
+// The first kind suffices if a seal or the boot record names the last batch. Device numbers are not part of
+// any stamp, because they may change in a reboot.
 var errCopied = errors.New("the data directory is a restored copy, or its file attributes were changed after an unclean stop")
 
 // IsRestoredCopy reports whether the last recovery that this store began was caused by a restored copy
@@ -42,8 +42,21 @@ func readInodeStamp(fields *wire.Reader) inodeStamp {
 	return inodeStamp{inode: fields.ReadUint(), birthTime: int64(fields.ReadUint())}
 }
 
+// matchesFile compares only the inode number if an earlier release recorded nothing else.
+func (s inodeStamp) matchesFile(attributes vfs.Attributes) bool {
+	return s.inode == attributes.Inode && (s.birthTime == 0 || s.birthTime == attributes.BirthTime)
+}
+
+func (s *Store) statFile(name string) (vfs.Attributes, error) {
+	file, attributes, err := openWithAttributes(s.directory, name)
+	if err != nil {
+		return vfs.Attributes{}, err
+	}
+	return attributes, file.Close()
+}
+
 func checkInodeStamp(name string, expected inodeStamp, attributes vfs.Attributes) error {
-	if getInodeStamp(attributes) != expected {
+	if !expected.matchesFile(attributes) {
 		return fmt.Errorf("%w: %s has another inode number or birth time", errCopied, name)
 	}
 	return nil
@@ -72,28 +85,27 @@ func (s *Store) checkStamps(m *manifest) error {
 	if err != nil {
 		return err
 	}
-	if attributes.ChangeTime != m.stampChangeTime && !m.isSealed {
+	if attributes.ChangeTime != m.stampChangeTime && !s.isLogEndKnown {
 		return fmt.Errorf("%w: %s has another change time", errCopied, stampName)
 	}
 	for _, record := range m.segments {
-		if err := s.checkSegmentStamp(record, m.isSealed); err != nil {
+		if err := s.checkSegmentStamp(record); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) checkSegmentStamp(record segmentRecord, isSealed bool) error {
+func (s *Store) checkSegmentStamp(record segmentRecord) error {
 	name := record.getName()
-	file, attributes, err := openWithAttributes(s.directory, name)
+	attributes, err := s.statFile(name)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
 	if err := checkSegmentSize(record, attributes.Size); err != nil {
 		return err
 	}
-	if attributes.ChangeTime != attributes.ModifyTime && !isSealed {
+	if attributes.ChangeTime != attributes.ModifyTime && !s.isLogEndKnown {
 		return fmt.Errorf("%w: the change time of %s differs from its modification time", errCopied, name)
 	}
 	return checkInodeStamp(name, record.stamp, attributes)

@@ -2,7 +2,7 @@
 // It distinguishes a torn final write, which it truncates, from damage and from a restored copy,
 // which put the node into recovery. docs/internals/storage.md describes the files.
 //
-// The package starts no goroutine and reads no clock, so it is deterministic if its FS, Executor
+// The package starts no goroutine and has no clock of its own, so it is deterministic if its FS, Executor
 // and Random are.
 package storage
 
@@ -28,6 +28,8 @@ var (
 	ErrForeignDirectory = errors.New("foreign directory")
 	// ErrUnknownVersion means that an intact file has a format version that this build cannot read.
 	ErrUnknownVersion = errors.New("unknown format version")
+	// ErrNothingToRecover means that Options.RecoveryID cannot be meant for this directory.
+	ErrNothingToRecover = errors.New("--recover found no data: mount the volume, or remove the flag if the data is lost")
 	// ErrCorrupt is the class of all damage.
 	ErrCorrupt = errors.New("damaged data")
 )
@@ -60,7 +62,7 @@ func (i Identity) String() string {
 }
 
 // DirectoryID is random. It is replaced whenever the directory is found empty, damaged or copied,
-// and on Options.ForceRecovery.
+// and for a new Options.RecoveryID.
 type DirectoryID [16]byte
 
 func (id DirectoryID) String() string { return hex.EncodeToString(id[:]) }
@@ -84,10 +86,10 @@ type Options struct {
 	Executor  Executor
 	Directory string
 	Identity  Identity
-	// ForceRecovery treats the directory as if it might have lost writes, unless IsRecoveryRequestRepeated.
-	ForceRecovery bool
-	// FollowsForcedRecovery marks a restart by a supervisor whose first start had ForceRecovery.
-	FollowsForcedRecovery bool
+	// RecoveryID, unless it is empty or the previous start had it too, treats the directory as if it might have lost writes.
+	RecoveryID string
+	// AllowsEmptyRecovery suppresses ErrNothingToRecover. The caller must know that the volume is mounted.
+	AllowsEmptyRecovery bool
 	// Random is the source of directory and segment IDs. nil selects crypto/rand.
 	Random io.Reader
 	// SegmentSize is the size up to which log segments grow: a multiple of vfs.BlockSize, at least
@@ -106,6 +108,12 @@ type Store struct {
 	openState raft.HardState
 	snapshots snapshotCatalog
 
+	// bootRecord is that of the current DirectoryID.
+	bootRecord bootRecord
+	// isLogEndKnown is true if Open found the last synced batch named by a seal or by the boot record.
+	// Timestamps are then not needed as evidence of a copy.
+	isLogEndKnown bool
+
 	isRecoveryRequestRepeated bool
 	// log belongs to LoadContents, and afterwards to the event loop.
 	log logWriter
@@ -122,6 +130,7 @@ type Store struct {
 	// closeMutex is held for reading by every job that modifies the directory.
 	closeMutex sync.RWMutex
 	isClosed   bool
+	isSealed   bool
 }
 
 // GetHardState returns the newest state that Open found. LoadContents verifies it, and its result prevails.
@@ -185,7 +194,7 @@ func (s *Store) SaveInitRecord(ids []DirectoryID) error {
 func (s *Store) runUnlessClosed(work func() error) error {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
-	if s.isClosed {
+	if s.isClosed || s.isSealed {
 		return s.wrapError(fs.ErrClosed)
 	}
 	return s.wrapError(work())

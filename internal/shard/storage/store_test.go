@@ -46,7 +46,7 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 func TestOpenRefusesForeignDirectory(t *testing.T) {
 	for _, identity := range []Identity{{"other", 3, 17}, {"test", 4, 17}, {"test", 3, 18}} {
 		node := newMemoryNode(t, 1).populateStore()
-		node.options.Identity, node.options.ForceRecovery = identity, true
+		node.options.Identity, node.options.RecoveryID = identity, "a"
 		node.requireRefusal(ErrForeignDirectory)
 		node.memory.RemoveFile(testDirectory, manifestName)
 		node.requireRefusal(ErrForeignDirectory)
@@ -84,7 +84,7 @@ func TestForceRecoveryKeepsDataAndDropsInitRecord(t *testing.T) {
 	node.stopNode()
 
 	expected := node.acknowledged
-	expected.State.IsRecovering, node.options.ForceRecovery = true, true
+	expected.State.IsRecovering, node.options.RecoveryID = true, "a"
 	if actual := node.restartRecovering(errForced.Error()); !isEqual(expected, actual) {
 		t.Errorf("expected %s, actual %s", describeContents(expected), describeContents(actual))
 	}

@@ -25,6 +25,8 @@ type Memory struct {
 	// logicalTime is the source of timestamps and inode numbers.
 	logicalTime int64
 	capacity    int64
+	// volatileBlocks lasts until a reboot.
+	volatileBlocks map[string][]byte
 
 	operationCount   int
 	stopOperation    int
@@ -35,7 +37,7 @@ type Memory struct {
 
 // NewMemory returns an empty disk of unlimited capacity.
 func NewMemory(seed uint64) *Memory {
-	return &Memory{random: rand.New(rand.NewPCG(seed, 0)), seed: seed, capacity: math.MaxInt64}
+	return &Memory{random: rand.New(rand.NewPCG(seed, 0)), seed: seed, capacity: math.MaxInt64, volatileBlocks: map[string][]byte{}}
 }
 
 func (m *Memory) advanceTime() int64 {
@@ -161,6 +163,15 @@ type directoryHandle struct {
 	lockHistory
 	directory *memoryDirectory
 }
+
+func (h *directoryHandle) MapVolatileBlock(name string) ([]byte, error) {
+	if h.memory.volatileBlocks[name] == nil {
+		h.memory.volatileBlocks[name] = make([]byte, BlockSize)
+	}
+	return h.memory.volatileBlocks[name], nil
+}
+
+func (h *directoryHandle) GetTime() int64 { return h.memory.logicalTime }
 
 func (h *directoryHandle) List() ([]string, error) {
 	if err := h.checkOpen(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 )
 
 // Kill ends the process without a power loss: its handles fail, its locks are released, and
@@ -17,9 +18,12 @@ func (m *Memory) Kill() {
 	}
 }
 
-// Reboot kills the process, syncs everything, and forgets the lock tokens.
+// Reboot kills the process, syncs everything, and forgets the lock tokens and the volatile blocks.
 func (m *Memory) Reboot() {
+	const rebootDuration = time.Second
 	m.Kill()
+	clear(m.volatileBlocks)
+	m.logicalTime += int64(rebootDuration)
 	for _, directory := range m.directories {
 		directory.lockTokens = nil
 		directory.syncAll()
@@ -173,6 +177,8 @@ type CopyOptions struct {
 	IsInPlace bool
 	// PreservesTimes restores the modification times, as cp -a does.
 	PreservesTimes bool
+	// SkipsEqualFiles leaves the files whose contents are unchanged, as rsync --checksum does.
+	SkipsEqualFiles bool
 }
 
 // RestoreCopy restores image file by file.
@@ -186,6 +192,8 @@ func (m *Memory) RestoreCopy(path string, image Image, options CopyOptions) {
 		if err != nil {
 			file = m.createFile()
 			directory.recordChange(link{source.name, file})
+		} else if options.SkipsEqualFiles && bytes.Equal(file.data, source.file.data) {
+			continue
 		}
 		file.data = bytes.Clone(source.file.data)
 		file.markModified(m.advanceTime())

@@ -156,6 +156,15 @@ func (h *fileHandle) Stat() (Attributes, error) {
 	return attributes, h.checkOpen()
 }
 
+func (h *fileHandle) CountLinks() (count int, err error) {
+	for _, directory := range h.memory.directories {
+		if slices.ContainsFunc(directory.links, func(entry link) bool { return entry.file == h.file }) {
+			count++
+		}
+	}
+	return count, h.checkOpen()
+}
+
 func (h *fileHandle) Close() error {
 	err := h.checkOpen()
 	h.isClosed = true

@@ -25,6 +25,7 @@ type osDirectory struct {
 	root *os.Root
 	lock OSFile
 	lockHistory
+	mappings [][]byte
 }
 
 func (osFS) LockDirectory(path string) (Directory, error) {
@@ -78,6 +79,8 @@ func (d *osDirectory) acquireLock() error {
 	return err
 }
 
+func (*osDirectory) GetTime() int64 { return time.Now().UnixNano() }
+
 func (d *osDirectory) List() ([]string, error) {
 	file, err := d.root.Open(".")
 	if err != nil {
@@ -124,6 +127,10 @@ func (d *osDirectory) Sync(files ...File) error {
 // Close unlocks explicitly, because a child between fork and exec shares the descriptor.
 func (d *osDirectory) Close() error {
 	err := d.lock.Control("unlock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) })
+	for _, mapping := range d.mappings {
+		err = errors.Join(err, unix.Munmap(mapping))
+	}
+	d.mappings = nil
 	return errors.Join(err, d.lock.Close(), d.root.Close())
 }
 
@@ -225,8 +232,28 @@ func (f OSFile) Stat() (Attributes, error) {
 	}
 	if status.Mask&unix.STATX_BTIME != 0 {
 		attributes.BirthTime = convertTimestamp(status.Btime)
+	} else {
+		attributes.BirthTime, attributes.LacksBirthTime = int64(f.getInodeGeneration()), true
 	}
 	return attributes, err
+}
+
+// getInodeGeneration returns 0 if the file system has no generations.
+func (f OSFile) getInodeGeneration() (generation uint32) {
+	// FS_IOC_GETVERSION differs from FS_IOC_GETFLAGS only in its type, 'v' instead of 'f'.
+	const request = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8
+	_ = f.Control("ioctl", func(descriptor int) (err error) {
+		generation, err = unix.IoctlGetUint32(descriptor, request)
+		return err
+	})
+	return generation
+}
+
+// CountLinks implements File. It requests no timestamp, because the kernel would then update the inode at the next write.
+func (f OSFile) CountLinks() (int, error) {
+	var status unix.Statx_t
+	err := unix.Statx(int(f.GetDescriptor()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &status)
+	return int(status.Nlink), f.WrapError("statx", err)
 }
 
 func convertTimestamp(timestamp unix.StatxTimestamp) int64 {

@@ -33,6 +33,11 @@ type Directory interface {
 	// GetLockTokens returns the token of this lock, and those of the latest earlier locks that the
 	// running kernel granted on the directory. Their holders have ended, or have given them up.
 	GetLockTokens() (current LockToken, earlier []LockToken)
+	// MapVolatileBlock returns BlockSize bytes of memory, initially zero, that are valid until Close. They
+	// are outside the volume: a later process of the same boot gets the same bytes for the same name.
+	MapVolatileBlock(name string) ([]byte, error)
+	// GetTime returns the present on the clock from which files get their timestamps.
+	GetTime() int64
 	// List returns the names of the entries in ascending order.
 	List() ([]string, error)
 	// Create returns an empty file with a new inode. It replaces any file of that name.
@@ -62,17 +67,22 @@ type File interface {
 	// Sync makes data and attributes durable.
 	Sync() error
 	Stat() (Attributes, error)
+	// CountLinks returns the number of names that the file has. It does not block.
+	CountLinks() (int, error)
 	// UpdateTimes sets the modification and change times to the present, as a write does.
 	UpdateTimes() error
 	Close() error
 }
 
-// Attributes describes a file. Times are in nanoseconds, and only their equality is meaningful.
+// Attributes describes a file. Times are in nanoseconds.
 type Attributes struct {
 	Size  int64
 	Inode uint64
-	// BirthTime is 0 if the file system records none.
+	// BirthTime distinguishes the files that have had one inode number. On a file system without birth
+	// times it is the inode generation, or 0 if that is missing too.
 	BirthTime int64
+	// LacksBirthTime is true on such a file system.
+	LacksBirthTime bool
 	// ModifyTime is set by a write, and by any program that preserves timestamps.
 	ModifyTime int64
 	// ChangeTime is set by a write and by any change of attributes. Only the kernel chooses it.

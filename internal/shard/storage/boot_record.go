@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+)
+
+// bootRecord describes one DirectoryID in the memory of the running kernel, which no copy or rollback of the
+// volume changes. It is zero after a reboot. Each field is one aligned word, so a kill cannot tear it.
+// The event loop writes the batch number, and the holder of manifestMutex the stamps.
+type bootRecord []byte
+
+// The offsets of the fields. The log only grows under one DirectoryID, and each batch holds the term and the
+// vote, so the batch number covers them. Until a rename is complete, either stamp may be that of the manifest.
+const (
+	syncedBatchOffset   = 0
+	previousStampOffset = 8
+	newestStampOffset   = 24
+	bootRecordSize      = 40
+)
+
+// distrustedBatch stands for the last batch of a directory that the operator has declared outdated.
+const distrustedBatch = math.MaxUint64
+
+func (s *Store) openBootRecord(id DirectoryID) {
+	block, err := s.directory.MapVolatileBlock(id.String())
+	if err != nil {
+		s.options.Logger.Warn("a rollback of the volume cannot be detected at the next start", "error", err)
+		block = make([]byte, bootRecordSize)
+	}
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	s.bootRecord = block
+}
+
+// raiseSyncedBatch follows the sync of a batch, and precedes every action on it.
+func (r bootRecord) raiseSyncedBatch(number uint64) {
+	binary.LittleEndian.PutUint64(r[syncedBatchOffset:], max(number, r.getSyncedBatch()))
+}
+
+func (r bootRecord) getSyncedBatch() uint64 { return binary.LittleEndian.Uint64(r[syncedBatchOffset:]) }
+
+// checkNewestBatch returns a cause of recovery if a batch after number was synced during this boot.
+func (r bootRecord) checkNewestBatch(number uint64) error {
+	if synced := r.getSyncedBatch(); synced == distrustedBatch {
+		return errForced
+	} else if number < synced {
+		return fmt.Errorf("the data directory is a restored copy or was rolled back: it ends at batch %d, and lacks the synced batch %d", number, synced)
+	}
+	return nil
+}
+
+// setManifestStamps precedes the rename that replaces the manifest.
+func (r bootRecord) setManifestStamps(previous, newest inodeStamp) {
+	r.setStamp(previousStampOffset, previous)
+	r.setStamp(newestStampOffset, newest)
+}
+
+func (r bootRecord) setStamp(offset int, stamp inodeStamp) {
+	binary.LittleEndian.PutUint64(r[offset:], stamp.inode)
+	binary.LittleEndian.PutUint64(r[offset+8:], uint64(stamp.birthTime))
+}

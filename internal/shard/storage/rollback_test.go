@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// newOutdatedImage returns a running node, and an image that lacks its last batch, which holds only a vote.
+func newOutdatedImage(t *testing.T, seed uint64) (*testNode, vfs.Image) {
+	node := newMemoryNode(t, seed)
+	require.NoError(t, node.runWorkload(1+int(seed)))
+	image := node.memory.CaptureImage(testDirectory)
+	require.NoError(t, node.appendEntries())
+	return node, image
+}
+
+func TestBlockLevelRollbackWithinOneBootIsDetected(t *testing.T) {
+	for seed := range uint64(30) {
+		node, image := newOutdatedImage(t, seed)
+		for range 2 {
+			node.memory.Kill()
+			node.memory.RollBack(testDirectory, image)
+			node.restartRecovering("rolled back")
+			require.True(t, node.store.GetHardState().IsRecovering)
+			require.NoError(t, node.appendEntries(10))
+		}
+	}
+}
+
+func TestOverwrittenSegmentIsDetectedAfterReboot(t *testing.T) {
+	for seed := range uint64(30) {
+		node, image := newOutdatedImage(t, seed)
+		node.memory.Crash()
+		node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+		node.restartRecovering("")
+	}
+}
+
+func TestBootRecordDoesNotCoverRunOnAnotherMachine(t *testing.T) {
+	node, other := newMemoryNode(t, 1).populateStore(), newMemoryNode(t, 2)
+	// The reboot keeps the inode numbers of the two machines apart.
+	other.memory.Reboot()
+	other.memory.RollBack(testDirectory, node.memory.CaptureImage(testDirectory))
+	other.acknowledged = node.acknowledged
+	require.NoError(t, other.restartIntact())
+	image := other.memory.CaptureImage(testDirectory)
+	require.NoError(t, other.appendEntries(10))
+	// These two steps leave what cp -a over the original leaves.
+	node.memory.RollBack(testDirectory, image)
+	node.memory.ChangeAttributes(testDirectory)
+	node.restartRecovering("restored copy")
+}
+
+// anonymousFile is on a file system that has no birth times and always reuses inode numbers.
+type anonymousFile struct{ vfs.File }
+
+func (f anonymousFile) Stat() (vfs.Attributes, error) {
+	attributes, err := f.File.Stat()
+	attributes.Inode, attributes.BirthTime = 1, 0
+	return attributes, err
+}
+
+func TestSealedCopyIsDetectedWithoutBirthTimes(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	node.options.FS = &wrappingFS{FS: node.memory, wrapFile: func(file vfs.File) vfs.File { return anonymousFile{file} }}
+	require.NoError(t, node.runWorkload(1))
+	node.stopCleanly()
+	image := node.memory.CaptureImage(testDirectory)
+	require.NoError(t, node.restartIntact())
+	require.NoError(t, node.appendEntries(10))
+	node.stopCleanly()
+	node.memory.Reboot()
+	node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, PreservesTimes: true})
+	node.restartRecovering("restored copy")
+}
+
+func TestQueuedJobDoesNotChangeSeal(t *testing.T) {
+	for seed := range uint64(30) {
+		node := newMemoryNode(t, seed)
+		require.NoError(t, node.runWorkload(1+int(seed)))
+		require.NoError(t, node.store.SealDirectory())
+		expected := node.store.manifest.Load()
+		node.stopNode()
+		require.Equal(t, expected, node.store.manifest.Load())
+		require.NoError(t, node.restartIntact())
+	}
+}
+
+func TestRecoveryIDAppliesOnce(t *testing.T) {
+	node := newMemoryNode(t, 1).populateStore()
+	for _, start := range []struct {
+		id              string
+		expectsRecovery bool
+	}{{"a", true}, {"a", false}, {"b", true}, {"b", false}, {"", false}, {"b", true}} {
+		if node.options.RecoveryID = start.id; start.expectsRecovery {
+			node.restartRecovering(errForced.Error())
+		} else {
+			require.NoError(t, node.restartIntact())
+		}
+		require.NoError(t, node.appendEntries(10))
+		node.memory.Crash()
+	}
+}
+
+func TestSnapshotStaysDistrustedWhenRestoredAgainWithoutRecoveryID(t *testing.T) {
+	node, image := newOutdatedImage(t, 1)
+	node.memory.Crash()
+	for _, node.options.RecoveryID = range []string{"a", ""} {
+		node.memory.RollBack(testDirectory, image)
+		node.restartRecovering(errForced.Error())
+		node.memory.Kill()
+	}
+}
+
+func TestRecoveryIDNeedsData(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	node.options.RecoveryID = "a"
+	node.requireRefusal(ErrNothingToRecover)
+
+	// An earlier start on the empty mount point has left files, but no data.
+	node.options.RecoveryID = ""
+	require.NoError(t, node.restartIntact())
+	node.stopNode()
+	node.options.RecoveryID = "a"
+	_, err := node.openAndLoad()
+	require.ErrorIs(t, err, ErrNothingToRecover)
+
+	node.options.AllowsEmptyRecovery = true
+	node.restartRecovering("")
+	require.NoError(t, node.appendEntries(10))
+	node.memory.Crash()
+	require.NoError(t, node.restartIntact())
+}

@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// A program that overwrites only segments, in place, and sets no timestamps changes no stamp. But it leaves a
+// modification time that is later than every write of this package. Each batch therefore records when it is
+// written, and a new manifest follows every other write to a segment (journal/bug-rollback-without-holders.md).
+
+const (
+	// writeTimeTolerance covers the time from reading the clock until the kernel starts the write.
+	writeTimeTolerance = int64(250 * time.Millisecond)
+	// maxWriteDelay bounds the further time that is allowed because the previous write was slow.
+	maxWriteDelay = int64(5 * time.Second)
+)
+
+// getCreationTime prefers the birth time of a manifest, which a program that also overwrites that file cannot move.
+func getCreationTime(attributes vfs.Attributes) int64 {
+	if attributes.LacksBirthTime {
+		return attributes.ModifyTime
+	}
+	return attributes.BirthTime
+}
+
+// isLateModification reports whether neither the newest batch nor the manifest explains the modification time of a segment.
+func isLateModification(modifyTime, batchWriteTime int64, m *manifest) bool {
+	return batchWriteTime != 0 && modifyTime > max(batchWriteTime, m.creationTime)+writeTimeTolerance
+}
+
+// announceErasure creates a temporary manifest, which stands for the torn batch until the next manifest exists.
+func (s *Store) announceErasure() error {
+	file, err := s.directory.Create(temporaryPrefix + manifestName)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.directory.Sync(), file.Close())
+}
+
+// checkWriteTimes requires a repair if a segment that can hold the end of the log has a late modification.
+// A torn batch explains any time, and so does its erasure by an interrupted start.
+func (s *Store) checkWriteTimes(replay *logReplay, names []string) error {
+	m, wasTorn := s.manifest.Load(), replay.tornSegment != nil || slices.Contains(names, temporaryPrefix+manifestName)
+	if s.isLogEndKnown || m.repairCause != "" || replay.damage != nil || replay.tailSegment == nil || wasTorn {
+		return nil //nolint:nilerr // Damage causes a repair by itself.
+	}
+	for _, writable := range replay.segments[slices.Index(replay.segments, replay.tailSegment):] {
+		attributes, err := s.statFile(writable.getName())
+		if err != nil {
+			return err
+		}
+		if isLateModification(attributes.ModifyTime, replay.writeTime, m) {
+			return s.requireRepair(fmt.Errorf("%w: %s was modified %v after the last batch", errCopied, writable.getName(), time.Duration(attributes.ModifyTime-replay.writeTime)))
+		}
+	}
+	return nil
+}
