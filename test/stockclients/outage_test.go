@@ -54,7 +54,7 @@ func (r *readRecord) addRead(trial int, duration time.Duration, err error) {
 
 func TestReadsContinueDuringOutage(t *testing.T) {
 	libraries := findInstalledLibraries(t)
-	// The load outlasts a lease, and the first reads time out before an election.
+	// The load outlasts a lease, and the first reads time out before an election. TestTimeLimitOfReads checks the promised 2 s.
 	plan := outagePlan{trialCount: 1, faultDuration: 4 * time.Second, readTimeout: 8 * time.Second}
 	machineCounts := []int{2}
 	if *outageTrialCount > 0 {

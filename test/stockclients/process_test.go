@@ -26,13 +26,16 @@ type processCall struct {
 	Amount         int64   `json:"amount"`
 	RequestID      string  `json:"requestID"`
 	TimeoutSeconds float64 `json:"timeoutSeconds"`
+	// IsClose closes the store instead, and has no reply.
+	IsClose bool `json:"isClose"`
 }
 
 // processReply is one line of a driver's output.
 type processReply struct {
 	ID           int64
 	Value, Error string
-	clients.Decision
+	IsApproved   bool
+	Remaining    int64 `json:"remaining,string"`
 }
 
 // processStore passes calls to a driver in testdata.
@@ -108,7 +111,15 @@ func (s *processStore) Get(ctx context.Context, key string) (string, error) {
 
 func (s *processStore) Debit(ctx context.Context, key string, amount int64, requestID string) (clients.Decision, error) {
 	reply, err := s.runCall(ctx, processCall{Key: key, Amount: amount, RequestID: requestID})
-	return reply.Decision, err
+	return clients.Decision{IsApproved: reply.IsApproved, Remaining: reply.Remaining}, err
 }
 
 func (s *processStore) Close() error { return s.process.Process.Kill() }
+
+// closeStore closes s but not its driver, so that pending calls report their results.
+func closeStore(s store) error {
+	if process, isProcess := s.(*processStore); isProcess {
+		return json.NewEncoder(process.input).Encode(processCall{IsClose: true})
+	}
+	return s.Close()
+}

@@ -1,54 +1,38 @@
 // @ts-check
-import { Cluster, ReplyError } from "ioredis";
-import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
+import { Redis, ReplyError } from "ioredis";
+import { resetSocket } from "./connections.js";
+import { ATTEMPT_TIMEOUT_MS } from "./retry.js";
+import { openStore } from "./store.js";
 
-/** @type {(error: any) => boolean} */
-const isFinal = (error) => error instanceof ReplyError && !isRetryableReply(error.message);
+/** @type {import("./connections.js").Library} */
+const library = {
+  isErrorReply: (error) => error instanceof ReplyError,
 
-/**
- * @param {import("./retry.js").Address[]} addresses
- * @param {import("ioredis").ClusterOptions["scaleReads"]} scaleReads
- */
-function createClient(addresses, scaleReads) {
-  const client = new Cluster(addresses, {
-    scaleReads,
-    // By default an attempt sends its command up to 17 times, long after the deadline.
-    maxRedirections: 2,
-    slotsRefreshInterval: 1000,
-    redisOptions: { connectTimeout: ATTEMPT_TIMEOUT_MS, socketTimeout: ATTEMPT_TIMEOUT_MS },
-  });
-  return client.on("error", (error) => console.error(`ioredis: ${error}`));
-}
+  connectNode(host, port, isReader) {
+    const client = new Redis({
+      host,
+      port,
+      lazyConnect: true,
+      connectTimeout: ATTEMPT_TIMEOUT_MS,
+      retryStrategy: null,
+      enableOfflineQueue: false,
+      enableReadyCheck: false,
+      disableClientInfo: true,
+      protocol: 2,
+      stringNumbers: true,
+    });
+    // connect rejects with "Connection is closed", and only the event has the cause.
+    const connecting = new Promise((resolve, reject) => client.on("error", reject).connect().then(resolve, reject));
+    return {
+      opening: connecting.then(() => isReader && client.readonly()),
+      executeCommand: ([name, ...rest]) => client.call(name, rest),
+      closeClient() {
+        resetSocket(client.stream);
+        if (client.status !== "end") client.disconnect();
+      },
+    };
+  },
+};
 
-/**
- * Uses separate clients, because a read would wait for the writes before it on a shared connection.
- * @param {import("./retry.js").Address[]} addresses nodes on several machines
- */
-export async function createStore(addresses) {
-  // ioredis selects the node inside get, from a list that starts with the leader.
-  let nodeIndex = 0;
-  const reader = createClient(addresses, (/** @type {unknown[]} */ nodes) => nodes[nodeIndex % nodes.length]);
-  const writer = createClient(addresses, "master");
-
-  /** @type {(key: string, attemptIndex: number) => Promise<string | null>} */
-  function sendRead(key, attemptIndex) {
-    nodeIndex = attemptIndex;
-    const reply = reader.get(key);
-    nodeIndex = 0;
-    return applyTimeout(reply);
-  }
-
-  return {
-    /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
-    get: (signal, key) => retryCall(signal, READ_HEDGE_DELAY_MS, isFinal, (attemptIndex) => sendRead(key, attemptIndex)),
-
-    /**
-     * ioredis finds the key of FCALL, but would send DEBIT to a random node.
-     * @type {(signal: AbortSignal, key: string, amount: number, requestId: string) => Promise<import("./retry.js").Decision>}
-     */
-    debit: (signal, key, amount, requestId) =>
-      retryCall(signal, ATTEMPT_TIMEOUT_MS, isFinal, () => applyTimeout(writer.fcall("debit", 1, key, amount, requestId))).then(parseDecision, throwDebitError),
-
-    close: () => [reader, writer].forEach((client) => client.disconnect()),
-  };
-}
+/** @param {import("./store.js").Address[]} addresses nodes on several machines */
+export const createStore = (addresses) => openStore(library, addresses);

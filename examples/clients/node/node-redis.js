@@ -1,105 +1,42 @@
 // @ts-check
-import calculateSlot from "cluster-key-slot";
-import { ErrorReply, createCluster } from "redis";
-import { ATTEMPT_TIMEOUT_MS, READ_HEDGE_DELAY_MS, applyTimeout, isRetryableReply, parseDecision, retryCall, throwDebitError } from "./retry.js";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import { ErrorReply, RESP_TYPES, createClient } from "redis";
+import { resetSocket } from "./connections.js";
+import { ATTEMPT_TIMEOUT_MS } from "./retry.js";
+import { openStore } from "./store.js";
 
-const CONNECT_TIMEOUT_MS = 10_000;
+// Unlike duplicate, createClient blocks the event loop for about 200 ms whenever its options change.
+const template = createClient({
+  RESP: 2,
+  disableOfflineQueue: true,
+  disableClientInfo: true,
+  commandOptions: { typeMapping: { [RESP_TYPES.NUMBER]: String } },
+});
 
-/** @type {(error: any) => boolean} */
-const isFinal = (error) => error instanceof ErrorReply && !isRetryableReply(error.message);
+/** @type {import("./connections.js").Library} */
+const library = {
+  isErrorReply: (error) => error instanceof ErrorReply,
 
-/**
- * Returns the first client that gets a slot map. Each starts at a random address, and waits if that is silent.
- * @param {import("./retry.js").Address[]} addresses
- */
-async function connectClient(addresses) {
-  // Options that differ from those of the previous call would block the event loop for about 200 ms.
-  const createCandidate = () =>
-    createCluster({
-      rootNodes: addresses.map((address) => ({ socket: { ...address } })),
-      // Otherwise connect waits for every node, including a silent one.
-      minimizeConnections: true,
-      useReplicas: true,
-      defaults: { socket: { connectTimeout: ATTEMPT_TIMEOUT_MS } },
-    }).on("error", (error) => console.error(`node-redis: ${error}`));
-  /** @type {ReturnType<typeof createCandidate>[]} */
-  const candidates = [];
-  let connected;
-  try {
-    connected = await retryCall(AbortSignal.timeout(CONNECT_TIMEOUT_MS), READ_HEDGE_DELAY_MS, isFinal, async () => {
-      const candidate = createCandidate();
-      candidates.push(candidate);
-      await candidate.connect();
-      return candidate;
-    });
-    return connected;
-  } finally {
-    for (const candidate of candidates) if (candidate !== connected) candidate.destroy();
-  }
-}
+  connectNode(host, port, isReader) {
+    const client = template.duplicate({ readonly: isReader, socket: { host, port, connectTimeout: ATTEMPT_TIMEOUT_MS, reconnectStrategy: false } });
+    client.on("error", () => {}); // connect or the commands reject with the same error
+    // node-redis keeps its socket private, and creates it before connect returns.
+    /** @type {import("node:net").Socket | undefined} */
+    let socket;
+    const recordSocket = (/** @type {any} */ message) => (socket = message.socket);
+    subscribe("net.client.socket", recordSocket);
+    const opening = client.connect();
+    unsubscribe("net.client.socket", recordSocket);
+    return {
+      opening,
+      executeCommand: (command) => client.sendCommand(command),
+      closeClient() {
+        resetSocket(socket);
+        if (client.isOpen) client.destroy();
+      },
+    };
+  },
+};
 
-/**
- * node-redis has no periodic slot map refresh, and each request restarts its socketTimeout, so under
- * load it never leaves a silent leader. This wrapper replaces the client after a call gets no reply.
- * @param {import("./retry.js").Address[]} addresses
- * @param {boolean} isReader
- */
-async function createReplaceableClient(addresses, isReader) {
-  let client = await connectClient(addresses);
-  let isReplacing = false;
-  let isClosed = false;
-
-  /** @param {typeof client} failed */
-  async function replaceClient(failed) {
-    if (failed !== client || isReplacing || isClosed) return;
-    isReplacing = true;
-    try {
-      client = await connectClient(addresses);
-      if (isClosed) client.destroy();
-      // The calls to other shards that are in progress complete first.
-      else setTimeout(() => failed.destroy(), ATTEMPT_TIMEOUT_MS);
-    } catch (error) {
-      console.error(`node-redis: replace the client: ${error}`);
-    }
-    isReplacing = false;
-  }
-
-  return {
-    /** @type {(signal: AbortSignal, name: string, key: string, ...rest: string[]) => Promise<any>} */
-    sendCommand: (signal, name, key, ...rest) =>
-      retryCall(signal, isReader ? READ_HEDGE_DELAY_MS : ATTEMPT_TIMEOUT_MS, isFinal, async (attemptIndex) => {
-        const current = client;
-        try {
-          const command = [name, key, ...rest];
-          const { replicas = [] } = current.slots[calculateSlot(key)];
-          const nodeIndex = isReader ? attemptIndex % (1 + replicas.length) : 0;
-          if (nodeIndex === 0) return await applyTimeout(current.sendCommand(key, false, command));
-          return await applyTimeout(current.nodeClient(replicas[nodeIndex - 1]).then((replica) => replica.sendCommand(command)));
-        } catch (error) {
-          if (!(error instanceof ErrorReply)) void replaceClient(current);
-          throw error;
-        }
-      }),
-    close() {
-      isClosed = true;
-      client.destroy();
-    },
-  };
-}
-
-/**
- * Uses separate clients, because a read would wait for the writes before it on a shared connection.
- * @param {import("./retry.js").Address[]} addresses nodes on several machines
- */
-export async function createStore(addresses) {
-  const [reader, writer] = [await createReplaceableClient(addresses, true), await createReplaceableClient(addresses, false)];
-  return {
-    /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
-    get: (signal, key) => reader.sendCommand(signal, "GET", key),
-
-    /** @type {(signal: AbortSignal, key: string, amount: number, requestId: string) => Promise<import("./retry.js").Decision>} */
-    debit: (signal, key, amount, requestId) => writer.sendCommand(signal, "DEBIT", key, String(amount), requestId).then(parseDecision, throwDebitError),
-
-    close: () => [reader, writer].forEach((client) => client.close()),
-  };
-}
+/** @param {import("./store.js").Address[]} addresses nodes on several machines */
+export const createStore = (addresses) => openStore(library, addresses);

@@ -1,56 +1,79 @@
 // @ts-check
 
-/** Exceeds the cluster's request_timeout, so it expires only if a node is silent or slow. */
+/**
+ * How long a call waits for a node before it tries a new connection to it. Exceeds the cluster's
+ * request_timeout, so it expires only if a node is silent or slow.
+ */
 export const ATTEMPT_TIMEOUT_MS = 2000;
 /**
- * How long a read waits for a reply before it also asks a replica. Replicas confirm each read with a
- * majority, so they are never stale, and they answer while a shard has no leader.
+ * How long a call waits for a reply before it also asks another node. A follower confirms a read with a
+ * majority, so it is never stale, and redirects a debit to the leader.
  */
-export const READ_HEDGE_DELAY_MS = 200;
+const HEDGE_DELAY_MS = 200;
 /** The delay after a failed attempt grows by RETRY_DELAY_STEP_MS for each attempt, up to MAX_RETRY_DELAY_MS. */
 const RETRY_DELAY_STEP_MS = 10;
 const MAX_RETRY_DELAY_MS = 100;
 
-/** @typedef {{ host: string, port: number }} Address */
-/** @typedef {{ isApproved: boolean, remaining: number }} Decision */
-
-/** @type {(message: string) => boolean} */
-export const isRetryableReply = (message) => /^(MOVED|TRYAGAIN|CLUSTERDOWN|UNCERTAIN) /.test(message);
-
-/** @type {(reply: any) => Decision} */
-export const parseDecision = ([approved, remaining]) => ({ isApproved: approved === 1, remaining });
+/** @typedef {{ address: string, startTime: number, isRedirected: boolean, isPending: boolean }} Attempt */
 
 /** The debit may have been applied. Repeating its request ID returns the outcome. */
 export class UnknownOutcomeError extends Error {}
 
-/**
- * Trusts only NOKEY and IDCONFLICT to mean "not applied". Any other error, such as OOM, describes
- * the last attempt alone, and an earlier one may have succeeded.
- * @type {(error: any) => never}
- */
-export const throwDebitError = (error) => {
-  throw /^(NOKEY|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
-};
+/** @type {(message: string) => boolean} */
+export const isRetryableReply = (message) => /^(MOVED|TRYAGAIN|CLUSTERDOWN|UNCERTAIN|ERR max number of clients) /.test(message);
 
-/** @type {<T>(promise: Promise<T>) => Promise<T>} */
-export const applyTimeout = (promise) =>
-  new Promise((resolve, reject) => {
-    const timer = setTimeout(() => reject(new Error(`no reply within ${ATTEMPT_TIMEOUT_MS} ms`)), ATTEMPT_TIMEOUT_MS);
-    promise.then(resolve, reject).finally(() => clearTimeout(timer));
-  });
+/** @type {(error: any) => string | undefined} */
+export const parseRedirect = (error) => /^MOVED \d+ (.+)$/.exec(error?.message)?.[1];
+
+/** Chooses the nodes of one call. */
+class NodeSelector {
+  /** @type {Map<string, Attempt>} */
+  #lastAttempts = new Map();
+  /** @type {string | undefined} */
+  #redirect;
+
+  /**
+   * Selects the target of a redirect, or else the node that was asked least recently. Skips a node whose
+   * reply may still come, so that a slow leader gets few duplicates.
+   * @param {string[]} addresses
+   */
+  beginAttempt(addresses) {
+    const [startTime, redirect] = [performance.now(), this.#redirect];
+    this.#redirect = undefined;
+    const [last] = (redirect ? [redirect] : addresses)
+      .map((address) => this.#lastAttempts.get(address) ?? { address, startTime: 0, isPending: false })
+      .filter((attempt) => !attempt.isPending || startTime - attempt.startTime > ATTEMPT_TIMEOUT_MS)
+      .sort((left, right) => left.startTime - right.startTime);
+    if (!last) return undefined;
+    const attempt = { address: last.address, startTime, isRedirected: redirect !== undefined, isPending: true };
+    this.#lastAttempts.set(attempt.address, attempt);
+    return attempt;
+  }
+
+  /**
+   * Follows no second redirect in a row, because two nodes may name each other.
+   * @param {Attempt} attempt
+   * @param {unknown} error
+   */
+  recordFailure(attempt, error) {
+    attempt.isPending = false;
+    if (!attempt.isRedirected) this.#redirect = parseRedirect(error) ?? this.#redirect;
+  }
+}
 
 /**
- * Repeats attempt, which must be idempotent, until it succeeds, isFinal accepts its error, or signal aborts.
- * An attempt that takes longer than hedgeDelayMs continues beside the next one, so a slow reply is used too.
+ * Repeats send, which must be idempotent, until it succeeds, isFinal accepts its error, or signal aborts. It starts with the
+ * first of listNodes. An attempt that takes longer than HEDGE_DELAY_MS continues beside the next, so a slow reply is used too.
  * @template T
  * @param {AbortSignal} signal
- * @param {number} hedgeDelayMs
+ * @param {() => string[]} listNodes
  * @param {(error: any) => boolean} isFinal
- * @param {(attemptIndex: number) => Promise<T>} attempt
+ * @param {(address: string) => Promise<T>} send
  * @returns {Promise<T>}
  */
-export async function retryCall(signal, hedgeDelayMs, isFinal, attempt) {
+export async function retryCall(signal, listNodes, isFinal, send) {
   signal.throwIfAborted();
+  const selector = new NodeSelector();
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   let timer;
   /** @type {unknown} */
@@ -64,18 +87,21 @@ export async function retryCall(signal, hedgeDelayMs, isFinal, attempt) {
       signal.addEventListener("abort", handleAbort);
       async function runAttempt() {
         const attemptNumber = ++attemptCount;
-        timer = setTimeout(runAttempt, hedgeDelayMs);
+        timer = setTimeout(runAttempt, HEDGE_DELAY_MS);
+        const attempt = selector.beginAttempt(listNodes());
+        if (!attempt) return;
         try {
-          resolve(await attempt(attemptNumber - 1));
+          resolve(await send(attempt.address));
         } catch (error) {
           lastError = error;
           if (isFinal(error)) return reject(error);
+          selector.recordFailure(attempt, error);
           if (isSettled || attemptNumber < attemptCount) return;
           clearTimeout(timer);
           timer = setTimeout(runAttempt, Math.min(attemptNumber * RETRY_DELAY_STEP_MS, MAX_RETRY_DELAY_MS));
         }
       }
-      void runAttempt();
+      runAttempt().catch(reject);
     });
   } finally {
     isSettled = true;

@@ -1,30 +1,44 @@
-"""Reads and debits card limits through failovers with redis-py."""
+"""Reads and debits card limits through failovers with redis-py.
 
+It does not use RedisCluster, which in version 7.4.0 can give one thread the reply to another's command.
+"""
+
+import logging
+import os
+import random
+import re
+import socket
+import struct
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
 import redis
-from redis.cluster import ClusterNode, LoadBalancingStrategy, RedisCluster
-from redis.exceptions import ClusterError, RedisClusterException, RedisError, ResponseError, TryAgainError
+from redis.crc import key_slot
+from redis.exceptions import ClusterDownError, ClusterError, MovedError, RedisError, ResponseError, TryAgainError
 
 if redis.VERSION < (7, 4):
-    raise ImportError(f"redis-py is version {redis.__version__}, expected at least 7.4: some older ones never leave a failed leader")
+    raise ImportError(f"redis-py is version {redis.__version__}, expected at least 7.4")
 
-# Exceeds the cluster's request_timeout, so it expires only if a node is silent or slow.
+# How long a call waits for a node before it tries another connection to it. Exceeds the cluster's
+# request_timeout, so it expires only if a node is silent or slow.
 ATTEMPT_TIMEOUT_SECONDS = 2.0
-# How long a read waits for a reply before it also asks a replica. Replicas confirm each read with a
-# majority, so they are never stale, and they answer while a shard has no leader.
-READ_HEDGE_DELAY_SECONDS = 0.2
+# How long a call waits for a reply before it also asks another node. A follower confirms a read with a
+# majority, so it is never stale, and redirects a debit to the leader.
+HEDGE_DELAY_SECONDS = 0.2
 # The delay after a failed attempt grows by RETRY_DELAY_STEP_SECONDS for each attempt, up to MAX_RETRY_DELAY_SECONDS.
 RETRY_DELAY_STEP_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.1
-# For each node and command. An attempt on a silent node holds its thread for ATTEMPT_TIMEOUT_SECONDS or longer.
+# Well below the least request_id_retention, one minute, so no attempt arrives after the ID of an earlier one has expired.
+MAX_DEBIT_DURATION_SECONDS = 30.0
+# For the reads, or the writes, of each node. An attempt on a silent node holds its thread until its call has ended.
 MAX_THREAD_COUNT = 64
-MIN_REFRESH_INTERVAL_SECONDS = 0.5
+SLOT_MAP_INTERVAL_SECONDS = 1.0
+SLOT_MAP_TIMEOUT_SECONDS = 10.0
+
+Address = tuple[str, int]
 
 
 class Decision(NamedTuple):
@@ -36,94 +50,214 @@ class UnknownOutcomeError(TimeoutError):
     """The debit may have been applied. Repeating its request ID returns the outcome."""
 
 
+class Attempt(NamedTuple):
+    start_time: float
+    is_redirected: bool
+    future: Future[Any]
+
+
 def is_final_error(error: Exception) -> bool:
-    is_retryable_reply = isinstance(error, (ClusterError, TryAgainError)) or str(error).startswith("UNCERTAIN ")
+    is_retryable_reply = isinstance(error, (ClusterError, MovedError, TryAgainError)) or str(error).startswith("UNCERTAIN ")
     return isinstance(error, ResponseError) and not is_retryable_reply
 
 
-def retry_call(timeout_seconds: float, hedge_delay_seconds: float, start_attempt: Callable[[int], Future[Any]]) -> Any:
-    """Repeats an idempotent attempt until it has a result. start_attempt takes the index of the attempt.
+class Call:
+    """The attempts of one idempotent command."""
 
-    An attempt that takes longer than hedge_delay_seconds continues beside the next one, so a slow reply is used too.
-    """
-    next_attempt_time = time.monotonic()
-    deadline = next_attempt_time + timeout_seconds
-    pending: set[Future[Any]] = set()
-    attempt_count, newest, last_error = 0, None, None
-    try:
-        while (now := time.monotonic()) < deadline:
-            if now >= next_attempt_time:
-                newest = start_attempt(attempt_count)
-                pending.add(newest)
-                attempt_count, next_attempt_time = attempt_count + 1, now + hedge_delay_seconds
-            wait_seconds = min(next_attempt_time, deadline) - now
-            if not pending:
-                time.sleep(wait_seconds)
-            finished, pending = wait(pending, wait_seconds, FIRST_COMPLETED)
-            for attempt in finished:
-                try:
-                    return attempt.result()
-                except (RedisError, RedisClusterException) as error:
-                    if is_final_error(error):
-                        raise
-                    last_error = error
-            if newest in finished:
-                next_attempt_time = time.monotonic() + min(attempt_count * RETRY_DELAY_STEP_SECONDS, MAX_RETRY_DELAY_SECONDS)
-    finally:
-        for attempt in pending:
-            attempt.cancel()
-    raise TimeoutError(f"no result within {timeout_seconds} s; last error: {last_error!r}") from last_error
+    def __init__(self, timeout_seconds: float) -> None:
+        self._timeout_seconds = timeout_seconds
+        self._deadline, self._wall_deadline = time.monotonic() + timeout_seconds, time.time() + timeout_seconds
+        self._has_returned = False
+        self._last_attempts: dict[Address, Attempt] = {}
+        self._pending: dict[Future[Any], Attempt] = {}
 
+    def has_ended(self) -> bool:
+        # The monotonic clock stops while the machine is suspended.
+        return self._has_returned or time.monotonic() >= self._deadline or time.time() >= self._wall_deadline
 
-def limit_refresh_rate(client: RedisCluster) -> None:
-    """redis-py rebuilds its slot map after every failed attempt, which would starve the other threads of the GIL."""
-    refresh_slot_map, lock, next_refresh_time = client.nodes_manager.initialize, threading.Lock(), 0.0
+    def run_attempts(self, list_nodes: Callable[[], list[Address]], start_attempt: Callable[[Address], Future[Any]]) -> Any:
+        """Returns the first result, starting with the first of list_nodes.
 
-    def refresh_if_due(*arguments: Any, **options: Any) -> None:
-        nonlocal next_refresh_time
-        if time.monotonic() < next_refresh_time or not lock.acquire(blocking=False):
-            return
+        An attempt that takes longer than HEDGE_DELAY_SECONDS continues beside the next, so a slow reply is used too.
+        """
+        next_attempt_time = time.monotonic()
+        attempt_count, newest, redirect, last_error = 0, None, None, None
         try:
-            refresh_slot_map(*arguments, **options)
+            while not self.has_ended():
+                if (now := time.monotonic()) >= next_attempt_time:
+                    newest = None
+                    if address := self._select_node([redirect] if redirect else list_nodes(), now):
+                        newest = start_attempt(address)
+                        self._last_attempts[address] = self._pending[newest] = Attempt(now, redirect is not None, newest)
+                    attempt_count, next_attempt_time, redirect = attempt_count + 1, now + HEDGE_DELAY_SECONDS, None
+                wait_seconds = max(min(next_attempt_time, self._deadline) - now, 0)
+                if not self._pending:
+                    time.sleep(wait_seconds)
+                for future in wait(self._pending, wait_seconds, FIRST_COMPLETED).done:
+                    attempt = self._pending.pop(future)
+                    try:
+                        return future.result()
+                    except RedisError as error:
+                        if is_final_error(error):
+                            raise
+                        last_error = error
+                    # Two nodes may name each other, so no second redirect in a row is followed.
+                    if isinstance(last_error, MovedError) and not attempt.is_redirected:
+                        redirect = last_error.node_addr
+                    if future is newest:
+                        next_attempt_time = time.monotonic() + min(attempt_count * RETRY_DELAY_STEP_SECONDS, MAX_RETRY_DELAY_SECONDS)
         finally:
-            next_refresh_time = time.monotonic() + MIN_REFRESH_INTERVAL_SECONDS
-            lock.release()
+            self._has_returned = True
+            for future in self._pending:
+                future.cancel()
+        raise TimeoutError(f"no result within {self._timeout_seconds} s; last error: {last_error}") from last_error
 
-    client.nodes_manager.initialize = refresh_if_due
+    def _select_node(self, addresses: list[Address], now: float) -> Address | None:
+        """Returns the node that was asked least recently. Skips one whose reply may still come, so that a slow leader gets few duplicates."""
+        start_times: dict[Address, float] = {}
+        for address in addresses:
+            if (last := self._last_attempts.get(address)) is None:
+                return address
+            if last.future not in self._pending or now - last.start_time > ATTEMPT_TIMEOUT_SECONDS:
+                start_times[address] = last.start_time
+        return min(start_times, key=start_times.__getitem__, default=None)
+
+
+class ResettingConnection(redis.Connection):
+    """Discards unacknowledged data when it closes. Otherwise the kernel retransmits an abandoned debit for minutes."""
+
+    def _connect(self) -> socket.socket:
+        connected = super()._connect()
+        connected.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        return connected
+
+    def disconnect(self, *arguments: Any, **options: Any) -> None:
+        if self._sock is not None:
+            self._sock.close()  # before redis-py's orderly shutdown
+        super().disconnect(*arguments, **options)
+
+
+def enable_follower_reads(connection: redis.Connection) -> None:
+    connection.on_connect()
+    connection.send_command("READONLY")
+    connection.read_response()
+
+
+class NodeClient:
+    """The threads and connections for the reads, or the writes, of one node, so that a silent node or waiting debits exhaust only their own.
+
+    Attempts run on these threads because redis-py has timeouts only for single socket operations.
+    """
+
+    def __init__(self, address: Address, is_reader: bool) -> None:
+        self.executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
+        self._is_reader, self._is_closed = is_reader, False
+        self._pool = redis.ConnectionPool(
+            ResettingConnection,
+            host=address[0],
+            port=address[1],
+            socket_timeout=ATTEMPT_TIMEOUT_SECONDS,
+            redis_connect_func=enable_follower_reads if is_reader else None,
+            # Saves the two round trips of CLIENT SETINFO.
+            driver_info=redis.DriverInfo(name="", lib_version=""),
+            decode_responses=True,
+        )
+
+    def execute_command(self, call: Call, *command: str | int) -> Any:
+        connection = self._pool.get_connection()
+        is_reusable = True
+        try:
+            self._check_call(call)
+            is_reusable = False
+            connection.send_command(*command)
+            while not connection.can_read(ATTEMPT_TIMEOUT_SECONDS):
+                self._check_call(call)
+            reply = connection.read_response()
+            is_reusable = True
+            return reply
+        except ResponseError as error:
+            # After it has refused a write, the node executes no other write on the connection.
+            is_reusable = self._is_reader or is_final_error(error)
+            raise
+        finally:
+            if self._is_closed or not is_reusable:
+                connection.disconnect()
+            self._pool.release(connection)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.executor.shutdown(wait=False, cancel_futures=True)
+        self._pool.disconnect(inuse_connections=False)
+
+    def _check_call(self, call: Call) -> None:
+        if call.has_ended():
+            raise redis.TimeoutError("the call has ended")
+
+
+class Shard(NamedTuple):
+    slots: range
+    addresses: list[Address]  # the leader first
+
+
+class SlotMap(NamedTuple):
+    identity: list[str]  # differs between clusters, and between a cluster and its restored copy
+    shards: list[Shard]
+
+    def find_nodes(self, slot: int) -> list[Address]:
+        return next(shard.addresses for shard in self.shards if slot in shard.slots)
+
+    def list_addresses(self) -> list[Address]:
+        return [address for shard in self.shards for address in shard.addresses]
+
+    def can_replace(self, previous: "SlotMap") -> bool:
+        """Accepts another identity only at most of the addresses of a previous shard, as after a restore on the same machines.
+
+        A restored copy or another cluster can answer at a single reused address.
+        """
+        if not previous.shards or self.identity == previous.identity:
+            return True
+        members = set(previous.shards[0].addresses)
+        return 2 * len(members.intersection(self.list_addresses())) > len(members)
+
+
+def fetch_slot_map(node: NodeClient, call: Call, previous: SlotMap) -> SlotMap:
+    identity = re.findall(r"(?m)^(?:cluster_id|origin_id):.*", node.execute_command(call, "INFO", "cluster"))
+    try:
+        entries = node.execute_command(call, "CLUSTER", "SLOTS")
+    except ClusterDownError:
+        # A node that is cut off from its shard refuses the map, but redirects a key of another shard.
+        node.execute_command(call, "EXISTS", random.getrandbits(32))
+        raise
+    fetched = SlotMap(identity, [Shard(range(first, last + 1), [(host, port) for host, port, *_ in nodes]) for first, last, *nodes in entries])
+    if not fetched.can_replace(previous):
+        raise ClusterError(f"a node has the identity {identity}, expected {previous.identity}")
+    return fetched
 
 
 class LimitStore:
-    """Each attempt has a connection to itself, so a read never waits for another thread's write.
+    """Safe for concurrent use."""
 
-    It also runs on a separate thread, because redis-py has timeouts only for single socket operations.
-    """
-
-    def __init__(self, addresses: list[tuple[str, int]]) -> None:
+    def __init__(self, addresses: list[Address]) -> None:
         """Takes the addresses of nodes on several machines."""
-        self._client = RedisCluster(
-            startup_nodes=[ClusterNode(host, port) for host, port in addresses],
-            # Makes connections send READONLY. _start_attempt selects the node.
-            load_balancing_strategy=LoadBalancingStrategy.ROUND_ROBIN,
-            socket_timeout=ATTEMPT_TIMEOUT_SECONDS,
-            socket_connect_timeout=ATTEMPT_TIMEOUT_SECONDS,
-            # Otherwise the client replaces the addresses with those of the slot map.
-            dynamic_startup_nodes=False,
-            decode_responses=True,
-        )
-        limit_refresh_rate(self._client)
-        # By default an attempt sends its command up to 16 times, long after the deadline.
-        self._client.RedisClusterRequestTTL = 3
-        # One for each node and command, so that a silent node or waiting debits exhaust only their own threads.
-        self._executors: dict[tuple[str, str], ThreadPoolExecutor] = defaultdict(lambda: ThreadPoolExecutor(MAX_THREAD_COUNT))
+        self._seeds, self._slot_map = [(host, port) for host, port in addresses], SlotMap([], [])
+        self._nodes: dict[tuple[Address, bool], NodeClient] = {}
+        self._lock, self._closed = threading.Lock(), threading.Event()
+        try:
+            self._refresh_slot_map()
+        except BaseException:
+            self.close()
+            raise
+        threading.Thread(target=self._refresh_periodically, daemon=True).start()
+        os.register_at_fork(after_in_child=self._restart_threads)
 
     def get(self, timeout_seconds: float, key: str) -> str | None:
-        return retry_call(timeout_seconds, READ_HEDGE_DELAY_SECONDS, lambda attempt_index: self._start_attempt(attempt_index, "GET", key))
+        return self._execute_command(timeout_seconds, "GET", key)
 
     def debit(self, timeout_seconds: float, key: str, amount: int, request_id: str) -> Decision:
         """Subtracts amount at most once for each request_id. See UnknownOutcomeError."""
         try:
-            approved, remaining = retry_call(timeout_seconds, ATTEMPT_TIMEOUT_SECONDS, lambda _: self._start_attempt(0, "DEBIT", key, amount, request_id))
-        except (ResponseError, TimeoutError) as error:
+            approved, remaining = self._execute_command(min(timeout_seconds, MAX_DEBIT_DURATION_SECONDS), "DEBIT", key, amount, request_id)
+        except Exception as error:
             # Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
             if str(error).startswith(("NOKEY ", "IDCONFLICT ")):
                 raise
@@ -131,12 +265,44 @@ class LimitStore:
         return Decision(approved == 1, remaining)
 
     def close(self) -> None:
-        for executor in list(self._executors.values()):
-            executor.shutdown(wait=False, cancel_futures=True)
-        self._client.close()
+        with self._lock:
+            self._closed.set()
+            for node in self._nodes.values():
+                node.close()
 
-    def _start_attempt(self, node_index: int, command: str, key: str, *arguments: str | int) -> Future[Any]:
-        """node_index 0 is the leader of the key's shard. With target_nodes, redis-py does not retry after a timeout."""
-        nodes = self._client.nodes_manager.slots_cache[self._client.keyslot(key)]
-        node = nodes[node_index % len(nodes)]
-        return self._executors[node.name, command].submit(self._client.execute_command, command, key, *arguments, target_nodes=node)
+    def _execute_command(self, timeout_seconds: float, name: str, key: str, *arguments: str | int) -> Any:
+        call, slot = Call(timeout_seconds), key_slot(key.encode())
+        return call.run_attempts(
+            lambda: self._slot_map.find_nodes(slot),
+            lambda address: self._start_attempt(address, name == "GET", lambda node: node.execute_command(call, name, key, *arguments)),
+        )
+
+    def _start_attempt(self, address: Address, is_reader: bool, run_attempt: Callable[[NodeClient], Any]) -> Future[Any]:
+        with self._lock:
+            if self._closed.is_set():
+                raise RuntimeError("the store is closed")
+            if (node := self._nodes.get((address, is_reader))) is None:
+                node = self._nodes[address, is_reader] = NodeClient(address, is_reader)
+        return node.executor.submit(run_attempt, node)
+
+    def _refresh_slot_map(self) -> None:
+        """Asks the nodes of the last map before the seeds, whose machines may have been replaced."""
+        call, previous = Call(SLOT_MAP_TIMEOUT_SECONDS), self._slot_map
+        members = previous.list_addresses()
+        random.shuffle(members)
+        self._slot_map = call.run_attempts(
+            lambda: members + self._seeds,
+            lambda address: self._start_attempt(address, True, lambda node: fetch_slot_map(node, call, previous)),
+        )
+
+    def _restart_threads(self) -> None:
+        self._nodes, self._lock = {}, threading.Lock()
+        threading.Thread(target=self._refresh_periodically, daemon=True).start()
+
+    def _refresh_periodically(self) -> None:
+        while not self._closed.wait(SLOT_MAP_INTERVAL_SECONDS):
+            try:
+                self._refresh_slot_map()
+            except Exception as error:
+                if not self._closed.is_set():
+                    logging.getLogger(__name__).warning("fetch the slot map: %s", error)

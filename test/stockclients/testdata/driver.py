@@ -15,11 +15,14 @@ output_lock = threading.Lock()
 
 
 def run_call(call: dict[str, Any]) -> None:
+    if call["isClose"]:
+        store.close()
+        return
     reply: dict[str, Any]
     try:
         if call["requestID"]:
             decision = store.debit(call["timeoutSeconds"], call["key"], call["amount"], call["requestID"])
-            reply = {"isApproved": decision.is_approved, "remaining": decision.remaining}
+            reply = {"isApproved": decision.is_approved, "remaining": str(decision.remaining)}
         else:
             reply = {"value": store.get(call["timeoutSeconds"], call["key"])}
     except Exception as error:

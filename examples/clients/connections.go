@@ -1,0 +1,122 @@
+package clients
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+// library adapts the single-node client of a Redis library, which must not resend commands.
+type library struct {
+	// connectNode sends READONLY if isReader.
+	connectNode  func(address string, isReader bool) (nodeClient, error)
+	isErrorReply func(error) bool
+}
+
+type nodeClient interface {
+	executeCommand(ctx context.Context, command []string) (any, error)
+	closeClient()
+}
+
+// dialNode makes Close discard unacknowledged data. Otherwise the kernel retransmits an abandoned debit for minutes.
+func dialNode(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{Timeout: attemptTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if err := socket.(*net.TCPConn).SetLinger(0); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}
+
+// connectionSet holds a connection to each node in use, until ctx ends.
+type connectionSet struct {
+	ctx      context.Context
+	library  library
+	isReader bool
+
+	mutex       sync.Mutex
+	connections map[string]*connection
+}
+
+type connection struct {
+	getClient       func() (nodeClient, error)
+	closeConnection context.CancelFunc
+	pendingCommands sync.WaitGroup
+}
+
+// beginCommand returns the connection to address, with one more of its pendingCommands.
+func (s *connectionSet) beginCommand(address string) *connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connections[address] == nil {
+		ctx, cancel := context.WithCancel(s.ctx)
+		s.connections[address] = &connection{closeConnection: cancel, getClient: sync.OnceValues(func() (nodeClient, error) {
+			client, err := s.library.connectNode(address, s.isReader)
+			if err == nil {
+				context.AfterFunc(ctx, client.closeClient)
+			}
+			return client, err
+		})}
+	}
+	s.connections[address].pendingCommands.Add(1)
+	return s.connections[address]
+}
+
+// retireConnection makes later commands use a new connection. It closes c after its pendingCommands, or after closeDelay.
+func (s *connectionSet) retireConnection(address string, c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connections[address] != c {
+		return
+	}
+	delete(s.connections, address)
+	timer := time.AfterFunc(closeDelay, c.closeConnection)
+	go func() {
+		c.pendingCommands.Wait()
+		timer.Reset(0)
+	}()
+}
+
+// executeCommand retires the connection if it fails, leaves command unanswered for attemptTimeout, or refuses
+// a write, after which the node executes no other write on it.
+func (s *connectionSet) executeCommand(ctx context.Context, address string, command ...string) (any, error) {
+	if s.ctx.Err() != nil {
+		return nil, errClosed
+	}
+	c := s.beginCommand(address)
+	defer c.pendingCommands.Done()
+	timer := time.AfterFunc(attemptTimeout, func() { s.retireConnection(address, c) })
+	client, err := c.getClient()
+	if err != nil {
+		s.retireConnection(address, c)
+		return nil, err
+	}
+	// The deadline has passed if either clock says so: the monotonic one stops while the machine is suspended.
+	deadline, hasDeadline := ctx.Deadline()
+	isExpired := func() bool { return hasDeadline && min(time.Until(deadline), time.Until(deadline.Round(0))) <= 0 }
+	if ctx.Err() != nil || isExpired() {
+		timer.Stop()
+		return nil, cmp.Or(ctx.Err(), errCallEnded)
+	}
+	// Another node's reply cancels ctx, but only this node's reply shows that the connection works.
+	commandContext := context.WithoutCancel(ctx)
+	if hasDeadline {
+		var cancel context.CancelFunc
+		commandContext, cancel = context.WithDeadline(commandContext, deadline)
+		defer cancel()
+	}
+	reply, err := client.executeCommand(commandContext, command)
+	isAnswered := err == nil || s.library.isErrorReply(err)
+	if isAnswered {
+		timer.Stop()
+	}
+	if !isAnswered && !isExpired() || err != nil && !s.isReader && isRetryableReply(err.Error()) {
+		s.retireConnection(address, c)
+	}
+	return reply, err
+}

@@ -1,0 +1,126 @@
+// @ts-check
+import { ATTEMPT_TIMEOUT_MS, isRetryableReply } from "./retry.js";
+
+/** How long a connection that takes no more commands still waits for replies. See MAX_DEBIT_DURATION_MS. */
+const CLOSE_DELAY_MS = 20_000;
+
+/**
+ * One connection of a Redis library, which must neither reconnect nor queue commands while it is not open.
+ * @typedef {object} NodeClient
+ * @property {Promise<unknown>} opening settles once the connection is open
+ * @property {(command: string[]) => Promise<any>} executeCommand returns integers as strings, which are exact
+ * @property {() => void} closeClient
+ *
+ * @typedef {object} Library
+ * @property {(host: string, port: number, isReader: boolean) => NodeClient} connectNode sends READONLY if isReader
+ * @property {(error: unknown) => boolean} isErrorReply
+ */
+
+/**
+ * Discards the socket's unacknowledged data. After a plain close, the kernel retransmits an abandoned debit for minutes.
+ * @param {import("node:net").Socket | undefined} socket
+ */
+export function resetSocket(socket) {
+  if (socket?.readyState === "open") socket.resetAndDestroy();
+}
+
+class Connection {
+  /** It takes no more commands, and closes after the pending ones, or after CLOSE_DELAY_MS. */
+  isRetired = false;
+  #pendingCount = 0;
+  isClosed = false;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #closeTimer;
+  #client;
+  #mustRetire;
+
+  /**
+   * @param {NodeClient} client
+   * @param {(error: any) => boolean} mustRetire takes the error of a command
+   */
+  constructor(client, mustRetire) {
+    this.#client = client;
+    this.#mustRetire = mustRetire;
+    client.opening.catch(() => this.#retireConnection());
+  }
+
+  /**
+   * @param {string[]} command
+   * @param {() => void} checkDeadline
+   */
+  async executeCommand(command, checkDeadline) {
+    const timer = setTimeout(() => this.#retireConnection(), ATTEMPT_TIMEOUT_MS);
+    this.#pendingCount++;
+    try {
+      await this.#client.opening;
+      checkDeadline();
+      return await this.#client.executeCommand(command).catch((error) => {
+        if (this.#mustRetire(error)) this.#retireConnection();
+        throw error;
+      });
+    } finally {
+      clearTimeout(timer);
+      if (--this.#pendingCount === 0 && this.isRetired) this.closeConnection();
+    }
+  }
+
+  #retireConnection() {
+    this.isRetired = true;
+    if (this.#pendingCount === 0) this.closeConnection();
+    else this.#closeTimer ??= setTimeout(() => this.closeConnection(), CLOSE_DELAY_MS);
+  }
+
+  closeConnection() {
+    if (this.isClosed) return;
+    this.isClosed = true;
+    clearTimeout(this.#closeTimer);
+    this.#client.closeClient();
+  }
+}
+
+/** Holds a connection to each node in use. */
+export class ConnectionSet {
+  /** @type {Map<string, Connection[]>} the newest first; the others are retired */
+  #connections = new Map();
+  #isClosed = false;
+  #library;
+  #isReader;
+
+  /**
+   * @param {Library} library
+   * @param {boolean} isReader
+   */
+  constructor(library, isReader) {
+    this.#library = library;
+    this.#isReader = isReader;
+  }
+
+  /**
+   * Retires the connection if it fails, leaves command unanswered for ATTEMPT_TIMEOUT_MS, or refuses a write,
+   * after which the node executes no other write on it.
+   * @param {string} address
+   * @param {string[]} command
+   * @param {() => void} checkDeadline runs once the connection is open, and throws if command must not be sent
+   */
+  async executeCommand(address, command, checkDeadline = () => {}) {
+    if (this.#isClosed) throw new Error("the store is closed");
+    let connections = this.#connections.get(address) ?? [];
+    if (connections.length === 0 || connections[0].isRetired) {
+      connections = [this.#openConnection(address), ...connections.filter((connection) => !connection.isClosed)];
+      this.#connections.set(address, connections);
+    }
+    return connections[0].executeCommand(command, checkDeadline);
+  }
+
+  closeConnections() {
+    this.#isClosed = true;
+    for (const connection of [...this.#connections.values()].flat()) connection.closeConnection();
+  }
+
+  /** @param {string} address */
+  #openConnection(address) {
+    const separatorIndex = address.lastIndexOf(":");
+    const client = this.#library.connectNode(address.slice(0, separatorIndex), Number(address.slice(separatorIndex + 1)), this.#isReader);
+    return new Connection(client, (error) => !this.#library.isErrorReply(error) || (!this.#isReader && isRetryableReply(error.message)));
+  }
+}

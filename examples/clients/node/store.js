@@ -1,0 +1,80 @@
+// @ts-check
+import { setTimeout as sleep } from "node:timers/promises";
+import { ConnectionSet } from "./connections.js";
+import { UnknownOutcomeError, isRetryableReply, retryCall } from "./retry.js";
+import { SlotMap } from "./slot-map.js";
+
+const SLOT_MAP_INTERVAL_MS = 1000;
+/**
+ * With ATTEMPT_TIMEOUT_MS and CLOSE_DELAY_MS, this is less than the least request_id_retention, one minute,
+ * so no attempt arrives after the ID of an earlier one has expired.
+ */
+const MAX_DEBIT_DURATION_MS = 30_000;
+
+/** @typedef {{ host: string, port: number }} Address */
+/** @typedef {{ isApproved: boolean, remaining: number | bigint }} Decision remaining is a bigint if a number would round it */
+
+class DebitExpiredError extends Error {}
+
+/** @type {(reply: [string, string]) => Decision} */
+const parseDecision = ([approved, remaining]) => ({
+  isApproved: approved === "1",
+  remaining: Number.isSafeInteger(Number(remaining)) ? Number(remaining) : BigInt(remaining),
+});
+
+/**
+ * @param {import("./connections.js").Library} library
+ * @param {Address[]} addresses nodes on several machines
+ */
+export async function openStore(library, addresses) {
+  // A read would wait for the writes before it on a shared connection.
+  const [readers, writers] = [new ConnectionSet(library, true), new ConnectionSet(library, false)];
+  const slotMap = new SlotMap(addresses.map(({ host, port }) => `${host}:${port}`), readers);
+  let isClosed = false;
+
+  function close() {
+    isClosed = true;
+    for (const connections of [readers, writers]) connections.closeConnections();
+  }
+
+  async function refreshPeriodically() {
+    while (!isClosed) {
+      await sleep(SLOT_MAP_INTERVAL_MS, undefined, { ref: false });
+      await slotMap.refreshShards(() => isClosed).catch((error) => isClosed || console.error(`leasekv: fetch the slot map: ${error}`));
+    }
+  }
+
+  /** @type {(error: any) => boolean} */
+  const isFinal = (error) => isClosed || error instanceof DebitExpiredError || (library.isErrorReply(error) && !isRetryableReply(error.message));
+
+  /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
+  const get = (signal, key) => retryCall(signal, () => slotMap.findNodes(key), isFinal, (address) => readers.executeCommand(address, ["GET", key]));
+
+  /** @type {(signal: AbortSignal, key: string, amount: number | bigint, requestId: string) => Promise<Decision>} */
+  async function debit(signal, key, amount, requestId) {
+    if (typeof amount === "number" && !Number.isSafeInteger(amount)) throw new RangeError(`amount is ${amount}, expected a safe integer or a bigint`);
+    const command = ["DEBIT", key, String(amount), requestId];
+    const [startTime, wallStartTime] = [performance.now(), Date.now()];
+    function checkDeadline() {
+      signal.throwIfAborted();
+      // After a pause of this process the signal aborts late, and a suspend of the machine stops the monotonic clock.
+      const elapsedMs = Math.max(performance.now() - startTime, Date.now() - wallStartTime);
+      if (elapsedMs >= MAX_DEBIT_DURATION_MS) throw new DebitExpiredError(`no decision within ${MAX_DEBIT_DURATION_MS} ms`);
+    }
+    try {
+      return parseDecision(await retryCall(signal, () => slotMap.findNodes(key), isFinal, (address) => writers.executeCommand(address, command, checkDeadline)));
+    } catch (/** @type {any} */ error) {
+      // Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
+      throw /^(NOKEY|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
+    }
+  }
+
+  try {
+    await slotMap.refreshShards(() => isClosed);
+  } catch (error) {
+    close();
+    throw new Error(`fetch the slot map: ${error}`, { cause: error });
+  }
+  void refreshPeriodically();
+  return { get, debit, close };
+}

@@ -1,0 +1,113 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const slotCount = 16384
+
+var identityPattern = regexp.MustCompile(`(?m)^(cluster_id|origin_id):.*`)
+
+type slotMap struct {
+	// identity differs between clusters, and between a cluster and its restored copy.
+	identity string
+	shards   []shard
+}
+
+type shard struct {
+	firstSlot, lastSlot int64
+	addresses           []string // the leader first
+}
+
+// computeSlot returns the CRC-16/XMODEM of key, or of its hash tag, modulo slotCount.
+func computeSlot(key string) int64 {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, isClosed := strings.Cut(rest, "}"); isClosed && tag != "" {
+		key = tag
+	}
+	var checksum uint16
+	for _, character := range []byte(key) {
+		checksum ^= uint16(character) << 8
+		for range 8 {
+			checksum = checksum<<1 ^ 0x1021*(checksum>>15)
+		}
+	}
+	return int64(checksum % slotCount)
+}
+
+func (m *slotMap) findNodes(key string) []string {
+	slot := computeSlot(key)
+	for _, shard := range m.shards {
+		if shard.firstSlot <= slot && slot <= shard.lastSlot {
+			return shard.addresses
+		}
+	}
+	return nil
+}
+
+func (m *slotMap) listAddresses() (addresses []string) {
+	for _, shard := range m.shards {
+		addresses = append(addresses, shard.addresses...)
+	}
+	return addresses
+}
+
+// canReplace accepts another identity only at most of the addresses of a previous shard, as after a restore on
+// the same machines. A restored copy or another cluster can answer at a single reused address.
+func (m *slotMap) canReplace(previous *slotMap) bool {
+	if len(previous.shards) == 0 || m.identity == previous.identity {
+		return true
+	}
+	addresses, members := m.listAddresses(), previous.shards[0].addresses
+	missing := slices.DeleteFunc(slices.Clone(members), func(address string) bool { return slices.Contains(addresses, address) })
+	return 2*len(missing) < len(members)
+}
+
+func fetchSlotMap(ctx context.Context, connections *connectionSet, address string) (*slotMap, error) {
+	info, err := connections.executeCommand(ctx, address, "INFO", "cluster")
+	if err != nil {
+		return nil, err
+	}
+	reply, err := connections.executeCommand(ctx, address, "CLUSTER", "SLOTS")
+	if err != nil {
+		// A node that is cut off from its shard refuses the map, but redirects a key of another shard.
+		if _, redirect := connections.executeCommand(ctx, address, "EXISTS", fmt.Sprint(rand.Int())); parseRedirect(redirect) != "" {
+			err = redirect
+		}
+		return nil, err
+	}
+	result := &slotMap{identity: fmt.Sprint(identityPattern.FindAllString(fmt.Sprint(info), -1))}
+	entries, _ := reply.([]any)
+	for _, entry := range entries {
+		if shard, isValid := parseShard(entry); isValid {
+			result.shards = append(result.shards, shard)
+		}
+	}
+	if len(entries) == 0 || len(result.shards) < len(entries) {
+		return nil, fmt.Errorf("%s returned an invalid slot map", address)
+	}
+	return result, nil
+}
+
+func parseShard(entry any) (result shard, isValid bool) {
+	fields, _ := entry.([]any)
+	if len(fields) < 3 {
+		return result, false
+	}
+	result.firstSlot, _ = fields[0].(int64)
+	result.lastSlot, isValid = fields[1].(int64)
+	for _, field := range fields[2:] {
+		node, _ := field.([]any)
+		if len(node) < 2 {
+			return result, false
+		}
+		result.addresses = append(result.addresses, net.JoinHostPort(fmt.Sprint(node[0]), fmt.Sprint(node[1])))
+	}
+	return result, isValid
+}

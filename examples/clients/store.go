@@ -1,0 +1,141 @@
+// Package clients reads and debits card limits through failovers with go-redis and rueidis.
+// The directories node and python do the same for other libraries; see docs/clients.md.
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	slotMapInterval = time.Second
+	slotMapTimeout  = 10 * time.Second
+	// maxDebitDuration, attemptTimeout and closeDelay add up to less than the least request_id_retention, one
+	// minute, so no attempt arrives after the ID of an earlier one has expired.
+	maxDebitDuration = 30 * time.Second
+	closeDelay       = 20 * time.Second
+)
+
+// Decision is the reply to a debit.
+type Decision struct {
+	IsApproved bool
+	Remaining  int64
+}
+
+// ErrUnknownOutcome means that a debit may have been applied. Repeating its request ID returns the outcome.
+var ErrUnknownOutcome = errors.New("outcome unknown")
+
+var (
+	errClosed    = errors.New("the store is closed")
+	errCallEnded = fmt.Errorf("%w before the command was sent", context.DeadlineExceeded)
+)
+
+type store struct {
+	seeds   []string
+	library library
+	ctx     context.Context // ends on Close
+	cancel  context.CancelFunc
+	// readers and writers are separate, so that a read never waits for the commit of a write.
+	readers, writers *connectionSet
+	slotMap          atomic.Pointer[slotMap]
+}
+
+func newStore(seeds []string, library library) *store {
+	s := &store{seeds: slices.Clone(seeds), library: library}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.readers = &connectionSet{ctx: s.ctx, library: library, isReader: true, connections: map[string]*connection{}}
+	s.writers = &connectionSet{ctx: s.ctx, library: library, connections: map[string]*connection{}}
+	s.slotMap.Store(&slotMap{})
+	return s
+}
+
+// Get returns the value of key.
+func (s *store) Get(ctx context.Context, key string) (string, error) {
+	reply, err := s.executeCommand(ctx, s.readers, "GET", key)
+	value, _ := reply.(string)
+	return value, err
+}
+
+// Debit subtracts amount from key at most once for each requestID. See ErrUnknownOutcome.
+func (s *store) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxDebitDuration)
+	defer cancel()
+	return parseDecision(s.executeCommand(ctx, s.writers, "DEBIT", key, strconv.FormatInt(amount, 10), requestID))
+}
+
+// Close closes all connections.
+func (s *store) Close() error {
+	s.cancel()
+	return nil
+}
+
+// parseDecision trusts only NOKEY and IDCONFLICT to mean "not applied". Any other error, such as
+// OOM, describes the last attempt alone, and an earlier one may have succeeded.
+func parseDecision(reply any, err error) (Decision, error) {
+	if err != nil {
+		if code, _, _ := strings.Cut(err.Error(), " "); code != "NOKEY" && code != "IDCONFLICT" {
+			err = fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+		}
+		return Decision{}, err
+	}
+	if fields, _ := reply.([]any); len(fields) == 2 {
+		if remaining, isInteger := fields[1].(int64); isInteger {
+			return Decision{IsApproved: fields[0] == int64(1), Remaining: remaining}, nil
+		}
+	}
+	return Decision{}, fmt.Errorf("%w: DEBIT returned %v, expected two integers", ErrUnknownOutcome, reply)
+}
+
+func (s *store) executeCommand(ctx context.Context, connections *connectionSet, command ...string) (any, error) {
+	listNodes := func() []string { return s.slotMap.Load().findNodes(command[1]) }
+	return retryCall(ctx, listNodes, s.isFinalError, func(ctx context.Context, address string) (any, error) {
+		return connections.executeCommand(ctx, address, command...)
+	})
+}
+
+func (s *store) isFinalError(err error) bool {
+	return s.ctx.Err() != nil || errors.Is(err, errCallEnded) || s.library.isErrorReply(err) && !isRetryableReply(err.Error())
+}
+
+// refreshSlotMap asks the nodes of the last map before the seeds, whose machines may have been replaced.
+func (s *store) refreshSlotMap() error {
+	ctx, cancel := context.WithTimeout(s.ctx, slotMapTimeout)
+	defer cancel()
+	previous := s.slotMap.Load()
+	addresses := previous.listAddresses()
+	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	addresses = append(addresses, s.seeds...)
+	current, err := retryCall(ctx, func() []string { return addresses }, func(error) bool { return false },
+		func(ctx context.Context, address string) (*slotMap, error) {
+			fetched, err := fetchSlotMap(ctx, s.readers, address)
+			if err == nil && !fetched.canReplace(previous) {
+				err = fmt.Errorf("%s has the identity %q, expected %q", address, fetched.identity, previous.identity)
+			}
+			return fetched, err
+		})
+	if err != nil {
+		return fmt.Errorf("fetch the slot map: %w", err)
+	}
+	s.slotMap.Store(current)
+	return nil
+}
+
+func (s *store) refreshPeriodically() {
+	for s.ctx.Err() == nil {
+		if err := s.refreshSlotMap(); err != nil && s.ctx.Err() == nil {
+			log.Print("leasekv: ", err)
+		}
+		select {
+		case <-s.ctx.Done():
+		case <-time.After(slotMapInterval):
+		}
+	}
+}

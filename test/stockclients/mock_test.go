@@ -1,0 +1,138 @@
+package stockclients
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+)
+
+// Results of a script other than an encoded reply.
+const (
+	replyAsLeader   = ""
+	closeConnection = "close"
+	stopReplying    = "silence"
+)
+
+const approvalReply = "*2\r\n:1\r\n:90\r\n"
+
+// script takes a command with its name in upper case.
+type script func(command []string) string
+
+// mockNode is a server on loopback that follows a script. As a leader, it returns each key as its own value.
+// Like a real node, it executes no write on a connection after it has refused one.
+type mockNode struct {
+	address    string
+	port       int
+	script     atomic.Value
+	slotMap    atomic.Value
+	resetCount atomic.Int64 // of connections that had sent a debit
+}
+
+// startMockShard returns nodes whose slot maps list them in order.
+func startMockShard(t *testing.T, nodeCount int) (nodes []*mockNode) {
+	for range nodeCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		node := &mockNode{address: listener.Addr().String(), port: listener.Addr().(*net.TCPAddr).Port}
+		node.setResult(replyAsLeader)
+		go func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				go node.serveConnection(socket)
+			}
+		}()
+		nodes = append(nodes, node)
+	}
+	for _, node := range nodes {
+		node.setMembers(nodes...)
+	}
+	return nodes
+}
+
+func isDebit(command []string) bool { return command[0] == "DEBIT" || command[0] == "FCALL" }
+
+func encodeBulk(text string) string { return string(resp.AppendBulk(nil, text)) }
+
+func (n *mockNode) setScript(script script) { n.script.Store(script) }
+
+func (n *mockNode) setResult(result string) { n.setScript(func([]string) string { return result }) }
+
+func (n *mockNode) setDebitScript(script script) {
+	n.setScript(func(command []string) string {
+		if isDebit(command) {
+			return script(command)
+		}
+		return replyAsLeader
+	})
+}
+
+func (n *mockNode) setMembers(members ...*mockNode) {
+	encoded := fmt.Sprintf("*1\r\n*%d\r\n:0\r\n:16383\r\n", 2+len(members))
+	for _, member := range members {
+		encoded += fmt.Sprintf("*3\r\n%s:%d\r\n%s", encodeBulk("127.0.0.1"), member.port, encodeBulk(member.address))
+	}
+	n.slotMap.Store(encoded)
+}
+
+func (n *mockNode) serveConnection(socket net.Conn) {
+	defer socket.Close()
+	var reader respconn.Reader
+	var isSilent, hasDebit, hasRefused bool
+	for {
+		requests, err := reader.ReadReplies(socket)
+		if err != nil {
+			if hasDebit && errors.Is(err, syscall.ECONNRESET) {
+				n.resetCount.Add(1)
+			}
+			return
+		}
+		for _, request := range requests {
+			command := []string{strings.ToUpper(string(request.PopElement().Bytes))}
+			for request.Count > 0 {
+				command = append(command, string(request.PopElement().Bytes))
+			}
+			result := "-TRYAGAIN an earlier write was refused\r\n"
+			if !hasRefused || !isDebit(command) {
+				result = n.executeCommand(command)
+			}
+			if result == closeConnection {
+				return
+			}
+			if isDebit(command) {
+				hasDebit, hasRefused = true, strings.HasPrefix(result, "-TRYAGAIN")
+			}
+			if isSilent = isSilent || result == stopReplying; !isSilent {
+				_, _ = socket.Write([]byte(result)) // the next read fails too
+			}
+		}
+	}
+}
+
+func (n *mockNode) executeCommand(command []string) string {
+	switch result := n.script.Load().(script)(command); {
+	case result != replyAsLeader:
+		return result
+	case isDebit(command):
+		return approvalReply
+	case command[0] == "GET":
+		return encodeBulk(command[1])
+	case command[0] == "CLUSTER":
+		return n.slotMap.Load().(string)
+	case command[0] == "INFO":
+		return encodeBulk("cluster_enabled:1\r\ncluster_id:blue\r\norigin_id:aa\r\n")
+	case command[0] == "HELLO":
+		return "%2\r\n+proto\r\n:3\r\n+version\r\n+6.0.0\r\n"
+	case command[0] == "COMMAND":
+		return "*0\r\n"
+	}
+	return "+OK\r\n"
+}

@@ -1,0 +1,260 @@
+package stockclients
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/examples/clients"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
+)
+
+// runWithEachLibrary runs the subtests together whatever -parallel is, because they mostly wait.
+func runWithEachLibrary(t *testing.T, test func(t *testing.T, openStore func(seed *mockNode) store)) {
+	t.Parallel()
+	var subtests sync.WaitGroup
+	for _, entry := range findInstalledLibraries(t) {
+		subtests.Go(func() {
+			t.Run(entry.name, func(t *testing.T) {
+				test(t, func(seed *mockNode) store {
+					opened := entry.open(t, []string{seed.address})
+					t.Cleanup(func() { opened.Close() })
+					requireRead(t, opened)
+					return opened
+				})
+			})
+		})
+	}
+	subtests.Wait()
+}
+
+func requireRead(t *testing.T, s store) {
+	t.Helper()
+	actual, err := s.Get(testcluster.NewContext(t), "card")
+	require.NoError(t, err)
+	require.Equal(t, "card", actual)
+}
+
+func requireApproval(t *testing.T, s store, remaining int64) {
+	t.Helper()
+	actual, err := s.Debit(testcluster.NewContext(t), "card", 10, "swipe")
+	require.NoError(t, err)
+	require.Equal(t, clients.Decision{IsApproved: true, Remaining: remaining}, actual)
+}
+
+func abandonDebit(t *testing.T, s store) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err := s.Debit(ctx, "card", 10, "abandoned")
+	require.ErrorContains(t, err, "outcome unknown")
+}
+
+func TestEachCallGetsItsOwnReplyWhileConnectionsFail(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		var handshakeCount, readCount atomic.Int64
+		node.setScript(func(command []string) string {
+			if command[0] == "READONLY" && handshakeCount.Add(1)%2 == 0 {
+				return closeConnection
+			}
+			if time.Sleep(time.Millisecond); command[0] != "GET" {
+				return replyAsLeader
+			}
+			if count := readCount.Add(1); count%17 == 0 {
+				return closeConnection
+			} else if count%2 == 0 {
+				return "-TRYAGAIN no leader\r\n"
+			}
+			return replyAsLeader
+		})
+		var callers sync.WaitGroup
+		for caller := range 32 {
+			callers.Go(func() {
+				for index := range 20 {
+					expected := fmt.Sprint("card:", caller, ":", index)
+					actual, err := s.Get(testcluster.NewContext(t), expected)
+					assert.Equal(t, []any{expected, nil}, []any{actual, err})
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestAbandonedDebitIsNotSentAfterAnOutage(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		node.setResult(closeConnection)
+		for range 6 {
+			abandonDebit(t, s)
+		}
+		// The outage continues, so that no debit that was sent before its deadline is still on its way.
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := s.Get(ctx, "card")
+		require.Error(t, err)
+		var abandonedCount atomic.Int64
+		node.setDebitScript(func(command []string) string {
+			if slices.Contains(command, "abandoned") {
+				abandonedCount.Add(1)
+			}
+			return approvalReply
+		})
+		requireApproval(t, s, 90)
+		require.Zero(t, abandonedCount.Load())
+	})
+}
+
+// A reset shows that the client's kernel has stopped retransmitting the debit.
+func TestSilentConnectionOfAnAbandonedDebitIsReset(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		var hasArrived atomic.Bool
+		node.setDebitScript(func([]string) string { hasArrived.Store(true); return stopReplying })
+		for s := openStore(node); !hasArrived.Load(); {
+			abandonDebit(t, s)
+		}
+		clocktest.WaitUntil(t, testcluster.Timeout, "the connection is reset", func() bool { return node.resetCount.Load() > 0 })
+	})
+}
+
+func TestDebitEndsBeforeItsRequestIDCanExpire(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		getFirstAttemptTime := sync.OnceValue(time.Now)
+		node.setDebitScript(func([]string) string {
+			if time.Since(getFirstAttemptTime()) >= time.Minute {
+				return approvalReply // a second charge
+			}
+			return "-UNCERTAIN no progress\r\n"
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		_, err := s.Debit(ctx, "card", 10, "swipe")
+		require.ErrorContains(t, err, "outcome unknown")
+	})
+}
+
+func TestCloseLeavesAPendingDebitUnknown(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		closeOnce := sync.OnceValue(func() error { return closeStore(s) })
+		node.setDebitScript(func([]string) string {
+			_ = closeOnce() // checked below
+			return stopReplying
+		})
+		_, err := s.Debit(testcluster.NewContext(t), "card", 10, "swipe")
+		require.ErrorContains(t, err, "outcome unknown")
+		require.NoError(t, closeOnce())
+	})
+}
+
+func TestRemainingBalanceIsExact(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		for _, expected := range []int64{0, 1<<53 - 3, 1<<53 + 1, 1e18 + 1, math.MaxInt64, math.MinInt64} {
+			node.setDebitScript(func([]string) string { return fmt.Sprintf("*2\r\n:1\r\n:%d\r\n", expected) })
+			requireApproval(t, s, expected)
+		}
+	})
+}
+
+func TestDebitSettlesOnASlowShard(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		node.setDebitScript(func([]string) string { time.Sleep(6 * time.Second); return approvalReply })
+		requireApproval(t, openStore(node), 90)
+	})
+}
+
+func TestRefusedDebitIsResentOnANewConnection(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		node := startMockShard(t, 1)[0]
+		var hasRefused atomic.Bool
+		node.setDebitScript(func([]string) string {
+			if hasRefused.Swap(true) {
+				return approvalReply
+			}
+			return "-TRYAGAIN overloaded\r\n"
+		})
+		requireApproval(t, openStore(node), 90)
+	})
+}
+
+func TestCallsLeaveAFailedLeaderThatTheSlotMapStillNames(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		for _, result := range []string{"-ERR max number of clients reached\r\n", stopReplying} {
+			nodes := startMockShard(t, 2)
+			nodes[0].setResult(result)
+			requireApproval(t, openStore(nodes[1]), 90)
+		}
+	})
+}
+
+func TestStoreStartsFromASeedThatIsCutOff(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		seed, other := startMockShard(t, 1)[0], startMockShard(t, 1)[0]
+		seed.setScript(func(command []string) string {
+			return map[string]string{"CLUSTER": "-CLUSTERDOWN node 1 is cut off\r\n", "EXISTS": "-MOVED 9000 " + other.address + "\r\n"}[command[0]]
+		})
+		openStore(seed)
+	})
+}
+
+// replaceMember returns once the store has adopted a slot map that lists only the new node.
+func replaceMember(t *testing.T, old *mockNode) *mockNode {
+	replacement := startMockShard(t, 1)[0]
+	var isAsked atomic.Bool
+	replacement.setScript(func([]string) string { isAsked.Store(true); return replyAsLeader })
+	old.setMembers(replacement)
+	clocktest.WaitUntil(t, testcluster.Timeout, "the idle store asks the new node", isAsked.Load)
+	old.setResult(closeConnection)
+	return replacement
+}
+
+func TestIdleStoreFollowsReplacedMembers(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		seed := startMockShard(t, 1)[0]
+		s := openStore(seed)
+		member := replaceMember(t, replaceMember(t, seed))
+		member.setResult(closeConnection)
+		abandonDebit(t, s)
+		member.setResult(replyAsLeader)
+		requireRead(t, s)
+		requireApproval(t, s, 90)
+	})
+}
+
+func TestRestoredCopyAtASeedAddressIsNotUsed(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+		seed := startMockShard(t, 1)[0]
+		s := openStore(seed)
+		member := replaceMember(t, seed)
+		seed.setMembers(seed)
+		var fetchCount atomic.Int64
+		seed.setScript(func(command []string) string {
+			if command[0] == "CLUSTER" {
+				fetchCount.Add(1)
+			}
+			return map[string]string{"INFO": encodeBulk("cluster_id:blue\r\norigin_id:bb\r\n")}[command[0]]
+		})
+		member.setResult(closeConnection)
+		clocktest.WaitUntil(t, testcluster.Timeout, "the store asks the copy repeatedly", func() bool { return fetchCount.Load() > 2 })
+		abandonDebit(t, s)
+	})
+}
