@@ -198,7 +198,7 @@ func TestRefusedDebitIsResentOnANewConnection(t *testing.T) {
 
 func TestCallsLeaveAFailedLeaderThatTheSlotMapStillNames(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
-		for _, result := range []string{"-ERR max number of clients reached\r\n", stopReplying} {
+		for _, result := range []string{"-ERR max number of clients reached: the connection limit is 100\r\n", stopReplying} {
 			nodes := startMockShard(t, 2)
 			nodes[0].setResult(result)
 			requireApproval(t, openStore(nodes[1]), 90)

@@ -57,7 +57,7 @@ class Attempt(NamedTuple):
 
 
 def is_final_error(error: Exception) -> bool:
-    is_retryable_reply = isinstance(error, (ClusterError, MovedError, TryAgainError)) or str(error).startswith("UNCERTAIN ")
+    is_retryable_reply = isinstance(error, (ClusterError, MovedError, TryAgainError)) or str(error).startswith(("UNCERTAIN ", "max number of clients "))
     return isinstance(error, ResponseError) and not is_retryable_reply
 
 
