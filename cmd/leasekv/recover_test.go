@@ -165,6 +165,7 @@ func TestRecursiveChmodOfAllNodesLosesNothing(t *testing.T) {
 	location, nodes := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes
 	store := dialCluster(t, cluster.Topology)
 	writeSample(t, store)
+	removeBootRecords(t, cluster.Admin, nodes...)
 	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), nodes))
 	require.NoError(t, exec.Command("chmod", "-R", "g+rX", string(cluster.Directory)).Run())
 	releaseNodes(t, cluster, nodes...)

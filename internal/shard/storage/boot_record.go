@@ -57,7 +57,17 @@ func (r bootRecord) setManifestStamps(previous, newest inodeStamp) {
 	r.setStamp(newestStampOffset, newest)
 }
 
+// hasManifestStamp reports whether stamp is that of the last manifest of this boot. Every start replaces the
+// manifest before it writes a batch, so no other boot or machine has then written one since.
+func (r bootRecord) hasManifestStamp(stamp inodeStamp) bool {
+	return stamp == r.getStamp(previousStampOffset) || stamp == r.getStamp(newestStampOffset)
+}
+
 func (r bootRecord) setStamp(offset int, stamp inodeStamp) {
 	binary.LittleEndian.PutUint64(r[offset:], stamp.inode)
 	binary.LittleEndian.PutUint64(r[offset+8:], uint64(stamp.birthTime))
+}
+
+func (r bootRecord) getStamp(offset int) inodeStamp {
+	return inodeStamp{binary.LittleEndian.Uint64(r[offset:]), int64(binary.LittleEndian.Uint64(r[offset+8:]))}
 }

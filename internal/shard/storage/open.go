@@ -120,7 +120,7 @@ func (s *Store) inspectMetadata() (cause, err error) {
 	s.manifest.Store(m)
 	s.openBootRecord(m.directoryID)
 	// An inode number alone does not identify a manifest, because file systems reuse it.
-	s.isLogEndKnown = m.ownStamp.birthTime != 0 && m.isSealed
+	s.isLogEndKnown = m.ownStamp.birthTime != 0 && (m.isSealed || s.bootRecord.hasManifestStamp(m.ownStamp))
 	err = checkInodeStamp(manifestName, m.ownStamp, attributes)
 	if err == nil && m.repairCause == "" {
 		err = s.checkStamps(m)

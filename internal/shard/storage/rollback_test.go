@@ -39,6 +39,23 @@ func TestOverwrittenSegmentIsDetectedAfterReboot(t *testing.T) {
 	}
 }
 
+func TestAttributeChangesAfterKillCauseNoRecovery(t *testing.T) {
+	for seed := range uint64(20) {
+		node := newMemoryNode(t, seed)
+		require.NoError(t, node.runWorkload(1))
+		for range 30 {
+			node.memory.Kill()
+			node.memory.ChangeAttributes(testDirectory)
+			node.memory.StopAtOperation(1 + node.random.IntN(80))
+			require.ErrorIs(t, node.runWorkload(1000), vfs.ErrProcessEnded)
+		}
+		node.memory.Kill()
+		require.NoError(t, node.restartIntact())
+		node.memory.Crash()
+		require.NoError(t, node.restartIntact())
+	}
+}
+
 func TestBootRecordDoesNotCoverRunOnAnotherMachine(t *testing.T) {
 	node, other := newMemoryNode(t, 1).populateStore(), newMemoryNode(t, 2)
 	// The reboot keeps the inode numbers of the two machines apart.
