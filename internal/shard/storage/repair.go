@@ -6,13 +6,22 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// repairLog replaces the log with one new segment, whose single batch holds contents. The old
+// repairLog replaces the log with one new segment, whose single batch holds contents. The listed
 // files are untouched until the manifest lists the new one, so a crash only repeats the repair.
 // It also creates the log of an empty directory.
 func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64) error {
 	m := s.manifest.Load()
 	if m.repairCause == "" {
 		if err := s.requireRepair(cmp.Or(replay.damage, describeMissingBatch(m.firstBatch))); err != nil {
+			return err
+		}
+	}
+	// Without the original manifest, nothing shows that the other files are obsolete.
+	setsAside := replay.damage != nil || m.firstBatch == 0 || m.setsAsideUnlisted
+	replacedFiles, _ := listReplacedFiles(replay.segments)
+	if !setsAside && len(replacedFiles)+len(m.pendingRenames) == 0 {
+		// The copy of the log needs the space of the spare segments and of an abandoned snapshot.
+		if err := s.disposeUnlistedFiles(contents.Snapshot.Index); err != nil {
 			return err
 		}
 	}
@@ -36,9 +45,6 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 	s.bootRecord.raiseSyncedBatch(batchNumber)
 	first := s.log.segments[0]
 	first.maxIndex = contents.getLastIndex()
-	// Without the original manifest, nothing shows that the other files are obsolete.
-	setsAside := replay.damage != nil || m.firstBatch == 0 || m.setsAsideUnlisted
-	replacedFiles, _ := listReplacedFiles(replay.segments)
 	return s.updateManifest(func(m *manifest) {
 		m.addPendingRenames(replacedFiles)
 		m.repairCause, m.setsAsideUnlisted, m.stampChangeTime = "", setsAside, stampChangeTime
