@@ -7,49 +7,31 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
-	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 var getVersionOnce = sync.OnceValue(adminapi.GetVersion)
 
-// meter counts protocol events and times log writes, on the event loop. It is the store's executor.
+// meter counts protocol events and times log writes, on the event loop. It is the store's WriteObserver.
 type meter struct {
-	storage.Executor
 	events                  map[raft.EventKind]uint64
 	campaigns, electionsWon map[raft.ElectionCause]uint64
 	campaignCause           raft.ElectionCause
 
-	syncTimes     eventloop.Histogram
+	syncTimes eventloop.Histogram
+	// syncStartTime is zero unless a write is pending.
 	syncStartTime time.Time
-	// pendingDone is nil unless a write is in flight. onWritten is finishWrite, bound once.
-	pendingDone, onWritten func(error)
 }
 
-func newMeter(executor storage.Executor) *meter {
-	m := &meter{
-		Executor: executor, events: map[raft.EventKind]uint64{},
-		campaigns: map[raft.ElectionCause]uint64{}, electionsWon: map[raft.ElectionCause]uint64{},
-	}
-	m.onWritten = m.finishWrite
-	return m
+func newMeter() *meter {
+	return &meter{events: map[raft.EventKind]uint64{}, campaigns: map[raft.ElectionCause]uint64{}, electionsWon: map[raft.ElectionCause]uint64{}}
 }
 
-// WriteDurably relies on the store having at most one log write in flight.
-func (m *meter) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
-	if m.pendingDone != nil {
-		panic("WriteDurably was called while the previous log write was in flight")
-	}
-	m.syncStartTime, m.pendingDone = time.Now(), done
-	m.Executor.WriteDurably(file, data, offset, m.onWritten)
-}
+func (m *meter) BeginWrite() { m.syncStartTime = time.Now() }
 
-func (m *meter) finishWrite(err error) {
+func (m *meter) EndWrite() {
 	m.syncTimes.AddSample(time.Since(m.syncStartTime))
-	done := m.pendingDone
-	m.pendingDone = nil
-	done(err)
+	m.syncStartTime = time.Time{}
 }
 
 func (n *node) countEvent(event raft.Event) {
@@ -69,7 +51,7 @@ func (m *meter) getMetrics() adminapi.NodeMetrics {
 		Version: getVersionOnce(), Events: maps.Clone(m.events),
 		Campaigns: maps.Clone(m.campaigns), ElectionsWon: maps.Clone(m.electionsWon), SyncTimes: m.syncTimes,
 	}
-	if m.pendingDone != nil {
+	if !m.syncStartTime.IsZero() {
 		metrics.PendingSyncTime = time.Since(m.syncStartTime)
 	}
 	return metrics

@@ -129,11 +129,12 @@ func (n *node) openStorage() (err error) {
 	if n.executor, err = diskio.NewExecutor(n.loop); err != nil {
 		return err
 	}
-	n.meter = newMeter(n.executor)
+	n.meter = newMeter()
 	err = retryWhileHeld(func() (err error) {
 		n.store, err = storage.Open(storage.Options{
 			FS:                  vfs.OS,
-			Executor:            n.meter,
+			Executor:            n.executor,
+			WriteObserver:       n.meter,
 			Directory:           n.options.DataDirectory,
 			Identity:            storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
 			RecoveryID:          n.options.RecoveryID,

@@ -93,6 +93,9 @@ func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 		return
 	}
 	w.pending.done = done
+	if observer := s.options.WriteObserver; observer != nil {
+		observer.BeginWrite()
+	}
 	if b.estimateSize() > maxInlineBatchSize {
 		w.encodeLargeBatch(b)
 		return
@@ -204,6 +207,9 @@ func (w *logWriter) finishBatch(err error) {
 	}
 	if w.err == nil {
 		w.err = w.store.wrapError(err)
+	}
+	if observer := w.store.options.WriteObserver; observer != nil {
+		observer.EndWrite()
 	}
 	pending := w.pending
 	w.pending = pendingBatch{}

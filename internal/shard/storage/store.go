@@ -50,6 +50,12 @@ type Executor interface {
 	WriteDurably(file vfs.File, data []byte, offset int64, done func(error))
 }
 
+// WriteObserver is called on the event loop at the start and at the completion of each AppendWrite.
+type WriteObserver interface {
+	BeginWrite()
+	EndWrite()
+}
+
 // Identity names the node that a directory belongs to.
 type Identity struct {
 	ClusterID string
@@ -97,8 +103,9 @@ type Options struct {
 	SegmentSize int64
 	// FeatureVersion is the highest that the node supports. nil selects raft.NewestFeatureVersion.
 	FeatureVersion *raft.FeatureVersion
-	// Logger may be nil.
-	Logger *slog.Logger
+	// WriteObserver and Logger may be nil.
+	WriteObserver WriteObserver
+	Logger        *slog.Logger
 }
 
 // Store is an open data directory. After Open, call LoadContents once, and then AppendWrite.
