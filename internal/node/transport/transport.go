@@ -141,6 +141,16 @@ func (t *Transport) SendFrame(peer raft.NodeID, channel Channel, payload []byte)
 	link.current.sendFrame(channel, payload)
 }
 
+// DiscardBacklog resets the connection to peer if the kernel holds a backlog of its frames.
+func (t *Transport) DiscardBacklog(peer raft.NodeID) {
+	if link := t.links[peer]; link != nil && link.current != nil {
+		if session := link.current; session.conn.MeasureSendQueue() > 0 {
+			session.conn.Abort()
+			session.detachFromLink()
+		}
+	}
+}
+
 // AcceptConnection takes over a connection of the peer listener.
 func (t *Transport) AcceptConnection(conn *eventloop.Conn) eventloop.Handler {
 	t.startTLS(conn, "")
