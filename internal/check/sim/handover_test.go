@@ -150,3 +150,26 @@ func TestLeadershipDoesNotReturnToStoppedClocks(t *testing.T) {
 		require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
 	})
 }
+
+func TestLaggingLeaderWithStoppedClocksHandsOver(t *testing.T) {
+	for _, lag := range []time.Duration{10 * time.Millisecond, reportedLoopLag} {
+		forEachFastShard(t, func(c *cluster, leader *node) {
+			c.startIncrements(100 * time.Millisecond)
+			leader.clock.freezeObservablyFor(time.Hour)
+			leader.slowDownFor(slowdown{loopLag: lag}, never)
+			c.requireSuccessor(t, leader, c.scaleTimeout(1.5))
+		})
+	}
+}
+
+func TestSlowLeaderHandsOverAlthoughItHearsNoMajorityOfFollowers(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		followers := c.listOtherNodes(leader)
+		for _, n := range followers[len(followers)/2:] {
+			c.cutPair(leader, n)
+		}
+		c.startIncrements(100 * time.Millisecond)
+		leader.slowDownFor(slowdown{diskDelay: time.Second}, never)
+		c.requireSuccessor(t, leader, maxSlowLeaderDuration)
+	})
+}

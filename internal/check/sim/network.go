@@ -32,6 +32,9 @@ type link struct {
 	heldUntil time.Duration
 	// Until delayedUntil, each message takes delay longer.
 	delay, delayedUntil time.Duration
+	// Each byte occupies the link for byteDuration, and those sent so far do until busyUntil. A message that
+	// would wait for more than maxQueueDelay is dropped, like one beyond the send queue of a connection.
+	byteDuration, busyUntil, maxQueueDelay time.Duration
 	// corruptingUntil ends the bit flips in frames.
 	corruptingUntil time.Duration
 
@@ -91,7 +94,11 @@ func (n *node) Send(message *raft.Message) {
 
 // transmitMessage delivers to whichever process runs at the arrival, even after a restart.
 func (c *cluster) transmitMessage(route *link, receiver *node, encoded []byte) {
-	arrival := max(c.now, route.heldUntil) + c.drawLatency(c.settings.LinkLatency)
+	if route.busyUntil > c.now+route.maxQueueDelay {
+		return
+	}
+	route.busyUntil = max(c.now, route.busyUntil) + time.Duration(len(encoded))*route.byteDuration
+	arrival := max(route.busyUntil, route.heldUntil) + c.drawLatency(c.settings.LinkLatency)
 	if c.now < route.delayedUntil {
 		arrival += route.delay
 	}

@@ -1,6 +1,8 @@
 package leadership
 
 import (
+	"slices"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -16,8 +18,8 @@ type commitTimer struct {
 }
 
 // releaseIfCommitStalled ends the leadership of a node whose majority acknowledges heartbeats but does not sync. It
-// requires an electable follower that reaches a voter which this node does not. So stalled or saturated
-// disks alone never cost the lease.
+// requires an electable follower that reaches a voter which this node does not, or that is far faster. So
+// stalled or saturated disks alone never cost the lease.
 func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 	timer := &p.commitTimer
 	if p.leader.CommitIndex >= timer.index {
@@ -31,11 +33,22 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 		return false
 	}
 	p.core.RequestElectability()
+	isSendingSnapshot := slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsResponsive && voter.IsBehindLog })
 	best := p.findBestTarget(func(voter raft.VoterView) bool {
-		return voter.IsElectable && voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex
+		return voter.IsElectable && (voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex || p.isFarSlowerThan(voter, isSendingSnapshot))
 	})
 	if best != raft.None {
 		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
 	}
 	return best != raft.None
+}
+
+// isFarSlowerThan reports whether voter is fast, while this node is too slow for the round trips of a transfer
+// or for the snapshot that a commit may need.
+func (p *Policy) isFarSlowerThan(voter raft.VoterView, isSendingSnapshot bool) bool {
+	latency := min(p.leader.RoundTrip, voter.RoundTrip)
+	if isSendingSnapshot {
+		latency = max(latency, p.leader.DiskLatency)
+	}
+	return latency >= slowDuration && voter.Latency != 0 && voter.Latency <= maxFollowerLatency && voter.Match >= p.leader.CommitIndex
 }

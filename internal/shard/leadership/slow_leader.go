@@ -113,14 +113,23 @@ func (p *Policy) selectLatencyRequest() raft.LatencyRequest {
 }
 
 func (p *Policy) handOverIfSlow() {
-	if !p.isMajority(false, func(voter raft.VoterView) bool { return p.isSlowerThan(voter.ID) }) {
+	isFaster := func(voter raft.VoterView) bool { return p.isSlowerThan(voter.ID) }
+	if !slices.ContainsFunc(p.listVoters(), isFaster) {
 		return
 	}
-	// A drained node would hand over again at once.
-	if p.handOver(func(voter raft.VoterView) bool { return p.core.IsAvoided(voter.ID) || !p.isSlowerThan(voter.ID) }) != nil {
+	// The voters that this node does not reach report nothing, so a follower must show that it reaches them.
+	hasFasterMajority := p.isMajority(false, isFaster)
+	if !hasFasterMajority {
+		p.core.RequestElectability()
+	}
+	isExcluded := func(voter raft.VoterView) bool {
+		// A drained node would hand over again at once.
+		return p.core.IsAvoided(voter.ID) || !isFaster(voter) || !hasFasterMajority && (!voter.IsElectable || !voter.ReachesOtherVoter)
+	}
+	if p.handOver(isExcluded) != nil {
 		return
 	}
-	if p.leader.OperationDuration >= slowDuration {
+	if p.leader.OperationDuration >= slowDuration && p.leader.RoundTrip < longRoundTrip {
 		// The followers sync the disk probe without this node's disk, so the transfer keeps its preparation.
 		p.reportHandover(raft.EventDiskStalled)
 	} else {

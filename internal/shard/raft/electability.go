@@ -17,9 +17,10 @@ const (
 	// checkIntervalDivisor gives, from the election timeout, the time for which a request for checks lasts,
 	// the time between two checks of a follower, and the age up to which a sync proves a working disk.
 	checkIntervalDivisor = 10
-	// checkLifetimeDivisor gives the time from the start of a check for which an answer counts, unless
-	// twice Config.RequestTimeout is longer.
+	// checkLifetimeDivisor gives the time from the start of a check for which an answer counts, besides
+	// checkRoundTripCount round trips to the follower.
 	checkLifetimeDivisor = 2
+	checkRoundTripCount  = 3
 )
 
 type checkKind uint8
@@ -66,10 +67,11 @@ type electabilityCheck struct {
 	voters nodeTimes
 }
 
-// RequestElectability makes this node, which must lead, check its followers for the next E/10. VoterView
+// RequestElectability makes this node, which must lead, check its followers for as long as one check needs. VoterView
 // holds the results. A transfer checks them by itself.
 func (c *Core) RequestElectability() {
-	c.leader.latency.checkUntil = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor))
+	state := &c.leader.latency
+	state.checkUntil = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor) + checkRoundTripCount*state.roundTrip.last)
 }
 
 // sendChecks needs no timer, because a leader runs at least once per heartbeat interval.
@@ -142,9 +144,10 @@ func (c *Core) sendCheckAnswers() {
 	}
 }
 
-func (c *Core) recordCheckAnswer(follower NodeID, nonce checkNonce) {
-	check, found := c.leader.latency.checks[follower]
-	if !found {
+func (c *Core) recordCheckAnswer(id NodeID, nonce checkNonce) {
+	follower := c.leader.findProgress(id)
+	check, found := c.leader.latency.checks[id]
+	if !found || follower == nil {
 		return
 	}
 	// The added millisecond undoes the rounding.
@@ -154,14 +157,14 @@ func (c *Core) recordCheckAnswer(follower NodeID, nonce checkNonce) {
 		check.timer.completeOperation(c.now.Raw)
 		check.sendTime = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor))
 	}
-	c.leader.latency.checks[follower] = check
+	c.leader.latency.checks[id] = check
 }
 
 // isElectedBy reports whether a majority that includes follower has answered checks that were sent at or after since,
-// and that have not expired. A check takes two round trips.
-func (c *Core) isElectedBy(follower NodeID, voters nodeTimes, since clock.Instant) bool {
-	since = max(since, c.now.Raw.Add(-max(c.scaleTimeout(checkLifetimeDivisor), 2*c.config.RequestTimeout)))
-	index := voters.findIndex(follower)
+// and that have not expired.
+func (c *Core) isElectedBy(follower *progress, voters nodeTimes, since clock.Instant) bool {
+	since = max(since, c.now.Raw.Add(-c.scaleTimeout(checkLifetimeDivisor)-checkRoundTripCount*follower.roundTrip))
+	index := voters.findIndex(follower.id)
 	return index >= 0 && voters[index].time >= since && voters.countVoters(c.log.getMembership(), since) >= c.log.getMembership().CountQuorum()
 }
 

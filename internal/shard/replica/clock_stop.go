@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -15,6 +16,14 @@ const stoppedClockStep = time.Millisecond
 type offsetClock struct {
 	source    clock.Clock
 	rawOffset time.Duration
+	// peerReadings holds the last response of each follower while source stands still, and is nil while it runs.
+	peerReadings map[raft.NodeID]peerReading
+}
+
+// peerReading pairs the raw clock of the follower process with nonce with that of this node.
+type peerReading struct {
+	nonce             uint64
+	peerTime, ownTime clock.Instant
 }
 
 func (c *offsetClock) Now() clock.Reading {
@@ -27,7 +36,25 @@ func (c *offsetClock) Now() clock.Reading {
 func (r *Replica) probeClock() bool {
 	isRunning := r.options.IsClockRunning == nil || r.options.IsClockRunning() || defect.ClockStopIgnored
 	r.core.ReportClockState(!isRunning)
+	if isRunning {
+		r.clock.peerReadings = nil
+	} else if r.clock.peerReadings == nil {
+		r.clock.peerReadings = map[raft.NodeID]peerReading{}
+	}
 	return isRunning
+}
+
+// receiveFollowerTime advances the stopped clock of a leader by the time between two responses of a follower,
+// because an iteration of a lagging event loop takes far longer than stoppedClockStep.
+func (r *Replica) receiveFollowerTime(response *raft.Message) {
+	if r.clock.peerReadings == nil || !r.core.IsLeader() {
+		return
+	}
+	if previous, found := r.clock.peerReadings[response.From]; found && previous.nonce == response.Nonce {
+		interval := min(response.SenderTime.Sub(previous.peerTime), r.options.Timing.ElectionTimeout)
+		r.clock.rawOffset += max(0, interval-r.clock.Now().Raw.Sub(previous.ownTime))
+	}
+	r.clock.peerReadings[response.From] = peerReading{response.Nonce, response.SenderTime, r.clock.Now().Raw}
 }
 
 // handleClockStop keeps requests from waiting forever while the clocks stand still, and returns

@@ -196,6 +196,7 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 		r.receiveFollowerHash(message)
 		r.receiveMemoryReport(message)
 		r.receiveDiskProgress(message)
+		r.receiveFollowerTime(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
 	case raft.MessageSnapshotResponse:
