@@ -45,3 +45,5 @@ After a crash there is no such manifest, and a change of attributes still causes
 stopped a writing process, copied the image of its mounted loop device, and mounted the copy as another device: 12 of 12
 images on journalled ext4 and 12 of 12 on XFS started normally with every acknowledged entry. So did 59 restarts after
 `SIGKILL`, half of them with delayed and torn writes injected.
+
+The time in each batch was adopted later, with a record outside the volume: see bug-rollback-without-holders.md.

@@ -27,3 +27,5 @@ election timeout, the node recovers through that leader.
 Two limits remain. A full restart with a voter missing waits for it if the nodes without the flag are no majority, as it must
 after a real rollback. And if every holder of a write is rolled back to a snapshot from a run with the flag, the shard
 continues from the newest remaining log without asking for `recover --force`.
+
+Both limits proved to be bugs, and the flag got a value after all: see bug-recover-flag-repeated.md.

@@ -1,0 +1,17 @@
+# `chmod -R` after a full crash kept every shard down
+
+**Found by** a model tester of outages.
+
+**Symptom.** All machines were killed, and `chmod -R` ran before they started. Every node recovered, so no shard served.
+
+**Cause.** Without a seal, a moved change time counted as a restored copy.
+
+**Fix.** The boot record serves as a seal if it names the manifest that the start finds. Every start replaces the manifest, so the volume has then not run elsewhere, and the record's batch is the last.
+
+**What remains, and why.** After a power loss there is no record. Compare a power loss followed by `chmod -R` with a backup at the same instant, a further write, a power loss, `cp -a` over the original and the same `chmod -R`.
+Contents, inodes, birth and modification times and modes are equal, and the change times are those of the `chmod`. If this happens on every node, the peers agree too. Serving after the first would be a stale read after the second,
+so letting the voters compare their logs was rejected. The shard waits for `leasekv recover`, which loses nothing.
+
+**Tests.** `TestAttributeChangesAfterKillCauseNoRecovery` and `TestBootRecordDoesNotCoverRunOnAnotherMachine`. The tester's script passes, and fails if the boot records are deleted.
+
+**Cost.** None.
