@@ -54,8 +54,6 @@ type writeAttempt struct {
 	// onReply may be nil.
 	onReply      func(outcome, error)
 	startVersion version
-	// followsRefusal is true if a write before it on its connection was refused while it was unanswered.
-	followsRefusal bool
 }
 
 // sendWrite loses the attempt, without a reply, if its process ends before it is read.
@@ -87,7 +85,7 @@ func (a *writeAttempt) checkReply(k *connection, actual result, err error) {
 	default:
 		a.write.refusalCount++
 		c.checkExecutionCount(a.write)
-		k.recordRefusal(err)
+		k.recordRefusal()
 	}
 	if a.onReply != nil {
 		a.onReply(actual.outcome, err)

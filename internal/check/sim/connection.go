@@ -6,17 +6,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
-
-// promisedRefusalDuration is the value in docs/commands.md. It is independent of session.MaxRefusalDuration,
-// so that reducing that constant does not weaken the check.
-const promisedRefusalDuration = 500 * time.Millisecond
 
 var errHeld = errors.New("the client disconnected because the node held its request")
 
@@ -41,7 +36,7 @@ type connection struct {
 	// version is the lowest at which the last successful request can have executed.
 	version               version
 	isScheduled, isPolled bool
-	refusalEndTime        time.Duration
+	hasRefusedWrite       bool
 	// needsLeader makes the client disconnect if the node loses its leadership and holds the request.
 	needsLeader bool
 }
@@ -125,7 +120,7 @@ func (k *connection) failRequests(err error) {
 // checkWriteOrder verifies that an acknowledged write executed after the requests before it, and that
 // the client's retry of a refused write cannot execute after it.
 func (k *connection) checkWriteOrder(attempt *writeAttempt) {
-	if attempt.followsRefusal {
+	if k.hasRefusedWrite {
 		k.cluster.reportViolation(CheckConnectionOrder, "%v executes %v, which was pipelined behind a refused write", k, attempt.write)
 	}
 	if attempt.write.lastVersion <= k.version {
@@ -134,21 +129,12 @@ func (k *connection) checkWriteOrder(attempt *writeAttempt) {
 	k.version = max(k.version, attempt.write.firstVersion)
 }
 
-// recordRefusal marks the writes behind a refused one. A refusal that only follows from an earlier one
-// propagates for promisedRefusalDuration, or a client that never stops sending could not recover.
-func (k *connection) recordRefusal(err error) {
-	switch isConsequence := strings.Contains(err.Error(), "an earlier write"); {
-	case isConsequence && k.cluster.now >= k.refusalEndTime:
-		return
-	case !isConsequence && !strings.HasPrefix(err.Error(), "MOVED"):
-		k.refusalEndTime = k.cluster.now + promisedRefusalDuration
+// recordRefusal notes a refused write, after which the connection must execute no other.
+func (k *connection) recordRefusal() {
+	if k.hasRefusedWrite {
+		k.cluster.countPath(pathWriteBehindRefusal)
 	}
-	for _, r := range k.unanswered {
-		if attempt, isWrite := r.(*writeAttempt); isWrite {
-			k.cluster.countPath(pathWriteBehindRefusal)
-			attempt.followsRefusal = true
-		}
-	}
+	k.hasRefusedWrite = true
 }
 
 // GetInputDelay is not 0, because a real clock advances between the arrival of a request and its reply.

@@ -58,7 +58,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			}
 			continue
 		}
-		if c.session.IsEmpty() && c.mode == modeNormal && c.session.MayUseLease() {
+		if c.session.IsEmpty() && c.mode == modeNormal && c.session.MayUseLease() && !c.session.HasRefusedWrite() {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
 			}
@@ -106,14 +106,13 @@ func (c *connection) ensureQueueCapacity() bool {
 func (c *connection) pauseInput() {
 	if !c.isPaused {
 		c.isPaused = true
-		c.session.ReportPause()
 		c.socket.PauseInput()
 	}
 }
 
 func (c *connection) resumeInput() {
 	c.isPaused = false
-	c.session.ReportResume()
+	c.session.RestartIdleTime()
 	c.socket.ResumeInput()
 }
 
@@ -144,7 +143,7 @@ func (c *connection) advanceQueue() {
 	if !c.session.IsClosed() {
 		c.session.RunQueue()
 		switch {
-		case c.isEnding && c.session.IsEmpty():
+		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()):
 			c.closeAfterReplies()
 		case c.IsOutputFull():
 			c.pauseInput() // The loop calls HandleDrain only during a pause.

@@ -109,8 +109,24 @@ func TestRefusedWriteIsNotOvertaken(t *testing.T) {
 		SET b 2 => -TRYAGAIN overloaded...
 		SET b 3 => -TRYAGAIN an earlier write...
 		GET b => 1`)
-	time.Sleep(session.MaxRefusalDuration)
-	client.runScript("SET b 4 => +OK")
+	client.expectReplies("EOF")
+	h.connectClient().runScript("SET b 4 => +OK")
+}
+
+func TestRedirectedWriterIsClosedWhenTheLeadershipReturns(t *testing.T) {
+	h := startHarness(t)
+	writer, handler := h.connectWithHandler()
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
+	reader := h.connectClient()
+	reader.runScript("GET b => -MOVED 3300 127.0.0.1:7001")
+	h.callOnLoop(func() {
+		handler.HandleInput(encodeCommands("SET b 1"))
+		h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+		h.advanceTime(time.Minute)
+		handler.HandleInput(encodeCommands("SET b 2", "GET b"))
+	})
+	writer.expectReplies("-MOVED 3300 127.0.0.1:7001", "-MOVED 3300 127.0.0.1:7000", "-MOVED 3300 127.0.0.1:7000", "EOF")
+	reader.runScript("GET b => nil")
 }
 
 func TestWritesOfTwoTermsAreNotPipelined(t *testing.T) {

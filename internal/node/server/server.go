@@ -121,8 +121,8 @@ func New(options Options) *Server {
 	s.slots = slot.GetRange(s.self.shard, options.Cluster.ShardCount)
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
-		RequiresClientLease: options.Cluster.RequiresClientLease,
-		Replica:             options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
+		RequiresClientLease: options.Cluster.RequiresClientLease, Address: s.self.address,
+		Replica: options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
 	}
 	if options.Security != nil {
 		s.SetSecurity(options.Security)
@@ -219,7 +219,7 @@ func (s *Server) Process() time.Duration {
 // would otherwise disable FinishIdleIteration for a whole pollInterval.
 func (s *Server) cancelIdlePolls() {
 	for index, c := range slices.Backward(s.polled) {
-		if !c.session.IsEmpty() || c.isPaused {
+		if !c.session.IsEmpty() || c.isPaused || c.session.HasRefusedWrite() {
 			return
 		}
 		c.isPolled, s.polled = false, slices.Delete(s.polled, index, index+1)

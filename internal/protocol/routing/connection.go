@@ -175,6 +175,9 @@ func (c *Connection[P]) handleRefusal(request Request[P], text []byte) {
 	} else if c == c.pipeline.replica {
 		c.router.search.continueSearch() // an election may be under way
 	}
+	if request.Class.IsWrite() && class != Uncertain {
+		c.retireConnection() // The node executes no further write of this connection.
+	}
 }
 
 func (c *Connection[P]) countSent() int { return c.answeredCount + c.inFlight.GetLength() }
@@ -237,7 +240,7 @@ func (c *Connection[P]) getMaxSilence() time.Duration {
 
 func (c *Connection[P]) closeAfterSilence() { c.HandleClose(fmt.Errorf("no reply for %v", c.silence)) }
 
-// retireConnection sends no more requests to a former leader, and closes the connection unless replies still arrive.
+// retireConnection sends no more requests on c, and closes the connection unless replies still arrive.
 func (c *Connection[P]) retireConnection() {
 	if c.isRetired = true; c.isActive {
 		c.pipeline.deactivateConnection(c)

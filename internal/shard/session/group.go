@@ -44,6 +44,8 @@ type Options struct {
 	RequestTimeout time.Duration
 	Replica        Replica
 	Host           Host
+	// Address is the client address of this node.
+	Address string
 	// RequiresClientLease gives a session quorum reads until SetLeaseReads.
 	RequiresClientLease bool
 	// Counters is incremented by the sessions.
@@ -88,6 +90,8 @@ func (g *Group) SetRemoved(isRemoved bool) {
 
 // IsRemoved returns the argument of the last SetRemoved.
 func (g *Group) IsRemoved() bool { return g.isRemoved }
+
+func (g *Group) isLeader() bool { return g.Replica.GetRoute().Leader == g.ID && !g.isRemoved }
 
 // CheckLease reports whether the lease covers readCount reads, whose values the caller has just taken
 // from the state.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -44,6 +45,8 @@ type harness struct {
 	session Session
 	output  []byte
 	now     clock.Instant
+	// increment is the amount of each write.
+	increment int64
 
 	state       *kv.State
 	route       replica.Route
@@ -60,9 +63,9 @@ type harness struct {
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, state: kv.NewSeededState(1), hasLease: true}
+	h := &harness{t: t, state: kv.NewSeededState(1), hasLease: true, increment: 1}
 	t.Cleanup(h.state.Close)
-	h.group.Options = Options{ID: selfID, RequestTimeout: testRequestTimeout, Replica: h, Host: h, Counters: &Counters{}}
+	h.group.Options = Options{ID: selfID, Address: "node:1", RequestTimeout: testRequestTimeout, Replica: h, Host: h, Counters: &Counters{}}
 	h.session.Init(&h.group, h, &h.output)
 	h.changeRoute(replica.Route{Leader: selfID, Term: 1})
 	return h
@@ -103,10 +106,16 @@ func (h *harness) ProposePipelinedCommand(command []byte, _ int, waiter replica.
 
 func (h *harness) GetTimeSinceProgress() time.Duration { return h.now.Sub(h.progressTime) }
 
-func (h *harness) Now() clock.Instant                 { return h.now }
-func (*harness) FindOtherLeader(replica.Route) string { return "" }
-func (*harness) GuessLeader() string                  { return "peer:1" }
-func (*harness) CheckMemory([]byte) error             { return nil }
+func (h *harness) Now() clock.Instant     { return h.now }
+func (*harness) GuessLeader() string      { return "peer:1" }
+func (*harness) CheckMemory([]byte) error { return nil }
+
+func (*harness) FindOtherLeader(route replica.Route) string {
+	if route.Leader == raft.None || route.Leader == selfID {
+		return ""
+	}
+	return fmt.Sprint("node:", route.Leader)
+}
 
 func (*harness) GetInputDelay() (_, _ time.Duration) { return 0, 0 }
 func (h *harness) CountUnsent() int                  { return len(h.output) }
@@ -140,7 +149,7 @@ func (h *harness) sendPipeline(pipeline string) {
 		if keys := [][]byte{testKey}; kind == 'R' {
 			h.session.QueueRead(&getCommand, resp.Version2, 0, keys)
 		} else {
-			require.NoError(h.t, h.session.QueueWrite(&incrementCommand, resp.Version2, 0, &kv.Command{Op: kv.OpIncrBy, Keys: keys, Amount: 1}))
+			require.NoError(h.t, h.session.QueueWrite(&incrementCommand, resp.Version2, 0, &kv.Command{Op: kv.OpIncrBy, Keys: keys, Amount: h.increment}))
 		}
 	}
 	h.session.FinishInput(len(pipeline), 0, false)

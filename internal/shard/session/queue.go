@@ -3,7 +3,6 @@ package session
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -35,8 +34,6 @@ type Request struct {
 	slot            int
 	sequence        uint64
 	arrivalTime     clock.Instant
-	// stallDuration is how long the request may have waited for the loop before arrivalTime.
-	stallDuration time.Duration
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
 	data []byte
 	// Arguments excludes the command name.

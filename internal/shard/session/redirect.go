@@ -36,12 +36,7 @@ func (s *Session) redirectOrHold() bool {
 	case target != "" && r.command.IsKeyless && (isPeerBetter || g.isRemoved || r.sequence <= s.redirectedSequence || heldTime >= timeout):
 		s.refuseHead(fmt.Sprintf("CLUSTERDOWN node %d cannot read shard %d: send the command to %s", g.ID, g.Shard, target))
 	case target != "" && !r.command.IsKeyless:
-		if r.isWrite() {
-			s.refusal.extendTo(now)
-			s.redirectedSequence = s.queue.lastSequence
-		}
-		*s.output = g.AppendRedirect(*s.output, r.slot, target)
-		s.popRequest()
+		s.redirectHead(target)
 	case route.Substitute == g.ID && r.isWrite() && s.lastReadSequence > r.sequence:
 		s.refuseHead(fmt.Sprintf("TRYAGAIN the leader of shard %d is unreachable, and holding this write would delay the read behind it", g.Shard))
 	case heldTime < timeout:
@@ -57,6 +52,16 @@ func (s *Session) redirectOrHold() bool {
 	return true
 }
 
+func (s *Session) redirectHead(address string) {
+	r := s.queue.head
+	if r.isWrite() {
+		s.recordRefusal(address)
+		s.redirectedSequence = s.queue.lastSequence
+	}
+	*s.output = s.group.AppendRedirect(*s.output, r.slot, address)
+	s.popRequest()
+}
+
 // chooseGuess keeps one guess for GuessDelay, so that a client resends a pipeline to one node, in order.
 func (s *Session) chooseGuess(now clock.Instant) string {
 	if now.Sub(s.guessTime) >= GuessDelay {
@@ -69,7 +74,7 @@ func (s *Session) chooseGuess(now clock.Instant) string {
 func (s *Session) refuseHead(message string) {
 	if s.queue.head.isWrite() {
 		s.group.Counters.RefusedWrites++
-		s.refusal.beginRefusal(s.group.Host.Now())
+		s.recordRefusal("")
 	} else {
 		s.group.Counters.RefusedReads++
 	}

@@ -66,13 +66,14 @@ type Session struct {
 	queue      requestQueue
 	isClosed   bool
 
-	// arrivalTime is when the input being parsed arrived, and stallDuration how much longer it may have waited.
-	// They are measured when first needed, which sets hasArrivalTime.
+	// arrivalTime is when the input being parsed arrived. It is measured when first needed, which sets hasArrivalTime.
 	hasArrivalTime bool
 	arrivalTime    clock.Instant
-	stallDuration  time.Duration
-	// pauseTime is when the last pause of the input began.
-	pauseTime clock.Instant
+	// lastRequestTime is the arrival of the last queued read or write. lastInputTime is measured only after a refusal.
+	lastRequestTime, lastInputTime clock.Instant
+	// hasPartialInput is true if the last input left bytes unparsed. backlogTime is when one last did, or was large.
+	hasPartialInput bool
+	backlogTime     clock.Instant
 	// lastHoldTime is when the queue last had to wait for a leader or a lease.
 	lastHoldTime clock.Instant
 	// timeoutStartTime is the earliest time from which request_timeout counts.
@@ -84,6 +85,8 @@ type Session struct {
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm raft.Term
 	refusal      writeRefusal
+	// hasPipelinedWrites is true once a write has arrived behind an unanswered request.
+	hasPipelinedWrites bool
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
 	isThrottled, isInThrottleQueue bool
 
@@ -101,8 +104,7 @@ type Session struct {
 func (s *Session) Init(group *Group, connection Connection, output *[]byte) {
 	*s = Session{
 		group: group, connection: connection, output: output,
-		lastHoldTime: beginning, timeoutStartTime: beginning, guessTime: beginning,
-		refusal: writeRefusal{endTime: beginning, latestEndTime: beginning},
+		lastHoldTime: beginning, timeoutStartTime: beginning, guessTime: beginning, backlogTime: beginning,
 	}
 	s.ResetLeaseReads()
 }
@@ -112,7 +114,11 @@ func (s *Session) IsEmpty() bool { return s.queue.head == nil }
 
 // IsFull reports whether the caller must stop adding requests.
 func (s *Session) IsFull() bool {
-	return s.isThrottled || s.queue.count >= MaxQueuedRequests || s.queue.size >= MaxQueuedSize
+	maxCount := MaxQueuedRequests
+	if s.refusal.isObsolete {
+		maxCount = maxRefusedRequests
+	}
+	return s.isThrottled || s.queue.count >= maxCount || s.queue.size >= MaxQueuedSize
 }
 
 // HasWritesInFlight reports whether a proposed write awaits its outcome.
@@ -139,6 +145,7 @@ func (s *Session) QueueWrite(command *Command, version resp.Version, keySlot int
 	if r.data = kv.AppendCommand(r.data, write); len(r.data) > kv.MaxCommandSize {
 		return fmt.Errorf("%w: write has %d bytes, the maximum command size is %d", resp.ErrLimit, len(r.data), kv.MaxCommandSize)
 	}
+	s.hasPipelinedWrites = s.hasPipelinedWrites || !s.IsEmpty()
 	if s.nextWrite == nil {
 		s.nextWrite = r
 	}
@@ -161,7 +168,10 @@ func (s *Session) newRequest(command *Command, version resp.Version, keySlot int
 	s.measureArrival()
 	r := requestPool.Get().(*Request)
 	r.session, r.command, r.Version, r.slot = s, command, version, keySlot
-	r.arrivalTime, r.stallDuration, r.acceptsFollower = s.arrivalTime, s.stallDuration, s.acceptsFollower
+	r.arrivalTime, r.acceptsFollower = s.arrivalTime, s.acceptsFollower
+	if command != nil {
+		s.lastRequestTime = s.arrivalTime
+	}
 	return r
 }
 
@@ -171,6 +181,9 @@ func (s *Session) RunQueue() {
 	for s.queue.head != nil && s.runHead() {
 	}
 	s.proposePipelinedWrites(math.MaxInt)
+	if s.refusal.isActive {
+		s.pollRefusal()
+	}
 }
 
 // runHead reports whether it answered at least the head request.
@@ -184,6 +197,8 @@ func (s *Session) runHead() bool {
 		return s.expireHeldWrite()
 	case s.connection.IsOutputFull():
 		return false
+	case s.followsRefusal(r):
+		return s.repeatRefusal()
 	case r.isWrite():
 		return s.runHeadWrite()
 	}

@@ -103,55 +103,6 @@ func TestThrottledWriteWaitsWhileTheShardCommitsOtherWrites(t *testing.T) {
 	h.expectReplies("-TRYAGAIN overloaded")
 }
 
-// startRefusal returns a harness whose session has refused a write at time 0.
-func startRefusal(t *testing.T) *harness {
-	h := newHarness(t)
-	h.admissionErr = replica.ErrOverloaded
-	h.sendPipeline("W")
-	h.expectReplies("-TRYAGAIN overloaded")
-	h.admissionErr = nil
-	return h
-}
-
-func TestRefusalContinuesOnlyWhileAPipelineIsArriving(t *testing.T) {
-	for _, testCase := range []struct {
-		inputSize, keptSize int
-		duration            time.Duration
-		expectsRefusal      bool
-	}{
-		{30, 0, RefusalMargin, false},
-		{5, 5, MaxRefusalDuration / 2, true},
-		{backlogInputSize, 0, MaxRefusalDuration / 2, true},
-		{5, 5, MaxRefusalDuration, false},
-	} {
-		h := startRefusal(t)
-		for range testCase.duration / time.Millisecond {
-			h.advanceTime(time.Millisecond)
-			h.session.FinishInput(testCase.inputSize, testCase.keptSize, false)
-		}
-		h.sendPipeline("W")
-		require.Equal(t, testCase.expectsRefusal, len(h.proposals) == 0, "%+v", testCase)
-	}
-}
-
-func TestRefusalOutlastsAPauseThatOverlapsIt(t *testing.T) {
-	for _, testCase := range []struct {
-		delay          time.Duration
-		pauseCount     int
-		expectsRefusal bool
-	}{{RefusalMargin / 2, 1, true}, {RefusalMargin, 1, false}, {RefusalMargin / 2, 2, false}} {
-		h := startRefusal(t)
-		h.advanceTime(testCase.delay)
-		for range testCase.pauseCount {
-			h.session.ReportPause()
-			h.advanceTime(time.Hour)
-			h.session.ReportResume()
-		}
-		h.sendPipeline("W")
-		require.Equal(t, testCase.expectsRefusal, len(h.proposals) == 0, "%+v", testCase)
-	}
-}
-
 func TestWaitForPendingEntryDoesNotAllocate(t *testing.T) {
 	h, keys := newHarness(t), [][]byte{testKey}
 	h.pendingKey = string(testKey)

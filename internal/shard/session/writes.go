@@ -26,23 +26,14 @@ var (
 // runHeadWrite handles a write at the head of the queue, and reports whether it was answered. Writes are
 // refused only here, and a write that is not proposed blocks those behind it, so none overtakes another.
 func (s *Session) runHeadWrite() bool {
-	g, r := s.group, s.queue.head
+	g := s.group
 	if s.proposedCount > 0 {
-		return false // r was dropped from the log, and the writes behind it are about to be
+		return false // The write was dropped from the log, and the writes behind it are about to be
 	}
-	route := g.Replica.GetRoute()
-	if s.refusal.coversArrival(r.arrivalTime.Add(-r.stallDuration)) {
-		if g.Host.FindOtherLeader(route) != "" || route.IsCutOff {
-			return s.redirectOrHold()
-		}
-		s.refusal.extendForQueue(g.Host.Now())
-		s.failHeadWrite(pipelinedRefusalMessage)
-		return true
-	}
-	if route.Leader != g.ID || g.isRemoved {
+	if !g.isLeader() {
 		return s.redirectOrHold()
 	}
-	s.proposalTerm = route.Term
+	s.proposalTerm = g.Replica.GetRoute().Term
 	switch err := s.proposeNextWrite(); {
 	case err == nil:
 		return s.expireHeldWrite()

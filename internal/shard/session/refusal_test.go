@@ -1,0 +1,109 @@
+package session
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
+
+// startRefusal returns a harness whose session has just refused a write under route.
+func startRefusal(t *testing.T, route replica.Route, expectedReply string) *harness {
+	h := newHarness(t)
+	h.changeRoute(route)
+	if h.sendPipeline("W"); !h.session.IsEmpty() {
+		h.advanceTime(testRequestTimeout)
+	}
+	h.expectReplies(expectedReply)
+	return h
+}
+
+func TestNoWriteExecutesAfterARefusedOne(t *testing.T) {
+	for _, delay := range []time.Duration{0, 50 * time.Millisecond, time.Hour} {
+		for reply, route := range map[string]replica.Route{"-MOVED 0 node:2": {Leader: 2, Term: 2}, "-CLUSTERDOWN": {Term: 2}} {
+			h := startRefusal(t, route, reply)
+			h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+			h.advanceTime(delay)
+			h.sendPipeline("WRW")
+			h.advanceTime(redirectedIdleTime)
+			require.Empty(t, h.proposals)
+			h.expectReplies("-MOVED 0 node:1", "-MOVED 0 node:1", "-MOVED 0 node:1")
+			require.True(t, h.session.IsCloseDue())
+		}
+	}
+}
+
+func TestLongPipelineGetsOneKindOfRefusal(t *testing.T) {
+	for _, laterRoute := range []replica.Route{{Leader: selfID, Term: 3}, {Leader: 3, Term: 3}, {Term: 3}} {
+		for expected, route := range map[string]replica.Route{"-MOVED 0 node:2": {Leader: 2, Term: 2}, "-TRYAGAIN": {Leader: selfID, Term: 1}} {
+			h := newHarness(t)
+			h.changeRoute(route)
+			h.admissionErr = replica.ErrOverloaded
+			h.session.FinishInput(backlogInputSize, 0, false)
+			h.sendPipeline("W")
+			h.expectReplies(expected)
+			h.admissionErr = nil
+			h.changeRoute(laterRoute)
+			h.advanceTime(0)
+			h.advanceTime(pipelineGap - time.Nanosecond)
+			require.False(t, h.session.IsCloseDue())
+			h.increment = 2
+			h.sendPipeline("WW")
+			h.expectReplies(expected, expected)
+		}
+	}
+}
+
+func TestRetryIsHeldWhileTheShardHasNoLeader(t *testing.T) {
+	h := startRefusal(t, replica.Route{Term: 2}, "-CLUSTERDOWN")
+	h.session.FinishInput(backlogInputSize, backlogInputSize, false)
+	h.sendPipeline("W")
+	h.advanceTime(testRequestTimeout - time.Nanosecond)
+	h.sendPipeline("W")
+	h.expectReplies()
+	h.advanceTime(time.Nanosecond)
+	h.expectReplies("-CLUSTERDOWN", "-TRYAGAIN an earlier write")
+	require.False(t, h.session.IsCloseDue())
+}
+
+func TestCloseAfterARefusalWaitsForAGapInTheInput(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		route         replica.Route
+		sendInput     func(*harness)
+		expectedDelay time.Duration
+	}{
+		"follower":         {replica.Route{Leader: 2, Term: 2}, func(*harness) {}, unusedTimeout},
+		"idle":             {replica.Route{Leader: selfID, Term: 3}, func(*harness) {}, closeIdleTime},
+		"steady reads":     {replica.Route{Leader: selfID, Term: 3}, func(h *harness) { h.sendPipeline("R") }, busyCloseDelay},
+		"steady writes":    {replica.Route{Leader: selfID, Term: 3}, func(h *harness) { h.sendPipeline("W") }, redirectedBusyDelay},
+		"endless pipeline": {replica.Route{Leader: selfID, Term: 3}, func(h *harness) { h.session.FinishInput(5, 5, false) }, maxCloseDelay},
+	} {
+		h := startRefusal(t, replica.Route{Leader: 2, Term: 2}, "-MOVED")
+		h.changeRoute(testCase.route)
+		for h.advanceTime(0); h.now.Sub(0) < testCase.expectedDelay; h.advanceTime(time.Millisecond) {
+			require.False(t, h.session.IsCloseDue(), name)
+			testCase.sendInput(h)
+		}
+		require.True(t, h.session.IsCloseDue() && h.session.IsEmpty(), name)
+	}
+}
+
+func TestResentPipelineIsRefusedTogetherWithTheClose(t *testing.T) {
+	h := newHarness(t)
+	h.changeRoute(replica.Route{Leader: 2, Term: 2})
+	h.session.FinishInput(backlogInputSize, 0, false)
+	h.sendPipeline("W")
+	h.expectReplies("-MOVED")
+	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+	h.advanceTime(0)
+	h.sendPipeline(strings.Repeat("W", 2*MaxQueuedRequests))
+	h.advanceTime(redirectedIdleTime - time.Nanosecond)
+	h.expectReplies()
+	h.advanceTime(time.Nanosecond)
+	h.expectReplies(slices.Repeat([]string{"-MOVED 0 node:1"}, 2*MaxQueuedRequests)...)
+	require.True(t, h.session.IsCloseDue())
+}
