@@ -82,6 +82,9 @@ func (c *cluster) checkEvent(n *node, event raft.Event) {
 		c.writeTrace("%v %s", n, event.DescribeEvent())
 	}
 	c.checkDirectoryEvent(n, event)
+	if event.Kind == raft.EventCommitConflict && !n.isForeign {
+		c.reportViolation(CheckDurability, "the log of leader %d lacks an entry that %v has committed", event.Peer, n)
+	}
 	if c.onEvent != nil && c.nodes[n.id-1] == n {
 		c.onEvent(n, event)
 	}

@@ -118,7 +118,7 @@ func (s ClusterStatus) CheckServing() error {
 		}
 	}
 	if len(failures) == 0 {
-		return s.checkOrigins()
+		return errors.Join(s.checkOrigins(), s.checkConflicts())
 	}
 	return errors.Join(fmt.Errorf("%d of %d shards are not serving", len(failures), len(s.Shards)), joinErrors(failures))
 }

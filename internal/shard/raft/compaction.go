@@ -109,7 +109,7 @@ func (c *Core) InstallSnapshot(snapshot SnapshotMetadata) bool {
 	// Until the snapshot is durable, only the committed part of the old log matches it.
 	c.log.stable, c.log.writing = min(previous.stable, previous.commit), min(previous.writing, previous.commit)
 	c.log.pendingSnapshot, c.log.discardsLog = &snapshot, true
-	c.follower.isResponseDue = true
+	c.follower.isResponseDue, c.follower.received = true, max(c.follower.received, snapshot.Index)
 	c.emitEvent(EventSnapshotInstalled, None)
 	return true
 }

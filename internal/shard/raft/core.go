@@ -73,6 +73,7 @@ type Core struct {
 	outage    outageDetector
 	clockStop clockStop
 	directory directoryState
+	conflict  conflict
 	query     queryState
 	ping      pingState
 	reports   []peerReport
@@ -148,7 +149,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		c.handleReleaseResponse(message)
 		return
 	}
-	if !c.isLoaded {
+	if !c.isLoaded || c.hasConflict() {
 		return
 	}
 	if message.Type == MessageSuspicion || message.Type == MessageSuspicionDenial {
@@ -274,7 +275,7 @@ func (c *Core) sendMessage(message Message) {
 	}
 	message.History, message.Generation = c.GetHistory(), c.GetGeneration(c.config.ID)
 	c.disclosedCommit = c.log.commit
-	if c.IsPermitted(&message) {
+	if c.IsPermitted(&message) && (!c.hasConflict() || message.Type == MessageRelease) {
 		c.outbox = append(c.outbox, message)
 	}
 }

@@ -46,7 +46,7 @@ func (c *Core) handleAppend(message *Message) {
 		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, Round: message.Round, IsRejected: true, FeatureVersion: c.config.FeatureVersion})
 		return
 	}
-	if !c.acceptOwnGeneration(message) {
+	if !c.IsLogObsolete() && !c.acceptLeaderLog(message.From, message.Position, message.Entries) || !c.acceptOwnGeneration(message) {
 		return
 	}
 	c.election.cancelCampaign()
@@ -109,13 +109,15 @@ func (c *Core) advanceFollower() {
 	if state.leader == None || c.state.Term <= c.release.newest.Term {
 		return
 	}
-	// Every leader of this term holds the entries that this node knows to be committed.
-	state.received = max(state.received, c.log.commit)
+	// After a missed rollback, the leader may lack a committed entry of an earlier term.
+	if c.log.getEntry(c.log.commit).Term == c.state.Term {
+		state.received = max(state.received, c.log.commit)
+	}
 	match := min(state.received, c.log.getDurableIndex())
 	if c.state.IsRecovering && state.recoveryIndex != 0 && match >= state.recoveryIndex {
 		c.finishRecovery()
 	}
-	commitAck := c.getCommitAck()
+	commitAck := min(c.getCommitAck(), state.received)
 	hasProgress := match > state.reported || commitAck > max(state.reportedAck, state.leaderConfirmed)
 	if !c.isPromiseDurable() || !c.canAcknowledge() || !state.isResponseDue && !hasProgress {
 		return

@@ -95,6 +95,7 @@ type Message struct {
 	Position Position
 	// Nonce is the follower's nonce in Probe, ProbeResponse and AppendResponse, and in an Append
 	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer, and in Ping the ping.
+	// In a PreVoteResponse it is the number of terms that the candidate must skip (unverified_term.go).
 	Nonce uint64
 	// Release is the newest release that the sender knows. Append and its response omit it.
 	Release Release

@@ -32,7 +32,7 @@ type queryState struct {
 
 type queryAnswer struct {
 	sender
-	commit Index
+	commit Position
 }
 
 // sender identifies the directory that an answer came from. It may prove superseded afterwards.
@@ -69,7 +69,8 @@ func (c *Core) GetAnsweredQuery() QueryNumber {
 		membership = c.log.memberships[0].value
 	}
 	for _, answer := range state.answers {
-		if (answer.commit <= c.log.applied || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
+		isApplied := answer.commit.Index <= c.log.applied && !c.log.contradictsCommit(answer.commit)
+		if (isApplied || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
 			count++
 		}
 	}
@@ -88,7 +89,7 @@ func (c *Core) isAbstaining() bool {
 	if defect.RecoveringNodeAnswers && c.state.IsRecovering {
 		return false
 	}
-	if !c.isLoaded || c.isRemoved || c.state.IsRecovering || c.IsLogObsolete() || c.directory.successor != (Generation{}) {
+	if !c.isLoaded || c.isRemoved || c.state.IsRecovering || c.IsLogObsolete() || c.hasConflict() || c.directory.successor != (Generation{}) {
 		return true
 	}
 	return (!c.query.hasCommitFloor || c.log.commit < c.query.commitFloor) && !defect.RestartedNodeAnswers
@@ -126,7 +127,7 @@ func (c *Core) advanceQuery() clock.Instant {
 			c.reports[i].hasAnswered, c.reports[i].exchangedCommitSum = false, 0
 		}
 		if !c.isAbstaining() {
-			c.recordAnswer(queryAnswer{sender{c.config.ID, c.state.Generation}, c.log.commit})
+			c.recordAnswer(queryAnswer{sender{c.config.ID, c.state.Generation}, c.log.getPosition(c.log.commit)})
 		}
 		for _, member := range c.log.memberships.getValueAt(c.log.commit) {
 			if member.ID != c.config.ID && !member.IsLearner {
@@ -181,6 +182,6 @@ func (c *Core) handleQueryResponse(message *Message) {
 	}
 	report.hasAnswered = true
 	if message.Nonce == c.nonce && (message.Query == c.query.sent || defect.EarlierQueryCounts) && !message.IsRejected {
-		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Committed.Index})
+		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Committed})
 	}
 }

@@ -5,6 +5,9 @@ import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 // RegistryProtocolVersion is the first protocol version whose snapshots carry the Registry.
 const RegistryProtocolVersion ProtocolVersion = 3
 
+// maxTermBoundaryCount bounds Registry.TermBoundaries.
+const maxTermBoundaryCount = 64
+
 // Registry is what the log records about the members' builds and directories. It is immutable.
 //
 // An EntryEmpty with data replaces it. Builds of FeatureVersionBase, which reject an unknown entry
@@ -13,6 +16,9 @@ type Registry struct {
 	FeatureVersion FeatureVersion
 	// Directories lists the members whose generation is not zero.
 	Directories []DirectoryRecord
+	// TermBoundaries holds the entries before and at the start of the newest unverified terms (unverified_term.go).
+	// A build without this field ignores it, so it needs no feature version.
+	TermBoundaries []Position
 }
 
 // DirectoryRecord names the newest directory of a member.
@@ -29,6 +35,12 @@ func EncodeRegistry(registry Registry) []byte {
 	for _, record := range registry.Directories {
 		buffer = AppendGeneration(wire.AppendUint(buffer, record.ID), record.Generation)
 	}
+	if len(registry.TermBoundaries) > 0 {
+		buffer = wire.AppendUint(buffer, len(registry.TermBoundaries))
+	}
+	for _, position := range registry.TermBoundaries {
+		buffer = appendPosition(buffer, position)
+	}
 	return buffer
 }
 
@@ -38,6 +50,11 @@ func decodeRegistry(data []byte) (Registry, error) {
 	registry := Registry{FeatureVersion: readFeatureVersion(&reader)}
 	for range reader.ReadBounded(MaxMemberCount) {
 		registry.Directories = append(registry.Directories, DirectoryRecord{ReadNodeID(&reader), ReadGeneration(&reader)})
+	}
+	if reader.Len() > 0 {
+		for range reader.ReadBounded(maxTermBoundaryCount) {
+			registry.TermBoundaries = append(registry.TermBoundaries, readPosition(&reader))
+		}
 	}
 	return registry, reader.Err()
 }

@@ -67,6 +67,10 @@ func (c *Core) receiveReport(message *Message) *peerReport {
 	if message.Committed.Index > c.log.commit && message.Term > c.state.Term && !defect.RelayKeepsTerm {
 		c.adoptTerm(message.Term)
 	}
+	_, isContradicted := c.log.findContradiction(message.Position, message.Entries)
+	if isContradicted || c.log.contradictsCommit(message.Committed) {
+		return report
+	}
 	if !c.state.IsRecovering && !c.IsLogObsolete() && message.Committed.Term.GetEpoch() == c.state.Term.GetEpoch() {
 		report.commitAck = message.CommitAck
 		c.acceptCommitted(message)

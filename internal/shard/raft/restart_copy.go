@@ -78,7 +78,9 @@ func (c *Core) copyEntries(answer *Message) {
 	suffix, last := logSuffix{answer.Previous, answer.Entries, answer.FeatureVersion}, c.log.getLastPosition()
 	source := pickNewer(answer.Position, suffix.getLastPosition())
 	canAccept := c.leader == nil && !c.state.IsRecovering && source.Term <= c.state.Term && suffix.featureVersion <= c.config.FeatureVersion
-	if len(suffix.entries) == 0 || !last.IsBefore(source) || !canAccept {
+	// A log can end in a later term and still lack a committed entry, as in figure 8 of the Raft paper.
+	_, isContradicted := c.log.findContradiction(suffix.previous, suffix.entries)
+	if len(suffix.entries) == 0 || !last.IsBefore(source) || !canAccept || isContradicted {
 		return
 	}
 	// A log of an earlier term must not replace entries that this node has acknowledged to a later leader.

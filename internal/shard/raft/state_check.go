@@ -15,3 +15,15 @@ func (c *Core) ReleaseOnCorruption() {
 		c.advanceRelease()
 	}
 }
+
+// IsFollowerCounted reports whether this node leads, and peer is a voter that is not recovering.
+func (c *Core) IsFollowerCounted(peer NodeID) bool {
+	follower := c.findFollower(peer)
+	return follower != nil && follower.isCounted()
+}
+
+// canReadmit reports whether the recovery of follower may end. While the leader's state is unconfirmed,
+// a node that has all its data from the leader must not become a second opinion on that state.
+func (c *Core) canReadmit(follower *progress) bool {
+	return follower.isRecovering && c.log.confirmed >= follower.recoveryIndex && c.isStateCurrent()
+}

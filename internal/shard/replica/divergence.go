@@ -117,7 +117,8 @@ func (r *Replica) isComparable(index raft.Index) bool {
 
 // receiveAgreedHash handles the hash in an append.
 func (r *Replica) receiveAgreedHash(message *raft.Message) {
-	if !r.isLoaded || message.Term != r.core.GetTerm() || message.From != r.core.GetLeader() {
+	// A state that differs because the log does is no corruption, and must not be discarded.
+	if !r.isLoaded || message.Term != r.core.GetTerm() || message.From != r.core.GetLeader() || r.core.HasLogMismatch() {
 		return
 	}
 	r.refreshHash()
@@ -166,7 +167,7 @@ func (r *Replica) tallyHash(leader *leaderHashes, added indexedHash, isNew bool)
 		voterCount++
 	}
 	for _, follower := range leader.followers {
-		if follower.history.containsHash(added) && members.IsVoter(follower.id) {
+		if follower.history.containsHash(added) && r.core.IsFollowerCounted(follower.id) {
 			voterCount++
 		}
 		r.compareFollower(leader, follower, added.index)
@@ -202,12 +203,10 @@ func (r *Replica) isStateConfirmed() bool {
 	return leader == nil || r.hashes.confirmed.index >= leader.requiredIndex || defect.UnconfirmedState
 }
 
-// isStateDisputed reports whether this leader's state is unconfirmed and differs from a responsive
+// isStateDisputed reports whether this leader's state is unconfirmed and differs from a
 // follower's. It then sends no snapshot, because that copy would count as a second opinion.
 func (r *Replica) isStateDisputed() bool {
-	return !r.isStateConfirmed() && slices.ContainsFunc(r.listDivergences(), func(divergence Divergence) bool {
-		return slices.ContainsFunc(r.core.GetPeers(), func(peer raft.PeerStatus) bool { return peer.ID == divergence.Peer && peer.IsResponsive })
-	})
+	return !r.isStateConfirmed() && len(r.listDivergences()) > 0
 }
 
 func (r *Replica) isMember(id raft.NodeID) bool {

@@ -65,7 +65,7 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 		return
 	}
 	// A delayed append, from before the feature version rose, may have introduced the leader.
-	if message.Snapshot.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() {
+	if message.Snapshot.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() || !r.core.AcceptSnapshot(message.From, message.Snapshot) {
 		return
 	}
 	receiver := &r.receiver

@@ -34,6 +34,8 @@ type Status struct {
 	Generation raft.Generation `json:"generation,omitzero"`
 	// ExclusionCause, unless empty, says why the node cannot follow its leader, and what to do.
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
+	// HasConflict is true if that cause is raft.ErrConflict.
+	HasConflict bool `json:"has_conflict,omitempty"`
 	// FeatureVersion is the committed version of the shard, and SupportedFeatureVersion that of this build.
 	FeatureVersion          raft.FeatureVersion `json:"feature_version"`
 	SupportedFeatureVersion raft.FeatureVersion `json:"supported_feature_version"`
@@ -73,7 +75,7 @@ func (r *Replica) GetStatus() Status {
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(),
 		FeatureVersion:      r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
-		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(),
+		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(), HasConflict: r.core.CheckConflict() != nil,
 	}
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
 	status.MachineMemory = r.getMemoryStatus()

@@ -1,0 +1,101 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// createFork runs script while nodes 4 and 5 are cut off, and then rolls node 3 back to before it. Nodes 3, 4
+// and 5 elect the returned leader while nodes 1 and 2, which hold the erased entries, are cut off.
+func createFork(t *testing.T, script ...string) (*testNetwork, *Core) {
+	network := &testNetwork{t: t}
+	network.runScript("create 5", "upgrade", "advance 20s")
+	node := network.nodes[2]
+	state, entries := node.state, slices.Clone(node.entries)
+	network.runScript("split 1,2,3 4,5")
+	network.runScript(script...)
+	network.runScript("advance 1s", "kill 3", "heal all all", "split 1,2 3,4,5")
+	node.state, node.entries = state, entries
+	network.runScript("change-boot 3", "restart 3", "advance 20s")
+	leader := network.findLeader()
+	require.Greater(t, leader.config.ID, NodeID(2))
+	return network, leader
+}
+
+func (n *testNetwork) proposeUntil(leader *Core, lastIndex Index) {
+	for leader.log.getLastIndex() < lastIndex {
+		n.runLeaderCommand("propose", n.nodes[leader.config.ID-1], nil)
+		n.runUntilIdle()
+	}
+}
+
+var erasedWrites = slices.Repeat([]string{"propose 1"}, 10)
+
+func TestFollowerAcknowledgesNoEntryThatItLacks(t *testing.T) {
+	network, leader := createFork(t, erasedWrites...)
+	network.runScript("hold 2 all")
+	common := leader.log.getPosition(leader.leader.firstIndex - 1)
+	network.deliverMessage(&Message{
+		Type: MessageAppend, From: leader.config.ID, To: 2, Term: leader.state.Term, Round: 1, Duration: network.timing.ElectionTimeout, Position: common,
+	})
+	network.runUntilIdle()
+	response := network.held[slices.IndexFunc(network.held, func(message Message) bool { return message.Type == MessageAppendResponse })]
+	require.Equal(t, common.Index, max(response.Match, response.Received, response.CommitAck))
+}
+
+func TestConflictingNodeKeepsItsLogAndStaysOut(t *testing.T) {
+	for name, lastIndex := range map[string]Index{"shorter leader log": 0, "longer leader log": 30} {
+		t.Run(name, func(t *testing.T) {
+			network, leader := createFork(t, erasedWrites...)
+			holder := network.nodes[0]
+			expected := slices.Clone(holder.entries)
+			network.proposeUntil(leader, lastIndex)
+			network.runScript("heal all all", "advance 30s")
+			require.Equal(t, expected, holder.entries)
+			require.ErrorIs(t, holder.core.CheckConflict(), ErrConflict)
+			require.False(t, holder.core.CanQuery())
+			require.Same(t, leader, network.findLeader())
+
+			network.nodes[leader.config.ID-1].core = nil
+			network.runScript("advance 60s")
+			for _, node := range network.nodes[:5] {
+				require.True(t, node.core == nil || !node.core.IsLeader(), "node %d was elected with the votes of nodes 1 and 2", node.id)
+			}
+		})
+	}
+}
+
+// A peer may hold an uncommitted entry of a later term at an index that this node knows to be committed.
+func TestPeerMessagesDoNotTruncateCommit(t *testing.T) {
+	for _, messageType := range []MessageType{MessageProbeResponse, MessageQuery} {
+		t.Run(messageType.String(), func(t *testing.T) {
+			network := &testNetwork{t: t}
+			network.runScript("create 3", "upgrade", "propose 1", "advance 20s")
+			core := network.nodes[2].core
+			expected := core.log.getLastPosition()
+			previous, other := core.log.getPosition(expected.Index-1), Position{Index: expected.Index, Term: 2}
+			message := Message{
+				Type: messageType, From: 2, To: 3, Term: 2, Nonce: core.nonce, Position: other, Previous: previous,
+				Generation: PendingGeneration, Entries: []Entry{{Index: other.Index, Term: other.Term}},
+			}
+			if messageType == MessageQuery {
+				message.Position, message.Committed = previous, other
+			}
+			network.deliverMessage(&message)
+			require.Equal(t, expected, core.log.getLastPosition())
+		})
+	}
+}
+
+func TestQueryIgnoresCommitOfAnotherHistory(t *testing.T) {
+	network, leader := createFork(t, erasedWrites...)
+	holder := network.nodes[1]
+	network.runScript("heal all all")
+	network.links[link{leader.config.ID, 1}], network.links[link{leader.config.ID, 2}] = linkCut, linkCut
+	query := holder.core.RequestQuery(network.readClock(holder))
+	holder.core.query.deadline = network.readClock(holder).Raw.Add(network.timing.ElectionTimeout)
+	network.runScript("advance 1s")
+	require.Less(t, holder.core.GetAnsweredQuery(), query)
+}
