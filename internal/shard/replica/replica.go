@@ -84,6 +84,8 @@ type Options struct {
 	MaxBatchInterval time.Duration
 	// DeferInterval is raft.Config.DeferInterval.
 	DeferInterval time.Duration
+	// IsShardCountConfirmed accepts keys whose slots suggest, but do not prove, another Settings.ShardCount.
+	IsShardCountConfirmed bool
 	// FileCheckInterval bounds how long the node runs without noticing that another program has changed its files.
 	FileCheckInterval time.Duration
 

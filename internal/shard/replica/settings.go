@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -13,11 +14,15 @@ import (
 // ErrSettingsChanged means that the cluster file was edited in a way that would give wrong answers.
 var ErrSettingsChanged = errors.New("the cluster file does not match the data directory")
 
+var errShardCountUnconfirmed = errors.New("if shard_count was not edited, start with --confirm-shard-count")
+
 const (
 	// sampledKeyCount is the number of keys, in hash order, whose slots checkKeySlots examines.
 	sampledKeyCount = 20_000
 	// maxFalseRefusalProbability bounds the chance that uniformly hashed keys suggest a larger shard count.
-	maxFalseRefusalProbability = 1e-18
+	maxFalseRefusalProbability = 1e-9
+	// maxCrossoverCount bounds the work of hasCrossoverBeyond.
+	maxCrossoverCount = 8
 )
 
 func wrapSettingsError(cause error) error {
@@ -50,15 +55,28 @@ func (r *Replica) checkLoadedSettings(hardState raft.HardState, state *kv.State)
 	if settings.FounderHash != 0 && hardState.Term > 0 && founderCount > 0 && founderCount != len(r.options.Members) {
 		return wrapSettingsError(fmt.Errorf("replica_count is %d instead of %d", len(r.options.Members), founderCount))
 	}
-	return wrapSettingsError(checkKeySlots(state, r.options.Shard, settings.ShardCount))
+	err := checkKeySlots(state, r.options.Shard, settings.ShardCount)
+	if r.options.IsShardCountConfirmed && errors.Is(err, errShardCountUnconfirmed) {
+		return nil
+	}
+	return wrapSettingsError(err)
 }
 
 // checkKeySlots returns an error if the keys were stored under another shard count.
 func checkKeySlots(state *kv.State, shard, shardCount int) error {
 	usedSlots, keyCount := map[int]bool{}, 0
 	used := slot.Range{First: slot.Count, Last: -1}
+	// A lower shard count moves the range of every shard but the first, whose range only grows.
+	narrowLimit := slot.GetRange(0, shardCount+1).Last
+	previousKeys, evidenceCount := map[int][]byte{}, 0
 	visit := func(key []byte) {
 		keySlot := slot.ComputeSlot(key)
+		if shard == 0 && used.Last <= narrowLimit && !usedSlots[keySlot] {
+			if hasCrossoverBeyond(previousKeys[len(key)], key, narrowLimit) {
+				evidenceCount++
+			}
+			previousKeys[len(key)] = bytes.Clone(key)
+		}
 		usedSlots[keySlot], used = true, slot.Range{First: min(used.First, keySlot), Last: max(used.Last, keySlot)}
 		keyCount++
 	}
@@ -66,12 +84,31 @@ func checkKeySlots(state *kv.State, shard, shardCount int) error {
 		cursor = state.ScanKeys(cursor, sampledKeyCount, visit)
 	}
 	expected := slot.GetRange(shard, shardCount)
-	// A lower shard count moves the range of every shard but the first, whose range only grows.
 	usedShare := float64(used.Last+1) / float64(expected.Last+1)
-	isTooNarrow := shard == 0 && used.Last <= slot.GetRange(0, shardCount+1).Last && math.Pow(usedShare, float64(len(usedSlots))) < maxFalseRefusalProbability
-	if used.First < expected.First || used.Last > expected.Last || isTooNarrow {
-		return fmt.Errorf("with shard_count %d, shard %d has the slots %d to %d, but its keys have the slots %d to %d",
-			shardCount, shard, expected.First, expected.Last, used.First, used.Last)
+	isTooNarrow := shard == 0 && used.Last <= narrowLimit && math.Pow(usedShare, float64(evidenceCount)) < maxFalseRefusalProbability
+	err := fmt.Errorf("with shard_count %d, shard %d has the slots %d to %d, but its keys have the slots %d to %d",
+		shardCount, shard, expected.First, expected.Last, used.First, used.Last)
+	switch {
+	case used.First < expected.First || used.Last > expected.Last:
+		return err
+	case isTooNarrow:
+		return fmt.Errorf("%w (%w)", err, errShardCountUnconfirmed)
 	}
 	return nil
+}
+
+// hasCrossoverBeyond reports whether a prefix of key, continued by other, has a slot beyond limit. other is
+// empty or as long as key. CRC-16 is linear, so all keys of one pattern can have low slots, and then so have their
+// crossovers. Only keys that were selected by their slots have crossovers elsewhere.
+func hasCrossoverBeyond(other, key []byte, limit int) bool {
+	crossover := bytes.Clone(other)
+	for index, count := 0, 0; index < len(crossover) && count < maxCrossoverCount; index++ {
+		if crossover[index] != key[index] {
+			crossover[index] = key[index]
+			if count++; slot.ComputeSlot(crossover) > limit {
+				return true
+			}
+		}
+	}
+	return false
 }
