@@ -161,3 +161,21 @@ func TestRedisCLIConnects(t *testing.T) {
 		}
 	}
 }
+
+func TestHelloWithAnInvalidNameDoesNotAuthenticate(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	hello := "HELLO 2 AUTH reader " + c.readCredentials("reader").Secret + " SETNAME " + strings.Repeat("x", 257)
+	c.openSession(c.Topology.Nodes[0], "").expectReplies(hello+"\r\nPING", "ERR client name", "NOAUTH")
+}
+
+func TestRemovingAUserClosesIdleConnections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	node := c.Topology.Nodes[0]
+	reader, writer := c.openSession(node, "reader"), c.openSession(node, "writer")
+	c.changeFiles("user", "remove", "reader")
+	_, err := io.ReadAll(reader.socket)
+	require.NoError(t, err)
+	writer.expectReplies("PING", "PONG")
+}

@@ -3,6 +3,8 @@ package server
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
@@ -22,6 +24,8 @@ const (
 )
 
 const (
+	// maxVerifyCount bounds the connections that one iteration checks and closes after a change of the users.
+	maxVerifyCount = 32
 	// implicitUser is the user of AUTH with one argument, as in Redis.
 	implicitUser     = "default"
 	plaintextRefusal = "-ERR this port requires TLS\r\n"
@@ -39,6 +43,9 @@ type admissionState struct {
 	handshakeTimer                  *eventloop.Timer
 	throttle                        admission.Throttle
 	authenticationLog, handshakeLog admission.RefusalLog
+	// authenticated holds the open connections that have logged in, and unverified those to check against changed users.
+	authenticated map[*connection]struct{}
+	unverified    []*connection
 }
 
 // login is what a connection authenticated with. It is checked again when the users change.
@@ -58,9 +65,26 @@ type pendingState struct {
 // SetSecurity replaces the certificate for new connections, and the users for all of them.
 func (s *Server) SetSecurity(state *security.State) {
 	if s.admission == nil {
-		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit)}
+		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit), authenticated: map[*connection]struct{}{}}
 	}
 	s.options.Security, s.users = state, state.Users
+	s.admission.unverified = slices.Collect(maps.Keys(s.admission.authenticated))
+}
+
+func (s *Server) hasUnverifiedLogins() bool {
+	return s.admission != nil && len(s.admission.unverified) > 0
+}
+
+// verifyLogins ends the next connections whose user or secret was removed, so that they need not send a request.
+func (s *Server) verifyLogins() {
+	for count := 0; count < maxVerifyCount && s.hasUnverifiedLogins(); count++ {
+		last := len(s.admission.unverified) - 1
+		c := s.admission.unverified[last]
+		s.admission.unverified = slices.Delete(s.admission.unverified, last, last+1)
+		if !c.isEnding && !c.refreshRole() && c.isEnding {
+			c.ScheduleAdvance()
+		}
+	}
 }
 
 // requireAuthentication removes the connection's role, and starts its deadline.
@@ -195,5 +219,6 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 	}
 	c.endAuthentication()
 	c.role, c.users, c.login = role, s.users, attempt
+	s.admission.authenticated[c] = struct{}{}
 	return nil
 }

@@ -76,7 +76,7 @@ func answerHello(c *connection, output []byte, arguments [][]byte) ([]byte, erro
 	return resp.AppendArrayHeader(resp.AppendBulk(output, "modules"), 0), nil
 }
 
-// applyHello changes neither the name nor the version if it returns an error.
+// applyHello changes neither the user, the name nor the version if it returns an error.
 func (c *connection) applyHello(version []byte, options [][]byte) error {
 	if string(version) != "2" && string(version) != "3" {
 		return codedError(fmt.Sprintf("NOPROTO unsupported protocol version %s: expected 2 or 3", quoteArgument(version)))
@@ -92,6 +92,13 @@ func (c *connection) applyHello(version []byte, options [][]byte) error {
 			return errSyntax
 		}
 	}
+	name := c.name
+	if nameArguments != nil {
+		if err := checkClientName(nameArguments[0]); err != nil {
+			return err
+		}
+		name = string(nameArguments[0])
+	}
 	if authArguments != nil {
 		if err := c.authenticateUser(string(authArguments[0]), authArguments[1]); err != nil {
 			return err
@@ -100,25 +107,24 @@ func (c *connection) applyHello(version []byte, options [][]byte) error {
 	if c.pending != nil {
 		return errNotAuthenticated
 	}
-	if nameArguments != nil {
-		if err := c.setName(nameArguments[0]); err != nil {
-			return err
-		}
-	}
+	c.name = name
 	c.version = resp.Version(version[0] - '0')
 	return nil
 }
 
-func (c *connection) setName(name []byte) error {
+func checkClientName(name []byte) error {
 	if len(name) > maxClientNameSize || slices.ContainsFunc(name, func(character byte) bool { return character <= ' ' || character > '~' }) {
 		return fmt.Errorf("client name %s must have at most %d printable ASCII characters and no spaces", quoteArgument(name), maxClientNameSize)
 	}
-	c.name = string(name)
 	return nil
 }
 
 func answerSetName(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
-	return resp.AppendSimpleString(output, "OK"), c.setName(arguments[2])
+	if err := checkClientName(arguments[2]); err != nil {
+		return nil, err
+	}
+	c.name = string(arguments[2])
+	return resp.AppendSimpleString(output, "OK"), nil
 }
 
 func answerGetName(c *connection, output []byte, _ [][]byte) ([]byte, error) {

@@ -261,6 +261,17 @@ func appendResult(output []byte, version resp.Version, result *kv.Result) []byte
 	return appendError(output, fmt.Errorf("the state machine refused the command with result kind %d", result.Kind))
 }
 
+// appendRememberedResult avoids the code ERR, which means that a corrected request may reuse its request ID.
+func appendRememberedResult(output []byte, version resp.Version, result *kv.Result) []byte {
+	cause := errNotInteger
+	if result.Kind == kv.ResultOverflow {
+		cause = errOverflow
+	} else if result.Kind != kv.ResultNotInteger {
+		return appendResult(output, version, result)
+	}
+	return resp.AppendError(output, fmt.Sprintf("BADVALUE %v; this outcome is remembered, so use a new request_id", cause))
+}
+
 func appendFlag(output []byte, isSet bool) []byte {
 	if isSet {
 		return resp.AppendInteger(output, 1)

@@ -213,6 +213,9 @@ func (c *connection) HandleEndOfInput() {
 func (c *connection) HandleClose(err error) {
 	c.logHandshakeFailure(err)
 	c.endAuthentication()
+	if c.server.admission != nil {
+		delete(c.server.admission.authenticated, c)
+	}
 	c.dropRequests()
 	c.keptInputSize = 0
 	c.trackMemory()

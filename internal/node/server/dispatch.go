@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -43,8 +44,26 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	if err == nil {
 		c.server.reply = reply
 		c.addReply(reply)
+		if command.describesNode && !c.session.IsEmpty() {
+			c.answerAgainInOrder(command, arguments)
+		}
 	}
 	return err
+}
+
+// answerAgainInOrder makes the reply that was just queued reflect the requests before it.
+func (c *connection) answerAgainInOrder(command *command, arguments [][]byte) {
+	version, arguments := c.version, slices.Clone(arguments)
+	for index := range arguments {
+		arguments[index] = slices.Clone(arguments[index])
+	}
+	c.session.RefreshLastReply(func(output []byte) []byte {
+		extended, err := command.answer(&connection{server: c.server, version: version}, output, arguments)
+		if err != nil {
+			return appendError(output, err)
+		}
+		return extended
+	})
 }
 
 // queueDataCommand validates a read or write, and queues it unless it belongs to another shard.

@@ -164,7 +164,7 @@ func (s *Server) HandleRouteChange() {
 }
 
 func (s *Server) hasWaitingConnections() bool {
-	return len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength()+s.sessions.CountThrottled() > 0
+	return len(s.scheduled)+len(s.polled)+s.suspended.GetLength()+s.tracked.GetLength()+s.sessions.CountThrottled() > 0 || s.hasUnverifiedLogins()
 }
 
 // FinishIdleIteration takes the place of Process, and returns true, if the requests of this iteration have
@@ -197,6 +197,7 @@ func (s *Server) Process() time.Duration {
 		s.polled = s.polled[:0]
 		s.refreshTrackedMemory()
 	}
+	s.verifyLogins()
 	s.sessions.AdmitThrottledWrites()
 	s.resumeConnections()
 	for _, c := range s.scheduled { // advance schedules nothing
@@ -207,7 +208,7 @@ func (s *Server) Process() time.Duration {
 	s.scheduled = s.scheduled[:0]
 	s.cancelIdlePolls()
 	switch {
-	case s.sessions.HasReplicaInput || s.suspended.GetLength() > 0:
+	case s.sessions.HasReplicaInput || s.suspended.GetLength() > 0 || s.hasUnverifiedLogins():
 		return 0
 	case len(s.polled)+s.tracked.GetLength() > 0:
 		return s.nextPollTime.Sub(now)

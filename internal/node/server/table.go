@@ -42,6 +42,8 @@ type command struct {
 
 	// answer appends the reply to a command that does not use the state machine.
 	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
+	// describesNode is true if earlier requests can change the answer. It uses only the connection's server and version.
+	describesNode bool
 	// read appends the reply to r. It has no side effects, because its reply may be discarded.
 	read func(output []byte, state *kv.State, r *session.Request) []byte
 	// readsOnlyValues is session.Command.ReadsOnlyValues.
@@ -56,6 +58,8 @@ type command struct {
 	isAllowedAtMemoryLimit   bool
 	// allowedModes are the modes that do not refuse the command, besides modeNormal.
 	allowedModes connectionMode
+	// hasRequestID is true if every outcome is remembered.
+	hasRequestID bool
 	// repliesWithInteger turns the results OK and Nil into 1 and 0.
 	repliesWithInteger bool
 
@@ -66,9 +70,12 @@ type command struct {
 func (c *command) describeExecution() session.Command {
 	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
 	execution.IsKeyless = c.read != nil && c.keys == keyPositions{}
-	if c.repliesWithInteger {
+	switch {
+	case c.repliesWithInteger:
 		execution.AppendResult = appendIntegerResult
-	} else if c.parseWrite != nil {
+	case c.hasRequestID:
+		execution.AppendResult = appendRememberedResult
+	case c.parseWrite != nil:
 		execution.AppendResult = appendResult
 	}
 	return execution
@@ -107,8 +114,8 @@ func init() {
 		{name: "expire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(seconds), isAllowedAtMemoryLimit: true},
 		{name: "pexpire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(milliseconds), isAllowedAtMemoryLimit: true},
 		{name: "persist", arity: 2, role: roleWrite, keys: singleKey, parseWrite: parsePersist, isAllowedAtMemoryLimit: true},
-		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true},
-		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit, isFunction: true},
+		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true, hasRequestID: true},
+		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit, isFunction: true, hasRequestID: true},
 		{name: "fcall", arity: 6, role: roleWrite, keys: keyPositions{3, 3, 1}, callsFunction: true},
 
 		{name: "hello", arity: -1, answer: answerHello, isAllowedUnauthenticated: true},
@@ -123,7 +130,7 @@ func init() {
 		{name: "multi", arity: 1, answer: answerMulti, allowedModes: allModes},
 		{name: "exec", arity: 1, answer: answerExec, allowedModes: modeTransaction},
 		{name: "discard", arity: 1, answer: answerDiscard, allowedModes: modeTransaction},
-		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo},
+		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo, describesNode: true},
 		{name: "client", arity: -2, subcommands: []command{
 			{name: "id", arity: 2, answer: answerClientID},
 			{name: "getname", arity: 2, answer: answerGetName},
@@ -139,10 +146,10 @@ func init() {
 			{name: "count", arity: 2, role: roleRead, answer: answerCommandCount},
 		}},
 		{name: "cluster", arity: -2, role: roleRead, subcommands: []command{
-			{name: "slots", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatSlots)},
-			{name: "shards", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatShards)},
-			{name: "nodes", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatNodes)},
-			{name: "info", arity: 2, role: roleRead, answer: answerClusterInfo},
+			{name: "slots", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatSlots), describesNode: true},
+			{name: "shards", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatShards), describesNode: true},
+			{name: "nodes", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatNodes), describesNode: true},
+			{name: "info", arity: 2, role: roleRead, answer: answerClusterInfo, describesNode: true},
 			{name: "keyslot", arity: 3, role: roleRead, answer: answerKeySlot},
 			{name: "myid", arity: 2, role: roleRead, answer: answerNodeName},
 		}},

@@ -39,6 +39,8 @@ type Request struct {
 	// Arguments excludes the command name.
 	Arguments [][]byte
 	reply     []byte
+	// refreshReply, if not nil, appends the reply in place of reply, which only reserves its memory.
+	refreshReply func(output []byte) []byte
 	// replySize is 0 unless the read has been deferred for an output buffer of that size.
 	replySize int
 }
@@ -54,6 +56,13 @@ func (r *Request) isWrite() bool { return r.command != nil && r.command.AppendRe
 
 func (r *Request) getSize() int {
 	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize
+}
+
+func (r *Request) appendReply(output []byte) []byte {
+	if r.refreshReply != nil {
+		return r.refreshReply(output)
+	}
+	return append(output, r.reply...)
 }
 
 func (r *Request) copyArguments(arguments [][]byte) {

@@ -80,7 +80,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 	for end = s.queue.head; end != nil; end = end.next {
 		switch {
 		case end.state == stateAnswered || defect.ReadAfterFirstWrite && len(end.reply) > 0:
-			output = append(output, end.reply...)
+			output = end.appendReply(output)
 		case end.isWrite() || end.sequence > limits.lastSequence,
 			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= limits.maxCost,
 			limits.excludesLeaderReads && !end.acceptsFollower,

@@ -164,6 +164,12 @@ func (s *Session) AddReply(reply []byte) {
 	s.queue.pushRequest(r)
 }
 
+// RefreshLastReply replaces the argument of the last AddReply, which is still queued, by the result of appendReply
+// once the requests before it have executed. appendReply may run several times, and inside a callback of the replica.
+func (s *Session) RefreshLastReply(appendReply func(output []byte) []byte) {
+	s.queue.tail.refreshReply = appendReply
+}
+
 func (s *Session) newRequest(command *Command, version resp.Version, keySlot int) *Request {
 	s.measureArrival()
 	r := requestPool.Get().(*Request)
@@ -207,7 +213,7 @@ func (s *Session) runHead() bool {
 
 func (s *Session) popAnswered() {
 	for r := s.queue.head; r != nil && r.state == stateAnswered; r = s.queue.head {
-		*s.output = append(*s.output, r.reply...)
+		*s.output = r.appendReply(*s.output)
 		s.popRequest()
 	}
 }
