@@ -52,7 +52,11 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 		}
 		payload = payload[len(payload)-reader.Len():]
 	}
-	if sender, found := n.node.members.view.Load().FindNode(peer); !found || sender.Shard != n.node.self.Shard {
+	sender, found := n.node.members.view.Load().FindNode(peer)
+	if found {
+		n.recordPeerOrigin(sender, remote.Origin)
+	}
+	if !found || sender.Shard != n.node.self.Shard {
 		remote.InitRecordHash, remote.Settings.FounderHash = 0, 0
 	}
 	err := cmp.Or(remote.CheckOrigin(local), remote.Settings.CheckMatch(local.Settings))
@@ -76,6 +80,10 @@ func (m *members) publishOrigin() {
 	origin := m.node.replica.GetHistory().Origin
 	if published := m.origin.Load(); (published == nil || *published != origin) && m.node.replica.GetRoute().Term > 0 {
 		m.origin.Store(new(origin))
+		m.node.network.compareOrigins()
+		for peer := range m.node.network.connectionTimes {
+			m.node.network.announceOrigin(peer)
+		}
 	}
 }
 

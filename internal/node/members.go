@@ -74,12 +74,22 @@ func (m *members) handleLoggedMembership(membership raft.Membership) {
 		return
 	}
 	m.logged = layout
-	if m.isCommitted && m.newest.Index != 0 {
-		m.gossip.PublishHint(layout.Shard, hints.Hint{
-			Leader: layout.PreferredLeader, Version: hints.Version(layout.Revision.Number), Data: string(raft.EncodeMembership(membership)),
-		})
+	if !m.isCommitted {
+		// Without a leader, a restarted node may never learn more, and its peers may have lost all layouts.
+		previous, err := topology.DecodeLayout(layout.Shard, m.node.replica.GetCommittedMembership())
+		if err == nil && previous.Revision.Number+1 == layout.Revision.Number {
+			m.publishLayout(previous)
+		}
+	} else if m.newest.Index != 0 {
+		m.publishLayout(layout)
 	}
 	m.updatePeers()
+}
+
+func (m *members) publishLayout(layout topology.Layout) {
+	m.gossip.PublishHint(layout.Shard, hints.Hint{
+		Leader: layout.PreferredLeader, Version: hints.Version(layout.Revision.Number), Data: string(raft.EncodeMembership(layout.GetMembership())),
+	})
 }
 
 func (m *members) adoptLayouts() {

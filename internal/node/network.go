@@ -23,6 +23,7 @@ type network struct {
 	connectionTimes map[raft.NodeID]time.Time
 	// peerMemberships holds what the connected peers have stated while this node was empty.
 	peerMemberships map[raft.NodeID]replica.PeerMembership
+	peerOrigins     peerOrigins
 
 	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
 	hasHeardLeader bool
@@ -37,7 +38,7 @@ type network struct {
 
 func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
-	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]replica.PeerMembership{}}
+	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]replica.PeerMembership{}, peerOrigins: peerOrigins{}}
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:           cluster.ShardCount,
 		AcceptsSubstitutions: func(peer raft.NodeID) bool { return n.transport.GetVersion(peer) >= hints.SubstitutionProtocolVersion },
@@ -76,6 +77,10 @@ func (n *network) handleConnected(id raft.NodeID) {
 	n.gossip.HandleConnected(id)
 	n.node.members.gossip.HandleConnected(id)
 	n.connectionTimes[id] = time.Now()
+	// The peer may have restarted on an empty directory, and then states no origin.
+	delete(n.peerOrigins, id)
+	n.compareOrigins()
+	n.announceOrigin(id)
 	if peer, found := n.node.members.view.Load().FindNode(id); !found || peer.Shard == n.node.self.Shard {
 		n.node.replica.ReportConnected(id)
 	}

@@ -26,7 +26,7 @@ const majorityLossProbability = 0.15
 
 var majorityLossPaths = []Path{
 	pathBackupTaken, pathBackupRestored, pathLogRecovered, pathEpochRepeated, pathCommittedWritesLost, pathOldLeaseAtStart,
-	getEventPath(raft.EventEpochFenced), getEventPath(raft.EventEpochStarted),
+	getEventPath(raft.EventEpochFenced), getEventPath(raft.EventEpochStarted), getEventPath(raft.EventSuspended),
 }
 
 // majorityLoss destroys the majority of a converged shard, and performs the steps of leasekv recover
@@ -73,6 +73,10 @@ func (i *faultGenerator) replaceEpoch() {
 	for isInterrupted := i.random.drawBool(0.4); !d.startEpoch(isInterrupted); isInterrupted = false {
 		i.countPath(pathEpochRepeated)
 	}
+	i.waitForFirstCommit()
+}
+
+func (i *faultGenerator) waitForFirstCommit() {
 	if !i.pollUntil(i.scaleTimeout(4), func() bool { return i.nextEpoch == nil }) {
 		i.reportViolation(CheckLiveness, "the new epoch has committed no entry:%s", i.describeNodes())
 	}
@@ -195,7 +199,8 @@ func (d *majorityLoss) fetchInventories() (inventories []replica.Inventory) {
 // startEpoch fences the reachable members and seeds one. If isInterrupted, the seed loses power
 // meanwhile. It reports whether the seed holds the new epoch.
 func (d *majorityLoss) startEpoch(isInterrupted bool) bool {
-	var epoch raft.Epoch
+	// The command follows the wall clock, which exceeds the epochs that no member remembers.
+	epoch := d.newestTerm.GetEpoch() + 1
 	inventories := d.fetchInventories()
 	for _, inventory := range inventories {
 		epoch = max(epoch, inventory.Status.Epoch+1)

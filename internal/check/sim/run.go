@@ -101,6 +101,8 @@ func Run(seed uint64, options Options) Result {
 			c.checkCatchUp(c.drawCatchUpCase())
 		} else if c.random.drawBool(divergenceProbability) {
 			c.simulateDivergence()
+		} else if c.random.drawBool(abandonedEpochProbability) {
+			c.simulateAbandonedEpoch()
 		}
 	})
 	result.Fingerprint, result.StepCount, result.SimulatedTime, result.Paths = c.fingerprint, c.stepCount, c.now, c.paths

@@ -67,3 +67,6 @@ func DecodeHint(payload []byte, shardCount, shard int) (Hint, error) {
 	}
 	return Hint{}, err
 }
+
+// EncodeEmptyMessage returns a payload without hints.
+func EncodeEmptyMessage() []byte { return appendMessage(nil, &message{}) }

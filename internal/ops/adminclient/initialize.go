@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
@@ -78,6 +79,9 @@ func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error
 		return joinErrors(failures)
 	}
 	if activated < 0 {
+		if err := c.checkNoUnlistedMembers(ctx); err != nil {
+			return err
+		}
 		if err := c.assignOrigin(ctx, statuses); err != nil {
 			return err
 		}
@@ -85,6 +89,25 @@ func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error
 	return ForEachNode(nodes, func(node topology.Node) error {
 		record := c.selectShard(statuses, node.Shard)[node.Replica].Replica.InitRecord
 		return c.sendCommand(ctx, node, adminapi.PreparePath, adminapi.PrepareRequest{DirectoryIDs: record})
+	})
+}
+
+// checkNoUnlistedMembers returns an error if the empty nodes have heard of further members, which may hold the cluster's data.
+func (c *Client) checkNoUnlistedMembers(ctx context.Context) error {
+	return ForEachNode(c.cluster.Nodes, func(node topology.Node) error {
+		var inventory replica.Inventory
+		err := RetryUntilSuccess(ctx, func() (err error) {
+			inventory, err = c.GetInventory(ctx, node)
+			return err
+		})
+		for _, stated := range inventory.PeerMemberships {
+			for _, member := range stated.Members {
+				if _, found := c.cluster.FindNode(member.ID); !found {
+					return fmt.Errorf("%w, but a running node with data names a member that the cluster file lacks (node %d): see leasekv recover", ErrNotEmpty, member.ID)
+				}
+			}
+		}
+		return err
 	})
 }
 

@@ -92,7 +92,7 @@ func (s ClusterStatus) FindOrigin() (raft.HistoryID, error) {
 	return counts.SelectOrigin()
 }
 
-// checkOrigins returns an error if the leader of a shard has another origin than the cluster.
+// checkOrigins returns an error if the leader of a shard has another origin than the cluster, or an epoch that has ended.
 func (s ClusterStatus) checkOrigins() error {
 	expected, err := s.FindOrigin()
 	if err != nil {
@@ -103,16 +103,35 @@ func (s ClusterStatus) checkOrigins() error {
 			return fmt.Errorf("shard %d runs on the directories of another init or restore: its origin ID %v differs from the cluster's %v",
 				shard.Shard, leader.Status.Replica.GetHistory().Origin, expected)
 		}
+		if err := shard.CheckLeaderEpoch(); err != nil {
+			return fmt.Errorf("shard %d: %w", shard.Shard, err)
+		}
 	}
 	return nil
 }
 
-// describeRefusals returns the refusals of the leader or, without one, of the member that refuses the
-// fewest peers. Refusals are mutual, so those of a foreign node name all the others.
+// CheckLeaderEpoch returns an error if a member holds the log of a later epoch than the leader, which does not hear that member.
+func (s ShardStatus) CheckLeaderEpoch() error {
+	leader := s.FindLeaderMember()
+	for _, member := range s.Members {
+		if leader == nil || member.Status == nil {
+			continue
+		}
+		own, other := &leader.Status.Replica, &member.Status.Replica
+		if other.Epoch > own.Epoch && other.LastIndex >= other.Epoch.GetMinIndex() && other.GetHistory().CheckOrigin(own.GetHistory()) == nil {
+			return fmt.Errorf("leader %d is in epoch %d, but node %d holds the later epoch %d: start the nodes whose data you give up on empty directories",
+				leader.ID, own.Epoch, member.ID, other.Epoch)
+		}
+	}
+	return nil
+}
+
+// describeRefusals returns the refusals of the leader or, without one, of the member that is not excluded and
+// refuses the fewest peers. Refusals are mutual, so those of a foreign node name all the others.
 func (s ShardStatus) describeRefusals() (problems []string) {
 	source := s.FindLeaderMember()
 	for index, member := range s.Members {
-		if s.Leader == raft.None && member.Status != nil && len(member.Status.Replica.RefusedPeers) > 0 &&
+		if s.Leader == raft.None && member.Status != nil && member.Status.Replica.ExclusionCause == "" && len(member.Status.Replica.RefusedPeers) > 0 &&
 			(source == nil || len(member.Status.Replica.RefusedPeers) < len(source.Status.Replica.RefusedPeers)) {
 			source = &s.Members[index]
 		}

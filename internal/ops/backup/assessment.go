@@ -119,13 +119,14 @@ func (p *RecoveryPlan) checkUnreachableVoters() error {
 	return nil
 }
 
-// checkAncestry returns an error if the epoch of seed does not continue the data of one of members. Either
+// checkAncestry returns an error if the log of seed does not continue the data of one of members. Either
 // may then hold acknowledged writes that the other lacks.
 func checkAncestry(seed *Member, members []Member) error {
 	for _, member := range members {
 		epoch, status := member.getLogEpoch(), &member.Inventory.Status
 		isSibling := status.Epoch == seed.Inventory.Status.Epoch && !status.IsLogObsolete && !canExchangeVotes(seed, &member)
-		if member.Inventory.HasData && (isSibling || epoch < seed.getLogEpoch() && epoch >= seed.getHistory().AncestorLimit) {
+		hasConflict := status.HasConflict && !seed.Inventory.Status.HasConflict
+		if member.Inventory.HasData && (isSibling || hasConflict || epoch < seed.getLogEpoch() && epoch >= seed.getHistory().AncestorLimit) {
 			return fmt.Errorf("the log of node %d (epoch %d) does not continue that of node %d (epoch %d), and each may hold acknowledged writes: "+
 				"start the nodes whose data you give up on empty directories", seed.Node.ID, seed.getLogEpoch(), member.Node.ID, epoch)
 		}

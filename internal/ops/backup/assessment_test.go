@@ -56,6 +56,7 @@ func TestRecoveryAssessment(t *testing.T) {
 		"missing voter is declared down":     {members: []Member{intact, empty, unreachable}, options: RecoveryOptions{RemovesUnreachable: true}, expected: "MAY BE LOST: every write after index 10"},
 		"abandoned restore":                  {members: []Member{restored, intact, empty}, expected: "node 1 (epoch 5) does not continue that of node 2 (epoch 0)"},
 		"directory from before a recover":    {members: []Member{recovered, intact, empty}, expected: "only the logs of an earlier epoch hold (nodes 2)"},
+		"conflict with the last leader":      {members: []Member{intact, editMember(intact, func(i *inventory) { i.Status.HasConflict, i.Status.ExclusionCause = true, "conflict" }), empty}, expected: "does not continue that of node 2"},
 		"interrupted restore":                {members: []Member{empty, fencedByRestore, fencedByRestore}, expected: "use leasekv restore"},
 		"superseded majority":                {members: []Member{superseding, superseding, superseding}, expected: "MAY BE LOST: every write after index 12"},
 		"suspected rollback, a voter down":   {members: []Member{suspected, suspected, unreachable}, options: RecoveryOptions{RemovesUnreachable: true}, expected: "MAY BE LOST"},

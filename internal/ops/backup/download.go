@@ -83,6 +83,9 @@ func (d *shardDownload) findSource(ctx context.Context) (source topology.Node, e
 			d.Client = d.Client.WithCluster(cluster)
 			return errors.New(status.DescribeProblems())
 		}
+		if err := status.CheckLeaderEpoch(); err != nil {
+			return adminclient.MarkPermanent(err)
+		}
 		cluster := d.Client.GetCluster()
 		source, _ = cluster.FindNode(d.selectSource(status))
 		if leader, _ := cluster.FindNode(status.Leader); d.minIndex == 0 {

@@ -68,3 +68,21 @@ func TestWriteThatRacesRestoreIsKeptAndStopsNoShard(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreRefusesToMergeShardsBeyondTheMemoryLimit(t *testing.T) {
+	_, store, options := startEmptyCluster(t)
+	ctx, directory := testcluster.NewContext(t), t.TempDir()
+	for _, key := range []string{"a", "b"} {
+		requireSuccess(t, store.Set(ctx, key, make([]byte, 60_000)))
+	}
+	_, err := CreateBackup(ctx, options, directory)
+	requireSuccess(t, err)
+	source, err := OpenBackup(ctx, directory)
+	requireSuccess(t, err)
+
+	target := *options.Client.GetCluster()
+	target.MemoryLimit, options.Client = 100_000, options.Client.WithCluster(&target)
+	requireSuccess(t, source.checkMemoryLimit(ctx, options, []int{0, 1}))
+	target.ShardCount = 1
+	require.ErrorContains(t, source.RestoreShards(ctx, options, nil), "raise memory_limit_mib")
+}

@@ -131,7 +131,7 @@ func (c *Core) computeRank() int {
 
 // getVoteTime returns the instant from which this node may vote for a log that ends at position.
 func (c *Core) getVoteTime(position Position) clock.Instant {
-	if c.state.IsRecovering && !defect.WipedNodeVotes || position.IsBefore(c.log.getLastPosition()) || position.IsBefore(c.state.KnownCommit) {
+	if c.state.IsRecovering && !defect.WipedNodeVotes || c.isSuspended() || position.IsBefore(c.log.getLastPosition()) || position.IsBefore(c.state.KnownCommit) {
 		return clock.Never
 	}
 	return max(c.promise.until, c.getRestartVoteTime(position))

@@ -58,13 +58,14 @@ func AppendGeneration(buffer []byte, generation Generation) []byte {
 // ReadGeneration reads a value of AppendGeneration.
 func ReadGeneration(reader *wire.Reader) Generation { return Generation(readPosition(reader)) }
 
-// directoryState is what leaders have told this process about its generation.
+// directoryState is what other nodes have told this process about its directory.
 type directoryState struct {
 	// wasCurrent is true once this process has followed or been a leader with a committed entry of its term.
 	wasCurrent bool
 	// successor, unless zero, is the generation for which the leader of refusalTerm refuses this one.
 	successor   Generation
 	refusalTerm Term
+	suspension  suspension
 }
 
 // GetGeneration returns the generation that this node states or, for a peer, that the log records.

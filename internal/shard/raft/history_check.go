@@ -3,6 +3,7 @@ package raft
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
@@ -12,7 +13,8 @@ import (
 //
 //   - A leader was elected by a majority. So an empty node follows any leader, and a node with data
 //     follows a leader of the same origin in a later epoch.
-//   - A node that missed a recover of its own epoch follows any member, which may need its vote.
+//   - A node that missed a recover of its own epoch follows any member, which may need its vote, once
+//     that epoch has started. A fence alone may be all that an interrupted command has done.
 //
 // So a single node on a foreign directory changes no term and no log, and keeps its own.
 func (c *Core) AdmitMessage(message *Message) (isAdmitted bool, cause error) {
@@ -26,19 +28,45 @@ func (c *Core) AdmitMessage(message *Message) (isAdmitted bool, cause error) {
 	if c.isLoaded && c.IsEmpty() {
 		return c.admitToEmptyNode(message), nil
 	}
+	localEpoch, remoteEpoch, isFromLeader := c.state.Term.GetEpoch(), message.Term.GetEpoch(), message.Type == MessageAppend
+	if remoteEpoch <= localEpoch {
+		delete(c.directory.suspension.laterEpochs, message.From)
+	}
 	if message.Term == 0 && (message.Type == MessageProbe || message.Type == MessageProbeResponse && message.IsRejected) {
 		// The restart check needs the answers of empty nodes, which have no history.
 		message.Release = Release{}
-		return true, nil
+		return !c.isSuspended(), nil
 	}
-	localEpoch, remoteEpoch, isFromLeader := c.state.Term.GetEpoch(), message.Term.GetEpoch(), message.Type == MessageAppend
-	if err := remote.CheckSender(remoteEpoch, isFromLeader, local, localEpoch); err != nil {
-		return false, err
+	cause = remote.CheckSender(remoteEpoch, isFromLeader, local, localEpoch)
+	if remoteEpoch > localEpoch && !isFromLeader && remote.CheckOrigin(local) == nil {
+		if err := c.checkEpochEvidence(message); err != nil {
+			return false, err
+		}
+		if cause != nil && c.isLoaded {
+			c.recordLaterEpoch(message.From, remoteEpoch)
+		}
+	}
+	if cause != nil {
+		return false, cause
 	}
 	if c.isLoaded && (remoteEpoch > localEpoch || remoteEpoch == localEpoch && isFromLeader && remote != local) {
 		c.adoptHistory(remote, remoteEpoch)
 	}
-	return true, nil
+	return !c.isSuspended(), nil
+}
+
+// checkEpochEvidence returns an error unless message proves that its epoch has started, which
+// requires a fenced majority, and its sender is not known to be removed.
+func (c *Core) checkEpochEvidence(message *Message) error {
+	epoch, members := message.Term.GetEpoch(), c.GetCommittedMembership()
+	if message.Term == epoch.getFirstTerm() && message.Position.Term < message.Term {
+		return fmt.Errorf("%w: it was fenced for epoch %d by a restore or recover that has not started that epoch", ErrForeignHistory, epoch)
+	}
+	// A node that joined after this membership has a higher ID than all of its members.
+	if _, isMember := members.FindMember(message.From); !isMember && slices.ContainsFunc(members, func(member Member) bool { return member.ID > message.From }) {
+		return fmt.Errorf("%w: it is in epoch %d, but was removed from the shard", ErrForeignHistory, epoch)
+	}
+	return nil
 }
 
 // admitToEmptyNode lets an empty node exchange probes, but take a term or a release only from a leader.
@@ -70,6 +98,7 @@ func (c *Core) enterHistory(history History, epoch Epoch) {
 	c.state.History = history
 	if term := epoch.getFirstTerm(); term > c.state.Term {
 		c.handleHigherTerm(term)
+		clear(c.directory.suspension.laterEpochs)
 	}
 }
 

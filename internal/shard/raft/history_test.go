@@ -78,3 +78,38 @@ func TestHistoryEncodingIsStable(t *testing.T) {
 	reader := wire.NewReader(encoded)
 	require.Equal(t, history, ReadHistory(&reader))
 }
+
+func TestLaterEpochAffectsANodeOnlyOnceAMemberHasItsLog(t *testing.T) {
+	firstTerm := Epoch(5).getFirstTerm()
+	oldLog, newLog := Position{Index: 9, Term: 3}, Position{Index: Epoch(5).GetMinIndex(), Term: firstTerm}
+	restored, recovered := History{Origin: 1, EpochID: 50}, History{Origin: 1, EpochID: 50, AncestorLimit: 1}
+	for name, test := range map[string]struct {
+		probe       Message
+		epoch       Epoch
+		isSuspended bool
+	}{
+		"fenced by a recover":     {probe: Message{From: 3, Position: oldLog, History: recovered}},
+		"fenced by a restore":     {probe: Message{From: 3, Position: oldLog, History: restored}},
+		"seed of a recover":       {probe: Message{From: 3, Position: newLog, History: recovered}, epoch: 5},
+		"seed that joined later":  {probe: Message{From: 4, Position: newLog, History: recovered}, epoch: 5},
+		"seed that was removed":   {probe: Message{From: 2, Position: newLog, History: recovered}},
+		"seed of a restore":       {probe: Message{From: 3, Position: newLog, History: restored}, isSuspended: true},
+		"seed of another cluster": {probe: Message{From: 3, Position: newLog, History: History{Origin: 2}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := HardState{Term: 3, History: History{Origin: 1}}
+			core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 3}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
+			core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+			test.probe.Type, test.probe.To, test.probe.Term = MessageProbe, 1, firstTerm
+			isAdmitted, _ := core.AdmitMessage(&test.probe)
+			require.Equal(t, test.epoch > 0, isAdmitted)
+			require.Equal(t, test.epoch, core.GetTerm().GetEpoch())
+			require.Equal(t, test.isSuspended, core.getVoteTime(oldLog) == clock.Never)
+
+			// The sender restarts on an empty directory.
+			isAdmitted, _ = core.AdmitMessage(&Message{Type: MessageProbe, From: test.probe.From, To: 1})
+			require.True(t, isAdmitted)
+			require.NoError(t, core.CheckSuspension())
+		})
+	}
+}

@@ -89,7 +89,7 @@ func (c *Core) isAbstaining() bool {
 	if defect.RecoveringNodeAnswers && c.state.IsRecovering {
 		return false
 	}
-	if !c.isLoaded || c.isRemoved || c.state.IsRecovering || c.IsLogObsolete() || c.hasConflict() || c.directory.successor != (Generation{}) {
+	if !c.isLoaded || c.isRemoved || c.state.IsRecovering || c.IsLogObsolete() || c.hasConflict() || c.isSuspended() || c.directory.successor != (Generation{}) {
 		return true
 	}
 	return (!c.query.hasCommitFloor || c.log.commit < c.query.commitFloor) && !defect.RestartedNodeAnswers

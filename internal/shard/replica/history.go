@@ -26,6 +26,9 @@ func (s *Status) GetHistory() raft.History {
 	return *s.History
 }
 
+// SetForeignOrigin is that of raft.Core.
+func (r *Replica) SetForeignOrigin(cause error) { r.core.SetForeignOrigin(cause) }
+
 // admitHistory reports whether message may be handled, and records the cause of a refusal.
 func (r *Replica) admitHistory(message *raft.Message) bool {
 	isAdmitted, cause := r.core.AdmitMessage(message)

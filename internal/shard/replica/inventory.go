@@ -90,6 +90,9 @@ func (r *Replica) GetInventory() (Inventory, error) {
 	}, nil
 }
 
+// GetCommittedMembership is that of raft.Core.
+func (r *Replica) GetCommittedMembership() raft.Membership { return r.core.GetCommittedMembership() }
+
 func (r *Replica) getLeadership() Leadership {
 	promise := r.core.GetLastPromise()
 	return Leadership{Term: promise.Term, HasLeader: r.core.GetLeader() != raft.None, PromiseDuration: promise.Duration}

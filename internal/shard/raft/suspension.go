@@ -1,0 +1,69 @@
+package raft
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// A node is suspended while it has evidence that its directory is not the shard's current one, although
+// no leader has replaced it. It keeps its data, but does not lead, follow, vote or answer reads. So a majority
+// on such directories serves nothing until the operator has chosen.
+
+// EventSuspended reports the start of a suspension, and EventReleaseOnSuspension the end of a leadership by it.
+const (
+	EventSuspended           EventKind = "suspended"
+	EventReleaseOnSuspension EventKind = "release-on-suspension"
+)
+
+type suspension struct {
+	// laterEpochs holds the epochs of the members whose logs do not continue this node's. An element outlasts
+	// the member's silence, because that does not take back the writes of its epoch.
+	laterEpochs map[NodeID]Epoch
+	// originCause is that of SetForeignOrigin.
+	originCause error
+}
+
+func (c *Core) isSuspended() bool {
+	return len(c.directory.suspension.laterEpochs) > 0 || c.directory.suspension.originCause != nil
+}
+
+// CheckSuspension returns ErrForeignHistory while this node is suspended.
+func (c *Core) CheckSuspension() error {
+	state := &c.directory.suspension
+	if len(state.laterEpochs) == 0 {
+		return state.originCause
+	}
+	peer := slices.Min(slices.Collect(maps.Keys(state.laterEpochs)))
+	return fmt.Errorf("%w: node %d holds epoch %d, which does not continue this node's epoch %d: start the nodes whose data you give up on empty directories",
+		ErrForeignHistory, peer, state.laterEpochs[peer], c.state.Term.GetEpoch())
+}
+
+// SetForeignOrigin suspends this node if cause is not nil, because the rest of the cluster has another origin.
+func (c *Core) SetForeignOrigin(cause error) {
+	if cause != nil {
+		c.beginSuspension(None)
+	}
+	c.directory.suspension.originCause = cause
+}
+
+func (c *Core) recordLaterEpoch(peer NodeID, epoch Epoch) {
+	c.beginSuspension(peer)
+	state := &c.directory.suspension
+	if state.laterEpochs == nil {
+		state.laterEpochs = map[NodeID]Epoch{}
+	}
+	state.laterEpochs[peer] = epoch
+}
+
+func (c *Core) beginSuspension(peer NodeID) {
+	if c.isSuspended() {
+		return
+	}
+	if c.leader != nil {
+		c.stepDown(None, EventReleaseOnSuspension)
+	}
+	c.follower = followerState{}
+	c.election.cancelCampaign()
+	c.emitEvent(EventSuspended, peer)
+}
