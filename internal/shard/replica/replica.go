@@ -245,9 +245,11 @@ func (r *Replica) Process() time.Duration {
 	r.core.CompactLog(r.options.RetainedLogSize, int(r.options.Store.GetSnapshotSize()))
 	deadline = min(deadline, r.advanceBackground(), r.getRequestDeadline())
 	if r.hasUnfinishedWork() {
-		return 0
+		maxSleep = 0
 	}
-	return min(max(0, deadline.Sub(now.Raw)), maxSleep)
+	sleep := min(max(0, deadline.Sub(now.Raw)), maxSleep)
+	r.writes.progress.wakeTime = now.Raw.Add(sleep)
+	return sleep
 }
 
 // completeRequests applies committed entries, answers waiting requests and publishes the route.
@@ -255,6 +257,7 @@ func (r *Replica) Process() time.Duration {
 func (r *Replica) completeRequests() bool {
 	waiterCount := r.reads.GetLength() + r.writes.waiters.GetLength()
 	r.measureRoundTrip()
+	r.excusePause(r.now)
 	r.applyCommitted()
 	r.expireWrites()
 	r.completeReads()

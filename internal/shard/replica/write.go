@@ -166,6 +166,7 @@ func (q *writeQueue) failBatch(err error) {
 // deposed leader keeps waiting until then, because its successor's log decides the outcome.
 func (r *Replica) expireWrites() {
 	queue := &r.writes
+	r.recordCommitProgress()
 	// A backward step of the clock must not extend the timeout of later writes.
 	queue.progress.lastTime = min(queue.progress.lastTime, r.now)
 	for oldest := queue.batches.Peek(); oldest != nil && r.now >= r.getBatchDeadline(oldest); oldest = queue.batches.Peek() {

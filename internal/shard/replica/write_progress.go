@@ -13,12 +13,16 @@ import (
 const sizePerTimeout = 4 * minWindowSize
 
 // writeProgress tells a slow shard from one that cannot commit. A write times out only after request_timeout without
-// progress: no entry was applied, and no majority advanced toward syncing the next (journal/write-admission.md).
+// progress: no entry was committed or applied, and no majority advanced toward syncing the next (journal/write-admission.md).
 type writeProgress struct {
 	lastTime clock.Instant
 	// graceEnd is the time up to which the last large write counts as making progress.
-	graceEnd clock.Instant
-	disks    []diskProgress
+	graceEnd    clock.Instant
+	disks       []diskProgress
+	commitIndex raft.Index
+	// wakeTime is when the next Process is due. hasExcusedPause is true from a pause until the next progress.
+	wakeTime        clock.Instant
+	hasExcusedPause bool
 }
 
 func (p *writeProgress) getTimeoutStart() clock.Instant { return max(p.lastTime, p.graceEnd) }
@@ -32,7 +36,26 @@ type diskProgress struct {
 
 // GetTimeSinceProgress returns the time since the shard last advanced toward a commit.
 func (r *Replica) GetTimeSinceProgress() time.Duration {
-	return max(0, r.options.Clock.Now().Raw.Sub(r.writes.progress.getTimeoutStart()))
+	now := r.options.Clock.Now().Raw
+	r.excusePause(now)
+	return max(0, now.Sub(r.writes.progress.getTimeoutStart()))
+}
+
+// excusePause restarts the timeout of a leader that has not run for half of it, and so could not commit. It does
+// so once between two advances, or a lagging leader without a majority would never answer.
+func (r *Replica) excusePause(now clock.Instant) {
+	if progress := &r.writes.progress; now.Sub(progress.wakeTime) >= r.options.RequestTimeout/2 && !progress.hasExcusedPause && r.core.IsLeader() && r.writes.waiters.GetLength() > 0 {
+		progress.lastTime, progress.hasExcusedPause = now, true
+	}
+}
+
+// recordCommitProgress counts the commit between the two round trips of a write.
+func (r *Replica) recordCommitProgress() {
+	progress, commitIndex := &r.writes.progress, r.core.GetStatus().CommitIndex
+	if commitIndex > progress.commitIndex && r.core.IsLeader() {
+		r.recordProgress(r.now)
+	}
+	progress.commitIndex = commitIndex
 }
 
 func (r *Replica) extendTimeoutForSize(now clock.Instant, size int) {
@@ -43,6 +66,7 @@ func (r *Replica) extendTimeoutForSize(now clock.Instant, size int) {
 
 func (r *Replica) recordProgress(progressTime clock.Instant) {
 	r.writes.progress.lastTime, r.writes.admission.isStalled = progressTime, false
+	r.writes.progress.hasExcusedPause = false
 }
 
 // getBatchDeadline does not extend the deadline of a batch that never entered the log.

@@ -111,3 +111,33 @@ func TestProgressDoesNotKeepWriteOfDeposedLeaderWithStoppedClocks(t *testing.T) 
 	leader.runIteration()
 	require.Equal(t, outcomeCounts{ErrUncertain: 1}, outcomes)
 }
+
+func TestCommitBetweenTwoSlowRoundTripsIsProgress(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	for _, follower := range shard[1:] {
+		follower.iterationDuration = 400 * time.Millisecond
+	}
+	outcomes := proposeValue(leader, 1)
+	runShard(shard, 3*time.Second)
+	require.Equal(t, outcomeCounts{nil: 1}, outcomes)
+}
+
+func TestWriteOutlastsAPauseOfTheLeader(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	for range 2 {
+		outcomes := proposeValue(leader, 1)
+		leader.time = leader.time.Add(2 * leader.options.RequestTimeout)
+		runShard(shard[1:], 2*leader.options.RequestTimeout)
+		runShard(shard, leader.options.RequestTimeout)
+		require.Equal(t, outcomeCounts{nil: 1}, outcomes)
+	}
+}
+
+func TestRepeatedPausesDoNotExtendTheTimeoutOfAStalledShard(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	setJobDurations(shard, time.Hour)
+	leader.iterationDuration = leader.options.RequestTimeout
+	outcomes := proposeValue(leader, 1)
+	runShard(shard, 2*leader.options.RequestTimeout)
+	require.Equal(t, outcomeCounts{ErrUncertain: 1}, outcomes)
+}
