@@ -215,7 +215,7 @@ func (n *node) startReplica() error {
 		OnFatal:         n.handleFatalError,
 		OnRouteChange:   n.handleRouteChange,
 		OnLeaseRead:     onLeaseRead,
-		OnEvent:         n.countEvent,
+		OnEvent:         n.handleEvent,
 
 		RebalanceDelay:   cluster.RebalanceDelay,
 		GetConnectionAge: n.network.getConnectionAge,
