@@ -54,3 +54,14 @@ func TestSlowDiskOfFirstCandidateDoesNotPreventElection(t *testing.T) {
 		})
 	}
 }
+
+func TestContenderOnSlowLinksDelaysNoElection(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, slow *node) {
+		c.cutLinks(c.scaleTimeout(1.2), func(_, _ *node) bool { return true })
+		c.cutLinks(c.scaleTimeout(2.5), func(from, to *node) bool { return from != slow && to != slow })
+		c.sendWrite(&writeAttempt{write: c.registerWrite(newSetCommand("x", []byte("uncommitted"))), node: slow})
+		slow.slowDownFor(slowdown{linkDelay: c.scaleTimeout(0.4)}, never)
+		c.runFor(c.scaleTimeout(2.5))
+		c.requireSuccessor(t, slow, c.scaleTimeout(0.5))
+	})
+}

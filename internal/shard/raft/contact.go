@@ -13,7 +13,9 @@ const earlyProbeDivisor = supportTimeoutDivisor - 1
 type contact struct {
 	// heard holds the senders of all messages; responders those of responses, which prove both directions.
 	heard, responders nodeTimes
-	leaderlessSince   clock.Instant
+	// promptSupporters holds those of election.supporters whose answers have a short round trip.
+	promptSupporters nodeTimes
+	leaderlessSince  clock.Instant
 	// probingSince is clock.Never while this node sends no probes.
 	probingSince, probeTime clock.Instant
 	isCutOff                bool
@@ -52,6 +54,12 @@ func (c *Core) advanceContact() clock.Instant {
 	return c.probePeers()
 }
 
+// setProbeTime stores the send time of a probe, which its answer echoes, in RequestTerm. Every protocol
+// version encodes that field, and a build that does not echo it leaves it 0.
+func (m *Message) setProbeTime(sendTime clock.Instant) { m.RequestTerm = Term(max(sendTime, 0)) }
+
+func (m *Message) getProbeTime() clock.Instant { return clock.Instant(m.RequestTerm) }
+
 // probePeers sends the probes if they are due, and returns when they next are.
 func (c *Core) probePeers() clock.Instant {
 	state := &c.contact
@@ -60,7 +68,9 @@ func (c *Core) probePeers() clock.Instant {
 		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
 		for _, member := range c.log.getMembership() {
 			if member.ID != c.config.ID && !member.IsLearner {
-				c.sendMessage(c.newProbe(member.ID))
+				probe := c.newProbe(member.ID)
+				probe.setProbeTime(c.now.Raw)
+				c.sendMessage(probe)
 			}
 		}
 	}

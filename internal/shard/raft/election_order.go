@@ -29,7 +29,10 @@ const (
 	unknownPrecedence Precedence = 0
 	// unelectablePrecedence is refused, so a node states its precedence for a round trip before it campaigns.
 	unelectablePrecedence Precedence = 1
-	successorPrecedence   Precedence = math.MaxUint8
+	// A sender whose round trip to a majority exceeds the support timeout subtracts slowPrecedenceOffset.
+	// It then follows every faster sender, whatever its log.
+	slowPrecedenceOffset Precedence = 128
+	successorPrecedence  Precedence = math.MaxUint8
 )
 
 // contender is a node that asks for pre-votes.
@@ -42,7 +45,12 @@ type contender struct {
 	requestTerm Term
 }
 
+func (a contender) isSlow() bool { return a.isElectable() && a.precedence < slowPrecedenceOffset }
+
 func (a contender) isAheadOf(b contender) bool {
+	if a.isSlow() != b.isSlow() && a.isElectable() && b.isElectable() {
+		return b.isSlow()
+	}
 	if a.position != b.position {
 		return b.position.IsBefore(a.position)
 	}
@@ -74,8 +82,12 @@ func (c *Core) recordSupport(answer *Message) {
 	c.election.peerLogs[answer.From] = answer.Position
 	if (answer.IsRejected && !defect.WipedNodeVotes) || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed)) {
 		c.election.supporters.removeNode(answer.From)
-	} else {
-		c.election.supporters.addNode(answer.From, c.now.Raw)
+		c.contact.promptSupporters.removeNode(answer.From)
+		return
+	}
+	c.election.supporters.addNode(answer.From, c.now.Raw)
+	if c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw)) <= c.scaleTimeout(supportTimeoutDivisor) {
+		c.contact.promptSupporters.addNode(answer.From, c.now.Raw)
 	}
 }
 
@@ -88,13 +100,17 @@ func (c *Core) checkSupport() (hasSupport, isKnown bool) {
 
 func (c *Core) describeOwnContender() contender {
 	own := contender{id: c.config.ID, position: c.log.getLastPosition()}
-	switch hasSupport, isKnown := c.checkSupport(); {
+	hasSupport, isKnown := c.checkSupport()
+	switch {
 	case isKnown && !hasSupport:
 		own.precedence = unelectablePrecedence
 	case c.election.isSuccessor:
 		own.precedence = successorPrecedence
 	default:
 		own.precedence = successorPrecedence - 1 - Precedence(c.computeRank())
+	}
+	if hasSupport && !c.hasQuorum(c.contact.promptSupporters, c.now.Raw.Add(-c.scaleTimeout(supportTimeoutDivisor))) {
+		own.precedence -= slowPrecedenceOffset
 	}
 	return own
 }

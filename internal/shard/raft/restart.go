@@ -89,7 +89,7 @@ func (c *Core) handleProbe(message *Message) {
 	record.Lock = LockID{}
 	missing := c.findMissingEntries(message)
 	c.sendMessage(Message{
-		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, Position: c.log.getLastPosition(),
+		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, RequestTerm: message.RequestTerm, Position: c.log.getLastPosition(),
 		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSupportContenders(),
 		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),
 		Previous:  missing.previous, Entries: missing.entries, FeatureVersion: missing.featureVersion,
