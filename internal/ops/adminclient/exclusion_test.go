@@ -27,3 +27,24 @@ func TestStatusNamesExcludedMembers(t *testing.T) {
 	require.Contains(t, status.DescribeProblems(), "node 3 is excluded (superseded data directory")
 	require.NotContains(t, status.DescribeProblems(), "node 1")
 }
+
+func newStatusOfReplicas(replicas ...replica.Status) (status ShardStatus) {
+	for index, member := range replicas {
+		member.ID = raft.NodeID(index + 1)
+		status.Members = append(status.Members, MemberStatus{ID: member.ID, Status: &adminapi.NodeStatus{Replica: member}})
+	}
+	return status
+}
+
+func TestStatusOfASupersededMajorityPointsToRecover(t *testing.T) {
+	status := newStatusOfReplicas(replica.Status{}, replica.Status{IsSuperseded: true}, replica.Status{IsSuperseded: true})
+	require.Contains(t, status.DescribeProblems(), "see leasekv recover")
+}
+
+func TestStatusFailsIfAMemberHoldsALaterEpochThanTheLeader(t *testing.T) {
+	for lastIndex, hasStarted := range map[raft.Index]bool{9: false, raft.Epoch(5).GetMinIndex(): true} {
+		shard := newStatusOfReplicas(replica.Status{Term: 1}, replica.Status{Epoch: 5, LastIndex: lastIndex})
+		shard.Leader, shard.IsServing = 1, true
+		require.Equal(t, hasStarted, ClusterStatus{Shards: []ShardStatus{shard}}.CheckServing() != nil)
+	}
+}

@@ -171,6 +171,9 @@ func (s ShardStatus) DescribeProblems() string {
 		case status.Replica.IsRecovering:
 			recoveringCount++
 			problems = append(problems, fmt.Sprintf("node %d is recovering (%s)", member.ID, status.Replica.RecoveryCause))
+		case status.Replica.IsSuperseded:
+			recoveringCount++
+			problems = append(problems, fmt.Sprintf("node %d has run on another directory, and must recover", member.ID))
 		case status.Replica.IsRollbackSuspected:
 			problems = append(problems, fmt.Sprintf("node %d was started with --recover again, and waits for an answer from every voter", member.ID))
 		case status.Replica.IsLogObsolete:

@@ -248,7 +248,7 @@ func (p *RecoveryPlan) chooseHistory(ctx context.Context, client *adminclient.Cl
 		history.Origin, err = p.origin.obtainOrigin(ctx, client)
 	}
 	history.BackupSource = p.Seed.getHistory().BackupSource
-	if p.Seed.hasLog() {
+	if p.Seed.Inventory.HasData || !p.options.StartsEmpty {
 		history.AncestorLimit = findEpochLimit(p.listReachable())
 	}
 	return history, err

@@ -96,6 +96,11 @@ func (c *Core) CheckGeneration() error {
 	return c.GetGeneration(c.config.ID).CheckCurrent(c.config.ID, c.directory.successor)
 }
 
+// IsDirectorySuperseded reports whether this node's own log records a later directory for it. It then needs a leader to recover.
+func (c *Core) IsDirectorySuperseded() bool {
+	return c.isSuperseded(c.config.ID, c.GetGeneration(c.config.ID))
+}
+
 func (c *Core) isSuperseded(id NodeID, generation Generation) bool {
 	return generation.IsBefore(c.log.getRegistry().getGeneration(id)) && !defect.SupersededNodeCounts
 }

@@ -32,6 +32,8 @@ type Status struct {
 	IsRollbackSuspected bool `json:"is_rollback_suspected,omitempty"`
 	// Generation is that of the directory. It is superseded if the leader lists a later one in Peers.
 	Generation raft.Generation `json:"generation,omitzero"`
+	// IsSuperseded is true if the node's own log records a later generation.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
 	// ExclusionCause, unless empty, says why the node cannot follow its leader, and what to do.
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
 	// HasConflict is true if that cause is raft.ErrConflict.
@@ -73,8 +75,8 @@ func (r *Replica) GetStatus() Status {
 		KeyCount: r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
-		IsRollbackSuspected: r.core.IsRollbackSuspected(),
-		FeatureVersion:      r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
+		IsRollbackSuspected: r.core.IsRollbackSuspected(), IsSuperseded: r.core.IsDirectorySuperseded(),
+		FeatureVersion: r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
 		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(), HasConflict: r.core.CheckConflict() != nil,
 	}
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
