@@ -39,6 +39,7 @@ removes from it are started and stopped, without a change of the cluster file.`,
 	command.Flags().StringVar(&clusterFile, "config", "", "cluster `FILE`")
 	command.Flags().StringVar(&name, "name", "", "`NAME` of this machine in the cluster file")
 	command.Flags().BoolVar(&options.IsJoining, "join", false, "this machine is not in the cluster file: wait for leasekv member to assign it nodes")
+	command.Flags().BoolVar(&options.IsShardCountConfirmed, "confirm-shard-count", false, confirmShardCountUsage)
 	registerRecoverFlag(command.Flags(), &options.RecoveryID)
 	markFlagsRequired(command, "config", "name")
 	return command

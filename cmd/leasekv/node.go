@@ -8,6 +8,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
 )
 
+const confirmShardCountUsage = "accept data of the first release whose keys suggest that shard_count was lowered"
+
 func newNodeCommand() *cobra.Command {
 	var (
 		options                  node.Options
@@ -45,6 +47,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.UintVar(&id, "id", 0, "`ID` of this node in the cluster file")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
+	flags.BoolVar(&options.IsShardCountConfirmed, "confirm-shard-count", false, confirmShardCountUsage)
 	registerRecoverFlag(flags, &options.RecoveryID)
 	flags.BoolVar(&options.AllowsEmptyRecovery, "allow-empty-recovery", false, "set by leasekv machine --recover, which has checked that the volume is mounted")
 	flags.Lookup("allow-empty-recovery").Hidden = true

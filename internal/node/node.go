@@ -49,6 +49,9 @@ type Options struct {
 	RecoveryID string
 	// AllowsEmptyRecovery is that of storage.Options.
 	AllowsEmptyRecovery bool
+	// IsShardCountConfirmed is that of replica.Options. It is off because a lowered shard_count hides keys. Turn it on
+	// if an upgrade is refused although the cluster file is unchanged (journal/bug-upgrade-refuses-valid-keys.md).
+	IsShardCountConfirmed bool
 	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
 	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).
 	PlacesByRole bool
@@ -217,8 +220,9 @@ func (n *node) startReplica() error {
 		OnLeaseRead:     onLeaseRead,
 		OnEvent:         n.handleEvent,
 
-		RebalanceDelay:   cluster.RebalanceDelay,
-		GetConnectionAge: n.network.getConnectionAge,
+		IsShardCountConfirmed: n.options.IsShardCountConfirmed,
+		RebalanceDelay:        cluster.RebalanceDelay,
+		GetConnectionAge:      n.network.getConnectionAge,
 	})
 	n.server = server.New(server.Options{
 		Cluster:       cluster,

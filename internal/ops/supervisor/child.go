@@ -103,6 +103,9 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	if s.EnableFaults {
 		command.Args = append(command.Args, "--enable-faults")
 	}
+	if s.IsShardCountConfirmed {
+		command.Args = append(command.Args, "--confirm-shard-count")
+	}
 	if s.RecoveryID != "" {
 		command.Args = append(command.Args, "--recover="+s.RecoveryID, "--allow-empty-recovery")
 	}

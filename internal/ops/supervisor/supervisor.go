@@ -29,6 +29,8 @@ type Options struct {
 	// IsJoining lets RunMachine start on a machine that has no nodes yet. It is off so that a misspelled
 	// machine name is an error. Turn it on for a machine that leasekv member will fill (journal/switches.md).
 	IsJoining bool
+	// IsShardCountConfirmed is that of node.Options.
+	IsShardCountConfirmed bool
 	// RecoveryID is passed to every start of every node. See node.Options.RecoveryID.
 	RecoveryID string
 	Logger     *slog.Logger
