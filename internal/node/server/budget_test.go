@@ -31,8 +31,10 @@ func TestLargeReplySpendsTheSharedBudget(t *testing.T) {
 	h.callOnLoop(func() {
 		for h.loop.HasHandlerBudget() { // A lagging loop has a larger budget.
 			h.loop.SpendHandlerBudget(eventloop.BudgetSize)
+			h.loop.RestartHandlerDeadline()
 		}
 		h.loop.SpendHandlerBudget(-eventloop.BudgetSize)
+		h.loop.RestartHandlerDeadline()
 		handler.HandleInput(encodeCommands("GET b"))
 		hasBudget = h.loop.HasHandlerBudget()
 	})

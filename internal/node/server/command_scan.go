@@ -14,7 +14,7 @@ const (
 	defaultScanCount = 10
 	maxScanCount     = 1000
 	maxPatternSize   = 256
-	// A SCAN proceeds in steps of scanStepSize keys, and returns early once the product of the key bytes
+	// A SCAN proceeds in steps of up to scanStepSize keys, and returns early once the product of the key bytes
 	// and the pattern size reaches maxScanCost. That bounds the time for which it delays other reads.
 	scanStepSize = 16
 	maxScanCost  = 1 << 20
@@ -77,8 +77,9 @@ func readScan(output []byte, state *kv.State, r *session.Request) []byte {
 		}
 	}
 	cursor := options.cursor
-	for remainingCount := options.count; remainingCount > 0 && cost < maxScanCost; remainingCount -= scanStepSize {
-		if cursor = state.ScanKeys(cursor, min(remainingCount, scanStepSize), visitKey); cursor == 0 {
+	stepSize := min(maxScanCost/(kv.MaxKeySize*max(len(options.pattern), 1)), scanStepSize)
+	for remainingCount := options.count; remainingCount > 0 && cost < maxScanCost; remainingCount -= stepSize {
+		if cursor = state.ScanKeys(cursor, min(remainingCount, stepSize), visitKey); cursor == 0 {
 			break
 		}
 	}

@@ -36,6 +36,8 @@ type connection struct {
 	quota          int
 	quotaIteration uint64
 	hasFullQuota   bool
+	// isResumed is true if that quota ended a suspension.
+	isResumed bool
 
 	keptInputSize, trackedSize int
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.

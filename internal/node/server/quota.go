@@ -39,11 +39,19 @@ func (c *connection) GetQuota() int {
 		return 0
 	}
 	if c.quotaIteration != c.server.iteration {
-		// In a lagging loop a suspension costs two slow iterations, so only the budget decides.
-		loop := c.socket.GetLoop()
-		c.grantQuota(loop.HasHandlerBudget() && (c.server.suspended.GetLength() == 0 || loop.IsLagging()))
+		c.isResumed = false
+		c.grantQuota(c.mayStartBulkWork())
 	}
 	return c.quota
+}
+
+// mayStartBulkWork lets a connection pass suspended ones in a lagging loop, where a suspension costs two slow iterations.
+func (c *connection) mayStartBulkWork() bool {
+	loop := c.socket.GetLoop()
+	if c.server.suspended.GetLength() == 0 {
+		return loop.HasHandlerBudget()
+	}
+	return loop.IsLagging() && loop.HasSpareHandlerBudget()
 }
 
 func (c *connection) grantQuota(isFull bool) {
@@ -65,13 +73,15 @@ func (c *connection) SpendQuota(cost int) {
 // EndQuota implements session.Connection.
 func (c *connection) EndQuota() { c.quota = 0 }
 
-// HasFullQuota implements session.Connection.
-func (c *connection) HasFullQuota() bool { return c.hasFullQuota }
+// HasFullQuota implements session.Connection. Others may have spent the budget since the quota was granted.
+func (c *connection) HasFullQuota() bool {
+	return c.hasFullQuota && (c.isResumed || c.mayStartBulkWork())
+}
 
 // DeferBulkRead reports whether a read of this cost must wait for a full quota, and if so ends the reduced one.
 // The caller has called GetQuota in this iteration.
 func (c *connection) DeferBulkRead(cost int) bool {
-	if cost < eventloop.BulkSize || c.hasFullQuota {
+	if cost < eventloop.BulkSize || c.HasFullQuota() {
 		return false
 	}
 	c.quota = 0
@@ -90,6 +100,9 @@ func (c *connection) SuspendIfOverQuota() bool {
 // resumeConnections advances the connections that have been suspended the longest. One that has kept input spends
 // its quota only in the next iteration, so the budget cannot limit the number of those.
 func (s *Server) resumeConnections() {
+	if first := s.suspended.Peek(); first != nil {
+		(*first).socket.GetLoop().RestartHandlerDeadline()
+	}
 	for keptInputCount := 0; s.suspended.GetLength() > 0; {
 		c := *s.suspended.Peek()
 		loop := c.socket.GetLoop()
@@ -113,8 +126,9 @@ func (c *connection) resumeWithFullQuota() {
 		c.server.suspended.Push(c)
 		return
 	}
-	c.isSuspended = false
+	c.isSuspended, c.isResumed = false, true
 	c.session.RestartTimeout()
 	c.grantQuota(true)
 	c.advanceQueue()
+	c.isResumed = c.keptInputSize > 0
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
+// expiryMarginDivisor gives the fraction by which new expiry times may enlarge a shard that is out of memory.
+const expiryMarginDivisor = 16
+
 // sessionHost implements session.Host.
 type sessionHost struct{ *Server }
 
@@ -22,11 +25,13 @@ func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() 
 func (h sessionHost) CheckMemory(command []byte) error {
 	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
 	err := h.replica.CheckMachineMemory()
-	if state.GetMemoryUsage() >= limit {
+	usage := state.GetMemoryUsage()
+	hasExpirySpace := state.GetExpiryMemoryUsage() < usage/expiryMarginDivisor || err == nil && usage < limit+limit/expiryMarginDivisor
+	if usage >= limit {
 		state.BeginSweep()
 		err = fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
 	}
-	if err != nil && !state.IsDuplicateRequest(command) {
+	if err != nil && !state.IsDuplicateRequest(command) && !state.IsExpireAllowed(command, hasExpirySpace) {
 		return err
 	}
 	return nil

@@ -51,8 +51,10 @@ func (s *State) executeSet(command *Command) Result {
 
 	result := Result{Kind: ResultNil}
 	if command.ReturnsPrevious && lookup.isLive {
-		s.previousValue = append(s.previousValue[:0], previous...)
-		result = Result{Kind: ResultBulk, Value: s.previousValue}
+		if result = (Result{Kind: ResultBulk, Value: previous}); isAllowed {
+			s.previousValue = append(s.previousValue[:0], previous...)
+			result.Value = s.previousValue
+		}
 	} else if !command.ReturnsPrevious && isAllowed {
 		result.Kind = ResultOK
 	}
@@ -138,6 +140,7 @@ func (s *State) executeExpire(command *Command) Result {
 		return newIntegerResult(0)
 	}
 	if command.TTL > 0 {
+		s.copiedSize += len(value)
 		s.keys.putRecord(&lookup, command.Keys[0], value, newExpiry)
 	} else {
 		s.keys.removeRecord(&lookup)
@@ -164,6 +167,7 @@ func (s *State) executePersist(command *Command) Result {
 	if expiry == noExpiry {
 		return newIntegerResult(0)
 	}
+	s.copiedSize += len(value)
 	s.keys.putRecord(&lookup, command.Keys[0], value, noExpiry)
 	return newIntegerResult(1)
 }

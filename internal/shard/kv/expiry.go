@@ -91,3 +91,25 @@ func (s *expirySchedule) getMemoryUsage() int64 {
 	const groupSize = 64 // 32 bytes, in tree nodes that are at least half full
 	return int64(s.countGroups()) * groupSize
 }
+
+// GetExpiryMemoryUsage returns the part of GetMemoryUsage that grows with the number of distinct expiry times.
+func (s *State) GetExpiryMemoryUsage() int64 { return s.keys.schedule.getMemoryUsage() }
+
+// IsExpireAllowed reports whether encoded, a value of AppendCommand, is an OpExpire that fits the memory. Without
+// hasSpace it must add no expiry time, or one of the few within maxShortTTL, after which it frees memory.
+func (s *State) IsExpireAllowed(encoded []byte, hasSpace bool) bool {
+	const maxShortTTL = 10 * time.Second
+	var command Command
+	if DecodeCommand(encoded, &command) != nil || command.Op != OpExpire || command.Validate() != nil {
+		return false
+	}
+	lookup := s.keys.findKey(command.Keys[0])
+	if hasSpace || !lookup.isLive || command.TTL <= maxShortTTL {
+		return true
+	}
+	if lookup.record.expiry == noExpiry {
+		return false
+	}
+	group, _ := s.keys.schedule.groups.Get(expiryGroup{expiry: lookup.record.expiry})
+	return group.count == 1
+}

@@ -30,6 +30,6 @@ type Result struct {
 	Kind       ResultKind
 	Integer    int64
 	IsApproved bool
-	// Value is valid until the next call of State.ApplyCommand.
+	// Value is valid until the next call of State.ApplyCommand, RunMaintenance or Close.
 	Value []byte
 }

@@ -39,7 +39,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 	for class, array := range s.keys.cells.arrays {
 		snapshot.keys.ranges[class].end = array.cellCount
 	}
-	s.keys.snapshot = &snapshot.keys
+	s.keys.snapshot, s.copiedSize = &snapshot.keys, 0
 	snapshot.requests.pinQueues()
 	return snapshot
 }

@@ -33,6 +33,7 @@ type State struct {
 	requests requestTable
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
 	lastRestored RecordKind
+	copiedSize   int
 
 	// These are reused by each ApplyCommand.
 	command       Command

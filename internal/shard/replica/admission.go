@@ -85,7 +85,7 @@ func (r *Replica) isWindowOpen(now clock.Instant) bool {
 	if r.core.IsApplyLagging() || r.core.GetUnsyncedSize() >= maxUnsyncedSize {
 		return false
 	}
-	backlogSize := r.core.GetBacklogSize() + len(r.writes.open)
+	backlogSize := r.core.GetBacklogSize() + len(r.writes.open) + r.writes.copyWeight + r.writes.openCopyWeight
 	return backlogSize < minWindowSize || backlogSize < r.computeWindowSize(now)
 }
 

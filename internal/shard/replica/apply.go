@@ -28,6 +28,7 @@ func (r *Replica) applyCommitted() {
 		}
 		r.refreshHash()
 		size += len(entry.Data) + 1
+		copiedSize := r.state.GetCopiedSize()
 		var onResult func()
 		if r.matchBatch(&entry) {
 			onResult = r.completeOldestWrite
@@ -36,6 +37,7 @@ func (r *Replica) applyCommitted() {
 		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
 			return
 		}
+		size += kv.WeighCopy(r.state.GetCopiedSize() - copiedSize)
 		r.core.MarkApplied()
 		r.recordHash(&entry)
 		if r.options.OnApply != nil {
@@ -98,4 +100,9 @@ func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult 
 		return classifyDecodeError(fmt.Errorf("apply log entry %d: %w", entry.Index, err), entry.Index)
 	}
 	return nil
+}
+
+// IsStateReadable reports whether GetState may still answer the reads that CompleteRead allowed earlier in this term.
+func (r *Replica) IsStateReadable() bool {
+	return !r.hasFailed && r.core.IsLeader() && r.isStateConfirmed() || r.CanReadWithoutLeader()
 }

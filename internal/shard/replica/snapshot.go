@@ -88,6 +88,11 @@ func (s *snapshotter) completeAdoption(index raft.Index, now clock.Instant, rand
 	s.thresholdFactor, s.isRequested = 1+random.Float64()*(maxThresholdFactor-1), false
 }
 
+// getReplaySize returns the size of the stored log, plus the weight of the values that its commands copy.
+func (r *Replica) getReplaySize() int64 {
+	return r.options.Store.GetLogSize() + int64(kv.WeighCopy(r.state.GetCopiedSize()))
+}
+
 // isSnapshotDue waits until the log is as large as the last snapshot, so that snapshots at most
 // double the bytes written, whatever the size of the data.
 func (r *Replica) isSnapshotDue() bool {
@@ -100,7 +105,7 @@ func (r *Replica) isSnapshotDue() bool {
 		minLogSize *= frequentSnapshotFactor
 	}
 	threshold := float64(max(minLogSize, store.GetSnapshotSize())) * state.thresholdFactor
-	return state.isRequested || float64(store.GetLogSize()) >= threshold
+	return state.isRequested || float64(r.getReplaySize()) >= threshold
 }
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
@@ -115,12 +120,12 @@ func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()
 func (r *Replica) startPacing(task *snapshotTask) {
 	store := r.options.Store
 	maxThreshold := int64(float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * maxThresholdFactor)
-	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(store.GetLogSize(), maxThreshold)
+	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(r.getReplaySize(), maxThreshold)
 }
 
 // getChunkTime returns when task may begin its next chunk if the log does not grow until then.
 func (r *Replica) getChunkTime(task *snapshotTask) clock.Instant {
-	excessSize := task.writtenSize - snapshotPaceFactor*(r.options.Store.GetLogSize()-task.startLogSize)
+	excessSize := task.writtenSize - snapshotPaceFactor*(r.getReplaySize()-task.startLogSize)
 	if !task.isPaced || r.snapshots.isRequested || excessSize <= 0 || r.isRetainingTooMuch(task) {
 		return beginning
 	}

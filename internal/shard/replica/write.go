@@ -41,6 +41,9 @@ type writeQueue struct {
 	waiters   fifo.Queue[WriteWaiter]
 	batches   fifo.Queue[batch]
 	admission admissionControl
+	copies    kv.CopyEstimator
+	// copyWeight is the sum of kv.WeighCopy over the batches, and openCopyWeight over the open one.
+	copyWeight, openCopyWeight int
 	// applyingCount is the number of waiters that remain of the entry being applied.
 	applyingCount int
 
@@ -64,7 +67,7 @@ type writeQueue struct {
 type batch struct {
 	position               raft.Position
 	count                  int
-	size                   int
+	size, copyWeight       int
 	proposalTime, deadline clock.Instant
 }
 
@@ -86,17 +89,25 @@ func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, wai
 	if queue.openCount == 0 {
 		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw
 	}
-	if err := r.admitWrite(max(r.now, queue.openTime), len(command), precedingSize); err != nil {
+	copyWeight := kv.WeighCopy(r.EstimateCopySize(command))
+	if err := r.admitWrite(max(r.now, queue.openTime), len(command)+copyWeight, precedingSize); err != nil {
 		return err
 	}
 	r.extendTimeoutForSize(queue.openTime, len(command))
 	queue.open = wire.AppendBytes(queue.open, command)
 	queue.openCount++
+	queue.openCopyWeight += copyWeight
+	queue.copies.AddCommand(command, queue.waiters.GetLength())
 	queue.waiters.Push(waiter)
-	if len(queue.open) >= fullBatchSize {
+	if len(queue.open)+queue.openCopyWeight >= fullBatchSize {
 		r.closeBatch(r.options.Clock.Now())
 	}
 	return nil
+}
+
+// EstimateCopySize returns the size of the stored value that command would copy if it were proposed now.
+func (r *Replica) EstimateCopySize(command []byte) int {
+	return r.writes.copies.EstimateCopySize(command, r.state, r.writes.waiters.GetLength())
 }
 
 // proposeBatch closes the open batch if it is due, and otherwise returns when it will be. Each
@@ -138,6 +149,8 @@ func (r *Replica) closeBatch(now clock.Reading) {
 	if closed.position == (raft.Position{}) {
 		closed.deadline = min(closed.deadline, now.Raw)
 	}
+	closed.copyWeight, queue.openCopyWeight = queue.openCopyWeight, 0
+	queue.copyWeight += closed.copyWeight
 	queue.batches.Push(closed)
 	queue.isConcurrent = queue.openCount > 1
 	queue.open, queue.openCount, queue.lastTime = queue.open[:0], 0, now.Raw
@@ -146,18 +159,24 @@ func (r *Replica) closeBatch(now clock.Reading) {
 	}
 }
 
+func (q *writeQueue) popBatch() batch {
+	oldest := q.batches.Pop()
+	q.copyWeight -= oldest.copyWeight
+	return oldest
+}
+
 // popCommittedBatch removes the oldest batch, whose waiters the caller must then complete.
 func (r *Replica) popCommittedBatch() {
-	committed := r.writes.batches.Pop()
+	committed := r.writes.popBatch()
 	r.writes.applyingCount = committed.count
 	latency := r.now.Sub(committed.proposalTime)
 	r.updateAverage(&r.writes.commitLatency, latency)
-	r.recordCommit(committed.size, latency)
+	r.recordCommit(committed.size+committed.copyWeight, latency)
 }
 
 // failBatch completes the oldest batch with err.
 func (q *writeQueue) failBatch(err error) {
-	for range q.batches.Pop().count {
+	for range q.popBatch().count {
 		q.waiters.Pop().CompleteWrite(nil, err)
 	}
 }

@@ -17,16 +17,39 @@ func (r *Request) measureCost(state *kv.State) int {
 	return r.getCost() + SumValueSizes(state, r.Arguments)
 }
 
-// followsCostlyReads reports whether the reads between write and the write before it would exceed a quota.
-// Reads between two writes in flight cannot be suspended.
-func followsCostlyReads(write *Request, state *kv.State) bool {
+// findReplySpace returns the size of the replies that applying write would add, and whether it may be proposed.
+// Neither its own reply nor the reads between it and the write before it can wait for the client or for a quota.
+func (s *Session) findReplySpace(write *Request, copySize int) (replySize int, hasSpace bool) {
+	connection := s.connection
+	if replySize = measureReadsBefore(write, s.group.Replica.GetState()); replySize >= maxOrderedReadCost {
+		return 0, false
+	}
+	if !write.returnsPrevious {
+		copySize = 0
+	}
+	replySize += copySize
+	if replySize > 0 && s.proposedCount > 0 && connection.CountUnsent()+s.reservedSize >= connection.GetUnsentLimit() {
+		return 0, false
+	}
+	if copySize > 0 && !write.hasSpentQuota {
+		if connection.SuspendIfOverQuota() || connection.DeferBulkRead(copySize) && connection.SuspendIfOverQuota() {
+			return 0, false
+		}
+		connection.SpendQuota(copySize)
+		write.hasSpentQuota = true
+	}
+	return replySize, true
+}
+
+// measureReadsBefore returns the cost of the reads between write and the write before it, up to about maxOrderedReadCost.
+func measureReadsBefore(write *Request, state *kv.State) int {
 	cost := 0
 	for r := write.previous; r != nil && !r.isWrite() && cost < maxOrderedReadCost; r = r.previous {
 		if r.state == stateQueued {
 			cost += r.measureCost(state)
 		}
 	}
-	return cost >= maxOrderedReadCost
+	return cost
 }
 
 // SumValueSizes returns the size of the values of keys.

@@ -15,6 +15,8 @@ type Replica interface {
 	GetState() *kv.State
 	GetRoute() replica.Route
 	CheckLease() bool
+	IsStateReadable() bool
+	EstimateCopySize(command []byte) int
 	HasPendingEntries() bool
 	IsKeyPending(key []byte) bool
 	WaitForRead(waiter replica.ReadWaiter) error

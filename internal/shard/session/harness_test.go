@@ -75,6 +75,9 @@ func (h *harness) GetState() *kv.State     { return h.state }
 func (h *harness) GetRoute() replica.Route { return h.route }
 func (h *harness) CheckLease() bool        { return h.hasLease && h.route.Leader == selfID }
 
+func (*harness) IsStateReadable() bool       { return true }
+func (*harness) EstimateCopySize([]byte) int { return 0 }
+
 func (h *harness) HasPendingEntries() bool      { return h.pendingKey != "" }
 func (h *harness) IsKeyPending(key []byte) bool { return h.pendingKey == string(key) }
 

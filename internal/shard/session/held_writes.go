@@ -18,7 +18,7 @@ const commitTimeDivisor = 10
 var errHeldTooLong = errors.New("the write waited too long for a leader to commit within request_timeout")
 
 // RestartTimeout makes request_timeout count from now for the queued requests. The caller uses it after a
-// wait that the shard did not cause, such as for the client to read its replies.
+// wait that the shard did not cause, such as for the client to read its replies. A successful request does the same.
 func (s *Session) RestartTimeout() { s.timeoutStartTime = s.group.Host.Now() }
 
 // getHeldTime returns how much of request_timeout r has used.

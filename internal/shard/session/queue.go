@@ -41,6 +41,10 @@ type Request struct {
 	reply     []byte
 	// refreshReply, if not nil, appends the reply in place of reply, which only reserves its memory.
 	refreshReply func(output []byte) []byte
+	// copiesValue and returnsPrevious describe a write. hasSpentQuota is true once its reply has been charged.
+	copiesValue, returnsPrevious, hasSpentQuota bool
+	// weight and reservedSize are the shares of a proposed write in the session's proposedSize and reservedSize.
+	weight, reservedSize int
 	// replySize is 0 unless the read has been deferred for an output buffer of that size.
 	replySize int
 }

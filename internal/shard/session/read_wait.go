@@ -17,6 +17,12 @@ type readWait struct {
 	excludesLeaderReads bool
 }
 
+// confirmedReads is the last wait that succeeded. Each later state of the node in that term is current for its reads too.
+type confirmedReads struct {
+	readWait
+	term raft.Term
+}
+
 // SetFollowerReads sets whether a follower answers the reads that are queued from now on.
 func (s *Session) SetFollowerReads(isAccepted bool) { s.acceptsFollower = isAccepted }
 
@@ -84,13 +90,27 @@ func (s *Session) CompleteRead(err error) {
 		return
 	}
 	if err == nil {
-		// No read is deferred: it would need another wait, and could be deferred again.
-		limits := s.getReadLimits()
-		limits.lastSequence, limits.excludesLeaderReads = wait.lastSequence, wait.excludesLeaderReads
 		if defect.WaitCoversLaterReads {
-			limits.lastSequence = s.queue.lastSequence
+			wait.lastSequence = s.queue.lastSequence
 		}
-		s.group.countReads(s.serveReads(limits), wait.isLeased)
+		s.confirmed = confirmedReads{wait, s.group.Replica.GetRoute().Term}
+		if s.serveConfirmedReads(); !s.IsEmpty() {
+			s.connection.SuspendIfOverQuota()
+		}
 	}
 	s.connection.FinishCallback()
+}
+
+func (s *Session) isHeadConfirmed() bool {
+	source := s.group.Replica
+	return s.queue.head.sequence <= s.confirmed.lastSequence && source.GetRoute().Term == s.confirmed.term && source.IsStateReadable()
+}
+
+// serveConfirmedReads answers confirmed reads as far as the quota allows, and reports whether it answered one.
+func (s *Session) serveConfirmedReads() bool {
+	limits := s.getReadLimits()
+	limits.lastSequence, limits.excludesLeaderReads = s.confirmed.lastSequence, s.confirmed.excludesLeaderReads
+	readCount := s.serveReads(limits)
+	s.group.countReads(readCount, s.confirmed.isLeased)
+	return readCount > 0
 }

@@ -11,8 +11,7 @@ import (
 type readLimits struct {
 	lastSequence           uint64
 	maxUnsentSize, maxCost int
-	// defersBulkReads exempts a held read, because a suspension would restart its timeout.
-	defersBulkReads bool
+	defersBulkReads        bool
 	// excludesPending ends the run at a read that a pending entry affects.
 	excludesPending bool
 	// excludesLeaderReads ends it at a read that does not accept a follower.
@@ -20,13 +19,15 @@ type readLimits struct {
 }
 
 func (s *Session) getReadLimits() readLimits {
-	return readLimits{lastSequence: math.MaxUint64, maxUnsentSize: s.connection.GetUnsentLimit(), maxCost: s.connection.GetQuota()}
+	limits := readLimits{lastSequence: math.MaxUint64, maxUnsentSize: s.connection.GetUnsentLimit(), maxCost: s.connection.GetQuota()}
+	limits.defersBulkReads = s.proposedCount == 0 && !s.connection.HasFullQuota()
+	return limits
 }
 
 // runHeadReads handles a read at the head of the queue, and reports whether it was answered.
 func (s *Session) runHeadReads() bool {
 	switch {
-	case s.serveLeaseReads():
+	case s.isHeadConfirmed() && s.serveConfirmedReads(), s.serveLeaseReads():
 		return true
 	case s.connection.SuspendIfOverQuota(): // The read was deferred.
 		return false
@@ -41,8 +42,11 @@ func (s *Session) serveLeaseReads() bool {
 	if !s.MayUseLease() {
 		return false
 	}
+	// Without a lease, a costly read would run in vain, and a suspension would restart the timeout of a waiting one.
+	if r := s.queue.head; (r.command.Cost > 0 || s.wasHeld(r) || len(s.readWaits) > 0) && !s.holdsLease() {
+		return false
+	}
 	limits := s.getReadLimits()
-	limits.defersBulkReads = !s.connection.HasFullQuota() && s.proposedCount == 0 && len(s.readWaits) == 0
 	limits.excludesPending = s.group.Replica.HasPendingEntries()
 	output, end, readCount := s.appendQueuedReads(limits)
 	if readCount == 0 || !s.group.CheckLease(readCount) {
@@ -85,7 +89,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= limits.maxCost,
 			limits.excludesLeaderReads && !end.acceptsFollower,
 			limits.excludesPending && end.isAffectedByPending(s.group.Replica),
-			limits.defersBulkReads && !s.wasHeld(end) && s.connection.DeferBulkRead(end.measureCost(state)):
+			limits.defersBulkReads && s.connection.DeferBulkRead(end.measureCost(state)):
 			return output, end, readCount
 		default:
 			size := len(output)
@@ -107,6 +111,9 @@ func (s *Session) acceptReads(output []byte, end *Request) {
 		s.popRequest()
 	}
 	s.connection.SpendQuota(cost)
+	if cost > 0 && end != nil {
+		s.RestartTimeout()
+	}
 }
 
 // PrepareApply implements replica.WriteWaiter. It answers the reads that still wait before the write r.

@@ -53,6 +53,7 @@ func (s *Session) HasRefusedWrite() bool { return s.refusal.isActive }
 
 func (s *Session) recordRefusal(address string) {
 	r := s.queue.head
+	s.confirmed = confirmedReads{} // The reads behind r may have to follow it.
 	if s.refusal.lastHash = xxhash.Sum64(r.data); !s.refusal.isActive || !s.isInRefusedPipeline(r) {
 		s.refusal.firstHash = s.refusal.lastHash
 	}

@@ -82,6 +82,8 @@ type Session struct {
 	// nextWrite is the first write in stateQueued.
 	nextWrite                   *Request
 	proposedCount, proposedSize int
+	// reservedSize is the expected size of the replies that the proposed writes will add when they are applied.
+	reservedSize int
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm raft.Term
 	refusal      writeRefusal
@@ -91,6 +93,7 @@ type Session struct {
 	isThrottled, isInThrottleQueue bool
 
 	readWaits       []readWait
+	confirmed       confirmedReads
 	acceptsFollower bool
 	leaseMode       leaseMode
 	// redirectedSequence is the last request that was queued when a write was redirected.
@@ -127,8 +130,16 @@ func (s *Session) HasWritesInFlight() bool { return s.proposedCount > 0 }
 // CountRequests returns the number of unanswered requests.
 func (s *Session) CountRequests() int { return s.queue.count }
 
-// GetQueuedSize returns the size of the unanswered requests and of their waiting replies.
-func (s *Session) GetQueuedSize() int { return s.queue.size }
+// GetQueuedSize returns the size of the unanswered requests and of their waiting or reserved replies.
+func (s *Session) GetQueuedSize() int { return s.queue.size + s.reservedSize }
+
+// CountBehindNextWrite returns the number of requests behind the first write that is not proposed.
+func (s *Session) CountBehindNextWrite() int {
+	if s.nextWrite == nil {
+		return 0
+	}
+	return int(s.queue.lastSequence - s.nextWrite.sequence)
+}
 
 // QueueRead adds a read. It copies arguments, which excludes the command name.
 func (s *Session) QueueRead(command *Command, version resp.Version, keySlot int, arguments [][]byte) {
@@ -145,6 +156,7 @@ func (s *Session) QueueWrite(command *Command, version resp.Version, keySlot int
 	if r.data = kv.AppendCommand(r.data, write); len(r.data) > kv.MaxCommandSize {
 		return fmt.Errorf("%w: write has %d bytes, the maximum command size is %d", resp.ErrLimit, len(r.data), kv.MaxCommandSize)
 	}
+	r.copiesValue, r.returnsPrevious = write.CopiesValue(), write.ReturnsPrevious
 	s.hasPipelinedWrites = s.hasPipelinedWrites || !s.IsEmpty()
 	if s.nextWrite == nil {
 		s.nextWrite = r

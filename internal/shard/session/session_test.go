@@ -10,6 +10,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -114,4 +115,28 @@ func TestWaitForPendingEntryDoesNotAllocate(t *testing.T) {
 		h.readWaiters[0].CompleteRead(replica.ErrNoLease)
 		h.readWaiters = h.readWaiters[:0]
 	}))
+}
+
+func TestReadTimeoutExcludesTheTimeBehindSuccessfulRequests(t *testing.T) {
+	h := newHarness(t)
+	h.hasLease = false
+	h.sendPipeline("WR")
+	h.advanceTime(2 * testRequestTimeout)
+	h.completeWrites(1, nil)
+	h.expectReplies(":1")
+	h.readWaiters[0].CompleteRead(nil)
+	h.expectReplies("+1")
+}
+
+func TestConfirmationOfAQueuedReadEndsWithItsTerm(t *testing.T) {
+	for term, expected := range map[raft.Term][]string{1: {"+", ":1", "+1"}, 2: {"+", ":1"}} {
+		h := newHarness(t)
+		h.hasLease = false
+		h.sendPipeline("RWR")
+		h.readWaiters[0].CompleteRead(nil)
+		h.advanceTime(0)
+		h.changeRoute(replica.Route{Leader: selfID, Term: term})
+		h.completeWrites(1, nil)
+		h.expectReplies(expected...)
+	}
 }

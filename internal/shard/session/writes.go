@@ -17,7 +17,8 @@ const (
 )
 
 var (
-	errOutOfMemory = errors.New("OOM")
+	errOutOfMemory  = errors.New("OOM")
+	errNoReplySpace = errors.New("the reply must wait for output space or a quota")
 
 	overtakenReadMessage = fmt.Sprintf("TRYAGAIN the read could not run before the next write on this connection: "+
 		"a write had an uncertain outcome, or unread replies exceed %d bytes", maxOrderedReplySize)
@@ -39,6 +40,8 @@ func (s *Session) runHeadWrite() bool {
 		return s.expireHeldWrite()
 	case errors.Is(err, replica.ErrNotLeader):
 		return s.redirectOrHold()
+	case errors.Is(err, errNoReplySpace):
+		return false
 	case errors.Is(err, replica.ErrThrottled):
 		return s.holdThrottledWrite()
 	case errors.Is(err, errOutOfMemory):
@@ -67,8 +70,7 @@ func (s *Session) proposePipelinedWrites(maxProposedSize int) {
 	if s.nextWrite == nil || s.proposedCount == 0 || s.connection.IsOutputFull() || s.group.Replica.GetRoute().Term != s.proposalTerm {
 		return
 	}
-	state := s.group.Replica.GetState()
-	for s.nextWrite != nil && s.proposedSize < maxProposedSize && !followsCostlyReads(s.nextWrite, state) && s.proposeNextWrite() == nil {
+	for s.nextWrite != nil && s.proposedSize < maxProposedSize && s.proposeNextWrite() == nil {
 	}
 }
 
@@ -82,6 +84,14 @@ func (s *Session) proposeNextWrite() error {
 	if s.isHeldTooLong(r) {
 		return errHeldTooLong
 	}
+	copySize := 0
+	if r.copiesValue {
+		copySize = g.Replica.EstimateCopySize(r.data)
+	}
+	replySize, hasSpace := s.findReplySpace(r, copySize)
+	if !hasSpace {
+		return errNoReplySpace
+	}
 	if err := g.Replica.ProposePipelinedCommand(r.data, s.proposedSize, r); err != nil {
 		if errors.Is(err, replica.ErrThrottled) {
 			s.throttleWrites()
@@ -91,14 +101,17 @@ func (s *Session) proposeNextWrite() error {
 	g.HasReplicaInput = true
 	r.state = stateProposed
 	s.proposedCount++
-	s.proposedSize += len(r.data)
+	r.weight, r.reservedSize = len(r.data)+kv.WeighCopy(copySize), replySize
+	s.proposedSize += r.weight
+	s.reservedSize += r.reservedSize
 	s.skipNextWrite()
 	return nil
 }
 
 func (s *Session) endProposal(write *Request) {
 	s.proposedCount--
-	s.proposedSize -= len(write.data)
+	s.proposedSize -= write.weight
+	s.reservedSize -= write.reservedSize
 }
 
 // skipNextWrite moves nextWrite to the following write in stateQueued.
@@ -125,7 +138,7 @@ func (r *Request) CompleteWrite(result *kv.Result, err error) {
 	switch {
 	case err == nil:
 		s.group.Counters.AppliedWrites++
-		if s.isThrottled {
+		if next := r.next; s.isThrottled || next != nil && next.state != stateProposed {
 			s.RestartTimeout()
 		}
 		s.queue.setReply(r, r.command.AppendResult(r.reply, r.Version, result))

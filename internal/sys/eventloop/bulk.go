@@ -20,6 +20,8 @@ const (
 	// budget, a lagging loop would fall ever further behind its clients.
 	budgetPeriod    = 4 * time.Millisecond
 	maxBudgetFactor = 128
+	// handlerLagDivisor gives, from the lag, the duration of one round of bulk work of handlers.
+	handlerLagDivisor = 4
 	// stallTimeout exceeds the usual pauses of a client that is reading.
 	stallTimeout = 50 * time.Millisecond
 	// maxDeferredCloseCount bounds the descriptors that no handler counts toward its connection limit.
@@ -29,19 +31,39 @@ const (
 // budgets holds the bytes that remain in this iteration. A negative value is a deficit, which later iterations repay.
 type budgets struct {
 	input, output, handler int
+	refillSize             int
+	// Bytes only estimate the work of handlers, so it also ends at handlerDeadline, which is handlerDuration after
+	// its start, or 0 before. Otherwise slow work would raise the lag, and with it the next budget.
+	handlerDuration, handlerDeadline time.Duration
 }
 
 func (b *budgets) refillBudgets(lag time.Duration) {
 	size := BudgetSize * int(min(max(lag/budgetPeriod, 1), maxBudgetFactor))
 	b.input, b.output, b.handler = min(b.input, 0)+size, min(b.output, 0)+size, min(b.handler, 0)+size
+	b.refillSize, b.handlerDuration, b.handlerDeadline = size, max(lag/handlerLagDivisor, budgetPeriod), 0
 }
 
 // HasHandlerBudget reports whether a handler may start bulk work in this iteration. The budget refills at the rate
 // of the output budget, so handlers that respect it produce replies no faster than the loop writes them.
-func (l *Loop) HasHandlerBudget() bool { return l.budgets.handler > 0 }
+func (l *Loop) HasHandlerBudget() bool {
+	return l.budgets.handler > 0 && (l.budgets.handlerDeadline == 0 || readMonotonic() < l.budgets.handlerDeadline)
+}
+
+// HasSpareHandlerBudget is HasHandlerBudget for work that must leave half of the budget to handlers that have waited.
+func (l *Loop) HasSpareHandlerBudget() bool {
+	return l.budgets.handler > l.budgets.refillSize/2 && l.HasHandlerBudget()
+}
+
+// RestartHandlerDeadline begins the second round of bulk work of this iteration, for handlers that have waited.
+func (l *Loop) RestartHandlerDeadline() { l.budgets.handlerDeadline = 0 }
 
 // SpendHandlerBudget records bulk work, in bytes of output.
-func (l *Loop) SpendHandlerBudget(size int) { l.budgets.handler -= size }
+func (l *Loop) SpendHandlerBudget(size int) {
+	l.budgets.handler -= size
+	if l.budgets.handlerDeadline == 0 {
+		l.budgets.handlerDeadline = readMonotonic() + l.budgets.handlerDuration
+	}
+}
 
 // GetInputDelay returns, inside HandleInput, how long the input has waited for the budget.
 func (c *Conn) GetInputDelay() time.Duration { return c.loop.inputDelay }

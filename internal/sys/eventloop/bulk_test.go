@@ -114,7 +114,7 @@ func TestBudgetGrowsWithLagAndRepaysItsDeficit(t *testing.T) {
 	for lag, factor := range map[time.Duration]int{0: 1, 300 * time.Millisecond: 75, time.Hour: maxBudgetFactor} {
 		actual, size := budgets{input: 1, output: -1}, factor*BudgetSize
 		actual.refillBudgets(lag)
-		require.Equal(t, budgets{input: size, output: size - 1, handler: size}, actual, "lag %v", lag)
+		require.Equal(t, budgets{input: size, output: size - 1, handler: size}, budgets{input: actual.input, output: actual.output, handler: actual.handler}, "lag %v", lag)
 	}
 }
 

@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+var expireCommand = kv.AppendCommand(nil, &kv.Command{Op: kv.OpExpire, Keys: [][]byte{[]byte("key")}, TTL: time.Hour})
+
+func TestWindowCountsTheValuesThatCommandsCopy(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	outcomes := proposeValue(leader, kv.MaxValueSize)
+	require.Equal(t, kv.MaxValueSize, leader.EstimateCopySize(expireCommand), "behind an unapplied write")
+	runShard(shard, 3*time.Second)
+	for range minWindowSize / kv.WeighCopy(kv.MaxValueSize) {
+		require.NoError(t, leader.ProposeCommand(expireCommand, outcomes))
+	}
+	require.ErrorIs(t, leader.ProposeCommand(expireCommand, outcomes), ErrThrottled)
+	runShard(shard, time.Second)
+	require.NoError(t, leader.ProposeCommand(expireCommand, outcomes))
+}
+
+func TestCopiedValuesMakeASnapshotDue(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	outcomes := proposeValue(leader, kv.MaxValueSize)
+	runShard(shard, 3*time.Second)
+	initialIndex := leader.snapshots.adoptedIndex
+	for range 2 * defaultSnapshotLogSize / kv.WeighCopy(kv.MaxValueSize) {
+		require.NoError(t, leader.ProposeCommand(expireCommand, outcomes))
+		runShard(shard, 20*time.Millisecond)
+	}
+	require.Greater(t, leader.snapshots.adoptedIndex, initialIndex)
+}
