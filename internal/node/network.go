@@ -59,6 +59,8 @@ func newNetwork(node *node) *network {
 		OnConnected:     n.handleConnected,
 		OnDisconnected:  n.handleDisconnected,
 		Logger:          node.logger,
+
+		RequestIDRetention: cluster.ComputeEffectiveRetention(),
 	})
 	n.sendFrame = n.transport.SendFrame
 	if node.faults != nil {

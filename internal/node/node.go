@@ -231,6 +231,7 @@ func (n *node) startReplica() error {
 		Hints:         n.network.gossip,
 		DataDirectory: n.options.DataDirectory,
 		Logger:        n.logger,
+		GetRetention:  n.network.transport.GetShardRetention,
 	})
 	n.applySecurity()
 	n.members.applyView()

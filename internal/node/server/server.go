@@ -44,6 +44,8 @@ type Options struct {
 	// Hints supplies the leaders of other shards. The server publishes each term that this node wins.
 	Hints         *hints.Gossip
 	DataDirectory string
+	// GetRetention returns how long the shard remembers a new request ID. The default is the setting of Cluster.
+	GetRetention func() time.Duration
 	// Security is nil unless the cluster is secured. SetSecurity replaces it.
 	Security *security.State
 	// Logger, MaxConnections and MaxBufferMemory have defaults.
@@ -109,6 +111,9 @@ type Server struct {
 // New returns a Server without connections.
 func New(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.GetRetention == nil {
+		options.GetRetention = options.Cluster.ComputeEffectiveRetention
+	}
 	admittedLimit, pendingLimit := computeConnectionLimits(readDescriptorLimit())
 	options.MaxConnections = cmp.Or(options.MaxConnections, admittedLimit)
 	options.MaxBufferMemory = cmp.Or(options.MaxBufferMemory, DefaultMaxBufferMemory)

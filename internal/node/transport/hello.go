@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -39,6 +40,8 @@ type hello struct {
 	rank     rank
 	// generation is that of the sender's directory. Versions before 3 lack it.
 	generation raft.Generation
+	// retention is the sender's Options.RequestIDRetention. It is optional, and 0 if absent.
+	retention time.Duration
 }
 
 func appendHello(buffer []byte, h hello) []byte {
@@ -51,7 +54,11 @@ func appendHello(buffer []byte, h hello) []byte {
 	buffer = wire.AppendUint(buffer, h.receiver)
 	buffer = wire.AppendUint(buffer, h.rank.incarnation)
 	buffer = wire.AppendUint(buffer, h.rank.sequence)
-	return appendHelloChecksum(raft.AppendGeneration(buffer, h.generation))
+	buffer = raft.AppendGeneration(buffer, h.generation)
+	if h.retention > 0 {
+		buffer = wire.AppendUint(buffer, h.retention)
+	}
+	return appendHelloChecksum(buffer)
 }
 
 // decodeHello ignores trailing bytes, so that a later version can append fields.
@@ -69,6 +76,9 @@ func decodeHello(data []byte) (hello, error) {
 	h.rank = rank{incarnation: reader.ReadUint(), sequence: reader.ReadUint()}
 	if h.versions.highest >= raft.RegistryProtocolVersion {
 		h.generation = raft.ReadGeneration(&reader)
+		if reader.Len() > 0 {
+			h.retention = time.Duration(reader.ReadBounded(math.MaxInt64))
+		}
 	}
 	return h, reader.Err()
 }

@@ -62,6 +62,7 @@ func (s *session) sendHello() {
 	s.rank = t.lastRank
 	s.sendFrame(channelHello, appendHello(nil, hello{
 		versions: supportedVersions, sender: t.options.Identity, receiver: s.link.peer.ID, rank: s.rank, generation: t.getGeneration(t.options.Identity.ID),
+		retention: t.options.RequestIDRetention,
 	}))
 }
 
@@ -151,6 +152,7 @@ func (s *session) acceptHello(remote hello) error {
 	}
 	s.version = version
 	s.handshakeTimer.Stop()
+	t.recordRetention(remote)
 	link.establishSession(s)
 	return nil
 }

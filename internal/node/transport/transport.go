@@ -48,6 +48,8 @@ type Options struct {
 	Identity Identity
 	// ElectionTimeout scales the timeouts that detect a silent connection and replace it.
 	ElectionTimeout time.Duration
+	// RequestIDRetention is this node's setting, which it reports to its peers.
+	RequestIDRetention time.Duration
 	// Certificates turns mutual TLS on. It may also be set with SetCertificates before the loop runs.
 	Certificates *security.Certificates
 	// FindMachine returns the machine of a node, or "" if it is unknown. It is needed only with Certificates.
@@ -84,6 +86,7 @@ type Transport struct {
 	// refusalLogTimes holds the time of the last log record for each known peer, and under
 	// raft.None for all other senders.
 	refusalLogTimes map[raft.NodeID]time.Time
+	retentions      []peerRetention
 }
 
 // New returns a Transport without peers. Pass its AcceptConnection method to Loop.Listen.
@@ -113,6 +116,7 @@ func (t *Transport) AddPeer(peer Peer) {
 
 // RemovePeer closes the connection to the peer and dials it no more.
 func (t *Transport) RemovePeer(id raft.NodeID) {
+	t.forgetRetention(id)
 	if link := t.links[id]; link != nil {
 		delete(t.links, id)
 		link.close()
