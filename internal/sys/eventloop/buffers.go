@@ -16,6 +16,8 @@ const (
 	trimInterval      = time.Second
 	// maxSpareSize bounds the total capacity of the client buffers that are less than half full.
 	maxSpareSize = 64 << 20
+	// scarceReadSize bounds the first read of a request while memory is scarce.
+	scarceReadSize = 4 << 10
 	// minSendQueueSize is the precision of MeasureSendQueue, and the output between two of its system calls.
 	minSendQueueSize = 16 << 10
 )
@@ -127,6 +129,13 @@ func (c *Conn) MeasureSendQueue() int {
 	}
 	return c.sendQueueSize
 }
+
+// CountUntransmitted is CountUnsent plus MeasureSendQueue. It shows the progress of a slow reader, whereas the
+// socket accepts more output only when a third of its buffer is free.
+func (c *Conn) CountUntransmitted() int { return c.CountUnsent() + c.MeasureSendQueue() }
+
+// SetMemoryScarce sets whether client input is read in small parts, so that a paused connection keeps little of it.
+func (l *Loop) SetMemoryScarce(isScarce bool) { l.isMemoryScarce = isScarce }
 
 // Abort is Close with a reset, which also makes the kernel discard the send queue.
 func (c *Conn) Abort() {

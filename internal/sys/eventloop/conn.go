@@ -14,7 +14,7 @@ import (
 const (
 	// MaxKeptInputSize bounds the unconsumed input of one connection. Handlers enforce lower limits.
 	MaxKeptInputSize = 64 << 20
-	// closeTimeout bounds the time from CloseAfterFlush to the release of the socket.
+	// closeTimeout is the period after CloseAfterFlush in which some output must be transmitted.
 	closeTimeout = 5 * time.Second
 )
 
@@ -62,22 +62,24 @@ type Conn struct {
 	// at the end of an iteration, so an offset into it is valid only within one iteration.
 	Output []byte
 
-	loop          *Loop
-	fd            int
-	priority      Priority
-	remoteAddress netip.AddrPort
-	handler       Handler
-	tls           *tlsLayer // nil for a plain connection
-	keptInput     []byte
-	sentSize      int    // the prefix of Output that is already in the socket, or encrypted
-	sendQueueSize int    // an upper bound of the bytes that the socket has not transmitted
-	spareSize     int    // the share of Loop.spareSize
-	interest      uint32 // the events enabled in the epoll set
-	readIteration uint64 // one more than the number of the last iteration that read
-	state         connState
-	closeCause    error
-	closeTimer    *Timer
-	bulkWriteTime time.Duration // of the last bulk write that sent anything
+	loop              *Loop
+	fd                int
+	priority          Priority
+	remoteAddress     netip.AddrPort
+	handler           Handler
+	tls               *tlsLayer // nil for a plain connection
+	keptInput         []byte
+	sentSize          int    // the prefix of Output that is already in the socket, or encrypted
+	sendQueueSize     int    // an upper bound of the bytes that the socket has not transmitted
+	spareSize         int    // the share of Loop.spareSize
+	interest          uint32 // the events enabled in the epoll set
+	readIteration     uint64 // one more than the number of the last iteration that read
+	state             connState
+	closeCause        error
+	closeTimer        *Timer
+	closingSize       int           // CountUntransmitted when closeTimer was set
+	reachabilityTimer *Timer        // runs checkReachability
+	bulkWriteTime     time.Duration // of the last bulk write that sent anything
 
 	isDirty, isWriteBlocked                    bool
 	isPaused, isResumed, hasEndedInput         bool
@@ -139,7 +141,7 @@ func (c *Conn) ResumeInput() {
 }
 
 // CloseAfterFlush stops the calls of HandleInput and closes the connection once Output is sent,
-// or after a timeout of 5 s. During a TLS handshake it has the effect of Close.
+// or after 5 s in which none was transmitted. During a TLS handshake it has the effect of Close.
 func (c *Conn) CloseAfterFlush() {
 	if c.isInHandshake() {
 		c.Close()
@@ -150,11 +152,17 @@ func (c *Conn) CloseAfterFlush() {
 	c.state, c.isPaused, c.keptInput = stateFlushing, false, nil
 	c.closeTimer = c.loop.NewTimer(c.closeAfterTimeout)
 	c.closeTimer.Reset(closeTimeout)
+	c.closingSize = c.CountUntransmitted()
 	c.updateInterest()
 	c.MarkDirty()
 }
 
 func (c *Conn) closeAfterTimeout() {
+	if size := c.CountUntransmitted(); size > 0 && size < c.closingSize {
+		c.closingSize = size
+		c.closeTimer.Reset(closeTimeout)
+		return
+	}
 	if c.state == stateFlushing {
 		c.Abort() // The output is incomplete anyway.
 	}
@@ -225,6 +233,9 @@ func (c *Conn) readInput() {
 	buffer := c.loop.readBuffer
 	if c.priority == PriorityClient || c.isInHandshake() {
 		buffer = buffer[:c.loop.clientReadSize]
+	}
+	if c.loop.isMemoryScarce && c.usesBudgets {
+		buffer = buffer[:min(len(buffer), max(scarceReadSize, len(c.keptInput)))]
 	}
 	size, errno := receiveBytes(c.fd, buffer)
 	if size == len(buffer) {
@@ -301,6 +312,9 @@ func (c *Conn) writeOutput(maxSize int) sendResult {
 		return sendFinished
 	}
 	hadOutput := c.CountUnsent() > 0 || c.hasTLSSession() && len(c.tls.output) > 0
+	if c.usesBudgets {
+		c.watchReachability()
+	}
 	result, err := c.sendOutput(maxSize)
 	if err != nil {
 		c.closeWithCause(fmt.Errorf("write: %w", err))
@@ -364,8 +378,10 @@ func (c *Conn) sendOutput(maxSize int) (sendResult, error) {
 func (c *Conn) releaseSocket() {
 	c.loop.unregisterDescriptor(c.fd)
 	c.closeOrDeferDescriptor()
-	if c.closeTimer != nil {
-		c.closeTimer.Stop()
+	for _, timer := range []*Timer{c.closeTimer, c.reachabilityTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	if c.priority == PriorityPeer {
 		c.loop.peerConns = slices.DeleteFunc(c.loop.peerConns, func(other *Conn) bool { return other == c })

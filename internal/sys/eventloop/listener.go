@@ -24,8 +24,8 @@ const (
 	maxLaggingAcceptCount = 64
 	// acceptRetryDelay is the pause after an error such as EMFILE, which leaves the listener readable.
 	acceptRetryDelay = 100 * time.Millisecond
-	// An accepted connection is closed when its remote host has acknowledged nothing, or kept its receive
-	// window closed, for unreachableTimeout. Keep-alive probes start after keepAliveTimeout without traffic.
+	// An accepted connection is closed when its remote host has acknowledged nothing
+	// for unreachableTimeout. Keep-alive probes start after keepAliveTimeout without traffic.
 	unreachableTimeout = time.Minute
 	keepAliveTimeout   = 30 * time.Second
 )

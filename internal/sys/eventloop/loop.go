@@ -69,6 +69,7 @@ type Loop struct {
 	// clientReadSize bounds one read of a client connection in this iteration.
 	clientReadSize int
 	isLagging      bool
+	isMemoryScarce bool
 	stallStartTime time.Duration
 	// plaintextBuffer is shared by the TLS connections, and allocated for the first.
 	plaintextBuffer []byte

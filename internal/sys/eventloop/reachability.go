@@ -1,0 +1,45 @@
+package eventloop
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// TCP_USER_TIMEOUT also resets a connection whose remote host answers every probe of its closed receive window.
+// So while the output of a client connection is pending, the loop disables that timeout and applies its own.
+const (
+	reachabilityInterval = unreachableTimeout / 12
+	// minUnansweredCount allows for one lost probe. Probes of a closed window are up to two minutes apart.
+	minUnansweredCount = 3
+)
+
+func (c *Conn) watchReachability() {
+	if c.reachabilityTimer == nil {
+		c.reachabilityTimer = c.loop.NewTimer(c.checkReachability)
+	}
+	if !c.reachabilityTimer.IsScheduled() {
+		c.reachabilityTimer.Reset(reachabilityInterval)
+	}
+}
+
+func (c *Conn) checkReachability() {
+	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	switch {
+	case err != nil:
+	case info.Unacked == 0 && info.Notsent_bytes == 0:
+		err = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unreachableTimeout.Milliseconds()))
+	case isUnreachable(info):
+		c.Abort()
+	default:
+		err = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0)
+		c.watchReachability()
+	}
+	if err != nil {
+		c.closeWithCause(err)
+	}
+}
+
+func isUnreachable(info *unix.TCPInfo) bool {
+	return time.Duration(info.Last_ack_recv)*time.Millisecond >= unreachableTimeout && max(info.Probes, info.Retransmits) >= minUnansweredCount
+}
