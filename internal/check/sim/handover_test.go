@@ -173,3 +173,26 @@ func TestSlowLeaderHandsOverAlthoughItHearsNoMajorityOfFollowers(t *testing.T) {
 		c.requireSuccessor(t, leader, maxSlowLeaderDuration)
 	})
 }
+
+func TestFollowersAnswerReadsAfterHandoverIntoStalledDisks(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		c.startIncrements(10 * time.Millisecond)
+		leader.slowDownFor(slowdown{linkDelay: 200 * time.Millisecond}, never)
+		var successor *node
+		c.onEvent = func(_ *node, event raft.Event) {
+			if event.Kind == raft.EventReleaseForTransfer {
+				successor = c.nodes[event.Peer-1]
+			}
+		}
+		require.True(t, c.runUntil(maxSlowLeaderDuration, func() bool { return successor != nil }), "seed %d", c.seed)
+		for _, n := range c.listOtherNodes(leader) {
+			if n != successor || len(c.nodes) == 3 {
+				n.stallDiskFor(never)
+			}
+		}
+		c.runFor(2 * time.Second)
+		isAnswered := false
+		c.sendRead(&read{node: successor, acceptsAnyNode: true, onReply: func(_ modelState, err error) { isAnswered = err == nil }})
+		require.True(t, c.runUntil(c.settings.RequestTimeout, func() bool { return isAnswered }), "seed %d", c.seed)
+	})
+}

@@ -8,8 +8,8 @@ import (
 )
 
 // commitStallDivisor gives, from the election timeout, the time for which an entry may wait for its
-// commit before the leader looks for a follower with better links.
-const commitStallDivisor = 4
+// commit before the leader looks for a follower with better links. By default that is less than request_timeout.
+const commitStallDivisor = 8
 
 // commitTimer times the commit of the entry at index, which was the last at startTime.
 type commitTimer struct {
@@ -25,11 +25,15 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 	if p.leader.CommitIndex >= timer.index {
 		*timer = commitTimer{index: p.leader.LastIndex, startTime: p.now.Raw}
 	}
+	timeout := p.options.Timing.ElectionTimeout / commitStallDivisor
 	// A takeover may need a snapshot, which each release would interrupt.
 	if !p.leader.CanServe {
-		timer.startTime = max(timer.startTime, p.leader.ProgressTime)
+		timeout *= 2
+		for _, voter := range p.listVoters() {
+			timer.startTime = max(timer.startTime, p.core.GetDeliveryTime(voter.ID))
+		}
 	}
-	if p.now.Raw.Sub(timer.startTime) < p.options.Timing.ElectionTimeout/commitStallDivisor {
+	if p.now.Raw.Sub(timer.startTime) < timeout {
 		return false
 	}
 	p.core.RequestElectability()

@@ -153,8 +153,7 @@ func (p *Policy) handOverIfNotVoter() {
 
 // handOverIfClockStopped ends the leadership of a node that has no lease and does not advance log time.
 func (p *Policy) handOverIfClockStopped() {
-	if p.leader.IsClockStopped {
-		// Without an eligible target, the next call tries again.
-		_ = p.startTransfer(raft.None)
+	if p.leader.IsClockStopped && p.startTransfer(raft.None) == nil && p.leader.RoundTrip >= longRoundTrip {
+		p.urgency = urgencyHigh
 	}
 }

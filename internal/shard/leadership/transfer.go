@@ -33,7 +33,7 @@ const (
 	// urgencyLow is that of rebalancing, which is not worth an election with long round trips.
 	urgencyLow urgency = iota
 	urgencyNormal
-	// urgencyHigh is that of a slow leader whose followers have reported low latencies.
+	// urgencyHigh is that of a slow leader whose followers have reported low latencies, or whose clocks have stopped.
 	urgencyHigh
 )
 
@@ -196,14 +196,20 @@ func (p *Policy) updateTransfer() {
 		p.core.AbandonTransfer()
 		return
 	}
+	// Such a voter would relay the release to the target ahead of the last entries.
+	isNearer := func(voter raft.VoterView) bool { return voter.IsResponsive && voter.RoundTrip < roundTrip/2 }
 	options := raft.TransferOptions{
 		MaxProbeAge:  maxDiskProbeAge + roundTripAllowance*roundTrip,
 		DrainTimeout: p.options.Timing.ElectionTimeout/drainTimeoutDivisor + roundTripAllowance*roundTrip,
 		// The reported latencies include a recent sync of each follower, and its round trip to a majority.
 		SkipsPreparation:     p.urgency == urgencyHigh,
-		SkipsAcknowledgement: p.leader.RoundTrip >= longRoundTrip,
+		SkipsAcknowledgement: p.leader.RoundTrip >= longRoundTrip && !slices.ContainsFunc(voters, isNearer),
 	}
 	options.SkipsCommit = options.SkipsAcknowledgement || p.urgency == urgencyHigh
+	if p.urgency == urgencyHigh {
+		// Links that lose most messages may never deliver the last entries.
+		options.DrainTimeout, options.ReleasesOnTimeout = min(options.DrainTimeout, slowDuration), true
+	}
 	if p.isDiskStalled() {
 		// Slow disks are better than this one (L8), under which the last entries may be unable to commit.
 		options.MaxProbeAge, options.SkipsCommit = max(options.MaxProbeAge, diskStallLimit), true

@@ -1,6 +1,11 @@
 package raft
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
 
 const (
 	// For a follower that is catching up, a leader keeps catchUpRetentionFactor times the usual size of
@@ -55,14 +60,41 @@ func (c *Core) isProgressing(follower *progress) bool {
 	return follower.lastResponse > c.now.Raw.Add(-c.config.Timing.ElectionTimeout) && follower.lastProgress > c.now.Raw.Add(-progressTimeout)
 }
 
+// BusySequence is the Sequence of a SnapshotResponse that acknowledges no chunk, and says that a disk job of
+// the transfer is running.
+const BusySequence = math.MaxInt64
+
+func (c *Core) handleSnapshotResponse(message *Message) {
+	switch {
+	case c.leader == nil || message.Term != c.state.Term || message.IsRejected:
+	case message.Sequence == BusySequence:
+		c.ReportSnapshotActivity(message.From)
+	default:
+		c.recordProgress(message.From)
+	}
+}
+
+// ReportSnapshotActivity reports work on a snapshot for peer that has delivered nothing yet. It extends
+// a takeover, unless a follower reaches a better majority.
+func (c *Core) ReportSnapshotActivity(peer NodeID) {
+	if c.leader != nil && c.log.commit < c.leader.firstIndex {
+		c.recordProgress(peer)
+	}
+}
+
 // ReportSnapshotProgress reports that peer has stored size more bytes of the snapshot that ends at
 // index, or with size 0 that it waits for this node. The entries after index are kept for it.
 func (c *Core) ReportSnapshotProgress(peer NodeID, index Index, size int) {
 	if follower := c.findFollower(peer); follower != nil {
 		follower.snapshotIndex = index
-		c.recordDelivery(follower, size)
+		if follower.lastProgress = c.now.Raw; size > 0 {
+			c.recordDelivery(follower, size)
+		}
 	}
 }
+
+// GetDeliveryTime returns when peer, a follower of this node, last acknowledged more entries or more of a snapshot.
+func (c *Core) GetDeliveryTime(peer NodeID) clock.Instant { return c.findFollower(peer).delivered.time }
 
 // GetLogBase returns the index of the last entry that is no longer in memory. Only a snapshot
 // at or after it lets a follower continue from the log.
@@ -98,9 +130,9 @@ func (c *Core) AdoptSnapshot(snapshot SnapshotMetadata) {
 	c.emitEvent(EventSnapshotTaken, None)
 }
 
-// InstallSnapshot replaces the log with a complete snapshot that a leader sent. If it returns
+// InstallSnapshot replaces the log with a complete snapshot from the leader of senderTerm. If it returns
 // true, the caller replaces its state too. It returns false if the log has reached the snapshot.
-func (c *Core) InstallSnapshot(snapshot SnapshotMetadata) bool {
+func (c *Core) InstallSnapshot(snapshot SnapshotMetadata, senderTerm Term) bool {
 	if c.leader != nil || c.election.isCandidate || c.log.containsPosition(snapshot.Position) {
 		return false
 	}
@@ -109,7 +141,9 @@ func (c *Core) InstallSnapshot(snapshot SnapshotMetadata) bool {
 	// Until the snapshot is durable, only the committed part of the old log matches it.
 	c.log.stable, c.log.writing = min(previous.stable, previous.commit), min(previous.writing, previous.commit)
 	c.log.pendingSnapshot, c.log.discardsLog = &snapshot, true
-	c.follower.isResponseDue, c.follower.received = true, max(c.follower.received, snapshot.Index)
+	if c.follower.isResponseDue = true; senderTerm == c.state.Term {
+		c.follower.received = max(c.follower.received, snapshot.Index)
+	}
 	c.emitEvent(EventSnapshotInstalled, None)
 	return true
 }

@@ -22,10 +22,26 @@ func (l *raftLog) getUnconfirmedLimit() Index {
 
 func (l *raftLog) advanceConfirmed(index Index) { l.confirmed = max(l.confirmed, min(index, l.commit)) }
 
-// getCommitAck returns the last index that this node has synced and knows to be committed.
+// getCommitTerm returns a term by which the entry at the commit index was committed. No leader of that or a
+// later term overwrites it.
+func (c *Core) getCommitTerm() Term {
+	if bound := c.commitBound; c.log.commit <= bound.Index && bound.Term.GetEpoch() == c.state.Term.GetEpoch() {
+		return bound.Term
+	}
+	return c.state.Term
+}
+
+func (c *Core) recordCommitTerm(term Term) {
+	if !c.IsLogObsolete() {
+		c.commitBound = Position{Index: c.log.commit, Term: term}
+	}
+}
+
+// getCommitAck returns the last index that this node has synced and knows to be committed. Only the term of
+// that commit must be durable, so a failed campaign does not silence a node with a stalled disk.
 func (c *Core) getCommitAck() Index {
 	switch {
-	case c.state.IsRecovering || c.stableState.IsRecovering || c.stableState.Term != c.state.Term || c.IsLogObsolete():
+	case c.state.IsRecovering || c.stableState.IsRecovering || c.stableState.Term < c.getCommitTerm() || c.IsLogObsolete():
 		return 0
 	case defect.UnsyncedCommitAck:
 		return c.log.commit

@@ -62,6 +62,8 @@ type Core struct {
 
 	isLoaded, isRemoved bool
 	log                 raftLog
+	// Every entry up to commitBound.Index was committed in commitBound.Term or earlier.
+	commitBound Position
 	// leaderFeatureVersion is that of the last append.
 	leaderFeatureVersion FeatureVersion
 
@@ -186,9 +188,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	case MessageQueryResponse:
 		c.handleQueryResponse(message)
 	case MessageSnapshotResponse:
-		if c.leader != nil && message.Term == c.state.Term && !message.IsRejected {
-			c.recordProgress(message.From)
-		}
+		c.handleSnapshotResponse(message)
 	}
 }
 
@@ -285,6 +285,7 @@ func (c *Core) adoptTerm(term Term) {
 	if term <= c.state.Term || c.leader != nil {
 		c.failInvariant("term %d is not higher, or a leader has not stepped down for it", term)
 	}
+	c.recordCommitTerm(c.getCommitTerm())
 	c.state.Term, c.state.Vote = term, None
 	c.follower = followerState{}
 	c.election.resetForTerm()

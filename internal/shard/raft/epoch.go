@@ -114,7 +114,7 @@ func (c *Core) StartEpoch(now clock.Reading, snapshot SnapshotMetadata) error {
 	if _, err := c.DescribeEpochStart(snapshot.Term.GetEpoch(), snapshot.Membership, nil); err != nil {
 		return err
 	}
-	if !c.InstallSnapshot(snapshot) {
+	if !c.InstallSnapshot(snapshot, c.state.Term) {
 		panic(fmt.Sprintf("the obsolete log that ends at %+v refused the snapshot %+v", c.log.getLastPosition(), snapshot.Position))
 	}
 	c.promise = promise{leader: c.config.ID, term: snapshot.Term, until: now.Raw.Add(c.state.Promise.Duration)}

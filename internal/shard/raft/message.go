@@ -16,7 +16,7 @@ type ProtocolVersion uint64
 // The versions that this build speaks. Version 1 lacks Message.Committed.
 const (
 	OldestProtocolVersion ProtocolVersion = 1
-	NewestProtocolVersion ProtocolVersion = 3
+	NewestProtocolVersion ProtocolVersion = 4
 )
 
 // MessageType says which fields of a Message are set.
@@ -94,7 +94,8 @@ type Message struct {
 	//   - Probe and ProbeResponse: the sender's last entry.
 	Position Position
 	// Nonce is the follower's nonce in Probe, ProbeResponse and AppendResponse, and in an Append
-	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer, and in Ping the ping.
+	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer, and in Ping the ping,
+	// unless it is a checkNonce.
 	// In a PreVoteResponse it is the number of terms that the candidate must skip (unverified_term.go).
 	Nonce uint64
 	// Release is the newest release that the sender knows. Append and its response omit it.
@@ -137,7 +138,8 @@ type Message struct {
 
 	// Precedence is set in a PreVote and a Vote.
 	Precedence Precedence
-	// RequestTerm is the term of the vote request or release that a response answers.
+	// RequestTerm is the term of the vote request or release that a response answers. In a Probe and its
+	// response it is the time of setProbeTime.
 	RequestTerm Term
 	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock.
 	Promise PromiseRecord
@@ -150,6 +152,8 @@ type Message struct {
 	Confirmed Index
 	// CommitAck is the last index that the sender has synced and knows to be committed.
 	CommitAck Index
+	// CommitTerm, unless 0, is in a Query and its response a term by which Committed was committed.
+	CommitTerm Term
 	// Query numbers a Query and its response. It is 0 in a response that only reports a sync.
 	Query QueryNumber
 	// RequestsEntries asks, in a Probe, for the entries that the sender lacks. Previous is the entry
@@ -212,7 +216,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		}
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageQuery, MessageQueryResponse:
-		return appendReport(buffer, message)
+		return appendReport(buffer, message, version)
 	case MessageSnapshot, MessageSnapshotResponse:
 		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
 		if version >= RegistryProtocolVersion {
@@ -292,7 +296,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		}
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageQuery, MessageQueryResponse:
-		readReport(&reader, message)
+		readReport(&reader, message, version)
 	case MessageSnapshot, MessageSnapshotResponse:
 		message.Snapshot = ReadSnapshotMetadata(&reader)
 		if version >= RegistryProtocolVersion {

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -31,6 +32,7 @@ type peerReport struct {
 func (c *Core) sendReport(message Message, peerCommit Index) {
 	log := &c.log
 	message.Committed, message.CommitAck, message.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
+	message.CommitTerm = c.getCommitTerm()
 	message.IsRejected, message.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
 	// The peer may hold the compacted entries without knowing of their commit.
 	if peerCommit < log.base.Index {
@@ -73,7 +75,10 @@ func (c *Core) receiveReport(message *Message) *peerReport {
 	}
 	if !c.state.IsRecovering && !c.IsLogObsolete() && message.Committed.Term.GetEpoch() == c.state.Term.GetEpoch() {
 		report.commitAck = message.CommitAck
-		c.acceptCommitted(message)
+		previous := c.log.commit
+		if c.acceptCommitted(message); c.log.commit > previous {
+			c.recordCommitTerm(cmp.Or(message.CommitTerm, message.Term))
+		}
 	}
 	return report
 }
@@ -139,13 +144,22 @@ func (c *Core) confirmByReports(index Index) {
 	}
 }
 
-func appendReport(buffer []byte, message *Message) []byte {
+// commitTermProtocolVersion is the first version with Message.CommitTerm.
+const commitTermProtocolVersion ProtocolVersion = 4
+
+func appendReport(buffer []byte, message *Message, version ProtocolVersion) []byte {
+	if version >= commitTermProtocolVersion {
+		buffer = wire.AppendUint(buffer, message.CommitTerm)
+	}
 	buffer = appendPosition(wire.AppendUint(buffer, message.Query), message.Committed)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, message.CommitAck), message.Confirmed)
 	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
 }
 
-func readReport(reader *wire.Reader, message *Message) {
+func readReport(reader *wire.Reader, message *Message, version ProtocolVersion) {
+	if version >= commitTermProtocolVersion {
+		message.CommitTerm = readTerm(reader)
+	}
 	message.Query, message.Committed = QueryNumber(reader.ReadUint()), readPosition(reader)
 	message.CommitAck, message.Confirmed = readIndex(reader), readIndex(reader)
 	message.Entries = ReadEntries(reader, message.Entries)

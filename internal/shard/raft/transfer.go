@@ -19,6 +19,8 @@ type TransferOptions struct {
 	ProbeExemptions []NodeID
 	// DrainTimeout is the longest time for which the transfer blocks writes.
 	DrainTimeout time.Duration
+	// ReleasesOnTimeout then releases without a successor, instead of abandoning the transfer.
+	ReleasesOnTimeout bool
 	// SkipsCommit leaves the commit of the last entries to the target.
 	SkipsCommit bool
 	// SkipsPreparation drains at once, because the caller knows that the target can win an election.
@@ -88,6 +90,11 @@ func (c *Core) GetTransferTarget() NodeID {
 func (c *Core) advanceTransfer() {
 	state := &c.leader.transfer
 	if state.target == None {
+		return
+	}
+	if state.isDraining && state.options.ReleasesOnTimeout && c.now.Raw >= state.deadline {
+		c.stepDown(None, EventReleaseForTransfer)
+		c.postponeCampaign()
 		return
 	}
 	target := c.leader.findProgress(state.target)

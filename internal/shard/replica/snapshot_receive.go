@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -24,6 +26,9 @@ type receiveTask struct {
 	queue        map[uint64]snapshotChunk
 	queueSize    int
 	deadline     clock.Instant
+	// isComplete is true while the last chunk is being stored. A snapshot holds only committed state, so
+	// the task then outlasts its deadline, its term and newer transfers.
+	isComplete bool
 }
 
 // A follower drops the chunks beyond these limits, except for the one that it stores next.
@@ -31,6 +36,10 @@ const (
 	maxQueuedChunkCount = 1024
 	maxChunkQueueSize   = raft.MaxWindowSize
 )
+
+// maxBusyDuration is the time for which one disk job of a transfer keeps a takeover waiting. The last job
+// builds the indexes and syncs the file, but a stalled one must not hold the leader forever.
+const maxBusyDuration = 30 * time.Second
 
 func (t *receiveTask) queueChunk(message *raft.Message) {
 	_, isQueued := t.queue[message.Sequence]
@@ -68,14 +77,17 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	if message.Snapshot.Registry.FeatureVersion > r.options.Store.GetSupportedFeatureVersion() || !r.core.AcceptSnapshot(message.From, message.Snapshot) {
 		return
 	}
-	receiver := &r.receiver
-	isNew := message.Term > receiver.term || message.Nonce > receiver.number
-	if isNew && message.Sequence == 0 && message.Snapshot.Index > r.core.GetStatus().CommitIndex && r.hasMemoryForSnapshot() {
-		r.beginReceive(message)
-	}
 	response := raft.Message{
 		Type: raft.MessageSnapshotResponse, From: r.options.ID, To: message.From, Term: message.Term,
 		Nonce: message.Nonce, Sequence: message.Sequence, QueuesChunks: true,
+	}
+	receiver := &r.receiver
+	if r.reportBusyJob(response); receiver.current != nil && receiver.current.isComplete {
+		return
+	}
+	isNew := message.Term > receiver.term || message.Nonce > receiver.number
+	if isNew && message.Sequence == 0 && message.Snapshot.Index > r.core.GetStatus().CommitIndex && r.hasMemoryForSnapshot() {
+		r.beginReceive(message)
 	}
 	task := receiver.current
 	response.IsRejected = task == nil || message.Term != receiver.term || message.Nonce != receiver.number
@@ -89,6 +101,17 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	task.deadline = r.options.Clock.Now().Raw.Add(r.options.Timing.ElectionTimeout)
 	task.queueChunk(message)
 	r.storeChunks(task, message.Snapshot, response)
+}
+
+func (r *Replica) reportBusyJob(response raft.Message) {
+	task := r.receiver.current
+	if task == nil || !task.isBusy {
+		return
+	}
+	if age := r.options.Clock.Now().Raw.Sub(task.stepStart); age > r.options.Timing.HeartbeatInterval && age < maxBusyDuration {
+		response.Sequence = raft.BusySequence
+		r.options.Network.Send(&response)
+	}
 }
 
 func (r *Replica) beginReceive(message *raft.Message) {
@@ -108,6 +131,7 @@ func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata,
 	if task.isBusy || len(chunks) == 0 {
 		return
 	}
+	task.isComplete = includesLastChunk(chunks)
 	var restoreErr error
 	r.runStep(&task.job, func() error {
 		for _, chunk := range chunks {
@@ -140,7 +164,7 @@ func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata,
 }
 
 func (r *Replica) installSnapshot(task *receiveTask, metadata raft.SnapshotMetadata) {
-	if r.core.InstallSnapshot(metadata) {
+	if r.isReceiverEpochCurrent() && r.core.InstallSnapshot(metadata, r.receiver.term) {
 		r.abandonWrites()
 		// The task's clean-up frees the old state, away from the event loop.
 		r.state, task.state = task.state, r.state
@@ -163,10 +187,14 @@ func (r *Replica) endReceive() {
 	}
 }
 
-// advanceReceiver drops a transfer whose sender no longer leads, and returns when it next has to run.
+func (r *Replica) isReceiverEpochCurrent() bool {
+	return r.receiver.term.GetEpoch() == r.core.GetTerm().GetEpoch()
+}
+
+// advanceReceiver drops an incomplete transfer whose sender no longer leads, and returns when it next has to run.
 func (r *Replica) advanceReceiver() clock.Instant {
 	task := r.receiver.current
-	if task == nil {
+	if task == nil || task.isComplete && r.isReceiverEpochCurrent() {
 		return clock.Never
 	}
 	if r.now >= task.deadline || r.receiver.term != r.core.GetTerm() {

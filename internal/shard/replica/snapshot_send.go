@@ -137,6 +137,9 @@ func (r *Replica) startSender(peer raft.NodeID) {
 		r.snapshots.isRequested = true
 		if task := r.snapshots.current; task != nil {
 			index = task.metadata.Index
+			if r.now.Sub(task.stepStart) < r.options.Timing.HeartbeatInterval {
+				r.core.ReportSnapshotActivity(peer)
+			}
 		}
 		r.core.ReportSnapshotProgress(peer, max(index, base), 0)
 		return
