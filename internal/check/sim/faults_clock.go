@@ -63,6 +63,13 @@ func (i *faultGenerator) accelerateClocks(target *node, duration time.Duration) 
 		i.logTime.markFastTerm(target.process.wonTerm)
 	}
 	duration = min(duration, i.scaleTimeout(3/rate))
+	if other := drawElement(i.random, i.nodes...); wasLeader && other != target && i.canAccelerateFollower(target, other) {
+		defer func(normalRate float64) {
+			other.setClockRate(normalRate)
+			other.isolateClockFault()
+		}(other.clock.raw.rate)
+		other.setClockRate(rate)
+	}
 	if i.random.drawBool(0.3) {
 		i.forEachLink(func(_, to *node, route *link) {
 			if to == target {
@@ -75,6 +82,12 @@ func (i *faultGenerator) accelerateClocks(target *node, duration time.Duration) 
 	target.setClockRate(normalRate)
 	target.isolateClockFault()
 	return true
+}
+
+// canAccelerateFollower reports whether leader and follower are a minority, and no read depends on the follower's promise.
+func (i *faultGenerator) canAccelerateFollower(leader, follower *node) bool {
+	members, _ := leader.process.replica.GetMembership()
+	return i.settings.IsQuorumRead && len(members) >= 5 && members.CountQuorum() > 2 && !follower.isLeader() && follower.isolateClockFault()
 }
 
 // freezeWhileRunning stops both clocks of a running process, beyond max_clock_pause. It may be cut off meanwhile.

@@ -12,8 +12,8 @@ import (
 const CheckEarlyExpiry Check = "early-expiry"
 
 const (
-	// maxFastLeaderGain is how far log time may gain on true time in a term in which both clocks of
-	// the leader run fast. Every other fault must gain nothing.
+	// maxFastLeaderGain is how far log time may gain on true time after a write of a term in which both clocks of
+	// the leader run fast. Every other fault, and every later term, must gain nothing.
 	maxFastLeaderGain = 1500 * time.Millisecond
 	// maxRoundingError covers the floating-point arithmetic of the simulated clocks.
 	maxRoundingError = time.Microsecond
@@ -24,10 +24,26 @@ type logTimeChecker struct {
 	// fastTerms holds the terms to which maxFastLeaderGain applies.
 	fastTerms map[raft.Term]bool
 	term      raft.Term
-	// reference is the write of this epoch with the lowest log time minus send time. maxOffset is
-	// that difference, plus the permitted gain of the terms that have ended since.
+	// current covers the writes of term, and earlier those of the epoch's earlier terms, with their permitted gain.
+	current, earlier offsetLimit
+}
+
+// offsetLimit holds the lowest log time minus send time of some writes, and the write that has it.
+type offsetLimit struct {
 	reference *write
 	maxOffset time.Duration
+}
+
+func (l *offsetLimit) addWrite(request *write, offset time.Duration) {
+	if request != nil && (l.reference == nil || offset < l.maxOffset) {
+		*l = offsetLimit{request, offset}
+	}
+}
+
+func (l *logTimeChecker) computeLimit() offsetLimit {
+	limit := l.earlier
+	limit.addWrite(l.current.reference, l.current.maxOffset+l.getPermittedGain())
+	return limit
 }
 
 func (l *logTimeChecker) markFastTerm(term raft.Term) {
@@ -48,23 +64,21 @@ func (l *logTimeChecker) getPermittedGain() time.Duration {
 func (c *cluster) checkLogTime(entry *raft.Entry) {
 	state := &c.logTime
 	if entry.Term.GetEpoch() != state.term.GetEpoch() {
-		state.reference = nil
+		state.current, state.earlier = offsetLimit{}, offsetLimit{}
 	}
 	if entry.Term != state.term {
-		state.maxOffset += state.getPermittedGain()
+		state.current, state.earlier = offsetLimit{}, state.computeLimit()
 		state.term = entry.Term
 	}
-	gain := time.Duration(entry.Time) - c.now - state.maxOffset
-	if state.reference != nil && gain > state.getPermittedGain()+maxRoundingError {
-		c.reportViolation(CheckEarlyExpiry, "at index %d, log time has gained %v on true time since %v was sent", entry.Index, gain, state.reference)
+	limit := state.computeLimit()
+	if excess := time.Duration(entry.Time) - c.now - limit.maxOffset; limit.reference != nil && excess > maxRoundingError {
+		c.reportViolation(CheckEarlyExpiry, "at index %d, log time has gained %v too much on true time since %v was sent", entry.Index, excess, limit.reference)
 	}
 	if entry.Type != raft.EntryCommands {
 		return
 	}
 	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
 		request := c.writes[string(reader.ReadBytes())]
-		if offset := time.Duration(entry.Time) - request.sendTime; state.reference == nil || offset < state.maxOffset {
-			state.reference, state.maxOffset = request, offset
-		}
+		state.current.addWrite(request, time.Duration(entry.Time)-request.sendTime)
 	}
 }

@@ -2,6 +2,7 @@ package leadership
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -137,7 +138,8 @@ func (p *Policy) handOverFromDrained() {
 }
 
 func (p *Policy) isStableSuccessor(id raft.NodeID) bool {
-	return containsVoter(p.listSuccessors(), id) && p.options.GetConnectionAge(id) >= stableConnectionAge
+	isSuccessor := slices.ContainsFunc(p.listSuccessors(), func(voter raft.VoterView) bool { return voter.ID == id && !voter.IsClockSlow })
+	return isSuccessor && p.options.GetConnectionAge(id) >= stableConnectionAge
 }
 
 // ReturnLeadership starts the transfer to the preferred leader without rebalance_delay.

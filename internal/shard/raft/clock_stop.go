@@ -25,6 +25,9 @@ func (c *Core) ReportClockState(isStopped bool) {
 	c.clockStop = clockStop{isActive: isStopped, start: c.now.Raw}
 	if state := c.leader; state != nil {
 		state.lease, state.firstLeaseRound = lease{}, state.round+1
+		for _, follower := range state.followers {
+			follower.rate = rateCheck{}
+		}
 	}
 	if isStopped {
 		c.emitEvent(EventClockStopped, None)

@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
 
 // driftMeter compares a follower's raw clock with the leader's over one election timeout at a time.
 type driftMeter struct {
@@ -16,6 +20,19 @@ type driftSample struct {
 	sent, peer, received clock.Instant
 }
 
+// measureSince returns the bounds of the time, on the leader's clock, between the follower's readings in first and s.
+func (s driftSample) measureSince(first driftSample) (shortest, longest time.Duration) {
+	return s.sent.Sub(first.received), s.received.Sub(first.sent)
+}
+
+// computeMaxRateRatio returns the ratio of the rates of two clocks at opposite ends of the drift bound.
+func (t Timing) computeMaxRateRatio() float64 { return (1 + t.MaxClockDrift) / (1 - t.MaxClockDrift) }
+
+// isFollowerClockSlow reports whether follower, as a leader, could not count this node toward its lease.
+func (c *Core) isFollowerClockSlow(follower *progress) bool {
+	return 1+follower.drift.drift < 1/c.config.Timing.computeMaxRateRatio()
+}
+
 func (c *Core) measureDrift(follower *progress, response *Message) {
 	sendTime, found := c.leader.findSendTime(response.Round)
 	if !found {
@@ -23,19 +40,18 @@ func (c *Core) measureDrift(follower *progress, response *Message) {
 	}
 	meter := &follower.drift
 	sample := driftSample{sent: sendTime.Raw, peer: response.SenderTime, received: c.now.Raw}
+	c.checkClockRate(follower, response.Nonce, sample)
 	if meter.nonce != response.Nonce {
 		*meter = driftMeter{nonce: response.Nonce, first: sample}
 		return
 	}
-	shortest, longest := sample.sent.Sub(meter.first.received), sample.received.Sub(meter.first.sent)
+	shortest, longest := sample.measureSince(meter.first)
 	if shortest < c.config.Timing.ElectionTimeout {
 		return
 	}
 	elapsed := float64(sample.peer.Sub(meter.first.peer))
 	meter.first, meter.drift = sample, max(0, elapsed/float64(longest)-1)+min(0, elapsed/float64(shortest)-1)
-	// Both clocks may be at opposite ends of the bound.
-	bound := c.config.Timing.MaxClockDrift
-	if ratio := (1 + bound) / (1 - bound); 1+meter.drift > ratio || 1+meter.drift < 1/ratio {
+	if 1+meter.drift > c.config.Timing.computeMaxRateRatio() || c.isFollowerClockSlow(follower) {
 		c.emitEvent(EventDriftExceeded, follower.id)
 	}
 }

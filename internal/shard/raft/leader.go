@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -152,7 +153,7 @@ func (c *Core) updateCommit() {
 
 // computeQuorumValue returns the highest value that a majority of the current voters has
 // reached. Learners and recovering nodes never count (L9).
-func computeQuorumValue[T Index | Round](c *Core, own T, getValue func(*progress) T) T {
+func computeQuorumValue[T Index | Round | time.Duration](c *Core, own T, getValue func(*progress) T) T {
 	var buffer [MaxMemberCount]T
 	values := append(buffer[:0], own)[:c.countOwnVote()]
 	for _, follower := range c.leader.followers {

@@ -93,6 +93,19 @@ func (c *Core) updateLease() {
 	}
 	state.confirmedRound = round
 	c.recordConfirmedRound()
+	c.renewLease()
+	start, found := state.findSendTime(round)
+	if !found {
+		return
+	}
+	c.recordQuorum(start.Raw)
+	if excess := len(state.sendTimes) - int(state.round-round) - retainedRoundCount; excess > retainedRoundCount {
+		state.sendTimes = state.sendTimes[:copy(state.sendTimes, state.sendTimes[excess:])]
+	}
+}
+
+func (c *Core) renewLease() {
+	state, round := c.leader, c.computeLeaseRound(minFastIntervalCount)
 	start, found := state.findSendTime(round)
 	if !found {
 		state.lease = lease{}
@@ -104,8 +117,4 @@ func (c *Core) updateLease() {
 	duration := c.config.Timing.ComputeEffectiveLease()
 	isGranted := round >= state.firstLeaseRound && !c.clockStop.isActive
 	state.lease = lease{isGranted: isGranted, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)}}
-	c.recordQuorum(start.Raw)
-	if excess := len(state.sendTimes) - int(state.round-round) - retainedRoundCount; excess > retainedRoundCount {
-		state.sendTimes = state.sendTimes[:copy(state.sendTimes, state.sendTimes[excess:])]
-	}
 }

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -8,25 +9,23 @@ import (
 )
 
 // logClock measures the time that has passed in a leader's term, for log time. Two bounds keep the
-// clocks of one node from expiring keys and request IDs early (journal/log-time.md):
+// clocks of a minority from expiring keys and request IDs early (journal/log-time.md):
 //
 //   - It never runs faster than the slower clock of the leader, so it never makes up lost time.
-//   - It leads the time that another voter has confirmed by at most getMaxClockInterval.
+//   - It never exceeds the time that the clocks of a majority have confirmed. So it waits for their first
+//     interval, and from then on runs that far behind them.
 type logClock struct {
 	// start is the log time at which the term began, and elapsed the time counted since.
 	start   LogTime
 	elapsed time.Duration
-	// localElapsed is the time from the start of the term to reading, on the leader's clocks alone.
-	localElapsed time.Duration
-	reading      clock.Reading
+	reading clock.Reading
 }
 
 // peerClock is what a follower's raw clock confirms of logClock.elapsed.
 type peerClock struct {
-	// nonce and reading are from the newest response, which arrived at the localElapsed receiveTime.
-	nonce       uint64
-	reading     clock.Instant
-	receiveTime time.Duration
+	// nonce and reading are from the newest response.
+	nonce   uint64
+	reading clock.Instant
 	// changeTime is the leader's raw time at the first response with this reading. isStopped is
 	// true if responses have repeated it for longer than any clock takes to tick.
 	changeTime clock.Instant
@@ -35,14 +34,18 @@ type peerClock struct {
 }
 
 // getMaxClockInterval returns the longest interval between two readings of a clock that log time counts.
-func (c *Core) getMaxClockInterval() time.Duration {
+func (t Timing) getMaxClockInterval() time.Duration {
 	// The minimum keeps log time running while event loops lag 300 ms.
-	return max(2*c.config.Timing.HeartbeatInterval, 500*time.Millisecond)
+	return max(2*t.HeartbeatInterval, 500*time.Millisecond)
 }
+
+// ComputeMaxLogTimeGain returns by how much log time can gain on real time after an entry, while a minority of the clocks
+// runs fast: two intervals that were confirmed but not yet counted, and the one in progress. Later terms add nothing.
+func (t Timing) ComputeMaxLogTimeGain() time.Duration { return 3 * t.getMaxClockInterval() }
 
 // filterInterval returns 0 for an interval that may contain a step of the clock.
 func (c *Core) filterInterval(interval time.Duration) time.Duration {
-	if interval < 0 || interval > c.getMaxClockInterval() {
+	if interval < 0 || interval > c.config.Timing.getMaxClockInterval() {
 		return 0
 	}
 	return interval
@@ -62,24 +65,25 @@ func (c *Core) computeLogClock(now clock.Reading) logClock {
 	state := c.leader.logClock
 	interval := c.filterInterval(min(now.Raw.Sub(state.reading.Raw), now.Boot.Sub(state.reading.Boot)))
 	state.reading = now
-	state.localElapsed += interval
-	state.elapsed = max(state.elapsed, min(state.elapsed+interval, c.computeElapsedLimit(state.localElapsed)))
+	state.elapsed = max(state.elapsed, min(state.elapsed+interval, c.computeElapsedLimit()))
 	return state
 }
 
-// computeElapsedLimit returns the highest logClock.elapsed that another voter supports at localElapsed.
+// computeElapsedLimit returns the highest logClock.elapsed that a majority of the clocks supports, among them a
+// running one of another voter. A stopped clock is one of the faulty minority, so it need not agree.
 // A leader that is the only voter relies on its own clocks.
-func (c *Core) computeElapsedLimit(localElapsed time.Duration) time.Duration {
+func (c *Core) computeElapsedLimit() time.Duration {
 	if c.countOwnVote() >= c.log.getMembership().CountQuorum() || defect.LogTimeUnconfirmed {
-		return localElapsed
+		return math.MaxInt64
 	}
-	var limit time.Duration
-	for _, follower := range c.leader.followers {
-		if peer := &follower.clock; follower.isCounted() {
-			limit = max(limit, peer.confirmed+min(localElapsed-peer.receiveTime, c.getMaxClockInterval()))
+	var maxConfirmed time.Duration
+	limit := computeQuorumValue(c, math.MaxInt64, func(follower *progress) time.Duration {
+		if maxConfirmed = max(maxConfirmed, follower.clock.confirmed); follower.clock.isStopped {
+			return math.MaxInt64
 		}
-	}
-	return limit
+		return follower.clock.confirmed
+	})
+	return min(limit, maxConfirmed)
 }
 
 // recordPeerClock adds the time since the follower's previous response to what it confirms.
@@ -95,16 +99,16 @@ func (c *Core) recordPeerClock(follower *progress, response *Message) {
 		peer.confirmed += c.filterInterval(interval) - c.filterInterval(-interval)
 	}
 	c.advanceLogClock()
-	state, maxInterval := &c.leader.logClock, c.getMaxClockInterval()
+	state, maxInterval := &c.leader.logClock, c.config.Timing.getMaxClockInterval()
 	if response.SenderTime != peer.reading {
 		peer.changeTime = c.now.Raw
 	}
 	peer.isStopped = c.now.Raw.Sub(peer.changeTime) >= maxInterval
-	peer.nonce, peer.reading, peer.receiveTime = response.Nonce, response.SenderTime, state.localElapsed
+	peer.nonce, peer.reading = response.Nonce, response.SenderTime
 	// A follower that was absent or slow resumes from a time that was confirmed before it read its clock.
-	peer.confirmed = max(peer.confirmed, sent.logElapsed-maxInterval)
+	peer.confirmed = max(peer.confirmed, sent.logElapsed)
 	// Time that the log has lost, and the backlog of delayed responses, must not become credit for
-	// a fast leader. A small lead remains, so that varying delays lose no time.
+	// a fast leader. The credit that remains lasts until the next response, also if delays vary.
 	const leadDivisor = 10
-	peer.confirmed = min(peer.confirmed, state.elapsed+maxInterval/leadDivisor, sent.logElapsed+maxInterval)
+	peer.confirmed = min(peer.confirmed, state.elapsed+maxInterval+maxInterval/leadDivisor, sent.logElapsed+2*maxInterval)
 }

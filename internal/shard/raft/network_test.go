@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -28,6 +29,9 @@ type testNode struct {
 	rawLoss  time.Duration
 	deadline time.Duration
 	lock     LockID
+	// Both clocks have gained skewOffset by skewStart, and run at the rate 1+skew from then on.
+	skew                  float64
+	skewStart, skewOffset time.Duration
 
 	featureVersion FeatureVersion
 
@@ -64,7 +68,12 @@ type testNetwork struct {
 }
 
 func (n *testNetwork) readClock(node *testNode) clock.Reading {
-	return clock.Reading{Raw: clock.Instant(n.now - node.rawLoss), Boot: clock.Instant(n.now)}
+	now := n.now + n.computeSkewOffset(node)
+	return clock.Reading{Raw: clock.Instant(now - node.rawLoss), Boot: clock.Instant(now)}
+}
+
+func (n *testNetwork) computeSkewOffset(node *testNode) time.Duration {
+	return node.skewOffset + time.Duration(node.skew*float64(n.now-node.skewStart))
 }
 
 func (n *testNetwork) printLine(format string, arguments ...any) {
@@ -105,7 +114,7 @@ func (n *testNetwork) processNode(node *testNode) (isActive bool) {
 	}
 	node.policy.ApplyRules(now)
 	deadline := core.AdvanceTimers(now)
-	node.deadline = n.now + min(deadline.Sub(now.Raw), time.Hour)
+	node.deadline = n.now + time.Duration(math.Ceil(float64(min(deadline.Sub(now.Raw), time.Hour))/max(1, 1+node.skew)))
 	for _, message := range core.TakeMessages() {
 		var decoded Message
 		if err := DecodeMessage(AppendMessage(nil, &message, NewestProtocolVersion), &decoded, NewestProtocolVersion); err != nil {

@@ -66,6 +66,7 @@ type progress struct {
 	hasFeatureVersion bool
 
 	drift driftMeter
+	rate  rateCheck
 	clock peerClock
 }
 
@@ -123,7 +124,7 @@ func (c *Core) replicateLog() clock.Instant {
 	for _, follower := range state.followers {
 		c.advanceLagProbe(follower)
 		deadline = min(deadline, c.sendEntries(follower))
-		isRecoveryDue := follower.isRecovering && !follower.isRecoveryAnnounced && c.log.confirmed >= follower.recoveryIndex
+		isRecoveryDue := !follower.isRecoveryAnnounced && c.canReadmit(follower)
 		if isHeartbeatDue || follower.needsHeartbeat || isRecoveryDue || c.isCommitAnnouncementDue(follower) {
 			c.sendAppend(follower, nil)
 			follower.needsHeartbeat = false
@@ -185,7 +186,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		IsLagging:      c.isLagReported(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
 	}
-	if follower.isRecovering && c.log.confirmed >= follower.recoveryIndex {
+	if c.canReadmit(follower) {
 		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
 		follower.isRecoveryAnnounced = true
 	}

@@ -27,7 +27,7 @@ type LeaderView struct {
 	IsVoter    bool
 	// CanServe is false until the takeover is complete.
 	CanServe bool
-	// IsClockStopped is true once the clocks have stood still for the quorum timeout.
+	// IsClockStopped is true once the clocks have stood still for the quorum timeout, or run too slowly for a lease.
 	IsClockStopped bool
 	// WriteDuration is the age of the log write in flight, or 0. OperationDuration is that of
 	// the one disk operation that it waits for.
@@ -44,7 +44,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 	c.now = now
 	return LeaderView{
 		QuorumSize: c.log.getMembership().CountQuorum(), IsVoter: c.countOwnVote() > 0, CanServe: c.isStateCurrent(),
-		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.computeQuorumTimeout(),
+		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.computeQuorumTimeout() || c.isClockTooSlow(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
 		CommitIndex: c.log.commit, ProgressTime: c.leader.progressTime,
@@ -78,6 +78,8 @@ type VoterView struct {
 	// IsBehindLog is true if only a snapshot can catch the follower up.
 	IsBehindLog    bool
 	IsClockStopped bool
+	// IsClockSlow is true if the follower's clock is slower than the leader's beyond the drift bound.
+	IsClockSlow bool
 }
 
 // AppendVoterViews appends the other voters that are not recovering. The node must lead.
@@ -95,6 +97,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
 			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id),
 			IsUpToDate: isWithinLog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
+			IsClockSlow: c.isFollowerClockSlow(follower),
 		})
 	}
 	return views
