@@ -7,6 +7,13 @@ import (
 )
 
 func runDivergence(t *testing.T, adjustSettings func(*settings), scenario func(*divergence)) {
+	runOnConvergedShard(t, adjustSettings, func(d *divergence) {
+		scenario(d)
+		d.checkRepair()
+	})
+}
+
+func runOnConvergedShard(t *testing.T, adjustSettings func(*settings), scenario func(*divergence)) {
 	for seed := range uint64(30) {
 		settings := drawSettings(seed)
 		adjustSettings(&settings)
@@ -14,9 +21,7 @@ func runDivergence(t *testing.T, adjustSettings func(*settings), scenario func(*
 		violation := c.catchViolation(func() {
 			c.initializeShard()
 			c.checkConvergence()
-			d := newDivergence(c)
-			scenario(d)
-			d.checkRepair()
+			scenario(newDivergence(c))
 		})
 		c.closeNodes()
 		require.Nil(t, violation)

@@ -15,6 +15,7 @@ var clusterCommands = map[string]func(*script, arguments){
 	"advance":    (*script).advanceTime,
 	"wait-lease": (*script).waitForLease,
 	"lease":      (*script).printLeaseholder,
+	"campaigns":  (*script).printCampaignCount,
 	"gap":        (*script).printLongestGap,
 	"writes":     (*script).printWriteOutcomes,
 	"reached": func(s *script, a arguments) {
@@ -115,6 +116,10 @@ func (s *script) printLongestGap(a arguments) {
 		s.printLine("longest gap in lease reads: %v", gap)
 	}
 	s.state.longestGap = 0
+}
+
+func (s *script) printCampaignCount(arguments) {
+	s.printLine("%v holds the lease after %d campaigns", s.findLeaseholder(), s.paths[getEventPath(raft.EventCampaignStarted)])
 }
 
 func (s *script) printLeaseholder(arguments) {

@@ -38,6 +38,9 @@ type election struct {
 	resendTime  clock.Instant
 	// precedence is that with which a candidate won its pre-vote.
 	precedence Precedence
+	// termGap is the longest that a granted pre-vote has required. isUnverified is true if the candidacy follows a gap.
+	termGap      Term
+	isUnverified bool
 
 	// waitUntil is the earliest start of the next pre-vote.
 	waitUntil clock.Instant
@@ -65,7 +68,7 @@ type election struct {
 }
 
 func (e *election) resetForTerm() {
-	e.preVotes, e.votes, e.resendTime = e.preVotes[:0], e.votes[:0], 0
+	e.preVotes, e.votes, e.resendTime, e.termGap = e.preVotes[:0], e.votes[:0], 0, 0
 	e.isCandidate, e.pendingGrant.To = false, None
 }
 
@@ -132,6 +135,9 @@ func (c *Core) computeRank() int {
 // getVoteTime returns the instant from which this node may vote for a log that ends at position.
 func (c *Core) getVoteTime(position Position) clock.Instant {
 	if c.state.IsRecovering && !defect.WipedNodeVotes || c.isSuspended() || position.IsBefore(c.log.getLastPosition()) || position.IsBefore(c.state.KnownCommit) {
+		return clock.Never
+	}
+	if c.hasConflict() || !c.IsLogObsolete() && c.log.contradictsCommit(position) {
 		return clock.Never
 	}
 	return max(c.promise.until, c.getRestartVoteTime(position))
@@ -239,9 +245,10 @@ func (c *Core) advanceElection() clock.Instant {
 
 func (c *Core) becomeCandidate() {
 	c.election.precedence = c.describeOwnContender().precedence
-	c.adoptTerm(c.state.Term + 1)
+	term, isUnverified := c.chooseCampaignTerm()
+	c.adoptTerm(term)
 	c.castVote(c.config.ID)
-	c.election.isCandidate = true
+	c.election.isCandidate, c.election.isUnverified = true, isUnverified
 	c.emitEvent(EventCampaignStarted, None)
 }
 
@@ -280,7 +287,9 @@ func (c *Core) handlePreVote(message *Message) {
 		// The periodic tests have stopped, because this node cannot be elected itself.
 		state.awaitsDiskTest = true
 	}
-	c.sendMessage(newVoteResponse(message, canVote && !state.awaitsDiskTest))
+	response := newVoteResponse(message, canVote && !state.awaitsDiskTest)
+	response.Nonce = uint64(c.getTermGap(message.Position))
+	c.sendMessage(response)
 	if c.countOwnVote() == 0 && message.Position.IsBefore(c.log.getLastPosition()) {
 		state.isBlockingCandidate = true
 	}
@@ -294,6 +303,7 @@ func (c *Core) handlePreVoteResponse(message *Message) {
 		c.election.preVotes.removeNode(message.From)
 	} else {
 		c.election.preVotes.addNode(message.From, c.now.Raw)
+		c.election.termGap = max(c.election.termGap, Term(message.Nonce))
 	}
 }
 

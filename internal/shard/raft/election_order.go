@@ -69,7 +69,7 @@ func (a contender) isBlocking(b contender) bool {
 // canSupportContenders is false while this node would vote for no log, whatever time passes. A contender
 // that counted on it would block the others without being able to win.
 func (c *Core) canSupportContenders() bool {
-	voteTime := max(c.getVoteTime(Position{Term: math.MaxInt64}), c.election.votedUntil)
+	voteTime := max(c.getVoteTime(Position{Index: math.MaxInt64, Term: math.MaxInt64}), c.election.votedUntil)
 	isWaitEndless := voteTime == clock.Never || c.clockStop.isActive && c.now.Raw < voteTime
 	return c.canSyncVote() && !isWaitEndless
 }

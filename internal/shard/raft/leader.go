@@ -77,6 +77,9 @@ func (c *Core) becomeLeader() {
 	} else {
 		c.appendEntry(EntryEmpty, nil)
 	}
+	if c.election.isUnverified {
+		c.recordUnverifiedTerm()
+	}
 	c.emitEvent(EventElectionWon, None)
 }
 

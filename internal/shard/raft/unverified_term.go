@@ -1,0 +1,46 @@
+package raft
+
+import "slices"
+
+// A node whose restart check has timed out votes although a rollback may have erased its votes and entries.
+// A term that such a node helps to elect is unverified. It follows a long random gap, so that it differs from
+// every erased term and its entries outrank theirs. The Registry keeps the positions around its start, because only
+// there can two histories part (conflict.go).
+
+// minTermGap exceeds the number of elections that a lagging voter plausibly misses. The longest gap is twice that.
+const minTermGap = 4096
+
+// getTermGap returns the number of terms to skip in an election in which this node votes for a log that ends at position.
+// It is constant within a process, so that candidates which rely on the same voter compete for the same term.
+func (c *Core) getTermGap(position Position) Term {
+	check, membership := c.restart, c.log.getMembership()
+	if check == nil {
+		return 0
+	}
+	isAnswerMissing := slices.ContainsFunc(membership, func(member Member) bool {
+		return member.ID != c.config.ID && !member.IsLearner && !check.answered.containsNode(member.ID)
+	})
+	// A majority without this node includes another voter of each election that this node may have forgotten.
+	if (!isAnswerMissing || check.intact.countVoters(membership, beginning) >= membership.CountQuorum()) && !position.IsBefore(check.best) {
+		return 0
+	}
+	return minTermGap + Term(c.nonce>>1)%minTermGap
+}
+
+// chooseCampaignTerm returns the term for which a node that has won its pre-vote campaigns, and whether it is unverified.
+func (c *Core) chooseCampaignTerm() (term Term, isUnverified bool) {
+	gap := max(min(c.election.termGap, 2*minTermGap), c.getTermGap(c.log.getLastPosition()))
+	// The second half of an epoch's terms is reserved for consecutive ones.
+	if c.state.Term%epochSpan >= epochSpan/2 {
+		return c.state.Term + 1, gap > 0
+	}
+	return c.state.Term + 1 + gap, gap > 0
+}
+
+// recordUnverifiedTerm adds the positions around the start of this term to the Registry.
+func (c *Core) recordUnverifiedTerm() {
+	registry := c.log.getRegistry()
+	boundaries := append(slices.Clip(registry.TermBoundaries), c.log.getPosition(c.leader.firstIndex-1), c.log.getPosition(c.leader.firstIndex))
+	registry.TermBoundaries = boundaries[max(0, len(boundaries)-maxTermBoundaryCount):]
+	c.appendRegistry(registry)
+}
