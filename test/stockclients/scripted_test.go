@@ -18,15 +18,22 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 )
 
+// storeOpener returns a store that has answered one read.
+type storeOpener func(seeds ...*mockNode) store
+
 // runWithEachLibrary runs the subtests together whatever -parallel is, because they mostly wait.
-func runWithEachLibrary(t *testing.T, test func(t *testing.T, openStore func(seed *mockNode) store)) {
+func runWithEachLibrary(t *testing.T, test func(t *testing.T, openStore storeOpener)) {
 	t.Parallel()
 	var subtests sync.WaitGroup
 	for _, entry := range findInstalledLibraries(t) {
 		subtests.Go(func() {
 			t.Run(entry.name, func(t *testing.T) {
-				test(t, func(seed *mockNode) store {
-					opened := entry.open(t, []string{seed.address})
+				test(t, func(seeds ...*mockNode) store {
+					var addresses []string
+					for _, seed := range seeds {
+						addresses = append(addresses, seed.address)
+					}
+					opened := entry.open(t, addresses)
 					t.Cleanup(func() { opened.Close() })
 					requireRead(t, opened)
 					return opened
@@ -60,7 +67,7 @@ func abandonDebit(t *testing.T, s store) {
 }
 
 func TestEachCallGetsItsOwnReplyWhileConnectionsFail(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		s := openStore(node)
 		var handshakeCount, readCount atomic.Int64
@@ -93,7 +100,7 @@ func TestEachCallGetsItsOwnReplyWhileConnectionsFail(t *testing.T) {
 }
 
 func TestAbandonedDebitIsNotSentAfterAnOutage(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		s := openStore(node)
 		node.setResult(closeConnection)
@@ -119,7 +126,7 @@ func TestAbandonedDebitIsNotSentAfterAnOutage(t *testing.T) {
 
 // A reset shows that the client's kernel has stopped retransmitting the debit.
 func TestSilentConnectionOfAnAbandonedDebitIsReset(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		var hasArrived atomic.Bool
 		node.setDebitScript(func([]string) string { hasArrived.Store(true); return stopReplying })
@@ -131,7 +138,7 @@ func TestSilentConnectionOfAnAbandonedDebitIsReset(t *testing.T) {
 }
 
 func TestDebitEndsBeforeItsRequestIDCanExpire(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		s := openStore(node)
 		getFirstAttemptTime := sync.OnceValue(time.Now)
@@ -149,7 +156,7 @@ func TestDebitEndsBeforeItsRequestIDCanExpire(t *testing.T) {
 }
 
 func TestCloseLeavesAPendingDebitUnknown(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		s := openStore(node)
 		closeOnce := sync.OnceValue(func() error { return closeStore(s) })
@@ -164,7 +171,7 @@ func TestCloseLeavesAPendingDebitUnknown(t *testing.T) {
 }
 
 func TestRemainingBalanceIsExact(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		s := openStore(node)
 		for _, expected := range []int64{0, 1<<53 - 3, 1<<53 + 1, 1e18 + 1, math.MaxInt64, math.MinInt64} {
@@ -175,7 +182,7 @@ func TestRemainingBalanceIsExact(t *testing.T) {
 }
 
 func TestDebitSettlesOnASlowShard(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		node.setDebitScript(func([]string) string { time.Sleep(6 * time.Second); return approvalReply })
 		requireApproval(t, openStore(node), 90)
@@ -183,7 +190,7 @@ func TestDebitSettlesOnASlowShard(t *testing.T) {
 }
 
 func TestRefusedDebitIsResentOnANewConnection(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		var hasRefused atomic.Bool
 		node.setDebitScript(func([]string) string {
@@ -197,7 +204,7 @@ func TestRefusedDebitIsResentOnANewConnection(t *testing.T) {
 }
 
 func TestCallsLeaveAFailedLeaderThatTheSlotMapStillNames(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		for _, result := range []string{"-ERR max number of clients reached: the connection limit is 100\r\n", stopReplying} {
 			nodes := startMockShard(t, 2)
 			nodes[0].setResult(result)
@@ -207,12 +214,22 @@ func TestCallsLeaveAFailedLeaderThatTheSlotMapStillNames(t *testing.T) {
 }
 
 func TestStoreStartsFromASeedThatIsCutOff(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		seed, other := startMockShard(t, 1)[0], startMockShard(t, 1)[0]
 		seed.setScript(func(command []string) string {
 			return map[string]string{"CLUSTER": "-CLUSTERDOWN node 1 is cut off\r\n", "EXISTS": "-MOVED 9000 " + other.address + "\r\n"}[command[0]]
 		})
 		openStore(seed)
+	})
+}
+
+func TestStoreStartsBesideFailedSeeds(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		failed, healthy := startMockShard(t, 2), startMockShard(t, 1)[0]
+		failed[0].setResult(stopReplying)
+		failed[1].slotMap.Store("-CLUSTERDOWN node 2 is cut off\r\n")
+		healthy.setScript(func([]string) string { time.Sleep(20 * time.Millisecond); return replyAsLeader })
+		openStore(failed[0], failed[1], healthy)
 	})
 }
 
@@ -228,7 +245,7 @@ func replaceMember(t *testing.T, old *mockNode) *mockNode {
 }
 
 func TestIdleStoreFollowsReplacedMembers(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		seed := startMockShard(t, 1)[0]
 		s := openStore(seed)
 		member := replaceMember(t, replaceMember(t, seed))
@@ -241,7 +258,7 @@ func TestIdleStoreFollowsReplacedMembers(t *testing.T) {
 }
 
 func TestRestoredCopyAtASeedAddressIsNotUsed(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore func(*mockNode) store) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		seed := startMockShard(t, 1)[0]
 		s := openStore(seed)
 		member := replaceMember(t, seed)
