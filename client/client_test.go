@@ -141,6 +141,7 @@ func TestDebitOutcomeAccountsForEveryAttempt(t *testing.T) {
 		"uncertain, refusals":   {[]string{uncertain, refusal}, []error{ErrUnknownOutcome, ErrRetryTimeout}},
 		"closed, refusals":      {[]string{closeConnection, refusal}, []error{ErrUnknownOutcome, ErrRetryTimeout}},
 		"uncertain, other":      {[]string{uncertain, "-OOM x\r\n"}, []error{ErrUnknownOutcome}},
+		"uncertain, BADVALUE":   {[]string{uncertain, "-BADVALUE x\r\n"}, []error{ErrNotExecuted, ErrBadValue}},
 		"uncertain, NOKEY":      {[]string{uncertain, "-NOKEY x\r\n"}, []error{ErrNotExecuted, ErrNoKey}},
 		"uncertain, IDCONFLICT": {[]string{uncertain, "-IDCONFLICT x\r\n"}, []error{ErrNotExecuted, ErrIDConflict}},
 	} {

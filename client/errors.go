@@ -32,6 +32,8 @@ var (
 	ErrNoKey = errors.New("the key does not exist")
 	// ErrIDConflict reports a request ID that was already used on the key with other arguments.
 	ErrIDConflict = errors.New("the request ID was used with other arguments")
+	// ErrBadValue reports a Debit or Credit of a value that is not a 64-bit integer, or whose result would not be one.
+	ErrBadValue = errors.New("the balance is not a 64-bit integer")
 )
 
 // UnknownOutcomeError reports a write that may or may not take effect.
@@ -60,13 +62,15 @@ type ServerError struct {
 
 func (e *ServerError) Error() string { return e.Message }
 
-// Unwrap returns ErrNoKey or ErrIDConflict for those codes, and otherwise nil.
+// Unwrap returns ErrNoKey, ErrIDConflict or ErrBadValue for those codes, and otherwise nil.
 func (e *ServerError) Unwrap() error {
 	switch code, _, _ := strings.Cut(e.Message, " "); code {
 	case "NOKEY":
 		return ErrNoKey
 	case "IDCONFLICT":
 		return ErrIDConflict
+	case "BADVALUE":
+		return ErrBadValue
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 func TestOnlyRememberedErrorsSettleADebit(t *testing.T) {
 	for message, expected := range map[string]bool{
 		"NOKEY the key does not exist":      false,
+		"BADVALUE value is not an integer":  false,
 		"IDCONFLICT request_id was used":    false,
 		"OOM the shard is full":             true,
 		"ERR max number of clients reached": true,

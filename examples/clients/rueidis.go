@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 
 	"github.com/redis/rueidis"
 )
@@ -30,9 +31,14 @@ func isRueidisErrorReply(err error) bool {
 type rueidisNode struct{ client rueidis.Client }
 
 func connectRueidis(address string, isReader bool) (nodeClient, error) {
+	var hasDialed atomic.Bool
 	client, err := rueidis.NewClient(rueidis.ClientOption{
 		InitAddress: []string{address},
 		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, _ *tls.Config) (net.Conn, error) {
+			// rueidis would replace a closed connection by one without READONLY. An error makes the store replace the client.
+			if hasDialed.Swap(true) {
+				return nil, net.ErrClosed
+			}
 			return dialNode(ctx, address)
 		},
 		ForceSingleClient: true,

@@ -77,11 +77,11 @@ func (s *store) Close() error {
 	return nil
 }
 
-// parseDecision trusts only NOKEY and IDCONFLICT to mean "not applied". Any other error, such as
+// parseDecision trusts only NOKEY, BADVALUE and IDCONFLICT to mean "not applied". Any other error, such as
 // OOM, describes the last attempt alone, and an earlier one may have succeeded.
 func parseDecision(reply any, err error) (Decision, error) {
 	if err != nil {
-		if code, _, _ := strings.Cut(err.Error(), " "); code != "NOKEY" && code != "IDCONFLICT" {
+		if code, _, _ := strings.Cut(err.Error(), " "); code != "NOKEY" && code != "BADVALUE" && code != "IDCONFLICT" {
 			err = fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
 		}
 		return Decision{}, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -35,6 +36,7 @@ type mockNode struct {
 	script     atomic.Value
 	slotMap    atomic.Value
 	resetCount atomic.Int64 // of connections that had sent a debit
+	sockets    sync.Map     // the keys are net.Conn
 }
 
 // startMockShard returns nodes whose slot maps list them in order.
@@ -83,10 +85,17 @@ func (n *mockNode) setMembers(members ...*mockNode) {
 	n.slotMap.Store(encoded)
 }
 
+func (n *mockNode) closeSockets() {
+	for socket := range n.sockets.Range {
+		socket.(net.Conn).Close()
+	}
+}
+
 func (n *mockNode) serveConnection(socket net.Conn) {
 	defer socket.Close()
+	n.sockets.Store(socket, nil)
 	var reader respconn.Reader
-	var isSilent, hasDebit, hasRefused bool
+	var isSilent, hasDebit, hasRefused, isReadOnly bool
 	for {
 		requests, err := reader.ReadReplies(socket)
 		if err != nil {
@@ -103,6 +112,9 @@ func (n *mockNode) serveConnection(socket net.Conn) {
 			result := "-TRYAGAIN an earlier write was refused\r\n"
 			if !hasRefused || !isDebit(command) {
 				result = n.executeCommand(command)
+			}
+			if isReadOnly = isReadOnly || command[0] == "READONLY"; command[0] == "GET" && !isReadOnly {
+				result = "-ERR a follower would redirect this read, because READONLY is missing\r\n"
 			}
 			if result == closeConnection {
 				return

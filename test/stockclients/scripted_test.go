@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -170,6 +171,19 @@ func TestCloseLeavesAPendingDebitUnknown(t *testing.T) {
 	})
 }
 
+func TestOnlyRememberedErrorsSettleADebit(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		for code, isUnknown := range map[string]bool{"NOKEY": false, "BADVALUE": false, "IDCONFLICT": false, "OOM": true, "ERR": true} {
+			node.setDebitScript(func([]string) string { return "-" + code + " the cause\r\n" })
+			_, err := s.Debit(testcluster.NewContext(t), "card", 10, "swipe")
+			require.ErrorContains(t, err, "the cause")
+			require.Equal(t, isUnknown, strings.Contains(err.Error(), "outcome unknown"), err)
+		}
+	})
+}
+
 func TestRemainingBalanceIsExact(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
@@ -210,6 +224,16 @@ func TestCallsLeaveAFailedLeaderThatTheSlotMapStillNames(t *testing.T) {
 			nodes[0].setResult(result)
 			requireApproval(t, openStore(nodes[1]), 90)
 		}
+	})
+}
+
+func TestReadOnlyIsSentAgainAfterAnIdleConnectionCloses(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		node.closeSockets()
+		time.Sleep(100 * time.Millisecond) // lets the library see the end while no command is pending
+		requireRead(t, s)
 	})
 }
 

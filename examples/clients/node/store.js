@@ -65,7 +65,7 @@ export async function openStore(library, addresses) {
       return parseDecision(await retryCall(signal, () => slotMap.findNodes(key), isFinal, (address) => writers.executeCommand(address, command, checkDeadline)));
     } catch (/** @type {any} */ error) {
       // Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
-      throw /^(NOKEY|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
+      throw /^(NOKEY|BADVALUE|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
     }
   }
 

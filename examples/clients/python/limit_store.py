@@ -259,7 +259,7 @@ class LimitStore:
             approved, remaining = self._execute_command(min(timeout_seconds, MAX_DEBIT_DURATION_SECONDS), "DEBIT", key, amount, request_id)
         except Exception as error:
             # Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
-            if str(error).startswith(("NOKEY ", "IDCONFLICT ")):
+            if str(error).startswith(("NOKEY ", "BADVALUE ", "IDCONFLICT ")):
                 raise
             raise UnknownOutcomeError(f"outcome unknown: {error}") from error
         return Decision(approved == 1, remaining)
