@@ -73,7 +73,8 @@ func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 		defer c.shard.runLocked(c.route.HandleProgress)
 		return client.options.DialConnection(ctx, address)
 	}}
-	err := client.connectVerified(ctx, &verified, c.shard.index)
+	identity, err := client.connectVerified(ctx, &verified, c.shard.index)
+	c.shard.runLocked(func() { c.route.RecordIdentity(identity) })
 	return verified.DetachSocket(), err
 }
 
@@ -150,7 +151,7 @@ func (c *connection) matchReplies(replies []Reply, completions []completion) []c
 		}
 		result := completion{request: routed.Payload, reply: *reply}
 		if reply.Kind == resp.KindError {
-			// NOKEY and IDCONFLICT are decided by the log and hold for every attempt. Any other error
+			// NOKEY, BADVALUE and IDCONFLICT are decided by the log and hold for every attempt. Any other error
 			// may have been raised before the log, and then says nothing about an earlier attempt.
 			cause := &ServerError{Message: string(reply.Bytes)}
 			result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil

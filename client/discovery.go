@@ -33,7 +33,7 @@ func startQueries[T any](ctx context.Context, c *Client, addresses []string, que
 			connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
 			defer connection.Close()
 			var value T
-			err := c.connectVerified(ctx, &connection, routing.AnyShard)
+			_, err := c.connectVerified(ctx, &connection, routing.AnyShard)
 			if err == nil {
 				value, err = query(ctx, &connection)
 			}

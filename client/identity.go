@@ -11,12 +11,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// connectVerified opens connection unless it is open, and verifies that the node belongs to the client's
+// connectVerified opens connection, and verifies that the node belongs to the client's
 // cluster and to shardIndex. An address proves neither, since hosts and ports are reused.
-func (c *Client) connectVerified(ctx context.Context, connection *respconn.Conn, shardIndex int) error {
-	if connection.IsOpen() {
-		return nil
-	}
+func (c *Client) connectVerified(ctx context.Context, connection *respconn.Conn, shardIndex int) (routing.Identity, error) {
 	identity, err := fetchIdentity(ctx, connection)
 	if err == nil {
 		err = c.verifier.VerifyIdentity(identity, shardIndex)
@@ -28,7 +25,7 @@ func (c *Client) connectVerified(ctx context.Context, connection *respconn.Conn,
 	if err != nil {
 		connection.Close()
 	}
-	return err
+	return identity, err
 }
 
 func fetchIdentity(ctx context.Context, connection *respconn.Conn) (routing.Identity, error) {

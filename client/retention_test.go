@@ -1,7 +1,12 @@
 package client
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +14,8 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
@@ -51,4 +58,55 @@ func TestRequestIDOutlastsARetentionThatIsTooShort(t *testing.T) {
 	actual, err := client.DebitWithID(ctx, "card", 30, "swipe")
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+// holdingSocket is a proxy that holds a debit, and keeps its connection to the node when the client closes.
+type holdingSocket struct {
+	net.Conn
+	held      atomic.Pointer[[]byte]
+	onHolding func(*holdingSocket)
+}
+
+func (s *holdingSocket) Write(data []byte) (int, error) {
+	if !bytes.Contains(data, []byte("DEBIT")) {
+		return s.Conn.Write(data)
+	}
+	s.held.Store(new(bytes.Clone(data)))
+	s.onHolding(s)
+	return len(data), nil
+}
+
+func (s *holdingSocket) Close() error {
+	if s.held.Load() == nil {
+		return s.Conn.Close()
+	}
+	return s.SetReadDeadline(time.Now())
+}
+
+func TestNodeRefusesADebitThatArrivesAfterItsCallHasEnded(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.NewContext(t)
+	observer := dialCluster(t, cluster)
+	require.NoError(t, observer.Set(ctx, "card", []byte("100")))
+	var holder atomic.Pointer[holdingSocket]
+	const retryTimeout = time.Second
+	client, err := Dial(ctx, Options{Addresses: cluster.GetAddresses(), RetryTimeout: retryTimeout, DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := respconn.DialTCP(ctx, address)
+		return &holdingSocket{Conn: socket, onHolding: holder.Store}, err
+	}})
+	require.NoError(t, err)
+	for holder.Load() == nil {
+		_, err = client.Debit(ctx, "card", 30)
+		require.ErrorIs(t, err, ErrRetryTimeout)
+	}
+	client.Close()
+	time.Sleep(retryTimeout + routing.WriteTimeout)
+
+	socket := holder.Load().Conn
+	defer socket.Close()
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(testcluster.Timeout)))
+	_, err = socket.Write(resp.AppendCommand(*holder.Load().held.Load(), "QUIT"))
+	require.NoError(t, err)
+	_, err = io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Equal(t, []any{int64(100), true, nil}, listResults(observer.GetInteger(ctx, "card")))
 }

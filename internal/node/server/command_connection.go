@@ -38,6 +38,7 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.version, c.mode, c.name = resp.Version2, modeNormal, ""
+	c.deadlineMilliseconds = 0
 	c.session.SetFollowerReads(false)
 	c.session.ResetLeaseReads()
 	if c.server.admission != nil {

@@ -82,6 +82,7 @@ func (s *Server) listInfoSections() []infoSection {
 		{"Cluster", []infoField{
 			{"cluster_enabled", 1}, {"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
 			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
+			{"clock_ms", readDeadlineClock()},
 			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()},
 		}},
 		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())}}},

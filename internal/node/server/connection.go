@@ -19,6 +19,8 @@ type connection struct {
 	session session.Session
 	version resp.Version
 	mode    connectionMode
+	// deadlineMilliseconds is the argument of the last CLIENT DEADLINE, or 0.
+	deadlineMilliseconds int64
 
 	// role is valid while users equals the server's. Both are nil unless the cluster is secured.
 	users   *security.Users

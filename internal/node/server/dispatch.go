@@ -86,6 +86,9 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 			return err
 		}
 	}
+	if err := c.checkDeadline(write); err != nil {
+		return err
+	}
 	if !s.slots.Contains(keySlot) {
 		target := s.chooseMaster(slot.FindShard(keySlot, s.options.Cluster.ShardCount))
 		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)

@@ -138,6 +138,7 @@ func init() {
 			{name: "setinfo", arity: 4, answer: answerOK},
 			{name: "info", arity: 2, answer: answerClientInfo},
 			{name: "lease", arity: 3, answer: answerClientLease},
+			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
 		}},

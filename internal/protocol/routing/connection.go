@@ -29,6 +29,7 @@ type Connection[P any] struct {
 	hedgedCount   int // requests, from the first, that need no further copy
 	wait          waitMeter
 	lease         connectionLease
+	deadline      nodeDeadline
 	commands      fifo.Queue[command]
 	onOpen        func() // may be nil
 	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.

@@ -31,3 +31,23 @@ func TestLateAttemptOfADebitEndsWithItsConnection(t *testing.T) {
 	s.advanceClock(time.Second)
 	require.True(t, debit.isEnded)
 }
+
+// convertToNodeTime models a clock that has another origin and runs 1% slow.
+func convertToNodeTime(hostTime time.Duration) time.Duration {
+	return time.Hour + hostTime - hostTime/100
+}
+
+func TestNodeDeadlineIsNeverLateAndAtMostSlightlyEarly(t *testing.T) {
+	s := newFakeShard(t, DefaultRetryTimeout)
+	s.submitRequest(PlainWrite)
+	socket := s.leader.sockets[0]
+	socket.connection.RecordIdentity(Identity{clockMilliseconds: convertToNodeTime(s.now).Milliseconds()})
+	for _, idleDuration := range []time.Duration{time.Second, 59500 * time.Millisecond, 10 * time.Minute} {
+		s.advanceClock(idleDuration)
+		previousCount, limit := len(socket.deadlines), s.now+DefaultRetryTimeout+WriteTimeout
+		s.submitRequest(DeduplicatedWrite)
+		s.submitRequest(DeduplicatedWrite)
+		require.Len(t, socket.deadlines, previousCount+1)
+		require.IsIncreasing(t, []time.Duration{convertToNodeTime(limit - 3*time.Second), socket.deadlines[previousCount], convertToNodeTime(limit)})
+	}
+}

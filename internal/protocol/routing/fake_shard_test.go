@@ -53,6 +53,7 @@ type fakeRequest struct {
 }
 
 type fakeSocket struct {
+	deadlines                      []time.Duration // of CLIENT DEADLINE, on the node's clock
 	shard                          *fakeShard
 	node                           *fakeNode
 	connection                     *Connection[int]
@@ -190,6 +191,11 @@ func (s *fakeSocket) SendCommand(arguments ...string) {
 	switch {
 	case arguments[0] == "EXISTS":
 		reply = s.executeRequest(Read)
+	case arguments[0] == "CLIENT" && arguments[1] == "DEADLINE":
+		deadline, err := time.ParseDuration(arguments[2] + "ms")
+		require.NoError(s.shard.t, err)
+		s.deadlines = append(s.deadlines, deadline)
+		reply = resp.Reply{Kind: resp.KindInteger, Integer: convertToNodeTime(s.shard.now).Milliseconds()}
 	case arguments[0] == "READONLY":
 		s.isReadOnly = true
 	case s.shard.isRedis:

@@ -34,6 +34,8 @@ type Identity struct {
 	origin string
 	// backupSource is the ComputeSourceID of the cluster whose backup was restored into the shard, or 0.
 	backupSource uint64
+	// clockMilliseconds is a reading of the clock of CLIENT DEADLINE, or 0 if the node lacks that command.
+	clockMilliseconds int64
 }
 
 // ListIdentityArguments returns the command whose reply ParseIdentity decodes.
@@ -52,6 +54,9 @@ func ParseIdentity(reply resp.Reply) (Identity, error) {
 	var err error
 	if identity.backupSource, err = strconv.ParseUint(cmp.Or(fields["backup_source"], "0"), 16, 64); err != nil {
 		return Identity{}, fmt.Errorf("backup_source in INFO: %w", err)
+	}
+	if identity.clockMilliseconds, err = strconv.ParseInt(cmp.Or(fields["clock_ms"], "0"), 10, 64); err != nil {
+		return Identity{}, fmt.Errorf("clock_ms in INFO: %w", err)
 	}
 	return identity, nil
 }

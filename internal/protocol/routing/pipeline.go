@@ -121,6 +121,7 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 				isPrepared = true
 				c.prepareReads()
 			}
+			c.prepareDeadline(queue.Peek())
 			c.socket.SendRequest(queue.Peek())
 			c.inFlight.Push(queue.Pop())
 		}

@@ -94,6 +94,7 @@ func (r *Router[P]) SetMembers(addresses []string) { r.locator.SetMembers(addres
 func (r *Router[P]) CheckTimeouts() {
 	isSuspected, isTimedOut := r.reads.replica != nil, false
 	for _, c := range slices.Backward(r.connections) { // a connection may remove itself
+		c.refreshNodeTime()
 		if c.checkSilence(); c.isActive {
 			isSuspected, isTimedOut = isSuspected || c.isSilent(), isTimedOut || c.isTimedOut()
 		}

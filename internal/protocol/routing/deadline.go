@@ -1,0 +1,65 @@
+package routing
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+const (
+	// deadlineGranularity lets the debits of one second share a CLIENT DEADLINE.
+	deadlineGranularity = time.Second
+	// The node's clock is assumed to run slower than the host's by one part in driftDivisor.
+	driftDivisor = 50
+	// maxReadingAge bounds the time that this assumption takes from a deadline on an idle connection.
+	maxReadingAge = time.Minute
+)
+
+// nodeDeadline makes the node refuse a DEBIT or CREDIT that arrives too late. Only the node can: a proxy may
+// hold a request after its connection has closed, and this process may pause just before it writes one.
+type nodeDeadline struct {
+	// nodeTime is a reading of the node's clock that had arrived by receiveTime, or 0 if the node has no CLIENT DEADLINE.
+	nodeTime, receiveTime time.Duration
+	// current is the last deadline that was sent, on the host's clock.
+	current time.Duration
+}
+
+// RecordIdentity takes the identity that the node has just stated on this connection. Without it, no deadlines are sent.
+func (c *Connection[P]) RecordIdentity(node Identity) { c.recordNodeTime(node.clockMilliseconds) }
+
+func (c *Connection[P]) recordNodeTime(milliseconds int64) {
+	c.deadline.nodeTime, c.deadline.receiveTime = time.Duration(milliseconds)*time.Millisecond, c.router.host.ReadClock()
+}
+
+// prepareDeadline precedes each attempt of request.
+func (c *Connection[P]) prepareDeadline(request *Request[P]) {
+	if request.Class != DeduplicatedWrite || c.deadline.nodeTime == 0 {
+		return
+	}
+	if deadline := (request.StartTime + c.pipeline.RetryTimeout + WriteTimeout).Truncate(deadlineGranularity); deadline != c.deadline.current {
+		c.sendDeadline(deadline)
+	}
+}
+
+// refreshNodeTime runs every MonitorInterval.
+func (c *Connection[P]) refreshNodeTime() {
+	if c.pipeline != &c.router.writes || !c.isActive || c.isWaiting() || c.deadline.nodeTime == 0 {
+		return
+	}
+	if now := c.router.host.ReadClock(); now-c.deadline.receiveTime >= maxReadingAge {
+		c.sendDeadline(now)
+	}
+}
+
+// sendDeadline errs on the early side, because the node read its clock before receiveTime.
+func (c *Connection[P]) sendDeadline(deadline time.Duration) {
+	c.deadline.current = deadline
+	interval := deadline - c.deadline.receiveTime
+	nodeTime := c.deadline.nodeTime + interval - interval/driftDivisor
+	c.sendCommand(func(reply resp.Reply) {
+		if reply.Kind == resp.KindInteger {
+			c.recordNodeTime(reply.Integer)
+		}
+	}, "CLIENT", "DEADLINE", strconv.FormatInt(nodeTime.Milliseconds(), 10))
+}
