@@ -42,9 +42,11 @@ type connection struct {
 	isResumed bool
 
 	keptInputSize, trackedSize int
+	// awaitsInputSpace and hasInputSpace describe the reservation for a large incomplete request.
+	awaitsInputSpace, hasInputSpace bool
 	// lastBlockedTime is when the connection was last found at its limit of unread replies.
 	lastBlockedTime time.Time
-	// lastDrainTime is when, at that limit, the unsent size last changed, to lastUnsentSize.
+	// lastDrainTime is when, at that limit, the untransmitted size last changed, to lastUnsentSize.
 	lastDrainTime  time.Time
 	lastUnsentSize int
 
@@ -78,6 +80,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 	}
 	c.keptInputSize = len(input) - consumed
 	c.session.FinishInput(len(input), c.keptInputSize, c.isPaused)
+	c.limitPartialInput(consumed)
 	c.advanceQueue()
 	return consumed
 }
@@ -121,7 +124,7 @@ func (c *connection) resumeInput() {
 }
 
 func (c *connection) isFull() bool {
-	return c.session.IsFull() || c.IsOutputFull()
+	return c.session.IsFull() || c.IsOutputFull() || c.hasWriteBacklog()
 }
 
 // GetInputDelay implements session.Connection.
@@ -147,12 +150,12 @@ func (c *connection) advanceQueue() {
 	if !c.session.IsClosed() {
 		c.session.RunQueue()
 		switch {
-		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()):
+		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()) && !c.waitForTransmission():
 			c.closeAfterReplies()
 		case c.IsOutputFull():
 			c.pauseInput() // The loop calls HandleDrain only during a pause.
 			c.checkUnreadReplies()
-		case c.isPaused && !c.isFull() && !c.isSuspended:
+		case c.isPaused && !c.isFull() && !c.isSuspended && !c.awaitsInputSpace:
 			c.resumeInput()
 		}
 	}
@@ -199,6 +202,16 @@ func (c *connection) dropRequests() {
 	c.session.Close()
 }
 
+// waitForTransmission reports whether the close must wait, because its timeout would discard the replies of a client
+// that reads them later.
+func (c *connection) waitForTransmission() bool {
+	if c.role == roleConnect || c.socket.CountUntransmitted() < eventloop.BulkSize {
+		return false
+	}
+	c.SchedulePoll()
+	return true
+}
+
 func (c *connection) closeAfterReplies() {
 	c.dropRequests()
 	c.socket.CloseAfterFlush()
@@ -222,6 +235,7 @@ func (c *connection) HandleClose(err error) {
 	}
 	c.dropRequests()
 	c.keptInputSize = 0
+	c.releaseInputSpace()
 	c.trackMemory()
 	c.server.counters.ConnectedClients--
 }

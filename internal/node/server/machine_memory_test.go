@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,4 +59,15 @@ func TestExactRetentionFollowsTheFeatureVersion(t *testing.T) {
 		require.NoError(t, kv.DecodeCommand(encoded, &command))
 		require.Equal(t, expected, command.HasExactRetention, "feature version %d", version)
 	}
+}
+
+func TestRetentionIsThatOfTheShardPlusTheGainOfLogTime(t *testing.T) {
+	h := startHarness(t, func(options *Options) { options.GetRetention = func() time.Duration { return 7 * time.Hour } })
+	h.connectClient().sendCommands("DEBIT b 1 id")
+	h.waitForProposals(1)
+	var encoded []byte
+	h.callOnLoop(func() { encoded = h.replica.proposals[0].command })
+	var command kv.Command
+	require.NoError(t, kv.DecodeCommand(encoded, &command))
+	require.Equal(t, 7*time.Hour+h.server.options.Cluster.Timing.ComputeMaxLogTimeGain(), command.Retention)
 }

@@ -12,8 +12,10 @@ import (
 // requestOverhead approximates the memory of a queued request apart from its bytes.
 const requestOverhead = 256
 
+func (s *Server) isMemoryScarce() bool { return s.counters.BufferBytes > s.options.MaxBufferMemory/2 }
+
 func (s *Server) getUnreadReplyLimit() int {
-	if s.counters.BufferBytes > s.options.MaxBufferMemory/2 {
+	if s.isMemoryScarce() {
 		return reducedUnreadReplySize
 	}
 	return MaxUnreadReplySize
@@ -36,7 +38,7 @@ func (c *connection) IsOutputFull() bool {
 func (c *connection) checkUnreadReplies() {
 	c.SchedulePoll() // The loop sends output without notice.
 	now := time.Now()
-	unsentSize := c.socket.CountUnsent()
+	unsentSize := c.socket.CountUntransmitted()
 	if unsentSize != c.lastUnsentSize || now.Sub(c.lastBlockedTime) > UnreadReplyTimeout/2 {
 		c.lastUnsentSize, c.lastDrainTime = unsentSize, now
 	}
@@ -61,11 +63,12 @@ func (c *connection) logEviction(cause string) {
 // trackMemory updates the connection's share of Counters.BufferBytes. The share can shrink without
 // notice, so a connection that has one is queued for refreshTrackedMemory.
 func (c *connection) trackMemory() {
-	size := c.keptInputSize + c.session.GetQueuedSize() + c.session.CountRequests()*requestOverhead + c.socket.CountUnsent() + c.socket.MeasureSendQueue()
+	size := c.keptInputSize + c.session.GetQueuedSize() + c.session.CountRequests()*requestOverhead + c.socket.CountUntransmitted()
 	if size -= untrackedBufferSize; size < 0 || c.isEvicted {
 		size = 0
 	}
 	c.server.counters.BufferBytes += size - c.trackedSize
+	c.socket.GetLoop().SetMemoryScarce(c.server.isMemoryScarce())
 	if c.trackedSize = size; size > 0 && !c.isTracked {
 		c.isTracked = true
 		c.server.tracked.Push(c)
@@ -107,7 +110,7 @@ func (s *Server) evictConnections() {
 
 // evictConnection frees the connection's memory. It sends an error only if no other reply is due before it.
 func (c *connection) evictConnection(cause string) {
-	if !c.session.IsClosed() && c.session.IsEmpty() && c.socket.CountUnsent()+c.socket.MeasureSendQueue() < untrackedBufferSize/2 {
+	if !c.session.IsClosed() && c.session.IsEmpty() && c.socket.CountUntransmitted() < untrackedBufferSize/2 {
 		c.closeWithLimitError(cause)
 	} else {
 		c.logEviction(cause)

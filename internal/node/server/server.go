@@ -98,6 +98,10 @@ type Server struct {
 	nextPollTime      time.Time
 	// suspended connections wait for a new quota, and tracked ones have a share of Counters.BufferBytes.
 	suspended, tracked fifo.Queue[*connection]
+	// inputWaiters wait for a share of reservedInputSize. admitLargeBuffer last succeeded at largeBufferTime.
+	inputWaiters      fifo.Queue[*connection]
+	reservedInputSize int
+	largeBufferTime   time.Time
 	// iteration numbers the calls of Process.
 	iteration uint64
 
@@ -203,6 +207,7 @@ func (s *Server) Process() time.Duration {
 		s.refreshTrackedMemory()
 	}
 	s.verifyLogins()
+	s.grantInputSpace()
 	s.sessions.AdmitThrottledWrites()
 	s.resumeConnections()
 	for _, c := range s.scheduled { // advance schedules nothing
@@ -225,7 +230,7 @@ func (s *Server) Process() time.Duration {
 // would otherwise disable FinishIdleIteration for a whole pollInterval.
 func (s *Server) cancelIdlePolls() {
 	for index, c := range slices.Backward(s.polled) {
-		if !c.session.IsEmpty() || c.isPaused || c.session.HasRefusedWrite() {
+		if !c.session.IsEmpty() || c.isPaused || c.isEnding || c.session.HasRefusedWrite() {
 			return
 		}
 		c.isPolled, s.polled = false, slices.Delete(s.polled, index, index+1)
