@@ -196,3 +196,20 @@ func TestFollowersAnswerReadsAfterHandoverIntoStalledDisks(t *testing.T) {
 		require.True(t, c.runUntil(c.settings.RequestTimeout, func() bool { return isAnswered }), "seed %d", c.seed)
 	})
 }
+
+func TestReleaseDoesNotOvertakeTheLastEntries(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		if len(c.nodes) < 5 {
+			return
+		}
+		followers := c.listOtherNodes(leader)
+		target, near := followers[0], followers[1]
+		followers[2].endProcess(exitPowerLoss, never)
+		c.startIncrements(100 * time.Millisecond)
+		leader.slowDownFor(slowdown{linkDelay: 220 * time.Millisecond}, never)
+		c.links[leader.id][near.id], c.links[near.id][leader.id] = link{}, link{}
+		c.runFor(time.Second)
+		leader.postTask(func() { require.NoError(t, leader.process.replica.TransferLeadership(target.id)) })
+		require.Equal(t, target.id, c.requireSuccessor(t, leader, c.scaleTimeout(1)).id, "seed %d", c.seed)
+	})
+}

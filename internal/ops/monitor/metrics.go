@@ -89,7 +89,8 @@ var counterMetrics = []struct {
 
 var releaseCauses = map[raft.EventKind]string{
 	raft.EventReleaseForTransfer: "transfer", raft.EventReleaseWithoutQuorum: "no_quorum",
-	raft.EventReleaseOnHigherTerm: "higher_term", raft.EventReleaseAfterCrash: "crash",
+	raft.EventReleaseOnHigherTerm: "higher_term", raft.EventReleaseAfterCrash: "crash", raft.EventReleaseOnRemoval: "removal",
+	leadership.EventReleaseOnCommitStall: "commit_stall", leadership.EventReleaseOnStop: "stop",
 }
 
 // exportedEvents are always written, because increase() misses the first sample of a new series.

@@ -35,8 +35,6 @@ type LeaderView struct {
 	// RoundTrip, to a majority, and DiskLatency are the two parts of this node's latency.
 	RoundTrip, DiskLatency time.Duration
 	LastIndex, CommitIndex Index
-	// ProgressTime is when a voter last came closer to an entry that reads wait for.
-	ProgressTime clock.Instant
 }
 
 // GetLeaderView describes this node, which must lead.
@@ -47,7 +45,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.computeQuorumTimeout() || c.isClockTooSlow(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
-		CommitIndex: c.log.commit, ProgressTime: c.leader.progressTime,
+		CommitIndex: c.log.commit,
 	}
 }
 
