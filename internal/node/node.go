@@ -224,6 +224,9 @@ func (n *node) startReplica() error {
 		RebalanceDelay:        cluster.RebalanceDelay,
 		GetConnectionAge:      n.network.getConnectionAge,
 	})
+	if cluster.ShardCount > 1 {
+		n.replica.AwaitOrigin()
+	}
 	n.server = server.New(server.Options{
 		Cluster:       cluster,
 		ID:            n.self.ID,

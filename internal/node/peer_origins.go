@@ -19,26 +19,31 @@ type peerOrigin struct {
 	origin  raft.HistoryID
 }
 
-// checkOrigin returns raft.ErrForeignHistory if no other shard has the origin of a node of shard, and either two
-// shards or most of the known nodes contradict it. One machine on the wrong directory never suffices.
-func (p peerOrigins) checkOrigin(shard int, origin raft.HistoryID) error {
+// checkOrigin returns raft.ErrForeignHistory if no other shard has the origin of self, and either two shards or most
+// of the known nodes contradict it. A node has few peers in other shards, which may all be on machines with the wrong
+// directories. So those machines must include its own, or be at least quorum and more than the ones that agree.
+func (p peerOrigins) checkOrigin(self peerOrigin, quorum int) error {
 	agreeingCount, otherCount, otherShards, otherMachines := 1, 0, map[int]bool{}, map[string]bool{}
 	for _, peer := range p {
 		switch {
-		case peer.origin != origin:
+		case peer.origin != self.origin:
 			otherCount++
 			otherShards[peer.shard], otherMachines[peer.machine] = true, true
-		case peer.shard != shard:
+		case peer.shard != self.shard:
 			return nil
 		default:
+			// The nodes of a shard are on different machines.
 			agreeingCount++
 		}
 	}
-	if delete(otherShards, shard); len(otherMachines) < 2 || len(otherShards) == 0 || len(otherShards) == 1 && otherCount <= agreeingCount {
+	delete(otherShards, self.shard)
+	hasEnoughNodes := len(otherShards) > 1 || len(otherShards) == 1 && otherCount > agreeingCount
+	hasEnoughMachines := len(otherMachines) > 1 && (otherMachines[self.machine] || len(otherMachines) >= max(quorum, agreeingCount+1))
+	if !hasEnoughNodes || !hasEnoughMachines {
 		return nil
 	}
 	return fmt.Errorf("%w: the other shards do not have the origin ID %v, so the data is from another init or restore: "+
-		"start the node on its own directory or an empty one", raft.ErrForeignHistory, origin)
+		"start the node on its own directory or an empty one", raft.ErrForeignHistory, self.origin)
 }
 
 // announceOrigin tells peer the origin of a node that is not empty. Hints would not suffice, because none exists before the first election.
@@ -49,6 +54,9 @@ func (n *network) announceOrigin(peer raft.NodeID) {
 }
 
 func (n *network) recordPeerOrigin(peer topology.Node, origin raft.HistoryID) {
+	if peer.Shard != n.node.self.Shard && origin == n.node.replica.GetHistory().Origin {
+		n.node.replica.ConfirmOrigin()
+	}
 	if stated := (peerOrigin{peer.Shard, peer.Machine, origin}); n.peerOrigins[peer.ID] != stated {
 		n.peerOrigins[peer.ID] = stated
 		n.compareOrigins()
@@ -57,6 +65,7 @@ func (n *network) recordPeerOrigin(peer topology.Node, origin raft.HistoryID) {
 
 func (n *network) compareOrigins() {
 	if replica := n.node.replica; replica.GetRoute().Term > 0 {
-		replica.SetForeignOrigin(n.peerOrigins.checkOrigin(n.node.self.Shard, replica.GetHistory().Origin))
+		self := peerOrigin{n.node.self.Shard, n.node.self.Machine, replica.GetHistory().Origin}
+		replica.SetForeignOrigin(n.peerOrigins.checkOrigin(self, raft.ComputeQuorum(n.node.members.getLayout().CountVoters())))
 	}
 }

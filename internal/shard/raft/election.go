@@ -199,7 +199,7 @@ func (c *Core) getCampaignTime() clock.Instant {
 			start = start.Add(c.scaleTimeout(avoidedDelayDivisor))
 		}
 	}
-	return max(start, c.election.waitUntil)
+	return max(start, c.election.waitUntil, c.getOriginDeadline())
 }
 
 // advanceElection moves a node that does not lead through pre-vote and vote to leadership.

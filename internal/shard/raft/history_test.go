@@ -113,3 +113,21 @@ func TestLaterEpochAffectsANodeOnlyOnceAMemberHasItsLog(t *testing.T) {
 		})
 	}
 }
+
+func TestStartedNodeCampaignsOnlyAfterTheWaitForItsOrigin(t *testing.T) {
+	state, timing := HardState{Term: 3, History: History{Origin: 1}}, NewDefaultTiming()
+	for _, isConfirmed := range []bool{false, true} {
+		core := New(Config{ID: 1, Members: Membership{{ID: 1}}, Timing: timing}, state, clock.Reading{})
+		core.AwaitOrigin()
+		core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+		core.AdvanceTimers(clock.Reading{})
+		require.Equal(t, RoleFollower, core.GetStatus().Role)
+		now := clock.Reading{Raw: clock.Instant(timing.ElectionTimeout / 2)}
+		if isConfirmed {
+			core.ConfirmOrigin()
+			now = clock.Reading{}
+		}
+		core.AdvanceTimers(now)
+		require.Equal(t, RoleCandidate, core.GetStatus().Role)
+	}
+}

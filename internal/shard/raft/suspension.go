@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // A node is suspended while it has evidence that its directory is not the shard's current one, although
@@ -22,6 +24,8 @@ type suspension struct {
 	laterEpochs map[NodeID]Epoch
 	// originCause is that of SetForeignOrigin.
 	originCause error
+	// originDeadline, unless nil, ends the wait of AwaitOrigin.
+	originDeadline *clock.Instant
 }
 
 func (c *Core) isSuspended() bool {
@@ -45,6 +49,24 @@ func (c *Core) SetForeignOrigin(cause error) {
 		c.beginSuspension(None)
 	}
 	c.directory.suspension.originCause = cause
+}
+
+// AwaitOrigin delays the campaign of a node that has started with data until ConfirmOrigin, for at most half an
+// election timeout. A shard on foreign directories would otherwise serve before it has heard the others.
+func (c *Core) AwaitOrigin() {
+	if c.state.Term > 0 {
+		c.directory.suspension.originDeadline = new(c.now.Raw.Add(c.scaleTimeout(2)))
+	}
+}
+
+// ConfirmOrigin reports that a node of another shard has this node's origin.
+func (c *Core) ConfirmOrigin() { c.directory.suspension.originDeadline = nil }
+
+func (c *Core) getOriginDeadline() clock.Instant {
+	if deadline := c.directory.suspension.originDeadline; deadline != nil {
+		return *deadline
+	}
+	return beginning
 }
 
 func (c *Core) recordLaterEpoch(peer NodeID, epoch Epoch) {

@@ -29,6 +29,12 @@ func (s *Status) GetHistory() raft.History {
 // SetForeignOrigin is that of raft.Core.
 func (r *Replica) SetForeignOrigin(cause error) { r.core.SetForeignOrigin(cause) }
 
+// AwaitOrigin is that of raft.Core.
+func (r *Replica) AwaitOrigin() { r.core.AwaitOrigin() }
+
+// ConfirmOrigin is that of raft.Core.
+func (r *Replica) ConfirmOrigin() { r.core.ConfirmOrigin() }
+
 // admitHistory reports whether message may be handled, and records the cause of a refusal.
 func (r *Replica) admitHistory(message *raft.Message) bool {
 	isAdmitted, cause := r.core.AdmitMessage(message)
