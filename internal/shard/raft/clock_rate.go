@@ -38,6 +38,7 @@ func (c *Core) checkClockRate(follower *progress, nonce uint64, sample driftSamp
 	case float64(longest) < minElapsed:
 		if check.fastIntervalCount++; check.fastIntervalCount == minFastIntervalCount {
 			c.renewLease()
+			c.emitEvent(EventDriftExceeded, follower.id)
 		}
 	case float64(shortest) >= minElapsed || shortest >= c.config.Timing.ElectionTimeout:
 		check.fastIntervalCount = 0

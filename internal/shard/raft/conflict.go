@@ -34,7 +34,7 @@ func (c *Core) CheckConflict() error {
 	}
 	local, remote := c.conflict.local, c.conflict.remote
 	return fmt.Errorf("%w: node %d has committed index %d of term %d, but leader %d has index %d of term %d; "+
-		"a volume was probably rolled back, and both nodes may hold acknowledged writes that the other lacks: see docs/backup.md",
+		"a volume was probably rolled back, and both nodes may hold acknowledged writes that the other lacks: see docs/backup.md#conflicting-histories",
 		ErrConflict, c.config.ID, local.Index, local.Term, c.conflict.leader, remote.Index, remote.Term)
 }
 

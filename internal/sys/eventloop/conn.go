@@ -238,6 +238,9 @@ func (c *Conn) readInput() {
 		buffer = buffer[:min(len(buffer), max(scarceReadSize, len(c.keptInput)))]
 	}
 	size, errno := receiveBytes(c.fd, buffer)
+	if size > 0 && c.priority == PriorityClient {
+		c.loop.readLatePeerInput()
+	}
 	if size == len(buffer) {
 		c.loop.hasPendingWork = true // The socket probably holds more.
 	}

@@ -86,10 +86,11 @@ type Loop struct {
 	// inputDelay is 0 except during a deferred read.
 	inputDelay time.Duration
 
-	peerConns    []*Conn
-	dirtyConns   [priorityCount][]*Conn
-	resumedConns []*Conn
-	closedConns  []*Conn
+	peerConns     []*Conn
+	latePeerInput latePeerInput
+	dirtyConns    [priorityCount][]*Conn
+	resumedConns  []*Conn
+	closedConns   []*Conn
 	// largeConns hold buffers above maxIdleBufferSize, which trimTimer frees once they are unused.
 	largeConns []*Conn
 	trimTimer  *Timer
@@ -220,6 +221,7 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
 			conn.readInput()
 		}
 	}
+	l.latePeerInput.wasRead = false
 	l.dispatchPriority(events, PriorityPeer)
 	l.dispatchPriority(events, priorityWatch)
 	if l.hasTasks.Load() {
@@ -229,7 +231,7 @@ func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
 	l.dispatchPriority(events, PriorityClient)
 	l.readDeferredInput()
 	l.presentResumedInput()
-	return isClientOnly
+	return isClientOnly && !l.latePeerInput.wasRead
 }
 
 func (l *Loop) dispatchPriority(events []unix.EpollEvent, priority Priority) {

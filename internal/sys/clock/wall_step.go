@@ -1,0 +1,34 @@
+package clock
+
+import "time"
+
+// minWallStep exceeds the delay that usually separates the two readings of time.Now.
+const minWallStep = 100 * time.Millisecond
+
+// WallStepDetector notices that the wall clock was set forward. A guest agent does that after a hypervisor
+// has stopped the machine, so the monotonic clocks may have stood still for as long. NTP slews the wall
+// clock and CLOCK_MONOTONIC alike, so only a step or a suspend changes their difference.
+type WallStepDetector struct {
+	readOffset func() time.Duration
+	offset     time.Duration
+}
+
+// NewWallStepDetector returns a detector for the host's clocks.
+func NewWallStepDetector() *WallStepDetector {
+	return &WallStepDetector{readOffset: readWallOffset, offset: readWallOffset()}
+}
+
+func readWallOffset() time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(processStart) - now.Sub(processStart)
+}
+
+// DetectStep reports whether the wall clock has stepped forward since the previous call.
+func (d *WallStepDetector) DetectStep() bool {
+	previous := d.offset
+	if d.offset = d.readOffset(); (d.offset - previous).Abs() >= minWallStep {
+		// The thread may have been preempted between its readings of the two clocks.
+		d.offset = d.readOffset()
+	}
+	return d.offset-previous >= minWallStep
+}
