@@ -15,6 +15,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const (
@@ -43,11 +44,11 @@ type memberStatus struct {
 	Status  *struct {
 		Metrics struct{ Events map[string]int }
 		Replica struct {
-			IsRecovering            bool   `json:"is_recovering"`
-			AppliedIndex            uint64 `json:"applied_index"`
-			SnapshotIndex           uint64 `json:"snapshot_index"`
-			FeatureVersion          int    `json:"feature_version"`
-			SupportedFeatureVersion int    `json:"supported_feature_version"`
+			IsRecovering            bool                `json:"is_recovering"`
+			AppliedIndex            uint64              `json:"applied_index"`
+			SnapshotIndex           uint64              `json:"snapshot_index"`
+			FeatureVersion          raft.FeatureVersion `json:"feature_version"`
+			SupportedFeatureVersion raft.FeatureVersion `json:"supported_feature_version"`
 			Divergences             []json.RawMessage
 		}
 	}
@@ -190,13 +191,20 @@ func (c *cluster) waitForCatchUp() {
 	})
 }
 
-// waitForNewestFeatureVersion waits until every member has committed the feature version that it supports.
-func (c *cluster) waitForNewestFeatureVersion() {
+// waitForSupportedFeatureVersion waits until all members, which run one build, have committed the feature version that it supports.
+func (c *cluster) waitForSupportedFeatureVersion() (version raft.FeatureVersion) {
 	c.t.Helper()
 	c.waitForMembers(func(_ int, member memberStatus) error {
-		if replica := member.Status.Replica; replica.FeatureVersion == releasedFeatureVersion || replica.FeatureVersion != replica.SupportedFeatureVersion {
-			return fmt.Errorf("feature_version is %d, and supported_feature_version is %d", replica.FeatureVersion, replica.SupportedFeatureVersion)
+		replica := member.Status.Replica
+		if version = replica.SupportedFeatureVersion; replica.FeatureVersion != version {
+			return fmt.Errorf("feature_version is %d, and supported_feature_version is %d", replica.FeatureVersion, version)
 		}
 		return nil
 	})
+	return version
+}
+
+func (c *cluster) waitForNewestFeatureVersion() {
+	c.t.Helper()
+	require.Equal(c.t, raft.NewestFeatureVersion, c.waitForSupportedFeatureVersion())
 }

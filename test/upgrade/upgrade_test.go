@@ -1,4 +1,4 @@
-// Package upgrade runs the previous release and this checkout together, as real processes.
+// Package upgrade runs an earlier release and this checkout together, as real processes.
 // Its tests are skipped unless LEASEKV_RELEASED_BINARY names the binary of that release.
 package upgrade
 
@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-)
 
-const releasedFeatureVersion = 0
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
 
 // compactLogs writes until every member has a snapshot, so that an empty node needs a snapshot transfer.
 func compactLogs(c *cluster, load *checkedLoad) {
@@ -72,6 +72,7 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 	released, current := getBinaries(t)
 	c := startCluster(t, released)
 	c.requireSuccess(released, "init")
+	releasedFeatureVersion := c.waitForSupportedFeatureVersion()
 	load := startLoad(c)
 	compactLogs(c, load)
 
@@ -120,6 +121,7 @@ func TestRestoreOfReleasedBackup(t *testing.T) {
 	released, current := getBinaries(t)
 	source := startCluster(t, released)
 	source.requireSuccess(released, "init")
+	releasedFeatureVersion := source.waitForSupportedFeatureVersion()
 	load := startLoad(source)
 	compactLogs(source, load)
 	load.stopWorkers()
@@ -130,8 +132,10 @@ func TestRestoreOfReleasedBackup(t *testing.T) {
 	}
 
 	target := startCluster(t, current)
-	_, err := target.runCommand(released, "restore", "--input", backupDirectory)
-	require.ErrorContains(t, err, "need a leasekv program at least as new as this node")
+	if releasedFeatureVersion == raft.FeatureVersionBase {
+		_, err := target.runCommand(released, "restore", "--input", backupDirectory)
+		require.ErrorContains(t, err, "need a leasekv program at least as new as this node")
+	}
 	target.requireSuccess(current, "restore", "--input", backupDirectory)
 	load.requireAccounts(target)
 	target.waitForNewestFeatureVersion()
