@@ -13,6 +13,6 @@
 **What remains cannot be fixed.** In one run the leader renews its lease, is cut off, and receives a `GET` 0.1 s later. In the other, it is stopped with all its clocks for 10 s in between. It observes the same in both.
 It must answer from its lease in the first, and the majority must continue in the second. The same holds if the peers' messages merely arrive after the request. The Go client and the read modes `client-lease` and `quorum` are not affected.
 
-**Tests.** `TestPeerInputPrecedesLaterRequestWithinIteration` and `TestWallStepIsReportedOnce`. A step of the wall clock was not tried on real processes.
+**Tests.** `TestPeerInputPrecedesLaterRequestWithinIteration` and `TestWallStepIsReportedOnce`. On real processes, the variants without a link fault pass, and those with a cut or a delay fail. A step of the wall clock was not tried on real processes.
 
 **Cost.** One `ppoll` for each read of a client's socket, and one reading of the wall clock for each lease check.

@@ -9,13 +9,16 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/sys/logqueue"
 )
 
 func newRootCommand() *cobra.Command {
@@ -70,12 +73,30 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), append(repeatableSignals, syscall.SIGINT)...)
 	signal.Notify(make(chan os.Signal, 1), repeatableSignals...)
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		for line := range strings.FieldsFuncSeq(err.Error(), func(character rune) bool { return character == '\n' }) {
-			fmt.Fprintln(os.Stderr, supervisor.ErrorPrefix+line)
-		}
-		os.Exit(1)
+	os.Exit(executeRootCommand(ctx))
+}
+
+func executeRootCommand(ctx context.Context) (exitStatus int) {
+	const logFlushTimeout = time.Second
+	root := newRootCommand()
+	command, _, _ := root.Find(os.Args[1:]) // ExecuteContext reports an unknown command.
+	if command.Name() != "status" {
+		// A closed output must not interrupt a server or a change of the cluster. It does end status --watch.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
+	if slices.Contains([]string{"node", "machine", "local"}, command.Name()) {
+		output := logqueue.NewWriter(os.Stderr)
+		defer output.WaitUntilEmpty(logFlushTimeout)
+		root.SetErr(output)
+	}
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	for line := range strings.FieldsFuncSeq(err.Error(), func(character rune) bool { return character == '\n' }) {
+		root.PrintErrln(supervisor.ErrorPrefix + line)
+	}
+	return 1
 }
 
 func newLogger(command *cobra.Command) *slog.Logger {
