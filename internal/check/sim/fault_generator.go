@@ -91,13 +91,10 @@ type faultGenerator struct {
 	writeProbability float64
 	// images holds an earlier state of each node's directory.
 	images map[*node]vfs.Image
-	// imagePromotionCounts holds the number of promotions that each image is known to include.
-	imagePromotionCounts map[*node]int
 }
 
 func newFaultGenerator(c *cluster) *faultGenerator {
 	i := &faultGenerator{workload: workload{cluster: c}, writeProbability: drawElement(c.random, 0, 0.3, 0.7, 1), images: map[*node]vfs.Image{}}
-	i.imagePromotionCounts = map[*node]int{}
 	enabledShare := drawElement(c.random, 0.15, 0.4, 1)
 	for len(i.enabled) == 0 {
 		for _, candidate := range faults {

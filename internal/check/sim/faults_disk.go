@@ -96,10 +96,7 @@ func (i *faultGenerator) stopForDamage(target *node, downtime time.Duration) boo
 func (i *faultGenerator) captureImage() {
 	n := drawElement(i.random, i.nodes...)
 	if _, found := i.images[n]; !found || i.random.drawBool(0.3) {
-		i.images[n], i.imagePromotionCounts[n] = n.disk.CaptureImage(dataDirectory), 0
-		if n != i.findLeader() && i.hasCaughtUp(n, i.getCommitIndex()) {
-			i.imagePromotionCounts[n] = i.paths[pathLearnerPromoted]
-		}
+		i.images[n] = n.disk.CaptureImage(dataDirectory)
 	}
 }
 

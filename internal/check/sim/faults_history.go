@@ -33,7 +33,7 @@ func (c *cluster) buildForeignCluster() *cluster {
 	defer foreign.closeNodes()
 	if violation := foreign.catchViolation(func() {
 		foreign.initializeShard()
-		driver := &faultGenerator{workload: workload{cluster: foreign}, images: map[*node]vfs.Image{}, imagePromotionCounts: map[*node]int{}}
+		driver := &faultGenerator{workload: workload{cluster: foreign}, images: map[*node]vfs.Image{}}
 		for range 1 + foreign.random.IntN(4) {
 			driver.scheduleWrites(5, foreign.scaleTimeout(0.05))
 			foreign.runFor(foreign.scaleTimeout(0.1))

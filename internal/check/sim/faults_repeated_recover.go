@@ -10,7 +10,7 @@ func (i *faultGenerator) rollBackWithRepeatedRecovery(target *node, duration tim
 	}
 	target.forcesRecovery, target.keepsRecoverFlag = true, true
 	i.runUntil(i.scaleTimeout(0.3), func() bool { return !target.isDamaged })
-	i.images[target], i.imagePromotionCounts[target] = target.disk.CaptureImage(dataDirectory), 0
+	i.images[target] = target.disk.CaptureImage(dataDirectory)
 	i.startTraffic()
 	return i.rollBackWithRecovery(target, duration)
 }

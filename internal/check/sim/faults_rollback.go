@@ -10,11 +10,10 @@ import (
 // rollBackUnnoticed rolls a volume back at block level, across a reboot, which looks like a power loss. It is within
 // the fault model only while a node that holds the newer writes can be reached. So until one has
 // answered, all faults end, except that the tolerated number of nodes may be down. From then until target has
-// caught up, the only further faults are those of runHolderCut. A volume from before a promotion is left
-// out, because it may not even name the nodes that hold those writes.
+// caught up, the only further faults are those of runHolderCut.
 func (i *faultGenerator) rollBackUnnoticed(target *node, duration time.Duration) bool {
 	target, image := i.findImage(target)
-	if i.paths[pathLearnerPromoted] > i.imagePromotionCounts[target] || !i.stopForDamage(target, 0) {
+	if !i.stopForDamage(target, 0) {
 		return false
 	}
 	target.endProcess(exitPowerLoss, 0)

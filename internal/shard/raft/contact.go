@@ -66,12 +66,10 @@ func (c *Core) probePeers() clock.Instant {
 	state.probingSince = min(state.probingSince, c.now.Raw)
 	if c.now.Raw >= state.probeTime {
 		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
-		for _, member := range c.log.getMembership() {
-			if member.ID != c.config.ID && !member.IsLearner {
-				probe := c.newProbe(member.ID)
-				probe.setProbeTime(c.now.Raw)
-				c.sendMessage(probe)
-			}
+		for _, peer := range c.listProbedPeers() {
+			probe := c.newProbe(peer)
+			probe.setProbeTime(c.now.Raw)
+			c.sendMessage(probe)
 		}
 	}
 	return state.probeTime

@@ -151,6 +151,9 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		c.handleReleaseResponse(message)
 		return
 	}
+	if message.Type != MessageSuspicion && message.Type != MessageSuspicionDenial {
+		c.contact.heard.addNode(message.From, now.Raw)
+	}
 	if !c.isLoaded || c.hasConflict() {
 		return
 	}
@@ -158,7 +161,6 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		c.handleSuspicion(message)
 		return
 	}
-	c.contact.heard.addNode(message.From, now.Raw)
 	if message.Type.isResponse() {
 		c.contact.responders.addNode(message.From, now.Raw)
 	}

@@ -35,8 +35,25 @@ func (c *Core) isRestartCheckRunning() bool {
 	return c.restart != nil && c.now.Raw < c.getRestartCheckEnd()
 }
 
+// listProbedPeers returns the other voters. During the restart check it adds every node that has sent a
+// message, because a rollback may have erased that node's promotion and the writes that it holds.
+func (c *Core) listProbedPeers() (peers []NodeID) {
+	membership := c.log.getMembership()
+	for _, member := range membership {
+		if member.ID != c.config.ID && !member.IsLearner {
+			peers = append(peers, member.ID)
+		}
+	}
+	for _, sender := range c.contact.heard {
+		if c.isRestartCheckRunning() && !membership.IsVoter(sender.id) {
+			peers = append(peers, sender.id)
+		}
+	}
+	return peers
+}
+
 // getRestartVoteTime returns the instant from which the restart check allows a vote for a log
-// that ends at position: once all voters have answered or the election timeout has passed, and
+// that ends at position: once all probed peers have answered or the election timeout has passed, and
 // for a log older than the best answer only after 1.5 election timeouts.
 func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	check := c.restart
@@ -51,11 +68,8 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 		return c.getRestartCheckEnd()
 	}
 	voteTime := check.start
-	for _, member := range c.log.getMembership() {
-		if member.ID == c.config.ID || member.IsLearner {
-			continue
-		}
-		index := check.answered.findIndex(member.ID)
+	for _, peer := range c.listProbedPeers() {
+		index := check.answered.findIndex(peer)
 		if index < 0 {
 			return check.start.Add(timeout)
 		}
@@ -150,6 +164,10 @@ func (c *Core) handleSupersededAnswer(message *Message) {
 
 func (c *Core) recordRestartAnswer(message *Message) {
 	check := c.restart
+	if c.leader == nil && message.Term > c.state.Term && message.Term.GetEpoch() == c.state.Term.GetEpoch() {
+		// observeTerm ignores a sender outside the stored membership, whose entries cannot be copied without its term.
+		c.adoptTerm(message.Term)
+	}
 	c.recordCommit(message.Committed)
 	check.recordLog(message)
 	if check.answered.containsNode(message.From) {

@@ -25,3 +25,28 @@ func TestNodeWithAKnownCommitCannotFoundANewShard(t *testing.T) {
 	require.True(t, restoreCore(HardState{IsRecovering: true}).IsEmpty())
 	require.False(t, restoreCore(HardState{IsRecovering: true, KnownCommit: Position{Index: 1, Term: 1}}).IsEmpty())
 }
+
+func TestRestartCheckCoversPeerOutsideTheStoredMembership(t *testing.T) {
+	const holder NodeID = 99
+	core, position := restoreCore(HardState{Term: 1}, Entry{Index: 1, Term: 1}), Position{Index: 1, Term: 1}
+	core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbe, From: holder, To: 1, Term: 1})
+	for _, member := range sampleMembership {
+		core.HandleMessage(clock.Reading{}, &Message{Type: MessageProbeResponse, From: member.ID, To: 1, Term: 1, Nonce: core.nonce, Position: position})
+	}
+	require.Positive(t, core.getRestartVoteTime(position), "the earliest vote without the answer of the holder")
+
+	core.AdvanceTimers(clock.Reading{})
+	var probed []NodeID
+	for _, message := range core.TakeMessages() {
+		if message.Type == MessageProbe {
+			probed = append(probed, message.To)
+		}
+	}
+	require.Contains(t, probed, holder)
+
+	last := Position{Index: 2, Term: 2}
+	core.HandleMessage(clock.Reading{}, &Message{
+		Type: MessageProbeResponse, From: holder, To: 1, Term: 2, Nonce: core.nonce, Position: last, Previous: position, Entries: []Entry{{Index: 2, Term: 2}},
+	})
+	require.Equal(t, last, core.GetLastPosition())
+}
