@@ -11,8 +11,8 @@ With only that rule, a model tester stopped a healthy shard by starting two of s
 So those machines must also include the node's own, or be a quorum and more than those that agree. A starting node campaigns once another shard has confirmed its origin, or after half an election timeout.
 
 **Still open.** Nodes that hear none of the current ones see exactly what a restart of the earlier cluster with its other shards down would show, and that must serve. Only an origin ID in the cluster file could tell, which was not built.
-With one shard, or two that disagree as wholes, no side outweighs the other.
+With one shard, or two that disagree as wholes, no side outweighs the other. After a restore or recover, [a member of the shard itself must disagree](bug-upgrade-suspends-split-origin.md).
 
 **Tests.** `TestOriginIsForeignOnlyIfOtherShardsOutweighIt`, `TestStartedNodeCampaignsOnlyAfterTheWaitForItsOrigin` and `TestMajorityOnDirectoriesOfAnotherInitIsSuspended`. The tester's script is refused.
 
-**Cost.** That wait, if no other shard is reachable. A shard whose origin differs from all others stops.
+**Cost.** That wait, if no other shard is reachable.

@@ -54,7 +54,7 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 	}
 	sender, found := n.node.members.view.Load().FindNode(peer)
 	if found {
-		n.recordPeerOrigin(sender, remote.Origin)
+		n.recordPeerOrigin(sender, remote)
 	}
 	if !found || sender.Shard != n.node.self.Shard {
 		remote.InitRecordHash, remote.Settings.FounderHash = 0, 0

@@ -2,6 +2,8 @@ package node
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
@@ -17,6 +19,16 @@ type peerOrigin struct {
 	shard   int
 	machine string
 	origin  raft.HistoryID
+	// mayBePerShard is true if an earlier release may have given origin to this shard alone, in a restore or recover.
+	mayBePerShard bool
+}
+
+func newPeerOrigin(node topology.Node, history raft.History) peerOrigin {
+	return peerOrigin{node.Shard, node.Machine, history.Origin, history.EpochID != 0 || history.Origin == 0}
+}
+
+func (p peerOrigins) hasMemberWithOrigin(shard int, origin raft.HistoryID) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p)), func(peer peerOrigin) bool { return peer.shard == shard && peer.origin == origin })
 }
 
 // checkOrigin returns raft.ErrForeignHistory if no other shard has the origin of self, and either two shards or most
@@ -26,6 +38,8 @@ func (p peerOrigins) checkOrigin(self peerOrigin, quorum int) error {
 	agreeingCount, otherCount, otherShards, otherMachines := 1, 0, map[int]bool{}, map[string]bool{}
 	for _, peer := range p {
 		switch {
+		case peer.origin != self.origin && (peer.mayBePerShard || self.mayBePerShard) && !p.hasMemberWithOrigin(self.shard, peer.origin):
+			// Nothing shows that this shard has ever had that origin.
 		case peer.origin != self.origin:
 			otherCount++
 			otherShards[peer.shard], otherMachines[peer.machine] = true, true
@@ -53,11 +67,11 @@ func (n *network) announceOrigin(peer raft.NodeID) {
 	}
 }
 
-func (n *network) recordPeerOrigin(peer topology.Node, origin raft.HistoryID) {
-	if peer.Shard != n.node.self.Shard && origin == n.node.replica.GetHistory().Origin {
+func (n *network) recordPeerOrigin(peer topology.Node, history raft.History) {
+	if peer.Shard != n.node.self.Shard && history.Origin == n.node.replica.GetHistory().Origin {
 		n.node.replica.ConfirmOrigin()
 	}
-	if stated := (peerOrigin{peer.Shard, peer.Machine, origin}); n.peerOrigins[peer.ID] != stated {
+	if stated := newPeerOrigin(peer, history); n.peerOrigins[peer.ID] != stated {
 		n.peerOrigins[peer.ID] = stated
 		n.compareOrigins()
 	}
@@ -65,7 +79,7 @@ func (n *network) recordPeerOrigin(peer topology.Node, origin raft.HistoryID) {
 
 func (n *network) compareOrigins() {
 	if replica := n.node.replica; replica.GetRoute().Term > 0 {
-		self := peerOrigin{n.node.self.Shard, n.node.self.Machine, replica.GetHistory().Origin}
+		self := newPeerOrigin(n.node.self, replica.GetHistory())
 		replica.SetForeignOrigin(n.peerOrigins.checkOrigin(self, raft.ComputeQuorum(n.node.members.getLayout().CountVoters())))
 	}
 }
