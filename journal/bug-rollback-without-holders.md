@@ -9,10 +9,10 @@
 **Fix.** Two new kinds of evidence start recovery.
 
 - *The boot record*, a mapped page in `/dev/shm` for each directory ID, gets the number of each batch between its sync and its acknowledgement. Votes are batches too. A directory that ends earlier was rolled back, by whatever means.
-  `--recover` sets the number to its maximum, so a second restore of the same snapshot is caught without the flag. Any other change of ID leaves the old record alone: an operator whose copies all recover can still go back to the originals.
+  `--recover` marks the path of the directory there, so a second restore of the same snapshot is caught without the flag. Any other change of ID leaves the old record alone: an operator whose copies all recover can still go back to the originals.
 - *The write time* is in the padding of each batch, where earlier releases ignore it. After a reboot, a segment that was modified over 250 ms after both that time and the birth of the manifest was written by another program.
   copy-detection.md rejected this for its false alarms. They are limited as follows. The rule is off if a seal or the boot record applies, or if a batch is torn. The crash tests then still failed on a start that
-  lost power after erasing a torn batch, so a temporary manifest marks the erasure. A slow write widens the tolerance of the next one, and the running node renews a late timestamp within a second.
+  lost power after erasing a torn batch, so a temporary manifest marks the erasure. A write that starts late is followed by a manifest (bug-late-write-power-loss-stops-shard.md).
 
 **What remains, and why.** A block-level rollback together with a reboot. Compare two runs of three nodes, in both of which node 1 is cut off at the end and node 3 has seen nothing since the snapshot.
 In the first, node 2 loses power at the instant of the snapshot. In the second it runs on, commits a write with node 1, and is rolled back. It boots at the same time in both. Its volume, with every timestamp, is identical,
@@ -23,4 +23,4 @@ A restore of only segments, in place and after a reboot, also passes if the copy
 
 **Tests.** `TestBlockLevelRollbackWithinOneBootIsDetected` and `TestOverwrittenSegmentIsDetectedAfterReboot`. The simulator's `rollback-within-boot` and `overwritten-segments` cut off every holder, and end no other fault. All four variants of the tester's script pass. A restored loop device is detected within a boot, and not after the record is deleted.
 
-**Cost.** Two clock reads and one store for each batch, and 4 KiB of `/dev/shm` for each directory. A node recovers needlessly if a power loss keeps the timestamp of its last write but none of its sectors, or follows within a second of a write that started 250 ms late.
+**Cost.** Two clock reads and one store for each batch, and 4 KiB of `/dev/shm` for each directory. A node recovers needlessly if a power loss keeps the timestamp of its last write but none of its sectors, or falls between a write that started 250 ms late and its manifest.

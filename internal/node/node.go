@@ -147,6 +147,7 @@ func (n *node) openStorage() (err error) {
 		return err
 	})
 	if err == nil {
+		n.executor.OnDelayedWrite = n.store.RenewWriteTime
 		n.closeFunctions = append(n.closeFunctions, n.store.Close, n.sealStorage)
 	}
 	// The executor closes before the store, because it waits for the write in flight.

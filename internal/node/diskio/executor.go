@@ -26,6 +26,10 @@ type Executor struct {
 	// writeGroup counts the durable writes that run on goroutines.
 	writeGroup sync.WaitGroup
 
+	// OnDelayedWrite is called, on any goroutine, before a log write that an injected fault has held back.
+	// A real disk delays a write only after the kernel has set the timestamps of its file.
+	OnDelayedWrite func()
+
 	faults Faults
 	// stalledOperations restart the operations that Faults.IsStalled holds, oldest first.
 	stalledOperations []func()
@@ -46,7 +50,7 @@ func NewExecutor(loop *eventloop.Loop) (*Executor, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Executor{loop: loop, aio: aio}
+	e := &Executor{loop: loop, aio: aio, OnDelayedWrite: func() {}}
 	if err := loop.WatchReadable(aio.eventFD, e.finishWrites); err != nil {
 		return nil, errors.Join(err, aio.close())
 	}

@@ -53,7 +53,10 @@ func (e *Executor) stallOperation(restart func()) {
 
 func (e *Executor) writeWithFaults(write pendingWrite) {
 	if e.faults.IsStalled {
-		e.stallOperation(func() { e.WriteDurably(write.file, write.data, write.offset, write.done) })
+		e.stallOperation(func() {
+			e.OnDelayedWrite()
+			e.WriteDurably(write.file, write.data, write.offset, write.done)
+		})
 		return
 	}
 	e.faultCount++
@@ -62,11 +65,15 @@ func (e *Executor) writeWithFaults(write pendingWrite) {
 		return
 	}
 	faults := e.faults
-	e.writeGroup.Go(func() { e.postResult(write.done, faults.writeAfterDelay(write.file, write.data, write.offset)) })
+	e.writeGroup.Go(func() {
+		time.Sleep(faults.Delay)
+		e.OnDelayedWrite()
+		e.postResult(write.done, faults.writeAfterDelay(write.file, write.data, write.offset))
+	})
 }
 
 func (f Faults) writeAfterDelay(file vfs.File, data []byte, offset int64) error {
-	if time.Sleep(f.Delay); !f.DropsUnsyncedWrites {
+	if !f.DropsUnsyncedWrites {
 		return file.WriteDurably(data, offset)
 	}
 	if rand.IntN(tornWriteInterval) == 0 {

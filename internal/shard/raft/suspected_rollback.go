@@ -1,8 +1,7 @@
 package raft
 
-// A node that is told to recover at two starts in a row may have been rolled back, or the flag may
-// have been left in a configuration file. It cannot tell which, and recovery would stop the shard at
-// every full restart. So it runs the restart check without timeouts: it neither votes nor acknowledges
+// A release whose --recover has no ID stores a suspicion if the flag is repeated, and a directory may be
+// upgraded in that state. The node then runs the restart check without timeouts: it neither votes nor acknowledges
 // until every voter has answered, and never votes for a log older than the best answer
 // (journal/repeated-recover-flag.md).
 

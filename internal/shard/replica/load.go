@@ -54,7 +54,7 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 	r.restoreHashes(hashes)
 	r.deriveHistory()
 	if r.options.Store.IsRecoveryRequestRepeated() {
-		r.options.Logger.Warn("--recover was also given at the previous start, so this node waits for every voter: remove the flag unless the volume was rolled back again")
+		r.options.Logger.Warn("an earlier release was started with --recover twice, so this node waits for every voter")
 		r.core.SuspectRollback()
 	}
 	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)

@@ -3,7 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
+	"hash/crc32"
 )
 
 // bootRecord describes one DirectoryID in the memory of the running kernel, which no copy or rollback of the
@@ -14,14 +14,12 @@ type bootRecord []byte
 // The offsets of the fields. The log only grows under one DirectoryID, and each batch holds the term and the
 // vote, so the batch number covers them. Until a rename is complete, either stamp may be that of the manifest.
 const (
-	syncedBatchOffset   = 0
-	previousStampOffset = 8
-	newestStampOffset   = 24
-	bootRecordSize      = 40
+	syncedBatchOffset    = 0
+	previousStampOffset  = 8
+	newestStampOffset    = 24
+	distrustedPathOffset = 40
+	bootRecordSize       = 48
 )
-
-// distrustedBatch stands for the last batch of a directory that the operator has declared outdated.
-const distrustedBatch = math.MaxUint64
 
 func (s *Store) openBootRecord(id DirectoryID) {
 	block, err := s.directory.MapVolatileBlock(id.String())
@@ -43,13 +41,28 @@ func (r bootRecord) getSyncedBatch() uint64 { return binary.LittleEndian.Uint64(
 
 // checkNewestBatch returns a cause of recovery if a batch after number was synced during this boot.
 func (r bootRecord) checkNewestBatch(number uint64) error {
-	if synced := r.getSyncedBatch(); synced == distrustedBatch {
-		return errForced
-	} else if number < synced {
+	if synced := r.getSyncedBatch(); number < synced {
 		return fmt.Errorf("the data directory is a restored copy or was rolled back: it ends at batch %d, and lacks the synced batch %d", number, synced)
 	}
 	return nil
 }
+
+// distrustPath records that the operator has declared the directory at path outdated. The original of a
+// mounted snapshot has the same DirectoryID, but another path.
+func (r bootRecord) distrustPath(path string) {
+	binary.LittleEndian.PutUint32(r[distrustedPathOffset:], hashPath(path))
+}
+
+// checkPath returns a cause of recovery after distrustPath.
+func (r bootRecord) checkPath(path string) error {
+	if binary.LittleEndian.Uint32(r[distrustedPathOffset:]) == hashPath(path) {
+		return errForced
+	}
+	return nil
+}
+
+// hashPath never returns 0.
+func hashPath(path string) uint32 { return crc32.Checksum([]byte(path), checksumTable) | 1 }
 
 // setManifestStamps precedes the rename that replaces the manifest.
 func (r bootRecord) setManifestStamps(previous, newest inodeStamp) {

@@ -162,7 +162,8 @@ func (s *Store) resumeLog(replay *logReplay) error {
 			return err
 		}
 	}
-	s.log.offset, s.log.nextBatch, s.log.writeTime = replay.tailOffset, replay.nextBatch, replay.writeTime
+	s.log.offset, s.log.nextBatch = replay.tailOffset, replay.nextBatch
+	s.log.writeTime.Store(replay.writeTime)
 	s.logSize.Store(replay.logSize)
 	s.setRecoveryCause(replay.newest.recoveryCause)
 	return nil

@@ -35,13 +35,12 @@ type logWriter struct {
 	snapshot  raft.Position
 	lastIndex raft.Index
 
-	// submitTime is when the newest batch was submitted, and writeTime the time that it records: later by
-	// writeDelay, the duration of the previous write.
-	submitTime, writeTime, writeDelay int64
+	// writeTime is the time that the newest batch records.
+	writeTime atomic.Int64
 
 	pending         pendingBatch
 	payload, blocks []byte
-	// onWritten is the method value of finishBatch, allocated once.
+	// onWritten is the method value of finishWrite, allocated once.
 	onWritten func(error)
 
 	// hasStepEnded is set, also off the event loop, after each disk operation that a batch may wait for.
@@ -70,7 +69,7 @@ type pendingBatch struct {
 }
 
 func (w *logWriter) startWriter(store *Store, contents *Contents) {
-	w.store, w.onWritten = store, w.finishBatch
+	w.store, w.onWritten = store, w.finishWrite
 	w.state, w.snapshot, w.lastIndex = contents.State, contents.Snapshot.Position, contents.getLastIndex()
 }
 
@@ -182,9 +181,7 @@ func (w *logWriter) frameBatch(segmentID uint64) {
 }
 
 func (w *logWriter) writeBlocks() {
-	w.submitTime = w.store.directory.GetTime()
-	w.writeTime = w.submitTime + w.writeDelay
-	setWriteTime(w.blocks, len(w.payload), w.offset, w.writeTime)
+	w.store.RenewWriteTime()
 	w.store.options.Executor.WriteDurably(w.getActive().file, w.blocks, w.offset, w.onWritten)
 }
 
@@ -225,7 +222,6 @@ func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 	w.offset += size
 	w.store.bootRecord.raiseSyncedBatch(w.nextBatch)
 	w.nextBatch++
-	w.writeDelay = min(max(w.store.directory.GetTime()-w.submitTime, 0), maxWriteDelay)
 	w.averageBatchSize += (size - w.averageBatchSize) / batchSizeWeightDivisor
 	w.state, w.lastIndex = synced.state, synced.lastIndex
 	if synced.recoveryCause != w.store.GetRecoveryCause() {

@@ -82,7 +82,7 @@ func (s *Store) inspectDirectory() error {
 		cause = damage
 	}
 	if cause == nil && m.repairCause == "" {
-		cause = cmp.Or(s.bootRecord.checkNewestBatch(search.batchNumber), m.checkSeal(search.batchNumber))
+		cause = cmp.Or(s.bootRecord.checkNewestBatch(search.batchNumber), s.bootRecord.checkPath(s.options.Directory), m.checkSeal(search.batchNumber))
 	}
 	s.isRecoveryRequestRepeated = search.batchNumber != 0 && search.batchNumber <= m.suspectedBatch
 	if id := s.options.RecoveryID; id != "" && id == m.recoveryID {
@@ -92,8 +92,11 @@ func (s *Store) inspectDirectory() error {
 		if isEmpty && !s.options.AllowsEmptyRecovery {
 			return ErrNothingToRecover
 		}
-		cause = cmp.Or(cause, errForced)
-		s.bootRecord.raiseSyncedBatch(distrustedBatch)
+		// A file copy stays recognizable, and its original may return to this path.
+		if cause == nil {
+			cause = errForced
+			s.bootRecord.distrustPath(s.options.Directory)
+		}
 	}
 	s.bootRecord.raiseSyncedBatch(search.batchNumber)
 	if cause != nil {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -150,4 +151,42 @@ func TestRecoveryIDNeedsData(t *testing.T) {
 	require.NoError(t, node.appendEntries(10))
 	node.memory.Crash()
 	require.NoError(t, node.restartIntact())
+}
+
+func TestRecoveryOfCopyLeavesOriginalIntact(t *testing.T) {
+	node := newMemoryNode(t, 1).populateStore()
+	node.memory.RestoreCopy("copy", node.memory.CaptureImage(testDirectory), vfs.CopyOptions{})
+	copied := newNode(t, 2, node.memory, "copy")
+	copied.options.RecoveryID = "a"
+	copied.restartRecovering("restored copy")
+	require.NoError(t, node.restartIntact())
+}
+
+func TestRecoveryOfMountedSnapshotLeavesOriginalIntact(t *testing.T) {
+	node := newMemoryNode(t, 1).populateStore()
+	node.memory.RollBack("snapshot", node.memory.CaptureImage(testDirectory))
+	mounted := newNode(t, 2, node.memory, "snapshot")
+	mounted.options.RecoveryID = "a"
+	mounted.restartRecovering(errForced.Error())
+	require.NoError(t, node.restartIntact())
+}
+
+func TestLateWriteCausesNoRecovery(t *testing.T) {
+	for _, isRenewed := range []bool{false, true} {
+		node := newMemoryNode(t, 1)
+		require.NoError(t, node.restartIntact())
+		write, isDone := node.makeWrite(1, 10), false
+		node.attempted = applyWrite(node.acknowledged, write)
+		node.store.AppendWrite(write, func(err error) { isDone = err == nil })
+		node.memory.AdvanceClock(time.Second)
+		if isRenewed {
+			node.store.RenewWriteTime()
+		}
+		// With a renewed time, the power may fail directly after the write.
+		for node.executor.runStep(); !isDone && !isRenewed; {
+			node.executor.runStep()
+		}
+		node.memory.Reboot()
+		require.NoError(t, node.restartIntact())
+	}
 }

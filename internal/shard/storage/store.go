@@ -46,7 +46,7 @@ func formatDamage(format string, arguments ...any) error {
 type Executor interface {
 	// Run calls work, which may block.
 	Run(work func() error, done func(error))
-	// WriteDurably has the effect of file.WriteDurably. data is unchanged until done runs.
+	// WriteDurably has the effect of file.WriteDurably. Only RenewWriteTime changes data until done runs.
 	WriteDurably(file vfs.File, data []byte, offset int64, done func(error))
 }
 
@@ -164,7 +164,7 @@ func (s *Store) GetDirectoryID() DirectoryID { return s.manifest.Load().director
 // GetRecoveryCause returns why the node is recovering, or "" if it is not.
 func (s *Store) GetRecoveryCause() string { return *s.recoveryCause.Load() }
 
-// IsRecoveryRequestRepeated reports whether both this start and the previous one were asked to recover.
+// IsRecoveryRequestRepeated reports whether an earlier release stored a repeated request to recover, and did not act on it.
 // The store then leaves it to the caller to verify its contents.
 func (s *Store) IsRecoveryRequestRepeated() bool { return s.isRecoveryRequestRepeated }
 

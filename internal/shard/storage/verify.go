@@ -52,7 +52,7 @@ func (w *logWriter) checkObservedFiles(observed map[string]vfs.Attributes) error
 		case !found:
 		case attributes.Size != listed.size || !listed.stamp.matchesFile(attributes):
 			return describeLostFile(listed.getName())
-		case attributes.ChangeTime != attributes.ModifyTime || index >= w.activeIndex && isLateModification(attributes.ModifyTime, w.writeTime, m):
+		case attributes.ChangeTime != attributes.ModifyTime || index >= w.activeIndex && isLateModification(attributes.ModifyTime, w.writeTime.Load(), m):
 			w.touchedNames = append(w.touchedNames, listed.getName())
 		}
 	}

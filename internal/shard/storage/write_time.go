@@ -13,12 +13,36 @@ import (
 // modification time that is later than every write of this package. Each batch therefore records when it is
 // written, and a new manifest follows every other write to a segment (journal/bug-rollback-without-holders.md).
 
-const (
-	// writeTimeTolerance covers the time from reading the clock until the kernel starts the write.
-	writeTimeTolerance = int64(250 * time.Millisecond)
-	// maxWriteDelay bounds the further time that is allowed because the previous write was slow.
-	maxWriteDelay = int64(5 * time.Second)
-)
+// writeTimeTolerance covers the time from reading the clock until the kernel starts the write.
+const writeTimeTolerance = int64(250 * time.Millisecond)
+
+// RenewWriteTime records the present in the data of the pending Executor.WriteDurably. An Executor that
+// has held the write back calls it, on any goroutine, before it starts the write.
+func (s *Store) RenewWriteTime() {
+	w, now := &s.log, s.directory.GetTime()
+	w.writeTime.Store(now)
+	setWriteTime(w.blocks, len(w.payload), w.offset, now)
+}
+
+// finishWrite completes the pending batch. If a pause or a frozen file system has made the write late, a new
+// manifest first explains its timestamp.
+func (w *logWriter) finishWrite(err error) {
+	s, file, writeTime := w.store, w.getActive().file, w.writeTime.Load()
+	if err != nil || !isLateModification(s.directory.GetTime(), writeTime, s.manifest.Load()) {
+		w.finishBatch(err)
+		return
+	}
+	// A disk that is only slow leaves the timestamp of the start of the write. The inode of an open file is in memory.
+	attributes, err := file.Stat()
+	if err != nil || !isLateModification(attributes.ModifyTime, writeTime, s.manifest.Load()) {
+		w.finishBatch(err)
+		return
+	}
+	w.pending.hasJobEnded = true
+	s.options.Executor.Run(func() error {
+		return s.runUnlessClosed(func() error { return s.updateManifest(func(*manifest) {}) })
+	}, w.finishBatch)
+}
 
 // getCreationTime prefers the birth time of a manifest, which a program that also overwrites that file cannot move.
 func getCreationTime(attributes vfs.Attributes) int64 {

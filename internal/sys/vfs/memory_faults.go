@@ -23,12 +23,15 @@ func (m *Memory) Reboot() {
 	const rebootDuration = time.Second
 	m.Kill()
 	clear(m.volatileBlocks)
-	m.logicalTime += int64(rebootDuration)
+	m.AdvanceClock(rebootDuration)
 	for _, directory := range m.directories {
 		directory.lockTokens = nil
 		directory.syncAll()
 	}
 }
+
+// AdvanceClock moves the source of timestamps, which otherwise advances by one for each change.
+func (m *Memory) AdvanceClock(duration time.Duration) { m.logicalTime += int64(duration) }
 
 func (d *memoryDirectory) syncAll() {
 	d.syncLinks()

@@ -1,0 +1,13 @@
+# A delayed last write looked like a restored copy
+
+**Found by** a model tester of the fix for rollbacks.
+
+**Symptom.** All disks delayed a debit by 400 ms, and the power failed right after the reply. The nodes recovered, so the shard stayed down.
+
+**Cause.** The segment was modified long after the time in its last batch, and only the check of each second would have explained that.
+
+**Fix.** A batch whose timestamp is late completes only after a new manifest. An injected delay also renews the time in the batch: unlike a slow disk, it holds the write back before the kernel sets the timestamp.
+
+**Tests.** `TestLateWriteCausesNoRecovery`. Both variants of the tester's script pass.
+
+**Cost.** Two more syncs for a write that a pause or a frozen file system has delayed by 250 ms. A power loss during them still causes a recovery.
