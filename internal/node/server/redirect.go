@@ -17,7 +17,7 @@ func (s *Server) findOtherLeader(route replica.Route) *endpoint {
 		leaderID = hint.Leader
 	}
 	if route.IsLeaderSilent {
-		leaderID = cmp.Or(route.Substitute, table.GetSubstitution(s.self.shard).Substitute, leaderID)
+		leaderID = cmp.Or(route.Substitute, table.GetSubstitution(s.self.shard).Substitute, route.ReportedLeader, leaderID)
 	}
 	if leaderID == s.self.id {
 		return nil

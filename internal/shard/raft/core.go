@@ -154,7 +154,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	if message.Type != MessageSuspicion && message.Type != MessageSuspicionDenial {
 		c.contact.heard.addNode(message.From, now.Raw)
 	}
-	if !c.isLoaded || c.hasConflict() {
+	if c.exchangeLeaderReports(message); !c.isLoaded || c.hasConflict() {
 		return
 	}
 	if message.Type == MessageSuspicion || message.Type == MessageSuspicionDenial {

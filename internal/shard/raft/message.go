@@ -85,7 +85,8 @@ type Message struct {
 	// Generation is that of the sender's directory.
 	// ReceiverGeneration is, in an Append, the one that the leader's log records for the receiver.
 	Generation, ReceiverGeneration Generation
-	// IsRejected marks a negative response, the ProbeResponse of a recovering node, and the Suspicion of an isolated one.
+	// IsRejected marks a negative response, the ProbeResponse of a recovering node, and the Suspicion or
+	// SuspicionDenial of a node that cannot serve reads.
 	IsRejected bool
 	// Position is, by type:
 	//   - Append: the entry before Entries;
@@ -141,7 +142,8 @@ type Message struct {
 	// RequestTerm is the term of the vote request or release that a response answers. In a Probe and its
 	// response it is the time of setProbeTime.
 	RequestTerm Term
-	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock.
+	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock. In a SuspicionDenial
+	// it names the leader that the sender hears.
 	Promise PromiseRecord
 	// IsStalled says, in a ProbeResponse, that the sender cannot vote, for example because its disk is stalled.
 	IsStalled bool

@@ -23,14 +23,31 @@ const (
 	substituteDelay = 20 * time.Millisecond
 )
 
+// The Nonce of a suspicion says whether its sender awaits an answer or gives one. It is 0 from a build that
+// answers only with denials.
+const (
+	suspicionRequest = iota + 1
+	suspicionAnswer
+)
+
 // Outage describes a shard whose leader is not heard. It is zero otherwise.
 type Outage struct {
 	// IsLeaderSilent is true if this node or a majority hears no leader, or this leader hears no majority.
 	IsLeaderSilent bool
 	// IsIsolated is true if this node also reaches no majority that could confirm a read.
 	IsIsolated bool
-	// Substitute, unless None, is the reachable voter of the best rank, while a majority hears no leader.
+	// Substitute, unless None, is the best-ranked voter that can serve reads, while a majority hears no leader.
 	Substitute NodeID
+	// ReportedLeader, unless None, is a running leader that this node does not follow, because it is loading or
+	// their link is down.
+	ReportedLeader NodeID
+}
+
+// leaderReport is a message from reporter, at time, which showed that leader was running in term.
+type leaderReport struct {
+	reporter, leader NodeID
+	term             Term
+	time             clock.Instant
 }
 
 type outageDetector struct {
@@ -42,8 +59,11 @@ type outageDetector struct {
 	// checkTime is when this node, as a leader, last checked for isolation.
 	checkTime clock.Instant
 	// suspecting holds the peers whose last message was a suspicion, and reachable also those that denied one.
-	// connected holds those of reachable that are not isolated.
+	// connected holds those of reachable that can serve reads.
 	suspecting, reachable, connected nodeTimes
+	report                           leaderReport
+	// isHashUnconfirmed is set by SetHashConfirmed.
+	isHashUnconfirmed bool
 	// isSuspecting is true from suspicionStart, while this node reports a suspicion at each resendTime.
 	isSuspecting               bool
 	suspicionStart, resendTime clock.Instant
@@ -55,7 +75,7 @@ type outageDetector struct {
 // GetOutage returns the result of the last AdvanceTimers. A node that is loading hears no leader.
 func (c *Core) GetOutage() Outage {
 	if !c.isLoaded {
-		return Outage{IsLeaderSilent: true}
+		return Outage{IsLeaderSilent: true, ReportedLeader: c.getReportedLeader()}
 	}
 	return c.outage.Outage
 }
@@ -75,6 +95,43 @@ func (c *Core) ReportDisconnected(peer NodeID) {
 	if peer == c.outage.leader {
 		c.outage.contactTime = beginning
 	}
+	c.withdrawLeaderReport(peer)
+}
+
+// SetHashConfirmed says whether the caller has seen its state agree with a majority's, without which it serves no reads.
+func (c *Core) SetHashConfirmed(isConfirmed bool) { c.outage.isHashUnconfirmed = !isConfirmed }
+
+func (c *Core) withdrawLeaderReport(reporter NodeID) {
+	if c.outage.report.reporter == reporter {
+		c.outage.report = leaderReport{}
+	}
+}
+
+// exchangeLeaderReports lets a node that follows no leader learn of one: from its appends while the node is loading,
+// and otherwise from the denials with which the followers answer a suspicion or a probe.
+func (c *Core) exchangeLeaderReports(message *Message) {
+	switch {
+	case message.Type == MessageAppend && !c.isLoaded:
+		c.outage.report = leaderReport{message.From, message.From, message.Term, c.now.Raw}
+	case message.Type == MessageSuspicionDenial && message.Promise.Leader != None:
+		c.outage.report = leaderReport{message.From, message.Promise.Leader, message.Promise.Term, c.now.Raw}
+	case message.Type == MessageSuspicion:
+		c.withdrawLeaderReport(message.From)
+	case message.Type == MessageProbe && c.canAnswerQueries() && !c.outage.IsLeaderSilent && c.leader == nil && c.GetLeader() != None:
+		c.sendSuspicionState(message.From, suspicionAnswer)
+	}
+}
+
+func (c *Core) getReportedLeader() NodeID {
+	report, lifetime := c.outage.report, max(c.getSilenceTimeout(), c.scaleTimeout(contactWindowDivisor))
+	if report.leader == c.config.ID || report.term <= c.release.newest.Term || c.now.Raw.Sub(report.time) > lifetime {
+		return None
+	}
+	return report.leader
+}
+
+func (c *Core) canServeReads() bool {
+	return c.CanQuery() && !c.outage.isHashUnconfirmed && !c.outage.IsIsolated
 }
 
 func (c *Core) getSilenceTimeout() time.Duration {
@@ -82,7 +139,10 @@ func (c *Core) getSilenceTimeout() time.Duration {
 }
 
 func (c *Core) isReachable(id NodeID) bool {
-	return id == c.config.ID || id != c.outage.leader && c.outage.connected.containsNode(id)
+	if id == c.config.ID {
+		return c.canServeReads()
+	}
+	return id != c.outage.leader && c.outage.connected.containsNode(id)
 }
 
 func (c *Core) recordLeaderContact(leader NodeID) {
@@ -96,13 +156,19 @@ func (c *Core) recordLeaderContact(leader NodeID) {
 // handleSuspicion handles a MessageSuspicion or a MessageSuspicionDenial.
 func (c *Core) handleSuspicion(message *Message) {
 	state := &c.outage
-	if message.Type == MessageSuspicion && !state.isSuspecting && c.CanQuery() {
-		c.sendMessage(Message{Type: MessageSuspicionDenial, To: message.From})
+	isRequest := message.Type == MessageSuspicion && message.Nonce == suspicionRequest
+	// Unlike the repetition of a suspicion, an answer needs no running clock.
+	if (isRequest || message.Type == MessageSuspicion && !state.isSuspecting) && c.canAnswerQueries() {
+		c.sendSuspicionState(message.From, suspicionAnswer)
 	}
-	if message.Term < state.term {
+	// A peer that has missed an election still counts for reads.
+	if message.Term < state.term && (message.Nonce != suspicionAnswer || !state.isSuspecting) {
 		return
 	}
-	state.reachable.addNode(message.From, c.now.Raw)
+	// A request proves only one direction of the link, so it counts only until an answer is due.
+	if !isRequest || !state.isSuspecting || c.now.Raw.Sub(state.suspicionStart) < c.getSilenceTimeout() {
+		state.reachable.addNode(message.From, c.now.Raw)
+	}
 	if state.suspecting.removeNode(message.From); message.Type == MessageSuspicion {
 		state.suspecting.addNode(message.From, c.now.Raw)
 	}
@@ -131,23 +197,28 @@ func (c *Core) advanceOutage() clock.Instant {
 	}
 	// A leader that hears nobody suspects itself, because its appends may still arrive.
 	isSilent := state.leader == None || state.contactTime <= since || state.suspecting.containsNode(state.leader)
-	deadline := min(c.reportSuspicion(isSilent), c.chooseSubstitute())
-	state.IsLeaderSilent = isSilent || state.hasMajority
+	deadline := c.reportSuspicion(isSilent)
 	state.IsIsolated = state.isSuspecting && c.now.Raw.Sub(state.suspicionStart) >= timeout/2 && !c.hasQuorum(state.reachable, since)
+	deadline = min(deadline, c.chooseSubstitute())
+	state.IsLeaderSilent, state.ReportedLeader = isSilent || state.hasMajority, None
+	if isSilent && !state.hasMajority {
+		state.ReportedLeader = c.getReportedLeader()
+	}
 	if !isSilent {
 		deadline = min(deadline, state.contactTime.Add(timeout))
 	}
 	return deadline
 }
 
-// reportSuspicion repeats a suspicion to all members, and withdraws it once. Only a node that can
-// take part in reads reports one.
+// reportSuspicion repeats a suspicion to all members, and withdraws it once. Only a node whose
+// answers to queries count reports one.
 func (c *Core) reportSuspicion(isSilent bool) clock.Instant {
 	state := &c.outage
 	wasSuspecting := state.isSuspecting
-	if state.isSuspecting = isSilent && c.CanQuery(); !state.isSuspecting {
+	if state.isSuspecting = isSilent && c.canAnswerQueries(); !state.isSuspecting {
 		if wasSuspecting {
-			c.broadcastMessage(MessageSuspicionDenial)
+			state.IsIsolated = false
+			c.broadcastSuspicionState()
 		}
 		return clock.Never
 	}
@@ -156,17 +227,26 @@ func (c *Core) reportSuspicion(isSilent bool) clock.Instant {
 	}
 	if c.now.Raw >= state.resendTime {
 		state.resendTime = c.now.Raw.Add(c.getSilenceTimeout() / suspicionResendDivisor)
-		c.broadcastMessage(MessageSuspicion)
+		c.broadcastSuspicionState()
 	}
 	return state.resendTime
 }
 
-func (c *Core) broadcastMessage(messageType MessageType) {
+func (c *Core) broadcastSuspicionState() {
 	for _, member := range c.log.getMembership() {
 		if member.ID != c.config.ID {
-			c.sendMessage(Message{Type: messageType, To: member.ID, IsRejected: messageType == MessageSuspicion && c.outage.IsIsolated})
+			c.sendSuspicionState(member.ID, suspicionRequest)
 		}
 	}
+}
+
+// sendSuspicionState sends a suspicion, or a denial that names the leader.
+func (c *Core) sendSuspicionState(peer NodeID, nonce uint64) {
+	message := Message{Type: MessageSuspicion, To: peer, Nonce: nonce, IsRejected: !c.canServeReads()}
+	if !c.outage.isSuspecting {
+		message.Type, message.Promise = MessageSuspicionDenial, PromiseRecord{Leader: c.GetLeader(), Term: c.state.Term}
+	}
+	c.sendMessage(message)
 }
 
 // chooseSubstitute returns the end of substituteDelay if it waits for that, and otherwise clock.Never.

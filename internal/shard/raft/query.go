@@ -45,10 +45,12 @@ func (c *Core) isCountedIn(membership Membership, from sender) bool {
 	return (membership.IsVoter(from.id) || defect.LearnerAnswerCounts) && !c.isSuperseded(from.id, from.generation)
 }
 
-// CanQuery reports whether this node has caught up, and all members confirm their commits.
-func (c *Core) CanQuery() bool {
-	return !c.isAbstaining() && c.log.commit >= c.query.compactedIndex &&
-		c.log.registries.getValueAt(c.log.applied).FeatureVersion >= FeatureVersionConfirmedCommits
+// CanQuery reports whether this node's answers count, and it needs no snapshot to reach the commits of its peers.
+func (c *Core) CanQuery() bool { return c.canAnswerQueries() && c.log.commit >= c.query.compactedIndex }
+
+// canAnswerQueries reports whether this node has forgotten no commit, and all members confirm their commits.
+func (c *Core) canAnswerQueries() bool {
+	return !c.isAbstaining() && c.log.registries.getValueAt(c.log.applied).FeatureVersion >= FeatureVersionConfirmedCommits
 }
 
 // RequestQuery schedules a query that has not been sent yet, and returns its number.
@@ -177,6 +179,9 @@ func (c *Core) handleQuery(message *Message) {
 
 func (c *Core) handleQueryResponse(message *Message) {
 	report := c.receiveReport(message)
+	if !message.IsRejected {
+		c.outage.reachable.addNode(message.From, c.now.Raw)
+	}
 	if !c.isQueryInProgress() {
 		return
 	}

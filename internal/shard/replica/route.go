@@ -30,6 +30,7 @@ func (r *Replica) computeRoute() Route {
 }
 
 func (r *Replica) updateRoute() (isChanged bool) {
+	r.core.SetHashConfirmed(r.hashes.confirmed.index != 0)
 	previous := r.route
 	r.route = r.computeRoute()
 	if r.route != previous && r.options.OnRouteChange != nil {
