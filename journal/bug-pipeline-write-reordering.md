@@ -20,15 +20,16 @@ Two `SET`s on a plain connection got `[MOVED, OK]`.
 **Real processes.** The three variants of the tester's script pass, go-redis with 68 transfers. Other clients ran for 35 s with default settings, alternating single writes with pipelines of 5,000 (rueidis: 20,000).
 The Go client of a048044 sent single writes. All of them resumed after every handover and after a failover.
 
-| Client | Pipelines out of order, with pairs of transfers 0 to 0.5 s apart | On a048044, one run | Transfers 5 s apart |
-|---|---|---|---|
-| rueidis | 0 of 191 calls | 0 | 0 |
-| redis-py | 0, in only about 20 calls a run | 0 | 0 |
-| node-redis | 0 of 501; 1 in some runs of earlier variants | 3 of 255 | 0 |
-| ioredis | **3 of 587** | 0 of 766 | 0 of 838 |
+| Client | Calls out of order, with pairs of transfers 0 to 0.5 s apart | On a048044, one run | Transfers 5 s apart | Two failovers |
+|---|---|---|---|---|
+| rueidis | 0 of 624 | 0 of 363 | 0 | 0 |
+| redis-py | 0 of 80 | 0 of 17 | 0 | 0 |
+| node-redis | **9 of 1,077** | 3 of 255 | 0 | 0 |
+| ioredis | 0 of 1,046; 5 more failed with too many redirects | 0 of 766 | 0 | **1** |
 
-**What remains.** ioredis and node-redis resend each command separately, on whichever connection they have at that moment. If the leader changes twice during one resend, ioredis spreads the pipeline over an old and
-a new connection, between which a node knows no order. That is a cost of the new connection. `MOVED` for a key of another shard is outside the rule, because this node never executes that key.
+**What remains.** ioredis and node-redis resend each command separately, on whichever connection they have at that moment, and a node knows no order between connections.
+Which error a write gets, and when its connection closes, depend on gaps in the input, so a client that stalls inside a pipeline can still resend its parts concurrently.
+`MOVED` for a key of another shard is outside the rule, because this node never executes that key.
 
 **Cost.** A reconnect after each refused write. A write in transit at the close has an unknown outcome, although it was not executed. A pipelining client that returns to a node within 2 s of a redirect waits 0.6 to 1.5 s,
 and 3 s if its input never pauses. A program that retries on the same plain connection must reconnect.

@@ -9,3 +9,6 @@
 **Tests.** `TestCommitBetweenTwoSlowRoundTripsIsProgress`. On real processes five of five writes succeed under both faults.
 
 **Cost.** A shard that stalls between the two round trips answers one round trip later.
+
+**Values near 1 MiB.** 500 clients wrote 1,000 such values to one shard without an error. The load of 64 shards on one saturated disk was not repeated.
+A single disk operation that outlasts the timeout on a majority looks like a stall until it ends, so any bound on the reply to a stalled shard also ends such a write as `UNCERTAIN`.

@@ -10,8 +10,8 @@ import (
 )
 
 func TestManyThrottledWritersAreNotEvicted(t *testing.T) {
-	const clientCount, maxBufferMemory = 100, 16 << 20
-	for _, pipeline := range [][]string{slices.Repeat([]string{"SET b 1"}, 1500), {"SET b " + largestValue[:512<<10]}} {
+	const maxBufferMemory = 16 << 20
+	for clientCount, pipeline := range map[int][]string{300: slices.Repeat([]string{"SET b 1"}, 1000), 100: {"SET b " + largestValue[:512<<10]}} {
 		h := startHarness(t, func(options *Options) { options.MaxBufferMemory = maxBufferMemory })
 		h.callOnLoop(func() { h.replica.maxProposalCount, h.server.sessions.RequestTimeout = 1, 2*time.Hour })
 		clients := make([]*testClient, clientCount)
@@ -23,7 +23,7 @@ func TestManyThrottledWritersAreNotEvicted(t *testing.T) {
 			s := h.server
 			return s.sessions.CountThrottled()+s.inputWaiters.GetLength() >= clientCount-1 || s.counters.EvictedConnections > 0
 		})
-		h.callOnLoop(func() { h.replica.maxProposalCount, h.replica.commitsAtOnce = 0, true })
+		h.callOnLoop(func() { h.replica.maxProposalCount, h.replica.commitsAtOnce = 10_000, true })
 		for _, client := range clients {
 			client.expectReplies(slices.Repeat([]string{"+OK"}, len(pipeline))...)
 		}

@@ -108,9 +108,9 @@ func TestRefusedWriteIsNotOvertaken(t *testing.T) {
 		SET b 1 => +OK
 		SET b 2 => -TRYAGAIN overloaded...
 		SET b 3 => -TRYAGAIN an earlier write...
-		GET b => 1`)
+		GET b => -TRYAGAIN an earlier write...`)
 	client.expectReplies("EOF")
-	h.connectClient().runScript("SET b 4 => +OK")
+	h.connectClient().runScript("GET b => 1\nSET b 4 => +OK")
 }
 
 func TestRedirectedWriterIsClosedWhenTheLeadershipReturns(t *testing.T) {

@@ -36,8 +36,8 @@ func TestSubstituteHoldsAWriteUntilAReadFollows(t *testing.T) {
 	client := h.connectClient()
 	client.sendCommands("SET b 1", "SET b 2")
 	h.waitForHeldConnection()
-	client.sendCommands("GET b")
-	client.expectReplies("-TRYAGAIN the leader of shard 0 is unreachable...", "-TRYAGAIN an earlier write...", "nil")
+	client.sendCommands("GET c", "GET b")
+	client.expectReplies("-TRYAGAIN the leader of shard 0 is unreachable...", "-TRYAGAIN an earlier write...", "nil", "-TRYAGAIN an earlier write...")
 
 	h.callOnLoop(func() { h.server.sessions.RequestTimeout = time.Millisecond })
 	h.connectClient().runScript("SET b 1 => -TRYAGAIN the leader of shard 0 was unreachable...")

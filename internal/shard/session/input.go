@@ -20,10 +20,11 @@ func (s *Session) FinishInput(inputSize, keptSize int, isPaused bool) {
 	if s.refusal.isActive && !s.isPipelineArriving() {
 		s.refusal.hasPipelineEnded = true
 	}
-	if s.hasPartialInput = keptSize > 0; s.hasPartialInput || inputSize >= backlogInputSize {
+	if s.hasPartialInput || keptSize > 0 || inputSize >= backlogInputSize {
 		s.measureArrival()
 		s.backlogTime = s.group.Host.Now()
 	}
+	s.hasPartialInput = keptSize > 0
 	s.RestartIdleTime()
 	s.hasArrivalTime = s.hasArrivalTime && isPaused
 }

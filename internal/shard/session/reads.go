@@ -85,7 +85,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 		switch {
 		case end.state == stateAnswered || defect.ReadAfterFirstWrite && len(end.reply) > 0:
 			output = end.appendReply(output)
-		case end.isWrite() || end.sequence > limits.lastSequence,
+		case end.isWrite() || end.sequence > limits.lastSequence || s.followsRefusal(end),
 			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= limits.maxCost,
 			limits.excludesLeaderReads && !end.acceptsFollower,
 			limits.excludesPending && end.isAffectedByPending(s.group.Replica),

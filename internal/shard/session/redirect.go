@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -54,7 +55,7 @@ func (s *Session) redirectOrHold() bool {
 
 func (s *Session) redirectHead(address string) {
 	r := s.queue.head
-	if r.isWrite() {
+	if s.isHeadOrdered() {
 		s.recordRefusal(address)
 		s.redirectedSequence = s.queue.lastSequence
 	}
@@ -74,9 +75,12 @@ func (s *Session) chooseGuess(now clock.Instant) string {
 func (s *Session) refuseHead(message string) {
 	if s.queue.head.isWrite() {
 		s.group.Counters.RefusedWrites++
-		s.recordRefusal("")
 	} else {
 		s.group.Counters.RefusedReads++
+	}
+	if s.isHeadOrdered() {
+		s.recordRefusal("")
+		s.refusal.code, _, _ = strings.Cut(message, " ")
 	}
 	*s.output = resp.AppendError(*s.output, message)
 	s.popRequest()

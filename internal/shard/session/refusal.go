@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,12 +37,13 @@ const (
 // writeRefusal is the last retryable refusal of a write of a session.
 type writeRefusal struct {
 	isActive bool
-	// address is the target of a MOVED reply, or empty for another error.
-	address string
+	// address is the target of a MOVED reply, or empty for another error. code is that of the last such error.
+	address, code string
 	// lastSequence is the last request that was queued at the refusal.
 	lastSequence uint64
-	// firstHash and lastHash identify the first and the last refused write of the pipeline.
-	firstHash, lastHash uint64
+	pipeline     pipelineDigest
+	// hashes identifies all refused writes and their keys. Once it is full, it stands for everything.
+	hashes map[uint64]struct{}
 	// hasPipelineEnded is true once an input has arrived after a gap.
 	hasPipelineEnded bool
 	// isObsolete is true from obsoleteTime, when a new connection would have got a different reply.
@@ -51,11 +54,18 @@ type writeRefusal struct {
 // HasRefusedWrite reports whether the session executes no more writes. It then needs polling until IsCloseDue.
 func (s *Session) HasRefusedWrite() bool { return s.refusal.isActive }
 
+// isHeadOrdered reports whether later writes must not pass a refusal of the head request.
+func (s *Session) isHeadOrdered() bool { return s.queue.head.isWrite() || s.hasPipelinedWrites }
+
 func (s *Session) recordRefusal(address string) {
 	r := s.queue.head
 	s.confirmed = confirmedReads{} // The reads behind r may have to follow it.
-	if s.refusal.lastHash = xxhash.Sum64(r.data); !s.refusal.isActive || !s.isInRefusedPipeline(r) {
-		s.refusal.firstHash = s.refusal.lastHash
+	if !s.refusal.isActive || !s.isInRefusedPipeline(r) || s.isRetry(!s.wasHeld(r)) {
+		s.refusal.pipeline = pipelineDigest{}
+	}
+	if r.isWrite() {
+		s.refusal.pipeline.addWrite(r)
+		s.refusal.addHashes(r)
 	}
 	if !s.refusal.isActive && !defect.RefusalOvertaken {
 		s.refusal.isActive, s.lastInputTime = true, s.group.Host.Now()
@@ -87,79 +97,99 @@ func (s *Session) isInRefusedPipeline(r *Request) bool {
 	return r.sequence <= s.refusal.lastSequence || !s.refusal.hasPipelineEnded && (s.isPipelineArriving() || r.arrivalTime.Sub(s.backlogTime) < pipelineGap)
 }
 
-// followsRefusal reports whether r must be refused because an earlier write was. A read that only the leader
-// may answer follows a redirected write of its pipeline, so that the client resends both in their order.
+// followsRefusal reports whether r must be refused because an earlier write was, so that the client resends both in
+// their order. Reads of other keys stay available, except in a pipeline that another node can answer as a whole.
 func (s *Session) followsRefusal(r *Request) bool {
-	return s.refusal.isActive && (r.isWrite() ||
-		s.refusal.address != "" && !r.acceptsFollower && s.group.isLeader() && s.isInRefusedPipeline(r))
+	switch {
+	case !s.refusal.isActive || r.command.IsKeyless:
+		return false
+	case r.isWrite(), s.hasPipelinedWrites && slices.ContainsFunc(r.Arguments, s.refusal.hasHashOf):
+		return true
+	}
+	return s.refusal.address != "" && (r.sequence <= s.refusal.lastSequence || !r.acceptsFollower && s.isInRefusedPipeline(r))
 }
 
 // repeatRefusal handles a head request that followsRefusal, and reports whether it was answered.
 func (s *Session) repeatRefusal() bool {
 	g, r := s.group, s.queue.head
-	if g.isLeader() {
+	target := g.Host.FindOtherLeader(g.Replica.GetRoute())
+	isObsolete := g.isLeader() || s.isInRefusedPipeline(r) && target != s.refusal.address
+	if isObsolete {
 		s.markRefusalObsolete()
 	}
 	switch {
-	case g.isLeader() && s.waitsForClose(r):
+	case isObsolete && s.waitsForGap(r):
 		return false
-	case s.isInRefusedPipeline(r) && (!g.isLeader() || !s.isQueueResent()):
-		if g.Host.FindOtherLeader(g.Replica.GetRoute()) != s.refusal.address {
-			s.markRefusalObsolete()
-		} else if !g.isLeader() && s.repeatsFirstWrite(r) {
-			return s.redirectOrHold() // A retry waits for a leader again.
-		}
+	case s.isInRefusedPipeline(r) && !s.isRetry(isObsolete):
 		if s.refusal.address == "" {
-			s.refuseHead(pipelinedRefusalMessage)
+			s.refuseHead(cmp.Or(s.refusal.code, "TRYAGAIN") + pipelinedRefusalCause)
 		} else {
 			s.redirectHead(s.refusal.address)
 		}
-	case !g.isLeader():
-		return s.redirectOrHold()
-	default:
+	case g.isLeader():
 		s.redirectHead(g.Address) // Every client resends after MOVED, and several reconnect if it names the same node.
+	case target == "" && !r.isWrite(): // Holding it would delay the reads of other keys.
+		s.refuseHead(cmp.Or(s.refusal.code, "TRYAGAIN") + pipelinedRefusalCause)
+	default:
+		return s.redirectOrHold()
 	}
 	return true
 }
 
-// waitsForClose reports whether the refusal of r, which begins a new or resent pipeline, is delayed until the close.
+// isRetry reports whether the head write begins a resent pipeline. Without mustBeComplete, the
+// rest need not have arrived, so that a retry waits for a leader again.
+func (s *Session) isRetry(mustBeComplete bool) bool {
+	return !mustBeComplete && !s.refusal.pipeline.isFirstRepeated && s.repeatsFirstWrite(s.queue.head) || s.isQueueResent()
+}
+
+// waitsForGap reports whether the refusal of r, which begins a new or resent pipeline, is delayed until a gap in the input.
 // The client then spends no retries on this connection.
 // Some clients resend each write as its refusal arrives. A close in between would let their later writes pass the others.
-func (s *Session) waitsForClose(r *Request) bool {
-	isFirst := !s.isInRefusedPipeline(r) || s.repeatsFirstWrite(r)
-	return isFirst && !s.IsFull() && !s.IsCloseDue()
+func (s *Session) waitsForGap(r *Request) bool {
+	isFirst := !s.isInRefusedPipeline(r) || r.isWrite() && r.sequence > s.refusal.lastSequence && s.refusal.hasHashOf(r.data)
+	return isFirst && !s.IsFull() && !s.hasInputGap()
 }
 
 func (s *Session) repeatsFirstWrite(r *Request) bool {
-	return r.sequence > s.refusal.lastSequence && xxhash.Sum64(r.data) == s.refusal.firstHash
+	return r.sequence > s.refusal.lastSequence && xxhash.Sum64(r.data) == s.refusal.pipeline.firstHash
 }
 
-// isQueueResent reports whether the queued writes begin and end like those that were refused.
+// isQueueResent reports whether the queued writes equal the refused ones, and do not merely continue a repetition.
 func (s *Session) isQueueResent() bool {
-	if !s.repeatsFirstWrite(s.queue.head) {
+	if s.refusal.pipeline.isFirstRepeated || !s.repeatsFirstWrite(s.queue.head) {
 		return false
 	}
-	last := s.queue.tail
-	for last != s.queue.head && !last.isWrite() {
-		last = last.previous
+	var queued pipelineDigest
+	for r := s.queue.head; r != nil; r = findWrite(r.next) {
+		queued.addWrite(r)
 	}
-	return xxhash.Sum64(last.data) == s.refusal.lastHash
+	return queued == s.refusal.pipeline
 }
 
 // IsCloseDue reports whether the caller must close the connection once the session is empty.
 func (s *Session) IsCloseDue() bool {
-	if !s.refusal.isActive {
+	if !s.refusal.isActive || !s.hasInputGap() {
 		return false
 	}
+	return s.getReadTime().Sub(s.lastRequestTime) >= unusedTimeout || s.getObsoleteDuration() >= maxCloseDelay ||
+		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address)
+}
+
+func (s *Session) getObsoleteDuration() time.Duration {
+	if !s.refusal.isObsolete {
+		return 0
+	}
+	return s.group.Host.Now().Sub(s.refusal.obsoleteTime)
+}
+
+// hasInputGap reports whether the input has paused, or an obsolete refusal can wait no longer for that.
+func (s *Session) hasInputGap() bool {
 	readTime, isArriving := s.getReadTime(), s.isPipelineArriving()
 	idleTime, busyDelay := closeIdleTime, busyCloseDelay
 	if s.hasPipelinedWrites && s.refusal.address != "" && s.refusal.address != s.group.Address {
 		idleTime, busyDelay = redirectedIdleTime, redirectedBusyDelay
 	}
 	isIdle := !isArriving && readTime.Sub(s.lastInputTime) >= idleTime
-	if !s.refusal.isObsolete {
-		return isIdle && readTime.Sub(s.lastRequestTime) >= unusedTimeout
-	}
-	obsoleteDuration := s.group.Host.Now().Sub(s.refusal.obsoleteTime)
+	obsoleteDuration := s.getObsoleteDuration()
 	return isIdle || !isArriving && obsoleteDuration >= busyDelay || obsoleteDuration >= maxCloseDelay
 }

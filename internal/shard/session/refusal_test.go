@@ -2,12 +2,12 @@ package session
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -52,8 +52,8 @@ func TestLongPipelineGetsOneKindOfRefusal(t *testing.T) {
 			h.advanceTime(pipelineGap - time.Nanosecond)
 			require.False(t, h.session.IsCloseDue())
 			h.increment = 2
-			h.sendPipeline("WW")
-			h.expectReplies(expected, expected)
+			h.sendPipeline("RWRW")
+			h.expectReplies(expected, expected, expected, expected)
 		}
 	}
 }
@@ -66,7 +66,7 @@ func TestRetryIsHeldWhileTheShardHasNoLeader(t *testing.T) {
 	h.sendPipeline("W")
 	h.expectReplies()
 	h.advanceTime(time.Nanosecond)
-	h.expectReplies("-CLUSTERDOWN", "-TRYAGAIN an earlier write")
+	h.expectReplies("-CLUSTERDOWN", "-CLUSTERDOWN an earlier write")
 	require.False(t, h.session.IsCloseDue())
 }
 
@@ -92,18 +92,58 @@ func TestCloseAfterARefusalWaitsForAGapInTheInput(t *testing.T) {
 	}
 }
 
-func TestResentPipelineIsRefusedTogetherWithTheClose(t *testing.T) {
+func TestOnlyAnExactResendChangesTheTargetOfAPipeline(t *testing.T) {
+	const writeCount = 2 * MaxQueuedRequests
+	for period, expected := range map[int64]string{writeCount: "-MOVED 0 node:1", 1: "-MOVED 0 node:2", 2: "-MOVED 0 node:2"} {
+		h := newHarness(t)
+		sendWrites := func(leader raft.NodeID) {
+			h.changeRoute(replica.Route{Leader: leader, Term: h.route.Term + 1})
+			for index := range int64(writeCount) {
+				h.increment = index % period
+				h.sendPipeline("W")
+			}
+		}
+		h.session.FinishInput(backlogInputSize, 0, false)
+		sendWrites(2)
+		h.output = nil
+		sendWrites(selfID)
+		h.advanceTime(redirectedIdleTime - time.Nanosecond)
+		h.expectReplies()
+		h.advanceTime(time.Nanosecond)
+		h.expectReplies(slices.Repeat([]string{expected}, writeCount)...)
+		require.Equal(t, period == writeCount, h.session.IsCloseDue())
+	}
+}
+
+func TestPipelinedReadOfARefusedKeyIsRefusedAtAnyTime(t *testing.T) {
 	h := newHarness(t)
-	h.changeRoute(replica.Route{Leader: 2, Term: 2})
-	h.session.FinishInput(backlogInputSize, 0, false)
+	h.canReadWithoutLeader = true
+	h.changeRoute(replica.Route{Term: 2, Outage: raft.Outage{Substitute: selfID}})
+	h.sendPipeline("WR")
+	h.advanceTime(time.Second)
+	h.sendPipeline("R")
+	h.expectReplies("-TRYAGAIN the leader", "-TRYAGAIN an earlier write", "-TRYAGAIN an earlier write")
+}
+
+func TestRestOfAPausedPipelineIsRefusedWithItsStart(t *testing.T) {
+	h := newHarness(t)
+	h.changeRoute(replica.Route{Term: 2})
 	h.sendPipeline("W")
-	h.expectReplies("-MOVED")
+	h.session.FinishInput(5, 5, true)
+	h.advanceTime(testRequestTimeout)
+	h.increment = 2
+	h.sendPipeline("W") // the kept input
+	h.sendPipeline("W") // the input in the socket
+	h.expectReplies("-CLUSTERDOWN", "-CLUSTERDOWN", "-CLUSTERDOWN")
+}
+
+func TestWriteDoesNotOvertakeARedirectedReadOfItsPipeline(t *testing.T) {
+	h := newHarness(t)
+	h.sendPipeline("WR")
+	h.changeRoute(replica.Route{Leader: 2, Term: 2})
+	h.completeWrites(1, nil)
+	h.expectReplies(":1", "-MOVED")
 	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
-	h.advanceTime(0)
-	h.sendPipeline(strings.Repeat("W", 2*MaxQueuedRequests))
-	h.advanceTime(redirectedIdleTime - time.Nanosecond)
-	h.expectReplies()
-	h.advanceTime(time.Nanosecond)
-	h.expectReplies(slices.Repeat([]string{"-MOVED 0 node:1"}, 2*MaxQueuedRequests)...)
-	require.True(t, h.session.IsCloseDue())
+	h.sendPipeline("W")
+	require.Empty(t, h.proposals)
 }

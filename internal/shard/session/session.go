@@ -87,7 +87,7 @@ type Session struct {
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm raft.Term
 	refusal      writeRefusal
-	// hasPipelinedWrites is true once a write has arrived behind an unanswered request.
+	// hasPipelinedWrites is true once a write and another request were unanswered together.
 	hasPipelinedWrites bool
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
 	isThrottled, isInThrottleQueue bool
@@ -131,7 +131,9 @@ func (s *Session) HasWritesInFlight() bool { return s.proposedCount > 0 }
 func (s *Session) CountRequests() int { return s.queue.count }
 
 // GetQueuedSize returns the size of the unanswered requests and of their waiting or reserved replies.
-func (s *Session) GetQueuedSize() int { return s.queue.size + s.reservedSize }
+func (s *Session) GetQueuedSize() int {
+	return s.queue.size + s.reservedSize + len(s.refusal.hashes)*refusedHashSize
+}
 
 // CountBehindNextWrite returns the number of requests behind the first write that is not proposed.
 func (s *Session) CountBehindNextWrite() int {
@@ -148,6 +150,7 @@ func (s *Session) QueueRead(command *Command, version resp.Version, keySlot int,
 	r.acceptsFollower = r.acceptsFollower || command.IsKeyless
 	s.queue.pushRequest(r)
 	s.lastReadSequence = r.sequence
+	s.hasPipelinedWrites = s.hasPipelinedWrites || s.nextWrite != nil || s.proposedCount > 0
 }
 
 // QueueWrite adds a valid write, unless its encoding exceeds kv.MaxCommandSize.

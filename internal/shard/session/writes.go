@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	overloadedMessage       = "TRYAGAIN overloaded: the shard cannot commit this write within request_timeout"
-	pipelinedRefusalMessage = "TRYAGAIN an earlier write on this connection was refused, so this write was not executed"
-	uncertainMessage        = "UNCERTAIN the write may or may not take effect: its commit could not be confirmed"
+	overloadedMessage     = "TRYAGAIN overloaded: the shard cannot commit this write within request_timeout"
+	pipelinedRefusalCause = " an earlier write or read on this connection was refused, so this request was not executed"
+	uncertainMessage      = "UNCERTAIN the write may or may not take effect: its commit could not be confirmed"
 )
 
 var (
