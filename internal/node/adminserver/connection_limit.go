@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 )
 
 // maxRefusedCount bounds the connections beyond maxConnectionCount that wait for their refusal. Further ones are closed at once.
@@ -32,6 +34,10 @@ func limitConnections(server *http.Server) {
 			return
 		}
 		writer.Header().Set("Connection", "close")
+		if path := request.URL.Path; path == adminapi.LivenessPath || path == adminapi.ReadinessPath {
+			handler.ServeHTTP(writer, request)
+			return
+		}
 		writeError(writer, http.StatusServiceUnavailable, errConnectionLimit)
 	})
 }

@@ -29,6 +29,8 @@ func StartHTTPServer(address string, handler http.Handler, guard *httpguard.Guar
 		IdleTimeout:    adminapi.IdleTimeout,
 		MaxHeaderBytes: maxHeaderSize,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		// Otherwise net/http answers OPTIONS * without the handler, and so without its checks.
+		DisableGeneralOptionsHandler: true,
 	}
 	if guard != nil {
 		listener = guard.SecureServer(server, listener)

@@ -58,6 +58,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 	if err := adminserver.CheckHost(request, h.Machine.Host); err != nil {
+		header.Set("Connection", "close") // Further requests would extend the deadline to authenticate.
 		http.Error(writer, err.Error(), http.StatusForbidden)
 		return
 	}
