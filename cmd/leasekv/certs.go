@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -64,7 +65,7 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 			return fmt.Errorf("--validity %v must be positive", options.Validity)
 		}
 		if options.ClusterID = cluster.ID; len(arguments) == 0 {
-			options.Machines = adminclient.ListCertificateSubjects(cluster)
+			options.Machines = adminclient.ListCertificateSubjects(discoverMachines(command.Context(), cluster))
 		}
 		for _, argument := range arguments {
 			name, host, _ := strings.Cut(argument, "=")
@@ -100,6 +101,14 @@ func newAddAuthorityCommand() *cobra.Command {
 func newRemoveAuthoritiesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove-old-authorities", Short: "Trust only the newest authority", Args: cobra.NoArgs}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
+		cluster = discoverMachines(command.Context(), cluster)
+		// A node that does not respond reads its files when it starts.
+		nodeCounts, _ := querySecurityRows(command.Context(), cluster, directory)
+		for row := range nodeCounts {
+			if row.problem != "" {
+				return fmt.Errorf("machine %s may still need an old authority (%s): give it the current files, and wait until leasekv certs status succeeds", row.machine, row.problem)
+			}
+		}
 		err := directory.RemoveOldAuthorities(cluster.ID, adminclient.ListCertificateSubjects(cluster))
 		if err == nil {
 			printWrittenFiles(command, directory.GetAuthorityFile())
@@ -124,25 +133,35 @@ respond, has an invalid file, or uses other content than the files on this host.
 		Args: cobra.NoArgs,
 	}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
-		client := adminclient.NewClient(cluster)
-		cluster, err := client.DiscoverCluster(command.Context())
-		if err != nil {
+		nodeCounts, err := querySecurityRows(command.Context(), discoverMachines(command.Context(), cluster), directory)
+		if len(nodeCounts) == 0 {
 			return err
 		}
-		var mutex sync.Mutex
-		nodeCounts := map[securityRow]int{}
-		err = adminclient.ForEachNode(cluster.Nodes, func(node topology.Node) error {
-			status, err := client.GetSecurityStatus(command.Context(), node)
-			if err == nil {
-				row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, status)}
-				mutex.Lock()
-				defer mutex.Unlock()
-				nodeCounts[row]++
-			}
-			return err
-		})
 		return errors.Join(err, printSecurityTable(command.OutOrStdout(), nodeCounts))
 	})
+}
+
+// discoverMachines adds the members that running nodes know. Certificates are also issued while no node runs.
+func discoverMachines(ctx context.Context, cluster *topology.Cluster) *topology.Cluster {
+	cluster, _ = adminclient.NewClient(cluster).DiscoverCluster(ctx)
+	return cluster
+}
+
+// querySecurityRows counts the responding nodes by what they report, and returns an error for the others.
+func querySecurityRows(ctx context.Context, cluster *topology.Cluster, directory security.Directory) (map[securityRow]int, error) {
+	var mutex sync.Mutex
+	client, nodeCounts := adminclient.NewClient(cluster), map[securityRow]int{}
+	err := adminclient.ForEachNode(cluster.Nodes, func(node topology.Node) error {
+		status, err := client.GetSecurityStatus(ctx, node)
+		if err == nil {
+			row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, status)}
+			mutex.Lock()
+			defer mutex.Unlock()
+			nodeCounts[row]++
+		}
+		return err
+	})
+	return nodeCounts, err
 }
 
 func printSecurityTable(output io.Writer, nodeCounts map[securityRow]int) error {

@@ -31,7 +31,7 @@ func TestHTTPPortsEnforceRoles(t *testing.T) {
 	adminURL, monitorURL := "https://"+node.GetAdminAddress(), fmt.Sprintf("https://%s:%d", node.Host, port)
 	anonymous, wrongSecret := credentials.Credentials{TLS: c.readCredentials("admin").TLS}, c.readCredentials("reader")
 	wrongSecret.User = "admin"
-	machine, err := c.files.GetMachineSource("m2")()
+	machine, err := c.files.GetMachineSource(c.Topology.ID, "m2")()
 	require.NoError(t, err)
 	testcluster.WaitUntil(t, func() error { // The supervisor reloads the users on its own schedule.
 		if statusCode, body := sendHTTP(t, c.readCredentials("reader"), http.MethodGet, monitorURL+"/metrics"); statusCode != http.StatusOK {

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -68,11 +70,19 @@ func (d Directory) GetOperatorSource() credentials.Source {
 	return credentials.NewFileSource(d.GetAuthorityFile(), user, cmp.Or(os.Getenv(SecretFileVariable), d.GetSecretFile(user)))
 }
 
-// GetMachineSource returns the credentials of a machine, which are its certificate.
-func (d Directory) GetMachineSource(name string) credentials.Source {
+// GetMachineSource returns the credentials of a machine, which are its newest valid certificate.
+func (d Directory) GetMachineSource(clusterID, name string) credentials.Source {
+	var mutex sync.Mutex
+	openStore := sync.OnceValues(func() (*Store, error) { return OpenStore(d, clusterID, Machine{Name: name}) })
 	return func() (credentials.Credentials, error) {
-		config, _, err := d.readMachineConfig(name)
-		return credentials.Credentials{TLS: config}, err
+		store, err := openStore()
+		if err != nil {
+			return credentials.Credentials{}, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		store.ReloadFiles(slog.New(slog.DiscardHandler)) // The machine's nodes report an invalid file.
+		return credentials.Credentials{TLS: store.GetState().Certificates.ClientPort}, nil
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 )
@@ -60,8 +61,9 @@ type Certificates struct {
 	ClientPort, PeerPort, AdminPort *tls.Config
 
 	clusterID   string
-	leaf        *x509.Certificate
 	authorities []*x509.Certificate
+	// expiry is when the last valid chain from the machine's certificate to an authority ends.
+	expiry time.Time
 }
 
 // CheckPeer returns an error unless the chains that a handshake verified belong to the named machine, and
@@ -81,13 +83,14 @@ func (d Directory) ReadCertificates(clusterID string, machine Machine) (*Certifi
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyOwnCertificate(config, clusterID, machine); err != nil {
+	chains, err := verifyOwnCertificate(config, clusterID, machine)
+	if err != nil {
 		return nil, fmt.Errorf("certificate file %s: %w", d.GetMachineFile(machine.Name), err)
 	}
 	RequireIdentity(config, clusterID, "")
 	c := &Certificates{
 		ClientPort: config, PeerPort: config.Clone(), AdminPort: config.Clone(),
-		clusterID: clusterID, leaf: config.Certificates[0].Leaf, authorities: authorities,
+		clusterID: clusterID, authorities: authorities, expiry: computeExpiry(chains),
 	}
 	c.PeerPort.ClientAuth, c.AdminPort.ClientAuth = tls.RequireAndVerifyClientCert, tls.VerifyClientCertIfGiven
 	return c, nil
@@ -119,24 +122,33 @@ func readKeyPair(path string) (tls.Certificate, error) {
 	return pair, nil
 }
 
-func verifyOwnCertificate(config *tls.Config, clusterID string, machine Machine) error {
+func verifyOwnCertificate(config *tls.Config, clusterID string, machine Machine) (chains [][]*x509.Certificate, err error) {
 	pair := config.Certificates[0]
 	if err := CheckIdentity(pair.Leaf, clusterID, machine.Name); err != nil {
-		return err
+		return nil, err
 	}
 	options := x509.VerifyOptions{DNSName: machine.Host, Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
 	for _, encoded := range pair.Certificate[1:] {
 		intermediate, err := x509.ParseCertificate(encoded)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		options.Intermediates.AddCert(intermediate)
 	}
 	for _, usage := range machineKeyUsages { // Verify accepts a chain that has any one of KeyUsages.
 		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := pair.Leaf.Verify(options); err != nil {
-			return err
+		if chains, err = pair.Leaf.Verify(options); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return chains, nil
+}
+
+func computeExpiry(chains [][]*x509.Certificate) (expiry time.Time) {
+	for _, chain := range chains {
+		if first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry
 }

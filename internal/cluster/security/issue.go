@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -40,7 +41,7 @@ type IssueOptions struct {
 }
 
 // IssueCertificates creates the missing certificates of the machines, and returns the paths that it wrote. In a new
-// directory it first creates the authority and DefaultUser.
+// directory it first creates the authority and DefaultUser. An existing certificate that is not valid is an error.
 func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err error) {
 	for _, machine := range options.Machines {
 		if err := checkName("machine", machine.Name); err != nil {
@@ -58,15 +59,18 @@ func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err 
 		if err != nil {
 			return err
 		}
+		var failures []error
 		for _, machine := range options.Machines {
 			if path := d.GetMachineFile(machine.Name); options.IsRenewal || isMissing(path) {
 				if err := writeKeyPair(path, newMachineTemplate(options, machine), &signer); err != nil {
 					return err
 				}
 				paths = append(paths, path)
+			} else if _, err := d.ReadCertificates(options.ClusterID, machine); err != nil {
+				failures = append(failures, fmt.Errorf("%w; leasekv certs --renew replaces it", err))
 			}
 		}
-		return nil
+		return errors.Join(failures...)
 	})
 	return paths, err
 }

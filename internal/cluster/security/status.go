@@ -2,8 +2,12 @@ package security
 
 import (
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
+	"errors"
+	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,7 +26,7 @@ type Status struct {
 
 func newStatus(certificates *Certificates, users *Users) Status {
 	return Status{
-		Certificate: digestCertificates(certificates.leaf), CertificateExpiry: certificates.leaf.NotAfter,
+		Certificate: digestChain(certificates.ClientPort.Certificates[0]), CertificateExpiry: certificates.expiry,
 		Authorities: digestCertificates(certificates.authorities...), Users: formatDigest(users.Format()),
 	}
 }
@@ -33,6 +37,10 @@ func digestCertificates(certificates ...*x509.Certificate) string {
 		data = append(data, certificate.Raw...)
 	}
 	return formatDigest(data)
+}
+
+func digestChain(pair tls.Certificate) string {
+	return formatDigest(slices.Concat(pair.Certificate...))
 }
 
 func formatDigest(data []byte) string {
@@ -46,13 +54,20 @@ func (d Directory) DescribeDifference(machineName string, status Status) string 
 	if status.ReloadError != "" {
 		return strings.ReplaceAll(status.ReloadError, "\n", "; ")
 	}
-	if authorities, err := credentials.ReadAuthorities(d.GetAuthorityFile()); err == nil && digestCertificates(authorities...) != status.Authorities {
+	authorities, authoritiesErr := credentials.ReadAuthorities(d.GetAuthorityFile())
+	pair, pairErr := readKeyPair(d.GetMachineFile(machineName))
+	users, usersErr := d.ReadUsers()
+	for _, err := range []error{authoritiesErr, pairErr, usersErr} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "cannot be compared with this host's " + strings.ReplaceAll(err.Error(), "\n", "; ")
+		}
+	}
+	switch {
+	case authoritiesErr == nil && digestCertificates(authorities...) != status.Authorities:
 		return "differs from " + d.GetAuthorityFile()
-	}
-	if pair, err := readKeyPair(d.GetMachineFile(machineName)); err == nil && digestCertificates(pair.Leaf) != status.Certificate {
+	case pairErr == nil && digestChain(pair) != status.Certificate:
 		return "differs from " + d.GetMachineFile(machineName)
-	}
-	if users, err := d.ReadUsers(); err == nil && formatDigest(users.Format()) != status.Users {
+	case usersErr == nil && formatDigest(users.Format()) != status.Users:
 		return "differs from " + d.GetUsersFile()
 	}
 	return ""

@@ -82,11 +82,11 @@ func (s *Store) loadState(previous *State) error {
 	return err
 }
 
-// ReloadFiles loads the files if they have changed or were invalid, and reports whether the Status changed.
+// ReloadFiles loads the files if they have changed, were invalid or have expired, and reports whether the Status changed.
 // Only one goroutine may call it.
 func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 	previous, versions := s.GetState(), s.readVersions()
-	if versions == s.versions && previous.Status.ReloadError == "" {
+	if versions == s.versions && previous.Status.ReloadError == "" && time.Now().Before(previous.Status.CertificateExpiry) {
 		return false
 	}
 	s.versions = versions

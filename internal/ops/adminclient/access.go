@@ -38,7 +38,7 @@ func ListCertificateSubjects(cluster *topology.Cluster) []security.Machine {
 func NewMachineClient(cluster *topology.Cluster, machineName string) *Client {
 	client := NewClient(cluster)
 	if cluster.IsSecured() {
-		client.getCredentials = adminapi.GetSecurityDirectory(cluster).GetMachineSource(machineName)
+		client.getCredentials = adminapi.GetSecurityDirectory(cluster).GetMachineSource(cluster.ID, machineName)
 	}
 	return client
 }

@@ -29,9 +29,13 @@ func (s *supervisor) startMonitors(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		client := adminclient.NewMachineClient(cluster, node.Machine)
+		if err := client.CheckCredentials(); err != nil {
+			return err
+		}
 		server, err := adminserver.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
 			Machine:   topology.Machine{Name: node.Machine, Host: node.Host},
-			GetClient: func() *adminclient.Client { return s.client.WithCluster(s.cluster.Load()) },
+			GetClient: func() *adminclient.Client { return client.WithCluster(s.cluster.Load()) },
 			Guard:     guard,
 			Logger:    s.Logger,
 		}), guard, s.Logger)

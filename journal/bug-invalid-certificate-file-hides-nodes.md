@@ -1,0 +1,11 @@
+# An invalid certificate file made serving nodes appear down
+
+**Found by** a model tester of security. The monitor port reported them as down, and the alert for the file never fired.
+
+**Cause.** The supervisor read its certificate for each request. Under `local` it used the administrator's secret instead.
+
+**Fix.** Each monitor uses the last valid certificate of its machine.
+
+**Tests.** `TestMachineSourceKeepsValidCertificate`. The case passes on real processes.
+
+**Cost.** None.
