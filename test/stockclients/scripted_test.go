@@ -231,9 +231,13 @@ func TestReadOnlyIsSentAgainAfterAnIdleConnectionCloses(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]
 		s := openStore(node)
-		node.closeSockets()
-		time.Sleep(100 * time.Millisecond) // lets the library see the end while no command is pending
-		requireRead(t, s)
+		for range 3 {
+			// The delays let the library see the end of the connection while no command is pending.
+			time.Sleep(100 * time.Millisecond)
+			node.closeSockets()
+			time.Sleep(100 * time.Millisecond)
+			requireRead(t, s)
+		}
 	})
 }
 
