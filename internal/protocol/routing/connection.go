@@ -78,8 +78,8 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 	if c.isClosed {
 		return request, false
 	}
+	c.silence = 0
 	if next := c.commands.Peek(); next != nil && next.precedingCount == c.answeredCount {
-		c.silence = 0
 		c.commands.Pop().handleReply(*reply)
 		return request, false
 	}
