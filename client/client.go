@@ -87,6 +87,7 @@ func (o *Options) applyDefaults() error {
 // Client is a connection to a whole cluster. Create it with Dial and share it.
 type Client struct {
 	options  Options
+	clock    *suspendClock
 	verifier *routing.IdentityVerifier
 	layout   atomic.Pointer[layout]
 	// refreshRequests asks the refresh goroutine for a new slot map.
@@ -109,7 +110,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, refreshRequests: make(chan struct{}, 1)}
+	c := &Client{options: options, clock: newSuspendClock(clock.System{}.ReadBoot), refreshRequests: make(chan struct{}, 1)}
 	c.verifier = routing.NewIdentityVerifier(options.ClusterID)
 	table, err := c.fetchInitialTable(ctx)
 	if errors.Is(err, ErrWrongNode) {

@@ -26,10 +26,15 @@ func TestGeneratedRequestIDSurvivesJSON(t *testing.T) {
 	}
 }
 
-func TestRetryTimeoutRunsOnTheClockThatCountsSuspend(t *testing.T) {
-	shard := dialMock(t, startMockCluster(t, 1, 1)[0][0], Options{}).layout.Load().shards[0]
-	before, actual, after := clock.System{}.Now().Boot, clock.Instant(shard.ReadClock()), clock.System{}.Now().Boot
-	require.IsNonDecreasing(t, []clock.Instant{before, actual, after})
+func TestClockCountsASuspendButNoStepOfTheWallClock(t *testing.T) {
+	var suspendDuration time.Duration
+	c := newSuspendClock(func() clock.Instant { return clock.System{}.ReadBoot().Add(suspendDuration) })
+	require.Zero(t, c.measureSuspend(time.Hour).Round(time.Minute))
+	suspendDuration = 2 * time.Hour
+	for _, wallOffset := range []time.Duration{3 * time.Hour, 3 * time.Hour, -time.Hour} {
+		require.Equal(t, suspendDuration, c.measureSuspend(wallOffset).Round(time.Minute))
+	}
+	require.Equal(t, suspendDuration, (&shard{client: &Client{clock: c}}).ReadClock().Round(time.Minute))
 }
 
 // A reset shows that the kernel has discarded the socket's unacknowledged data.

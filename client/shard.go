@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // shard runs the router of one shard, as its routing.Host. Shards share no lock or queue,
@@ -102,8 +101,7 @@ func (s *shard) selectTotals(request *request) *pendingTotals {
 	return &s.writes
 }
 
-// ReadClock counts a suspend of this machine, during which request IDs and leases expire. Go's monotonic clock does not.
-func (s *shard) ReadClock() time.Duration { return time.Duration(clock.System{}.ReadBoot()) }
+func (s *shard) ReadClock() time.Duration { return s.client.clock.readElapsed() }
 
 func (s *shard) NewTimer(expire func()) routing.Timer {
 	return &timer{expire: func() { s.runLocked(expire) }}

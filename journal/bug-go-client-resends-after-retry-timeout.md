@@ -4,8 +4,8 @@ Found by a model tester of the clients. A process that was paused for longer tha
 
 **Cause.** Only the 50 ms monitor removed expired requests, so the writer could run first. Also, Go's monotonic clock stops while the machine is suspended, so no request expired then.
 
-**Fix.** The age is checked when a request is sent, on `CLOCK_BOOTTIME`. A pause after that check is covered by [the deadline in the node](bug-go-client-attempt-outlives-retention.md). The test host cannot be suspended, so that part follows clock_gettime(2) and was not reproduced.
+**Fix.** The age is checked when a request is sent, on a clock that adds each suspend as `CLOCK_BOOTTIME` measures it. A pause after that check is covered by [the deadline in the node](bug-go-client-attempt-outlives-retention.md). The test host cannot be suspended, so that part follows clock_gettime(2) and was not reproduced.
 
-**Test.** `TestRequestIsNotSentAfterAPauseBeyondRetryTimeout` and `TestRetryTimeoutRunsOnTheClockThatCountsSuspend`. On real processes: 0 of 40 cards were charged twice.
+**Test.** `TestRequestIsNotSentAfterAPauseBeyondRetryTimeout` and `TestClockCountsASuspendButNoStepOfTheWallClock`. On real processes: 0 of 40 cards were charged twice.
 
-**Cost.** One system call for each request and each batch.
+**Cost.** A reading of the wall clock for each request. A system call for `CLOCK_BOOTTIME` each time was tried first: on a saturated host, three alternating runs of `BenchmarkSubmitAtPeakRate` gave 239,000 to 285,000 reads/s instead of 346,000 to 358,000. So it is read only after the wall clock has jumped.
