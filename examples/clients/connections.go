@@ -5,13 +5,15 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
 
 // library adapts the single-node client of a Redis library, which must not resend commands.
 type library struct {
-	// connectNode sends READONLY if isReader.
+	// connectNode runs prepareConnection on each socket.
 	connectNode  func(address string, isReader bool) (nodeClient, error)
 	isErrorReply func(error) bool
 }
@@ -31,6 +33,21 @@ func dialNode(ctx context.Context, address string) (net.Conn, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	return socket, nil
+}
+
+// prepareConnection lets a follower answer reads, or makes the node refuse a debit that a proxy or a pause has delayed.
+func prepareConnection(isReader bool, execute func(command ...string) (any, error)) error {
+	if isReader {
+		_, err := execute("READONLY")
+		return err
+	}
+	reply, err := execute("CLIENT", "DEADLINE", "0")
+	if nodeMilliseconds, isInteger := reply.(int64); isInteger {
+		_, err = execute("CLIENT", "DEADLINE", strconv.FormatInt(nodeMilliseconds+writeDeadline.Milliseconds(), 10))
+	} else if err != nil && strings.Contains(err.Error(), "unknown subcommand") {
+		return nil // an earlier release
+	}
+	return err
 }
 
 // connectionSet holds a connection to each node in use, until ctx ends.
@@ -55,13 +72,17 @@ func (s *connectionSet) beginCommand(address string) *connection {
 	defer s.mutex.Unlock()
 	if s.connections[address] == nil {
 		ctx, cancel := context.WithCancel(s.ctx)
-		s.connections[address] = &connection{closeConnection: cancel, getClient: sync.OnceValues(func() (nodeClient, error) {
+		c := &connection{closeConnection: cancel, getClient: sync.OnceValues(func() (nodeClient, error) {
 			client, err := s.library.connectNode(address, s.isReader)
 			if err == nil {
 				context.AfterFunc(ctx, client.closeClient)
 			}
 			return client, err
 		})}
+		if s.connections[address] = c; !s.isReader {
+			timer := time.AfterFunc(writerLifetime, func() { s.retireConnection(address, c) })
+			context.AfterFunc(ctx, func() { timer.Stop() })
+		}
 	}
 	s.connections[address].pendingCommands.Add(1)
 	return s.connections[address]

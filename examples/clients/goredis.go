@@ -35,19 +35,23 @@ func connectGoRedis(address string, isReader bool) (nodeClient, error) {
 		MaxRetries:            -1,
 		ReadTimeout:           closeDelay,
 		ContextTimeoutEnabled: true,
-	}
-	if isReader {
-		options.OnConnect = func(ctx context.Context, connection *redis.Conn) error { return connection.ReadOnly(ctx).Err() }
+		OnConnect: func(ctx context.Context, connection *redis.Conn) error {
+			return prepareConnection(isReader, func(command ...string) (any, error) { return connection.Do(ctx, convertArguments(command)...).Result() })
+		},
 	}
 	return goRedisNode{redis.NewClient(options)}, nil
 }
 
-func (n goRedisNode) executeCommand(ctx context.Context, command []string) (any, error) {
+func convertArguments(command []string) []any {
 	arguments := make([]any, len(command))
 	for index, argument := range command {
 		arguments[index] = argument
 	}
-	return n.client.Do(ctx, arguments...).Result()
+	return arguments
+}
+
+func (n goRedisNode) executeCommand(ctx context.Context, command []string) (any, error) {
+	return n.client.Do(ctx, convertArguments(command)...).Result()
 }
 
 func (n goRedisNode) closeClient() { n.client.Close() }

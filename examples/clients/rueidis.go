@@ -35,26 +35,27 @@ func connectRueidis(address string, isReader bool) (nodeClient, error) {
 	client, err := rueidis.NewClient(rueidis.ClientOption{
 		InitAddress: []string{address},
 		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, _ *tls.Config) (net.Conn, error) {
-			// rueidis would replace a closed connection by one without READONLY. An error makes the store replace the client.
+			// rueidis would replace a closed connection by an unprepared one. An error makes the store replace the client.
 			if hasDialed.Swap(true) {
 				return nil, net.ErrClosed
 			}
 			return dialNode(ctx, address)
 		},
 		ForceSingleClient: true,
-		PipelineMultiplex: -1, // one connection, so that one READONLY suffices
+		PipelineMultiplex: -1, // one connection, so that one prepareConnection suffices
 		AlwaysPipelining:  true,
 		ConnWriteTimeout:  closeDelay,
 		DisableCache:      true,
 		DisableRetry:      true,
 	})
-	if err == nil && isReader {
-		err = client.Do(context.Background(), client.B().Readonly().Build()).Error()
+	node := rueidisNode{client}
+	if err == nil {
+		err = prepareConnection(isReader, func(command ...string) (any, error) { return node.executeCommand(context.Background(), command) })
 	}
 	if err != nil && client != nil {
 		client.Close()
 	}
-	return rueidisNode{client}, err
+	return node, err
 }
 
 func (n rueidisNode) executeCommand(ctx context.Context, command []string) (any, error) {

@@ -18,10 +18,13 @@ import (
 const (
 	slotMapInterval = time.Second
 	slotMapTimeout  = 10 * time.Second
-	// maxDebitDuration, attemptTimeout and closeDelay add up to less than the least request_id_retention, one
-	// minute, so no attempt arrives after the ID of an earlier one has expired.
+	// maxDebitDuration and writeDeadline add up to less than the least request_id_retention, one minute, so no attempt executes
+	// after the ID of an earlier one has expired. A node without CLIENT DEADLINE relies on attemptTimeout and closeDelay instead.
 	maxDebitDuration = 30 * time.Second
-	closeDelay       = 20 * time.Second
+	// A node refuses the debits of a connection that is older than writeDeadline, so it is replaced after writerLifetime.
+	writeDeadline  = 25 * time.Second
+	writerLifetime = 20 * time.Second
+	closeDelay     = 20 * time.Second
 )
 
 // Decision is the reply to a debit.

@@ -25,6 +25,8 @@ const (
 
 const approvalReply = "*2\r\n:1\r\n:90\r\n"
 
+const mockClockMilliseconds = 1_000_000
+
 // script takes a command with its name in upper case.
 type script func(command []string) string
 
@@ -141,6 +143,8 @@ func (n *mockNode) executeCommand(command []string) string {
 		return n.slotMap.Load().(string)
 	case command[0] == "INFO":
 		return encodeBulk("cluster_enabled:1\r\ncluster_id:blue\r\norigin_id:aa\r\n")
+	case command[0] == "CLIENT" && command[1] == "DEADLINE":
+		return fmt.Sprintf(":%d\r\n", mockClockMilliseconds)
 	case command[0] == "HELLO":
 		return "%2\r\n+proto\r\n:3\r\n+version\r\n+6.0.0\r\n"
 	case command[0] == "COMMAND":

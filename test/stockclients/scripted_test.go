@@ -156,6 +156,27 @@ func TestDebitEndsBeforeItsRequestIDCanExpire(t *testing.T) {
 	})
 }
 
+func TestDebitHasANodeDeadlineUnlessTheNodeLacksTheCommand(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		node, olderNode := startMockShard(t, 1)[0], startMockShard(t, 1)[0]
+		var hasDeadline atomic.Bool
+		node.setScript(func(command []string) string {
+			if slices.Equal(command, []string{"CLIENT", "DEADLINE", fmt.Sprint(mockClockMilliseconds + 25_000)}) {
+				hasDeadline.Store(true)
+			}
+			if isDebit(command) && !hasDeadline.Load() {
+				return "-ERR the debit has no deadline\r\n"
+			}
+			return replyAsLeader
+		})
+		requireApproval(t, openStore(node), 90)
+		olderNode.setScript(func(command []string) string {
+			return map[string]string{"CLIENT": "-ERR unknown subcommand\r\n"}[command[0]]
+		})
+		requireApproval(t, openStore(olderNode), 90)
+	})
+}
+
 func TestCloseLeavesAPendingDebitUnknown(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node := startMockShard(t, 1)[0]

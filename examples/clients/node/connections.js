@@ -3,6 +3,9 @@ import { ATTEMPT_TIMEOUT_MS, isRetryableReply } from "./retry.js";
 
 /** How long a connection that takes no more commands still waits for replies. See MAX_DEBIT_DURATION_MS. */
 const CLOSE_DELAY_MS = 20_000;
+/** A node refuses the debits of a connection that is older than WRITE_DEADLINE_MS, so it is replaced after WRITER_LIFETIME_MS. */
+const WRITE_DEADLINE_MS = 25_000;
+const WRITER_LIFETIME_MS = 20_000;
 
 /**
  * One connection of a Redis library, which must neither reconnect nor queue commands while it is not open.
@@ -24,6 +27,19 @@ export function resetSocket(socket) {
   if (socket?.readyState === "open") socket.resetAndDestroy();
 }
 
+/**
+ * Makes the node refuse a debit that a proxy or a pause has delayed.
+ * @param {NodeClient} client
+ */
+async function setWriteDeadline(client) {
+  try {
+    const nodeTimeMs = Number(await client.executeCommand(["CLIENT", "DEADLINE", "0"]));
+    await client.executeCommand(["CLIENT", "DEADLINE", String(nodeTimeMs + WRITE_DEADLINE_MS)]);
+  } catch (error) {
+    if (!String(error).includes("unknown subcommand")) throw error; // an earlier release lacks the command
+  }
+}
+
 class Connection {
   /** It takes no more commands, and closes after the pending ones, or after CLOSE_DELAY_MS. */
   isRetired = false;
@@ -31,17 +47,22 @@ class Connection {
   isClosed = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #closeTimer;
+  #lifetimeTimer;
+  #opening;
   #client;
   #mustRetire;
 
   /**
    * @param {NodeClient} client
+   * @param {boolean} isReader
    * @param {(error: any) => boolean} mustRetire takes the error of a command
    */
-  constructor(client, mustRetire) {
+  constructor(client, isReader, mustRetire) {
     this.#client = client;
     this.#mustRetire = mustRetire;
-    client.opening.catch(() => this.#retireConnection());
+    this.#opening = isReader ? client.opening : client.opening.then(() => setWriteDeadline(client));
+    this.#opening.catch(() => this.#retireConnection());
+    if (!isReader) this.#lifetimeTimer = setTimeout(() => this.#retireConnection(), WRITER_LIFETIME_MS);
   }
 
   /**
@@ -52,7 +73,7 @@ class Connection {
     const timer = setTimeout(() => this.#retireConnection(), ATTEMPT_TIMEOUT_MS);
     this.#pendingCount++;
     try {
-      await this.#client.opening;
+      await this.#opening;
       checkDeadline();
       return await this.#client.executeCommand(command).catch((error) => {
         if (this.#mustRetire(error)) this.#retireConnection();
@@ -74,6 +95,7 @@ class Connection {
     if (this.isClosed) return;
     this.isClosed = true;
     clearTimeout(this.#closeTimer);
+    clearTimeout(this.#lifetimeTimer);
     this.#client.closeClient();
   }
 }
@@ -121,6 +143,6 @@ export class ConnectionSet {
   #openConnection(address) {
     const separatorIndex = address.lastIndexOf(":");
     const client = this.#library.connectNode(address.slice(0, separatorIndex), Number(address.slice(separatorIndex + 1)), this.#isReader);
-    return new Connection(client, (error) => !this.#library.isErrorReply(error) || (!this.#isReader && isRetryableReply(error.message)));
+    return new Connection(client, this.#isReader, (error) => !this.#library.isErrorReply(error) || (!this.#isReader && isRetryableReply(error.message)));
   }
 }

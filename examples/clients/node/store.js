@@ -6,8 +6,8 @@ import { SlotMap } from "./slot-map.js";
 
 const SLOT_MAP_INTERVAL_MS = 1000;
 /**
- * With ATTEMPT_TIMEOUT_MS and CLOSE_DELAY_MS, this is less than the least request_id_retention, one minute,
- * so no attempt arrives after the ID of an earlier one has expired.
+ * With WRITE_DEADLINE_MS, this is less than the least request_id_retention, one minute, so no attempt executes after the
+ * ID of an earlier one has expired. A node without CLIENT DEADLINE relies on ATTEMPT_TIMEOUT_MS and CLOSE_DELAY_MS instead.
  */
 const MAX_DEBIT_DURATION_MS = 30_000;
 

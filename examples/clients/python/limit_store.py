@@ -4,6 +4,7 @@ It does not use RedisCluster, which in version 7.4.0 can give one thread the rep
 """
 
 import logging
+import math
 import os
 import random
 import re
@@ -31,8 +32,12 @@ HEDGE_DELAY_SECONDS = 0.2
 # The delay after a failed attempt grows by RETRY_DELAY_STEP_SECONDS for each attempt, up to MAX_RETRY_DELAY_SECONDS.
 RETRY_DELAY_STEP_SECONDS = 0.01
 MAX_RETRY_DELAY_SECONDS = 0.1
-# Well below the least request_id_retention, one minute, so no attempt arrives after the ID of an earlier one has expired.
+# With WRITE_DEADLINE_SECONDS, this is less than the least request_id_retention, one minute, so no attempt
+# executes after the ID of an earlier one has expired.
 MAX_DEBIT_DURATION_SECONDS = 30.0
+# A node refuses the debits of a connection that is older than WRITE_DEADLINE_SECONDS, so it is replaced after WRITER_LIFETIME_SECONDS.
+WRITE_DEADLINE_SECONDS = 25
+WRITER_LIFETIME_SECONDS = 20
 # For the reads, or the writes, of each node. An attempt on a silent node holds its thread until its call has ended.
 MAX_THREAD_COUNT = 64
 SLOT_MAP_INTERVAL_SECONDS = 1.0
@@ -126,6 +131,8 @@ class Call:
 class ResettingConnection(redis.Connection):
     """Discards unacknowledged data when it closes. Otherwise the kernel retransmits an abandoned debit for minutes."""
 
+    expiry_time = math.inf
+
     def _connect(self) -> socket.socket:
         connected = super()._connect()
         connected.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
@@ -143,6 +150,19 @@ def enable_follower_reads(connection: redis.Connection) -> None:
     connection.read_response()
 
 
+def set_write_deadline(connection: ResettingConnection) -> None:
+    """Makes the node refuse a debit that a proxy or a pause has delayed."""
+    connection.on_connect()
+    connection.expiry_time = time.monotonic() + WRITER_LIFETIME_SECONDS
+    try:
+        connection.send_command("CLIENT", "DEADLINE", 0)
+        connection.send_command("CLIENT", "DEADLINE", connection.read_response() + 1000 * WRITE_DEADLINE_SECONDS)
+        connection.read_response()
+    except ResponseError as error:
+        if "unknown subcommand" not in str(error):  # an earlier release lacks the command
+            raise
+
+
 class NodeClient:
     """The threads and connections for the reads, or the writes, of one node, so that a silent node or waiting debits exhaust only their own.
 
@@ -157,7 +177,7 @@ class NodeClient:
             host=address[0],
             port=address[1],
             socket_timeout=ATTEMPT_TIMEOUT_SECONDS,
-            redis_connect_func=enable_follower_reads if is_reader else None,
+            redis_connect_func=enable_follower_reads if is_reader else set_write_deadline,
             # Saves the two round trips of CLIENT SETINFO.
             driver_info=redis.DriverInfo(name="", lib_version=""),
             decode_responses=True,
@@ -167,6 +187,9 @@ class NodeClient:
         connection = self._pool.get_connection()
         is_reusable = True
         try:
+            if time.monotonic() >= connection.expiry_time:
+                connection.disconnect()
+                connection.connect()
             self._check_call(call)
             is_reusable = False
             connection.send_command(*command)
