@@ -4,8 +4,8 @@ Found by a model tester of the rule that a connection executes no write after a 
 
 **Cause.** A refusal retires the connection, and a retired connection closes if it is silent. The silence was reset only after a whole batch of replies, so the first refusal discarded the others.
 
-**Fix.** Each reply resets the silence.
+**Fix.** Each reply resets the silence. A retired connection to the node that still leads waits for the reply timeout, because that node may hold the later writes.
 
-**Test.** `TestWritesThatAreRefusedAfterASilenceAreResent`. On real processes: no error in 3,000 calls.
+**Test.** `TestWritesThatAreRefusedAfterASilenceAreResent` and `TestRefusalsBehindALateRefusalAreAwaited`. On real processes: no error in 3,000 calls.
 
 **Cost.** None.

@@ -246,7 +246,10 @@ func (c *Connection[P]) retireConnection() {
 	if c.isRetired = true; c.isActive {
 		c.pipeline.deactivateConnection(c)
 	}
-	if c.inFlight.GetLength() == 0 || c.isSilent() {
+	switch {
+	case c.inFlight.GetLength() == 0 || c.isSilent() && c.router.GetLeader() != c.address:
 		c.HandleClose(errLeaderChanged)
+	case c.silence >= c.pipeline.replyTimeout: // a leader may hold the writes behind a refused one
+		c.closeAfterSilence()
 	}
 }
