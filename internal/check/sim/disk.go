@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -15,11 +16,38 @@ type diskJobs struct {
 	stalledJobs []func()
 	// writeWithoutSync, while a log write is in flight, has the effect of an interrupted one.
 	writeWithoutSync func()
+	// Until slowInstallUntil, a job that follows the last chunk of a snapshot does not run.
+	slowInstallUntil time.Duration
 }
 
 // Run implements storage.Executor. Each job has its own latency, so jobs finish in any order,
 // and the event loop may run between a job and its completion.
-func (p *process) Run(work func() error, done func(error)) { p.runJob(0, work, done) }
+func (p *process) Run(work func() error, done func(error)) {
+	if p.decoded.Type == raft.MessageSnapshot && p.decoded.IsLast {
+		p.runInstallJob(work, done)
+	} else {
+		p.runJob(0, work, done)
+	}
+}
+
+func (p *process) runInstallJob(work func() error, done func(error)) {
+	if c := p.node.cluster; c.now < p.slowInstallUntil && p.node.process == p {
+		c.scheduleTask(c.scaleTimeout(0.01), func() { p.runInstallJob(work, done) })
+	} else {
+		p.runJob(0, work, done)
+	}
+}
+
+// delaySnapshotInstall makes target miss writes, and delays the last step of the snapshot that it may then need.
+func (i *faultGenerator) delaySnapshotInstall(target *node, duration time.Duration) bool {
+	if target.process == nil {
+		return false
+	}
+	target.process.slowInstallUntil = i.now + i.scaleTimeout(1) + 2*duration
+	i.partitionSide([]*node{target}, i.scaleTimeout(0.1))
+	i.scheduleWrites(12, i.scaleTimeout(0.1))
+	return true
+}
 
 func (p *process) runJob(transferDuration time.Duration, work func() error, done func(error)) {
 	n, c := p.node, p.node.cluster

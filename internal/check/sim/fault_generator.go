@@ -60,6 +60,7 @@ var faults = []fault{
 	{"bit-flip-in-entry", 2, (*faultGenerator).corruptEntry},
 
 	{"disk-stall", 3, (*faultGenerator).stallDisk},
+	{"slow-snapshot-install", 2, (*faultGenerator).delaySnapshotInstall},
 	{"crash-at-disk-operation", 4, (*faultGenerator).crashAtOperation},
 	{"disk-error", 2, (*faultGenerator).failDiskOperation},
 	{"disk-full", 1, (*faultGenerator).fillDisk},

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -9,6 +8,9 @@ import (
 
 // reportedLoopLag is the lag of F1. It does not scale with the election timeout.
 const reportedLoopLag = 300 * time.Millisecond
+
+// A round trip takes three lags, or four if a message just misses an iteration.
+const maxRoundTripLagCount = 4
 
 // applyLoopLag begins an iteration of the event loop. As with leasekv fault lag, the lag follows the
 // inputs and the clock reading, and precedes the sends. A round trip of two lagging nodes thus takes three lags.
@@ -31,24 +33,32 @@ func (c *cluster) lagAllNodes(lag time.Duration) {
 	}
 }
 
-// endLagOnSnapshot ends the lag on both nodes of a snapshot transfer that the leader's quorum may have to
-// wait for, because its round trips grow with the data and so have no bound. Only a leader that is
-// itself in minority can depend on a node of minority.
-func (c *cluster) endLagOnSnapshot(minority []*node) {
+// measureCopyUnderLag returns a running total of the time in which lagging nodes copy snapshots, which P5
+// excludes. Only the first transmission of a chunk counts, and for at most one round trip, so a transfer
+// that stalls or starts again earns no time.
+func (c *cluster) measureCopyUnderLag() *time.Duration {
+	// A transfer also needs the rejection of an append, the snapshot's creation, and the report of its installation.
+	const setupRoundTripCount = 3
+	var total, countedUntil time.Duration
+	sentCounts := map[raft.NodeID]uint64{}
 	c.interceptMessage = func(message *raft.Message, _ []byte) bool {
-		sender, receiver := c.nodes[message.From-1], c.nodes[message.To-1]
-		if message.Type == raft.MessageSnapshot && (slices.Contains(minority, sender) || !slices.Contains(minority, receiver)) {
-			sender.laggingUntil, receiver.laggingUntil = 0, 0
+		if sender := c.nodes[message.From-1]; message.Type == raft.MessageSnapshot && c.now < sender.laggingUntil && message.Sequence >= sentCounts[message.To] {
+			endTime := c.now + maxRoundTripLagCount*sender.loopLag
+			if len(sentCounts) == 0 {
+				total += setupRoundTripCount * maxRoundTripLagCount * sender.loopLag
+			}
+			total += endTime - max(c.now, countedUntil)
+			sentCounts[message.To], countedUntil = message.Sequence+1, endTime
 		}
 		return false
 	}
+	return &total
 }
 
 // checkReadsUnderLag verifies that the lag of F1 on every node of a converged shard only delays reads,
 // although with the fast profile a round trip then exceeds the lease.
 func (c *cluster) checkReadsUnderLag() {
-	// A round trip takes three lags, or four if a message just misses an iteration.
-	const maxRoundTrip = 4 * reportedLoopLag
+	const maxRoundTrip = maxRoundTripLagCount * reportedLoopLag
 	if c.settings.RequestTimeout <= maxRoundTrip {
 		return
 	}
@@ -61,7 +71,7 @@ func (c *cluster) checkReadsUnderLag() {
 		if c.now-lastSuccess > 2*maxRoundTrip {
 			c.reportViolation(CheckLiveness, "no read has succeeded for %v under a lag of %v:%s", c.now-lastSuccess, reportedLoopLag, c.describeNodes())
 		}
-		c.readFromLeaders(func(replyTime time.Duration) { lastSuccess = replyTime })
+		c.readFromLeaders(func(_ *node, replyTime time.Duration) { lastSuccess = replyTime })
 	}
 	c.checkConvergence()
 }

@@ -25,7 +25,7 @@ func (c *cluster) endFaults() {
 		n.stallDiskFor(0)
 		n.clock.freezeFor(0)
 		if p := n.process; p != nil {
-			p.wakeTime, p.busyUntil, p.pausedUntil = 0, 0, 0
+			p.wakeTime, p.busyUntil, p.pausedUntil, p.slowInstallUntil = 0, 0, 0, 0
 		}
 	}
 }
@@ -55,7 +55,6 @@ func (c *cluster) disturbMinority() {
 	}
 	if c.random.drawBool(0.3) {
 		c.lagAllNodes(c.scaleTimeout(0.03))
-		c.endLagOnSnapshot(minority)
 	}
 }
 
@@ -84,7 +83,7 @@ func (c *cluster) restartNodes() {
 }
 
 // checkReadsResume reconnects a majority, and verifies P5 without writes. A lease from before
-// proves nothing, so a read must succeed between one and two election timeouts later. It returns
+// proves nothing, so a lease holder must answer a read between one and two election timeouts later. It returns
 // when the last gap in reads ended, in election timeouts.
 func (c *cluster) checkReadsResume() float64 {
 	if c.random.drawBool(0.3) {
@@ -95,10 +94,10 @@ func (c *cluster) checkReadsResume() float64 {
 		c.restartNodes()
 	}
 	c.disturbMinority()
-	start := c.now
+	start, copyDuration := c.now, c.measureCopyUnderLag()
 	var lastSuccess, resumeTime time.Duration
-	onSuccess := func(replyTime time.Duration) {
-		if replyTime-start > c.scaleTimeout(2) {
+	onSuccess := func(n *node, replyTime time.Duration) {
+		if replyTime-start > c.scaleTimeout(2)+*copyDuration || n.process.replica.GetStatus().LeaseRemaining == 0 {
 			return
 		}
 		if replyTime-start > lastSuccess+c.scaleTimeout(0.2) {
@@ -107,9 +106,9 @@ func (c *cluster) checkReadsResume() float64 {
 		lastSuccess = replyTime - start
 	}
 	for lastSuccess <= c.scaleTimeout(1) {
-		remaining := start + c.scaleTimeout(2) - c.now
+		remaining := start + c.scaleTimeout(2) + *copyDuration - c.now
 		if remaining == 0 {
-			c.reportViolation(CheckLiveness, "reads have not resumed two election timeouts after a majority reconnected:%s", c.describeNodes())
+			c.reportViolation(CheckLiveness, "lease reads have not resumed two election timeouts after a majority reconnected:%s", c.describeNodes())
 		}
 		c.readFromLeaders(onSuccess)
 		c.runFor(min(remaining, c.scaleTimeout(0.025)))
@@ -118,12 +117,12 @@ func (c *cluster) checkReadsResume() float64 {
 }
 
 // readFromLeaders sends a read to every leader. onSuccess receives the time at which a reply leaves its node.
-func (c *cluster) readFromLeaders(onSuccess func(replyTime time.Duration)) {
+func (c *cluster) readFromLeaders(onSuccess func(n *node, replyTime time.Duration)) {
 	for _, n := range c.nodes {
 		if n.isLeader() {
 			c.sendRead(&read{node: n, onReply: func(_ modelState, err error) {
 				if err == nil {
-					onSuccess(max(c.now, n.process.busyUntil))
+					onSuccess(n, max(c.now, n.process.busyUntil))
 				}
 			}})
 		}

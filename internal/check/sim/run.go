@@ -89,6 +89,9 @@ func Run(seed uint64, options Options) Result {
 		if c.settings.RetainedLogSize == largeRetainedLogSize && c.random.drawBool(leaderlessCheckProbability) {
 			c.checkLeaderlessReads()
 		}
+		if c.random.drawBool(healthyMajorityCheckProbability) {
+			c.checkHealthyMajority()
+		}
 		if c.random.drawBool(rebalanceCheckProbability) {
 			c.checkRebalancing()
 		}
