@@ -33,13 +33,19 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 			timer.startTime = max(timer.startTime, p.core.GetDeliveryTime(voter.ID))
 		}
 	}
-	if p.now.Raw.Sub(timer.startTime) < timeout {
+	// From this round trip on, every commit is late and a check may never complete.
+	maxRoundTrip := max(p.options.Timing.ElectionTimeout/2, slowDuration)
+	isRoundTripExcessive := p.leader.RoundTrip >= maxRoundTrip
+	if p.now.Raw.Sub(timer.startTime) < timeout && !isRoundTripExcessive {
 		return false
 	}
 	p.core.RequestElectability()
 	isSendingSnapshot := slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsResponsive && voter.IsBehindLog })
 	best := p.findBestTarget(func(voter raft.VoterView) bool {
-		return voter.IsElectable && (voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex || p.isFarSlowerThan(voter, isSendingSnapshot))
+		if p.isFarSlowerThan(voter, isSendingSnapshot) {
+			return voter.IsElectable || isRoundTripExcessive && voter.RoundTrip >= maxRoundTrip
+		}
+		return voter.IsElectable && voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex
 	})
 	if best != raft.None {
 		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
