@@ -71,6 +71,7 @@ cases=(
   "leaderless/five-nodes EXPECT_READ_WITHOUT_LEADER isUnreachable"
   "leaderless/five-nodes APPLY_BEFORE_CONFIRMATION isQueryReadCurrent"
   "leaderless/five-nodes QUERY_IGNORES_COMMITS isQueryReadCurrent"
+  "leaderless/five-nodes QUERY_IGNORES_PENDING isQueryReadCurrent"
   "leaderless/five-nodes EARLIER_QUERY_COUNTS isQueryReadCurrent"
   "leaderless/five-nodes LEASE_IGNORES_PENDING isLeaseReadCurrent"
   "leaderless/restart UNSYNCED_COMMIT_ACK isQueryReadCurrent"

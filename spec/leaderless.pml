@@ -283,28 +283,29 @@ inline restartNode() {
 /* Core.handleQuery. An answer of at least requiredIndex allows only correct reads, so the exhaustive searches omit it. */
 #if defined(EARLIER_QUERY_COUNTS)
 #define canAnswer true
-#elif defined(QUERY_IGNORES_COMMITS) || defined(EXPECT_READ_WITHOUT_LEADER)
+#elif defined(QUERY_IGNORES_COMMITS) || defined(QUERY_IGNORES_PENDING) || defined(EXPECT_READ_WITHOUT_LEADER)
 #define canAnswer (requiredIndex > 0)
 #else
 #define canAnswer (self.commit < requiredIndex)
 #endif
 
-/* Core.GetAnsweredQuery */
+/* Core.hasMajorityUpTo */
 #ifdef QUERY_IGNORES_COMMITS
-#define isAnswerCounted(n, applied) (nodes[n].answer != NO_INDEX)
+#define isAnswerCounted(n, limit) (nodes[n].answer != NO_INDEX)
 #else
-#define isAnswerCounted(n, applied) (nodes[n].answer <= (applied))
+#define isAnswerCounted(n, limit) (nodes[n].answer <= (limit))
 #endif
 
-inline serveQueryRead(applied) {
-	collectNodes(isAnswerCounted(node, applied));
-	voterSet = getVotersAt(self.log, applied);
+/* Answers up to limit count. The value that is served is also that at coveredIndex. */
+inline serveQueryRead(limit, coveredIndex) {
+	collectNodes(isAnswerCounted(node, limit));
+	voterSet = getVotersAt(self.log, limit);
 	if
 	:: isMajority(nodeSet, voterSet) ->
-		checkProperty(isQueryReadCurrent, applied >= requiredIndex);
+		checkProperty(isQueryReadCurrent, coveredIndex >= requiredIndex);
 #ifdef EXPECT_READ_WITHOUT_LEADER
 		/* The only leader has failed, and its own acknowledgement did not confirm the entry. */
-		checkProperty(isUnreachable, newestTerm > 1 || isLeader(0) || nodes[0].commitAck > 0)
+		checkProperty(isUnreachable, limit > confirmedIndex || newestTerm > 1 || isLeader(0) || nodes[0].commitAck > 0)
 #endif
 	:: else
 	fi
@@ -317,12 +318,21 @@ inline serveQueryRead(applied) {
 #define getCoveredIndex(applied) self.commit
 #endif
 
+/* Core.GetBoundedQuery: a follower applies the same rule once the answers do not exceed its commit index. */
+#ifdef QUERY_IGNORES_PENDING
+#define getQueryCoveredIndex(applied) (applied)
+#else
+#define getQueryCoveredIndex(applied) self.commit
+#endif
+
 /* By lease.pml, a lease ends before the next leader is elected. */
 inline serveReads(applied) {
 	checkProperty(isLeaseReadCurrent,
 		!(isLeader(_pid) && self.term == newestTerm && isOwnTerm(_pid, applied)) || getCoveredIndex(applied) >= revealedIndex);
 	if
-	:: requiredIndex > 0 && !isAbstaining(_pid) -> serveQueryRead(applied)
+	:: requiredIndex > 0 && !isAbstaining(_pid) ->
+		serveQueryRead(applied, applied);
+		serveQueryRead(self.commit, getQueryCoveredIndex(applied))
 	:: else
 	fi
 }

@@ -28,7 +28,7 @@ type unaffectedKeys struct {
 
 // checkCommitReport observes a message that n sends.
 func (c *cluster) checkCommitReport(n *node, message *raft.Message) {
-	if max(message.CommitAck, message.Confirmed) > c.confirmation.commitAcks[n.id] {
+	if max(message.CommitAck, message.LeaderAck.Index, message.Confirmed) > c.confirmation.commitAcks[n.id] {
 		c.recordCommitAck(n)
 	}
 	if message.Type == raft.MessageQueryResponse && message.Committed.Term > message.Term {

@@ -49,7 +49,7 @@ func (c *cluster) countPath(path Path) { c.paths[path]++ }
 func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
-		pathReadAfterPendingEntry, pathReadWithoutLeader, pathLeaderlessReadInTime,
+		pathReadAfterPendingEntry, pathReadWithoutLeader, pathLeaderlessReadInTime, pathReadByBoundedQuery,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated, pathReadByNextWrite, pathWriteBehindRefusal,
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,
 		pathLearnerAdded, pathLearnerPromoted, pathMemberRemoved, pathRemovalAnnounced, pathRankedSuccessor, pathSnapshotOfSeveralChunks, pathCaughtUpUnderWrites,

@@ -149,8 +149,8 @@ func (r observedReplica) WaitForQuorumRead(waiter replica.ReadWaiter) error {
 	return r.countReadWaiter(r.Replica.WaitForQuorumRead(observedRead{waiter, r.process, pathReadByQuorum}))
 }
 
-func (r observedReplica) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {
-	return r.countReadWaiter(r.Replica.WaitForLeaderlessRead(observedRead{waiter, r.process, pathReadWithoutLeader}))
+func (r observedReplica) WaitForLeaderlessRead(waiter replica.LeaderlessReadWaiter) error {
+	return r.countReadWaiter(r.Replica.WaitForLeaderlessRead(observedLeaderlessRead{observedRead{waiter, r.process, pathReadWithoutLeader}, waiter}))
 }
 
 func (r observedReplica) countReadWaiter(err error) error {
@@ -187,6 +187,20 @@ func (r observedRead) CompleteRead(err error) {
 		c.countPath(pathWaitingReadRedirected)
 	}
 	r.ReadWaiter.CompleteRead(err)
+}
+
+type observedLeaderlessRead struct {
+	observedRead
+	waiter replica.LeaderlessReadWaiter
+}
+
+func (r observedLeaderlessRead) CompleteUnaffectedReads() replica.ReadWaiter {
+	if remaining := r.waiter.CompleteUnaffectedReads(); remaining != nil {
+		return observedRead{remaining, r.process, r.successPath}
+	}
+	r.process.readWaiterCount--
+	r.process.node.cluster.countPath(pathReadByBoundedQuery)
+	return nil
 }
 
 type observedWrite struct {

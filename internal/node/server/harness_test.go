@@ -70,7 +70,7 @@ func (f *fakeReplica) CheckLease() bool {
 func (f *fakeReplica) HasPendingEntries() bool      { return f.pendingKey != "" }
 func (f *fakeReplica) IsKeyPending(key []byte) bool { return f.pendingKey == string(key) }
 
-func (f *fakeReplica) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {
+func (f *fakeReplica) WaitForLeaderlessRead(waiter replica.LeaderlessReadWaiter) error {
 	if !f.canReadWithoutLeader {
 		return replica.ErrNotLeader
 	}

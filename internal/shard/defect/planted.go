@@ -53,6 +53,8 @@ var (
 	UnsyncedCommitAck bool
 	// QueryIgnoresCommits counts answers whose commit index is not applied.
 	QueryIgnoresCommits bool
+	// QueryIgnoresPending serves reads without a leader that a committed, unapplied entry affects.
+	QueryIgnoresPending bool
 	// RestartedNodeAnswers answers queries with the commit index that a restart found.
 	RestartedNodeAnswers bool
 	// EarlierQueryCounts counts the answers to earlier queries.
@@ -124,6 +126,7 @@ var Switches = map[string]*bool{
 	"apply-before-confirmation": &ApplyBeforeConfirmation,
 	"unsynced-commit-ack":       &UnsyncedCommitAck,
 	"query-ignores-commits":     &QueryIgnoresCommits,
+	"query-ignores-pending":     &QueryIgnoresPending,
 	"restarted-node-answers":    &RestartedNodeAnswers,
 	"earlier-query-counts":      &EarlierQueryCounts,
 	"relay-keeps-term":          &RelayKeepsTerm,

@@ -33,6 +33,7 @@ const (
 	UnconfirmedState        = false
 	ApplyBeforeConfirmation = false
 	UnsyncedCommitAck       = false
+	QueryIgnoresPending     = false
 	QueryIgnoresCommits     = false
 	RestartedNodeAnswers    = false
 	EarlierQueryCounts      = false

@@ -53,12 +53,12 @@ func (c *Core) getCommitAck() Index {
 func (c *Core) GetEntry(index Index) *Entry { return c.log.getEntry(index) }
 
 // GetUnappliedRange returns the applied index, and the last index that another node may have revealed.
-// Only a leader knows of its newest commit until it sends a message.
+// Only a leader knows of the newest commit of its term until it sends a message.
 func (c *Core) GetUnappliedRange() (applied, commit Index) {
 	if c.leader == nil {
 		return c.log.applied, c.log.commit
 	}
-	return c.log.applied, max(c.log.applied, c.disclosedCommit)
+	return c.log.applied, max(c.log.applied, c.disclosedCommit, min(c.log.commit, c.leader.firstIndex-1))
 }
 
 func (c *Core) updateConfirmed() {

@@ -91,6 +91,7 @@ func (c *Core) acceptEntries(message *Message) {
 	state.received = max(state.received, message.Position.Index+Index(len(message.Entries)))
 	c.log.advanceCommit(min(message.Commit, state.received))
 	c.log.advanceConfirmed(message.Confirmed)
+	c.recordLeaderAck(message.LeaderAck, state.received)
 	if defect.FollowerAppliesCommit {
 		c.log.advanceConfirmed(message.Commit)
 	}

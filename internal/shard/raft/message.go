@@ -156,6 +156,8 @@ type Message struct {
 	CommitAck Index
 	// CommitTerm, unless 0, is in a Query and its response a term by which Committed was committed.
 	CommitTerm Term
+	// LeaderAck is the sender's own in an Append, and the highest that it has received in a Query and its response.
+	LeaderAck LeaderAck
 	// Query numbers a Query and its response. It is 0 in a response that only reports a sync.
 	Query QueryNumber
 	// RequestsEntries asks, in a Probe, for the entries that the sender lacks. Previous is the entry
@@ -200,7 +202,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsLagging), message.Confirmed)
 			buffer = wire.AppendUint(buffer, message.Latency)
 		}
-		buffer = AppendEntries(buffer, message.Entries)
+		buffer = AppendEntries(appendLeaderAck(buffer, message.LeaderAck, version), message.Entries)
 		if version >= ChecksumProtocolVersion {
 			buffer = wire.AppendUint(wire.AppendUint(AppendChecksums(buffer, message.Entries), message.Applied), message.StateHash)
 		}
@@ -280,6 +282,7 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 			message.IsLagging, message.Confirmed = reader.ReadBool(), readIndex(&reader)
 			message.Latency = readLatency(&reader)
 		}
+		message.LeaderAck = readLeaderAck(&reader, version)
 		message.Entries = ReadEntries(&reader, message.Entries)
 		if version >= ChecksumProtocolVersion {
 			ReadChecksums(&reader, message.Entries)

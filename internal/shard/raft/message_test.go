@@ -20,7 +20,7 @@ var sampleRegistry = Registry{FeatureVersion: 4, Directories: []DirectoryRecord{
 var sampleMessages = []Message{
 	{
 		Type: MessageAppend, From: 1, To: 2, Term: 3, Position: Position{4, 2}, Nonce: 1 << 63, Round: 5, Match: 3, Duration: time.Second,
-		Commit: 4, RecoveryIndex: 2, Latency: 7, ReceiverGeneration: Generation{2, 3}, Entries: []Entry{
+		Commit: 4, RecoveryIndex: 2, Latency: 7, LeaderAck: LeaderAck{4, 1, Generation{5, 6}}, ReceiverGeneration: Generation{2, 3}, Entries: []Entry{
 			{Index: 5, Term: 3, Time: 9, Type: EntryCommands, Data: []byte("data")},
 			{Index: 6, Term: 3, Time: 9, Type: EntryMembership, Data: appendMembership(nil, sampleMembership)},
 		},
@@ -31,6 +31,7 @@ var sampleMessages = []Message{
 	{Type: MessagePreVote, From: 2, To: 1, Term: 3, Position: Position{4, 2}, Precedence: successorPrecedence},
 	{Type: MessageProbe, From: 2, To: 1, Term: 3, Position: Position{4, 2}, Previous: Position{3, 2}, RequestsEntries: true},
 	{Type: MessageProbeResponse, From: 1, To: 2, Term: 3, Position: Position{5, 3}, Previous: Position{4, 2}, Entries: []Entry{{Index: 5, Term: 3}}},
+	{Type: MessageQuery, From: 2, To: 3, Term: 3, Query: 7, Committed: Position{5, 3}, CommitAck: 4, LeaderAck: LeaderAck{5, 1, Generation{5, 6}}},
 }
 
 func TestMessageRoundTrip(t *testing.T) {

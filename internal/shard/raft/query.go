@@ -10,13 +10,15 @@ import (
 // Any node can answer a read without a leader, a lease or a clock. After the read has arrived, it asks
 // the voters for their commit indexes. Once a majority has answered with no more than its own applied
 // index, its state holds every entry that any node had applied by then (journal/leaderless-reads.md).
+// If they have answered with no more than its commit index, the query is bounded: the state is current for
+// each key that no unapplied entry up to that index affects, even if those entries cannot be confirmed.
 
 // QueryNumber numbers the queries of one process, from 1.
 type QueryNumber uint64
 
-// queryState holds the newest query. Concurrent reads share one, and the next starts when it is answered.
+// queryState holds the newest query. Concurrent reads share one, and the next starts when it is bounded.
 type queryState struct {
-	sent, answered, requested QueryNumber
+	sent, bounded, answered, requested QueryNumber
 	// answers holds the first answer of each voter to query sent. Later ones could rise forever.
 	answers []queryAnswer
 	// deadline is when the last read that requested a query times out.
@@ -28,6 +30,8 @@ type queryState struct {
 	hasCommitFloor bool
 	// compactedIndex is an entry that this node lacks, and that a peer has applied and can no longer relay.
 	compactedIndex Index
+	// leaderAck is the highest that this node has received.
+	leaderAck LeaderAck
 }
 
 type queryAnswer struct {
@@ -63,23 +67,37 @@ func (c *Core) RequestQuery(now clock.Reading) QueryNumber {
 // GetAnsweredQuery returns the newest query whose reads may be answered from the applied state.
 func (c *Core) GetAnsweredQuery() QueryNumber {
 	state := &c.query
-	if state.answered == state.sent || !c.CanQuery() {
-		return state.answered
+	if state.answered < state.sent && c.hasMajorityUpTo(c.log.applied) {
+		state.answered, state.bounded = state.sent, state.sent
 	}
-	membership, count := c.log.memberships.getValueAt(c.log.applied), 0
+	return state.answered
+}
+
+// GetBoundedQuery returns the newest query before which no node had applied an entry after this node's commit index.
+func (c *Core) GetBoundedQuery() QueryNumber {
+	state := &c.query
+	if c.GetAnsweredQuery(); state.bounded < state.sent && c.hasMajorityUpTo(c.log.commit) {
+		state.bounded = state.sent
+	}
+	return state.bounded
+}
+
+// hasMajorityUpTo reports whether a majority of the voters at limit has answered with commits up to limit.
+func (c *Core) hasMajorityUpTo(limit Index) bool {
+	if !c.CanQuery() {
+		return false
+	}
+	membership, count := c.log.memberships.getValueAt(limit), 0
 	if defect.QueryUsesOldMembers {
 		membership = c.log.memberships[0].value
 	}
-	for _, answer := range state.answers {
-		isApplied := answer.commit.Index <= c.log.applied && !c.log.contradictsCommit(answer.commit)
-		if (isApplied || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
+	for _, answer := range c.query.answers {
+		isCovered := answer.commit.Index <= limit && !c.log.contradictsCommit(answer.commit)
+		if (isCovered || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
 			count++
 		}
 	}
-	if count >= membership.CountQuorum() {
-		state.answered = state.sent
-	}
-	return state.answered
+	return count >= membership.CountQuorum()
 }
 
 func (c *Core) isQueryInProgress() bool {
@@ -117,7 +135,11 @@ func (c *Core) advanceQuery() clock.Instant {
 	if c.now.Raw >= state.deadline || !c.CanQuery() {
 		return clock.Never
 	}
-	if c.GetAnsweredQuery() == state.sent && state.requested > state.sent {
+	if c.GetBoundedQuery() == state.sent && state.requested > state.sent {
+		if state.answered < state.sent {
+			// A stream of bounded queries must not starve the confirmation.
+			c.exchangeCommits()
+		}
 		state.sent, state.answers, state.resendTime = state.requested, state.answers[:0], beginning
 	}
 	if state.answered == state.sent {

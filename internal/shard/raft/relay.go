@@ -33,6 +33,9 @@ func (c *Core) sendReport(message Message, peerCommit Index) {
 	log := &c.log
 	message.Committed, message.CommitAck, message.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
 	message.CommitTerm = c.getCommitTerm()
+	if c.query.leaderAck.Index > log.confirmed {
+		message.LeaderAck = c.query.leaderAck
+	}
 	message.IsRejected, message.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
 	// The peer may hold the compacted entries without knowing of their commit.
 	if peerCommit < log.base.Index {
@@ -79,6 +82,7 @@ func (c *Core) receiveReport(message *Message) *peerReport {
 		if c.acceptCommitted(message); c.log.commit > previous {
 			c.recordCommitTerm(cmp.Or(message.CommitTerm, message.Term))
 		}
+		c.recordLeaderAck(message.LeaderAck, c.log.commit)
 	}
 	return report
 }
@@ -114,6 +118,7 @@ func (c *Core) advanceRelay() {
 	}
 	ownAck := c.getCommitAck()
 	c.confirmByReports(ownAck)
+	c.confirmByReports(min(c.query.leaderAck.Index, c.log.commit))
 	for i := range c.reports {
 		report := &c.reports[i]
 		c.confirmByReports(min(report.commitAck, c.log.commit))
@@ -133,8 +138,13 @@ func (c *Core) confirmByReports(index Index) {
 	if c.getCommitAck() >= index && c.isCountedIn(membership, sender{c.config.ID, c.state.Generation}) {
 		count++
 	}
+	ack := c.query.leaderAck
+	countsLeader := ack.Index >= index && ack.Leader != c.config.ID && c.isQueryInProgress() && c.isCountedIn(membership, sender{ack.Leader, ack.Generation})
+	if countsLeader {
+		count++
+	}
 	for _, report := range c.reports {
-		if report.commitAck >= index && c.isCountedIn(membership, report.sender) {
+		if report.commitAck >= index && c.isCountedIn(membership, report.sender) && (!countsLeader || report.id != ack.Leader) {
 			count++
 		}
 	}
@@ -151,6 +161,7 @@ func appendReport(buffer []byte, message *Message, version ProtocolVersion) []by
 	if version >= commitTermProtocolVersion {
 		buffer = wire.AppendUint(buffer, message.CommitTerm)
 	}
+	buffer = appendLeaderAck(buffer, message.LeaderAck, version)
 	buffer = appendPosition(wire.AppendUint(buffer, message.Query), message.Committed)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, message.CommitAck), message.Confirmed)
 	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
@@ -160,6 +171,7 @@ func readReport(reader *wire.Reader, message *Message, version ProtocolVersion) 
 	if version >= commitTermProtocolVersion {
 		message.CommitTerm = readTerm(reader)
 	}
+	message.LeaderAck = readLeaderAck(reader, version)
 	message.Query, message.Committed = QueryNumber(reader.ReadUint()), readPosition(reader)
 	message.CommitAck, message.Confirmed = readIndex(reader), readIndex(reader)
 	message.Entries = ReadEntries(reader, message.Entries)

@@ -182,6 +182,7 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
 		Confirmed:      c.log.confirmed,
+		LeaderAck:      c.newLeaderAck(),
 		Latency:        c.getRequestedLatency(follower),
 		IsLagging:      c.isLagReported(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),

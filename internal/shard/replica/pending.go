@@ -4,15 +4,18 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
 // A pending entry is committed and not applied. Followers may have confirmed it among themselves and
-// served its values, so the lease covers only reads that no pending entry affects.
+// served its values, so a lease or a bounded query covers only reads that no pending entry affects.
 
 type pendingEntries struct {
 	keys *kv.PendingKeys
 	// addedIndex is the last entry that keys holds.
 	addedIndex raft.Index
+	// reads holds the reads without a leader that a pending entry affects, so that they delay no others.
+	reads fifo.Queue[pendingRead]
 }
 
 // HasPendingEntries reports whether a read that depends on the whole state, or on log time, needs WaitForRead.

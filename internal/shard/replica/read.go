@@ -4,6 +4,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
 // ReadWaiter is told when reads that could not use the lease may proceed.
@@ -14,15 +15,24 @@ type ReadWaiter interface {
 	CompleteRead(err error)
 }
 
+// LeaderlessReadWaiter gets one call, of either method.
+type LeaderlessReadWaiter interface {
+	ReadWaiter
+	// CompleteUnaffectedReads is CompleteRead(nil) for the reads that no pending entry affects. It returns the waiter
+	// for the others, or nil. Later waits may overtake that waiter.
+	CompleteUnaffectedReads() ReadWaiter
+}
+
 type pendingRead struct {
 	waiter ReadWaiter
 	// A leader's read waits for round of term, unless it is 0, and for index to be applied.
 	term  raft.Term
 	round raft.Round
 	index raft.Index
-	// query is set instead for a read without a leader.
-	query    raft.QueryNumber
-	deadline clock.Instant
+	// query is set instead for a read without a leader, and index once that query is bounded.
+	query            raft.QueryNumber
+	leaderlessWaiter LeaderlessReadWaiter
+	deadline         clock.Instant
 }
 
 // CheckLease reports whether values that the caller has just read from GetState may be returned
@@ -75,23 +85,23 @@ func (r *Replica) CanReadWithoutLeader() bool {
 
 // WaitForLeaderlessRead is WaitForRead on any node. It needs answers from a majority, but no leader or
 // clock. It returns ErrNotLeader if this node cannot serve such reads.
-func (r *Replica) WaitForLeaderlessRead(waiter ReadWaiter) error {
+func (r *Replica) WaitForLeaderlessRead(waiter LeaderlessReadWaiter) error {
 	if !r.CanReadWithoutLeader() {
 		return ErrNotLeader
 	}
 	now := r.options.Clock.Now()
-	r.reads.Push(pendingRead{waiter: waiter, query: r.core.RequestQuery(now), deadline: now.Raw.Add(r.options.RequestTimeout)})
+	r.reads.Push(pendingRead{waiter: waiter, leaderlessWaiter: waiter, query: r.core.RequestQuery(now), deadline: now.Raw.Add(r.options.RequestTimeout)})
 	return nil
 }
 
-// decideRead returns the outcome of the oldest waiting read, if it has one.
-func (r *Replica) decideRead() (isDecided bool, err error) {
-	switch read := r.reads.Peek(); {
+// decideRead returns the outcome of the oldest of reads, if it has one.
+func (r *Replica) decideRead(reads *fifo.Queue[pendingRead]) (isDecided bool, err error) {
+	switch read := reads.Peek(); {
 	case read == nil:
 		return false, nil
 	case read.query != 0 && !r.core.CanQuery():
 		return true, ErrNotLeader
-	case read.query != 0 && r.core.GetAnsweredQuery() >= read.query && r.CanReadWithoutLeader():
+	case read.query != 0 && r.isQueryApplied(read) && r.CanReadWithoutLeader():
 		return true, nil
 	case read.query != 0:
 		return r.now >= read.deadline, ErrNoLease
@@ -104,14 +114,36 @@ func (r *Replica) decideRead() (isDecided bool, err error) {
 	}
 }
 
+func (r *Replica) isQueryApplied(read *pendingRead) bool {
+	applied, _ := r.core.GetUnappliedRange()
+	return r.core.GetAnsweredQuery() >= read.query || read.index != 0 && applied >= read.index
+}
+
+func (r *Replica) isOldestReadBounded() bool {
+	read := r.reads.Peek()
+	return read != nil && read.query != 0 && r.core.GetBoundedQuery() >= read.query && r.CanReadWithoutLeader()
+}
+
 func (r *Replica) isReadDecided() bool {
-	isDecided, _ := r.decideRead()
-	return isDecided
+	isDecided, _ := r.decideRead(&r.reads)
+	isAffectedReadDecided, _ := r.decideRead(&r.pending.reads)
+	return isDecided || isAffectedReadDecided || r.isOldestReadBounded()
 }
 
 func (r *Replica) completeReads() {
-	for isDecided, err := r.decideRead(); isDecided; isDecided, err = r.decideRead() {
-		r.reads.Pop().waiter.CompleteRead(err)
+	r.completeDecidedReads(&r.pending.reads)
+	for r.completeDecidedReads(&r.reads); r.isOldestReadBounded(); r.completeDecidedReads(&r.reads) {
+		read := r.reads.Pop()
+		if read.waiter = read.leaderlessWaiter.CompleteUnaffectedReads(); read.waiter != nil {
+			read.index = r.core.GetStatus().CommitIndex
+			r.pending.reads.Push(read)
+		}
+	}
+}
+
+func (r *Replica) completeDecidedReads(reads *fifo.Queue[pendingRead]) {
+	for isDecided, err := r.decideRead(reads); isDecided; isDecided, err = r.decideRead(reads) {
+		reads.Pop().waiter.CompleteRead(err)
 	}
 }
 
@@ -120,6 +152,9 @@ func (r *Replica) getRequestDeadline() clock.Instant {
 	deadline := clock.Never
 	if read := r.reads.Peek(); read != nil {
 		deadline = read.deadline
+	}
+	if read := r.pending.reads.Peek(); read != nil {
+		deadline = min(deadline, read.deadline)
 	}
 	if batch := r.writes.batches.Peek(); batch != nil {
 		deadline = min(deadline, r.getBatchDeadline(batch))

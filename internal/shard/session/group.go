@@ -21,7 +21,7 @@ type Replica interface {
 	IsKeyPending(key []byte) bool
 	WaitForRead(waiter replica.ReadWaiter) error
 	WaitForQuorumRead(waiter replica.ReadWaiter) error
-	WaitForLeaderlessRead(waiter replica.ReadWaiter) error
+	WaitForLeaderlessRead(waiter replica.LeaderlessReadWaiter) error
 	ProposePipelinedCommand(command []byte, precedingSize int, waiter replica.WriteWaiter) error
 	GetTimeSinceProgress() time.Duration
 }

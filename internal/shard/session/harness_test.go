@@ -24,7 +24,7 @@ const (
 
 var (
 	testKey    = []byte("counter")
-	getCommand = Command{AppendRead: func(output []byte, state *kv.State, r *Request) []byte {
+	getCommand = Command{ReadsOnlyValues: true, AppendRead: func(output []byte, state *kv.State, r *Request) []byte {
 		value, _ := state.GetValue(r.Arguments[0])
 		return resp.AppendSimpleString(output, string(value))
 	}}
@@ -81,7 +81,7 @@ func (*harness) EstimateCopySize([]byte) int { return 0 }
 func (h *harness) HasPendingEntries() bool      { return h.pendingKey != "" }
 func (h *harness) IsKeyPending(key []byte) bool { return h.pendingKey == string(key) }
 
-func (h *harness) WaitForLeaderlessRead(waiter replica.ReadWaiter) error {
+func (h *harness) WaitForLeaderlessRead(waiter replica.LeaderlessReadWaiter) error {
 	if !h.canReadWithoutLeader {
 		return replica.ErrNotLeader
 	}

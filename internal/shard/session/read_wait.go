@@ -17,10 +17,23 @@ type readWait struct {
 	excludesLeaderReads bool
 }
 
-// confirmedReads is the last wait that succeeded. Each later state of the node in that term is current for its reads too.
-type confirmedReads struct {
+// confirmedWait is a wait that succeeded. Each later state of the node in that term is current for its reads too.
+type confirmedWait struct {
 	readWait
 	term raft.Term
+}
+
+type confirmedReads struct {
+	// all covers every read up to its lastSequence, and unaffected those that no pending entry affects.
+	all, unaffected confirmedWait
+	// awaitedSequence is the lastSequence of the newest outstanding affectedWait, or 0.
+	awaitedSequence uint64
+}
+
+// affectedWait continues a wait for the reads that need the pending entries.
+type affectedWait struct {
+	readWait
+	session *Session
 }
 
 // SetFollowerReads sets whether a follower answers the reads that are queued from now on.
@@ -54,7 +67,7 @@ func hasActiveLeader(route replica.Route) bool {
 
 // waitOnLeader reports whether a wait covers all queued reads, after beginning one if this node leads.
 func (s *Session) waitOnLeader() bool {
-	if len(s.readWaits) > 0 && s.readWaits[len(s.readWaits)-1].lastSequence == s.queue.lastSequence {
+	if last := s.queue.lastSequence; s.confirmed.awaitedSequence == last || len(s.readWaits) > 0 && s.readWaits[len(s.readWaits)-1].lastSequence == last {
 		return true
 	}
 	waitForRead := Replica.WaitForQuorumRead
@@ -83,9 +96,36 @@ func (s *Session) addReadWait(wait readWait) {
 
 // CompleteRead implements replica.ReadWaiter. After an error the reads stay queued: they are redirected
 // or time out like any held request.
-func (s *Session) CompleteRead(err error) {
+func (s *Session) CompleteRead(err error) { s.completeWait(s.popReadWait(), &s.confirmed.all, err) }
+
+// CompleteUnaffectedReads implements replica.LeaderlessReadWaiter.
+func (s *Session) CompleteUnaffectedReads() replica.ReadWaiter {
+	wait := s.popReadWait()
+	s.confirmed.awaitedSequence = wait.lastSequence
+	if s.completeWait(wait, &s.confirmed.unaffected, nil); s.isClosed || s.IsEmpty() || s.queue.head.sequence > wait.lastSequence {
+		s.confirmed.awaitedSequence = 0
+		return nil
+	}
+	return &affectedWait{wait, s}
+}
+
+// CompleteRead implements replica.ReadWaiter.
+func (w *affectedWait) CompleteRead(err error) {
+	s := w.session
+	if s.confirmed.awaitedSequence == w.lastSequence {
+		s.confirmed.awaitedSequence = 0
+	}
+	s.completeWait(w.readWait, &s.confirmed.all, err)
+}
+
+func (s *Session) popReadWait() readWait {
 	wait := s.readWaits[0]
 	s.readWaits = slices.Delete(s.readWaits, 0, 1)
+	return wait
+}
+
+// completeWait stores wait in confirmed and serves its reads, unless err is set.
+func (s *Session) completeWait(wait readWait, confirmed *confirmedWait, err error) {
 	if s.isClosed {
 		return
 	}
@@ -93,7 +133,7 @@ func (s *Session) CompleteRead(err error) {
 		if defect.WaitCoversLaterReads {
 			wait.lastSequence = s.queue.lastSequence
 		}
-		s.confirmed = confirmedReads{wait, s.group.Replica.GetRoute().Term}
+		*confirmed = confirmedWait{wait, s.group.Replica.GetRoute().Term}
 		if s.serveConfirmedReads(); !s.IsEmpty() {
 			s.connection.SuspendIfOverQuota()
 		}
@@ -101,16 +141,28 @@ func (s *Session) CompleteRead(err error) {
 	s.connection.FinishCallback()
 }
 
+func (s *Session) coversHead(wait *confirmedWait) bool {
+	return !s.IsEmpty() && s.queue.head.sequence <= wait.lastSequence && s.group.Replica.GetRoute().Term == wait.term
+}
+
 func (s *Session) isHeadConfirmed() bool {
-	source := s.group.Replica
-	return s.queue.head.sequence <= s.confirmed.lastSequence && source.GetRoute().Term == s.confirmed.term && source.IsStateReadable()
+	return (s.coversHead(&s.confirmed.all) || s.coversHead(&s.confirmed.unaffected)) && s.group.Replica.IsStateReadable()
 }
 
 // serveConfirmedReads answers confirmed reads as far as the quota allows, and reports whether it answered one.
 func (s *Session) serveConfirmedReads() bool {
+	readCount := s.serveWait(&s.confirmed.all, false)
+	return readCount+s.serveWait(&s.confirmed.unaffected, !defect.QueryIgnoresPending) > 0
+}
+
+func (s *Session) serveWait(wait *confirmedWait, excludesPending bool) (readCount int) {
+	if !s.coversHead(wait) {
+		return 0
+	}
 	limits := s.getReadLimits()
-	limits.lastSequence, limits.excludesLeaderReads = s.confirmed.lastSequence, s.confirmed.excludesLeaderReads
-	readCount := s.serveReads(limits)
-	s.group.countReads(readCount, s.confirmed.isLeased)
-	return readCount > 0
+	limits.lastSequence, limits.excludesLeaderReads = wait.lastSequence, wait.excludesLeaderReads
+	limits.excludesPending = excludesPending && s.group.Replica.HasPendingEntries()
+	readCount = s.serveReads(limits)
+	s.group.countReads(readCount, wait.isLeased)
+	return readCount
 }

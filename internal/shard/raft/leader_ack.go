@@ -1,0 +1,49 @@
+package raft
+
+import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+
+// leaderAckProtocolVersion is the first version with Message.LeaderAck.
+const leaderAckProtocolVersion ProtocolVersion = 4
+
+// LeaderAck says that Leader had synced the log up to Index, and knew of its commit. After the failure of that
+// leader, the rest of the majority that synced an entry can thus confirm it, without a follower that lags or cannot sync.
+type LeaderAck struct {
+	Index      Index
+	Leader     NodeID
+	Generation Generation
+}
+
+// newLeaderAck returns the zero value if the confirmed index makes the acknowledgement unnecessary.
+func (c *Core) newLeaderAck() LeaderAck {
+	if index := c.getCommitAck(); index > c.log.confirmed {
+		return LeaderAck{Index: index, Leader: c.config.ID, Generation: c.GetGeneration(c.config.ID)}
+	}
+	return LeaderAck{}
+}
+
+// recordLeaderAck keeps ack up to match, the last index at which this log is known to equal the sender's.
+func (c *Core) recordLeaderAck(ack LeaderAck, match Index) {
+	if ack.Index = min(ack.Index, match); ack.Index > c.query.leaderAck.Index {
+		c.query.leaderAck = ack
+	}
+}
+
+func appendLeaderAck(buffer []byte, ack LeaderAck, version ProtocolVersion) []byte {
+	if version < leaderAckProtocolVersion {
+		return buffer
+	}
+	if buffer = wire.AppendUint(buffer, ack.Index); ack.Index == 0 {
+		return buffer
+	}
+	return AppendGeneration(wire.AppendUint(buffer, ack.Leader), ack.Generation)
+}
+
+func readLeaderAck(reader *wire.Reader, version ProtocolVersion) (ack LeaderAck) {
+	if version < leaderAckProtocolVersion {
+		return ack
+	}
+	if ack.Index = readIndex(reader); ack.Index != 0 {
+		ack.Leader, ack.Generation = ReadNodeID(reader), ReadGeneration(reader)
+	}
+	return ack
+}

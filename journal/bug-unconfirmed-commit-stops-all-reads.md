@@ -1,0 +1,22 @@
+# One unconfirmed commit stopped the reads of all keys
+
+**Found by** a model tester, on real processes.
+
+**Symptom.** Two of five disks were stalled, and the leader or a third follower was killed around a write. No node answered a read of any key for the 65 s observed.
+
+**Cause.** Only two survivors had synced the last commit, so they could not confirm it. A read without a leader waited for that entry whatever its key.
+
+**Fix.** A query is *bounded* once a majority, of the voters at the reader's commit index, has answered with no higher commit. No node can have revealed a later entry, so the reader serves the keys that
+no unapplied entry affects, by the test that a leader uses under its lease. Other reads wait in a queue of their own, and the next query does not wait for them.
+A new leader counts its inherited commits as pending before it has sent a message, because a bounded query can outlast an election.
+The [leader's own acknowledgement](bug-leaderless-reads-lagging-follower.md) makes the written keys readable too if the leader is the node that failed.
+
+The leader still releases when a confirmation stalls: another majority may be able to elect, and reads continue either way.
+
+**What remains.** If a follower fails between its sync and its acknowledgement, the keys of that entry, `SCAN` and `DBSIZE` wait until a majority has working disks. The survivors cannot
+serve the old value, because the failed node may have revealed the new one, and no node applies an unconfirmed entry.
+
+**Tests.** `TestQueriesAreBoundedWhileCommitCannotBeConfirmed`, `TestBoundedQueryCoversOnlyUnaffectedReads`, `TestInheritedCommitIsPendingBeforeLeaderSendsAMessage` and the simulator's `checkDegradedReads`.
+`spec/leaderless.pml` verifies the rule, and both it and the simulator detect a follower that skips the test of the keys. Reads continued on real processes in both variants.
+
+**Cost.** A follower that answers reads decodes the keys of pending entries.
