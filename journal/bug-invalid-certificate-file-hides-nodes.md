@@ -4,7 +4,7 @@
 
 **Cause.** The supervisor read its certificate for each request. Under `local` it used the administrator's secret instead.
 
-**Fix.** Each monitor uses the last valid certificate of its machine.
+**Fix.** Each monitor uses the last valid certificate of its machine. It closes its idle connections when that changes, because the first version failed one `/readyz` after a rotation of the authority.
 
 **Tests.** `TestMachineSourceKeepsValidCertificate`. The case passes on real processes.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
@@ -37,8 +38,18 @@ func ListCertificateSubjects(cluster *topology.Cluster) []security.Machine {
 // cluster it presents the machine's certificate, and may only read.
 func NewMachineClient(cluster *topology.Cluster, machineName string) *Client {
 	client := NewClient(cluster)
-	if cluster.IsSecured() {
-		client.getCredentials = adminapi.GetSecurityDirectory(cluster).GetMachineSource(cluster.ID, machineName)
+	if !cluster.IsSecured() {
+		return client
+	}
+	source := adminapi.GetSecurityDirectory(cluster).GetMachineSource(cluster.ID, machineName)
+	var previous atomic.Pointer[tls.Config]
+	client.getCredentials = func() (credentials.Credentials, error) {
+		current, err := source()
+		if previous.Swap(current.TLS) != current.TLS {
+			// An open connection has presented the previous certificate, whose authority may have been removed.
+			client.pooled.CloseIdleConnections()
+		}
+		return current, err
 	}
 	return client
 }
