@@ -6,7 +6,7 @@
 
 **Cause.** Storage saw a crash, and the restart check stops waiting for absent voters.
 
-**Fix.** Two new kinds of evidence start recovery.
+**Fix.** There are two new kinds of evidence. The first starts recovery, and the second makes the node wait for every voter.
 
 - *The boot record*, a mapped page in `/dev/shm` for each directory ID, gets the number of each batch between its sync and its acknowledgement. Votes are batches too. A directory that ends earlier was rolled back, by whatever means.
   `--recover` marks the path of the directory there, so a second restore of the same snapshot is caught without the flag. Any other change of ID leaves the old record alone: an operator whose copies all recover can still go back to the originals.
@@ -19,8 +19,8 @@ In the first, node 2 loses power at the instant of the snapshot. In the second i
 its memory is empty, and node 3 is in the same state. So nodes 2 and 3 act alike. They are an intact majority in the first run and must serve (P5), which in the second is a stale read.
 
 The proof covers only that much. A record on a second device, or peers that remember each other's batch numbers, would catch some such rollbacks: those that spare the device, or go back beyond the last contact. Neither was built.
-A restore of only segments, in place and after a reboot, also passes if the copy itself caught a batch half written.
+A restore of only segments, in place and after a reboot, also passes if the copy itself caught a batch half written, or if every holder of a write is restored so.
 
 **Tests.** `TestBlockLevelRollbackWithinOneBootIsDetected` and `TestOverwrittenSegmentIsDetectedAfterReboot`. The simulator's `rollback-within-boot` and `overwritten-segments` cut off every holder, and end no other fault. All four variants of the tester's script pass. A restored loop device is detected within a boot, and not after the record is deleted.
 
-**Cost.** Two clock reads and one store for each batch, and 4 KiB of `/dev/shm` for each directory. A node recovers needlessly if a power loss keeps the timestamp of its last write but none of its sectors, or falls between a write that started 250 ms late and its manifest.
+**Cost.** Two clock reads and one store for each batch, and 4 KiB of `/dev/shm` for each directory. A node waits needlessly if a power loss keeps the timestamp of its last write but none of its sectors, or falls between a write that started 250 ms late and its manifest.

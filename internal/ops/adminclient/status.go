@@ -175,7 +175,7 @@ func (s ShardStatus) DescribeProblems() string {
 			recoveringCount++
 			problems = append(problems, fmt.Sprintf("node %d has run on another directory, and must recover", member.ID))
 		case status.Replica.IsRollbackSuspected:
-			problems = append(problems, fmt.Sprintf("node %d was started with --recover again, and waits for an answer from every voter", member.ID))
+			problems = append(problems, fmt.Sprintf("node %d may have been rolled back, and waits for an answer from every voter", member.ID))
 		case status.Replica.IsLogObsolete:
 			obsoleteCount++
 			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))

@@ -1,11 +1,11 @@
 package raft
 
-// A release whose --recover has no ID stores a suspicion if the flag is repeated, and a directory may be
-// upgraded in that state. The node then runs the restart check without timeouts: it neither votes nor acknowledges
-// until every voter has answered, and never votes for a log older than the best answer
-// (journal/repeated-recover-flag.md).
+// Storage can have evidence of a rollback that a power loss, rarely, leaves too. Recovery would then stop
+// the shard after a power loss of all nodes. So the node runs the restart check without timeouts: it neither
+// votes nor acknowledges until every voter has answered, and never votes for a log older than the best answer
+// (journal/bug-late-write-power-loss-stops-shard.md).
 
-// SuspectRollback follows RestoreState if the request to recover is a repetition.
+// SuspectRollback follows RestoreState if storage has such evidence.
 func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsRecovering }
 
 // isBlockedBySuspicion reports whether a suspected rollback forbids support for a log that ends at position.

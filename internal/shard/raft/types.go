@@ -142,7 +142,7 @@ type HardState struct {
 	Generation Generation
 	// IsRecovering is true while the node may have lost entries, votes or promises.
 	IsRecovering bool
-	// IsRollbackSuspected is true from a repeated request to recover until the peers have disproved a loss.
+	// IsRollbackSuspected is true from evidence of a rollback until the peers have disproved a loss.
 	IsRollbackSuspected bool
 	// KnownCommit is the newest committed entry that a peer has reported while this node's log lacked it.
 	KnownCommit Position

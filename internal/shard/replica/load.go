@@ -53,8 +53,8 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
 	r.restoreHashes(hashes)
 	r.deriveHistory()
-	if r.options.Store.IsRecoveryRequestRepeated() {
-		r.options.Logger.Warn("an earlier release was started with --recover twice, so this node waits for every voter")
+	if r.options.Store.IsRollbackSuspected() {
+		r.options.Logger.Warn("the data directory may have been rolled back, so this node waits for every voter")
 		r.core.SuspectRollback()
 	}
 	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)

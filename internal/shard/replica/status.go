@@ -28,7 +28,7 @@ type Status struct {
 	IsRestoredCopy bool                  `json:"is_restored_copy,omitempty"`
 	DirectoryID    storage.DirectoryID   `json:"directory_id"`
 	InitRecord     []storage.DirectoryID `json:"init_record,omitempty"`
-	// IsRollbackSuspected is true while a repeated --recover makes the node wait for every voter.
+	// IsRollbackSuspected is true while evidence of a rollback makes the node wait for every voter.
 	IsRollbackSuspected bool `json:"is_rollback_suspected,omitempty"`
 	// Generation is that of the directory. It is superseded if the leader lists a later one in Peers.
 	Generation raft.Generation `json:"generation,omitzero"`

@@ -104,9 +104,14 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 					node.runScript(tool.restore)
 				}
 				node.removeBootRecord()
-				// Only the write time reveals this restore, and LoadContents checks that.
-				isFoundByOpen := name != "rsync -r inplace" || variant != "same process"
-				if actual := node.restartRecovering(expectedCause); !isEqual(expected, actual) || isFoundByOpen && !node.store.GetHardState().IsRecovering {
+				if name == "rsync -r inplace" && variant == "same process" {
+					// Only the write time reveals this restore, and it is no proof.
+					_, err := node.openAndLoad()
+					require.NoError(t, err)
+					require.True(t, node.store.IsRollbackSuspected())
+					return
+				}
+				if actual := node.restartRecovering(expectedCause); !isEqual(expected, actual) || !node.store.GetHardState().IsRecovering {
 					t.Fatalf("expected %s from Open and Load, actual %s", describeContents(expected), describeContents(actual))
 				}
 			})

@@ -16,6 +16,8 @@ const (
 	batchSizeWeightDivisor = 8
 	// reportedCause applies when a Write, not this package, sets IsRecovering.
 	reportedCause = "the node holds less than it acknowledged to its leader"
+	// suspectedCause replaces it if a rollback was suspected.
+	suspectedCause = "the data directory may have been rolled back"
 )
 
 // logWriter appends batches, one at a time. All its methods run on the event loop.
@@ -142,7 +144,7 @@ func (w *logWriter) prepareBatch(b *batch, snapshot *raft.SnapshotMetadata) erro
 		if b.recoveryCause = w.store.GetRecoveryCause(); b.recoveryCause == "" {
 			b.recoveryCause = reportedCause
 			if b.state.IsRollbackSuspected {
-				b.recoveryCause = errForced.Error()
+				b.recoveryCause = suspectedCause
 			}
 		}
 	}

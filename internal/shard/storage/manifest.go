@@ -40,7 +40,7 @@ type manifest struct {
 	isSealed bool
 	// recoveryID is the Options.RecoveryID of the last start.
 	recoveryID string
-	// suspectedBatch, from an earlier release, is a request to recover that stands until a later batch exists.
+	// suspectedBatch numbers the newest batch when a rollback was suspected. The next one records that in the hard state.
 	suspectedBatch uint64
 	pendingRenames []pendingRename
 }

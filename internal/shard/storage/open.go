@@ -84,7 +84,7 @@ func (s *Store) inspectDirectory() error {
 	if cause == nil && m.repairCause == "" {
 		cause = cmp.Or(s.bootRecord.checkNewestBatch(search.batchNumber), s.bootRecord.checkPath(s.options.Directory), m.checkSeal(search.batchNumber))
 	}
-	s.isRecoveryRequestRepeated = search.batchNumber != 0 && search.batchNumber <= m.suspectedBatch
+	s.isRollbackSuspected = search.batchNumber != 0 && search.batchNumber <= m.suspectedBatch
 	if id := s.options.RecoveryID; id != "" && id == m.recoveryID {
 		s.options.Logger.Info("--recover was already applied with this ID: another rollback needs another ID", "id", id)
 	} else if id != "" {

@@ -36,7 +36,13 @@ func TestOverwrittenSegmentIsDetectedAfterReboot(t *testing.T) {
 		node, image := newOutdatedImage(t, seed)
 		node.memory.Crash()
 		node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
-		node.restartRecovering("")
+		// The distrust outlasts a process that writes no batch.
+		for range 2 {
+			contents, err := node.openAndLoad()
+			require.NoError(t, err)
+			require.True(t, contents.State.IsRecovering || node.store.IsRollbackSuspected())
+			node.memory.Crash()
+		}
 	}
 }
 
@@ -187,6 +193,22 @@ func TestLateWriteCausesNoRecovery(t *testing.T) {
 			node.executor.runStep()
 		}
 		node.memory.Reboot()
+		require.NoError(t, node.restartIntact())
+		require.False(t, node.store.IsRollbackSuspected())
+	}
+}
+
+func TestPowerLossDuringLateWriteCausesNoRecovery(t *testing.T) {
+	for seed := range uint64(100) {
+		node := newMemoryNode(t, seed)
+		require.NoError(t, node.runWorkload(2))
+		write := node.makeWrite(node.acknowledged.getLastIndex()+1, 10)
+		node.attempted = applyWrite(node.acknowledged, write)
+		node.store.AppendWrite(write, func(error) {})
+		node.memory.AdvanceClock(time.Second)
+		node.memory.StopAtOperation(1 + int(seed%8))
+		node.executor.runUntilIdle()
+		node.memory.Crash()
 		require.NoError(t, node.restartIntact())
 	}
 }

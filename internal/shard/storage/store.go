@@ -121,7 +121,7 @@ type Store struct {
 	// Timestamps are then not needed as evidence of a copy.
 	isLogEndKnown bool
 
-	isRecoveryRequestRepeated bool
+	isRollbackSuspected bool
 	// log belongs to LoadContents, and afterwards to the event loop.
 	log logWriter
 
@@ -164,9 +164,9 @@ func (s *Store) GetDirectoryID() DirectoryID { return s.manifest.Load().director
 // GetRecoveryCause returns why the node is recovering, or "" if it is not.
 func (s *Store) GetRecoveryCause() string { return *s.recoveryCause.Load() }
 
-// IsRecoveryRequestRepeated reports whether an earlier release stored a repeated request to recover, and did not act on it.
+// IsRollbackSuspected reports, after LoadContents, whether there is evidence of a rollback but no proof.
 // The store then leaves it to the caller to verify its contents.
-func (s *Store) IsRecoveryRequestRepeated() bool { return s.isRecoveryRequestRepeated }
+func (s *Store) IsRollbackSuspected() bool { return s.isRollbackSuspected }
 
 func (s *Store) setRecoveryCause(cause string) { s.recoveryCause.Store(&cause) }
 

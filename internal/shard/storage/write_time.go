@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -66,7 +65,8 @@ func (s *Store) announceErasure() error {
 	return errors.Join(s.directory.Sync(), file.Close())
 }
 
-// checkWriteTimes requires a repair if a segment that can hold the end of the log has a late modification.
+// checkWriteTimes suspects a rollback if a segment that can hold the end of the log has a late modification.
+// That is no proof: a power loss can keep the timestamp of a write that it erases.
 // A torn batch explains any time, and so does its erasure by an interrupted start.
 func (s *Store) checkWriteTimes(replay *logReplay, names []string) error {
 	m, wasTorn := s.manifest.Load(), replay.tornSegment != nil || slices.Contains(names, temporaryPrefix+manifestName)
@@ -79,7 +79,9 @@ func (s *Store) checkWriteTimes(replay *logReplay, names []string) error {
 			return err
 		}
 		if isLateModification(attributes.ModifyTime, replay.writeTime, m) {
-			return s.requireRepair(fmt.Errorf("%w: %s was modified %v after the last batch", errCopied, writable.getName(), time.Duration(attributes.ModifyTime-replay.writeTime)))
+			s.options.Logger.Warn("a segment was modified after its last batch", "file", writable.getName(), "delay", time.Duration(attributes.ModifyTime-replay.writeTime))
+			s.isRollbackSuspected = true
+			return s.updateManifest(func(m *manifest) { m.suspectedBatch = replay.newestNumber })
 		}
 	}
 	return nil
