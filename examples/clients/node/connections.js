@@ -88,7 +88,7 @@ class Connection {
   #retireConnection() {
     this.isRetired = true;
     if (this.#pendingCount === 0) this.closeConnection();
-    else this.#closeTimer ??= setTimeout(() => this.closeConnection(), CLOSE_DELAY_MS);
+    else if (!this.isClosed) this.#closeTimer ??= setTimeout(() => this.closeConnection(), CLOSE_DELAY_MS);
   }
 
   closeConnection() {

@@ -13,7 +13,8 @@ import struct
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from queue import SimpleQueue
 from typing import Any, NamedTuple
 
 import redis
@@ -163,6 +164,35 @@ def set_write_deadline(connection: ResettingConnection) -> None:
             raise
 
 
+class DaemonExecutor:
+    """A ThreadPoolExecutor refuses all tasks once the main thread has returned, although the process may keep running."""
+
+    def __init__(self) -> None:
+        self._tasks: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
+        self._idle_threads, self._unstarted_threads = threading.Semaphore(0), threading.Semaphore(MAX_THREAD_COUNT)
+
+    def submit_task(self, run_task: Callable[[], Any]) -> Future[Any]:
+        if not self._idle_threads.acquire(blocking=False) and self._unstarted_threads.acquire(blocking=False):
+            threading.Thread(target=self._run_tasks, daemon=True).start()
+        future: Future[Any] = Future()
+        self._tasks.put((future, run_task))
+        return future
+
+    def stop_threads(self) -> None:
+        self._tasks.put(None)
+
+    def _run_tasks(self) -> None:
+        while task := self._tasks.get():
+            future, run_task = task
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(run_task())
+                except Exception as error:
+                    future.set_exception(error)
+            self._idle_threads.release()
+        self.stop_threads()
+
+
 class NodeClient:
     """The threads and connections for the reads, or the writes, of one node, so that a silent node or waiting debits exhaust only their own.
 
@@ -170,7 +200,7 @@ class NodeClient:
     """
 
     def __init__(self, address: Address, is_reader: bool) -> None:
-        self.executor = ThreadPoolExecutor(MAX_THREAD_COUNT)
+        self.executor = DaemonExecutor()
         self._is_reader, self._is_closed = is_reader, False
         self._pool = redis.ConnectionPool(
             ResettingConnection,
@@ -209,11 +239,11 @@ class NodeClient:
 
     def close(self) -> None:
         self._is_closed = True
-        self.executor.shutdown(wait=False, cancel_futures=True)
+        self.executor.stop_threads()
         self._pool.disconnect(inuse_connections=False)
 
     def _check_call(self, call: Call) -> None:
-        if call.has_ended():
+        if self._is_closed or call.has_ended():
             raise redis.TimeoutError("the call has ended")
 
 
@@ -306,7 +336,7 @@ class LimitStore:
                 raise RuntimeError("the store is closed")
             if (node := self._nodes.get((address, is_reader))) is None:
                 node = self._nodes[address, is_reader] = NodeClient(address, is_reader)
-        return node.executor.submit(run_attempt, node)
+        return node.executor.submit_task(lambda: run_attempt(node))
 
     def _refresh_slot_map(self) -> None:
         """Asks the nodes of the last map before the seeds, whose machines may have been replaced."""
@@ -319,7 +349,11 @@ class LimitStore:
         )
 
     def _restart_threads(self) -> None:
+        # The parent's threads may have held the locks.
         self._nodes, self._lock = {}, threading.Lock()
+        if self._closed.is_set():
+            return
+        self._closed = threading.Event()
         threading.Thread(target=self._refresh_periodically, daemon=True).start()
 
     def _refresh_periodically(self) -> None:
