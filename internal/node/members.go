@@ -30,7 +30,8 @@ type members struct {
 	logged      topology.Layout
 	isCommitted bool
 
-	peers map[raft.NodeID]bool
+	peers     map[raft.NodeID]bool
+	fallbacks hints.Fallbacks
 
 	// leaderHintVersion is that of the last table that storeConfirmedSettings examined.
 	leaderHintVersion uint64
@@ -64,7 +65,20 @@ func (m *members) processChanges() time.Duration {
 	}
 	m.publishOrigin()
 	m.storeConfirmedSettings()
-	return m.gossip.Process()
+	sleep := m.gossip.Process()
+	if !m.fallbacks.IsSettled() {
+		sleep = min(sleep, m.updateFallbacks())
+	}
+	return sleep
+}
+
+func (m *members) updateFallbacks() time.Duration {
+	isConnected := func(id raft.NodeID) bool { return m.node.network.getConnectionAge(id) > 0 }
+	isChanged, sleep := m.fallbacks.UpdateLinks(m.view.Load(), m.node.self.ID, time.Now(), isConnected)
+	if isChanged {
+		m.updatePeers()
+	}
+	return sleep
 }
 
 func (m *members) handleLoggedMembership(membership raft.Membership) {
@@ -142,7 +156,8 @@ func (m *members) updatePeers() {
 	if m.logged.Revision.Number > view.Revisions[self.Shard].Number {
 		nodes = append(nodes, m.logged.Nodes...)
 	}
-	for _, id := range hints.ListOverlayPeers(view, self.ID) {
+	m.fallbacks.RequestCheck()
+	for _, id := range m.fallbacks.ListPeers(view, self.ID) {
 		peer, _ := view.FindNode(id)
 		nodes = append(nodes, peer)
 	}

@@ -91,6 +91,7 @@ func (n *network) handleConnected(id raft.NodeID) {
 func (n *network) handleDisconnected(id raft.NodeID) {
 	n.gossip.HandleDisconnected(id)
 	n.node.members.gossip.HandleDisconnected(id)
+	n.node.members.fallbacks.RequestCheck()
 	delete(n.connectionTimes, id)
 	delete(n.peerMemberships, id)
 	n.node.replica.ReportDisconnected(id)
