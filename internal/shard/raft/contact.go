@@ -19,6 +19,9 @@ type contact struct {
 	// probingSince is clock.Never while this node sends no probes.
 	probingSince, probeTime clock.Instant
 	isCutOff                bool
+	// deliveries holds the messages of entries that may be in flight, and deliveryCount numbers them.
+	deliveries    map[NodeID]entryDelivery
+	deliveryCount uint64
 }
 
 // GetLeader returns the leader of the current term, or None, as of the last call with a clock reading.

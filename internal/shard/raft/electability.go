@@ -30,6 +30,8 @@ const (
 	checkKindNone checkKind = iota
 	checkKindDirect
 	checkKindRelayed
+	// checkKindDelivery is that of the ping of an entryDelivery.
+	checkKindDelivery
 )
 
 // checkNonce is the Nonce of a ping that carries a check. A build without checks echoes it at once, so
@@ -100,6 +102,8 @@ func (c *Core) sendChecks() {
 
 func (c *Core) handleCheck(message *Message, nonce checkNonce) {
 	switch {
+	case nonce.kind == checkKindDelivery:
+		c.handleDeliveryPing(message)
 	case message.Type == MessagePing:
 		c.acceptCheck(message.From, nonce)
 	case nonce.kind == checkKindDirect && c.leader != nil:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // A leader may fail between a commit and its confirmation. So each query and each answer reports how far
@@ -23,9 +22,6 @@ type peerReport struct {
 	awaitedAck Index
 	// exchangedCommitSum is this node's commit index plus the peer's at the last repetition of a query.
 	exchangedCommitSum Index
-	// relayedIndex is the last entry that was relayed to the peer, at relayTime.
-	relayedIndex Index
-	relayTime    clock.Instant
 }
 
 // sendReport completes a query or an answer, with the committed entries after peerCommit.
@@ -38,17 +34,17 @@ func (c *Core) sendReport(message Message, peerCommit Index) {
 	}
 	message.IsRejected, message.FeatureVersion = c.isAbstaining(), log.getRegistry().FeatureVersion
 	// The peer may hold the compacted entries without knowing of their commit.
+	var reached Position
 	if peerCommit < log.base.Index {
 		peerCommit, message.Position = log.base.Index, log.getPosition(log.base.Index)
+	} else {
+		reached = log.getPosition(min(peerCommit, log.commit))
 	}
-	// One message of entries is in flight at a time, or repeated queries would fill a slow link with copies.
-	report := c.ensureReport(message.To)
-	if peerCommit < log.commit && (report.commit >= report.relayedIndex || c.now.Raw.Sub(report.relayTime) >= c.GetWindowPeriod()) {
+	if peerCommit < log.commit && c.admitDelivery(message.To, reached) {
 		entries := log.getEntriesAfter(peerCommit, maxAppendSize)
 		message.Position, message.Entries = log.getPosition(peerCommit), slices.Clone(entries[:min(len(entries), int(log.commit-peerCommit))])
-		report.relayedIndex, report.relayTime = peerCommit+Index(len(message.Entries)), c.now.Raw
 	}
-	c.sendMessage(message)
+	c.sendDelivery(message)
 }
 
 func (c *Core) ensureReport(peer NodeID) *peerReport {

@@ -26,18 +26,3 @@ func TestNodeBehindCompactedLogsStopsQueryingButStillAnswers(t *testing.T) {
 	require.False(t, lagging.CanQuery())
 	require.False(t, lagging.isAbstaining())
 }
-
-func TestRepeatedQueriesGetTheSameEntriesOncePerWindowPeriod(t *testing.T) {
-	network := &testNetwork{t: t}
-	network.runScript("create 3", "propose 1")
-	holder := network.nodes[1]
-	for range 2 {
-		network.runScript("advance 1s")
-		relayCount := 0
-		for range 5 {
-			network.deliverMessage(&Message{Type: MessageQuery, From: 3, To: holder.id, Term: 1, Query: 1})
-			relayCount += min(1, len(holder.core.TakeMessages()[0].Entries))
-		}
-		require.Equal(t, 1, relayCount)
-	}
-}

@@ -16,6 +16,8 @@ type restartCheck struct {
 	logs   map[NodeID]Position
 	// relayed is the end of the best log, if this node could not merge it into its own.
 	relayed logSuffix
+	// receivedCopies holds, for each peer, the last answer with entries.
+	receivedCopies map[NodeID]receivedCopy
 	// firstCopiedIndex, unless 0, is the lowest index that was copied before the first append of a leader.
 	firstCopiedIndex Index
 }
@@ -102,7 +104,7 @@ func (c *Core) handleProbe(message *Message) {
 	record := c.state.Promise
 	record.Lock = LockID{}
 	missing := c.findMissingEntries(message)
-	c.sendMessage(Message{
+	c.sendProbeAnswer(message, Message{
 		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, RequestTerm: message.RequestTerm, Position: c.log.getLastPosition(),
 		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSupportContenders(),
 		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),

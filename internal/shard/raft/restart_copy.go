@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // A restarted node cannot tell whether a peer's newer log ends in uncommitted entries or in writes that
@@ -14,6 +15,12 @@ import (
 //
 // A log is a prefix of the log of the leader of its last term, so a copy acts as a delayed append of
 // that leader. It is never acknowledged and commits nothing.
+
+// copyRetryDivisor gives, from the election timeout, the interval between requests for entries that could not be merged.
+const copyRetryDivisor = 2
+
+// maxRepeatedCopySize is the size of entries that every answer may repeat, because it fits one packet with them.
+const maxRepeatedCopySize = 1 << 10
 
 // logSuffix is consecutive entries of some log, and the position of the entry before them.
 type logSuffix struct {
@@ -37,15 +44,43 @@ func (c *Core) newProbe(peer NodeID) Message {
 	probe := Message{Type: MessageProbe, To: peer, Nonce: c.nonce, Position: c.log.getLastPosition(), Previous: c.log.getPosition(c.log.commit)}
 	if c.restart != nil {
 		peerLog, hasAnswered := c.restart.logs[peer]
-		probe.RequestsEntries = !hasAnswered || probe.Position.IsBefore(peerLog) && c.GetLeader() == None
+		probe.RequestsEntries = !hasAnswered || probe.Position.IsBefore(peerLog) && c.GetLeader() == None && !c.isCopyRedundant(peer)
 	}
 	return probe
+}
+
+// receivedCopy is this node's last entry and term when an answer with entries arrived.
+type receivedCopy struct {
+	last Position
+	term Term
+	time clock.Instant
+}
+
+// isCopyRedundant reports whether peer has recently sent entries that did not extend the log, and would send them again.
+func (c *Core) isCopyRedundant(peer NodeID) bool {
+	received, found := c.restart.receivedCopies[peer]
+	return found && received.last == c.log.getLastPosition() && received.term == c.state.Term && c.now.Raw.Sub(received.time) < c.scaleTimeout(copyRetryDivisor)
+}
+
+// sendProbeAnswer drops an answer whose entries must wait. Without them it would support the campaign of a
+// node that lacks relayed entries. A build without pings requests no entries, and receives none.
+func (c *Core) sendProbeAnswer(probe *Message, answer Message) {
+	size := 0
+	for _, entry := range answer.Entries {
+		size += entryOverhead + len(entry.Data)
+	}
+	if size <= maxRepeatedCopySize || !probe.RequestsEntries && !c.arePingsSupported() {
+		c.sendMessage(answer)
+	} else if c.admitDelivery(probe.From, probe.Position) {
+		c.sendDelivery(answer)
+	}
 }
 
 // findMissingEntries returns the entries for the answer to probe. Requested entries follow the sender's last
 // entry; its commit index, if the logs diverge; or this node's confirmed index, if both precede getCopyStart.
 func (c *Core) findMissingEntries(probe *Message) logSuffix {
-	if c.restart != nil {
+	// A recovering node accepts no entries and echoes no pings.
+	if c.restart != nil && probe.Generation != PendingGeneration {
 		// The receiver attributes the entries to this node's own log unless they are newer than that log.
 		relayed := c.restart.relayed
 		if !probe.Position.IsBefore(relayed.previous) && pickNewer(probe.Position, c.log.getLastPosition()).IsBefore(relayed.getLastPosition()) {
@@ -76,6 +111,12 @@ func (c *Core) getCopyStart() Index {
 // copyEntries merges the entries of answer if they are from a newer log, or keeps them for other nodes.
 func (c *Core) copyEntries(answer *Message) {
 	suffix, last := logSuffix{answer.Previous, answer.Entries, answer.FeatureVersion}, c.log.getLastPosition()
+	if check := c.restart; check != nil && len(answer.Entries) > 0 {
+		if check.receivedCopies == nil {
+			check.receivedCopies = map[NodeID]receivedCopy{}
+		}
+		check.receivedCopies[answer.From] = receivedCopy{last, c.state.Term, c.now.Raw}
+	}
 	source := pickNewer(answer.Position, suffix.getLastPosition())
 	canAccept := c.leader == nil && !c.state.IsRecovering && source.Term <= c.state.Term && suffix.featureVersion <= c.config.FeatureVersion
 	// A log can end in a later term and still lack a committed entry, as in figure 8 of the Raft paper.

@@ -1,0 +1,48 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEntriesAreRepeatedOnlyAfterTheirPingIsEchoed(t *testing.T) {
+	for name, request := range map[string]Message{
+		"query": {Type: MessageQuery, Query: 1}, "requested copy": {Type: MessageProbe, RequestsEntries: true}, "relayed copy": {Type: MessageProbe},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := createQueryNetwork(t, 3)
+			holder := network.nodes[1].core
+			request.From, request.To, request.Term = 3, 2, holder.state.Term
+			network.runScript("kill 3")
+			data := make([]byte, maxRepeatedCopySize)
+			_, err := network.nodes[0].core.ProposeEntry(network.readClock(network.nodes[0]), data)
+			require.NoError(t, err)
+			for range 2 {
+				var sent []Message
+				for range 5 {
+					network.runScript("advance 300ms")
+					if name == "relayed copy" {
+						holder.restart = &restartCheck{logs: map[NodeID]Position{}, relayed: logSuffix{entries: []Entry{{Index: 100, Term: request.Term, Data: data}}}}
+					}
+					network.deliverMessage(&request)
+					sent = append(sent, holder.TakeMessages()...)
+				}
+				isPing := func(message Message) bool { return message.Type == MessagePing }
+				require.Len(t, slices.DeleteFunc(slices.Clone(sent), func(message Message) bool { return len(message.Entries) == 0 }), 1)
+				network.deliverMessage(&Message{Type: MessagePingResponse, From: 3, To: 2, Nonce: sent[slices.IndexFunc(sent, isPing)].Nonce})
+			}
+		})
+	}
+}
+
+func TestEntriesThatCannotBeMergedAreNotRequestedAgainAtOnce(t *testing.T) {
+	network := createQueryNetwork(t, 3)
+	network.runScript("kill 3", "propose 1", "advance 1s", "propose 1", "kill 1")
+	network.nodes[1].core.CompactLog(0, 0)
+	network.runScript("restart 3", "advance 1s")
+	core := network.nodes[2].core
+	require.Len(t, core.restart.relayed.entries, 1)
+	require.False(t, core.newProbe(2).RequestsEntries)
+}
