@@ -91,6 +91,8 @@ func (c *cluster) checkDegradedReads() {
 	c.partitionSide(survivors, never)
 	answeredCount := 0
 	for _, n := range drawPermutation(c.random, survivors) {
+		// A node learns from its next message that its cut has ended.
+		c.runUntil(c.settings.RequestTimeout, func() bool { return !slices.Contains(degraded, n) || !n.process.replica.GetRoute().IsIsolated })
 		isDecided, isAnswered := false, false
 		c.sendRead(&read{node: n, acceptsAnyNode: true, onReply: func(_ modelState, err error) { isDecided, isAnswered = true, err == nil }})
 		if c.runUntil(c.settings.RequestTimeout, func() bool { return isDecided }); isAnswered {

@@ -6,7 +6,9 @@ import (
 )
 
 // Each shard has a second hint, at the index shard count + shard, which can change within a term. Its Data
-// is the term and the unreachable nodes as varints, or empty once the leader has withdrawn it.
+// is the term and the unreachable nodes as varints, or empty once the leader has withdrawn it. A leader lists its
+// failed followers in the same form, followed by leaderMarker. A build that does not expect that byte reads a withdrawal.
+const leaderMarker = 1
 
 // SubstitutionProtocolVersion is the first version whose nodes accept that hint.
 const SubstitutionProtocolVersion raft.ProtocolVersion = 3
@@ -14,7 +16,8 @@ const SubstitutionProtocolVersion raft.ProtocolVersion = 3
 // publisherBits is the part of a version that holds the ID of its publisher, so that no two hints share one.
 const publisherBits = 32
 
-// Substitution says that Substitute stands in for the silent leader of a shard. The zero value means that none does.
+// Substitution says that Substitute stands in for the silent leader of a shard. Without a Substitute,
+// Unreachable holds the followers that the leader reports as failed.
 type Substitution struct {
 	Substitute  raft.NodeID
 	Unreachable []raft.NodeID
@@ -33,6 +36,10 @@ func (t *Table) GetSubstitution(shard int) Substitution {
 	for range reader.ReadCount(1) {
 		decoded.Unreachable = append(decoded.Unreachable, raft.ReadNodeID(&reader))
 	}
+	if reader.Len() > 0 {
+		reader.ReadBounded(leaderMarker)
+		decoded.Substitute = raft.None
+	}
 	if reader.Finish() != nil || term < t.GetHint(shard).GetTerm() {
 		return Substitution{}
 	}
@@ -41,11 +48,24 @@ func (t *Table) GetSubstitution(shard int) Substitution {
 
 // PublishSubstitution is called on the substitute. The leader of a later term ends the substitution.
 func (g *Gossip) PublishSubstitution(shard int, substitution Substitution) {
-	data := wire.AppendUint(wire.AppendUint(nil, g.table.GetHint(shard).GetTerm()), len(substitution.Unreachable))
-	for _, id := range substitution.Unreachable {
+	g.replaceSubstitution(shard, substitution.Substitute, string(g.encodeUnreachable(shard, substitution.Unreachable)))
+}
+
+// PublishFailedFollowers is called on a leader. It also ends a substitution.
+func (g *Gossip) PublishFailedFollowers(shard int, leader raft.NodeID, failed []raft.NodeID) {
+	if len(failed) == 0 {
+		g.WithdrawSubstitution(shard, leader)
+		return
+	}
+	g.replaceSubstitution(shard, leader, string(wire.AppendUint(g.encodeUnreachable(shard, failed), leaderMarker)))
+}
+
+func (g *Gossip) encodeUnreachable(shard int, unreachable []raft.NodeID) []byte {
+	data := wire.AppendUint(wire.AppendUint(nil, g.table.GetHint(shard).GetTerm()), len(unreachable))
+	for _, id := range unreachable {
 		data = wire.AppendUint(data, id)
 	}
-	g.replaceSubstitution(shard, substitution.Substitute, string(data))
+	return data
 }
 
 // WithdrawSubstitution is called on a leader that is heard again.

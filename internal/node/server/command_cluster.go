@@ -34,8 +34,9 @@ type slotMapCache struct {
 type shardView struct {
 	slots slot.Range
 	term  raft.Term
-	// nodes starts with the master.
-	nodes []*endpoint
+	// nodes starts with the master. Those after the first onlineCount are failed followers.
+	nodes       []*endpoint
+	onlineCount int
 }
 
 func newSlotMapAnswer(format slotMapFormat) answerFunc {
@@ -73,13 +74,21 @@ func (s *Server) listShards() []shardView {
 	views := make([]shardView, len(s.directory.shards))
 	for shard, members := range s.directory.shards {
 		nodes := []*endpoint{s.chooseMaster(shard)}
-		unreachable := s.options.Hints.GetTable().GetSubstitution(shard).Unreachable
+		substitution := s.options.Hints.GetTable().GetSubstitution(shard)
+		var failed []*endpoint
 		for _, member := range members {
-			if member != nodes[0] && (member == s.self || !slices.Contains(unreachable, member.id)) {
+			switch {
+			case member == nodes[0]:
+			case member == s.self || !slices.Contains(substitution.Unreachable, member.id):
 				nodes = append(nodes, member)
+			case substitution.Substitute == raft.None:
+				failed = append(failed, member)
 			}
 		}
-		views[shard] = shardView{slots: slot.GetRange(shard, len(views)), term: s.options.Hints.GetTable().GetHint(shard).GetTerm(), nodes: nodes}
+		views[shard] = shardView{
+			slots: slot.GetRange(shard, len(views)), term: s.options.Hints.GetTable().GetHint(shard).GetTerm(),
+			nodes: append(nodes, failed...), onlineCount: len(nodes),
+		}
 	}
 	return views
 }
@@ -91,8 +100,8 @@ func appendSlotRange(output []byte, slots slot.Range) []byte {
 func encodeSlots(shards []shardView) []byte {
 	output := resp.AppendArrayHeader(nil, len(shards))
 	for _, shard := range shards {
-		output = appendSlotRange(resp.AppendArrayHeader(output, 2+len(shard.nodes)), shard.slots)
-		for _, node := range shard.nodes {
+		output = appendSlotRange(resp.AppendArrayHeader(output, 2+shard.onlineCount), shard.slots)
+		for _, node := range shard.nodes[:shard.onlineCount] {
 			output = resp.AppendBulk(resp.AppendArrayHeader(output, 3), node.host)
 			output = resp.AppendBulk(resp.AppendInteger(output, int64(node.clientPort)), node.name)
 		}
@@ -106,15 +115,18 @@ func encodeShards(shards []shardView, version resp.Version) []byte {
 		output = resp.AppendBulk(resp.AppendMapHeader(output, version, 2), "slots")
 		output = appendSlotRange(resp.AppendArrayHeader(output, 2), shard.slots)
 		output = resp.AppendArrayHeader(resp.AppendBulk(output, "nodes"), len(shard.nodes))
-		nodeRole := "master"
-		for _, node := range shard.nodes {
+		nodeRole, health := "master", "online"
+		for index, node := range shard.nodes {
+			if index == shard.onlineCount {
+				health = "fail"
+			}
 			output = appendTextField(resp.AppendMapHeader(output, version, 7), "id", node.name)
 			output = appendIntegerField(output, "port", int64(node.clientPort))
 			output = appendTextField(output, "ip", node.host)
 			output = appendTextField(output, "endpoint", node.host)
 			output = appendTextField(output, "role", nodeRole)
 			output = appendIntegerField(output, "replication-offset", 0)
-			output = appendTextField(output, "health", "online")
+			output = appendTextField(output, "health", health)
 			nodeRole = "replica"
 		}
 	}
@@ -129,9 +141,12 @@ func encodeNodes(shards []shardView, self *endpoint) []byte {
 			if node == self {
 				text = append(text, "myself,"...)
 			}
-			if index == 0 {
+			switch {
+			case index == 0:
 				text = fmt.Appendf(text, "master - 0 0 %d connected %d-%d\n", shard.term, shard.slots.First, shard.slots.Last)
-			} else {
+			case index >= shard.onlineCount:
+				text = fmt.Appendf(text, "slave,fail %s 0 0 %d disconnected\n", shard.nodes[0].name, shard.term)
+			default:
 				text = fmt.Appendf(text, "slave %s 0 0 %d connected\n", shard.nodes[0].name, shard.term)
 			}
 		}

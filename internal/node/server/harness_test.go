@@ -36,6 +36,7 @@ type proposal struct {
 
 // fakeReplica lets a test decide the outcome and the time of every commit, confirmation and lease check.
 type fakeReplica struct {
+	failedFollowers []raft.NodeID
 	state           *kv.State
 	route           replica.Route
 	hasLease        bool
@@ -57,7 +58,6 @@ type fakeReplica struct {
 func (f *fakeReplica) GetState() *kv.State                  { return f.state }
 func (f *fakeReplica) GetRoute() replica.Route              { return f.route }
 func (*fakeReplica) GetFeatureVersion() raft.FeatureVersion { return raft.NewestFeatureVersion }
-func (f *fakeReplica) ListUnreachable() []raft.NodeID       { return []raft.NodeID{f.route.Leader} }
 func (*fakeReplica) CheckMachineMemory() error              { return nil }
 
 func (f *fakeReplica) GetStatus() replica.Status { return replica.Status{} }
@@ -370,4 +370,11 @@ func (c *testClient) runScript(script string) {
 			c.t.Errorf("%.200s: expected %q, actual %.1000q", commands[index], expected, actual)
 		}
 	}
+}
+
+func (f *fakeReplica) ListUnreachable() []raft.NodeID {
+	if f.route.Leader == selfID {
+		return f.failedFollowers
+	}
+	return []raft.NodeID{f.route.Leader}
 }

@@ -15,6 +15,8 @@ const (
 	// minSilenceTimeout: a shorter delay is no reason to change the slot map of every client.
 	silentHeartbeatCount = 2
 	minSilenceTimeout    = 400 * time.Millisecond
+	// failureTimeoutFactor gives, from the silence timeout, the time after which slot maps show a follower as failed.
+	failureTimeoutFactor = 5
 	// suspicionResendDivisor gives, from the silence timeout, the interval between two reports of a suspicion.
 	suspicionResendDivisor = 4
 	// roundTripIterationCount is the number of iterations of two lagging event loops in one round trip.
@@ -80,8 +82,11 @@ func (c *Core) GetOutage() Outage {
 	return c.outage.Outage
 }
 
-// ListUnreachable returns, while there is a substitute, the members that take no part in reads.
+// ListUnreachable returns, while there is a substitute, the members that take no part in reads, and on a leader its failed followers.
 func (c *Core) ListUnreachable() (unreachable []NodeID) {
+	if c.leader != nil {
+		return c.listFailedFollowers()
+	}
 	for _, member := range c.log.getMembership() {
 		if !c.isReachable(member.ID) {
 			unreachable = append(unreachable, member.ID)
@@ -90,12 +95,24 @@ func (c *Core) ListUnreachable() (unreachable []NodeID) {
 	return unreachable
 }
 
+// listFailedFollowers measures silence up to the last confirmed round, so that a pause of the leader fails nobody.
+func (c *Core) listFailedFollowers() (failed []NodeID) {
+	sendTime, found := c.GetConfirmedSendTime()
+	for _, follower := range c.leader.followers {
+		if found && sendTime.Sub(max(follower.lastResponse, follower.lastProgress)) > failureTimeoutFactor*c.getSilenceTimeout() {
+			failed = append(failed, follower.id)
+		}
+	}
+	return failed
+}
+
 // ReportDisconnected makes this node suspect its leader at once, if that is peer.
 func (c *Core) ReportDisconnected(peer NodeID) {
 	if peer == c.outage.leader {
 		c.outage.contactTime = beginning
 	}
 	c.withdrawLeaderReport(peer)
+	delete(c.contact.deliveries, peer)
 }
 
 // SetHashConfirmed says whether the caller has seen its state agree with a majority's, without which it serves no reads.

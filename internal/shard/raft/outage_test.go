@@ -107,3 +107,14 @@ func TestLoadingNodeLearnsOfLeader(t *testing.T) {
 	network.runScript("kill 1", "advance 2s")
 	require.Equal(t, None, network.getOutage(3).ReportedLeader)
 }
+
+func TestLeaderListsFailedFollower(t *testing.T) {
+	network := createQueryNetwork(t, 3)
+	leader := network.nodes[0].core
+	network.runScript("kill 3", "advance 1s")
+	require.Empty(t, leader.ListUnreachable())
+	network.runScript("advance 2s")
+	require.Equal(t, []NodeID{3}, leader.ListUnreachable())
+	network.runScript("restart 3", "advance 1s")
+	require.Empty(t, leader.ListUnreachable())
+}

@@ -15,7 +15,8 @@ type Route struct {
 // GetRoute returns the current route. It can change before OnRouteChange reports that.
 func (r *Replica) GetRoute() Route { return r.computeRoute() }
 
-// ListUnreachable returns, while the route has a substitute, the members that take no part in reads.
+// ListUnreachable returns, while the route has a substitute, the members that take no part in reads, and on a
+// leader its failed followers.
 func (r *Replica) ListUnreachable() []raft.NodeID { return r.core.ListUnreachable() }
 
 // ReportDisconnected reports the end of the connection to peer, which may be a leader that has failed.
