@@ -8,4 +8,4 @@ Found by a model tester of the clients. A process that was paused for longer tha
 
 **Test.** `TestRequestIsNotSentAfterAPauseBeyondRetryTimeout` and `TestClockCountsASuspendButNoStepOfTheWallClock`. On real processes: 0 of 40 cards were charged twice.
 
-**Cost.** A reading of the wall clock for each request. A system call for `CLOCK_BOOTTIME` each time was tried first: on a saturated host, three alternating runs of `BenchmarkSubmitAtPeakRate` gave 239,000 to 285,000 reads/s instead of 346,000 to 358,000. So it is read only after the wall clock has jumped.
+**Cost.** A reading of the wall clock for each request. A system call for `CLOCK_BOOTTIME` each time was tried first: on a saturated host, three alternating runs of `BenchmarkSubmitAtPeakRate` gave 239,000 to 285,000 reads/s instead of 346,000 to 358,000. So it is read only after the wall clock has jumped, which is within the noise: 257,000 to 340,000 against 256,000 to 314,000.

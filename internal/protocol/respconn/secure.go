@@ -1,6 +1,7 @@
 package respconn
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -61,6 +62,9 @@ func ListAuthArguments(current credentials.Credentials) []string {
 // CheckAuthReply returns an error if reply refuses an AUTH command.
 func CheckAuthReply(reply resp.Reply) error {
 	if reply.Kind == resp.KindError {
+		if bytes.HasPrefix(reply.Bytes, []byte("ERR max number of clients")) {
+			return fmt.Errorf("the node refused the connection: %.200s", reply.Bytes)
+		}
 		return fmt.Errorf("%w: %.200s", ErrAuthentication, reply.Bytes)
 	}
 	return nil
