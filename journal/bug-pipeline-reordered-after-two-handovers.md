@@ -10,3 +10,4 @@ A pause of the input does not end a pipeline, and a pipeline keeps its error cod
 **Tests.** `session/refusal_test.go`. The three variants of the tester's script pass.
 
 **Cost.** At that rate of transfers, 3% of the pipelines of rueidis end with an error, and 71% of those of go-redis over 10 Mbit/s.
+Keeping unused connections for 10 s instead of 2 s did not lower the first figure, and made slow pipelines much slower.

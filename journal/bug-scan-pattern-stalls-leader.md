@@ -10,3 +10,6 @@ A scan does not run under a lease that has ended.
 **Tests.** `TestSlowBulkWorkEndsTheBudget` and `TestScanWithALongPatternVisitsFewLongKeys`. On real processes the slowest request took 0.23 s, with no election.
 
 **Cost.** A clock reading for each bulk request.
+
+On a saturated host, 2 of 12 runs still ended early. The one with logs showed a voluntary handover, because the round trip had risen to 45 ms. A scan is therefore also charged
+for its matching, and five further runs passed with at most 0.12 s. Such scans still occupy the whole loop, so that handover remains possible.

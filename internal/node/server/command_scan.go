@@ -18,6 +18,8 @@ const (
 	// and the pattern size reaches maxScanCost. That bounds the time for which it delays other reads.
 	scanStepSize = 16
 	maxScanCost  = 1 << 20
+	// matchStepCost converts that product to the unit of a quota.
+	matchStepCost = 16
 )
 
 type scanOptions struct {
@@ -83,6 +85,7 @@ func readScan(output []byte, state *kv.State, r *session.Request) []byte {
 			break
 		}
 	}
+	r.ExtraCost = cost * matchStepCost
 	output = resp.AppendArrayHeader(output, 2)
 	output = resp.AppendBulk(output, strconv.FormatUint(cursor, 10))
 	return append(resp.AppendArrayHeader(output, keyCount), encodedKeys...)

@@ -9,7 +9,7 @@ func (r *Request) getCost() int {
 	if r.command == nil {
 		return 0
 	}
-	return r.command.Cost + len(r.Arguments)*sliceHeaderSize
+	return r.command.Cost + r.ExtraCost + len(r.Arguments)*sliceHeaderSize
 }
 
 // measureCost returns the cost of a queued read, judging by the present values.

@@ -45,6 +45,8 @@ type Request struct {
 	copiesValue, returnsPrevious, hasSpentQuota bool
 	// weight and reservedSize are the shares of a proposed write in the session's proposedSize and reservedSize.
 	weight, reservedSize int
+	// ExtraCost is set by AppendRead for work beyond Command.Cost.
+	ExtraCost int
 	// replySize is 0 unless the read has been deferred for an output buffer of that size.
 	replySize int
 }

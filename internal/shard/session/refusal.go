@@ -55,7 +55,10 @@ type writeRefusal struct {
 func (s *Session) HasRefusedWrite() bool { return s.refusal.isActive }
 
 // isHeadOrdered reports whether later writes must not pass a refusal of the head request.
-func (s *Session) isHeadOrdered() bool { return s.queue.head.isWrite() || s.hasPipelinedWrites }
+func (s *Session) isHeadOrdered() bool {
+	r := s.queue.head
+	return r.isWrite() || s.hasPipelinedWrites && !r.command.IsKeyless
+}
 
 func (s *Session) recordRefusal(address string) {
 	r := s.queue.head

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -146,4 +147,14 @@ func TestWriteDoesNotOvertakeARedirectedReadOfItsPipeline(t *testing.T) {
 	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
 	h.sendPipeline("W")
 	require.Empty(t, h.proposals)
+}
+
+func TestKeylessReadDoesNotChangeTheRefusalOfItsPipeline(t *testing.T) {
+	h := newHarness(t)
+	h.changeRoute(replica.Route{Term: 2})
+	h.sendPipeline("W")
+	h.session.QueueRead(&Command{IsKeyless: true, AppendRead: getCommand.AppendRead}, resp.Version2, 0, nil)
+	h.changeRoute(replica.Route{Leader: 2, Term: 2})
+	h.sendPipeline("W")
+	h.expectReplies("-MOVED", "-CLUSTERDOWN", "-MOVED")
 }
