@@ -82,9 +82,23 @@ func cutWithDrift(freezesClocks, pausesProcess bool) func(*script) {
 
 func cutWithStoppedClock(source injector.ClockSource, isHidden bool) func(*script) {
 	return func(s *script) {
-		s.beginFault(isolateNodes(), s.leader)
+		s.isolateServingLeader()
 		s.beginFault(stopClock(source, isHidden), s.leader)
 		s.waitForDeposal(s.leader)
+	}
+}
+
+// isolateServingLeader repeats a cut that has fallen between a commit and its confirmation.
+// The leader would hold the probes' reads of that entry's keys, whatever its lease says.
+func (s *script) isolateServingLeader() {
+	for s.err == nil && s.ctx.Err() == nil {
+		cut := s.beginFault(isolateNodes(), s.leader)
+		if status := s.getStatus(s.leader).Replica; status.CommitIndex == status.AppliedIndex {
+			return
+		}
+		s.endFault(cut)
+		s.sleepTimeouts(0.2)
+		s.findRoles()
 	}
 }
 
