@@ -92,6 +92,9 @@ func Run(seed uint64, options Options) Result {
 		if c.random.drawBool(healthyMajorityCheckProbability) {
 			c.checkHealthyMajority()
 		}
+		if c.random.drawBool(leaderlessCheckProbability) {
+			c.checkDegradedReads()
+		}
 		if c.random.drawBool(rebalanceCheckProbability) {
 			c.checkRebalancing()
 		}
