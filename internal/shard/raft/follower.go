@@ -84,11 +84,14 @@ func (c *Core) lowerHint(position Position) {
 }
 
 func (c *Core) acceptEntries(message *Message) {
-	state := &c.follower
-	if c.log.mergeEntries(message.Entries) {
+	state, entries := &c.follower, message.Entries
+	if !c.hasLogSpace() {
+		entries = nil
+	}
+	if c.log.mergeEntries(entries) {
 		c.emitEvent(EventLogTruncated, message.From)
 	}
-	state.received = max(state.received, message.Position.Index+Index(len(message.Entries)))
+	state.received = max(state.received, message.Position.Index+Index(len(entries)))
 	c.log.advanceCommit(min(message.Commit, state.received))
 	c.log.advanceConfirmed(message.Confirmed)
 	c.recordLeaderAck(message.LeaderAck, state.received)
@@ -96,7 +99,7 @@ func (c *Core) acceptEntries(message *Message) {
 		c.log.advanceConfirmed(message.Commit)
 	}
 	// New entries are answered once, after their sync. A heartbeat never waits for the disk (L5).
-	if len(message.Entries) == 0 || state.received <= state.reported {
+	if len(entries) == 0 || state.received <= state.reported {
 		state.isResponseDue = true
 	}
 	if c.restart != nil && c.log.commit >= message.Commit && c.log.getEntry(c.log.commit).Term == c.state.Term {
@@ -128,7 +131,8 @@ func (c *Core) advanceFollower() {
 		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
 		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck,
 	}
-	if state.isRejecting && state.hint.Index >= c.log.base.Index {
+	// A rejection requests entries, which a node without space for them would get in every round trip.
+	if state.isRejecting && state.hint.Index >= c.log.base.Index && c.hasLogSpace() {
 		response.IsRejected, response.Position = true, state.hint
 	}
 	c.attachLatency(&response)

@@ -89,7 +89,7 @@ func (c *Core) acceptCommitted(message *Message) {
 		return
 	}
 	// Entries from a peer would hide from the leader that a rollback has erased them.
-	if len(message.Entries) > 0 && c.query.hasCommitFloor {
+	if len(message.Entries) > 0 && c.query.hasCommitFloor && c.hasLogSpace() {
 		last := c.log.getLastPosition()
 		if c.log.mergeEntries(message.Entries) {
 			c.emitEvent(EventLogTruncated, message.From)

@@ -133,7 +133,7 @@ func (c *Core) copyEntries(answer *Message) {
 		return
 	}
 	first := slices.IndexFunc(suffix.entries, func(entry Entry) bool { return !c.log.containsPosition(Position{entry.Index, entry.Term}) })
-	if first >= 0 {
+	if first >= 0 && c.hasLogSpace() {
 		c.mergeCopy(answer.From, suffix.entries[first:])
 	}
 }

@@ -10,6 +10,9 @@ const (
 	// MaxWindowSize bounds the unacknowledged bytes for one follower. With one more message, they fit
 	// the send queue of a connection.
 	MaxWindowSize = 12 << 20
+	// maxUnsyncedSize is the size of unsynced entries from which a node takes no more from its peers. One leader
+	// stays below it, but each new leader has a window of its own, and relays and copies have none.
+	maxUnsyncedSize = MaxWindowSize + 4<<20
 	// burstWindowSize is the least window of a follower without a backlog, so that a burst of writes
 	// need not wait for the window to open.
 	burstWindowSize = 2 << 20
@@ -49,10 +52,17 @@ func (c *Core) computeWindowSize(follower *progress) int {
 // hasWindowSpace reports whether follower may be sent more entries. A new leader has measured no
 // link yet, and the shard waits for its first commit.
 func (c *Core) hasWindowSpace(follower *progress) bool {
+	// Compacted entries are still in flight, but their size is unknown.
+	if follower.windowStart < c.log.base.Index {
+		return false
+	}
 	size := c.log.measureSize(follower.windowStart, follower.sent)
 	allowsBurst := c.log.commit < c.leader.firstIndex || !c.isLagging(follower)
 	return allowsBurst && size < burstWindowSize || size < c.computeWindowSize(follower)
 }
+
+// hasLogSpace reports whether this node may merge entries from a peer.
+func (c *Core) hasLogSpace() bool { return c.GetUnsyncedSize() < maxUnsyncedSize }
 
 // GetWindowSize returns how many bytes of a snapshot may await the acknowledgement of peer.
 func (c *Core) GetWindowSize(peer NodeID) int {
