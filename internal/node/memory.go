@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -32,16 +33,26 @@ func (n *node) startMemoryMonitor() error {
 }
 
 func (n *node) monitorMemory(ctx context.Context) {
-	reader := hostmemory.NewReader("/")
-	for hasWarned := false; ; {
+	reader, hasWarned := hostmemory.NewReader("/"), false
+	readLimits := func() (limits []replica.MemoryLimit) {
 		readings, err := reader.ReadLimits()
 		if err != nil && !hasWarned {
 			n.logger.Warn("cannot read a memory limit, so the kernel may kill this node before it refuses writes", "error", err)
 		}
 		hasWarned = err != nil
-		var limits []replica.MemoryLimit
 		for _, reading := range readings {
 			limits = append(limits, replica.MemoryLimit(reading))
+		}
+		return limits
+	}
+	for {
+		limits, isCollectionDue := readLimits(), false
+		if n.loop.Call(ctx, func() { isCollectionDue = n.replica.ReclaimMemory(limits) }) != nil {
+			return
+		}
+		if isCollectionDue {
+			debug.FreeOSMemory()
+			limits = readLimits()
 		}
 		var marginSize int64
 		if n.loop.Call(ctx, func() { marginSize = n.replica.SetMemoryLimits(limits) }) != nil {

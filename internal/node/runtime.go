@@ -12,10 +12,13 @@ import (
 const processorCount = 2
 
 // ConfigureRuntime sets the Go runtime up for a process that runs one node. The environment
-// variable GOMAXPROCS takes precedence.
+// variables GOMAXPROCS and GOGC take precedence.
 func ConfigureRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(processorCount)
+	}
+	if os.Getenv("GOGC") == "" {
+		adjustGCPercent(defaultGCPercent)
 	}
 	go growDescriptorTable()
 }

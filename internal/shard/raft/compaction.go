@@ -9,7 +9,7 @@ import (
 
 const (
 	// For a follower that is catching up, a leader keeps catchUpRetentionFactor times the usual size of
-	// the log, plus snapshotRetentionFactor times the size of its snapshot. While the disk and the link are
+	// the log or, if more, snapshotRetentionFactor times the size of its snapshot. While the disk and the link are
 	// faster than the writes, the log grows by less than the snapshot's size during each of its creation
 	// and its transfer, and the backlog shrinks afterwards. So one snapshot suffices.
 	catchUpRetentionFactor  = 16
@@ -22,9 +22,13 @@ const (
 // CompactLog drops applied entries from memory until about retainedSize bytes remain, besides those
 // that are kept for followers. The caller must have sent the messages of the last TakeMessages.
 func (c *Core) CompactLog(retainedSize, snapshotSize int) {
+	// Messages share their entries with the log.
+	if len(c.outbox) > 0 {
+		return
+	}
 	log := &c.log
 	limit, index := min(log.applied, log.submitted), log.base.Index
-	maxSize := catchUpRetentionFactor*retainedSize + snapshotRetentionFactor*snapshotSize
+	maxSize := max(catchUpRetentionFactor*retainedSize, snapshotRetentionFactor*snapshotSize)
 	for index < limit {
 		size := log.measureSize(index, log.getLastIndex())
 		if size <= retainedSize || size <= maxSize && c.isNeededByFollower(index+1) {
@@ -34,6 +38,21 @@ func (c *Core) CompactLog(retainedSize, snapshotSize int) {
 	}
 	if index > log.base.Index {
 		log.dropEntriesUpTo(index)
+	}
+}
+
+// GetReclaimableSize returns about how many bytes CompactLog would drop with a snapshotSize of 0.
+func (c *Core) GetReclaimableSize(retainedSize int) int {
+	if !c.isLoaded {
+		return 0
+	}
+	return max(c.log.measureSize(0, min(c.log.applied, c.log.submitted))-catchUpRetentionFactor*retainedSize, 0)
+}
+
+// DropLoadedEntries drops the entries up to index, which RestoreState has just received as committed, from memory.
+func (c *Core) DropLoadedEntries(index Index) {
+	if index > c.log.base.Index {
+		c.log.dropEntriesUpTo(index)
 	}
 }
 

@@ -27,6 +27,9 @@ const (
 	// bound of the first delay after an abandoned snapshot. That bound doubles up to maxReceiveDelayShift times.
 	memoryTimeoutDivisor = 4
 	maxReceiveDelayShift = 5
+
+	// collectionInterval separates the garbage collections at an unchanged level other than memoryNormal.
+	collectionInterval = time.Second
 )
 
 // MemoryLimit is a bound, in bytes, on the memory that this process shares with others.
@@ -43,7 +46,7 @@ const (
 	// memoryLow lacks the reserve plus the second copy of the state that a received snapshot needs. The state
 	// may hardly grow, but a workload of constant size continues.
 	memoryLow
-	// memoryCritical receives no snapshot.
+	// memoryCritical receives no snapshot, and keeps little log for followers.
 	memoryCritical
 	// memoryExhausted refuses every write that may add data.
 	memoryExhausted
@@ -67,6 +70,11 @@ type memoryGuard struct {
 	state        *kv.State
 	maxStateSize int64
 
+	// pressure is the level if the log that is kept for followers does not count as available.
+	pressure memoryLevel
+	// collectionTime is when the next garbage collection is due.
+	collectionTime clock.Instant
+
 	fullFollowers []memoryReport
 	// receiveTime is the earliest start of a transfer after abandonCount abandoned ones.
 	receiveTime  clock.Instant
@@ -79,12 +87,41 @@ type memoryReport struct {
 	deadline clock.Instant
 }
 
+// ReclaimMemory drops the log that is kept for followers if limits require it. If it returns true, the caller must
+// return its garbage to the kernel and read the limits again before SetMemoryLimits, so that garbage refuses no write.
+func (r *Replica) ReclaimMemory(limits []MemoryLimit) (isCollectionDue bool) {
+	guard, now := &r.memoryGuard, r.options.Clock.Now().Raw
+	var measured memoryGuard
+	measured.updateLevel(limits, r.state.GetMemoryUsage())
+	// A load and a received snapshot both replace the state, and leave garbage.
+	isCollectionDue = measured.level > guard.pressure || measured.level > memoryNormal && (now >= guard.collectionTime || guard.state != r.state)
+	if guard.pressure = measured.level; isCollectionDue {
+		guard.collectionTime = now.Add(collectionInterval)
+		r.compactLog()
+	}
+	return isCollectionDue
+}
+
+func (r *Replica) compactLog() {
+	snapshotSize := int(r.options.Store.GetSnapshotSize())
+	if r.memoryGuard.pressure >= memoryCritical {
+		snapshotSize = 0
+	}
+	r.core.CompactLog(r.options.RetainedLogSize, snapshotSize)
+}
+
 // SetMemoryLimits takes a new reading. It returns the number of bytes that may be allocated before
 // another reading could require a further measure.
 func (r *Replica) SetMemoryLimits(limits []MemoryLimit) (marginSize int64) {
 	guard, stateSize := &r.memoryGuard, r.state.GetMemoryUsage()
 	previousLevel := guard.level
 	marginSize = guard.updateLevel(limits, stateSize)
+	// The log that ReclaimMemory can drop is no reason to refuse writes.
+	limits = slices.Clone(limits)
+	for index := range limits {
+		limits[index].AvailableSize += int64(r.core.GetReclaimableSize(r.options.RetainedLogSize))
+	}
+	guard.updateLevel(limits, stateSize)
 	if guard.state != r.state {
 		guard.abandonCount = 0
 	}

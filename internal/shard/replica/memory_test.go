@@ -114,3 +114,32 @@ func TestMemoryLevels(t *testing.T) {
 		require.Equal(t, test.expectedLevel, guard.level, name)
 	}
 }
+
+func TestGarbageIsCollectedBeforeEachMeasure(t *testing.T) {
+	shard := startTestNodes(t, 1)
+	isCollectionDue := func(size int64) bool {
+		defer shard[0].setAvailableMemory(size)
+		return shard[0].ReclaimMemory([]MemoryLimit{{"/cgroup", 16 << 30, size}})
+	}
+	require.False(t, isCollectionDue(normalSize))
+	for _, size := range []int64{lowSize - 1, criticalSize, exhaustedSize} {
+		require.True(t, isCollectionDue(size), "at a higher level")
+		require.False(t, isCollectionDue(size), "at the same level")
+	}
+	runShard(shard, collectionInterval)
+	require.True(t, isCollectionDue(exhaustedSize), "after collectionInterval")
+}
+
+func TestLogForSlowFollowerRefusesNoWrite(t *testing.T) {
+	shard := startHalfFilledShard(t)
+	leader := shard[0]
+	leader.options.RetainedLogSize = 1 << 10
+	shard[2].jobDuration = time.Hour
+	writeValues(t, shard, testKeyCount/4)
+	require.Greater(t, leader.core.GetReclaimableSize(leader.options.RetainedLogSize), 1<<20)
+
+	leader.setAvailableMemory(lowSize + leader.state.GetMemoryUsage() - 1<<20)
+	require.Equal(t, memoryNormal, leader.memoryGuard.level)
+	leader.ReclaimMemory([]MemoryLimit{{"/cgroup", 16 << 30, criticalSize}})
+	require.Zero(t, leader.core.GetReclaimableSize(leader.options.RetainedLogSize))
+}

@@ -242,7 +242,7 @@ func (r *Replica) Process() time.Duration {
 		r.options.Network.Send(&messages[i])
 	}
 	r.submitWrite(now)
-	r.core.CompactLog(r.options.RetainedLogSize, int(r.options.Store.GetSnapshotSize()))
+	r.compactLog()
 	deadline = min(deadline, r.advanceBackground(), r.getRequestDeadline())
 	if r.hasUnfinishedWork() {
 		maxSleep = 0
