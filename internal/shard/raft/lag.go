@@ -26,7 +26,24 @@ type syncProbe struct {
 	startTime clock.Instant
 }
 
+// loopDelay is the longest recent time for which the leader's own event loop did not serve a follower.
+type loopDelay struct {
+	checkTime, expiryTime clock.Instant
+	duration              time.Duration
+}
+
+// measureLoopDelay relies on a leader running at least once a heartbeat interval.
+func (c *Core) measureLoopDelay(delay loopDelay) loopDelay {
+	current := min(maxLag, max(0, c.now.Raw.Sub(delay.checkTime)-c.config.Timing.HeartbeatInterval))
+	if current >= delay.duration || c.now.Raw > delay.expiryTime {
+		delay.duration, delay.expiryTime = current, c.now.Raw.Add(maxLag)
+	}
+	delay.checkTime = c.now.Raw
+	return delay
+}
+
 func (c *Core) advanceLagProbe(follower *progress) {
+	follower.loopDelay = c.measureLoopDelay(follower.loopDelay)
 	if follower.lastResponse != beginning && follower.match >= follower.syncProbe.index {
 		follower.syncProbe = syncProbe{index: follower.sent, startTime: c.now.Raw}
 	}
@@ -48,9 +65,10 @@ func (c *Core) isLagging(follower *progress) bool {
 	return c.isBehindLog(follower) || follower.match < follower.lag.index && follower.lag.syncedTime < c.now.Raw.Add(-maxLag)
 }
 
-// isStalled reports whether a sync, or the acknowledgement of a heartbeat, is outstanding for more than maxLag.
+// isStalled reports whether a sync, or the acknowledgement of a heartbeat, is outstanding for more than maxLag,
+// without the time that the lag of the leader explains.
 func (c *Core) isStalled(follower *progress) bool {
-	cutoff := c.now.Raw.Add(-maxLag)
+	cutoff := c.now.Raw.Add(-maxLag - roundTripIterationCount*c.measureLoopDelay(follower.loopDelay).duration)
 	if follower.lastResponse == beginning {
 		return follower.syncProbe.startTime < cutoff
 	}

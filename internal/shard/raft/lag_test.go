@@ -44,3 +44,17 @@ func TestLeaderAndFollowersReportLag(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderDoesNotReportItsOwnLagAsThatOfItsFollowers(t *testing.T) {
+	network := &testNetwork{t: t}
+	isCaughtUpAfter := func(script string) bool {
+		for command := range strings.SplitSeq(script, ";") {
+			fields := strings.Fields(command)
+			network.runCommand(fields[0], fields[1:])
+			network.runUntilIdle()
+		}
+		return network.parseNodes("1")[0].core.GetPeers()[0].IsCaughtUp()
+	}
+	require.True(t, isCaughtUpAfter("create 3; advance 1s; hold 2 1; pause 1; advance 900ms; resume 1; pause 1; advance 1s; resume 1"))
+	require.False(t, isCaughtUpAfter("advance 2s"))
+}

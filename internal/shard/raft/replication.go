@@ -31,6 +31,7 @@ type progress struct {
 	delivered   deliveryMeter
 	lag         lagProbe
 	syncProbe   syncProbe
+	loopDelay   loopDelay
 	// snapshotIndex is the last index of the snapshot that the follower receives or waits for.
 	snapshotIndex Index
 	// lastProgress is when the follower last stored something, or had nothing to store.
@@ -76,7 +77,7 @@ func (c *Core) newProgress(id NodeID) progress {
 		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
 		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning,
 		lastProgress: c.now.Raw, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
-		syncProbe: syncProbe{startTime: c.now.Raw},
+		syncProbe: syncProbe{startTime: c.now.Raw}, loopDelay: loopDelay{checkTime: c.now.Raw},
 	}
 }
 
