@@ -14,6 +14,9 @@ const (
 	balanceCheckInterval = 200 * time.Millisecond
 	// maxReturnBackoff bounds the factor by which repeated returns lengthen rebalance_delay.
 	maxReturnBackoff = 16
+	// maxRequestedReturnLatency is the latency up to which ReturnLeadership accepts a node that is slower
+	// than the leader, so that the scheduling delays of a busy host do not leave the leaders uneven.
+	maxRequestedReturnLatency = 200 * time.Millisecond
 )
 
 // returnTimer decides when leadership returns to the preferred leader.
@@ -150,6 +153,9 @@ func (p *Policy) ReturnLeadership(now clock.Reading) error {
 	}
 	if !p.observeLeader(now) || !p.isStableSuccessor(preferred) {
 		return fmt.Errorf("preferred leader %d is not caught up and stable", preferred)
+	}
+	if !p.isPreferredLeaderFast() && !p.latencies.followers[preferred].isMostlyWithin(maxRequestedReturnLatency) {
+		return fmt.Errorf("preferred leader %d is slow, or has not reported its latency", preferred)
 	}
 	return p.startTransfer(preferred)
 }
