@@ -50,6 +50,7 @@ stage_common_files() {
     "$work_directory/leasekv" completion "$shell" >"$1/completions/leasekv.$shell"
   done
   cp -r README.md CHANGELOG.md LICENSE docs packaging/{leasekv.service,leasekv.default,leasekv.1,prometheus} "$1"
+  sed -i 's|^ExecStart=/usr/bin/|ExecStart=/usr/local/bin/|' "$1/leasekv.service"
   rm "$1"/prometheus/*_test.yml
   print_licenses >"$1/THIRD_PARTY_LICENSES"
   chmod -R u=rwX,go=rX "$1"
@@ -59,7 +60,7 @@ stage_common_files() {
 stage_package_files() {
   local source=$1 package=$2 documentation=$2/usr/share/doc/leasekv
   install -D "$source/leasekv" "$package/usr/bin/leasekv"
-  install -Dm644 "$source/leasekv.service" "$package/lib/systemd/system/leasekv.service"
+  install -Dm644 packaging/leasekv.service "$package/lib/systemd/system/leasekv.service"
   install -Dm644 "$source/leasekv.default" "$package/etc/default/leasekv"
   install -Dm644 "$source/completions/leasekv.bash" "$package/usr/share/bash-completion/completions/leasekv"
   install -Dm644 "$source/completions/leasekv.zsh" "$package/usr/share/zsh/vendor-completions/_leasekv"

@@ -20,6 +20,7 @@ tar -xf ./*.tar.gz
 dpkg-deb --extract ./*.deb "$root"
 cmp "leasekv_${version}_linux_$architecture/leasekv" "$root/usr/bin/leasekv"
 [[ $("$root/usr/bin/leasekv" version) == "leasekv v$version go"*" linux/$architecture" ]]
+grep '^ExecStart=/usr/local/bin/leasekv ' "leasekv_${version}_linux_$architecture/leasekv.service"
 go version -m "$root/usr/bin/leasekv" | grep CGO_ENABLED=0
 [[ $("$root/usr/bin/leasekv" __complete status --wa) == --watch* ]]
 bash -n "$root/usr/share/bash-completion/completions/leasekv"

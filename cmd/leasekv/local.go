@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -57,6 +59,19 @@ func registerSupervisorFlags(command *cobra.Command, options *supervisor.Options
 
 func completeSupervisorOptions(command *cobra.Command, options *supervisor.Options) (err error) {
 	options.Logger = newLogger(command)
-	options.Executable, err = os.Executable()
+	options.Executable, err = findInstalledExecutable(os.Args[0])
 	return err
+}
+
+// findInstalledExecutable returns the path by which this program was started. os.Executable resolves
+// symbolic links, so nodes would keep running the former target after an upgrade.
+func findInstalledExecutable(programName string) (string, error) {
+	running, err := os.Executable()
+	path, _ := exec.LookPath(programName)
+	path, _ = filepath.Abs(path)
+	// The parent process may pass any programName.
+	if target, _ := filepath.EvalSymlinks(path); target == running {
+		return path, err
+	}
+	return running, err
 }
