@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 
@@ -11,16 +12,19 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
+var instanceID = rand.Text()
+
 // adminBackend implements adminserver.Backend. It runs on the admin server's goroutines, and reaches the
 // node through the event loop.
 type adminBackend struct{ node *node }
 
 func (b adminBackend) GetStatus(ctx context.Context) (adminapi.NodeStatus, error) {
 	n := b.node
-	var status adminapi.NodeStatus
+	status := adminapi.NodeStatus{InstanceID: instanceID}
 	var counterSets map[string]any
 	if err := n.loop.Call(ctx, func() {
 		status.Replica, status.Loop, status.Metrics = n.replica.GetStatus(), n.loop.GetStats(), n.meter.getMetrics()
+		status.IsStopping = n.stopper != nil
 		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount, "memory_limit_bytes": uint64(n.options.Cluster.MemoryLimit)}
 		counterSets = map[string]any{"": n.server.GetCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
 	}); err != nil {

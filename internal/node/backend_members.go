@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -19,6 +21,11 @@ func (b adminBackend) ChangeLayout(ctx context.Context, next topology.Layout) er
 	}
 	if err := view.ValidateChange(next); err != nil {
 		return err
+	}
+	if voters := next.ListVoters(); !slices.Equal(voters, view.GetLayout(shard).ListVoters()) {
+		// A membership takes effect when it is appended, so one that cannot commit stops the shard.
+		request := adminapi.QuorumRequest{Revision: view.Revisions[shard].Number, Voters: voters, RequiredCount: raft.ComputeQuorum(len(voters))}
+		return b.runWithQuorum(ctx, request, func() error { return b.node.changeLayout(next) })
 	}
 	return b.runOperation(ctx, func(done func(error)) { done(b.node.changeLayout(next)) })
 }

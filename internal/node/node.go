@@ -85,8 +85,9 @@ type node struct {
 	hostCounters *affinity.SharedCounters
 	coalescer    *coalescer
 
-	members *members
-	stopper *stopper // nil until the node is asked to stop
+	members         *members
+	stopReservation stopReservation
+	stopper         *stopper // nil until the node is asked to stop
 
 	fatalErr error
 	// closeFunctions run in reverse order, after the loop has stopped.

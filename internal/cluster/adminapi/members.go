@@ -10,11 +10,30 @@ const (
 	// shard's layout, and with ?known=N with none if N is the sum of the node's revisions.
 	MembersPath   = "/v1/members"
 	RebalancePath = "/v1/rebalance"
-	StopPath      = "/v1/stop"
+	// QuorumPath takes a QuorumRequest, and ReleaseStopPath a ReleaseStopRequest.
+	QuorumPath      = "/v1/quorum"
+	ReleaseStopPath = "/v1/stop/release"
+	StopPath        = "/v1/stop"
 )
 
 type LayoutResponse struct {
 	topology.LayoutSet
 	// Origin is nil from an empty node, and from a node of a release without histories.
 	Origin *raft.HistoryID `json:"origin_id,omitempty"`
+}
+
+// QuorumRequest asks a leader to append an empty entry, and to wait until RequiredCount of Voters have synced it.
+type QuorumRequest struct {
+	// Revision is that of the layout from which the other fields were computed.
+	Revision      uint64        `json:"revision"`
+	Voters        []raft.NodeID `json:"voters"`
+	RequiredCount int           `json:"required_count"`
+	// StoppingNode, if set, reserves the stop of that node. The leader refuses further checks and changes
+	// of voters until the reservation is released or expires.
+	StoppingNode raft.NodeID `json:"stopping_node,omitzero"`
+}
+
+// ReleaseStopRequest ends the reservation of QuorumRequest.StoppingNode.
+type ReleaseStopRequest struct {
+	Node raft.NodeID `json:"node"`
 }

@@ -18,6 +18,11 @@ type NodeStatus struct {
 	Replica          replica.Status  `json:"replica"`
 	Loop             eventloop.Stats `json:"loop"`
 	Metrics          NodeMetrics     `json:"metrics"`
+	// InstanceID is random for each process, whereas a ProcessID repeats in containers. It is empty
+	// from a release that does not serve QuorumPath.
+	InstanceID string `json:"instance_id,omitempty"`
+	// IsStopping is true from SIGTERM until the exit.
+	IsStopping bool `json:"is_stopping,omitempty"`
 	// Security is nil unless the cluster is secured.
 	Security *security.Status `json:"security,omitempty"`
 	// Counters holds totals since the start of the process, by name.

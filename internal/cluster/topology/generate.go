@@ -33,6 +33,9 @@ const (
 	DefaultRebalanceDelay     = 30 * time.Second
 )
 
+// firstDefaultMaxClockPause is the max_clock_pause in files that the first release generated with ProfileDefault.
+const firstDefaultMaxClockPause = 3 * time.Second
+
 // Limits of a cluster.
 const (
 	MaxReplicaCount = 9
@@ -201,6 +204,9 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 	}
 	if p.Profile != "" {
 		timing, err := FindProfile(p.Profile)
+		if p.Profile == ProfileDefault && cluster.Timing.MaxClockPause == firstDefaultMaxClockPause {
+			timing.MaxClockPause = firstDefaultMaxClockPause
+		}
 		failures = append(failures, err, compareSetting("timing of profile "+p.Profile, timing, cluster.Timing))
 	}
 	if p.LeaderMachine != "" {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -69,6 +70,7 @@ func (c *Cluster) MergeLayouts(layouts ...Layout) *Cluster {
 	merged := *c
 	merged.Nodes, merged.Machines = make([]Node, 0, len(c.Nodes)+len(newer)), slices.Clone(c.Machines)
 	merged.Revisions, merged.PreferredLeaders = slices.Clone(c.Revisions), slices.Clone(c.PreferredLeaders)
+	var changedNodes []Node
 	for shard := range c.ShardCount {
 		layout, isNewer := newer[shard]
 		if !isNewer {
@@ -79,8 +81,14 @@ func (c *Cluster) MergeLayouts(layouts ...Layout) *Cluster {
 		for replica, node := range layout.Nodes {
 			node.Shard, node.Replica = shard, replica
 			merged.Nodes = append(merged.Nodes, node)
-			merged.recordMachine(node)
+			changedNodes = append(changedNodes, node)
 		}
+	}
+	// The order of the machines decides their monitor ports. IDs increase with time, so a process that
+	// learns several layouts at once orders new machines like one that has followed each change.
+	slices.SortFunc(changedNodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+	for _, node := range changedNodes {
+		merged.recordMachine(node)
 	}
 	return &merged
 }
@@ -115,8 +123,13 @@ func (c *Cluster) ValidateChange(next Layout) error {
 		return err
 	}
 	current := c.GetLayout(next.Shard)
-	if next.CountVoters() == 1 && current.CountVoters() > 1 {
+	// The replacement of a single voter passes through two.
+	isReplacing := slices.ContainsFunc(current.Nodes, func(node Node) bool { return !node.IsLearner && node.Replaces != raft.None })
+	if next.CountVoters() == 1 && (current.CountVoters() > 2 || current.CountVoters() == 2 && !isReplacing) {
 		return fmt.Errorf("shard %d would have one voter, which puts its majority on one machine", next.Shard)
+	}
+	if err := next.CheckAddresses(current); err != nil {
+		return err
 	}
 	for _, node := range next.Nodes {
 		if current.FindNode(node.ID) != nil {
@@ -126,12 +139,31 @@ func (c *Cluster) ValidateChange(next Layout) error {
 			return fmt.Errorf("new node ID %d must exceed %d, because IDs are never reused", node.ID, current.GetLastNodeID())
 		}
 		for _, other := range c.Nodes {
-			if NormalizeHost(other.Host) == NormalizeHost(node.Host) && slices.ContainsFunc(other.ListPorts(), func(port int) bool { return slices.Contains(node.ListPorts(), port) }) {
+			if node.SharesPort(other) {
 				return fmt.Errorf("new node %d would share a port with node %d on host %s", node.ID, other.ID, node.Host)
 			}
 		}
 	}
 	return c.checkAlone(next)
+}
+
+// CheckAddresses returns an error if l gives a member of current another machine, host or port.
+func (l Layout) CheckAddresses(current Layout) error {
+	formatAddress := func(node Node) string {
+		return fmt.Sprintf("machine %s, host %s and ports %v", node.Machine, node.Host, node.ListPorts())
+	}
+	for _, node := range l.Nodes {
+		if member := current.FindNode(node.ID); member != nil && formatAddress(*member) != formatAddress(node) {
+			return fmt.Errorf("the command's cluster file gives node %d %s, but the leader has %s: use a current copy of the file", node.ID, formatAddress(node), formatAddress(*member))
+		}
+	}
+	return nil
+}
+
+// SharesPort reports whether other is another node that uses one of the ports of n on the same host.
+func (n Node) SharesPort(other Node) bool {
+	return n.ID != other.ID && NormalizeHost(n.Host) == NormalizeHost(other.Host) &&
+		slices.ContainsFunc(other.ListPorts(), func(port int) bool { return slices.Contains(n.ListPorts(), port) })
 }
 
 // checkAlone applies the rules of the cluster file to a cluster that has layout as its only shard.
@@ -174,6 +206,16 @@ func (l Layout) CountVoters() (count int) {
 		}
 	}
 	return count
+}
+
+// ListVoters returns the IDs of the nodes that are not learners.
+func (l Layout) ListVoters() (ids []raft.NodeID) {
+	for _, node := range l.Nodes {
+		if !node.IsLearner {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 // GetLastNodeID returns an upper bound of the IDs that the shard has ever had.

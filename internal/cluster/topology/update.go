@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -18,7 +19,9 @@ type LayoutSet struct {
 	FormatVersion int      `json:"format_version"`
 	ClusterID     string   `json:"cluster_id"`
 	Layouts       []Layout `json:"layouts"`
-	// LayoutOrigin is set only in a members file.
+	// LayoutOrigin and Machines are set only in a members file. Machines preserves the order that
+	// decides the monitor ports, including the machines that have no nodes left.
+	Machines     []Machine      `json:"machines,omitempty"`
 	LayoutOrigin raft.HistoryID `json:"layout_origin_id,omitzero"`
 }
 
@@ -65,7 +68,7 @@ func (c *Cluster) MergeMembersFile(path string) (*Cluster, error) {
 		}
 	}
 	if err == nil {
-		c, err = c.MergeSet(set)
+		c, err = c.appendMachines(set.Machines).MergeSet(set)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("members file %s: %w; if the cluster file is the right one, delete the members file, which the nodes will rebuild", path, err)
@@ -73,10 +76,22 @@ func (c *Cluster) MergeMembersFile(path string) (*Cluster, error) {
 	return c, nil
 }
 
+// appendMachines returns the cluster with those of machines that it lacks, or c itself if it lacks none.
+func (c *Cluster) appendMachines(machines []Machine) *Cluster {
+	names := c.GetMachineNames()
+	machines = slices.DeleteFunc(slices.Clone(machines), func(machine Machine) bool { return slices.Contains(names, machine.Name) })
+	if len(machines) == 0 {
+		return c
+	}
+	extended := *c
+	extended.Machines = slices.Concat(c.Machines, machines)
+	return &extended
+}
+
 // SaveMembersFile replaces the file at path with the changed layouts.
 func (c *Cluster) SaveMembersFile(path string) error {
 	set := c.NewLayoutSet(c.ListChangedLayouts())
-	set.LayoutOrigin = c.LayoutOrigin
+	set.LayoutOrigin, set.Machines = c.LayoutOrigin, c.Machines
 	data, err := json.Marshal(set)
 	if err != nil {
 		return err

@@ -22,6 +22,10 @@ type MemberBackend interface {
 	ChangeLayout(ctx context.Context, next topology.Layout) error
 	// ReturnLeadership starts a transfer to the preferred leader, if that is caught up and stable.
 	ReturnLeadership(ctx context.Context) error
+	// VerifyQuorum returns nil once the voters of request have synced a new entry of this leader.
+	VerifyQuorum(ctx context.Context, request adminapi.QuorumRequest) error
+	// ReleaseStop ends the reservation that VerifyQuorum has made, if any.
+	ReleaseStop(ctx context.Context, request adminapi.ReleaseStopRequest) error
 	// StopNode has the effect of SIGTERM.
 	StopNode()
 }
@@ -30,6 +34,8 @@ func (h *handler) addMemberRoutes() {
 	h.addRoute(security.RoleReadOnly, "GET "+adminapi.MembersPath, http.HandlerFunc(h.serveLayouts))
 	h.routes.Handle("POST "+adminapi.MembersPath, handleCommand(h.Members.ChangeLayout))
 	h.routes.Handle("POST "+adminapi.RebalancePath, handleCommand(func(ctx context.Context, _ adminapi.EmptyBody) error { return h.Members.ReturnLeadership(ctx) }))
+	h.routes.Handle("POST "+adminapi.QuorumPath, handleCommand(h.Members.VerifyQuorum))
+	h.routes.Handle("POST "+adminapi.ReleaseStopPath, handleCommand(h.Members.ReleaseStop))
 	h.routes.Handle("POST "+adminapi.StopPath, handleCommand(func(context.Context, adminapi.EmptyBody) error {
 		h.Members.StopNode()
 		return nil

@@ -139,6 +139,28 @@ func (c *Client) ReturnLeadership(ctx context.Context, leader topology.Node) err
 	return c.sendCommand(ctx, leader, adminapi.RebalancePath, adminapi.EmptyBody{})
 }
 
+// FetchLayout returns the layout of node's shard as node knows it, whatever its revision.
+func (c *Client) FetchLayout(ctx context.Context, node topology.Node) (topology.Layout, error) {
+	var response adminapi.LayoutResponse
+	if err := c.sendQuery(ctx, node, fmt.Sprintf("%s?shard=%d", adminapi.MembersPath, node.Shard), &response); err != nil {
+		return topology.Layout{}, err
+	}
+	if len(response.Layouts) != 1 {
+		return topology.Layout{}, fmt.Errorf("node %d returned %d layouts, expected 1", node.ID, len(response.Layouts))
+	}
+	return response.Layouts[0], nil
+}
+
+// VerifyQuorum returns nil once the voters of request have synced a new entry of leader.
+func (c *Client) VerifyQuorum(ctx context.Context, leader topology.Node, request adminapi.QuorumRequest) error {
+	return c.sendCommand(ctx, leader, adminapi.QuorumPath, request)
+}
+
+// ReleaseStop ends the reservation that VerifyQuorum has made on leader for the node id.
+func (c *Client) ReleaseStop(ctx context.Context, leader topology.Node, id raft.NodeID) error {
+	return c.sendCommand(ctx, leader, adminapi.ReleaseStopPath, adminapi.ReleaseStopRequest{Node: id})
+}
+
 // StopNode has the effect of SIGTERM. The node may exit before it responds.
 func (c *Client) StopNode(ctx context.Context, node topology.Node) error {
 	return c.sendCommand(ctx, node, adminapi.StopPath, adminapi.EmptyBody{})

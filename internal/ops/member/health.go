@@ -17,6 +17,8 @@ import (
 type shardHealth struct {
 	adminclient.ShardStatus
 	leader *adminapi.NodeStatus
+	// layout lists the nodes that were queried.
+	layout topology.Layout
 }
 
 func observeShard(ctx context.Context, client *adminclient.Client, shard int) (shardHealth, error) {
@@ -24,7 +26,39 @@ func observeShard(ctx context.Context, client *adminclient.Client, shard int) (s
 	if !status.IsServing {
 		return shardHealth{}, errors.New(status.DescribeProblems())
 	}
-	return shardHealth{ShardStatus: status, leader: status.FindLeaderMember().Status}, nil
+	return shardHealth{ShardStatus: status, leader: status.FindLeaderMember().Status, layout: client.GetCluster().GetLayout(shard)}, nil
+}
+
+// observeCurrentShard is observeShard for the leader's layout.
+func (o *Operator) observeCurrentShard(ctx context.Context, shard int) (shardHealth, error) {
+	if _, err := o.findLeader(ctx, shard); err != nil {
+		return shardHealth{}, err
+	}
+	return observeShard(ctx, o.getClient(), shard)
+}
+
+func (h shardHealth) getLeaderNode() topology.Node { return *h.layout.FindNode(h.Leader) }
+
+// newQuorumRequest asks for a quorum of the voters of next without the node absent. It assumes
+// that the nodes that do not vote yet will be available.
+func (h shardHealth) newQuorumRequest(next topology.Layout, absent raft.NodeID) adminapi.QuorumRequest {
+	request := adminapi.QuorumRequest{Revision: h.layout.Revision.Number, RequiredCount: raft.ComputeQuorum(next.CountVoters())}
+	for _, id := range next.ListVoters() {
+		if node := h.layout.FindNode(id); node == nil || node.IsLearner {
+			request.RequiredCount--
+		} else if id != absent {
+			request.Voters = append(request.Voters, id)
+		}
+	}
+	return request
+}
+
+// verifyQuorum sends request to the leader, unless its release does not support that.
+func (o *Operator) verifyQuorum(ctx context.Context, health shardHealth, request adminapi.QuorumRequest) error {
+	if health.leader.InstanceID == "" {
+		return nil
+	}
+	return o.getClient().VerifyQuorum(ctx, health.getLeaderNode(), request)
 }
 
 // findRunning returns the status of a member that has answered.
@@ -53,6 +87,8 @@ func (h shardHealth) checkMember(id raft.NodeID, index raft.Index) error {
 	switch member, err := h.findRunning(id); {
 	case err != nil:
 		return err
+	case member.Status.IsStopping:
+		return fmt.Errorf("node %d is stopping", id)
 	case member.Status.IsLoading():
 		return fmt.Errorf("node %d is loading its data", id)
 	case member.Status.Replica.IsRecovering || member.Status.Replica.AppliedIndex < index:
@@ -94,8 +130,11 @@ func (o *Operator) waitUntilCaughtUp(ctx context.Context, node topology.Node) er
 	var commitIndex raft.Index
 	isMember := true
 	err := o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to catch up", node.ID), func() error {
-		_, err := o.findLeader(ctx, node.Shard)
+		leader, err := o.findLeader(ctx, node.Shard)
 		if _, isMember = o.GetCluster().FindNode(node.ID); err != nil || !isMember {
+			return err
+		}
+		if err := o.checkPorts(ctx, leader, node.ID); err != nil {
 			return err
 		}
 		health, err := observeShard(ctx, o.getClient(), node.Shard)

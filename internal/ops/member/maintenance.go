@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -25,17 +24,20 @@ func (o *Operator) DrainMachine(ctx context.Context, name string) error {
 // waitForRemainingVoters waits for a caught-up quorum without drained. If too few other voters run,
 // no wait can help, and it only reports that.
 func (o *Operator) waitForRemainingVoters(ctx context.Context, drained topology.Node) error {
-	layout := o.GetCluster().GetLayout(drained.Shard)
 	return o.waitUntil(ctx, drained.Shard, fmt.Sprintf("a quorum without node %d", drained.ID), func() error {
-		health, err := observeShard(ctx, o.getClient(), drained.Shard)
+		health, err := o.observeCurrentShard(ctx, drained.Shard)
 		if err != nil {
 			return err
 		}
+		layout := health.layout
 		if err := checkQuorumWithout(layout, drained.ID, health.checkRunning); err != nil {
 			o.reportProgress(0, drained.Shard, fmt.Sprintf("do not stop %s: %v", drained.Machine, err))
 			return nil
 		}
-		return checkQuorumWithout(layout, drained.ID, health.checkVoter)
+		if err := checkQuorumWithout(layout, drained.ID, health.checkVoter); err != nil {
+			return err
+		}
+		return o.verifyQuorum(ctx, health, health.newQuorumRequest(layout, drained.ID))
 	})
 }
 
@@ -75,38 +77,4 @@ func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 		}
 	}
 	return o.runLimited(ctx, o.GetCluster().ShardCount, o.returnLeadership)
-}
-
-func (o *Operator) restartNode(ctx context.Context, node topology.Node) error {
-	client, processID := o.getClient(), 0
-	err := o.waitUntil(ctx, node.Shard, fmt.Sprintf("a quorum without node %d", node.ID), func() error {
-		health, err := observeShard(ctx, client, node.Shard)
-		if err != nil {
-			return err
-		}
-		if err := health.checkVoter(node.ID); err != nil {
-			return err
-		}
-		processID = health.Members[node.Replica].Status.ProcessID
-		return checkQuorumWithout(client.GetCluster().GetLayout(node.Shard), node.ID, health.checkVoter)
-	})
-	if err != nil {
-		return err
-	}
-	// The node may exit before it responds, so only its process ID shows whether the request arrived.
-	stopErr := client.StopNode(ctx, node)
-	err = o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to start again", node.ID), func() error {
-		status, err := client.GetStatus(ctx, node)
-		if err == nil && status.ProcessID == processID {
-			return errors.Join(fmt.Errorf("process %d still runs", processID), stopErr)
-		}
-		return err
-	})
-	if err == nil {
-		err = o.waitUntilCaughtUp(ctx, node)
-	}
-	if err == nil {
-		o.reportProgress(1, node.Shard, fmt.Sprintf("restart node %d on %s", node.ID, node.Machine))
-	}
-	return err
 }

@@ -98,6 +98,17 @@ func (o *Operator) waitForPendingEntries(ctx context.Context, shard int) error {
 // GetCluster returns the cluster with the newest layouts that the operator has seen.
 func (o *Operator) GetCluster() *topology.Cluster { return o.getClient().GetCluster() }
 
+// NewPlan returns a plan for the current layouts that takes into account which nodes respond.
+func (o *Operator) NewPlan(ctx context.Context) *Plan {
+	client := o.getClient()
+	getStatus := sync.OnceValue(func() adminclient.ClusterStatus { return client.GetClusterStatus(ctx) })
+	plan := NewPlan(client.GetCluster())
+	plan.isRunning = func(node topology.Node) bool {
+		return getStatus().Shards[node.Shard].Members[node.Replica].Status != nil
+	}
+	return plan
+}
+
 func (o *Operator) getClient() *adminclient.Client {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -171,7 +182,10 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	if err := o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error { return o.checkSteps(ctx, shard, steps[shard]) }); err != nil {
+	getListenHosts := sync.OnceValue(func() map[string]string { return o.fetchListenHosts(ctx) })
+	if err := o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error {
+		return o.checkSteps(ctx, shard, steps[shard], getListenHosts)
+	}); err != nil {
 		return fmt.Errorf("refused, and nothing was changed: %w", err)
 	}
 	o.setStepCount(len(slices.Concat(steps...)))
@@ -190,32 +204,57 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 }
 
 // checkSteps assumes that new nodes and learners will be available, because their promotion waits for that.
-func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step) error {
+func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step, getListenHosts func() map[string]string) error {
 	if len(steps) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, settleTimeout, errors.New("no leader"))
-	defer cancel()
+	listenHosts := getListenHosts()
 	var health shardHealth
-	if err := adminclient.RetryUntilSuccess(ctx, func() (err error) {
-		health, err = observeShard(ctx, o.getClient(), shard)
-		return err
+	if err := retryUntilSettled(ctx, func() (err error) {
+		if health, err = observeShard(ctx, o.getClient(), shard); err != nil {
+			return err
+		}
+		return o.preserveAddresses(ctx, health.getLeaderNode(), steps, listenHosts)
 	}); err != nil {
 		return fmt.Errorf("shard %d: %w", shard, err)
 	}
-	current := o.GetCluster().GetLayout(shard)
 	for _, next := range steps {
+		if !next.changesVoters {
+			continue
+		}
 		err := checkQuorum(next.layout, func(id raft.NodeID) error {
-			if node := current.FindNode(id); node == nil || node.IsLearner {
+			if node := health.layout.FindNode(id); node == nil || node.IsLearner {
 				return nil
 			}
 			return health.checkVoter(id)
 		})
-		if err != nil && next.changesVoters {
+		if err == nil {
+			err = retryUntilSettled(ctx, func() error {
+				health, err := o.observeCurrentShard(ctx, shard)
+				if err != nil {
+					return err
+				}
+				return o.verifyQuorum(ctx, health, health.newQuorumRequest(next.layout, raft.None))
+			})
+		}
+		if err != nil {
 			return fmt.Errorf("shard %d cannot %s: %w", shard, next.description, err)
 		}
 	}
 	return nil
+}
+
+// retryUntilSettled repeats attempt for settleTimeout after its first failure. It cancels no attempt,
+// because one may take longer than that with a slow leader.
+func retryUntilSettled(ctx context.Context, attempt func() error) error {
+	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(settleTimeout) })
+	return adminclient.RetryUntilSuccess(ctx, func() error {
+		err := attempt()
+		if err != nil && time.Now().After(getDeadline()) {
+			return adminclient.MarkPermanent(err)
+		}
+		return err
+	})
 }
 
 // applyStep returns once the step is committed. The leader accepts each revision once, so repeating
@@ -224,7 +263,9 @@ func (o *Operator) applyStep(ctx context.Context, next step) error {
 	shard, revision := next.layout.Shard, next.layout.Revision.Number
 	// The new voter may lead at once. The second wait covers the writes made during the first.
 	for pass := 0; next.promoted != nil && pass < 2; pass++ {
-		if err := o.waitUntilCaughtUp(ctx, *next.promoted); err != nil {
+		if err := o.waitUntilCaughtUp(ctx, *next.promoted); errors.Is(err, errPortCollision) {
+			return errors.Join(fmt.Errorf("%w: %w", err, ErrConcurrentChange), o.removeLearner(ctx, *next.promoted))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -250,8 +291,7 @@ func (o *Operator) applyStep(ctx context.Context, next step) error {
 	return err
 }
 
-// checkVoters is stricter than the leader's own check, for which a node is available until it has
-// been silent for half an election timeout.
+// checkVoters adds what the nodes report about themselves to the leader's own check.
 func (o *Operator) checkVoters(ctx context.Context, next topology.Layout) error {
 	health, err := observeShard(ctx, o.getClient(), next.Shard)
 	if err != nil {

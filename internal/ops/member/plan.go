@@ -26,6 +26,8 @@ type Plan struct {
 	// lastNodeID bounds the IDs that any shard had before this plan.
 	lastNodeID raft.NodeID
 	usedPorts  map[endpoint]bool
+	// isRunning takes a node of cluster.
+	isRunning func(node topology.Node) bool
 }
 
 type endpoint struct {
@@ -35,7 +37,7 @@ type endpoint struct {
 
 // NewPlan returns a plan for cluster, whose layouts must be current.
 func NewPlan(cluster *topology.Cluster) *Plan {
-	p := &Plan{BasePort: math.MaxUint16, cluster: cluster, usedPorts: map[endpoint]bool{}}
+	p := &Plan{BasePort: math.MaxUint16, cluster: cluster, usedPorts: map[endpoint]bool{}, isRunning: func(topology.Node) bool { return true }}
 	for shard := range cluster.ShardCount {
 		p.targets = append(p.targets, cluster.GetLayout(shard))
 		p.lastNodeID = max(p.lastNodeID, p.targets[shard].GetLastNodeID())
@@ -53,12 +55,26 @@ func (p *Plan) ResolveMachine(machine topology.Machine) (topology.Machine, error
 	index := slices.IndexFunc(p.cluster.Machines, func(known topology.Machine) bool { return known.Name == machine.Name })
 	switch {
 	case index >= 0 && (machine.Host == "" || machine.Host == p.cluster.Machines[index].Host):
-		return p.cluster.Machines[index], nil
+		return p.resolveListenHost(p.cluster.Machines[index], machine.ListenHost)
 	case machine.Host == "":
 		return machine, fmt.Errorf("machine %q is new, so it must be given as NAME=HOST", machine.Name)
 	case len(p.cluster.GetMachineNodes(machine.Name)) > 0:
 		return machine, fmt.Errorf("machine %s has nodes on host %s, so host %s needs another name", machine.Name, p.cluster.Machines[index].Host, machine.Host)
 	}
+	return machine, nil
+}
+
+// resolveListenHost applies listenHost to a machine without nodes. A machine with voters keeps its own,
+// because one command may name both such machines and new ones.
+func (p *Plan) resolveListenHost(machine topology.Machine, listenHost string) (topology.Machine, error) {
+	nodes := p.cluster.GetMachineNodes(machine.Name)
+	if listenHost == "" || listenHost == machine.ListenHost || slices.ContainsFunc(nodes, func(node topology.Node) bool { return !node.IsLearner }) {
+		return machine, nil
+	}
+	if len(nodes) > 0 {
+		return machine, fmt.Errorf("machine %s has learners with the listen host %q: run member cancel before changing it to %q", machine.Name, machine.ListenHost, listenHost)
+	}
+	machine.ListenHost = listenHost
 	return machine, nil
 }
 
@@ -72,12 +88,18 @@ func (p *Plan) ResumeChanges() {
 	}
 }
 
-// CancelChanges removes the learners. A replacement that votes already is completed instead.
+// CancelChanges removes the learners. A replacement that votes already is completed instead,
+// unless it is down and the node that it replaces runs.
 func (p *Plan) CancelChanges() {
 	for shard := range p.targets {
-		p.targets[shard].Nodes = slices.DeleteFunc(p.targets[shard].Nodes, func(node topology.Node) bool { return node.IsLearner })
+		p.targets[shard].Nodes = slices.DeleteFunc(p.targets[shard].Nodes, func(node topology.Node) bool { return node.IsLearner || p.isFailedReplacement(node) })
 		removeReplacedNodes(&p.targets[shard])
 	}
+}
+
+func (p *Plan) isFailedReplacement(node topology.Node) bool {
+	replaced, found := p.cluster.FindNode(node.Replaces)
+	return found && !p.isRunning(node) && p.isRunning(replaced)
 }
 
 func removeReplacedNodes(layout *topology.Layout) {
@@ -93,13 +115,21 @@ func removeNode(layout *topology.Layout, id raft.NodeID) {
 // AddNode gives shard one more voter, on machine.
 func (p *Plan) AddNode(shard int, machine topology.Machine) error {
 	p.ResumeChanges()
-	if slices.ContainsFunc(p.cluster.GetShardNodes(shard), func(node topology.Node) bool { return node.Machine == machine.Name && node.IsLearner }) {
+	if slices.ContainsFunc(p.cluster.GetShardNodes(shard), func(node topology.Node) bool {
+		return node.Machine == machine.Name && (node.IsLearner || p.isLatestAddition(node))
+	}) {
 		return nil
 	}
 	if len(p.targets[shard].Nodes) >= topology.MaxReplicaCount {
 		return fmt.Errorf("shard %d has %d voters, which is the limit", shard, len(p.targets[shard].Nodes))
 	}
 	return p.placeNode(shard, machine, raft.None)
+}
+
+// isLatestAddition reports whether node is the last that a command has added to its shard.
+func (p *Plan) isLatestAddition(node topology.Node) bool {
+	layout := p.cluster.GetLayout(node.Shard)
+	return layout.Revision.Number > 0 && node.ID == layout.GetLastNodeID() && int(node.ID) > p.cluster.ShardCount*p.cluster.ReplicaCount
 }
 
 // RemoveNode removes a voter or a learner.
@@ -137,7 +167,7 @@ func (p *Plan) findNode(id raft.NodeID) (topology.Node, error) {
 }
 
 // MoveMachine replaces each node of the source machine by one on the destination with the fewest
-// nodes that does not hold its shard. No destinations means all machines that have nodes.
+// nodes that does not hold its shard. No destinations means all machines that have running nodes.
 func (p *Plan) MoveMachine(source string, destinations []topology.Machine) error {
 	if !slices.Contains(p.cluster.GetMachineNames(), source) {
 		_, err := p.cluster.FindMachineNodes(source)
@@ -146,7 +176,9 @@ func (p *Plan) MoveMachine(source string, destinations []topology.Machine) error
 	p.ResumeChanges()
 	if len(destinations) == 0 {
 		counts := p.countNodes()
-		destinations = slices.DeleteFunc(slices.Clone(p.cluster.Machines), func(machine topology.Machine) bool { return counts[machine.Name] == 0 })
+		destinations = slices.DeleteFunc(slices.Clone(p.cluster.Machines), func(machine topology.Machine) bool {
+			return counts[machine.Name] == 0 || !slices.ContainsFunc(p.cluster.GetMachineNodes(machine.Name), p.isRunning)
+		})
 	}
 	for _, node := range p.cluster.GetMachineNodes(source) {
 		if p.targets[node.Shard].FindNode(node.ID) == nil {
@@ -154,7 +186,7 @@ func (p *Plan) MoveMachine(source string, destinations []topology.Machine) error
 		}
 		machine, found := p.findDestination(node.Shard, destinations, p.countNodes())
 		if !found {
-			return fmt.Errorf("node %d cannot move: every destination has a node of shard %d, and a machine may hold only one", node.ID, node.Shard)
+			return fmt.Errorf("node %d cannot move: every destination has a node of shard %d or is down, and a machine may hold only one", node.ID, node.Shard)
 		}
 		if err := p.placeNode(node.Shard, machine, node.ID); err != nil {
 			return err
@@ -237,6 +269,9 @@ func (p *Plan) placeNode(shard int, machine topology.Machine, replaced raft.Node
 		id++
 	}
 	removeNode(target, replaced)
+	if node, found := p.cluster.FindNode(replaced); found && node.IsLearner {
+		replaced = node.Replaces
+	}
 	target.Nodes = append(target.Nodes, topology.Node{
 		ID: id, Shard: shard, Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost, Replaces: replaced,
 		ClientPort: p.allocatePort(machine.Host), PeerPort: p.allocatePort(machine.Host), AdminPort: p.allocatePort(machine.Host),

@@ -35,24 +35,34 @@ func computeSteps(current, target topology.Layout) []step {
 func (s *step) changeOneNode(target topology.Layout) {
 	layout := &s.layout
 	isRemoved := func(node topology.Node) bool { return target.FindNode(node.ID) == nil }
+	isNew := func(node topology.Node) bool { return layout.FindNode(node.ID) == nil }
 	isReplaced := func(node topology.Node) bool {
 		return slices.ContainsFunc(layout.Nodes, func(other topology.Node) bool { return other.Replaces == node.ID && !other.IsLearner })
 	}
 	if node := findFirst(layout.Nodes, func(node topology.Node) bool { return isRemoved(node) && (node.IsLearner || isReplaced(node)) }); node != nil {
-		s.removeMember(*node)
+		removed := *node
+		s.removeMember(removed)
+		// A learner is the only record of its change, so its successor is added in the same step.
+		if successor := findFirst(target.Nodes, func(node topology.Node) bool { return isNew(node) && node.Replaces == removed.Replaces }); successor != nil && removed.IsLearner {
+			s.addLearner(*successor)
+			s.description += fmt.Sprintf(" instead of learner %d", removed.ID)
+		}
 	} else if node := findFirst(layout.Nodes, func(node topology.Node) bool {
 		return node.IsLearner && !target.FindNode(node.ID).IsLearner
 	}); node != nil {
 		node.IsLearner, s.promoted = false, node
 		s.description, s.changesVoters = fmt.Sprintf("promote node %d on %s", node.ID, node.Machine), true
-	} else if node := findFirst(target.Nodes, func(node topology.Node) bool { return layout.FindNode(node.ID) == nil }); node != nil {
-		learner := *node
-		learner.IsLearner = true
-		layout.Nodes = append(layout.Nodes, learner)
-		s.description = fmt.Sprintf("add learner %d on %s at %s", node.ID, node.Machine, node.GetClientAddress())
+	} else if node := findFirst(target.Nodes, isNew); node != nil {
+		s.addLearner(*node)
 	} else if node := findFirst(layout.Nodes, isRemoved); node != nil {
 		s.removeMember(*node)
 	}
+}
+
+func (s *step) addLearner(node topology.Node) {
+	node.IsLearner = true
+	s.layout.Nodes = append(s.layout.Nodes, node)
+	s.description = fmt.Sprintf("add learner %d on %s at %s", node.ID, node.Machine, node.GetClientAddress())
 }
 
 func (s *step) removeMember(node topology.Node) {

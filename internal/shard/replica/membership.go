@@ -7,6 +7,32 @@ func (r *Replica) ChangeMembership(next raft.Membership) error {
 	return r.core.ChangeMembership(r.options.Clock.Now(), next)
 }
 
+// AppendSyncProbe appends an empty entry for ListSyncedNodes.
+func (r *Replica) AppendSyncProbe() (raft.Position, error) {
+	if !r.core.IsAcceptingWrites() {
+		return raft.Position{}, raft.ErrNotLeader
+	}
+	return r.core.ProposeEntry(r.options.Clock.Now(), nil)
+}
+
+// ListSyncedNodes returns the nodes that have synced the entry at probe and are not recovering.
+// It fails once this node does not lead the term of probe.
+func (r *Replica) ListSyncedNodes(probe raft.Position) ([]raft.NodeID, error) {
+	if !r.core.IsLeader() || r.core.GetTerm() != probe.Term {
+		return nil, raft.ErrNotLeader
+	}
+	var ids []raft.NodeID
+	if r.core.GetSyncedIndex() >= probe.Index {
+		ids = append(ids, r.core.GetLeader())
+	}
+	for _, peer := range r.core.GetPeers() {
+		if peer.MatchIndex >= probe.Index && !peer.IsRecovering {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids, nil
+}
+
 // GetMembership returns the newest membership in the log, and whether it is committed.
 func (r *Replica) GetMembership() (membership raft.Membership, isCommitted bool) {
 	return r.core.GetMembership()

@@ -1,0 +1,102 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+)
+
+// restartNode skips a node that another command removes meanwhile.
+func (o *Operator) restartNode(ctx context.Context, node topology.Node) error {
+	health, err := o.reserveStop(ctx, node)
+	if err == nil {
+		err = o.replaceProcess(ctx, health, node)
+		o.releaseStop(ctx, health, node)
+	}
+	if err == nil {
+		err = o.waitUntilCaughtUp(ctx, node)
+	}
+	if errors.Is(err, ErrConcurrentChange) {
+		o.reportProgress(1, node.Shard, fmt.Sprintf("skip node %d on %s, which has been removed", node.ID, node.Machine))
+		return nil
+	}
+	if err == nil {
+		o.reportProgress(1, node.Shard, fmt.Sprintf("restart node %d on %s", node.ID, node.Machine))
+	}
+	return err
+}
+
+// reserveStop waits until the shard can do without node, and its leader permits no other stop.
+func (o *Operator) reserveStop(ctx context.Context, node topology.Node) (health shardHealth, err error) {
+	err = o.waitUntil(ctx, node.Shard, fmt.Sprintf("a quorum without node %d", node.ID), func() (err error) {
+		if health, err = o.observeCurrentShard(ctx, node.Shard); err != nil {
+			return err
+		}
+		if health.layout.FindNode(node.ID) == nil {
+			return adminclient.MarkPermanent(ErrConcurrentChange)
+		}
+		if err := errors.Join(health.checkVoter(node.ID), checkQuorumWithout(health.layout, node.ID, health.checkVoter)); err != nil {
+			return err
+		}
+		request := health.newQuorumRequest(health.layout, node.ID)
+		request.StoppingNode = node.ID
+		if err := o.verifyQuorum(ctx, health, request); err != nil {
+			return err
+		}
+		if err = o.checkProcesses(ctx, health); err != nil {
+			o.releaseStop(ctx, health, node)
+		}
+		return err
+	})
+	return health, err
+}
+
+// checkProcesses returns an error if a node that health counts as available has stopped since, or is
+// stopping. The leader knows neither of signals nor of the reservations of its predecessor.
+func (o *Operator) checkProcesses(ctx context.Context, health shardHealth) error {
+	return adminclient.ForEachNode(health.layout.Nodes, func(node topology.Node) error {
+		if isAvailable := health.checkVoter(node.ID) == nil; !isAvailable {
+			return nil
+		}
+		status, err := o.getClient().GetStatus(ctx, node)
+		if err == nil && (status.IsStopping || !health.hasProcess(node, status)) {
+			return errors.New("the process is stopping or has restarted")
+		}
+		return err
+	})
+}
+
+// hasProcess reports whether status is from the process of node that h has observed.
+func (h shardHealth) hasProcess(node topology.Node, status adminapi.NodeStatus) bool {
+	member, err := h.findRunning(node.ID)
+	return err == nil && member.Status.ProcessID == status.ProcessID && member.Status.InstanceID == status.InstanceID
+}
+
+// releaseStop also runs after ctx is done. It ignores a failure, because the reservation expires.
+func (o *Operator) releaseStop(ctx context.Context, health shardHealth, node topology.Node) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
+	defer cancel()
+	_ = o.getClient().ReleaseStop(ctx, health.getLeaderNode(), node.ID)
+}
+
+// replaceProcess stops the process of node that health has observed, and waits for the next one.
+func (o *Operator) replaceProcess(ctx context.Context, health shardHealth, node topology.Node) error {
+	// The node may exit before it responds, so only its status shows whether the request arrived.
+	stopErr := o.getClient().StopNode(ctx, node)
+	return o.waitUntil(ctx, node.Shard, fmt.Sprintf("node %d to start again", node.ID), func() error {
+		status, err := o.getClient().GetStatus(ctx, node)
+		if err != nil {
+			_, _ = o.findLeader(ctx, node.Shard) // Without a leader, no node is removed.
+			if _, isMember := o.GetCluster().FindNode(node.ID); !isMember {
+				return adminclient.MarkPermanent(ErrConcurrentChange)
+			}
+		} else if health.hasProcess(node, status) {
+			return errors.Join(fmt.Errorf("process %d still runs", status.ProcessID), stopErr)
+		}
+		return err
+	})
+}
