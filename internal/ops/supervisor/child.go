@@ -33,7 +33,7 @@ type nodeExit struct {
 	hasLoaded bool
 }
 
-// superviseNode keeps one node running until ctx is done. It returns earlier only if the node
+// superviseNode keeps one node running until ctx is done. It returns earlier only if a voter
 // fails before the supervisor is ready.
 func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) error {
 	if err := fault.RemoveState(s.Directory.GetNodeDirectory(node.ID)); err != nil {
@@ -50,7 +50,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 		if ctx.Err() != nil {
 			break
 		}
-		if !exit.wasSignaled && !s.isReady.Load() {
+		if !exit.wasSignaled && !s.isReady.Load() && isVoter(s.discoverCluster(ctx), node) {
 			return adminclient.AnnotateError(node, exit.cause)
 		}
 		delay := backoff.computeDelay(exit)

@@ -2,8 +2,11 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
@@ -17,33 +20,45 @@ type monitorSet map[string]io.Closer
 // startMonitors starts the servers that the current members need and that do not run yet.
 func (s *supervisor) startMonitors(ctx context.Context) error {
 	cluster := s.cluster.Load()
+	failures := map[string]error{}
 	for _, node := range s.selectNodes(cluster) {
-		if s.monitors[node.Machine] != nil {
-			continue
+		if s.monitors[node.Machine] == nil && failures[node.Machine] == nil {
+			failures[node.Machine] = s.startMonitor(ctx, cluster, node)
 		}
-		port, found := cluster.FindMonitorPort(node.Machine)
-		if !found {
-			continue
-		}
-		guard, err := s.openGuard(ctx, cluster, node)
-		if err != nil {
-			return err
-		}
-		client := adminclient.NewMachineClient(cluster, node.Machine)
-		if err := client.CheckCredentials(); err != nil {
-			return err
-		}
-		server, err := adminserver.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
-			Machine:   topology.Machine{Name: node.Machine, Host: node.Host},
-			GetClient: func() *adminclient.Client { return client.WithCluster(s.cluster.Load()) },
-			Guard:     guard,
-			Logger:    s.Logger,
-		}), guard, s.Logger)
-		if err != nil {
-			return fmt.Errorf("monitor port of machine %s: %w", node.Machine, err)
-		}
-		s.monitors[node.Machine] = server
 	}
+	return errors.Join(slices.Collect(maps.Values(failures))...)
+}
+
+func (s *supervisor) startMonitor(ctx context.Context, cluster *topology.Cluster, node topology.Node) (err error) {
+	port, found := cluster.FindMonitorPort(node.Machine)
+	if !found {
+		return nil
+	}
+	// The guard watches files until ctx is done, and a failed start is repeated with a new guard.
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		if err != nil {
+			cancel()
+		}
+	}()
+	guard, err := s.openGuard(ctx, cluster, node)
+	if err != nil {
+		return err
+	}
+	client := adminclient.NewMachineClient(cluster, node.Machine)
+	if err := client.CheckCredentials(); err != nil {
+		return err
+	}
+	server, err := adminserver.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
+		Machine:   topology.Machine{Name: node.Machine, Host: node.Host},
+		GetClient: func() *adminclient.Client { return client.WithCluster(s.cluster.Load()) },
+		Guard:     guard,
+		Logger:    s.Logger,
+	}), guard, s.Logger)
+	if err != nil {
+		return fmt.Errorf("monitor port of machine %s: %w", node.Machine, err)
+	}
+	s.monitors[node.Machine] = server
 	return nil
 }
 

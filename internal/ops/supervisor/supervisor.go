@@ -120,7 +120,9 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	}
 	s.cluster.Store(s.client.GetCluster())
 	defer s.monitors.closeServers()
-	if err := s.startMonitors(ctx); err != nil {
+	// After a change of members, a monitor's address may be outdated or taken by a machine that has joined.
+	// followMembers then reports the failure, and tries again.
+	if err := s.startMonitors(ctx); err != nil && s.discoverCluster(ctx).SumRevisions() == 0 {
 		return err
 	}
 	if file, err := affinity.CreateCounterFile(); err != nil {
@@ -153,21 +155,4 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		return err
 	}
 	return nil
-}
-
-// waitForOwnNodes also compares process IDs, because the responses could come from a running
-// copy of this directory. In that case our own node fails with "address already in use".
-func (s *supervisor) waitForOwnNodes(ctx context.Context) (statuses adminclient.NodeStatuses, err error) {
-	err = adminclient.RetryUntilSuccess(ctx, func() (err error) {
-		if statuses, err = s.client.WaitForNodes(ctx, s.nodes); err != nil {
-			return err
-		}
-		for index, node := range s.nodes {
-			if expected, _ := s.processIDs.Load(node.ID); expected != statuses[index].ProcessID {
-				return adminclient.AnnotateError(node, fmt.Errorf("process %d responded instead of process %v", statuses[index].ProcessID, expected))
-			}
-		}
-		return nil
-	})
-	return statuses, err
 }
