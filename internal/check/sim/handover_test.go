@@ -213,3 +213,24 @@ func TestReleaseDoesNotOvertakeTheLastEntries(t *testing.T) {
 		require.Equal(t, target.id, c.requireSuccessor(t, leader, c.scaleTimeout(1)).id, "seed %d", c.seed)
 	})
 }
+
+func TestLeadersThatDeliverNoLargeEntryRelease(t *testing.T) {
+	const maxPacketSize = 1400
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		if len(c.nodes) < 5 {
+			return
+		}
+		faultyIDs := []raft.NodeID{leader.id, leader.process.replica.ListSuccessors()[0]}
+		c.interceptMessage = func(message *raft.Message, encoded []byte) bool {
+			return slices.Contains(faultyIDs, message.From) && len(encoded) > maxPacketSize
+		}
+		isWritten := false
+		for deadline := c.now + c.scaleTimeout(2); !isWritten; c.runFor(time.Second) {
+			require.Less(t, c.now, deadline, "seed %d", c.seed)
+			if current := c.findLeader(); current != nil {
+				request := c.registerWrite(newSetCommand("x", make([]byte, maxPacketSize+len(c.writes))))
+				c.sendWrite(&writeAttempt{write: request, node: current, onReply: func(_ outcome, err error) { isWritten = isWritten || err == nil }})
+			}
+		}
+	})
+}

@@ -2,6 +2,7 @@ package leadership
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -15,6 +16,9 @@ const commitStallDivisor = 8
 type commitTimer struct {
 	index     raft.Index
 	startTime clock.Instant
+	// isWaiting is true from waitStart, while a responsive majority receives no entries.
+	isWaiting bool
+	waitStart clock.Instant
 }
 
 // releaseIfCommitStalled ends the leadership of a node whose majority acknowledges heartbeats but does not sync. It
@@ -47,10 +51,43 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 		}
 		return voter.IsElectable && voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex
 	})
+	if best == raft.None {
+		best = p.findSuccessorWithoutDeliveries(maxRoundTrip)
+	}
 	if best != raft.None {
 		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
 	}
 	return best != raft.None
+}
+
+// findSuccessorWithoutDeliveries returns raft.None unless a majority answers heartbeats and has synced all that it
+// has, but has received none of the waiting entries for duration. The links then drop large packets.
+func (p *Policy) findSuccessorWithoutDeliveries(duration time.Duration) raft.NodeID {
+	cutoff := p.now.Raw.Add(-duration)
+	isWaiting := func(voter raft.VoterView) bool {
+		return voter.IsResponsive && voter.LastSync == voter.LastResponse && !voter.IsBehindLog && voter.Match < p.commitTimer.index &&
+			max(p.commitTimer.startTime, p.core.GetDeliveryTime(voter.ID)) < cutoff
+	}
+	timer := &p.commitTimer
+	if !p.isMajority(false, isWaiting) {
+		timer.isWaiting = false
+		return raft.None
+	}
+	if !timer.isWaiting {
+		timer.isWaiting, timer.waitStart = true, p.now.Raw
+	}
+	// Links that have just been repaired need time to deliver.
+	if p.now.Raw.Sub(timer.waitStart) < duration/4 {
+		return raft.None
+	}
+	// The predecessor may share the fault.
+	return p.findBestTarget(func(voter raft.VoterView) bool {
+		return voter.ID != p.predecessor && (voter.IsElectable || isReportedFast(voter))
+	})
+}
+
+func isReportedFast(voter raft.VoterView) bool {
+	return voter.Latency != 0 && voter.Latency <= maxFollowerLatency
 }
 
 // isFarSlowerThan reports whether voter is fast, while this node is too slow for the round trips of a transfer
@@ -60,5 +97,5 @@ func (p *Policy) isFarSlowerThan(voter raft.VoterView, isSendingSnapshot bool) b
 	if isSendingSnapshot {
 		latency = max(latency, p.leader.DiskLatency)
 	}
-	return latency >= slowDuration && voter.Latency != 0 && voter.Latency <= maxFollowerLatency && voter.Match >= p.leader.CommitIndex
+	return latency >= slowDuration && isReportedFast(voter) && voter.Match >= p.leader.CommitIndex
 }

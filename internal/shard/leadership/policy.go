@@ -56,6 +56,8 @@ type Policy struct {
 	// term is the last term that this node led, and leaderTime the last time at which it did.
 	term       raft.Term
 	leaderTime clock.Instant
+	// predecessor is the last other node that this one has followed.
+	predecessor raft.NodeID
 	// urgency is that of the transfer in progress.
 	urgency urgency
 	// isAlternative accepts the voters that may replace the target of that transfer.
@@ -82,6 +84,9 @@ func NewPolicy(core *raft.Core, options Options) *Policy {
 // at least once per heartbeat interval.
 func (p *Policy) ApplyRules(now clock.Reading) {
 	p.observeReturns(now.Raw)
+	if leader := p.core.GetLeader(); leader != raft.None && leader != p.options.ID {
+		p.predecessor = leader
+	}
 	if !p.observeLeader(now) || p.releaseIfCommitStalled() {
 		return
 	}
