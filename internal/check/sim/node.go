@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -196,7 +195,7 @@ func (n *node) startProcess() {
 		OnEvent: func(event raft.Event) { c.checkEvent(n, event) },
 
 		OnRouteChange:     p.handleRouteChange,
-		FileCheckInterval: cmp.Or(c.settings.FileCheckInterval, 24*time.Hour),
+		FileCheckInterval: c.settings.FileCheckInterval,
 	})
 	p.startSessions()
 	c.reportConnections(n)

@@ -17,7 +17,7 @@ type settings struct {
 	IsQuorumRead    bool
 	RequestTimeout  time.Duration
 	RebalanceDelay  time.Duration
-	// FileCheckInterval is 0 in a run in which no other program changes the files of a running node.
+	// FileCheckInterval is that of replica.Options, so 0 selects the interval of a real node.
 	FileCheckInterval time.Duration
 
 	// Without faults, a message or a disk job takes between its latency and Jitter times more.
