@@ -62,12 +62,18 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 		"tar after removal":   {backup: "tar cf backup.tar --format=posix node", restore: "rm -r node; tar xf backup.tar"},
 		"tar overwrite":       {backup: "tar cf backup.tar node", restore: "tar xmf backup.tar --overwrite"},
 	} {
-		for variant, stop := range map[string]struct{ isBackupSealed, restarts, isClean bool }{
+		for variant, stop := range map[string]struct{ isBackupSealed, restarts, isClean, keepsBootRecord bool }{
 			"same process":                 {},
 			"earlier process":              {restarts: true},
 			"clean stop and chmod":         {isClean: true},
 			"sealed backup":                {isBackupSealed: true, restarts: true},
 			"sealed backup and clean stop": {isBackupSealed: true, restarts: true, isClean: true},
+
+			"same process, same boot":                 {keepsBootRecord: true},
+			"earlier process, same boot":              {restarts: true, keepsBootRecord: true},
+			"clean stop and chmod, same boot":         {isClean: true, keepsBootRecord: true},
+			"sealed backup, same boot":                {isBackupSealed: true, restarts: true, keepsBootRecord: true},
+			"sealed backup and clean stop, same boot": {isBackupSealed: true, restarts: true, isClean: true, keepsBootRecord: true},
 		} {
 			t.Run(name+"/"+variant, func(t *testing.T) {
 				if _, err := exec.LookPath(strings.Fields(tool.backup)[0]); err != nil {
@@ -103,7 +109,9 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 					node.stopNode()
 					node.runScript(tool.restore)
 				}
-				node.removeBootRecord()
+				if !stop.keepsBootRecord {
+					node.removeBootRecord()
+				}
 				if name == "rsync -r inplace" && variant == "same process" {
 					// Only the write time reveals this restore, and it is no proof.
 					_, err := node.openAndLoad()
