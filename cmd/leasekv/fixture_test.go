@@ -43,13 +43,13 @@ func findInFile(path, expected string) error {
 }
 
 // startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
-func startFixtureNode(t *testing.T, dataDirectory string) (clusterFile string, adminClient *adminclient.Client, stop func() error) {
+func startFixtureNode(t *testing.T, dataDirectory string, flags ...string) (clusterFile string, adminClient *adminclient.Client, stop func() error) {
 	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "127.0.0.1")))
 	require.NoError(t, err)
 	cluster.ID, clusterFile = "fixture", filepath.Join(t.TempDir(), "cluster.toml")
 	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
-	process := testcluster.StartCommand(t, "node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory)
+	process := testcluster.StartCommand(t, append([]string{"node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory}, flags...)...)
 	return clusterFile, adminclient.NewClient(cluster), process.Stop
 }
 
@@ -84,7 +84,8 @@ func TestWriteFixture(t *testing.T) {
 	writeSample(t, dialCluster(t, cluster.Topology))
 	testcluster.RequireSuccess(t, "backup", "--data-dir", string(cluster.Directory), "--output", filepath.Join(fixture, "backup"))
 
-	clusterFile, adminClient, stop := startFixtureNode(t, filepath.Join(fixture, "node"))
+	// The recovery ID gives the manifest version 4.
+	clusterFile, adminClient, stop := startFixtureNode(t, filepath.Join(fixture, "node"), "--recover=fixture-recovery", "--allow-empty-recovery")
 	testcluster.RequireSuccess(t, "init", "--config", clusterFile)
 	writeSample(t, dialCluster(t, adminClient.GetCluster()))
 	// A backup makes the node take a snapshot.
