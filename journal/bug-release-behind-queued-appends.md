@@ -7,6 +7,5 @@
 **Fix.** A leader that loses its quorum resets the connections with a backlog. The simulator's narrow links have a bounded queue instead, because it has no sockets.
 
 **Tests.** `TestDiscardBacklogResetsOnlyConnectionWithBacklog`. On real processes a successor served after 26 s, which includes the buffers of the proxy that limited the rate.
-With the rate limited by the kernel instead, the election began 0.3 s after the release.
 
 **Cost.** A reconnection. Appends in buffers beyond the leader's machine still arrive.

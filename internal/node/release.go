@@ -1,19 +1,41 @@
 package node
 
-import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/leadership"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// backlogTimeoutDivisor gives, from the election timeout, the time in which the last entries of a transfer may still be delivered.
+const backlogTimeoutDivisor = 10
 
 // handleEvent is replica.Options.OnEvent.
 func (n *node) handleEvent(event raft.Event) {
 	n.countEvent(event)
-	if event.Kind == raft.EventReleaseWithoutQuorum {
+	if timeout, isRelease := getBacklogTimeout(event.Kind, n.options.Cluster.Timing.ElectionTimeout); isRelease {
 		// An observer of events must not call the replica, which a disconnection does.
-		n.loop.Post(n.discardBacklogs)
+		n.loop.NewTimer(n.discardBacklogs).Reset(timeout)
 	}
+}
+
+// getBacklogTimeout returns for how long after a release of the given kind its queued appends are kept.
+func getBacklogTimeout(kind raft.EventKind, electionTimeout time.Duration) (timeout time.Duration, isRelease bool) {
+	switch kind {
+	case raft.EventReleaseWithoutQuorum, raft.EventReleaseOnRemoval, leadership.EventReleaseOnStop:
+		return 0, true
+	case raft.EventReleaseForTransfer, raft.EventReleaseOnHigherTerm, leadership.EventReleaseOnCommitStall:
+		return electionTimeout / backlogTimeoutDivisor, true
+	}
+	return 0, false
 }
 
 // discardBacklogs drops the appends that are queued ahead of a release. On a link that has become narrow
 // they can take minutes, and each one renews the follower's promise.
 func (n *node) discardBacklogs() {
+	if n.replica.IsLeader() {
+		return
+	}
 	for _, member := range n.members.getLayout().Nodes {
 		n.network.transport.DiscardBacklog(member.ID)
 	}
