@@ -25,6 +25,8 @@ const (
 	ChannelRaft
 	ChannelHints
 	ChannelLayouts
+	// channelAck has no payload (liveness.go).
+	channelAck
 )
 
 const (
@@ -79,7 +81,7 @@ func ParseFrame(input []byte, version raft.ProtocolVersion) (channel Channel, pa
 	start := frameHeaderSize + checksumSize
 	end := start + int(payloadSize)
 	switch size = end + checksumSize; {
-	case channel < channelHello || channel > ChannelLayouts:
+	case channel < channelHello || channel > channelAck || channel == channelAck && version < ackProtocolVersion:
 		return 0, nil, 0, fmt.Errorf("%w: unknown channel %d, so this is not the leasekv peer protocol", wire.ErrMalformed, channel)
 	case payloadSize > maxPayloadSize:
 		return 0, nil, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", wire.ErrMalformed, payloadSize, maxPayloadSize)

@@ -42,9 +42,11 @@ func (l *link) close() {
 	}
 }
 
-// ensureConnection dials, now or after the back-off, unless a connection exists or is in progress.
+func (l *link) hasWorkingConnection() bool { return l.current != nil && !l.current.isSilent() }
+
+// ensureConnection dials, now or after the back-off, unless a working connection exists or is in progress.
 func (l *link) ensureConnection() {
-	if l.isClosed || l.isUnlisted() || l.isDialing || l.current != nil || l.outgoing != nil {
+	if l.isClosed || l.isUnlisted() || l.isDialing || l.hasWorkingConnection() || l.outgoing != nil {
 		return
 	}
 	elapsed, interval := time.Since(l.lastDialTime), l.transport.getRedialInterval()
@@ -67,7 +69,7 @@ func (l *link) handleDialResult(conn *eventloop.Conn, err error) eventloop.Handl
 		l.transport.options.Logger.Debug("cannot connect to peer", "peer", l.peer.ID, "error", err)
 		l.ensureConnection()
 		return nil
-	case l.isClosed || l.current != nil:
+	case l.isClosed || l.hasWorkingConnection():
 		conn.Close()
 		return nil
 	}

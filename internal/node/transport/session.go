@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// handshakeTimeout is long enough for two lagging event loops. The kernel detects a silent link.
-	handshakeTimeout = 5 * time.Second
+	// handshakeStepTimeout is long enough for one round trip between two lagging event loops, and starts again
+	// with each step of TLS, up to maxHandshakeDuration. The kernel detects a silent link.
+	handshakeStepTimeout = 5 * time.Second
+	maxHandshakeDuration = 4 * handshakeStepTimeout
 	// keepAliveTimeout only frees the idle connections of a lost host. Recovery does not depend on
 	// it: an idle connection is in no back-off, and the first frame on a dead one resets it.
 	keepAliveTimeout = 15 * time.Second
@@ -28,20 +30,33 @@ type session struct {
 	version        raft.ProtocolVersion // the negotiated version, or 0 during the handshake
 	isClosed       bool
 	handshakeTimer *eventloop.Timer
+	startTime      time.Time
+	liveness       liveness
 }
 
 func newSession(transport *Transport, conn *eventloop.Conn, link *link) *session {
-	s := &session{transport: transport, conn: conn, link: link}
+	s := &session{transport: transport, conn: conn, link: link, startTime: time.Now()}
+	s.liveness.timer = transport.options.Loop.NewTimer(s.handleTick)
 	s.handshakeTimer = transport.options.Loop.NewTimer(func() {
-		transport.reportRefusal(s.getPeerID(), conn, fmt.Errorf("no hello within %v", handshakeTimeout))
+		transport.reportRefusal(s.getPeerID(), conn, fmt.Errorf("no hello within %v", time.Since(s.startTime).Truncate(time.Second)))
 		s.close()
 	})
-	s.handshakeTimer.Reset(handshakeTimeout)
+	s.handshakeTimer.Reset(handshakeStepTimeout)
 	if err := conn.SetFailureTimeouts(transport.getAckTimeout(), keepAliveTimeout); err != nil {
 		transport.reportRefusal(s.getPeerID(), conn, err)
 		conn.Close()
 	}
 	return s
+}
+
+// HandleHandshakeRequest implements eventloop.HandshakeHandler.
+func (s *session) HandleHandshakeRequest() { s.conn.StartHandshake() }
+
+// HandleHandshakeStep implements eventloop.HandshakeHandler.
+func (s *session) HandleHandshakeStep() {
+	if !s.isClosed {
+		s.handshakeTimer.Reset(min(handshakeStepTimeout, maxHandshakeDuration-time.Since(s.startTime)))
+	}
 }
 
 func (s *session) getPeerID() raft.NodeID {
@@ -68,9 +83,14 @@ func (s *session) sendHello() {
 
 // HandleInput implements eventloop.Handler.
 func (s *session) HandleInput(input []byte) (consumed int) {
+	s.recordInput()
 	for !s.isClosed {
 		isEstablished := s.version != 0
 		channel, payload, size, err := ParseFrame(input[consumed:], s.version)
+		// A part of a frame is answered too, because a slow link may take any time for the rest.
+		if consumed < len(input) && Channel(input[consumed])&^checksumFlag != channelAck {
+			s.scheduleAck()
+		}
 		consumed += size
 		switch {
 		case err != nil && isEstablished:
@@ -94,6 +114,7 @@ func (s *session) handleFrame(channel Channel, payload []byte) {
 	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
 		t.counters.ReceivedFrames++
 		t.options.OnFrame(peer.ID, channel, payload)
+	case channel == channelAck:
 	case channel == channelRefusal:
 		s.handleRefusal(payload)
 	default:
@@ -187,6 +208,7 @@ func (s *session) detachFromLink() {
 		return
 	}
 	s.isClosed = true
+	s.liveness.timer.Stop()
 	s.handshakeTimer.Stop()
 	if s.link != nil {
 		s.link.detachSession(s)

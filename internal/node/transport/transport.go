@@ -142,6 +142,7 @@ func (t *Transport) SendFrame(peer raft.NodeID, channel Channel, payload []byte)
 		return
 	}
 	t.counters.SentFrames++
+	link.current.recordOutput()
 	link.current.sendFrame(channel, payload)
 }
 
