@@ -42,8 +42,8 @@ type completion struct {
 	_      int64
 }
 
-// aioContext is a Linux AIO context that signals completions on an eventfd. Its hot path uses raw
-// system calls, because an ordinary one wakes the Go runtime's monitor thread.
+// aioContext is a Linux AIO context that signals completions on an eventfd. The event loop collects them
+// with raw system calls, because an ordinary one wakes the Go runtime's monitor thread.
 type aioContext struct {
 	id      uintptr
 	eventFD int
@@ -70,6 +70,9 @@ func newAIOContext() (*aioContext, error) {
 // submitWrite starts a write with the semantics of O_DSYNC. The caller keeps data, which must be
 // on the heap, reachable until the completion with tag. Where the kernel would wait for a lock, an
 // allocation or space in the device queue, the submission or the completion reports EAGAIN instead.
+//
+// It still blocks on a frozen file system, and while ext4 writes the inode to its journal, so it must not run on
+// the event loop. A raw system call would block the garbage collector, and with it the loop.
 func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno {
 	c.block = controlBlock{
 		tag:        uint64(tag),
@@ -82,7 +85,7 @@ func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, 
 		flags:      flagEventFD,
 		eventFD:    uint32(c.eventFD),
 	}
-	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blockPointer)))
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blockPointer)))
 	return errno
 }
 

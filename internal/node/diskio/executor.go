@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// maxSubmitSize bounds a write that is submitted on the loop, because io_submit pins every page.
+// maxSubmitSize bounds a write that is submitted with AIO, because io_submit pins every page.
 const maxSubmitSize = 128 << 10
 
 // Executor runs disk work away from an event loop. Call its methods on the loop, or while the loop
@@ -23,7 +23,11 @@ type Executor struct {
 	loop   *eventloop.Loop
 	aio    *aioContext
 	writes [maxWriteCount]pendingWrite
-	// writeGroup counts the durable writes that run on goroutines.
+	// submissions passes writes to runSubmitter. It has space for every slot.
+	submissions chan submission
+	// submitWrite is aio.submitWrite, except in tests.
+	submitWrite func(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno
+	// writeGroup counts runSubmitter and the durable writes that run on goroutines.
 	writeGroup sync.WaitGroup
 
 	// OnDelayedWrite is called, on any goroutine, before a log write that an injected fault has held back.
@@ -44,16 +48,23 @@ type pendingWrite struct {
 	done   func(error)
 }
 
+type submission struct {
+	write      pendingWrite
+	descriptor uintptr
+	slot       int
+}
+
 // NewExecutor returns an Executor whose completions run on loop.
 func NewExecutor(loop *eventloop.Loop) (*Executor, error) {
 	aio, err := newAIOContext()
 	if err != nil {
 		return nil, err
 	}
-	e := &Executor{loop: loop, aio: aio, OnDelayedWrite: func() {}}
+	e := &Executor{loop: loop, aio: aio, submissions: make(chan submission, maxWriteCount), submitWrite: aio.submitWrite, OnDelayedWrite: func() {}}
 	if err := loop.WatchReadable(aio.eventFD, e.finishWrites); err != nil {
 		return nil, errors.Join(err, aio.close())
 	}
+	e.writeGroup.Go(e.runSubmitter)
 	return e, nil
 }
 
@@ -73,7 +84,7 @@ func (e *Executor) Run(work func() error, done func(error)) {
 func (e *Executor) postResult(done func(error), err error) { e.loop.Post(func() { done(err) }) }
 
 // WriteDurably writes data with the semantics of O_DSYNC, and then calls done on the loop. file must
-// come from vfs.OS. A small write into existing blocks needs no goroutine and one wake-up
+// come from vfs.OS. A small write into existing blocks keeps no thread waiting for the disk
 // (journal/log-write-submission.md).
 func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done func(error)) {
 	write := pendingWrite{file.(vfs.OSFile), data, offset, done}
@@ -86,12 +97,28 @@ func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done f
 		e.writeOnGoroutine(write)
 		return
 	}
-	if errno := e.aio.submitWrite(write.file.GetDescriptor(), data, offset, slot); errno != 0 {
-		e.handleFailure(write, errno)
-		return
-	}
 	e.writes[slot] = write
+	e.submissions <- submission{write, write.file.GetDescriptor(), slot}
 }
+
+func (e *Executor) runSubmitter() {
+	for next := range e.submissions {
+		write, slot := next.write, next.slot
+		if errno := e.submitWrite(next.descriptor, write.data, write.offset, slot); errno != 0 {
+			// XFS declines most writes. Repeating them here saves an iteration of the loop.
+			err := write.file.WrapError("write", errno)
+			if isDeclined(errno) {
+				err = write.file.WriteDurably(write.data, write.offset)
+			}
+			e.loop.Post(func() {
+				e.writes[slot] = pendingWrite{}
+				write.done(err)
+			})
+		}
+	}
+}
+
+func isDeclined(errno unix.Errno) bool { return errno == unix.EAGAIN || errno == unix.EOPNOTSUPP }
 
 func (e *Executor) writeOnGoroutine(write pendingWrite) {
 	e.writeGroup.Go(func() { e.postResult(write.done, write.file.WriteDurably(write.data, write.offset)) })
@@ -100,7 +127,7 @@ func (e *Executor) writeOnGoroutine(write pendingWrite) {
 // handleFailure repeats a write only if the kernel declined to perform it without blocking. Any
 // other error is final, because a second sync could succeed although the first one lost data.
 func (e *Executor) handleFailure(write pendingWrite, errno unix.Errno) {
-	if errno == unix.EAGAIN || errno == unix.EOPNOTSUPP {
+	if isDeclined(errno) {
 		e.writeOnGoroutine(write)
 		return
 	}
@@ -126,6 +153,7 @@ func (e *Executor) finishWrites() {
 // Close waits for the durable writes in flight, without calling their done functions. Call it once,
 // after the loop has stopped and before the files are closed.
 func (e *Executor) Close() error {
+	close(e.submissions)
 	e.writeGroup.Wait()
 	return e.aio.close()
 }

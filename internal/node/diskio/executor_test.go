@@ -104,6 +104,23 @@ func TestMoreWritesThanSlotsComplete(t *testing.T) {
 	}
 }
 
+func TestBlockedSubmissionDoesNotBlockLoop(t *testing.T) {
+	f, isBlocked, resume := newFixture(t), make(chan bool), make(chan bool)
+	f.callOnLoop(func() {
+		f.executor.submitWrite = func(uintptr, []byte, int64, int) syscall.Errno {
+			close(isBlocked)
+			<-resume
+			return syscall.EAGAIN
+		}
+	})
+	data := makeBlocks(vfs.BlockSize, 1)
+	result := f.startWrite(data, 0)
+	<-isBlocked
+	f.callOnLoop(func() { close(resume) })
+	require.NoError(t, <-result)
+	f.requireContents(data, 0)
+}
+
 func TestWriteErrorNamesFile(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.file.Close())
