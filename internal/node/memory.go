@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -17,7 +18,25 @@ const (
 	maxAllocationRate       = 4 << 20
 	minMemorySampleInterval = 50 * time.Millisecond
 	maxMemorySampleInterval = 10 * time.Second
+
+	// replaySizeDivisor gives, from a memory limit, the log that the nodes of a machine may hold together while
+	// they load. That fits the reserve which the memory guard has left. The rest of a log is read twice.
+	replaySizeDivisor = 16
+	// minReplaySize exceeds the log that a running node keeps for followers.
+	minReplaySize = 8 << 20
 )
+
+// computeMaxReplaySize returns storage.Options.MaxReplaySize.
+func (n *node) computeMaxReplaySize() int64 {
+	// monitorMemory reports the error.
+	limits, _ := hostmemory.NewReader("/").ReadLimits()
+	totalSize := int64(math.MaxInt64)
+	for _, limit := range limits {
+		totalSize = min(totalSize, limit.TotalSize)
+	}
+	nodeCount := len(n.options.Cluster.GetMachineNodes(n.self.Machine))
+	return max(totalSize/replaySizeDivisor/int64(nodeCount), minReplaySize)
+}
 
 // startMemoryMonitor passes the memory limits to the replica. It reads them away from the event loop.
 func (n *node) startMemoryMonitor() error {

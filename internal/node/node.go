@@ -139,6 +139,7 @@ func (n *node) openStorage() (err error) {
 			FS:                  vfs.OS,
 			Executor:            n.executor,
 			WriteObserver:       n.meter,
+			MaxReplaySize:       n.computeMaxReplaySize(),
 			Directory:           n.options.DataDirectory,
 			Identity:            storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
 			RecoveryID:          n.options.RecoveryID,

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
@@ -27,12 +28,20 @@ func (r *Replica) loadState() {
 			return classifyDecodeError(err, firstLogIndex)
 		}
 		var result kv.Result
-		for i := range contents.Commit - contents.Snapshot.Index {
-			hashes.addHash(indexedHash{contents.Snapshot.Index + i, state.GetHash()})
-			if err := applyEntry(state, &contents.Entries[i], &result, nil); err != nil {
+		err = r.options.Store.VisitCommitted(&contents, func(entry *raft.Entry) error {
+			hashes.addHash(indexedHash{entry.Index - 1, state.GetHash()})
+			if r.options.OnApply != nil {
+				// finishLoad reports the complete entries.
+				contents.Entries[entry.Index-contents.Snapshot.Index-1] = *entry
+			}
+			if err := applyEntry(state, entry, &result, nil); err != nil {
 				return err
 			}
 			state.RunMaintenance()
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 		return r.checkLoadedSettings(contents.State, state)
 	}, func(err error) {
@@ -53,6 +62,7 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
 	r.restoreHashes(hashes)
 	r.deriveHistory()
+	r.core.DropLoadedEntries(contents.GetEvictedIndex())
 	if r.options.Store.IsRollbackSuspected() {
 		r.options.Logger.Warn("the data directory may have been rolled back, so this node waits for every voter")
 		r.core.SuspectRollback()

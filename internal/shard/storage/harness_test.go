@@ -77,6 +77,7 @@ func newNode(t testing.TB, seed uint64, fileSystem vfs.FS, directory string) *te
 	node.options = Options{
 		FS: fileSystem, Executor: node.executor, Directory: directory, Identity: testIdentity,
 		Random: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}), SegmentSize: testSegmentSize,
+		MaxReplaySize: int64(seed%2) * 1000,
 	}
 	if fileSystem == vfs.OS {
 		// Boot records are shared by all processes, so each directory needs an ID of its own.
@@ -108,7 +109,10 @@ func (n *testNode) openAndLoad() (Contents, error) {
 	if index := contents.Snapshot.Index; index > 0 && !slices.EqualFunc(makeSnapshotChunks(index), restored, bytes.Equal) {
 		n.Fatalf("the chunks of snapshot %d differ from the written ones", index)
 	}
-	return contents, err
+	if err != nil {
+		return contents, err
+	}
+	return completeContents(store, contents)
 }
 
 func isEqual(expected, actual Contents) bool {

@@ -16,6 +16,8 @@ type Contents struct {
 	Entries []raft.Entry
 	// Commit lies between Snapshot.Index and the last index.
 	Commit raft.Index
+	// evictedBatches numbers the batch of each entry up to GetEvictedIndex.
+	evictedBatches []uint64
 }
 
 func (c *Contents) getLastIndex() raft.Index { return c.Snapshot.Index + raft.Index(len(c.Entries)) }
@@ -54,6 +56,9 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	}
 	contents := replay.buildContents(snapshot)
 	if err := s.omitInvalidData(m, replay, &contents); err != nil {
+		return Contents{}, err
+	}
+	if err := s.reloadUncommitted(&contents); err != nil {
 		return Contents{}, err
 	}
 	if err := s.checkWriteTimes(replay, names); err != nil {

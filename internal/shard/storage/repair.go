@@ -3,10 +3,14 @@ package storage
 import (
 	"cmp"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// repairLog replaces the log with one new segment, whose single batch holds contents. The listed
+// repairBatchSize is the size of the entries at which a repair begins another batch.
+const repairBatchSize = 1 << 20
+
+// repairLog replaces the log with one new segment, whose batches hold contents. The listed
 // files are untouched until the manifest lists the new one, so a crash only repeats the repair.
 // It also creates the log of an empty directory.
 func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64) error {
@@ -25,36 +29,30 @@ func (s *Store) repairLog(replay *logReplay, contents *Contents, sequence uint64
 			return err
 		}
 	}
-	payload := appendBatch(nil, &batch{
-		state:         contents.State,
-		recoveryCause: s.GetRecoveryCause(),
-		commit:        contents.Commit,
-		snapshot:      contents.Snapshot.Position,
-		entries:       contents.Entries,
-	})
 	batchNumber := max(replay.newestNumber, m.syncedBatch) + 1
 	stampChangeTime, err := s.createStampFile()
 	if err != nil {
 		return err
 	}
-	if err := s.createFirstSegment(sequence, batchNumber, payload); err != nil {
+	if err := s.createFirstSegment(sequence, batchNumber, contents); err != nil {
 		// On a full disk, the partial files of repeated starts would take any space that is freed.
 		_ = s.directory.Remove(formatSegmentName(sequence))
 		return err
 	}
-	s.bootRecord.raiseSyncedBatch(batchNumber)
+	lastBatch := s.log.nextBatch - 1
+	s.bootRecord.raiseSyncedBatch(lastBatch)
 	first := s.log.segments[0]
 	first.maxIndex = contents.getLastIndex()
 	return s.updateManifest(func(m *manifest) {
 		m.addPendingRenames(replacedFiles)
 		m.repairCause, m.setsAsideUnlisted, m.stampChangeTime = "", setsAside, stampChangeTime
 		m.invalidIndex = 0
-		m.firstBatch, m.syncedBatch, m.state = batchNumber, batchNumber, contents.State
+		m.firstBatch, m.syncedBatch, m.state = batchNumber, lastBatch, contents.State
 		m.segments = []segmentRecord{first.segmentRecord}
 	})
 }
 
-func (s *Store) createFirstSegment(sequence, batchNumber uint64, payload []byte) error {
+func (s *Store) createFirstSegment(sequence, batchNumber uint64, contents *Contents) error {
 	id, err := s.generateSegmentID()
 	if err != nil {
 		return err
@@ -64,15 +62,12 @@ func (s *Store) createFirstSegment(sequence, batchNumber uint64, payload []byte)
 		return err
 	}
 	first := &segment{file: file, firstBatch: batchNumber}
-	blocks := vfs.AllocateBlocks(int(getFramedSize(len(payload))))
-	end := firstBatchOffset + int64(len(blocks))
-	s.log.segments, s.log.offset, s.log.nextBatch = []*segment{first}, end, batchNumber+1
-	s.logSize.Store(int64(len(blocks)))
-
-	framePayload(blocks, payload, id, batchNumber, firstBatchOffset)
-	if err := file.WriteAt(blocks, firstBatchOffset); err != nil {
+	s.log.segments, s.log.offset, s.log.nextBatch = []*segment{first}, firstBatchOffset, batchNumber
+	if err := s.copyContents(file, id, contents); err != nil {
 		return err
 	}
+	end := s.log.offset
+	s.logSize.Store(end - firstBatchOffset)
 	spareSize := min(initialSegmentSize, s.options.SegmentSize) - firstBatchOffset - vfs.BlockSize
 	if err := s.writeZeros(file, end, end+spareSize); err != nil {
 		return err
@@ -81,4 +76,36 @@ func (s *Store) createFirstSegment(sequence, batchNumber uint64, payload []byte)
 		return err
 	}
 	return s.directory.Sync(file)
+}
+
+// copyContents writes contents to file as one or more batches, and makes contents refer to those.
+func (s *Store) copyContents(file vfs.File, segmentID uint64, contents *Contents) error {
+	w := &s.log
+	next := batch{state: contents.State, recoveryCause: s.GetRecoveryCause(), snapshot: contents.Snapshot.Position}
+	var size int64
+	writeBatch := func() error {
+		next.commit = min(contents.Commit, max(next.getLastIndex(), next.snapshot.Index))
+		w.payload = appendBatch(w.payload[:0], &next)
+		w.frameBatch(segmentID)
+		err := file.WriteAt(w.blocks, w.offset)
+		w.offset, w.nextBatch, next.entries, size = w.offset+int64(len(w.blocks)), w.nextBatch+1, nil, 0
+		return err
+	}
+	var batchNumbers []uint64
+	maxSize := min(cmp.Or(s.options.MaxReplaySize, repairBatchSize), repairBatchSize)
+	err := s.visitEntries(contents, 0, len(contents.Entries), func(entry *raft.Entry) (err error) {
+		if size >= maxSize {
+			err = writeBatch()
+		}
+		next.entries, size = append(next.entries, *entry), size+int64(len(entry.Data)+entryOverhead)
+		if entry.Index <= contents.GetEvictedIndex() {
+			batchNumbers = append(batchNumbers, w.nextBatch)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	contents.evictedBatches = batchNumbers
+	return writeBatch()
 }

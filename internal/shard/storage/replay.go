@@ -32,13 +32,19 @@ type logReplay struct {
 	// writeTime is that of the last complete batch.
 	writeTime int64
 
+	// batchNumbers holds the batch of each of entries. The first evictedCount entries are evicted (eviction.go),
+	// and the data of the others has dataSize bytes.
+	batchNumbers          []uint64
+	evictedCount          int
+	dataSize, maxDataSize int64
+
 	// The valid sectors after the prefix lie in tornSegment, from tornStart to tornEnd.
 	tornSegment        *segment
 	tornStart, tornEnd int64
 }
 
 func (s *Store) replayLog(m *manifest, buffer *loadBuffer) (*logReplay, error) {
-	replay := &logReplay{nextBatch: m.firstBatch}
+	replay := &logReplay{nextBatch: m.firstBatch, maxDataSize: s.options.MaxReplaySize}
 	for _, record := range m.segments {
 		header, err := s.readSegmentHeader(record.sequence)
 		if err == nil && header.id != record.id {
@@ -132,14 +138,14 @@ func (r *logReplay) completeBatch(current *segment, end int64) {
 	if current != r.tailSegment && decoded.replacesEpoch(r.last.snapshot, len(r.entries) > 0) {
 		markReplaced(r.segments[:len(r.segments)-1], r.last.snapshot, decoded.snapshot.Term.GetEpoch())
 	}
-	r.applyEntries(&decoded)
+	r.applyEntries(&decoded, number)
 	updateMaxIndexes(r.segments, decoded.discardsLog, decoded.getLastIndex())
 	r.last, r.nextBatch, r.tailSegment, r.tailOffset, r.tornSegment = decoded, number+1, current, end, nil
 }
 
-func (r *logReplay) applyEntries(b *batch) {
+func (r *logReplay) applyEntries(b *batch, number uint64) {
 	if b.discardsLog {
-		r.entries = nil
+		r.truncateEntries(0)
 	}
 	if len(b.entries) == 0 {
 		return
@@ -151,7 +157,18 @@ func (r *logReplay) applyEntries(b *batch) {
 			keptCount = int(distance)
 		}
 	}
-	r.entries = append(r.entries[:keptCount], b.entries...)
+	r.truncateEntries(keptCount)
+	r.entries, r.dataSize = append(r.entries, b.entries...), r.dataSize+measureData(b.entries)
+	for range b.entries {
+		r.batchNumbers = append(r.batchNumbers, number)
+	}
+	r.evictEntries()
+}
+
+func (r *logReplay) truncateEntries(keptCount int) {
+	r.dataSize -= measureData(r.entries[max(keptCount, r.evictedCount):])
+	clear(r.entries[keptCount:])
+	r.entries, r.batchNumbers, r.evictedCount = r.entries[:keptCount], r.batchNumbers[:keptCount], min(r.evictedCount, keptCount)
 }
 
 // updateMaxIndexes accounts for a batch that was written to the last of segments.
@@ -179,6 +196,9 @@ func (r *logReplay) buildContents(snapshot raft.SnapshotMetadata) Contents {
 	}
 	if snapshot.Index == 0 || r.last.snapshot == snapshot.Position || start > 0 && r.entries[start-1].Term == snapshot.Term {
 		contents.Entries = slices.Clone(r.entries[start:])
+		if start < r.evictedCount {
+			contents.evictedBatches = r.batchNumbers[start:r.evictedCount]
+		}
 		contents.Commit = min(max(r.last.commit, snapshot.Index), contents.getLastIndex())
 	}
 	return contents

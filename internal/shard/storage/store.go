@@ -101,6 +101,8 @@ type Options struct {
 	// SegmentSize is the size up to which log segments grow: a multiple of vfs.BlockSize, at least
 	// two blocks. 0 selects DefaultSegmentSize.
 	SegmentSize int64
+	// MaxReplaySize, unless 0, bounds the bytes of committed commands that LoadContents keeps in memory.
+	MaxReplaySize int64
 	// FeatureVersion is the highest that the node supports. nil selects raft.NewestFeatureVersion.
 	FeatureVersion *raft.FeatureVersion
 	// WriteObserver and Logger may be nil.
