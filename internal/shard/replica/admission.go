@@ -82,7 +82,7 @@ func (r *Replica) admitWrite(now clock.Instant, size, precedingSize int) error {
 }
 
 func (r *Replica) isWindowOpen(now clock.Instant) bool {
-	if r.core.IsApplyLagging() || r.core.GetUnsyncedSize() >= maxUnsyncedSize {
+	if r.core.IsApplyLagging() || r.core.GetUnsyncedSize() >= maxUnsyncedSize || r.isSnapshotOverdue() {
 		return false
 	}
 	backlogSize := r.core.GetBacklogSize() + len(r.writes.open) + r.writes.copyWeight + r.writes.openCopyWeight

@@ -25,6 +25,12 @@ const (
 	minSnapshotRate    = 256 << 10
 	// retainedSizeDivisor gives, from the size of the state, the obsolete data that a paced snapshot may retain.
 	retainedSizeDivisor = 16
+
+	// A snapshot that is behind its pace writes up to maxChunkCount chunks in one job, and encodes
+	// its deficit / deficitDivisor in one step, up to maxEncodeSize.
+	maxChunkCount  = 32
+	deficitDivisor = 16
+	maxEncodeSize  = 1 << 20
 )
 
 // snapshotter takes this node's own snapshots.
@@ -35,6 +41,9 @@ type snapshotter struct {
 	// thresholdFactor is drawn for each snapshot, so that nodes take theirs at different times.
 	thresholdFactor float64
 	adoptionTime    clock.Instant
+	// carriedLogSize is the log that was written during the snapshot at carriedIndex, which Store.GetLogSize omits.
+	carriedLogSize int64
+	carriedIndex   raft.Index
 	// isRequested is true if a follower or a backup needs a newer snapshot than the adopted one.
 	isRequested bool
 	current     *snapshotTask
@@ -44,7 +53,8 @@ type snapshotTask struct {
 	job
 	metadata raft.SnapshotMetadata
 	source   *kv.Snapshot
-	chunk    []byte
+	// chunks are encoded and not written. Only the last one is incomplete.
+	chunks   [][]byte
 	verifier kv.SnapshotVerifier
 	file     snapshotFile
 	// onDurable runs once the file is complete.
@@ -55,6 +65,8 @@ type snapshotTask struct {
 	isPaced                   bool
 	startTime                 clock.Instant
 	startLogSize, writtenSize int64
+	// maxLogSize is the size from which the log may grow only at the pace.
+	maxLogSize int64
 }
 
 // snapshotFile writes a snapshot chunk by chunk. Its methods block.
@@ -84,13 +96,21 @@ func (f *snapshotFile) abortFile() {
 }
 
 func (s *snapshotter) completeAdoption(index raft.Index, now clock.Instant, random *rand.Rand) {
+	if index != s.carriedIndex {
+		s.carriedLogSize = 0
+	}
 	s.adoptedIndex, s.newestIndex, s.adoptionTime = index, max(s.newestIndex, index), now
 	s.thresholdFactor, s.isRequested = 1+random.Float64()*(maxThresholdFactor-1), false
 }
 
+// getLogSize returns the size of the stored log after the adopted snapshot.
+func (r *Replica) getLogSize() int64 {
+	return r.options.Store.GetLogSize() + r.snapshots.carriedLogSize
+}
+
 // getReplaySize returns the size of the stored log, plus the weight of the values that its commands copy.
 func (r *Replica) getReplaySize() int64 {
-	return r.options.Store.GetLogSize() + int64(kv.WeighCopy(r.state.GetCopiedSize()))
+	return r.getLogSize() + int64(kv.WeighCopy(r.state.GetCopiedSize()))
 }
 
 // isSnapshotDue waits until the log is as large as the last snapshot, so that snapshots at most
@@ -100,17 +120,16 @@ func (r *Replica) isSnapshotDue() bool {
 	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex || r.receiver.current != nil {
 		return false
 	}
-	minLogSize := r.options.SnapshotLogSize
+	threshold := float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * state.thresholdFactor
 	if r.now.Sub(state.adoptionTime) < minSnapshotInterval {
-		minLogSize *= frequentSnapshotFactor
+		threshold = max(threshold, float64(frequentSnapshotFactor*r.options.SnapshotLogSize))
 	}
-	threshold := float64(max(minLogSize, store.GetSnapshotSize())) * state.thresholdFactor
 	return state.isRequested || float64(r.getReplaySize()) >= threshold
 }
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
 func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()) {
-	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), onDurable: onDurable}
+	task := &snapshotTask{metadata: metadata, source: r.state.BeginSnapshot(), chunks: make([][]byte, 1), onDurable: onDurable}
 	task.cleanUp = task.file.abortFile
 	r.snapshots.current = task
 }
@@ -121,12 +140,28 @@ func (r *Replica) startPacing(task *snapshotTask) {
 	store := r.options.Store
 	maxThreshold := int64(float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * maxThresholdFactor)
 	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(r.getReplaySize(), maxThreshold)
+	dataThreshold := int64(float64(r.state.GetMemoryUsage()) * maxThresholdFactor)
+	task.maxLogSize = max(r.getLogSize(), maxThreshold, dataThreshold, frequentSnapshotFactor*r.options.SnapshotLogSize) + maxWindowSize
+}
+
+// getDeficit returns the bytes by which task is behind its pace. It is negative if task is ahead.
+func (r *Replica) getDeficit(task *snapshotTask) int64 {
+	if !task.isPaced {
+		return 0
+	}
+	return snapshotPaceFactor*(r.getReplaySize()-task.startLogSize) - task.writtenSize
+}
+
+// isSnapshotOverdue reports whether writes must wait for the snapshot in progress, to bound the disk space of the log.
+func (r *Replica) isSnapshotOverdue() bool {
+	task := r.snapshots.current
+	return task != nil && task.isPaced && r.getLogSize() > task.maxLogSize+task.writtenSize/snapshotPaceFactor
 }
 
 // getChunkTime returns when task may begin its next chunk if the log does not grow until then.
 func (r *Replica) getChunkTime(task *snapshotTask) clock.Instant {
-	excessSize := task.writtenSize - snapshotPaceFactor*(r.getReplaySize()-task.startLogSize)
-	if !task.isPaced || r.snapshots.isRequested || excessSize <= 0 || r.isRetainingTooMuch(task) {
+	excessSize := -r.getDeficit(task)
+	if r.snapshots.isRequested || excessSize <= 0 || r.isRetainingTooMuch(task) {
 		return beginning
 	}
 	return task.startTime.Add(time.Duration(excessSize) * (time.Second / minSnapshotRate))
@@ -142,9 +177,10 @@ func (r *Replica) isRetainingTooMuch(task *snapshotTask) bool {
 func (r *Replica) advanceSnapshot() clock.Instant {
 	state := &r.snapshots
 	if state.current == nil && r.isSnapshotDue() {
-		metadata := r.core.DescribeApplied()
+		metadata, startSize := r.core.DescribeApplied(), r.options.Store.GetLogSize()
 		r.beginSnapshot(metadata, func() {
 			state.newestIndex = metadata.Index
+			state.carriedIndex, state.carriedLogSize = metadata.Index, r.options.Store.GetLogSize()-startSize
 			r.core.AdoptSnapshot(metadata)
 		})
 		r.startPacing(state.current)
@@ -156,25 +192,53 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 	if chunkTime := r.getChunkTime(task); r.now < chunkTime {
 		return chunkTime
 	}
-	var isLast bool
-	if task.chunk, isLast = task.source.AppendChunk(task.chunk); !isLast && len(task.chunk) < r.options.SnapshotChunkSize {
+	isReady, isLast := task.encodeRecords(r.options.SnapshotChunkSize, int(r.getDeficit(task)))
+	if !isReady {
 		return r.now
 	}
 	var damage error
 	r.runStep(&task.job, func() error {
-		if damage = task.verifier.VerifyChunk(task.chunk); damage != nil {
-			return damage
+		for index, chunk := range task.chunks {
+			if damage = task.verifier.VerifyChunk(chunk); damage != nil {
+				return damage
+			}
+			if err := task.file.writeChunk(r.options.Store, task.metadata, chunk, isLast && index == len(task.chunks)-1); err != nil {
+				return err
+			}
 		}
-		return task.file.writeChunk(r.options.Store, task.metadata, task.chunk, isLast)
+		return nil
 	}, func(err error) {
-		task.writtenSize += int64(len(task.chunk))
-		task.chunk = task.chunk[:0]
+		for _, chunk := range task.chunks {
+			task.writtenSize += int64(len(chunk))
+		}
+		task.chunks = [][]byte{task.chunks[0][:0]}
 		if !r.checkMemoryFailure(damage) && !r.checkFailure(err) && isLast {
 			r.endSnapshot()
 			task.onDurable()
 		}
 	})
 	return clock.Never
+}
+
+// encodeRecords makes one step, and reports whether the chunks suffice for a job.
+func (t *snapshotTask) encodeRecords(chunkSize, deficit int) (isReady, isLast bool) {
+	for stepSize := min(deficit/deficitDivisor, maxEncodeSize); ; {
+		chunk := &t.chunks[len(t.chunks)-1]
+		previousSize := len(*chunk)
+		if *chunk, isLast = t.source.AppendChunk(*chunk); isLast {
+			return true, true
+		}
+		addedSize := len(*chunk) - previousSize
+		if len(*chunk) >= chunkSize {
+			if len(t.chunks) >= min(deficit/chunkSize, maxChunkCount) {
+				return true, false
+			}
+			t.chunks = append(t.chunks, make([]byte, 0, chunkSize+chunkSize/4))
+		}
+		if stepSize -= addedSize; stepSize <= 0 || addedSize == 0 {
+			return false, false
+		}
+	}
 }
 
 // endSnapshot ends the snapshot in progress, complete or not.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const testStateSize = testKeyCount * testValueSize
@@ -61,4 +63,36 @@ func TestRestartsDoNotPreventCompaction(t *testing.T) {
 			n.writeValue()
 		}
 	}
+}
+
+func TestSnapshotKeepsPaceWithBulkOverwrite(t *testing.T) {
+	shard := startTestNodes(t, 3)
+	runShard(shard, 30*time.Second)
+	for _, n := range shard {
+		n.jobDuration, n.options.SnapshotLogSize = 10*time.Millisecond, 64<<10
+	}
+	var maxLogSize int64
+	for leader := shard[0]; leader.writeCount < 12*testKeyCount; {
+		if leader.proposeValue() != nil {
+			runShard(shard, time.Millisecond)
+		}
+		for _, n := range shard {
+			maxLogSize = max(maxLogSize, n.getLogSize())
+		}
+	}
+	require.Less(t, maxLogSize, int64(2*testStateSize+raft.MaxWindowSize))
+}
+
+func TestOverdueSnapshotThrottlesWrites(t *testing.T) {
+	n := newSnapshottingNode(t)
+	task := n.snapshots.current
+	task.isBusy = true
+	for n.proposeValue() == nil {
+		n.runFor(5 * time.Millisecond)
+		require.Less(t, n.getLogSize(), int64(frequentSnapshotFactor*defaultSnapshotLogSize+2*maxWindowSize))
+	}
+	require.ErrorIs(t, n.proposeValue(), ErrThrottled)
+	task.isBusy = false
+	n.runFor(100 * time.Millisecond)
+	n.writeValue()
 }
