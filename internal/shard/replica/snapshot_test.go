@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const testStateSize = testKeyCount * testValueSize
@@ -80,7 +78,7 @@ func TestSnapshotKeepsPaceWithBulkOverwrite(t *testing.T) {
 			maxLogSize = max(maxLogSize, n.getLogSize())
 		}
 	}
-	require.Less(t, maxLogSize, int64(2*testStateSize+raft.MaxWindowSize))
+	require.Less(t, maxLogSize, int64(2*testStateSize))
 }
 
 func TestOverdueSnapshotThrottlesWrites(t *testing.T) {

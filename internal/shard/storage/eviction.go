@@ -48,6 +48,8 @@ func (s *Store) VisitCommitted(contents *Contents, visit func(*raft.Entry) error
 
 // reloadUncommitted completes the evicted entries that are not committed.
 func (s *Store) reloadUncommitted(contents *Contents) error {
+	// omitInvalidData may have removed entries.
+	contents.evictedBatches = contents.evictedBatches[:min(len(contents.evictedBatches), len(contents.Entries))]
 	committedCount := int(contents.Commit - contents.Snapshot.Index)
 	if committedCount >= len(contents.evictedBatches) {
 		return nil

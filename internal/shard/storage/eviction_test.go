@@ -44,3 +44,13 @@ func TestLoadKeepsAtMostMaxReplaySize(t *testing.T) {
 	}
 	require.NotZero(t, evictionCount)
 }
+
+func TestInvalidatedEntriesMayBeEvicted(t *testing.T) {
+	node := newMemoryNode(t, 1).populateStore()
+	require.NoError(t, node.restartIntact())
+	expected := node.acknowledged.Entries[:3]
+	require.NoError(t, node.store.InvalidateFrom(expected[2].Index+1, "wrong entry"))
+	node.stopNode()
+	node.options.MaxReplaySize = 1
+	require.Equal(t, expected, node.restartRecovering("wrong entry").Entries)
+}
