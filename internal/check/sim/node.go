@@ -173,7 +173,7 @@ func (n *node) startProcess() {
 		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
 		RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
 		Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
-		FeatureVersion: new(n.getBuildVersion()),
+		FeatureVersion: new(n.getBuildVersion()), MaxReplaySize: 2 * int64(c.settings.RetainedLogSize),
 	})
 	if errors.Is(err, storage.ErrNothingToRecover) {
 		n.endProcess(exitKill, c.scaleTimeout(0.2))
