@@ -16,7 +16,7 @@ const (
 	// A snapshot has fixed costs, so within minSnapshotInterval of the previous one the least log
 	// size is frequentSnapshotFactor times Options.SnapshotLogSize.
 	minSnapshotInterval    = time.Second
-	frequentSnapshotFactor = 16
+	frequentSnapshotFactor = 12
 
 	// A snapshot that nothing waits for writes snapshotPaceFactor bytes for each byte of log, and
 	// minSnapshotRate bytes a second besides. So it takes a bounded share of a disk that many nodes
@@ -113,6 +113,14 @@ func (r *Replica) getReplaySize() int64 {
 	return r.getLogSize() + int64(kv.WeighCopy(r.state.GetCopiedSize()))
 }
 
+// computeThreshold returns the size of the log at which a snapshot of dataSize bytes is due. The factor has less
+// effect near smallSize, where partly used segments take the most of five times dataSize, or of 100 MiB.
+func (r *Replica) computeThreshold(dataSize int64, factor float64) int64 {
+	dataSize = max(dataSize, r.options.SnapshotLogSize)
+	smallSize := frequentSnapshotFactor * r.options.SnapshotLogSize
+	return min(int64(float64(dataSize)*factor), max(smallSize, 2*dataSize-smallSize))
+}
+
 // isSnapshotDue waits until the log is as large as the last snapshot, so that snapshots at most
 // double the bytes written, whatever the size of the data.
 func (r *Replica) isSnapshotDue() bool {
@@ -120,11 +128,11 @@ func (r *Replica) isSnapshotDue() bool {
 	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex || r.receiver.current != nil {
 		return false
 	}
-	threshold := float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * state.thresholdFactor
+	threshold := r.computeThreshold(store.GetSnapshotSize(), state.thresholdFactor)
 	if r.now.Sub(state.adoptionTime) < minSnapshotInterval {
-		threshold = max(threshold, float64(frequentSnapshotFactor*r.options.SnapshotLogSize))
+		threshold = max(threshold, frequentSnapshotFactor*r.options.SnapshotLogSize)
 	}
-	return state.isRequested || float64(r.getReplaySize()) >= threshold
+	return state.isRequested || r.getReplaySize() >= threshold
 }
 
 // beginSnapshot starts a snapshot of the current state. None may be in progress.
@@ -138,9 +146,9 @@ func (r *Replica) beginSnapshot(metadata raft.SnapshotMetadata, onDurable func()
 // abandons a snapshot, cannot postpone compaction without limit.
 func (r *Replica) startPacing(task *snapshotTask) {
 	store := r.options.Store
-	maxThreshold := int64(float64(max(r.options.SnapshotLogSize, store.GetSnapshotSize())) * maxThresholdFactor)
+	maxThreshold := r.computeThreshold(store.GetSnapshotSize(), maxThresholdFactor)
 	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(r.getReplaySize(), maxThreshold)
-	dataThreshold := int64(float64(r.state.GetMemoryUsage()) * maxThresholdFactor)
+	dataThreshold := r.computeThreshold(r.state.GetMemoryUsage(), maxThresholdFactor)
 	task.maxLogSize = max(r.getLogSize(), maxThreshold, dataThreshold, frequentSnapshotFactor*r.options.SnapshotLogSize) + maxWindowSize
 }
 
