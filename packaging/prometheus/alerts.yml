@@ -23,10 +23,10 @@ groups:
           summary: "No machine of {{ $labels.job }} responds."
 
       - alert: LeasekvStateDiverged
-        expr: leasekv_state_diverged == 1
+        expr: leasekv_state_diverged == 1 or increase(leasekv_events_total{event="state-diverged"}[15m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Node {{ $labels.follower }} holds other data than the leader of shard {{ $labels.shard }}."
+          summary: "{{ if $labels.follower }}Node {{ $labels.follower }} holds{{ else }}A node has held{{ end }} other data than the leader of shard {{ $labels.shard }}."
 
       - alert: LeasekvClockDrift
         expr: increase(leasekv_events_total{event="drift-exceeded"}[5m]) > 0
@@ -79,7 +79,7 @@ groups:
           summary: "Nodes that do not respond on machine {{ $labels.machine }}: {{ $value }}."
 
       - alert: LeasekvNodesNotReady
-        expr: count by (job, machine) (leasekv_node_ready == 0 and leasekv_node_up == 1)
+        expr: count by (job, machine) (leasekv_node_ready == 0 and max_over_time(leasekv_node_up[5m]) == 1)
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -201,3 +201,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: critical}
             exp_annotations: {summary: "No machine of leasekv responds."}
+  - interval: 1m
+    input_series:
+      - {series: 'leasekv_node_up{job="leasekv",machine="m1",shard="0",node="1"}', values: 1 0 1 0 1 0 1 0 1 0 1 0 1 0 1 0}
+      - {series: 'leasekv_node_ready{job="leasekv",machine="m1",shard="0",node="1"}', values: 0x15}
+      - {series: 'leasekv_events_total{job="leasekv",machine="m2",shard="0",node="2",event="state-diverged"}', values: 0x9 1x5}
+    alert_rule_test:
+      - alertname: LeasekvNodesNotReady
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: "m1"}
+            exp_annotations: {summary: "Nodes that load, recover or have no leader on machine m1: 1."}
+      - alertname: LeasekvStateDiverged
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, machine: "m2", shard: "0", node: "2", event: "state-diverged"}
+            exp_annotations: {summary: "A node has held other data than the leader of shard 0."}

@@ -60,4 +60,6 @@ func (s *NodeStatus) CheckReady() error {
 func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == raft.RoleLoading }
 
 // IsServing reports whether the node can answer reads.
-func (s *NodeStatus) IsServing() bool { return s.Replica.LeaseRemaining > 0 }
+func (s *NodeStatus) IsServing() bool {
+	return s.Replica.LeaseRemaining > 0 || s.Replica.ServingRemaining > 0
+}

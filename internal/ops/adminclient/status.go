@@ -193,6 +193,9 @@ func (s ShardStatus) DescribeProblems() string {
 		}
 	}
 	if leader := s.FindLeaderMember(); leader != nil {
+		if limit, found := leader.Status.Counters["memory_limit_bytes"]; found && uint64(leader.Status.Replica.MemoryBytes) >= limit {
+			problems = append(problems, "the data is at memory_limit_mib, so writes that add data are refused")
+		}
 		for _, divergence := range leader.Status.Replica.Divergences {
 			problems = append(problems, fmt.Sprintf("the state of node %d differs from the leader's since index %d", divergence.Peer, divergence.Index))
 		}

@@ -28,7 +28,7 @@ var (
 
 	term = newGauge("term", "Raft term.")
 
-	leaseRemaining = newGauge("lease_remaining_seconds", "Time for which the node may serve reads without another round.")
+	leaseRemaining = newGauge("lease_remaining_seconds", "Time for which the node counts as serving reads without another round.")
 	commitIndex    = newGauge("commit_index", "Index of the last entry known to be committed.")
 	applyLag       = newGauge("apply_lag_entries", "Committed entries that the node has not applied.")
 
@@ -97,6 +97,7 @@ var releaseCauses = map[raft.EventKind]string{
 var exportedEvents = []raft.EventKind{
 	raft.EventDriftExceeded, raft.EventDiskStalled, raft.EventAcknowledgedEntriesLost, raft.EventTransferAbandoned,
 	raft.EventSnapshotTaken, raft.EventSnapshotInstalled, raft.EventRecoveryFinished, raft.EventClockStopped, leadership.EventLeaderSlow,
+	replica.EventStateDiverged,
 }
 
 func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
@@ -109,7 +110,7 @@ func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
 		w.writeValue(requiredMemory, float64(memory.RequiredBytes))
 	}
 	w.writeValue(term, float64(state.Term))
-	w.writeValue(leaseRemaining, state.LeaseRemaining.Seconds())
+	w.writeValue(leaseRemaining, max(state.LeaseRemaining, state.ServingRemaining).Seconds())
 	w.writeValue(commitIndex, float64(state.CommitIndex))
 	w.writeValue(applyLag, float64(computeLag(state.CommitIndex, state.AppliedIndex)))
 	w.writeValue(keyCount, float64(state.KeyCount))
@@ -122,6 +123,9 @@ func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
 }
 
 func (w metricWriter) writeFollowers(state *replica.Status) {
+	if state.HasConflict {
+		w.writeFlag(stateDiverged, true, strconv.FormatUint(uint64(state.ID), 10))
+	}
 	if state.Role != raft.RoleLeader {
 		return
 	}

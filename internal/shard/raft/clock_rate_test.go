@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -77,4 +78,35 @@ func TestFastMinorityDoesNotAdvanceLogTime(t *testing.T) {
 			require.Greater(t, actual, elapsed/2)
 		})
 	}
+}
+
+// runWithLatency delivers messages only once in each interval.
+func (n *testNetwork) runWithLatency(interval string, intervalCount int) {
+	n.runScript("hold all all")
+	for range intervalCount {
+		n.runScript("advance "+interval, "deliver")
+	}
+}
+
+func TestLastingDriftIsReportedDespiteLatency(t *testing.T) {
+	for skew, expected := range map[float64]bool{0.03: true, 0.009: false} {
+		network := &testNetwork{t: t}
+		network.runScript("create 3", "upgrade")
+		network.runWithLatency("300ms", 40)
+		network.setClockSkew("2", skew)
+		network.runWithLatency("300ms", 300)
+		require.Equal(t, expected, strings.Contains(network.output.String(), string(EventDriftExceeded)), "skew %v", skew)
+	}
+}
+
+func TestLeaderServesWithoutLease(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 3", "upgrade")
+	leader := network.nodes[0]
+	network.setClockSkew("2,3", 0.5)
+	network.runScript("advance 2500ms")
+	require.Zero(t, network.getLeaseRemaining(1))
+	require.Positive(t, leader.core.GetServingRemaining(network.readClock(leader)))
+	network.runScript("split 1 2,3", "advance 1s")
+	require.Zero(t, leader.core.GetServingRemaining(network.readClock(leader)))
 }

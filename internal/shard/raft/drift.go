@@ -1,15 +1,20 @@
 package raft
 
 import (
+	"math"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
+// maxDriftIntervalCount bounds the age of driftMeter.origin, in election timeouts.
+const maxDriftIntervalCount = 30
+
 // driftMeter compares a follower's raw clock with the leader's over one election timeout at a time.
 type driftMeter struct {
 	nonce uint64
-	first driftSample
+	// origin begins a span of several intervals, over which a drift shows that round trips hide in one.
+	first, origin driftSample
 	// drift is the smallest difference of the rates, as a fraction of the leader's, that
 	// explains the last interval. Message delays therefore never show up as drift.
 	drift float64
@@ -42,16 +47,27 @@ func (c *Core) measureDrift(follower *progress, response *Message) {
 	sample := driftSample{sent: sendTime.Raw, peer: response.SenderTime, received: c.now.Raw}
 	c.checkClockRate(follower, response.Nonce, sample)
 	if meter.nonce != response.Nonce {
-		*meter = driftMeter{nonce: response.Nonce, first: sample}
+		*meter = driftMeter{nonce: response.Nonce, first: sample, origin: sample}
 		return
 	}
-	shortest, longest := sample.measureSince(meter.first)
-	if shortest < c.config.Timing.ElectionTimeout {
+	if shortest, _ := sample.measureSince(meter.first); shortest < c.config.Timing.ElectionTimeout {
 		return
 	}
-	elapsed := float64(sample.peer.Sub(meter.first.peer))
-	meter.first, meter.drift = sample, max(0, elapsed/float64(longest)-1)+min(0, elapsed/float64(shortest)-1)
-	if 1+meter.drift > c.config.Timing.computeMaxRateRatio() || c.isFollowerClockSlow(follower) {
+	meter.first, meter.drift = sample, sample.computeDrift(meter.first)
+	if drift := sample.computeDrift(meter.origin); math.Abs(drift) > math.Abs(meter.drift) {
+		meter.drift = drift
+	}
+	isExceeded := 1+meter.drift > c.config.Timing.computeMaxRateRatio() || c.isFollowerClockSlow(follower)
+	if isExceeded {
 		c.emitEvent(EventDriftExceeded, follower.id)
 	}
+	if age, _ := sample.measureSince(meter.origin); isExceeded || age >= maxDriftIntervalCount*c.config.Timing.ElectionTimeout {
+		meter.origin = sample
+	}
+}
+
+func (s driftSample) computeDrift(first driftSample) float64 {
+	shortest, longest := s.measureSince(first)
+	elapsed := float64(s.peer.Sub(first.peer))
+	return max(0, elapsed/float64(longest)-1) + min(0, elapsed/float64(shortest)-1)
 }

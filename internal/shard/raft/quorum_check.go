@@ -45,3 +45,14 @@ func (c *Core) getQuorumDeadline() clock.Instant {
 	}
 	return check.time.Add(timeout - check.delay)
 }
+
+// GetServingRemaining returns for how long this node counts as serving without another confirmed round.
+// It includes a leader that confirms each read with a round, so it permits no read itself.
+func (c *Core) GetServingRemaining(now clock.Reading) time.Duration {
+	const maxHeartbeatCount = 3
+	remaining := c.GetLeaseRemaining(now)
+	if c.isStateCurrent() {
+		remaining = max(remaining, c.leader.quorum.time.Add(maxHeartbeatCount*c.config.Timing.HeartbeatInterval).Sub(now.Raw))
+	}
+	return remaining
+}

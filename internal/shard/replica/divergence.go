@@ -9,6 +9,9 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
+// EventStateDiverged reports a follower whose state hash differs from the leader's.
+const EventStateDiverged raft.EventKind = "state-diverged"
+
 // hashComparer detects a state that differs from the majority's (journal/state-comparison.md).
 //
 // Each response to an append carries the follower's applied index and state hash. A hash that a majority
@@ -189,6 +192,7 @@ func (r *Replica) compareFollower(leader *leaderHashes, follower *followerHashes
 	case !hasOwn || !hasReported:
 	case own != reported && follower.differenceIndex == 0:
 		follower.differenceIndex, leader.requiredIndex = index, max(leader.requiredIndex, index)
+		r.reportEvent(raft.Event{Kind: EventStateDiverged, Term: leader.term, Peer: follower.id})
 		r.options.Logger.Error("the state of a follower differs from the leader's", "peer", follower.id, "index", index,
 			"peer_state_hash", reported.hash, "state_hash", own.hash)
 	case own == reported && follower.differenceIndex != 0 && index >= follower.differenceIndex:

@@ -50,8 +50,9 @@ type Status struct {
 	KnownCommitIndex raft.Index `json:"known_commit_index,omitempty"`
 	// IsLagging is true if the leader last reported this follower as raft.PeerStatus.IsLagging.
 	IsLagging bool `json:"is_lagging"`
-	// LeaseRemaining is positive only if the node can serve reads now, in either read mode.
-	LeaseRemaining time.Duration `json:"lease_remaining_ns"`
+	// LeaseRemaining is positive while the node holds a lease, in any read mode. ServingRemaining also covers quorum reads.
+	LeaseRemaining   time.Duration `json:"lease_remaining_ns"`
+	ServingRemaining time.Duration `json:"serving_remaining_ns"`
 
 	KeyCount       int   `json:"key_count"`
 	RequestIDCount int   `json:"request_id_count"`
@@ -72,7 +73,8 @@ func (r *Replica) GetStatus() Status {
 		ID: r.options.ID, Role: core.Role, Term: core.Term, Leader: r.core.GetLeader(), IsRecovering: core.IsRecovering,
 		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex, IsLagging: core.IsLagging,
 		KnownCommitIndex: core.KnownCommit.Index, LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
-		KeyCount: r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
+		ServingRemaining: r.core.GetServingRemaining(r.options.Clock.Now()),
+		KeyCount:         r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(), IsSuperseded: r.core.IsDirectorySuperseded(),

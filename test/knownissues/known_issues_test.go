@@ -1,0 +1,55 @@
+// Package knownissues shows each of the README's known issues on real processes. Its tests are expected
+// to fail, take minutes and need root, so they run only with LEASEKV_TEST_KNOWN_ISSUES=1.
+package knownissues
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+)
+
+// exitViolation is the exit status of a script that has seen its bug.
+const exitViolation = 1
+
+type knownIssue struct {
+	// script names a file of testdata, and variant one of its scenarios.
+	script, variant string
+	// isRace is true if a run can miss the trigger.
+	isRace bool
+}
+
+func TestKnownIssuesStillFail(t *testing.T) {
+	if os.Getenv("LEASEKV_TEST_KNOWN_ISSUES") == "" {
+		t.Skip("set LEASEKV_TEST_KNOWN_ISSUES=1")
+	}
+	sourceDirectory, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	for _, issue := range knownIssues {
+		t.Run(issue.script+"/"+issue.variant, func(t *testing.T) {
+			t.Parallel()
+			const maxNodeCount = 16
+			// Some scripts mount file systems, which a private mount namespace confines.
+			command := exec.Command("unshare", "--mount", "python3", "-B", filepath.Join("testdata", issue.script+".py"),
+				testcluster.GetBinary(t), strconv.Itoa(testcluster.ReservePorts(t, maxNodeCount)), "--variant", issue.variant)
+			command.Env = append(command.Environ(), "LEASEKV_SOURCE="+sourceDirectory)
+			output, err := command.CombinedOutput()
+			require.NotNil(t, command.ProcessState, "start the script: %v", err)
+			// The interpreter also exits with status 1 after an error, but then prints no result line.
+			require.Regexp(t, `(?m)^(FAIL|PASS|SETUP-FAILURE) `+issue.script, string(output))
+			switch {
+			case command.ProcessState.ExitCode() == exitViolation:
+				t.Logf("expected failure:\n%s", output)
+			case issue.isRace:
+				t.Skipf("this run missed the trigger:\n%s", output)
+			default:
+				t.Errorf("expected a violation; if the bug is fixed, remove it from knownIssues and from README.md:\n%s", output)
+			}
+		})
+	}
+}
