@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,8 +11,10 @@ import (
 // So while the output of a client connection is pending, the loop disables that timeout and applies its own.
 const (
 	reachabilityInterval = unreachableTimeout / 12
-	// minUnansweredCount allows for one lost probe. Probes of a closed window are up to two minutes apart.
+	// minUnansweredCount allows for one lost probe.
 	minUnansweredCount = 3
+	// maxProbeInterval bounds the backoff of the probes of a closed window. Before Linux 6.15 it is fixed at two minutes.
+	maxProbeInterval = unreachableTimeout / (minUnansweredCount + 1)
 )
 
 func (c *Conn) watchReachability() {
@@ -32,12 +35,19 @@ func (c *Conn) checkReachability() {
 	case isUnreachable(info):
 		c.Abort()
 	default:
-		err = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0)
+		err = errors.Join(unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0), limitProbeInterval(c.fd))
 		c.watchReachability()
 	}
 	if err != nil {
 		c.closeWithCause(err)
 	}
+}
+
+func limitProbeInterval(fd int) error {
+	if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxProbeInterval.Milliseconds())); !errors.Is(err, unix.ENOPROTOOPT) {
+		return err
+	}
+	return nil
 }
 
 func isUnreachable(info *unix.TCPInfo) bool {

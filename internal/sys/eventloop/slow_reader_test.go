@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -44,6 +45,18 @@ func TestKernelTimeoutIsDisabledOnlyWhileOutputIsPending(t *testing.T) {
 	require.Zero(t, checkTimeout())
 	go func() { _, _ = io.Copy(io.Discard, l.clients[0]) }()
 	l.runUntil("a restored timeout", func() bool { return checkTimeout() == unreachableTimeout.Milliseconds() })
+}
+
+func TestProbesOfAClosedWindowFitTheUnreachableTimeout(t *testing.T) {
+	_, conn := startBlockedConn(t)
+	conn.checkReachability()
+	require.NotEqual(t, stateClosed, conn.state)
+	milliseconds, err := unix.GetsockoptInt(conn.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+	if errors.Is(err, unix.ENOPROTOOPT) {
+		t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
+	}
+	require.NoError(t, err)
+	require.Less(t, int64(milliseconds)*minUnansweredCount, unreachableTimeout.Milliseconds())
 }
 
 func TestHostIsUnreachableOnlyAfterUnansweredPackets(t *testing.T) {
