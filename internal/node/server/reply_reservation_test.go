@@ -106,6 +106,9 @@ func TestNewExpiryTimesOfAFullShardHaveAMargin(t *testing.T) {
 	require.Greater(t, replyCounts["-OOM low on memory"], keyCount/2)
 	client.runScript(`
 		EXPIRE {b}0 5000 XX => :1
+		EXPIRE {b}999 5000 XX => :0
+		EXPIRE {b}999 5000 GT => :0
+		EXPIRE {b}999 5000 LT => -OOM...
 		EXPIRE {b}999 10 => :1
 		EXPIRE {b}998 0 => :1
 		EXPIRE {b}998 5000 => :0`)

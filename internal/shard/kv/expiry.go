@@ -108,7 +108,7 @@ func (s *State) IsExpireAllowed(encoded []byte, hasSpace bool) bool {
 		return true
 	}
 	if lookup.record.expiry == noExpiry {
-		return false
+		return command.ExpireFlags&(ExpireIfVolatile|ExpireIfGreater) != 0 // These conditions fail.
 	}
 	group, _ := s.keys.schedule.groups.Get(expiryGroup{expiry: lookup.record.expiry})
 	return group.count == 1
