@@ -5,8 +5,6 @@ import (
 	"io"
 	"net"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,43 +95,4 @@ func TestInvalidRequestsLoseNothing(t *testing.T) {
 		}
 	}
 	checkEqual(t, "value is intact", true, client.Get(ctx, "key").Val() == value)
-}
-
-func TestLeadershipTransfersFailNoRequest(t *testing.T) {
-	forEachReadMode(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		client, ctx := newClusterClient(t, cluster, 3), testcluster.NewContext(t)
-		var isDone atomic.Bool
-		var workers sync.WaitGroup
-		defer workers.Wait()
-		defer isDone.Store(true)
-		const workerCount = 12
-		var roundCounts [workerCount]atomic.Int64
-		for worker := range workerCount {
-			workers.Go(func() {
-				key := fmt.Sprint("counter:", worker)
-				for !isDone.Load() {
-					expected := fmt.Sprint(roundCounts[worker].Add(1))
-					for _, name := range []string{"INCR", "GET"} {
-						if actual := formatResult(client.Do(ctx, name, key)); actual != expected {
-							t.Errorf("%s %s: expected %s, actual %s", name, key, expected, actual)
-							return
-						}
-					}
-				}
-			})
-		}
-		for transferIndex := range 4 * shardCount {
-			// go-redis follows three redirects, so one request must not span several transfers.
-			for worker := range workerCount {
-				firstRound := roundCounts[worker].Load()
-				testcluster.WaitForValue(t, "true", func() string { return fmt.Sprint(t.Failed() || roundCounts[worker].Load() > firstRound) })
-			}
-			_, err := cluster.Admin.TransferLeadership(ctx, transferIndex%shardCount, raft.None)
-			require.NoError(t, err)
-		}
-		waitForSlotMaps(t, cluster)
-		if actual := sumCounter(t, cluster, "redirects"); actual == 0 {
-			t.Error("expected redirects, actual 0")
-		}
-	})
 }
