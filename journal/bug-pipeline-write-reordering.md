@@ -13,7 +13,7 @@ Two `SET`s on a plain connection got `[MOVED, OK]`.
 | Close after 10 ms without input | go-redis still lost the order. After a close inside a pipeline it resends the redirected and the unanswered writes concurrently. A large or incomplete input therefore delays the close by 250 ms |
 | Repeat the first `MOVED` target for ever | Single writes of go-redis used up their three redirects. Only the writes of one pipeline share a target |
 | Close every refused connection on becoming the leader | It raced with ioredis's resending, and rueidis got `EOF` in 21 calls. It remains for connections that never pipelined, because each one in a pool costs a redirect |
-| Answer with `MOVED` to the node itself, together with the close | Chosen. go-redis, rueidis and ioredis reconnect on that reply |
+| Answer with `MOVED` to the node itself, together with the close | Chosen. go-redis and ioredis reconnect on that reply, and rueidis unless another node redirected the single command there |
 
 **Tests.** `session/refusal_test.go`, `TestRedirectedWriterIsClosedWhenTheLeadershipReturns` and `TestRefusedWriteIsResentOnANewConnection`. The simulator's order check has no time limit.
 

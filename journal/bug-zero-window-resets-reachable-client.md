@@ -8,4 +8,4 @@
 
 **Tests.** `TestKernelTimeoutIsDisabledOnlyWhileOutputIsPending`. On real processes all 11 replies arrive after 90 s.
 
-**Cost.** A host that vanishes behind a long-closed window is noticed after up to 6 minutes, because probes back off to 2 minutes.
+**Cost.** Before Linux 6.15, a host that vanishes behind a long-closed window is noticed after up to 6 minutes, because probes back off to 2 minutes.
