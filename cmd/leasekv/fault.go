@@ -41,8 +41,8 @@ func newFaultCommand() *cobra.Command {
 		Short: "Inject faults into nodes that run with --enable-faults",
 		Long: `Inject faults into nodes that run with --enable-faults.
 
-Faults accumulate and last until heal. Link faults affect only traffic between nodes, so clients
-can still reach an isolated leader. Signals reach only nodes on this host.`,
+Faults last until heal and accumulate, except that a disk fault replaces the previous one. Without
+isolate --clients, clients can still reach an isolated leader. Signals reach only nodes on this host.`,
 		Example: `  leasekv fault isolate --data-dir DIR --leader 0 --for 15s
   leasekv fault cut --data-dir DIR --machine m1 --peer-machine m2,m3 --direction out
   leasekv fault heal --data-dir DIR`,
