@@ -8,6 +8,6 @@
 
 **Fix.** A late timestamp is no proof, so it starts no recovery. The node suspects a rollback, which ends once every voter has answered. Two further rules make that rare. A batch whose timestamp is late completes only after a new manifest. An injected delay also renews the time in the batch: unlike a slow disk, it holds the write back before the kernel sets the timestamp.
 
-**Tests.** `TestPowerLossDuringLateWriteCausesNoRecovery` and `TestLateWriteCausesNoRecovery`. The tester's script passes.
+**Tests.** `TestPowerLossDuringLateWriteCausesNoRecovery` and `TestLateWriteCausesNoRecovery`. An injected delay cannot make a write late, so the check on real processes uses `fsfreeze`.
 
 **Cost.** Two more syncs for a write that a pause or a frozen file system has delayed by 250 ms. A power loss during them makes the node wait for every voter, or for a leader.
