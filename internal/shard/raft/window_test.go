@@ -66,6 +66,7 @@ func TestFollowerRequestsRefusedEntriesOnlyAfterItsSync(t *testing.T) {
 	network.proposeLargeEntries(maxUnsyncedSize/largeEntrySize+4, func() {})
 	follower.isDiskStalled = true
 	follower.core.log.mergeEntries(slices.Clone(leader.log.entries[:len(leader.log.entries)-4]))
+	leader.findFollower(3).sent = leader.log.getLastIndex()
 	network.runScript("heal all all", "advance 3s")
 	require.Equal(t, leader.log.getLastIndex()-4, follower.core.log.getLastIndex())
 	require.True(t, leader.isResponsive(leader.findFollower(3)))
