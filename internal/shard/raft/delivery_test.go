@@ -46,3 +46,24 @@ func TestEntriesThatCannotBeMergedAreNotRequestedAgainAtOnce(t *testing.T) {
 	require.Len(t, core.restart.relayed.entries, 1)
 	require.False(t, core.newProbe(2).RequestsEntries)
 }
+
+func TestLostPingIsRepeatedAndEntriesFollowAfterAnElectionTimeout(t *testing.T) {
+	network := createQueryNetwork(t, 3)
+	holder := network.nodes[1].core
+	network.runScript("kill 3", "propose 1")
+	for range 2 {
+		network.runScript("advance " + holder.config.Timing.ElectionTimeout.String())
+		relayCount, pingCount := 0, 0
+		for range 5 {
+			network.deliverMessage(&Message{Type: MessageQuery, From: 3, To: 2, Term: holder.state.Term, Query: 1})
+			for _, message := range holder.TakeMessages() {
+				relayCount += min(1, len(message.Entries))
+				if message.Type == MessagePing {
+					pingCount++
+				}
+			}
+		}
+		require.Equal(t, 1, relayCount)
+		require.Equal(t, 5, pingCount)
+	}
+}
