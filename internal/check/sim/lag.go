@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -35,14 +36,16 @@ func (c *cluster) lagAllNodes(lag time.Duration) {
 
 // measureCopyUnderLag returns a running total of the time in which lagging nodes copy snapshots, which P5
 // excludes. Only the first transmission of a chunk counts, and for at most one round trip, so a transfer
-// that stalls or starts again earns no time.
-func (c *cluster) measureCopyUnderLag() *time.Duration {
+// that stalls or starts again earns no time. Only a leader that is itself in minority can depend on a node of minority.
+func (c *cluster) measureCopyUnderLag(minority []*node) *time.Duration {
 	// A transfer also needs the rejection of an append, the snapshot's creation, and the report of its installation.
 	const setupRoundTripCount = 3
 	var total, countedUntil time.Duration
 	sentCounts := map[raft.NodeID]uint64{}
 	c.interceptMessage = func(message *raft.Message, _ []byte) bool {
-		if sender := c.nodes[message.From-1]; message.Type == raft.MessageSnapshot && c.now < sender.laggingUntil && message.Sequence >= sentCounts[message.To] {
+		sender, receiver := c.nodes[message.From-1], c.nodes[message.To-1]
+		mayDelayQuorum := slices.Contains(minority, sender) || !slices.Contains(minority, receiver)
+		if message.Type == raft.MessageSnapshot && mayDelayQuorum && c.now < sender.laggingUntil && message.Sequence >= sentCounts[message.To] {
 			endTime := c.now + maxRoundTripLagCount*sender.loopLag
 			if len(sentCounts) == 0 {
 				total += setupRoundTripCount * maxRoundTripLagCount * sender.loopLag

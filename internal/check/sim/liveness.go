@@ -31,8 +31,8 @@ func (c *cluster) endFaults() {
 }
 
 // disturbMinority keeps a minority, which includes the damaged nodes, permanently faulty.
-func (c *cluster) disturbMinority() {
-	minority := c.listDamaged()
+func (c *cluster) disturbMinority() (minority []*node) {
+	minority = c.listDamaged()
 	for _, n := range drawPermutation(c.random, c.nodes) {
 		if len(minority) < c.countTolerated() && !n.isDamaged && c.random.drawBool(0.6) {
 			minority = append(minority, n)
@@ -56,6 +56,7 @@ func (c *cluster) disturbMinority() {
 	if c.random.drawBool(0.3) {
 		c.lagAllNodes(c.scaleTimeout(0.03))
 	}
+	return minority
 }
 
 // appendUncommittedTail makes the leader append entries that only some followers, or none, receive.
@@ -93,8 +94,8 @@ func (c *cluster) checkReadsResume() float64 {
 	if c.random.drawBool(0.3) {
 		c.restartNodes()
 	}
-	c.disturbMinority()
-	start, copyDuration := c.now, c.measureCopyUnderLag()
+	minority := c.disturbMinority()
+	start, copyDuration := c.now, c.measureCopyUnderLag(minority)
 	var lastSuccess, resumeTime time.Duration
 	onSuccess := func(n *node, replyTime time.Duration) {
 		if replyTime-start > c.scaleTimeout(2)+*copyDuration || n.process.replica.GetStatus().LeaseRemaining == 0 {
