@@ -48,7 +48,7 @@ type Options struct {
 	Addresses []string
 	// ClusterID, if set, is the cluster_id of the cluster file. Dial then ignores the nodes of other
 	// clusters. Otherwise it takes the cluster of the nodes that answer, and fails if they differ.
-	// It always fails if Addresses leads to both a cluster and a restored copy with the same ID.
+	// With or without it, Dial fails if Addresses leads to both a cluster and its restored copy.
 	ClusterID string
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
 	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
@@ -111,8 +111,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, clock: newSuspendClock(clock.System{}.ReadBoot), refreshRequests: make(chan struct{}, 1)}
-	c.verifier = routing.NewIdentityVerifier(options.ClusterID)
-	table, err := c.fetchInitialTable(ctx)
+	table, err := c.discoverCluster(ctx)
 	if errors.Is(err, ErrWrongNode) {
 		return nil, fmt.Errorf("leasekv: check Options.Addresses and Options.ClusterID: %w", err)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
@@ -58,6 +60,82 @@ func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, q
 		err = errors.Join(err, result.err)
 	}
 	return value, err
+}
+
+// newDiscoveryClient returns a client that only runs queries, with a verifier that has seen no node.
+func newDiscoveryClient(options Options) *Client {
+	return &Client{options: options, verifier: routing.NewIdentityVerifier(options.ClusterID)}
+}
+
+// discoverCluster returns the initial slot map, and sets c.verifier to accept its cluster.
+//
+// A member on a data directory of another origin is cut off, so it is no second cluster. With ClusterID, it is
+// ignored if a majority of Options.Addresses returns a slot map and lists it as a member.
+func (c *Client) discoverCluster(ctx context.Context) (*routing.Table, error) {
+	discovery := newDiscoveryClient(c.options)
+	c.verifier = discovery.verifier
+	table, err := discovery.fetchInitialTable(ctx)
+	if c.options.ClusterID == "" || !errors.Is(err, routing.ErrWrongOrigin) {
+		return table, err
+	}
+	serving, cutOff := classifySeeds(ctx, c.options)
+	if len(serving) <= len(c.options.Addresses)/2 {
+		return nil, err
+	}
+	discovery = newDiscoveryClient(c.options)
+	results, cancel := startQueries(ctx, discovery, serving, func(ctx context.Context, seed *respconn.Conn) (*routing.Table, error) {
+		if err := verifyMembers(ctx, seed, cutOff); err != nil {
+			return nil, err
+		}
+		return fetchTable(ctx, seed)
+	})
+	defer cancel()
+	for range serving {
+		result := <-results
+		if result.err != nil {
+			return nil, err
+		}
+		table = result.value
+	}
+	c.verifier = discovery.verifier
+	return table, nil
+}
+
+// verifyMembers fails unless seed lists each of addresses in CLUSTER NODES. CLUSTER SLOTS omits unreachable members.
+func verifyMembers(ctx context.Context, seed *respconn.Conn, addresses []string) error {
+	reply, err := seed.Execute(ctx, "CLUSTER", "NODES")
+	if err != nil {
+		return err
+	}
+	bracketRemover := strings.NewReplacer("[", "", "]", "")
+	for _, address := range addresses {
+		if !strings.Contains(string(reply.Bytes), " "+bracketRemover.Replace(address)+"@") {
+			return fmt.Errorf("CLUSTER NODES does not list %s", address)
+		}
+	}
+	return nil
+}
+
+// classifySeeds returns those of options.Addresses that return a slot map within seedComparisonTimeout, and those that refuse it.
+func classifySeeds(ctx context.Context, options Options) (serving, cutOff []string) {
+	ctx, cancel := context.WithTimeout(ctx, seedComparisonTimeout)
+	defer cancel()
+	failures := make([]error, len(options.Addresses))
+	var queries sync.WaitGroup
+	for index, address := range options.Addresses {
+		queries.Go(func() {
+			_, failures[index] = queryFirstNode(ctx, newDiscoveryClient(options), []string{address}, fetchTable)
+		})
+	}
+	queries.Wait()
+	for index, address := range options.Addresses {
+		if failures[index] == nil {
+			serving = append(serving, address)
+		} else if errors.Is(failures[index], routing.ErrInvalidSlotMap) {
+			cutOff = append(cutOff, address)
+		}
+	}
+	return serving, cutOff
 }
 
 // fetchInitialTable returns the first slot map from Options.Addresses, and fails if they belong to several clusters.
