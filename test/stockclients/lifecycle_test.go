@@ -1,6 +1,7 @@
 package stockclients
 
 import (
+	"bufio"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
@@ -33,5 +35,35 @@ func TestStoreFollowsTheLifecycleOfItsProcess(t *testing.T) {
 		process.Stderr = &errorOutput
 		actual, err := process.Output()
 		assert.Equal(t, []any{expected, nil}, []any{string(actual), err}, "%s: %s", entry.name, &errorOutput)
+	}
+}
+
+func TestIoredisStoreIsCreatedBeforeItsClusterAnswers(t *testing.T) {
+	for _, entry := range findInstalledLibraries(t) {
+		if entry.name != "ioredis" {
+			continue
+		}
+		node := startMockShard(t, 1)[0]
+		node.setResult(closeConnection)
+		process := exec.CommandContext(testcluster.NewContext(t), "node", "testdata/start.mjs", entry.probe[1], fmt.Sprint(node.port))
+		output, err := process.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, process.Start())
+		var lines []string
+		for scanner := bufio.NewScanner(output); scanner.Scan(); {
+			lines = append(lines, scanner.Text())
+			node.setResult(replyAsLeader)
+		}
+		require.NoError(t, process.Wait())
+		require.Equal(t, []string{"created", "card"}, lines)
+	}
+}
+
+func TestResetSocketAcceptsATLSSocket(t *testing.T) {
+	for _, entry := range findInstalledLibraries(t) {
+		if entry.name == "ioredis" {
+			output, err := exec.CommandContext(testcluster.NewContext(t), "node", "testdata/tls.mjs", fmt.Sprint(startMockShard(t, 1)[0].port)).CombinedOutput()
+			require.Equal(t, []any{"open\n", nil}, []any{string(output), err})
+		}
 	}
 }

@@ -1,4 +1,5 @@
 // @ts-check
+import { TLSSocket } from "node:tls";
 import { ATTEMPT_TIMEOUT_MS, isRetryableReply } from "./retry.js";
 
 /** How long a connection that takes no more commands still waits for replies. See MAX_DEBIT_DURATION_MS. */
@@ -21,10 +22,11 @@ const WRITER_LIFETIME_MS = 20_000;
 
 /**
  * Discards the socket's unacknowledged data. After a plain close, the kernel retransmits an abandoned debit for minutes.
+ * Node.js cannot reset a TLS socket, so there only CLIENT DEADLINE stops such a debit.
  * @param {import("node:net").Socket | undefined} socket
  */
 export function resetSocket(socket) {
-  if (socket?.readyState === "open") socket.resetAndDestroy();
+  if (socket?.readyState === "open" && !(socket instanceof TLSSocket)) socket.resetAndDestroy();
 }
 
 /**

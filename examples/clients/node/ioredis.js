@@ -34,5 +34,8 @@ const library = {
   },
 };
 
-/** @param {import("./store.js").Address[]} addresses nodes on several machines */
-export const createStore = (addresses) => openStore(library, addresses);
+/**
+ * Returns at once, so the application can start before the cluster. Calls wait for the first slot map.
+ * @param {import("./store.js").Address[]} addresses nodes on several machines
+ */
+export const createStore = (addresses) => openStore(library, addresses, { isLazy: true });

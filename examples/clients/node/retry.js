@@ -87,8 +87,10 @@ export async function retryCall(signal, listNodes, isFinal, send) {
       signal.addEventListener("abort", handleAbort);
       async function runAttempt() {
         const attemptNumber = ++attemptCount;
-        timer = setTimeout(runAttempt, HEDGE_DELAY_MS);
-        const attempt = selector.beginAttempt(listNodes());
+        const retryDelayMs = Math.min(attemptNumber * RETRY_DELAY_STEP_MS, MAX_RETRY_DELAY_MS);
+        const addresses = listNodes(); // empty while the first slot map is loading
+        timer = setTimeout(runAttempt, addresses.length > 0 ? HEDGE_DELAY_MS : retryDelayMs);
+        const attempt = selector.beginAttempt(addresses);
         if (!attempt) return;
         try {
           resolve(await send(attempt.address));
@@ -98,7 +100,7 @@ export async function retryCall(signal, listNodes, isFinal, send) {
           selector.recordFailure(attempt, error);
           if (isSettled || attemptNumber < attemptCount) return;
           clearTimeout(timer);
-          timer = setTimeout(runAttempt, Math.min(attemptNumber * RETRY_DELAY_STEP_MS, MAX_RETRY_DELAY_MS));
+          timer = setTimeout(runAttempt, retryDelayMs);
         }
       }
       runAttempt().catch(reject);

@@ -25,8 +25,9 @@ const parseDecision = ([approved, remaining]) => ({
 /**
  * @param {import("./connections.js").Library} library
  * @param {Address[]} addresses nodes on several machines
+ * @param {{ isLazy?: boolean }} options with isLazy, calls wait for the first slot map instead of openStore
  */
-export async function openStore(library, addresses) {
+export async function openStore(library, addresses, { isLazy = false } = {}) {
   // A read would wait for the writes before it on a shared connection.
   const [readers, writers] = [new ConnectionSet(library, true), new ConnectionSet(library, false)];
   const slotMap = new SlotMap(addresses.map(({ host, port }) => `${host}:${port}`), readers);
@@ -38,8 +39,8 @@ export async function openStore(library, addresses) {
   }
 
   async function refreshPeriodically() {
-    while (!isClosed) {
-      await sleep(SLOT_MAP_INTERVAL_MS, undefined, { ref: false });
+    for (let delayMs = isLazy ? 0 : SLOT_MAP_INTERVAL_MS; !isClosed; delayMs = SLOT_MAP_INTERVAL_MS) {
+      await sleep(delayMs, undefined, { ref: false });
       await slotMap.refreshShards(() => isClosed).catch((error) => isClosed || console.error(`leasekv: fetch the slot map: ${error}`));
     }
   }
@@ -70,7 +71,7 @@ export async function openStore(library, addresses) {
   }
 
   try {
-    await slotMap.refreshShards(() => isClosed);
+    if (!isLazy) await slotMap.refreshShards(() => isClosed);
   } catch (error) {
     close();
     throw new Error(`fetch the slot map: ${error}`, { cause: error });
