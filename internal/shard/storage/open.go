@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"slices"
@@ -100,7 +101,11 @@ func (s *Store) inspectDirectory() error {
 	}
 	s.bootRecord.raiseSyncedBatch(search.batchNumber)
 	if cause != nil {
+		isRolledBack := s.bootRecord.checkNewestBatch(search.batchNumber) != nil
 		if err := s.requireRepair(cause); err != nil {
+			if isRolledBack {
+				err = errors.Join(err, s.removeStampFile())
+			}
 			return err
 		}
 	}
@@ -109,6 +114,14 @@ func (s *Store) inspectDirectory() error {
 	s.openState.IsRecovering = newest.state.IsRecovering || repairCause != ""
 	s.setRecoveryCause(cmp.Or(repairCause, newest.recoveryCause))
 	return nil
+}
+
+// removeStampFile makes the next start recover, even after a reboot has erased the boot record. It needs no free space.
+func (s *Store) removeStampFile() error {
+	if err := s.directory.Remove(stampName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.directory.Sync()
 }
 
 // inspectMetadata sets s.manifest, and returns a cause if it finds a new reason for recovery.

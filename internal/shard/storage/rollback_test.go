@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -28,6 +29,20 @@ func TestBlockLevelRollbackWithinOneBootIsDetected(t *testing.T) {
 			require.True(t, node.store.GetHardState().IsRecovering)
 			require.NoError(t, node.appendEntries(10))
 		}
+	}
+}
+
+func TestRollbackDetectedOnFullDiskOutlastsReboot(t *testing.T) {
+	for seed := range uint64(10) {
+		node, image := newOutdatedImage(t, seed)
+		node.memory.Kill()
+		node.memory.RollBack(testDirectory, image)
+		node.memory.SetCapacity(0)
+		_, err := node.openAndLoad()
+		require.ErrorContains(t, err, "no space left on device")
+		node.memory.Crash()
+		node.memory.SetCapacity(math.MaxInt64)
+		node.restartRecovering(stampName)
 	}
 }
 
