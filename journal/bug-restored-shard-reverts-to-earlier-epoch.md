@@ -9,7 +9,7 @@
 **Fix.** A node is suspended once a member shows a started later epoch that does not continue its log. Silence does not end that, or a crash of the member would bring the stale reads back.
 `status` and `backup` fail if a member's log has a later epoch than the leader. An epoch from `--start-empty` continues no log either.
 
-A majority that never hears the member is in the same state as before the restore, when it had to serve.
+A majority that hears neither the member nor [a leader hint of its epoch](bug-whole-shard-reverts-after-restore.md) is in the same state as before the restore, when it had to serve.
 
 **Tests.** `TestLaterEpochAffectsANodeOnlyOnceAMemberHasItsLog`, and the simulator's `revertMajorityAfterRestore`. The tester's script gets `CLUSTERDOWN`.
 

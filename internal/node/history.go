@@ -61,7 +61,9 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 	}
 	err := cmp.Or(remote.CheckOrigin(local), remote.Settings.CheckMatch(local.Settings))
 	if err == nil {
-		return receive(peer, payload)
+		err = receive(peer, payload)
+		n.node.replica.ReportLeaderEpoch(n.gossip.GetTable().GetHint(n.node.self.Shard).GetTerm().GetEpoch())
+		return err
 	}
 	if n.node.replica.GetRoute().Term > 0 {
 		return err

@@ -61,9 +61,11 @@ func (p peerOrigins) checkOrigin(self peerOrigin, quorum int) error {
 }
 
 // announceOrigin tells peer the origin of a node that is not empty. Hints would not suffice, because none exists before the first election.
+// It includes the leader hint of the peer's shard, which the peer must have before the origin ends its wait to campaign.
 func (n *network) announceOrigin(peer raft.NodeID) {
 	if n.node.replica.GetRoute().Term > 0 {
-		n.sendGossip(peer, transport.ChannelHints, hints.EncodeEmptyMessage())
+		receiver, _ := n.node.members.view.Load().FindNode(peer)
+		n.sendGossip(peer, transport.ChannelHints, hints.EncodeHint(receiver.Shard, n.gossip.GetTable().GetHint(receiver.Shard)))
 	}
 }
 

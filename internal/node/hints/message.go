@@ -68,5 +68,10 @@ func DecodeHint(payload []byte, shardCount, shard int) (Hint, error) {
 	return Hint{}, err
 }
 
-// EncodeEmptyMessage returns a payload without hints.
-func EncodeEmptyMessage() []byte { return appendMessage(nil, &message{}) }
+// EncodeHint returns a payload with hint for shard, or without entries if hint names no leader.
+func EncodeHint(shard int, hint Hint) []byte {
+	if hint.Leader == raft.None {
+		return appendMessage(nil, &message{})
+	}
+	return appendMessage(nil, &message{entries: []entry{{shard, hint}}})
+}

@@ -114,6 +114,33 @@ func TestLaterEpochAffectsANodeOnlyOnceAMemberHasItsLog(t *testing.T) {
 	}
 }
 
+func TestLeaderOfALaterEpochSuspendsANodeUntilItEntersThatEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		origin      HistoryID
+		leaderEpoch Epoch
+		isSuspended bool
+	}{
+		"earlier epoch": {1, 3, false},
+		"same epoch":    {1, 4, false},
+		"later epoch":   {1, 5, true},
+		"no origin":     {0, 5, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := HardState{Term: Epoch(4).getFirstTerm(), History: History{Origin: test.origin}}
+			core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
+			core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)
+			core.ReportLeaderEpoch(test.leaderEpoch)
+			require.Equal(t, test.isSuspended, core.CheckSuspension() != nil)
+			isAdmitted, _ := core.AdmitMessage(&Message{Type: MessageAppend, From: 2, To: 1, Term: state.Term + 1, History: state.History})
+			require.Equal(t, !test.isSuspended, isAdmitted)
+
+			isAdmitted, _ = core.AdmitMessage(&Message{Type: MessageAppend, From: 2, To: 1, Term: Epoch(5).getFirstTerm() + 1, History: state.History})
+			require.True(t, isAdmitted)
+			require.NoError(t, core.CheckSuspension())
+		})
+	}
+}
+
 func TestStartedNodeCampaignsOnlyAfterTheWaitForItsOrigin(t *testing.T) {
 	state, timing := HardState{Term: 3, History: History{Origin: 1}}, NewDefaultTiming()
 	for _, isConfirmed := range []bool{false, true} {

@@ -22,6 +22,8 @@ type suspension struct {
 	// laterEpochs holds the epochs of the members whose logs do not continue this node's. An element outlasts
 	// the member's silence, because that does not take back the writes of its epoch.
 	laterEpochs map[NodeID]Epoch
+	// leaderEpoch is the highest argument of ReportLeaderEpoch.
+	leaderEpoch Epoch
 	// originCause is that of SetForeignOrigin.
 	originCause error
 	// originDeadline, unless nil, ends the wait of AwaitOrigin.
@@ -29,13 +31,18 @@ type suspension struct {
 }
 
 func (c *Core) isSuspended() bool {
-	return len(c.directory.suspension.laterEpochs) > 0 || c.directory.suspension.originCause != nil
+	state := &c.directory.suspension
+	return len(state.laterEpochs) > 0 || state.originCause != nil || state.leaderEpoch > c.state.Term.GetEpoch()
 }
 
 // CheckSuspension returns ErrForeignHistory while this node is suspended.
 func (c *Core) CheckSuspension() error {
 	state := &c.directory.suspension
 	if len(state.laterEpochs) == 0 {
+		if epoch := c.state.Term.GetEpoch(); state.leaderEpoch > epoch {
+			return fmt.Errorf("%w: the shard has had a leader in epoch %d, but this node is in epoch %d: "+
+				"start the members on their current directories, or give up the later epoch with leasekv recover", ErrForeignHistory, state.leaderEpoch, epoch)
+		}
 		return state.originCause
 	}
 	peer := slices.Min(slices.Collect(maps.Keys(state.laterEpochs)))
@@ -45,10 +52,20 @@ func (c *Core) CheckSuspension() error {
 
 // SetForeignOrigin suspends this node if cause is not nil, because the rest of the cluster has another origin.
 func (c *Core) SetForeignOrigin(cause error) {
-	if cause != nil {
-		c.beginSuspension(None)
-	}
+	wasSuspended := c.isSuspended()
 	c.directory.suspension.originCause = cause
+	c.beginSuspension(None, wasSuspended)
+}
+
+// ReportLeaderEpoch suspends this node until it reaches epoch, in which its shard has elected a leader.
+// It is ignored without an origin, because that leader may then belong to another init.
+func (c *Core) ReportLeaderEpoch(epoch Epoch) {
+	if c.state.Term == 0 || c.state.History.Origin == 0 {
+		return
+	}
+	wasSuspended := c.isSuspended()
+	c.directory.suspension.leaderEpoch = max(c.directory.suspension.leaderEpoch, epoch)
+	c.beginSuspension(None, wasSuspended)
 }
 
 // AwaitOrigin delays the campaign of a node that has started with data until ConfirmOrigin, for at most half an
@@ -70,16 +87,17 @@ func (c *Core) getOriginDeadline() clock.Instant {
 }
 
 func (c *Core) recordLaterEpoch(peer NodeID, epoch Epoch) {
-	c.beginSuspension(peer)
-	state := &c.directory.suspension
+	state, wasSuspended := &c.directory.suspension, c.isSuspended()
 	if state.laterEpochs == nil {
 		state.laterEpochs = map[NodeID]Epoch{}
 	}
 	state.laterEpochs[peer] = epoch
+	c.beginSuspension(peer, wasSuspended)
 }
 
-func (c *Core) beginSuspension(peer NodeID) {
-	if c.isSuspended() {
+// beginSuspension is called after a cause is stored, because the handler of EventSuspended logs that cause.
+func (c *Core) beginSuspension(peer NodeID, wasSuspended bool) {
+	if wasSuspended || !c.isSuspended() {
 		return
 	}
 	if c.leader != nil {

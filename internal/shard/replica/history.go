@@ -29,6 +29,9 @@ func (s *Status) GetHistory() raft.History {
 // SetForeignOrigin is that of raft.Core.
 func (r *Replica) SetForeignOrigin(cause error) { r.core.SetForeignOrigin(cause) }
 
+// ReportLeaderEpoch is that of raft.Core.
+func (r *Replica) ReportLeaderEpoch(epoch raft.Epoch) { r.core.ReportLeaderEpoch(epoch) }
+
 // AwaitOrigin is that of raft.Core.
 func (r *Replica) AwaitOrigin() { r.core.AwaitOrigin() }
 
