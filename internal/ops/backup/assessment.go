@@ -126,13 +126,16 @@ func checkAncestry(seed *Member, members []Member) error {
 		epoch, status := member.getLogEpoch(), &member.Inventory.Status
 		isSibling := status.Epoch == seed.Inventory.Status.Epoch && !status.IsLogObsolete && !canExchangeVotes(seed, &member)
 		hasConflict := status.HasConflict && !seed.Inventory.Status.HasConflict
-		if member.Inventory.HasData && (isSibling || hasConflict || epoch < seed.getLogEpoch() && epoch >= seed.getHistory().AncestorLimit) {
+		if member.hasLoggedData() && (isSibling || hasConflict || epoch < seed.getLogEpoch() && epoch >= seed.getHistory().AncestorLimit) {
 			return fmt.Errorf("the log of node %d (epoch %d) does not continue that of node %d (epoch %d), and each may hold acknowledged writes: "+
 				"start the nodes whose data you give up on empty directories", seed.Node.ID, seed.getLogEpoch(), member.Node.ID, epoch)
 		}
 	}
 	return nil
 }
+
+// hasLoggedData is false for an empty node that is receiving a snapshot, which reports HasData too.
+func (m *Member) hasLoggedData() bool { return m.hasLog() && m.Inventory.HasData }
 
 // awaitsRestore reports whether a restore has fenced the member, whose log is then at most that of an init.
 func (m *Member) awaitsRestore() bool {

@@ -72,6 +72,13 @@ func TestRecoveryAssessment(t *testing.T) {
 	}
 }
 
+func TestEmptyNodeThatReceivesASnapshotHoldsNoEarlierEpoch(t *testing.T) {
+	restored := editMember(newMember(5e9+1, 5e9+1, false), func(i *replica.Inventory) { i.Status.Epoch, i.Status.History = 5, &raft.History{EpochID: 1} })
+	receiver := editMember(newMember(0, 0, true), func(i *replica.Inventory) { i.HasData = true })
+	actual := describePlan(planMembers([]Member{restored, receiver, receiver}, 3, RecoveryOptions{}))
+	require.Contains(t, actual, "continues the log of node 1")
+}
+
 func TestRevisionAfterPossibleLossExceedsThoseOfEarlierEpochs(t *testing.T) {
 	plan := planMembers([]Member{newMember(2, 10, false), newMember(0, 0, true), newMember(0, 0, true)}, 3, RecoveryOptions{})
 	require.Greater(t, plan.computeNextLayout(8).Revision.Number, plan.computeNextLayout(7).Revision.Number+1000)
