@@ -25,7 +25,8 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
 			node.ConfigureRuntime()
-			cluster, err := topology.LoadCluster(clusterFile)
+			base, err := topology.LoadCluster(clusterFile)
+			cluster := base
 			if err == nil && membersFile != "" {
 				cluster, err = cluster.MergeMembersFile(membersFile)
 			}
@@ -36,7 +37,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			if err != nil {
 				return err
 			}
-			options.Cluster, options.ID, options.Logger = cluster, self.ID, newLogger(command)
+			options.Cluster, options.ID, options.Logger = cluster.RestoreListenHost(base, self.Machine), self.ID, newLogger(command)
 			options.NewMetricsHandler = monitor.NewNodeMetricsHandler
 			return node.Run(command.Context(), options)
 		},

@@ -151,6 +151,23 @@ func (c *Client) FetchLayout(ctx context.Context, node topology.Node) (topology.
 	return response.Layouts[0], nil
 }
 
+// FetchListenHosts returns the listen_host that the responding nodes use, by machine. The command's
+// cluster file may be outdated, and a machine's own file may be the only one that has the value.
+func (c *Client) FetchListenHosts(ctx context.Context, nodes []topology.Node) map[string]string {
+	var mutex sync.Mutex
+	listenHosts := map[string]string{}
+	_ = ForEachNode(nodes, func(node topology.Node) error { // A machine that is down has no entry.
+		layout, err := c.FetchLayout(ctx, node)
+		if own := layout.FindNode(node.ID); own != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			listenHosts[node.Machine] = own.ListenHost
+		}
+		return err
+	})
+	return listenHosts
+}
+
 // VerifyQuorum returns nil once the voters of request have synced a new entry of leader.
 func (c *Client) VerifyQuorum(ctx context.Context, leader topology.Node, request adminapi.QuorumRequest) error {
 	return c.sendCommand(ctx, leader, adminapi.QuorumPath, request)

@@ -36,6 +36,8 @@ type RecoveryPlan struct {
 	origin originChoice
 	// minEpoch exceeds the epoch of the leader that the other shards remember.
 	minEpoch raft.Epoch
+	// listenHosts holds the values of the responding machines, which a new revision would otherwise override.
+	listenHosts map[string]string
 }
 
 // RecoveryOptions permit the plans that need the operator's explicit consent.
@@ -158,6 +160,11 @@ func (p *RecoveryPlan) computeNextLayout(epoch raft.Epoch) topology.Layout {
 		return layout
 	}
 	next.FindNode(p.Seed.Node.ID).IsLearner = false
+	for index, node := range next.Nodes {
+		if listenHost, found := p.listenHosts[node.Machine]; found {
+			next.Nodes[index].ListenHost = listenHost
+		}
+	}
 	return next
 }
 
@@ -215,6 +222,7 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 
 // ExecutePlan starts the new epoch, waits until the shard serves, and returns the epoch.
 func (p *RecoveryPlan) ExecutePlan(ctx context.Context, client *adminclient.Client) (raft.Epoch, error) {
+	p.listenHosts = client.FetchListenHosts(ctx, listNodes(p.listReachable()))
 	if err := p.checkCurrent(ctx, client); err != nil {
 		return 0, fmt.Errorf("%w; nothing was modified: run recover again", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -15,22 +14,10 @@ import (
 
 var errPortCollision = errors.New("port collision")
 
-// fetchListenHosts returns the listen_host that the responding voters of each machine use. The command's
-// cluster file may be outdated, and a machine's own file may be the only one that has the value.
+// fetchListenHosts omits learners, whose listen_host may be unusable.
 func (o *Operator) fetchListenHosts(ctx context.Context) map[string]string {
-	var mutex sync.Mutex
-	client, listenHosts := o.getClient(), map[string]string{}
-	voters := slices.DeleteFunc(slices.Clone(client.GetCluster().Nodes), func(node topology.Node) bool { return node.IsLearner })
-	_ = adminclient.ForEachNode(voters, func(node topology.Node) error { // A machine that is down has no entry.
-		layout, err := client.FetchLayout(ctx, node)
-		if own := layout.FindNode(node.ID); own != nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			listenHosts[node.Machine] = own.ListenHost
-		}
-		return err
-	})
-	return listenHosts
+	voters := slices.DeleteFunc(slices.Clone(o.GetCluster().Nodes), func(node topology.Node) bool { return node.IsLearner })
+	return o.getClient().FetchListenHosts(ctx, voters)
 }
 
 // preserveAddresses keeps steps from changing the address of a member, because a committed layout

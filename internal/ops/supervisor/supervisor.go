@@ -61,14 +61,15 @@ type supervisor struct {
 // RunMachine runs the nodes of the named machine until ctx is done. It is ready once each of
 // them has loaded its data. It never initializes a shard.
 func RunMachine(ctx context.Context, options Options, clusterFile, machineName string) error {
-	cluster, err := topology.LoadCluster(clusterFile)
+	base, err := topology.LoadCluster(clusterFile)
 	if err != nil {
 		return err
 	}
-	cluster, isDamaged, err := options.mergeMembersFile(cluster)
+	cluster, isDamaged, err := options.mergeMembersFile(base)
 	if err != nil {
 		return err
 	}
+	cluster = cluster.RestoreListenHost(base, machineName)
 	nodes, err := cluster.FindMachineNodes(machineName)
 	if err != nil && !options.IsJoining && !isDamaged && !slices.Contains(cluster.GetMachineNames(), machineName) {
 		return fmt.Errorf("%w; a new machine needs --join", err)
