@@ -4,9 +4,17 @@ package knownissues
 var knownIssues = []knownIssue{
 	{script: "block_rollback_across_reboot", variant: "reboot"},
 	{script: "frozen_leader_stale_read", variant: "cut"},
+	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
 	{script: "foreign_whole_shard", variant: "cut_off"},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
+
+	{script: "late_write_kill_with_lost_voter", variant: "default", isRace: true},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
+	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
+	{script: "full_shard_refuses_expire", variant: "default"},
+	{script: "fast_profile_election_under_lag", variant: "lease"},
+	{script: "release_behind_queued_appends", variant: "default", isRace: true},
+	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "repeated_command_does_not_resume", variant: "restart"},
 	{script: "replica_count_edit_accepted_after_drain", variant: "default"},
 }

@@ -1,7 +1,11 @@
 #!/usr/bin/env python3
 """P5, B7: the links of a leader under a bulk load narrow to 60 KB/s. The other two nodes must serve within 2 E."""
-import contextlib, sys, threading, time
-sys.path.insert(0, "/work/shared/cases")
+
+import contextlib
+import socket
+import threading
+import time
+
 from consensus_support import RateLimitedProxy, wait_for_leader_read
 from harness import BACKEND_HOST, Cluster, Connection, Trial, ViolationError, run_check, shut_down_sockets
 
@@ -9,7 +13,7 @@ from harness import BACKEND_HOST, Cluster, Connection, Trial, ViolationError, ru
 class BulkLimitedProxy(RateLimitedProxy):
     """Limits only large reads, which are the leader's entries."""
 
-    def _forward_data(self, source, destination):
+    def _forward_data(self, source: socket.socket, destination: socket.socket) -> None:
         with contextlib.suppress(OSError):
             while data := source.recv(8 << 10):
                 if self.bytes_per_s and len(data) > 2000:
@@ -26,22 +30,18 @@ def run_scenario(trial: Trial) -> str:
             trial.start_proxy(cluster.get_port(node_id, port_type))
     cluster.initialize_nodes()
     cluster.write_debited_balance()
-    for proxy in proxies:
-        proxy.bytes_per_s = 60e3
 
     def send_load(index: int) -> None:
         with contextlib.suppress(OSError), Connection(cluster.get_port(1), 5) as connection:
             connection.execute_pipeline([["SET", f"bulk:{index}:{key}", "x" * 30_000] for key in range(8)])
 
-    def send_for(index: int) -> None:
+    def repeat_load(index: int) -> None:
         end_time = time.monotonic() + 4
         while time.monotonic() < end_time:
             send_load(index)
 
-    for proxy in proxies:
-        proxy.bytes_per_s = None
     for index in range(16):
-        threading.Thread(target=send_for, args=(index,), daemon=True).start()
+        threading.Thread(target=repeat_load, args=(index,), daemon=True).start()
     time.sleep(2)
     for proxy in proxies:
         proxy.bytes_per_s = 60e3
