@@ -93,13 +93,13 @@ func (c *Core) recordPeerClock(follower *progress, response *Message) {
 	if !found || response.Round < follower.round {
 		return
 	}
+	state, maxInterval := &c.leader.logClock, c.config.Timing.getMaxClockInterval()
 	if response.Nonce == peer.nonce {
-		interval := response.SenderTime.Sub(peer.reading)
+		// A longer interval counts as maxInterval, so that a lagging follower of the majority does not stop log time.
 		// A reordered response takes back the interval that the next one adds again.
-		peer.confirmed += c.filterInterval(interval) - c.filterInterval(-interval)
+		peer.confirmed += max(-maxInterval, min(response.SenderTime.Sub(peer.reading), maxInterval))
 	}
 	c.advanceLogClock()
-	state, maxInterval := &c.leader.logClock, c.config.Timing.getMaxClockInterval()
 	if response.SenderTime != peer.reading {
 		peer.changeTime = c.now.Raw
 	}
