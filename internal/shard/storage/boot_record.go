@@ -2,8 +2,11 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // bootRecord describes one DirectoryID in the memory of the running kernel, which no copy or rollback of the
@@ -30,6 +33,20 @@ func (s *Store) openBootRecord(id DirectoryID) {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	s.bootRecord = block
+}
+
+// lockBootRecord keeps two block-level copies of a directory from running on one machine. It follows the
+// decision to recover, which gives a copy its own DirectoryID.
+func (s *Store) lockBootRecord() error {
+	id := s.manifest.Load().directoryID
+	err := s.directory.LockVolatileBlock(id.String())
+	if errors.Is(err, vfs.ErrLocked) {
+		return fmt.Errorf("a copy with the same directory ID %v is %w: stop that process, or start this copy with --recover", id, err)
+	}
+	if err != nil {
+		s.options.Logger.Warn("a running copy of the data directory cannot be detected", "error", err)
+	}
+	return nil
 }
 
 // raiseSyncedBatch follows the sync of a batch, and precedes every action on it.

@@ -113,7 +113,7 @@ func (s *Store) inspectDirectory() error {
 	s.openState = newest.state
 	s.openState.IsRecovering = newest.state.IsRecovering || repairCause != ""
 	s.setRecoveryCause(cmp.Or(repairCause, newest.recoveryCause))
-	return nil
+	return s.lockBootRecord()
 }
 
 // removeStampFile makes the next start recover, even after a reboot has erased the boot record. It needs no free space.

@@ -63,7 +63,7 @@ func (m *Memory) LockDirectory(path string) (Directory, error) {
 	if directory.isLocked {
 		return nil, ErrLocked
 	}
-	directory.isLocked = true
+	directory.isLocked, directory.lockedBlockName = true, ""
 	history := lockHistory{earlier: directory.lockTokens}
 	binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(history.current[:0], m.seed), uint64(m.advanceTime()))
 	directory.lockTokens = append(directory.lockTokens, history.current)
@@ -109,6 +109,8 @@ type memoryDirectory struct {
 	links           linkTable
 	syncedLinks     linkTable
 	unsyncedChanges []link
+	// lockedBlockName is valid while isLocked.
+	lockedBlockName string
 }
 
 func (d *memoryDirectory) recordChange(change link) {
@@ -169,6 +171,14 @@ func (h *directoryHandle) MapVolatileBlock(name string) ([]byte, error) {
 		h.memory.volatileBlocks[name] = make([]byte, BlockSize)
 	}
 	return h.memory.volatileBlocks[name], nil
+}
+
+func (h *directoryHandle) LockVolatileBlock(name string) error {
+	if slices.ContainsFunc(h.memory.directories, func(d *memoryDirectory) bool { return d.isLocked && d.lockedBlockName == name }) {
+		return ErrLocked
+	}
+	h.directory.lockedBlockName = name
+	return nil
 }
 
 func (h *directoryHandle) GetTime() int64 { return h.memory.logicalTime }

@@ -26,6 +26,8 @@ type osDirectory struct {
 	lock OSFile
 	lockHistory
 	mappings [][]byte
+	// volatileLock is nil before LockVolatileBlock.
+	volatileLock *OSFile
 }
 
 func (osFS) LockDirectory(path string) (Directory, error) {
@@ -126,7 +128,12 @@ func (d *osDirectory) Sync(files ...File) error {
 
 // Close unlocks explicitly, because a child between fork and exec shares the descriptor.
 func (d *osDirectory) Close() error {
-	err := d.lock.Control("unlock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) })
+	var err error
+	releaseLock := func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) }
+	if d.volatileLock != nil {
+		err = errors.Join(d.volatileLock.Control("unlock", releaseLock), d.volatileLock.Close())
+	}
+	err = errors.Join(err, d.lock.Control("unlock", releaseLock))
 	for _, mapping := range d.mappings {
 		err = errors.Join(err, unix.Munmap(mapping))
 	}

@@ -36,6 +36,9 @@ type Directory interface {
 	// MapVolatileBlock returns BlockSize bytes of memory, initially zero, that are valid until Close. They
 	// are outside the volume: a later process of the same boot gets the same bytes for the same name.
 	MapVolatileBlock(name string) ([]byte, error)
+	// LockVolatileBlock locks a mapped block until Close, or returns ErrLocked if another Directory has locked it.
+	// It may be called once.
+	LockVolatileBlock(name string) error
 	// GetTime returns the present on the clock from which files get their timestamps.
 	GetTime() int64
 	// List returns the names of the entries in ascending order.

@@ -58,3 +58,21 @@ func (d *osDirectory) MapVolatileBlock(name string) ([]byte, error) {
 	})
 	return block, errors.Join(err, file.Close())
 }
+
+// LockVolatileBlock opens the file again, because a lock on the mapped file would last as long as the address space.
+func (d *osDirectory) LockVolatileBlock(name string) error {
+	path, err := GetVolatilePath(name)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	d.volatileLock = &OSFile{file}
+	err = d.volatileLock.Control("lock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB) })
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return ErrLocked
+	}
+	return err
+}
