@@ -122,7 +122,10 @@ func (c *cluster) checkLease(n *node) {
 	}
 	n.process.recordUnaffectedKeys()
 	if !wasServing && !n.process.hasPendingModelKey() {
-		c.checkRead(n, c.observedVersion, readModelKeys(n.process.replica.GetState()))
+		state := n.process.replica.GetState()
+		if values := readModelKeys(state); n != c.corrupted || state.CheckIntegrity() == nil {
+			c.checkRead(n, c.observedVersion, values)
+		}
 	}
 }
 

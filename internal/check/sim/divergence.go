@@ -13,7 +13,7 @@ import (
 const divergenceProbability = 0.15
 
 // unreadKey is not among modelKeys. No check can keep a leader from serving a value in the
-// moment after it has changed in memory, so such changes go to a key that the clients do not read.
+// moment after a defect has stored it with a valid checksum, so such changes go to a key that the clients do not read.
 const unreadKey = "unread"
 
 const (
@@ -56,8 +56,12 @@ func (c *cluster) simulateDivergence() {
 }
 
 func (d *divergence) writeUnreadKey() {
+	d.sendToLeader(newSetCommand(unreadKey, fmt.Append(nil, len(d.writes))))
+}
+
+func (d *divergence) sendToLeader(command kv.Command) {
 	if leader := d.findLeader(); leader != nil {
-		d.sendWrite(&writeAttempt{write: d.registerWrite(newSetCommand(unreadKey, fmt.Append(nil, len(d.writes)))), node: leader})
+		d.sendWrite(&writeAttempt{write: d.registerWrite(command), node: leader})
 	}
 }
 
@@ -120,20 +124,21 @@ func (d *divergence) electDivergedFollower() {
 	d.interruptRepair()
 }
 
-// flipBitOfUnreadKey leaves the incremental hash unchanged, until a write replaces the value or a snapshot reads it.
-func (d *divergence) flipBitOfUnreadKey(target *node) {
+// flipValueBit corrupts a value that the clients read and write, which leaves the incremental hash unchanged.
+func (d *divergence) flipValueBit() {
+	target := drawElement(d.random, d.leader, d.followers[0])
 	d.beginCorruption(target)
-	if value, found := target.process.replica.GetState().GetValue([]byte(unreadKey)); found {
+	key := drawElement(d.random, modelKeys[:]...)
+	if value, _ := target.process.replica.GetState().GetValue([]byte(key)); len(value) > 0 {
 		d.countPath(pathValueBitFlipped)
 		d.flipRandomBit(value)
 	}
-}
-
-func (d *divergence) flipValueBit() {
-	d.flipBitOfUnreadKey(drawElement(d.random, d.leader, d.followers[0]))
+	d.scheduleReads(drawElement(d.random, 0, 20), d.scaleTimeout(0.1))
 	d.scheduleWrites(drawElement(d.random, 0, 20), d.scaleTimeout(0.1))
 	d.runWhileCorrupted(d.scaleTimeout(0.15), nil)
-	d.writeUnreadKey()
+	// A node that has not looked the key up yet detects the corruption with this write, whose value the workload never uses.
+	d.runWhileCorrupted(d.scaleTimeout(3), d.hasConverged)
+	d.sendToLeader(newSetCommand(key, []byte("1000000000000")))
 	d.runWhileCorrupted(d.scaleTimeout(0.05), nil)
 }
 

@@ -2,8 +2,11 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func runDivergence(t *testing.T, adjustSettings func(*settings), scenario func(*divergence)) {
@@ -37,6 +40,22 @@ func TestDivergedNodeServesNothingAndRebuildsItself(t *testing.T) {
 	}
 }
 
+// divergeAtNextWrite advances the log time of target without expiring anything, and writes a key with a TTL.
+// The hashes differ only from that entry on, and every checksum stays valid.
+func (d *divergence) divergeAtNextWrite(target *node) {
+	d.beginCorruption(target)
+	state, limit := target.process.replica.GetState(), d.committed[len(d.committed)-1].Time+raft.LogTime(time.Hour)
+	for _, getExpiry := range []func() (raft.LogTime, bool){state.GetNextExpiry, state.GetNextRequestExpiry} {
+		if expiry, found := getExpiry(); found {
+			limit = min(limit, expiry)
+		}
+	}
+	state.AdvanceTime(limit - 1)
+	command := newSetCommand(unreadKey, []byte("1"))
+	command.TTL = 2 * time.Hour
+	d.sendToLeader(command)
+}
+
 // The third voter needs a snapshot, so its hash would only repeat the leader's.
 func TestShardWithoutAMajorityOfHashesServesNothingAndKeepsItsData(t *testing.T) {
 	for _, isLeaderDiverged := range []bool{false, true} {
@@ -48,8 +67,7 @@ func TestShardWithoutAMajorityOfHashesServesNothingAndKeepsItsData(t *testing.T)
 			third.endProcess(exitKill, d.scaleTimeout(1.4))
 			d.scheduleWrites(10, d.scaleTimeout(0.1))
 			d.runFor(d.scaleTimeout(1.2))
-			d.flipBitOfUnreadKey(target)
-			d.writeUnreadKey()
+			d.divergeAtNextWrite(target)
 			d.runWhileCorrupted(d.scaleTimeout(0.1), nil)
 			process := target.process
 			require.False(t, d.runWhileCorrupted(d.scaleTimeout(2), func() bool {

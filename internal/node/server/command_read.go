@@ -68,7 +68,7 @@ func readExists(output []byte, state *kv.State, r *session.Request) []byte {
 	var foundCount int64
 	for index, key := range r.Arguments {
 		prefetchBatch(state, r.Arguments, index)
-		if _, found := state.GetValue(key); found {
+		if _, found := state.GetValueSize(key); found {
 			foundCount++
 		}
 	}
@@ -76,12 +76,12 @@ func readExists(output []byte, state *kv.State, r *session.Request) []byte {
 }
 
 func readLength(output []byte, state *kv.State, r *session.Request) []byte {
-	value, _ := state.GetValue(r.Arguments[0])
-	return resp.AppendInteger(output, int64(len(value)))
+	size, _ := state.GetValueSize(r.Arguments[0])
+	return resp.AppendInteger(output, int64(size))
 }
 
 func readType(output []byte, state *kv.State, r *session.Request) []byte {
-	if _, found := state.GetValue(r.Arguments[0]); found {
+	if _, found := state.GetValueSize(r.Arguments[0]); found {
 		return resp.AppendSimpleString(output, "string")
 	}
 	return resp.AppendSimpleString(output, "none")

@@ -43,14 +43,15 @@ func newIntegerResult(value int64) Result { return Result{Kind: ResultInteger, I
 
 func (s *State) executeSet(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
-	previous, expiry := lookup.getVisible()
+	_, expiry := lookup.getVisible()
 	isAllowed := command.Condition == ConditionNone ||
 		command.Condition == ConditionIfAbsent && !lookup.isLive ||
 		command.Condition == ConditionIfPresent && lookup.isLive ||
-		command.Condition == ConditionIfEqual && lookup.hasValue(command.Expected)
+		command.Condition == ConditionIfEqual && s.keys.hasValue(&lookup, command.Expected)
 
 	result := Result{Kind: ResultNil}
 	if command.ReturnsPrevious && lookup.isLive {
+		previous := s.keys.readValue(&lookup)
 		if result = (Result{Kind: ResultBulk, Value: previous}); isAllowed {
 			s.previousValue = append(s.previousValue[:0], previous...)
 			result.Value = s.previousValue
@@ -94,7 +95,7 @@ func (s *State) executeDel(command *Command) Result {
 
 func (s *State) executeDelIfEq(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
-	if !lookup.hasValue(command.Expected) {
+	if !s.keys.hasValue(&lookup, command.Expected) {
 		return newIntegerResult(0)
 	}
 	s.keys.removeRecord(&lookup)

@@ -58,9 +58,9 @@ func (e *CopyEstimator) EstimateCopySize(encoded []byte, state *State, pendingCo
 		return 0
 	}
 	key := e.command.Keys[0]
-	value, _ := state.GetValue(key)
+	size, _ := state.GetValueSize(key)
 	if bucket := e.buckets[xxhash.Sum64(key)%estimateBucketCount]; bucket.lastNumber > e.addedCount-pendingCount {
-		return max(len(value), bucket.maxSize)
+		return max(size, bucket.maxSize)
 	}
-	return len(value)
+	return size
 }

@@ -26,6 +26,8 @@ type keyTable struct {
 	// snapshot, if not nil, must see every cell before it changes.
 	snapshot *keySnapshot
 	scratch  []byte
+	// isCorrupt is set by the first checksum mismatch.
+	isCorrupt bool
 }
 
 // keyLookup is the result of a search. It is valid until the table changes.
@@ -38,6 +40,7 @@ type keyLookup struct {
 }
 
 // getVisible returns the value and the expiry time of a live key, and otherwise zero values.
+// A large value is unverified until readValue or retireRecord.
 func (l *keyLookup) getVisible() (value []byte, expiry raft.LogTime) {
 	if !l.isLive {
 		return nil, noExpiry
@@ -45,8 +48,8 @@ func (l *keyLookup) getVisible() (value []byte, expiry raft.LogTime) {
 	return l.record.value, l.record.expiry
 }
 
-func (l *keyLookup) hasValue(expected []byte) bool {
-	return l.isLive && bytes.Equal(l.record.value, expected)
+func (t *keyTable) hasValue(lookup *keyLookup, expected []byte) bool {
+	return lookup.isLive && len(lookup.record.value) == len(expected) && bytes.Equal(t.readValue(lookup), expected)
 }
 
 func (t *keyTable) readRecord(cell reference, record *keyRecord) {
@@ -62,7 +65,7 @@ func (t *keyTable) findKey(key []byte) keyLookup {
 func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
 	lookup.hash = hash
 	for cell := range t.index.findReferences(lookup.hash) {
-		if t.readRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
+		if t.readVerifiedRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
 			lookup.cell, lookup.isStored, lookup.isLive = cell, true, !lookup.record.isExpired(t.now)
 			break
 		}
@@ -73,7 +76,8 @@ func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
 // putRecord stores a record. lookup is the result of find for key. value may alias the old record.
 func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
 	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry)
-	class := findSizeClass(len(t.scratch))
+	record := keyRecord{value: t.scratch[len(t.scratch)-len(value):], expiry: expiry, encoded: t.scratch}
+	class := record.findCellClass()
 	cell := lookup.cell
 	if lookup.isStored && cell.getClass() == class {
 		t.retireRecord(lookup)
@@ -83,7 +87,7 @@ func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.L
 		}
 		cell = t.addCell(lookup.hash, class)
 	}
-	t.storeRecord(cell, t.scratch, expiry)
+	t.storeRecord(cell, &record)
 }
 
 func (t *keyTable) addCell(hash keyHash, class int) reference {
@@ -93,10 +97,10 @@ func (t *keyTable) addCell(hash keyHash, class int) reference {
 }
 
 // storeRecord fills a new or retired cell.
-func (t *keyTable) storeRecord(cell reference, encoded []byte, expiry raft.LogTime) {
-	copy(t.cells.getCell(cell), encoded)
-	record := keyRecord{expiry: expiry, encoded: encoded}
-	t.updateTotals(&record, summarizeRecord(&record))
+func (t *keyTable) storeRecord(cell reference, record *keyRecord) {
+	summary := summarizeRecord(record)
+	record.writeCell(t.cells.getCell(cell), summary.hash)
+	t.updateTotals(record, summary)
 }
 
 // removeRecord deletes a stored record, and moves the last record of its size class into the gap.
@@ -109,7 +113,7 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 		t.readRecord(last, &moved)
 		t.snapshot.preserveRecord(last, &moved)
 		t.index.replaceReference(t.seed.computeHash(moved.key), last, lookup.cell)
-		copy(t.cells.getCell(lookup.cell), moved.encoded)
+		copy(t.cells.getCell(lookup.cell), t.cells.getCell(last))
 	}
 	t.cells.releaseLastCell(class)
 }
@@ -117,7 +121,9 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 // retireRecord prepares a stored record for being overwritten.
 func (t *keyTable) retireRecord(lookup *keyLookup) {
 	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
-	t.updateTotals(&lookup.record, summarizeRecord(&lookup.record).negateTotals())
+	summary := summarizeRecord(&lookup.record)
+	t.verifyChecksum(lookup.cell, checksumSize, summary.hash)
+	t.updateTotals(&lookup.record, summary.negateTotals())
 }
 
 func summarizeRecord(record *keyRecord) totals {
@@ -163,7 +169,7 @@ func (t *keyTable) sweepExpired(budget int) {
 			t.sweepCursor = newCellReference(class+1, 0)
 		default:
 			lookup := keyLookup{cell: t.sweepCursor}
-			if t.readRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) {
+			if t.readVerifiedRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) {
 				lookup.hash = t.seed.computeHash(lookup.record.key)
 				t.removeRecord(&lookup)
 				remaining -= removalCost + cellSizes[class]

@@ -8,10 +8,10 @@ const requestBlockSize = 512 << 10
 // queueOffset counts the bytes that have ever entered a queue.
 type queueOffset int64
 
-// advanceOffset returns the offset of the request that follows size bytes. No request spans two blocks.
+// advanceOffset returns the offset of the request that follows size bytes and their checksum. No request spans two blocks.
 func (o queueOffset) advanceOffset(size int) queueOffset {
-	o += queueOffset(size)
-	if space := requestBlockSize - o%requestBlockSize; int(space) < maxRequestSize {
+	o += queueOffset(size + checksumSize)
+	if space := requestBlockSize - o%requestBlockSize; int(space) < maxRequestSize+checksumSize {
 		o += space
 	}
 	return o

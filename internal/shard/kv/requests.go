@@ -25,6 +25,8 @@ type requestTable struct {
 	blocks           []requestBlock
 	freeBlockNumbers []int
 	live             totals
+	// isCorrupt is set by the first checksum mismatch.
+	isCorrupt bool
 }
 
 // requestBlock holds the requests of queue from offset start.
@@ -36,8 +38,12 @@ type requestBlock struct {
 
 // readAt returns the request at target, and its encoding.
 func (t *requestTable) readAt(target reference) (stored request, encoded []byte) {
-	encoded = stored.decodeRequest(t.blocks[target/requestBlockSize].memory.data[target%requestBlockSize:])
+	encoded = stored.decodeRequest(t.getMemoryAt(target))
 	return stored, encoded
+}
+
+func (t *requestTable) getMemoryAt(target reference) []byte {
+	return t.blocks[target/requestBlockSize].memory.data[target%requestBlockSize:]
 }
 
 // computeHash needs no SipHash: a digest is already uniform, so one keyed multiplication keeps a
@@ -53,7 +59,11 @@ func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
 		if block := &t.blocks[target/requestBlockSize]; block.start+queueOffset(target%requestBlockSize) < block.queue.live.start {
 			continue
 		}
-		if stored, _ := t.readAt(target); stored.digest == digest {
+		stored, encoded := t.readAt(target)
+		if !hasChecksum(t.getMemoryAt(target)[len(encoded):], xxhash.Sum64(encoded)) {
+			t.isCorrupt = true
+		}
+		if stored.digest == digest {
 			return stored, true
 		}
 	}
@@ -75,11 +85,12 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 	target := queue.getReference(queue.end)
 	memory := &t.blocks[target/requestBlockSize].memory
 	if queue.end < requestBlockSize {
-		memory.growMemory(start + len(encoded))
+		memory.growMemory(start + len(encoded) + checksumSize)
 	} else {
 		memory.growMemory(requestBlockSize)
 	}
 	copy(memory.data[start:], encoded)
+	putChecksum(memory.data[start+len(encoded):], xxhash.Sum64(encoded))
 	t.index.insertEntry(newIndexEntry(t.computeHash(requestDigest(encoded)), target))
 
 	change := totals{count: 1, hash: computeRequestHash(encoded, expiry)}

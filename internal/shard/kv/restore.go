@@ -139,7 +139,8 @@ func (s *State) restoreRecord(record *Record) error {
 		}
 		return s.buildIndexes()
 	case RecordKey:
-		s.keys.storeRecord(s.keys.addCell(s.keys.seed.computeHash(record.Key), findSizeClass(len(record.encoded))), record.encoded, record.Time)
+		stored := keyRecord{value: record.Value, expiry: record.Time, encoded: record.encoded}
+		s.keys.storeRecord(s.keys.addCell(s.keys.seed.computeHash(record.Key), stored.findCellClass()), &stored)
 	case RecordRequest:
 		s.addLiveRequest(record)
 	}

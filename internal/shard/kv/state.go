@@ -67,8 +67,14 @@ func (s *State) AdvanceTime(now raft.LogTime) {
 // valid until the next call of ApplyCommand, RunMaintenance or Close.
 func (s *State) GetValue(key []byte) (value []byte, found bool) {
 	lookup := s.keys.findKey(key)
-	value, _ = lookup.getVisible()
-	return value, lookup.isLive
+	return s.keys.readValue(&lookup), lookup.isLive
+}
+
+// GetValueSize returns the length of the value of key, in a time that does not grow with that length.
+func (s *State) GetValueSize(key []byte) (size int, found bool) {
+	lookup := s.keys.findKey(key)
+	value, _ := lookup.getVisible()
+	return len(value), lookup.isLive
 }
 
 // PrefetchKeys loads the cache lines that GetValue will need for keys, overlapping the cache misses.
@@ -107,7 +113,7 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 	}
 	var record keyRecord
 	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
-		if s.keys.readRecord(cell, &record); !record.isExpired(s.keys.now) {
+		if s.keys.readVerifiedRecord(cell, &record); !record.isExpired(s.keys.now) {
 			visit(record.key)
 		}
 	})

@@ -267,7 +267,7 @@ func TestExpiredMemoryIsReleased(t *testing.T) {
 	checkEqual(t, "hash", 0, state.GetHash())
 	finishMaintenance(state)
 	checkEqual(t, "memory usage", state.keys.index.getMemoryUsage()+state.requests.index.getMemoryUsage(), state.GetMemoryUsage())
-	checkEqual(t, "touched size", releaseSize, state.keys.cells.arrays[0].memory.touchedSize)
+	checkEqual(t, "touched size", releaseSize, state.keys.cells.arrays[len(state.keys.cells.arrays)-1].memory.touchedSize)
 	checkEqual(t, "free block count", len(state.requests.blocks), len(state.requests.freeBlockNumbers))
 }
 

@@ -16,6 +16,8 @@ const (
 )
 
 func (r *Replica) applyCommitted() {
+	// A read or a sweep may have found a corrupt record.
+	r.checkMemoryFailure(r.state.CheckIntegrity())
 	for size := 0; (size < applyStepSize || r.isApplyUrgent()) && !r.hasFailed; {
 		committed := r.core.GetCommitted()
 		if committed == nil {
@@ -34,7 +36,7 @@ func (r *Replica) applyCommitted() {
 			onResult = r.completeOldestWrite
 			r.prepareOldestWrite()
 		}
-		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
+		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) || r.checkMemoryFailure(r.state.CheckIntegrity()) {
 			return
 		}
 		size += kv.WeighCopy(r.state.GetCopiedSize() - copiedSize)
@@ -46,9 +48,9 @@ func (r *Replica) applyCommitted() {
 	}
 }
 
-// completeOldestWrite withholds a result that was computed from a state that may have diverged.
+// completeOldestWrite withholds a result that was computed from a state that is corrupt or may have diverged.
 func (r *Replica) completeOldestWrite() {
-	if waiter := r.writes.waiters.Pop(); r.isStateConfirmed() {
+	if waiter := r.writes.waiters.Pop(); r.isStateIntact() && r.isStateConfirmed() {
 		waiter.CompleteWrite(&r.result, nil)
 	} else {
 		waiter.CompleteWrite(nil, ErrUncertain)
@@ -104,5 +106,5 @@ func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult 
 
 // IsStateReadable reports whether GetState may still answer the reads that CompleteRead allowed earlier in this term.
 func (r *Replica) IsStateReadable() bool {
-	return !r.hasFailed && r.core.IsLeader() && r.isStateConfirmed() || r.CanReadWithoutLeader()
+	return r.isStateIntact() && r.core.IsLeader() && r.isStateConfirmed() || r.CanReadWithoutLeader()
 }

@@ -59,6 +59,9 @@ func (r *Replica) checkMemoryFailure(err error) bool {
 	return r.checkFailure(fmt.Errorf("%w in memory: %w; the next start reloads the data directory; test this machine's memory", ErrCorrupt, err))
 }
 
+// isStateIntact is false from the lookup that finds a corrupt record. The next Process stops the replica.
+func (r *Replica) isStateIntact() bool { return !r.hasFailed && r.state.CheckIntegrity() == nil }
+
 // releaseLease spares the shard an election timeout, since a recovering node releases nothing.
 func (r *Replica) releaseLease() {
 	r.core.TakeMessages()

@@ -39,7 +39,7 @@ type pendingRead struct {
 // to a client. It reads the clock, so the caller must call it after reading them, and without
 // returning to the event loop in between (L3). One check covers any number of reads that no pending entry affects.
 func (r *Replica) CheckLease() bool {
-	if r.options.IsQuorumRead || r.hasFailed || r.core.GetLeaseRemaining(r.options.Clock.Now()) == 0 || !r.probeClock() {
+	if r.options.IsQuorumRead || !r.isStateIntact() || r.core.GetLeaseRemaining(r.options.Clock.Now()) == 0 || !r.probeClock() {
 		return false
 	}
 	if r.options.OnLeaseRead != nil {
@@ -76,7 +76,7 @@ func (r *Replica) queueLeaderRead(waiter ReadWaiter, needsRound bool) (err error
 // CanReadWithoutLeader reports whether WaitForLeaderlessRead would accept a read. Like a leader, the node
 // must have seen its state hash agree with a majority's.
 func (r *Replica) CanReadWithoutLeader() bool {
-	if r.hasFailed || !r.core.CanQuery() {
+	if !r.isStateIntact() || !r.core.CanQuery() {
 		return false
 	}
 	r.refreshHash()

@@ -55,8 +55,8 @@ func measureReadsBefore(write *Request, state *kv.State) int {
 // SumValueSizes returns the size of the values of keys.
 func SumValueSizes(state *kv.State, keys [][]byte) (totalSize int) {
 	for _, key := range keys {
-		value, _ := state.GetValue(key)
-		totalSize += len(value)
+		size, _ := state.GetValueSize(key)
+		totalSize += size
 	}
 	return totalSize
 }

@@ -59,6 +59,10 @@ func (s *Session) serveLeaseReads() bool {
 // serveReads answers reads that the present state is known to be current for, and returns their number.
 func (s *Session) serveReads(limits readLimits) (readCount int) {
 	output, end, readCount := s.appendQueuedReads(limits)
+	if s.group.Replica.GetState().CheckIntegrity() != nil {
+		s.group.HasReplicaInput = true
+		return 0
+	}
 	s.acceptReads(output, end)
 	return readCount
 }

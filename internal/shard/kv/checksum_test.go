@@ -1,0 +1,67 @@
+package kv
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReadDetectsEveryBitFlipInARecord(t *testing.T) {
+	for _, valueSize := range []int{0, 3, maxSmallValueSize, maxSmallValueSize + 1} {
+		state, key := NewSeededState(1), []byte("card")
+		t.Cleanup(state.Close)
+		applyCommand(t, state, newSet("card", strings.Repeat("1", valueSize), time.Hour))
+		lookup := state.keys.findKey(key)
+		require.NoError(t, state.CheckIntegrity())
+		memory := state.keys.cells.getCell(lookup.cell)
+		for bit := range 8 * len(lookup.record.encoded) {
+			memory[bit/8] ^= 1 << (bit % 8)
+			if new(keyRecord).decodeRecord(memory) {
+				state.GetValue(key)
+				require.Error(t, state.CheckIntegrity(), "value size %d, bit %d", valueSize, bit)
+			} else {
+				require.Panics(t, func() { state.GetValue(key) })
+			}
+			memory[bit/8] ^= 1 << (bit % 8)
+			state.keys.isCorrupt = false
+		}
+	}
+}
+
+func TestCommandsThatUseALargeValueDetectABitFlip(t *testing.T) {
+	value, keys := strings.Repeat("1", 2*maxSmallValueSize), [][]byte{[]byte("card")}
+	for name, command := range map[string]*Command{
+		"SET NX GET": {Op: OpSet, Keys: keys, Values: keys, Condition: ConditionIfAbsent, ReturnsPrevious: true},
+		"SET IFEQ":   {Op: OpSet, Keys: keys, Values: keys, Condition: ConditionIfEqual, Expected: []byte(value)},
+		"DELIFEQ":    {Op: OpDelIfEq, Keys: keys, Expected: []byte(value)},
+		"EXPIRE":     {Op: OpExpire, Keys: keys, TTL: time.Minute},
+		"PERSIST":    {Op: OpPersist, Keys: keys},
+	} {
+		state := NewSeededState(1)
+		t.Cleanup(state.Close)
+		applyCommand(t, state, newSet("card", value, time.Hour))
+		stored, _ := state.GetValue(keys[0])
+		require.NoError(t, state.CheckIntegrity())
+		stored[maxSmallValueSize] ^= 1
+		applyCommand(t, state, command)
+		require.Error(t, state.CheckIntegrity(), name)
+	}
+}
+
+func TestRepeatedDebitDetectsEveryBitFlipInItsRequest(t *testing.T) {
+	for bit, bitCount := 0, 1; bit < bitCount; bit++ {
+		state := NewSeededState(1)
+		applyCommand(t, state, newSet("card", "100", 0))
+		applyCommand(t, state, newDebit("card", 60, "id"))
+		checkResult(t, newApproval(40), applyCommand(t, state, newDebit("card", 60, "id")))
+		require.NoError(t, state.CheckIntegrity())
+		_, encoded := state.requests.readAt(0)
+		bitCount = 8 * len(encoded)
+		encoded[bit/8] ^= 1 << (bit % 8)
+		applyCommand(t, state, newDebit("card", 60, "id"))
+		require.Error(t, state.CheckIntegrity(), "bit %d", bit)
+		state.Close()
+	}
+}
