@@ -38,5 +38,4 @@ the chunks while they are written, off the event loop: 36-44 ms for a million ke
 An entry that does not decode invalidates the log only from its index. If every node has that entry, the shard stops
 with all earlier data in place.
 
-Not covered: a flipped value in the leader's memory is served until a write to that key or a snapshot finds it, and
-consensus variables in memory have no checksum. Only a check on every read would close the first gap.
+Records in memory have [their own checksums](bug-memory-bit-flip-served.md). Consensus variables have none.
