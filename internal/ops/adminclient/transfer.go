@@ -11,7 +11,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-const maxTransferRequestCount = 3
+const (
+	maxTransferRequestCount = 3
+	// eligibilityTimeout covers the responses that a leader needs from a follower after an election, a restart or a recovery.
+	eligibilityTimeout = 2 * time.Second
+)
 
 // ErrTransferFailed means that maxTransferRequestCount accepted requests did not make the target the leader.
 var ErrTransferFailed = errors.New("the transfer failed")
@@ -32,7 +36,13 @@ func (c *Client) TransferLeadership(ctx context.Context, shard int, target raft.
 	if err != nil || source.ID == target {
 		return transfer, err
 	}
-	if err := c.sendCommand(ctx, source, adminapi.TransferPath, adminapi.TransferRequest{Target: target}); err != nil {
+	retryContext, cancel := context.WithTimeout(ctx, eligibilityTimeout)
+	defer cancel()
+	_ = RetryUntilSuccess(retryContext, func() error { // err keeps the last refusal, without the timeout.
+		err = c.sendCommand(ctx, source, adminapi.TransferPath, adminapi.TransferRequest{Target: target})
+		return err
+	})
+	if err != nil {
 		return transfer, AnnotateError(source, err)
 	}
 	transfer.To, err = c.completeTransfer(ctx, transfer)

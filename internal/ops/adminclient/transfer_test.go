@@ -22,6 +22,8 @@ type electionBackend struct {
 	id           raft.NodeID
 	leaders      []raft.NodeID
 	requestCount *atomic.Int32
+	// refusalCount is the number of requests that are yet to be refused.
+	refusalCount *atomic.Int32
 }
 
 func (b electionBackend) GetStatus(context.Context) (status adminapi.NodeStatus, _ error) {
@@ -32,27 +34,33 @@ func (b electionBackend) GetStatus(context.Context) (status adminapi.NodeStatus,
 }
 
 func (b electionBackend) TransferLeadership(context.Context, raft.NodeID) error {
+	if b.refusalCount.Add(-1) >= 0 {
+		return raft.ErrNoTransferTarget
+	}
 	b.requestCount.Add(1)
 	return nil
 }
 
 func TestTransferRepeatsItsRequestUpToALimit(t *testing.T) {
 	for name, test := range map[string]struct {
-		leaders     []raft.NodeID
-		expectedErr error
+		leaders      []raft.NodeID
+		refusalCount int32
+		expectedErr  error
 	}{
-		"target wins":       {[]raft.NodeID{1, 3}, nil},
-		"another node wins": {[]raft.NodeID{1, 2, 3}, nil},
-		"abandoned":         {[]raft.NodeID{1, 1, 3}, nil},
-		"target never wins": {[]raft.NodeID{1, 2, 1, 2}, ErrTransferFailed},
+		"target wins":             {[]raft.NodeID{1, 3}, 0, nil},
+		"target becomes eligible": {[]raft.NodeID{1, 3}, 2, nil},
+		"another node wins":       {[]raft.NodeID{1, 2, 3}, 0, nil},
+		"abandoned":               {[]raft.NodeID{1, 1, 3}, 0, nil},
+		"target never wins":       {[]raft.NodeID{1, 2, 1, 2}, 0, ErrTransferFailed},
 	} {
-		var requestCount atomic.Int32
+		var requestCount, refusalCount atomic.Int32
+		refusalCount.Store(test.refusalCount)
 		cluster := &topology.Cluster{ID: "test", ShardCount: 1, ReplicaCount: 3}
 		cluster.Timing.ElectionTimeout = 100 * time.Millisecond
 		var nodes []topology.Node
 		for replica := range 3 {
 			node := topology.Node{ID: raft.NodeID(replica + 1), Replica: replica, Host: "127.0.0.1"}
-			backend := electionBackend{id: node.ID, leaders: test.leaders, requestCount: &requestCount}
+			backend := electionBackend{id: node.ID, leaders: test.leaders, requestCount: &requestCount, refusalCount: &refusalCount}
 			server := httptest.NewServer(adminserver.NewHandler(adminserver.Options{ClusterID: "test", Node: node, Backend: backend, Logger: slog.Default()}))
 			t.Cleanup(server.Close)
 			node.AdminPort = server.Listener.Addr().(*net.TCPAddr).Port
