@@ -3,13 +3,17 @@ package knownissues
 // knownIssues follows the order of the README.
 var knownIssues = []knownIssue{
 	{script: "block_rollback_across_reboot", variant: "reboot"},
+	{script: "block_copies_vote_twice", variant: "two_machines"},
 	{script: "frozen_leader_stale_read", variant: "cut"},
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
 	{script: "foreign_whole_shard", variant: "cut_off"},
+	{script: "foreign_directories_without_origin", variant: "majority"},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 
 	{script: "late_write_kill_with_lost_voter", variant: "default", isRace: true},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
+	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
+	{script: "survivor_redirects_to_dead_node", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "full_shard_refuses_expire", variant: "default"},
 	{script: "fast_profile_election_under_lag", variant: "lease"},

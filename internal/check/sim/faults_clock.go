@@ -1,6 +1,9 @@
 package sim
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // minDetectedStep exceeds the longest interval that log time counts. A smaller step of both clocks
 // is equivalent to a brief acceleration.
@@ -84,9 +87,12 @@ func (i *faultGenerator) accelerateClocks(target *node, duration time.Duration) 
 	return true
 }
 
-// canAccelerateFollower reports whether leader and follower are a minority, and no read depends on the follower's promise.
+// canAccelerateFollower reports whether leader and follower would be the only faulty clocks and a minority, and no read depends on the follower's promise.
 func (i *faultGenerator) canAccelerateFollower(leader, follower *node) bool {
 	members, _ := leader.process.replica.GetMembership()
+	if slices.ContainsFunc(i.nodes, func(n *node) bool { return n.clock.isStopped() }) {
+		return false
+	}
 	return i.settings.IsQuorumRead && len(members) >= 5 && members.CountQuorum() > 2 && !follower.isLeader() && follower.isolateClockFault()
 }
 
