@@ -77,6 +77,7 @@ func TestEmptyNodeThatReceivesASnapshotHoldsNoEarlierEpoch(t *testing.T) {
 	receiver := editMember(newMember(0, 0, true), func(i *replica.Inventory) { i.HasData = true })
 	actual := describePlan(planMembers([]Member{restored, receiver, receiver}, 3, RecoveryOptions{}))
 	require.Contains(t, actual, "continues the log of node 1")
+	require.NotContains(t, actual, "logs of an earlier epoch")
 }
 
 func TestRevisionAfterPossibleLossExceedsThoseOfEarlierEpochs(t *testing.T) {

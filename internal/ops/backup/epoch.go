@@ -29,6 +29,8 @@ type Member struct {
 	Node      topology.Node
 	Inventory replica.Inventory
 	Err       error
+	// hasUnlistedPeer is true if the node has more connections than known peers that run.
+	hasUnlistedPeer bool
 }
 
 func (m *Member) isLoading() bool { return m.Err != nil && m.Err.Error() == replica.ErrLoading.Error() }
@@ -41,7 +43,7 @@ func queryMembers(ctx context.Context, client *adminclient.Client, nodes []topol
 	}
 	_ = adminclient.ForEachNode(nodes, func(node topology.Node) error { // Failures are in Member.Err.
 		inventory, err := client.GetInventory(ctx, node)
-		*byID[node.ID] = Member{node, inventory, err}
+		*byID[node.ID] = Member{Node: node, Inventory: inventory, Err: err}
 		return nil
 	})
 	return members

@@ -137,6 +137,11 @@ func inspectTargets(ctx context.Context, client *adminclient.Client, shards []in
 	if err != nil {
 		return nil, fmt.Errorf("restore needs every node to be running: %w", err)
 	}
+	for _, shard := range shards {
+		if err := checkUnlistedPeers(targets[shard].members); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
 	return targets, checkNoData(targets, shards)
 }
 

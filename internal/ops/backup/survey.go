@@ -34,6 +34,7 @@ func surveyShard(ctx context.Context, client *adminclient.Client, shard int) sha
 			known = appendMissingNodes(known, decodeLayouts(shard, memberships...)...)
 		}
 	}
+	markUnlistedPeers(ctx, client, queried)
 	return newShardSurvey(configured, queried)
 }
 
