@@ -10,7 +10,9 @@
 With only that rule, a model tester stopped a healthy shard by starting two of six machines on old directories, because they held all of one node's peers in other shards.
 So those machines must also include the node's own, or be a quorum and more than those that agree. A starting node campaigns once another shard has confirmed its origin, or after half an election timeout.
 
-**Still open.** Nodes that hear none of the current ones see exactly what a restart of the earlier cluster with its other shards down would show, and that must serve. Only an origin ID in the cluster file could tell, which was not built.
+**Still open.** Nodes that hear none of the current ones see exactly what a restart of the earlier cluster with its other shards down would show, and that must serve. Their directories, cluster file and messages are identical in both runs, so a rule that refuses one stops a healthy shard in the other.
+Two designs were rejected without being built. Waiting for another shard without a timeout keeps a healthy shard down while its peers are. An origin ID in the cluster file needs a new step by the operator, because `init` cannot write the machines' copies,
+and an outdated copy would stop the healthy nodes of the next `init`.
 With one shard, or two that disagree as wholes, no side outweighs the other. After a restore or recover, [a member of the shard itself must disagree](bug-upgrade-suspends-split-origin.md).
 
 **Tests.** `TestOriginIsForeignOnlyIfOtherShardsOutweighIt`, `TestStartedNodeCampaignsOnlyAfterTheWaitForItsOrigin` and `TestMajorityOnDirectoriesOfAnotherInitIsSuspended`. The tester's script is refused.

@@ -10,7 +10,7 @@ Emptying the last node of the later epoch, as the manual advised, left the same 
 **Fix.** That hint suspends a node until it enters the epoch or a later one, which `recover` starts. The announcement of an origin carries the hint of the receiver's shard, so it arrives before the first campaign.
 A node without an origin ignores the rule, because the hint could be from another `init`. The log line of a suspension lacked its cause, which was stored after the event; that order is reversed.
 
-**Still open.** Hints are not stored. If all nodes have been down together, no running node has evidence of the restore.
+The epochs of the hints are [stored](bug-shard-reverts-after-cluster-restart.md), because all nodes can be down together.
 
 **Tests.** `TestLeaderOfALaterEpochSuspendsANodeUntilItEntersThatEpoch` and `TestShardOnDirectoriesFromBeforeARestoreIsSuspendedUntilRecover`. The tester's script was refused in 12 of 12 trials.
 

@@ -63,6 +63,7 @@ func (m *members) processChanges() time.Duration {
 		m.gossipVersion = version
 		m.adoptLayouts()
 	}
+	m.node.epochStore.syncEpochs()
 	m.publishOrigin()
 	m.storeConfirmedSettings()
 	sleep := m.gossip.Process()

@@ -86,6 +86,7 @@ type node struct {
 	coalescer    *coalescer
 
 	members         *members
+	epochStore      *epochStore
 	stopReservation stopReservation
 	stopper         *stopper // nil until the node is asked to stop
 
@@ -114,7 +115,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -240,6 +241,7 @@ func (n *node) startReplica() error {
 		GetRetention:  n.network.transport.GetShardRetention,
 	})
 	n.applySecurity()
+	n.epochStore.syncEpochs()
 	n.members.applyView()
 	return nil
 }

@@ -19,6 +19,15 @@ type Hint struct {
 // GetTerm returns the term of a hint from PublishLeader.
 func (h Hint) GetTerm() raft.Term { return raft.Term(h.Version) }
 
+// NewEpochHint returns a hint which states that epoch has had a leader, and routes clients to member until
+// the hint of any leader of that epoch replaces it. For epoch 0 it has no effect.
+func NewEpochHint(member raft.NodeID, epoch raft.Epoch) Hint {
+	return Hint{Leader: member, Version: Version(epoch.GetMinTerm())}
+}
+
+// HasLeader is false for the zero value and for a result of NewEpochHint.
+func (h Hint) HasLeader() bool { return h.GetTerm() > h.GetTerm().GetEpoch().GetMinTerm() }
+
 // Table holds the hint with the highest version for each shard.
 type Table struct {
 	hints   []Hint

@@ -161,7 +161,7 @@ func (s *Server) isMaster() bool { return s.chooseMaster(s.self.shard) == s.self
 func (s *Server) countSuspectedSlots() (slotCount int) {
 	table := s.options.Hints.GetTable()
 	for shard := range s.directory.shards {
-		if table.GetHint(shard).Leader == raft.None || table.GetSubstitution(shard).Substitute != raft.None {
+		if !table.GetHint(shard).HasLeader() || table.GetSubstitution(shard).Substitute != raft.None {
 			slots := slot.GetRange(shard, len(s.directory.shards))
 			slotCount += slots.Last - slots.First + 1
 		}

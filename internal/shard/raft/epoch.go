@@ -38,6 +38,9 @@ func (e Epoch) GetMinIndex() Index { return Index(e) * epochSpan }
 // getFirstTerm returns the term of the seed's snapshot. No node leads it.
 func (e Epoch) getFirstTerm() Term { return Term(e) * epochSpan }
 
+// GetMinTerm returns a term of e that is lower than the term of each of its leaders.
+func (e Epoch) GetMinTerm() Term { return e.getFirstTerm() }
+
 // getGeneration returns the generation of the directories that were fenced for e.
 func (e Epoch) getGeneration() Generation { return Generation{Term: e.getFirstTerm()} }
 

@@ -18,6 +18,9 @@ const (
 	replacedPrefix  = "replaced-"
 )
 
+// LeaderEpochsName is the name of a file that the node keeps beside the store's, and the prefix of its temporary files.
+const LeaderEpochsName = "leader-epochs"
+
 // formatNumberedName pads number, so that names sort in numeric order.
 func formatNumberedName(prefix string, number uint64) string {
 	return fmt.Sprintf("%s%020d", prefix, number)
@@ -53,7 +56,8 @@ func isTemporaryName(name string) bool {
 
 // isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
 func isAllowedInEmptyDirectory(name string) bool {
-	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix)
+	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
+		strings.HasPrefix(name, LeaderEpochsName)
 }
 
 // findNextSequence returns a segment sequence number above those in names and in m.

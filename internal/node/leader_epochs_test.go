@@ -1,0 +1,31 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+func TestDamagedEpochRecordYieldsNoEpoch(t *testing.T) {
+	expected := epochRecord{origin: 1<<63 + 7, epochs: []raft.Epoch{0, 536_000}}
+	data := encodeEpochRecord(expected)
+	actual, err := decodeEpochRecord(data, 2)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	requireRejection := func(data []byte, shardCount int) {
+		actual, err := decodeEpochRecord(data, shardCount)
+		require.Error(t, err)
+		require.Zero(t, actual)
+	}
+	requireRejection(data, 1)
+	for index := range data {
+		damaged := slices.Clone(data)
+		damaged[index] ^= 1
+		requireRejection(damaged, 2)
+		requireRejection(data[:index], 2)
+	}
+}
