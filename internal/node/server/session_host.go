@@ -25,7 +25,7 @@ func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() 
 func (h sessionHost) CheckMemory(command []byte) error {
 	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
 	err := h.replica.CheckMachineMemory()
-	usage := state.GetMemoryUsage()
+	usage := state.GetDataSize()
 	hasExpirySpace := state.GetExpiryMemoryUsage() < usage/expiryMarginDivisor || err == nil && usage < limit+limit/expiryMarginDivisor
 	if usage >= limit {
 		state.BeginSweep()

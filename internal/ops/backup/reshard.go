@@ -46,7 +46,7 @@ func (b *Backup) checkMemoryLimit(ctx context.Context, options Options, shards [
 			return nil
 		}
 		return b.mergeSlots(ctx, slots, func(state *kv.State, _ raft.LogTime) error {
-			if usage := state.GetMemoryUsage(); usage >= cluster.MemoryLimit {
+			if usage := state.GetDataSize(); usage >= cluster.MemoryLimit {
 				return fmt.Errorf("the data needs %d bytes of memory, and the limit is %d; nothing was modified: use more shards, or raise memory_limit_mib", usage, cluster.MemoryLimit)
 			}
 			return nil
@@ -164,7 +164,7 @@ func addRecordsUpTo(ctx context.Context, state *kv.State, cursor *recordCursor, 
 		if err := state.AddRecord(record); err != nil {
 			return 0, err
 		}
-		if state.GetMemoryUsage() > kv.MaxMemoryUsage {
+		if state.GetDataSize() > kv.MaxMemoryUsage {
 			return 0, fmt.Errorf("the data needs more than %d bytes of memory, the limit of one shard: use more shards", kv.MaxMemoryUsage)
 		}
 	}

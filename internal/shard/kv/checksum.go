@@ -48,6 +48,11 @@ func (r *keyRecord) findCellClass() int {
 	return findSizeClass(len(r.encoded) + checksumSize)
 }
 
+// computeChecksumUsage returns the bytes by which cell exceeds the size class of r without checksums.
+func (r *keyRecord) computeChecksumUsage(cell reference) int64 {
+	return int64(cellSizes[cell.getClass()] - cellSizes[findSizeClass(len(r.encoded))])
+}
+
 // writeCell stores r and its checksums in memory. hash is that of r.encoded.
 func (r *keyRecord) writeCell(memory []byte, hash uint64) {
 	copy(memory, r.encoded)

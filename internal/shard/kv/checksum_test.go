@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func TestReadDetectsEveryBitFlipInARecord(t *testing.T) {
@@ -64,4 +66,29 @@ func TestRepeatedDebitDetectsEveryBitFlipInItsRequest(t *testing.T) {
 		require.Error(t, state.CheckIntegrity(), "bit %d", bit)
 		state.Close()
 	}
+}
+
+func TestDataSizeExcludesChecksums(t *testing.T) {
+	const keyCount = 2 * maxSmallValueSize
+	getRecordSize := func(state *State) int64 {
+		return state.GetDataSize() - state.keys.index.getMemoryUsage() - state.requests.index.getMemoryUsage() - state.GetExpiryMemoryUsage()
+	}
+	state := NewSeededState(1)
+	t.Cleanup(state.Close)
+	fillState(t, state, 0, keyCount, strings.Repeat("x", 100), time.Hour)
+	var expectedSize int64
+	for valueSize := range keyCount {
+		key, value := formatKey(valueSize), strings.Repeat("x", valueSize)
+		applyCommand(t, state, newSet(key, value, time.Hour))
+		applyCommand(t, state, newDebit(key, 1, "id"))
+		expectedSize += int64(cellSizes[findSizeClass(len(appendKeyRecord(nil, []byte(key), []byte(value), 1)))])
+		expectedSize += int64(len(appendRequest(nil, &request{change: -1})))
+	}
+	require.Equal(t, expectedSize, getRecordSize(state))
+	require.Equal(t, expectedSize, getRecordSize(restoreState(t, 2, takeSnapshot(state))))
+
+	state.AdvanceTime(raft.LogTime(365 * 24 * time.Hour))
+	finishMaintenance(state)
+	require.Zero(t, getRecordSize(state))
+	require.NoError(t, state.CheckIntegrity())
 }

@@ -28,6 +28,8 @@ type keyTable struct {
 	scratch  []byte
 	// isCorrupt is set by the first checksum mismatch.
 	isCorrupt bool
+	// checksumUsage is the part of getMemoryUsage that the checksums cause.
+	checksumUsage int64
 }
 
 // keyLookup is the result of a search. It is valid until the table changes.
@@ -100,6 +102,7 @@ func (t *keyTable) addCell(hash keyHash, class int) reference {
 func (t *keyTable) storeRecord(cell reference, record *keyRecord) {
 	summary := summarizeRecord(record)
 	record.writeCell(t.cells.getCell(cell), summary.hash)
+	t.checksumUsage += record.computeChecksumUsage(cell)
 	t.updateTotals(record, summary)
 }
 
@@ -123,6 +126,7 @@ func (t *keyTable) retireRecord(lookup *keyLookup) {
 	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
 	summary := summarizeRecord(&lookup.record)
 	t.verifyChecksum(lookup.cell, checksumSize, summary.hash)
+	t.checksumUsage -= lookup.record.computeChecksumUsage(lookup.cell)
 	t.updateTotals(&lookup.record, summary.negateTotals())
 }
 

@@ -157,6 +157,7 @@ func (p *replicaPair) checkInvariants(t *rapid.T) {
 }
 
 func checkContents(t testingT, expected *model, actual *State) {
+	defer func() { checkNoError(t, actual.CheckIntegrity()) }()
 	t.Helper()
 	checkEqual(t, "key count", len(expected.values), actual.CountKeys())
 	checkEqual(t, "request ID count", len(expected.requests), actual.CountRequestIDs())

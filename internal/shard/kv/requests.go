@@ -27,6 +27,8 @@ type requestTable struct {
 	live             totals
 	// isCorrupt is set by the first checksum mismatch.
 	isCorrupt bool
+	// checksumUsage is the part of getMemoryUsage that the checksums cause.
+	checksumUsage int64
 }
 
 // requestBlock holds the requests of queue from offset start.
@@ -91,6 +93,7 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 	}
 	copy(memory.data[start:], encoded)
 	putChecksum(memory.data[start+len(encoded):], xxhash.Sum64(encoded))
+	t.checksumUsage += checksumSize
 	t.index.insertEntry(newIndexEntry(t.computeHash(requestDigest(encoded)), target))
 
 	change := totals{count: 1, hash: computeRequestHash(encoded, expiry)}
@@ -204,6 +207,7 @@ func (t *requestTable) dequeueRequest(queue *requestQueue) indexEntry {
 	target := queue.getReference(queue.storedStart)
 	stored, encoded := t.readAt(target)
 	queue.storedStart = queue.storedStart.advanceOffset(len(encoded))
+	t.checksumUsage -= checksumSize
 	return newIndexEntry(t.computeHash(stored.digest), target)
 }
 

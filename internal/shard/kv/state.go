@@ -23,7 +23,7 @@ import (
 // NoTTL is the TTL of a key without expiry.
 const NoTTL time.Duration = -1
 
-// MaxMemoryUsage is the value of GetMemoryUsage from which the proposer must refuse commands
+// MaxMemoryUsage is the value of GetDataSize from which the proposer must refuse commands
 // that add data. Some gigabytes beyond it, the references in the index are exhausted.
 const MaxMemoryUsage = 8 << 30
 
@@ -131,6 +131,12 @@ func (s *State) CountRequestIDs() int { return s.requests.live.count }
 
 // GetMemoryUsage returns the bytes in records and indexes, in constant time. It differs between replicas.
 func (s *State) GetMemoryUsage() int64 { return s.keys.getMemoryUsage() + s.requests.getMemoryUsage() }
+
+// GetDataSize is GetMemoryUsage without the checksums. Limits on a shard's size apply to it, so that data
+// which fitted a limit in a release without checksums still fits.
+func (s *State) GetDataSize() int64 {
+	return s.GetMemoryUsage() - s.keys.checksumUsage - s.requests.checksumUsage
+}
 
 // GetNextExpiry returns a lower bound of the next key expiry that is later than the current log
 // time, or false if no key has an expiry time.

@@ -37,7 +37,7 @@ func (i *Import) AddChunk(chunk []byte) error {
 	if err := i.state.RestoreChunk(chunk); err != nil {
 		return err
 	}
-	if usage := i.state.GetMemoryUsage(); usage > kv.MaxMemoryUsage {
+	if usage := i.state.GetDataSize(); usage > kv.MaxMemoryUsage {
 		return fmt.Errorf("the data needs more than %d bytes of memory, the limit of one shard", kv.MaxMemoryUsage)
 	}
 	return i.file.writeChunk(i.store, i.metadata, chunk, false)

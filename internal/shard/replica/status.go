@@ -74,7 +74,7 @@ func (r *Replica) GetStatus() Status {
 		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex, IsLagging: core.IsLagging,
 		KnownCommitIndex: core.KnownCommit.Index, LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
 		ServingRemaining: r.core.GetServingRemaining(r.options.Clock.Now()),
-		KeyCount:         r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetMemoryUsage(),
+		KeyCount:         r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetDataSize(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(), IsSuperseded: r.core.IsDirectorySuperseded(),
