@@ -59,6 +59,10 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 	if !found || sender.Shard != n.node.self.Shard {
 		remote.InitRecordHash, remote.Settings.FounderHash = 0, 0
 	}
+	if channel == transport.ChannelHints && local.Origin == 0 && n.node.replica.GetRoute().Term == 0 {
+		// A sender without an origin would match, and its epochs would suspend the shards of a later init.
+		return nil
+	}
 	err := cmp.Or(remote.CheckOrigin(local), remote.Settings.CheckMatch(local.Settings))
 	if err == nil {
 		err = receive(peer, payload)
