@@ -125,6 +125,7 @@ func (c *call) finishCall(err error, complete func(w *worker, now time.Duration)
 
 func (c *call) handleError(err error, now time.Duration) {
 	w, req := c.driver.worker, &c.request
+	hasTimedOut := now-req.intendedTime >= w.options.getTimeout(req.op)
 	switch {
 	case errors.Is(err, ErrKeyMissing):
 		w.rejectAnswer(req, LostWrite, err.Error(), now)
@@ -132,10 +133,12 @@ func (c *call) handleError(err error, now time.Duration) {
 		w.rejectAnswer(req, WrongValue, err.Error(), now)
 	case errors.Is(err, errBacklogFull):
 		w.failRequest(req, FailureBacklog, now)
+	case c.ctx.Err() != nil && !hasTimedOut:
+		// The interrupt has ended the call, so it is no failure. The checker keeps a write as pending.
 	default:
 		req.isUncertain = req.op == opWrite && !errors.Is(err, ErrNotExecuted)
 		cause := FailureError
-		if now-req.intendedTime >= w.options.getTimeout(req.op) {
+		if hasTimedOut {
 			cause = FailureTimeout
 		} else if req.isUncertain {
 			cause = FailureNotResent

@@ -258,6 +258,23 @@ func TestStopCompletesChecksAndCancelAbandonsThem(t *testing.T) {
 	}
 }
 
+func TestCancelCountsNoPendingRequestAsFailed(t *testing.T) {
+	for _, command := range []string{"GET", "DEBIT"} {
+		runWithEachDriver(t, command, func(t *testing.T, driver Driver) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			options := newTestOptions(startMockCluster(t, 1, true, interceptOnce(command, 50, func(*mockCluster, mockRequest) []byte {
+				cancel()
+				return silentReply
+			})), driver)
+			options.Duration = 0
+			result, err := prepareAndRun(ctx, options)
+			require.ErrorIs(t, err, context.Canceled)
+			require.Zero(t, result.CountFailures(), "failures by cause: %v", result.FailureCounts)
+		})
+	}
+}
+
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	for expected, adjust := range map[string]func(*Options){
 		"read-rate NaN":    func(o *Options) { o.ReadRate = math.NaN() },
