@@ -140,11 +140,15 @@ func (c *cluster) requireSuccess(binary binaryPath, arguments ...string) {
 	require.NoError(c.t, err)
 }
 
-// transferLeaders retries, because another node can win the election on a loaded host.
+// transferLeaders requires that a transfer which the leader accepts succeeds. It retries only after
+// ErrNoTransferTarget, because a restarted target may not have acknowledged an append yet.
 func (c *cluster) transferLeaders(binary binaryPath, machine string) {
 	c.t.Helper()
 	testcluster.WaitUntil(c.t, func() error {
-		_, err := c.runCommand(binary, "transfer", "--all", "--to-machine", machine, "--timeout", "10s")
+		_, err := c.runCommand(binary, "transfer", "--all", "--to-machine", machine)
+		if err != nil {
+			require.ErrorContains(c.t, err, raft.ErrNoTransferTarget.Error())
+		}
 		return err
 	})
 }
