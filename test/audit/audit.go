@@ -283,6 +283,9 @@ func (a *audit) checkRecords() error {
 		shardReadCount := checkAccounts(record, a.report)
 		checkExclusions(record, a.report)
 		gap := checkResumption(record, a.loadSpan, a.scaleTimeout(a.resumeTimeoutCount), a.report)
+		if a.readMode == leaseReadMode {
+			checkLeaseResumption(record, a.loadSpan, a.scaleTimeout(a.resumeTimeoutCount), a.report)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		readCount, debitCount, longestGap = readCount+shardReadCount, debitCount+len(record.debits), max(longestGap, gap)

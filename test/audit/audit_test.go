@@ -1,16 +1,32 @@
 package main
 
-import "testing"
+import (
+	"os"
+	"testing"
+)
 
 // getShortOptions gives P5 a limit of 20 s, because a test may share two cores with many others.
+// TestTimeLimitOfResumption checks the promised limit.
 func getShortOptions(t *testing.T) options {
 	o := defaultOptions
 	o.tempDirectory, o.shardCount, o.readRate, o.writeRate, o.duration, o.resumeTimeoutCount = t.TempDir(), 3, 1500, 300, 0, 20
 	return o
 }
 
-func TestShortAuditPasses(t *testing.T) {
-	result, err := runAudit(t.Context(), getShortOptions(t), t.Logf)
+func TestShortAuditPasses(t *testing.T) { requireAuditPass(t, getShortOptions(t)) }
+
+func TestTimeLimitOfResumption(t *testing.T) {
+	if os.Getenv("LEASEKV_TEST_TIME_LIMITS") != "1" {
+		t.Skip("set LEASEKV_TEST_TIME_LIMITS=1 on an otherwise idle host")
+	}
+	o := getShortOptions(t)
+	o.resumeTimeoutCount = defaultOptions.resumeTimeoutCount
+	requireAuditPass(t, o)
+}
+
+func requireAuditPass(t *testing.T, o options) {
+	t.Helper()
+	result, err := runAudit(t.Context(), o, t.Logf)
 	if err != nil || !result.hasPassed() {
 		t.Fatalf("expected a pass, actual error %v and\n%v", err, result)
 	}

@@ -189,6 +189,18 @@ func checkResumption(record *shardRecord, load span, limit time.Duration, result
 	return checkGaps(record, "no read was answered", readTimes, load, limit, result)
 }
 
+// checkLeaseResumption applies limit to lease reads, because quorum reads would hide a leader that gets no lease.
+// Within record.moveSpan the leader may have no probe, so debits count too.
+func checkLeaseResumption(record *shardRecord, load span, limit time.Duration, result *report) {
+	answerTimes := slices.Clone(record.leaseReadTimes)
+	for _, d := range record.debits {
+		if record.moveSpan.start <= d.end && d.end <= record.moveSpan.end {
+			answerTimes = append(answerTimes, d.end)
+		}
+	}
+	checkGaps(record, "no lease read was answered", answerTimes, load, limit, result)
+}
+
 func checkGaps(record *shardRecord, description string, answerTimes []instant, load span, limit time.Duration, result *report) (longestGap time.Duration) {
 	excused := slices.Concat(record.outages, []span{{load.end, load.end}})
 	for _, answerTime := range answerTimes {

@@ -59,6 +59,26 @@ func TestChecksReportEachViolation(t *testing.T) {
 	}
 }
 
+func TestOnlyLeaseReadsCountAsLeaseResumption(t *testing.T) {
+	for name, test := range map[string]struct {
+		leaseReadTimes []instant
+		moveSpan       span
+		outages        []span
+		expected       []promise
+	}{
+		"lease reads resume":       {leaseReadTimes: []instant{32, 72}},
+		"only quorum reads resume": {leaseReadTimes: []instant{32}, expected: []promise{promiseResumption}},
+		"outage":                   {leaseReadTimes: []instant{32}, outages: []span{{40, 70}}},
+		"debits during a move":     {leaseReadTimes: []instant{32}, moveSpan: span{40, 80}},
+		"no debit during a move":   {leaseReadTimes: []instant{32}, moveSpan: span{40, 65}, expected: []promise{promiseResumption}},
+	} {
+		record, result := newValidRecord(), newReport()
+		record.leaseReadTimes, record.moveSpan, record.outages = test.leaseReadTimes, test.moveSpan, test.outages
+		checkLeaseResumption(record, span{0, 100}, 40, result)
+		assertViolations(t, name, test.expected, result)
+	}
+}
+
 func assertViolations(t *testing.T, name string, expected []promise, result *report) {
 	t.Helper()
 	actual := slices.DeleteFunc(slices.Clone(allPromises), func(p promise) bool { return result.verdicts[p].violationCount == 0 })

@@ -92,6 +92,7 @@ func (a *audit) runReader(ctx context.Context, record *shardRecord, w *worker) {
 func (a *audit) runProbe(ctx context.Context, record *shardRecord, member memberStatus) error {
 	client := redis.NewClient(a.cluster.getNodeOptions(member.Address))
 	defer client.Close()
+	previousCount := int64(math.MaxInt64)
 	for wasAnswered := false; ; {
 		start := getInstant()
 		isAnswered := a.readAccounts(ctx, client, member.ID, record, []int32{0})
@@ -99,9 +100,23 @@ func (a *audit) runProbe(ctx context.Context, record *shardRecord, member member
 			a.clients.Go(func() error { return a.debitAtNode(context.WithoutCancel(ctx), client, record) })
 		}
 		// INFO follows the answer, so that a read which waited for an election counts too.
-		if isAnswered && strings.Contains(client.Info(ctx, "replication").Val(), "raft_role:leader\r") {
+		var info map[string]map[string]string
+		if isAnswered {
+			info = client.InfoMap(ctx, "replication", "stats").Val()
+		}
+		leaseReadCount, err := strconv.ParseInt(info["Stats"]["lease_reads"], 10, 64)
+		followsLeaseRead := leaseReadCount > previousCount
+		if previousCount = leaseReadCount; err != nil {
+			previousCount = math.MaxInt64
+		}
+		if info["Replication"]["raft_role"] == "leader" {
 			read := leaderRead{span{start, getInstant()}, member.ID}
-			record.updateLocked(func() { record.leaderReads = append(record.leaderReads, read) })
+			record.updateLocked(func() {
+				record.leaderReads = append(record.leaderReads, read)
+				if followsLeaseRead {
+					record.leaseReadTimes = append(record.leaseReadTimes, read.end)
+				}
+			})
 		}
 		interval := a.scaleTimeout(0.02)
 		if wasAnswered = isAnswered; isAnswered {

@@ -71,6 +71,7 @@ func takeBackup(g *group) {
 
 // replaceMachine moves all nodes of one machine to a new one. As documented, an interrupted move is run again.
 func replaceMachine(g *group) {
+	start := getInstant()
 	move := []string{"member", "move", "--from", g.oldMachine, g.newMachine, "--parallel", "32", "--timeout", settleTimeout.String()}
 	if g.listenHost != "" {
 		move = append(move, "--listen-host", g.listenHost)
@@ -82,6 +83,9 @@ func replaceMachine(g *group) {
 	}
 	if g.err == nil {
 		g.err = g.refreshStatus(g.ctx)
+	}
+	for _, record := range g.records {
+		record.moveSpan = span{start, getInstant()}
 	}
 	g.checkMembers(func(shard shardStatus, member memberStatus) bool {
 		return member.Machine != g.oldMachine && len(shard.Members) == replicaCount

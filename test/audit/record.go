@@ -89,6 +89,10 @@ type shardRecord struct {
 	exclusions  []exclusion
 	// outages are the periods without a connected majority, which P5 does not count.
 	outages []span
+	// leaseReadTimes are the ends of the leaderReads whose node's counter lease_reads had risen since its previous probe.
+	leaseReadTimes []instant
+	// moveSpan is the period in which a new member can lead before it is probed.
+	moveSpan span
 	// finalRead follows the last debit; restoredRead is the state of the backup, with the backup's span.
 	finalRead, restoredRead *readBatch
 }
@@ -115,6 +119,10 @@ func (r *shardRecord) writeFile(directory string) error {
 	}
 	for _, read := range r.leaderReads {
 		fmt.Fprintf(output, "leader-read %d %d node=%d\n", read.start, read.end, read.node)
+	}
+	fmt.Fprintf(output, "move %d %d\n", r.moveSpan.start, r.moveSpan.end)
+	for _, readTime := range r.leaseReadTimes {
+		fmt.Fprintf(output, "lease-read %d\n", readTime)
 	}
 	return errors.Join(output.Close(), file.Close())
 }

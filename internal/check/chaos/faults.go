@@ -22,6 +22,7 @@ type faultKind struct {
 	description            string
 	begin, end             nodeAction // end may be nil
 	isOutage, replacesDisk bool
+	loopLag                time.Duration
 }
 
 // markOutage states that the fault may leave no connected majority.
@@ -118,8 +119,10 @@ func reorderFrames(jitter time.Duration, loss float64) faultKind {
 }
 
 func lagLoop(lag time.Duration) faultKind {
-	return newSettingsFault(fmt.Sprintf("loop lag of %v", lag), injector.LagLoop(lag), injector.LagLoop(0),
+	kind := newSettingsFault(fmt.Sprintf("loop lag of %v", lag), injector.LagLoop(lag), injector.LagLoop(0),
 		func(counters faultapi.Counters) uint64 { return counters.LaggedIterations })
+	kind.loopLag = lag
+	return kind
 }
 
 func getClockOffsets(counters faultapi.Counters) [2]time.Duration {

@@ -30,7 +30,7 @@ const (
 
 // prober reads a sampled key from one node and follows no redirect. It sends without waiting for
 // replies: a paused leader's answer is provably stale only if the read was sent after the new
-// leader's write, and so during the pause. INFO follows each GET, for the roleTracker.
+// leader's write, and so during the pause. INFO follows each GET, for the roleTracker and the counter lease_reads.
 type prober struct {
 	*shardWorkload
 	node topology.Node
@@ -91,7 +91,7 @@ func (p *prober) sendProbes(ctx context.Context, socket net.Conn, pending chan<-
 		operation := history.Operation{Command: history.Get, Key: p.getRegister(), Node: p.node.ID, IsReadOnly: p.isReadOnly}
 		operation.Start = p.session.readClock()
 		pending <- operation
-		requests = resp.AppendCommand(resp.AppendCommand(requests, "GET", operation.Key), "INFO", "replication")
+		requests = resp.AppendCommand(resp.AppendCommand(requests, "GET", operation.Key), "INFO", "replication", "stats")
 		if _, err := socket.Write(requests); err != nil {
 			return
 		}
@@ -140,6 +140,7 @@ func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operatio
 	}
 	roles := roleTracker{recordOperation: func(operation history.Operation) { p.recorder.Record(p.shard, operation) }}
 	defer roles.flushAnswers()
+	var previousCount string
 	for reply, now, isOpen := readReply(); isOpen; reply, now, isOpen = readReply() {
 		operation, isPending := <-pending
 		if !isPending {
@@ -148,6 +149,9 @@ func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operatio
 		operation.End = max(now, operation.Start)
 		decodeReply(&operation, reply)
 		info, _, hasInfo := readReply()
+		count := findLeaseReadCount(info.Bytes)
+		operation.FollowsLeaseRead = previousCount != "" && count != "" && count != previousCount
+		previousCount = count
 		if operation.Outcome == history.Answered {
 			if p.isReadOnly {
 				p.readOnlyAnswers.Store(p.node.ID, operation.Start)
@@ -157,6 +161,13 @@ func (p *prober) receiveReplies(socket net.Conn, pending <-chan history.Operatio
 		}
 		roles.addProbe(operation, hasInfo && bytes.Contains(info.Bytes, []byte("raft_role:leader\r")))
 	}
+}
+
+// findLeaseReadCount returns the value of lease_reads in a reply to INFO, or "" if it is missing.
+func findLeaseReadCount(info []byte) string {
+	_, suffix, _ := bytes.Cut(info, []byte("\nlease_reads:"))
+	count, _, _ := bytes.Cut(suffix, []byte("\r"))
+	return string(count)
 }
 
 // checkReadOnlyAnswer returns an error unless node has answered a READONLY probe that was sent after start.

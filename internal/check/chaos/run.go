@@ -148,6 +148,7 @@ func newSession(name string, cluster *topology.Cluster, options Options) *sessio
 		run: history.Run{Scenario: name, Seed: options.Seed, ElectionTimeout: cluster.Timing.ElectionTimeout, HasReadOnlyProbes: true},
 	}
 	s.run.HasQuorumProbes = cluster.GetReadMode() != topology.ReadModeLease
+	s.run.HasLeaseReadCounts = cluster.GetReadMode() != topology.ReadModeQuorum
 	s.run.Shards = make([]history.Shard, cluster.ShardCount)
 	for _, node := range cluster.Nodes {
 		shard := &s.run.Shards[node.Shard]

@@ -174,7 +174,7 @@ func (s *script) waitUntilHealthy(shard int) {
 // beginFault injects a fault and waits until it has been observed on every node.
 func (s *script) beginFault(kind faultKind, nodes ...topology.Node) *activeFault {
 	record := history.Fault{Description: kind.description, Nodes: injector.GetNodeIDs(nodes), IsOutage: kind.isOutage, ReplacesDisk: kind.replacesDisk}
-	record.Shards = listNodeShards(nodes)
+	record.Shards, record.LoopLag = listNodeShards(nodes), kind.loopLag
 	current := &activeFault{record: record, end: func(ctx context.Context) error {
 		if kind.end == nil {
 			return nil

@@ -78,6 +78,13 @@ func (s *sample) removeReads(span Span) {
 	s.operations = slices.DeleteFunc(s.operations, func(operation Operation) bool { return operation.Command == Get && span.Contains(operation.End) })
 }
 
+func (s *sample) markLeaseReadsOutside(span Span) {
+	s.HasLeaseReadCounts = true
+	for index, operation := range s.operations {
+		s.operations[index].FollowsLeaseRead = operation.isLeaderAnswer() && !span.Contains(operation.End)
+	}
+}
+
 func (s *sample) saveHistory(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	recorder, err := NewRecorder(directory, 1)
@@ -208,7 +215,30 @@ func TestCheckAttributesEachAnomalyOfARun(t *testing.T) {
 			addFault(s, Fault{Span: newSpan(2, 6), IsOutage: true})
 		}, failures{P5: Violated}},
 		"gap with a majority": {func(s *sample) { s.removeReads(newSpan(2, 6)); addFault(s, Fault{Span: newSpan(2, 6)}) }, failures{P5: Violated}},
-		"wiped node answers":  {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(2, 3), P6, 0, 1}} }, failures{P6: Violated}},
+		"gap across changing faults of a minority": {func(s *sample) {
+			s.removeReads(newSpan(2, 6))
+			addFault(s, Fault{Span: newSpan(2, 3.5)})
+			addFault(s, Fault{Span: newSpan(4.5, 6)})
+		}, failures{P5: Violated}},
+		"quorum reads for 1.8 s": {func(s *sample) { s.markLeaseReadsOutside(newSpan(2, 3.8)) }, failures{}},
+		"quorum reads for 2.1 s": {func(s *sample) { s.markLeaseReadsOutside(newSpan(2, 4.1)) }, failures{P5: Violated}},
+		"quorum reads under a lag of 0.03 E": {func(s *sample) {
+			s.markLeaseReadsOutside(newSpan(2, 6))
+			addFault(s, Fault{Span: newSpan(2, 6), LoopLag: 30 * time.Millisecond})
+		}, failures{P5: Violated}},
+		"quorum reads under a lag of 0.3 E": {func(s *sample) {
+			s.markLeaseReadsOutside(newSpan(2, 6))
+			addFault(s, Fault{Span: newSpan(2, 6), LoopLag: 300 * time.Millisecond})
+		}, failures{}},
+		"quorum probes before the first lease read": {func(s *sample) {
+			s.HasQuorumProbes, s.Shards[0].ServingIntervals[0].Span = true, newSpan(1, 10)
+			s.markLeaseReadsOutside(newSpan(0, 1))
+		}, failures{}},
+		"quorum probes during unrecorded lease reads": {func(s *sample) {
+			s.HasQuorumProbes, s.Shards[0].ServingIntervals[0].Span = true, newSpan(1, 9.4)
+			s.markLeaseReadsOutside(newSpan(0, 1))
+		}, failures{P3: Inconclusive}},
+		"wiped node answers": {func(s *sample) { s.Exclusions = []Exclusion{{newSpan(2, 3), P6, 0, 1}} }, failures{P6: Violated}},
 		"loss after a wipe": {
 			func(s *sample) {
 				addViolation(bench.LostWrite)(s)

@@ -28,6 +28,8 @@ type Run struct {
 	HasReadOnlyProbes bool `json:"has_read_only_probes"`
 	// HasQuorumProbes means that a leader confirms every probe with a majority, because probes time no lease.
 	HasQuorumProbes bool `json:"has_quorum_probes"`
+	// HasLeaseReadCounts means that the read mode uses leases, and that probes set FollowsLeaseRead.
+	HasLeaseReadCounts bool `json:"has_lease_read_counts"`
 	// HasServingIntervals is false for nodes on other hosts, and for quorum reads.
 	HasServingIntervals bool          `json:"has_serving_intervals"`
 	Faults              []Fault       `json:"faults"`
@@ -84,6 +86,8 @@ type Fault struct {
 	TookEffect bool `json:"took_effect"`
 	// IsOutage means that the shards may have no connected majority, so P5 does not apply.
 	IsOutage bool `json:"is_outage,omitzero"`
+	// LoopLag is the delay of each iteration of the nodes' event loops.
+	LoopLag time.Duration `json:"loop_lag_ns,omitzero"`
 	// ReplacesDisk means that the nodes return with an empty, old or damaged directory.
 	ReplacesDisk bool `json:"replaces_disk,omitzero"`
 }
@@ -168,6 +172,8 @@ type Operation struct {
 	IsReadOnly bool `json:"is_read_only,omitzero"`
 	// IsFromFollower marks the answer to a probe from a node that did not lead, and so used no lease.
 	IsFromFollower bool `json:"is_from_follower,omitzero"`
+	// FollowsLeaseRead marks a probe whose node's counter lease_reads has risen since the connection's previous probe.
+	FollowsLeaseRead bool `json:"follows_lease_read,omitzero"`
 	// IsFinal marks a read after all faults have ended.
 	IsFinal bool `json:"is_final,omitzero"`
 

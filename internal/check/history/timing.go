@@ -33,6 +33,7 @@ func (c *shardChecker) checkServingIntervals() {
 // A leader's answer outside its intervals is valid only if a majority confirmed it after it arrived.
 // That is impossible while another node holds the lease. And a confirmation within half an election
 // timeout renews the lease, so the next read is covered unless the node loses its term first.
+// A quorum probe needs an interval only if its node has counted lease reads of other connections.
 func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 	const maxUncoveredCount = 4
 	type sequence struct {
@@ -58,8 +59,8 @@ func (c *shardChecker) checkIntervalCoverage(intervals []ServingInterval) {
 			return
 		}
 		previous := uncovered[probe.Node]
-		if c.report.Run.HasQuorumProbes && len(intervals) > 0 {
-			continue // Only the reads of other connections begin an interval.
+		if c.report.Run.HasQuorumProbes && len(intervals) > 0 && !probe.FollowsLeaseRead {
+			continue
 		}
 		if probe.Start < previous.end || probe.GetDuration() > c.report.Run.ElectionTimeout/2 {
 			continue
@@ -99,13 +100,13 @@ func (c *shardChecker) checkExclusions() {
 	}
 }
 
-// checkReadGaps checks P5, and returns the longest time between two answers of a leader. The answers
-// of followers do not count, because they would hide a shard that elects no leader.
+// checkReadGaps checks P5, and returns the longest time between two answers of a leader that serves lease reads.
+// Followers would hide a shard that elects no leader, and quorum reads a leader that gets no lease.
 func (c *shardChecker) checkReadGaps() (longest Span) {
 	run := c.report.Run
 	answerTimes := []time.Duration{0, run.Duration}
 	for index := range c.operations {
-		if read := &c.operations[index]; read.isLeaderAnswer() && read.End < run.Duration {
+		if read := &c.operations[index]; read.isLeaderAnswer() && (read.FollowsLeaseRead || !c.expectsLeaseReads(read.End)) && read.End < run.Duration {
 			answerTimes = append(answerTimes, read.End)
 		}
 	}
@@ -122,24 +123,35 @@ func (c *shardChecker) checkReadGaps() (longest Span) {
 	return longest
 }
 
-// checkLongGap divides gap wherever a fault starts or ends. Outside an outage a majority is
+// expectsLeaseReads is false if a leader's quorum read at instant counts for P5. P5 assumes round trips
+// far shorter than the election timeout, which excludes a LoopLag of more than a tenth of it.
+func (c *shardChecker) expectsLeaseReads(instant time.Duration) bool {
+	run := c.report.Run
+	return run.HasLeaseReadCounts && !slices.ContainsFunc(run.Faults, func(fault Fault) bool {
+		return fault.LoopLag > run.ElectionTimeout/10 && fault.Contains(instant) && fault.affectsShard(c.shard)
+	})
+}
+
+// checkLongGap divides gap wherever an outage starts or ends. Outside an outage a majority is
 // connected, so no part may exceed two election timeouts.
 func (c *shardChecker) checkLongGap(gap Span) {
 	run := c.report.Run
-	faults := slices.DeleteFunc(slices.Clone(run.Faults), func(fault Fault) bool { return !fault.affectsShard(c.shard) })
+	outages := slices.DeleteFunc(slices.Clone(run.Faults), func(fault Fault) bool { return !fault.IsOutage || !fault.affectsShard(c.shard) })
+	readKind := "read"
+	if run.HasLeaseReadCounts {
+		readKind = "lease read"
+	}
 	boundaries := []time.Duration{gap.Start, gap.End}
-	for _, fault := range faults {
-		boundaries = append(boundaries, fault.Start, fault.End)
+	for _, outage := range outages {
+		boundaries = append(boundaries, outage.Start, outage.End)
 	}
 	boundaries = slices.DeleteFunc(boundaries, func(instant time.Duration) bool { return !gap.Contains(instant) })
 	slices.Sort(boundaries)
 	for index, end := range boundaries[1:] {
 		part := Span{boundaries[index], end}
-		isOutage := slices.ContainsFunc(faults, func(fault Fault) bool {
-			return fault.IsOutage && fault.Contains(part.Start) && fault.Contains(part.End)
-		})
+		isOutage := slices.ContainsFunc(outages, func(outage Fault) bool { return outage.Contains(part.Start) && outage.Contains(part.End) })
 		if !isOutage && part.GetDuration() > 2*run.ElectionTimeout {
-			c.addFinding(P5, Violated, part.Start, "a majority was connected, but no leader answered a read for %s", formatDuration(part.GetDuration()))
+			c.addFinding(P5, Violated, part.Start, "a majority was connected, but no leader answered a %s for %s", readKind, formatDuration(part.GetDuration()))
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (f Finding) String() string {
 	return fmt.Sprintf("shard %d at %s: %s", f.Shard, formatTime(f.Time), f.Detail)
 }
 
-// Gap is a span in which no leader of a shard answered a probe.
+// Gap is a span in which no leader of a shard answered a probe that counts for P5.
 type Gap struct {
 	Span
 	Shard int
