@@ -15,6 +15,8 @@ The upgrade test repeats a transfer only if the leader refused to start it for l
 **Limits.** While the audit replaces a machine, a new member can lead before it is probed, so debits count too. During a loop lag above
 0.1 E, which breaks P5's condition on round trips, a leader's quorum reads count. Without that rule, `fast` with a lag of 300 ms had
 no lease read for 2.2 s (`f1-lag-all`, read mode `lease`), 3.6 s (the same, `client-lease`) and 3.1 s (`f1-handover`, `client-lease`).
+On a loaded host the first counted lease read follows a leader's first answer by up to 0.35 s, so among the chaos package's tests only
+`TestTimeLimitOfLeaseReads` requires it. `leasekv chaos` always does.
 
 **Rejected.** Probes that send `CLIENT LEASE ON` keep no timer, so they could read stale values in `unbounded-freeze`, and would hide a
 Go client that never regains its lease.

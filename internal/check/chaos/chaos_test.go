@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,8 @@ func newTestOptions(t *testing.T) Options {
 		ShardCount: 1, ReplicaCount: 5, Profile: topology.ProfileFast, TrialCount: 2, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
 		// The probes keep no timer, so only this mode lets them test the leader's lease.
 		ReadMode: topology.ReadModeLease,
+		// A loaded host delays the first lease read. TestTimeLimitOfLeaseReads requires it.
+		acceptsQuorumReads: true,
 	}
 }
 
@@ -66,6 +69,23 @@ func TestScenariosKeepThePromises(t *testing.T) {
 				t.Errorf("expected faults and no failure, actual %d faults and error %v", len(report.Run.Faults), err)
 			}
 		})
+	}
+}
+
+func TestTimeLimitOfLeaseReads(t *testing.T) {
+	if os.Getenv("LEASEKV_TEST_TIME_LIMITS") != "1" {
+		t.Skip("set LEASEKV_TEST_TIME_LIMITS=1 on an otherwise idle host")
+	}
+	for _, readMode := range []string{topology.ReadModeLease, topology.ReadModeClientLease} {
+		for _, name := range []string{"f2-both", "f3-machine", "kill-minority", "kill-all"} {
+			t.Run(readMode+"/"+name, func(t *testing.T) {
+				options := newTestOptions(t)
+				options.ReadMode, options.acceptsQuorumReads = readMode, false
+				report := runAndCheck(t, name, options)
+				require.True(t, report.Run.HasLeaseReadCounts)
+				checkStatus(t, report, history.Passed, history.P3, history.P5)
+			})
+		}
 	}
 }
 

@@ -39,6 +39,8 @@ type Options struct {
 	finalReadTimeout time.Duration
 	// shardDialInterval replaces defaultShardDialInterval in a test with few shards.
 	shardDialInterval time.Duration
+	// acceptsQuorumReads lets any answer of a leader count for P5, for tests on a loaded host.
+	acceptsQuorumReads bool
 
 	// The remaining fields describe the cluster that RunScenario starts.
 
@@ -148,7 +150,7 @@ func newSession(name string, cluster *topology.Cluster, options Options) *sessio
 		run: history.Run{Scenario: name, Seed: options.Seed, ElectionTimeout: cluster.Timing.ElectionTimeout, HasReadOnlyProbes: true},
 	}
 	s.run.HasQuorumProbes = cluster.GetReadMode() != topology.ReadModeLease
-	s.run.HasLeaseReadCounts = cluster.GetReadMode() != topology.ReadModeQuorum
+	s.run.HasLeaseReadCounts = cluster.GetReadMode() != topology.ReadModeQuorum && !options.acceptsQuorumReads
 	s.run.Shards = make([]history.Shard, cluster.ShardCount)
 	for _, node := range cluster.Nodes {
 		shard := &s.run.Shards[node.Shard]
