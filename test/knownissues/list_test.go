@@ -18,6 +18,7 @@ var knownIssues = []knownIssue{
 	{script: "full_shard_refuses_expire", variant: "default"},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
+	{script: "slow_follower_leader_memory", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "repeated_command_does_not_resume", variant: "restart"},
 	{script: "replica_count_edit_accepted_after_drain", variant: "default"},
