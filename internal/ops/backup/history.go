@@ -18,10 +18,19 @@ func (m *Member) hasLog() bool { return m.Inventory.Status.LastIndex > 0 }
 
 func (m *Member) getLogEpoch() raft.Epoch { return m.Inventory.LastTerm.GetEpoch() }
 
-// checkOriginSupport returns an error if one of members cannot store origin, which the other shards have.
+// checkOriginSupport returns an error if one of members cannot store origin, which the other shards have, or has another one.
+// After its fence, such a node would gossip the epochs and layouts of its previous cluster under origin.
 func checkOriginSupport(members []Member, origin raft.HistoryID) error {
 	if outdated := filterMembers(members, func(member *Member) bool { return member.Inventory.Status.History == nil }); origin != 0 && len(outdated) > 0 {
 		return fmt.Errorf("nodes %s cannot store the cluster's origin ID: run a newer release of leasekv on them", formatIDs(outdated))
+	}
+	foreign := filterMembers(members, func(member *Member) bool {
+		actual := member.getHistory().Origin
+		return member.Inventory.Status.Term > 0 && actual != 0 && actual != origin
+	})
+	if origin != 0 && len(foreign) > 0 {
+		return fmt.Errorf("nodes %s run on directories of another init or restore, without the cluster's origin ID %v: "+
+			"start them on empty directories", formatIDs(foreign), origin)
 	}
 	return nil
 }
