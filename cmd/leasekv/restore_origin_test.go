@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 func TestRestoreRefusesANodeOfAnotherOriginUntilItIsEmptied(t *testing.T) {
@@ -25,6 +26,13 @@ func TestRestoreRefusesANodeOfAnotherOriginUntilItIsEmptied(t *testing.T) {
 	machine := d.startMachine("c")
 	output := testcluster.RequireFailure(t, "restore", "--config", d.clusterFile, "--input", fixtureBackup)
 	testcluster.RequireSubstrings(t, output, "directories of another init or restore", "start them on empty directories")
+	// The command of an earlier release sends the fence without that check.
+	nodes := d.client.GetCluster().GetShardNodes(0)
+	request := replica.FenceRequest{
+		Epoch: 1, RequiresNoData: true,
+		DirectoryID: getStatus(t, d.client, nodes[2]).Replica.DirectoryID, History: *getStatus(t, d.client, nodes[0]).Replica.History,
+	}
+	require.ErrorContains(t, d.client.FenceEpoch(t.Context(), nodes[2], request), "another init or restore")
 	for _, node := range d.client.GetCluster().Nodes {
 		require.Zero(t, getStatus(t, d.client, node).Replica.Epoch, "node %d must not be fenced", node.ID)
 	}

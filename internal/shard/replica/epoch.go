@@ -53,7 +53,7 @@ func (r *Replica) applyFence(request FenceRequest) error {
 	}
 	if local := r.GetHistory(); request.History == (raft.History{}) {
 		request.History = raft.History{Origin: local.Origin, InitRecordHash: local.InitRecordHash}
-	} else if err := request.History.CheckOrigin(local); err != nil && !request.RequiresNoData && r.core.GetLastPosition().Index > 0 {
+	} else if err := request.History.CheckOrigin(local); err != nil && !r.canReplaceOrigin(request) {
 		return err
 	}
 	if err := r.core.FenceEpoch(request.Epoch, request.History, request.Observed.PromiseDuration); err != nil {
@@ -61,6 +61,14 @@ func (r *Replica) applyFence(request FenceRequest) error {
 	}
 	r.endReceive()
 	return nil
+}
+
+// canReplaceOrigin is false for a node that has run with an origin, because it would gossip that cluster's epochs under the new one.
+func (r *Replica) canReplaceOrigin(request FenceRequest) bool {
+	if r.GetHistory().Origin != 0 && !r.core.IsEmpty() && request.History.Origin != 0 {
+		return false
+	}
+	return request.RequiresNoData || r.core.GetLastPosition().Index == 0
 }
 
 // StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
