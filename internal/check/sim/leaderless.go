@@ -91,11 +91,14 @@ func (c *cluster) checkDegradedReads() {
 	c.partitionSide(survivors, never)
 	answeredCount := 0
 	for _, n := range drawPermutation(c.random, survivors) {
-		// A node learns from its next message that its cut has ended.
-		c.runUntil(c.settings.RequestTimeout, func() bool { return !slices.Contains(degraded, n) || !n.process.replica.GetRoute().IsIsolated })
-		isDecided, isAnswered := false, false
-		c.sendRead(&read{node: n, acceptsAnyNode: true, onReply: func(_ modelState, err error) { isDecided, isAnswered = true, err == nil }})
-		if c.runUntil(c.settings.RequestTimeout, func() bool { return isDecided }); isAnswered {
+		// A node learns from its next response that its cut has ended, and may notice the cut only just before.
+		isIsolated := func() bool { return slices.Contains(degraded, n) && n.process.replica.GetRoute().IsIsolated }
+		isAnswered := !isIsolated() && c.tryReadOnNode(n)
+		if !isAnswered && isIsolated() {
+			c.runUntil(c.settings.RequestTimeout, func() bool { return !isIsolated() })
+			isAnswered = c.tryReadOnNode(n)
+		}
+		if isAnswered {
 			answeredCount++
 		} else if n.process.replica.CanReadWithoutLeader() {
 			c.reportViolation(CheckLiveness, "%v, one of %v, answered no read without a leader:%s", n, survivors, c.describeNodes())
@@ -105,6 +108,13 @@ func (c *cluster) checkDegradedReads() {
 		c.reportViolation(CheckLiveness, "none of %v can read without a leader:%s", survivors, c.describeNodes())
 	}
 	c.checkConvergence()
+}
+
+func (c *cluster) tryReadOnNode(n *node) (isAnswered bool) {
+	isDecided := false
+	c.sendRead(&read{node: n, acceptsAnyNode: true, onReply: func(_ modelState, err error) { isDecided, isAnswered = true, err == nil }})
+	c.runUntil(c.settings.RequestTimeout, func() bool { return isDecided })
+	return isAnswered
 }
 
 // computeLeaderlessReadTimeout allows two round trips each for the query in progress and for the read's own. The
