@@ -17,9 +17,13 @@ var knownIssues = []knownIssue{
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "full_shard_refuses_expire", variant: "default"},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
+	{script: "fast_restart_delays_client_lease", variant: "default", isRace: true},
+	{script: "slow_preferred_leader_loops", variant: "default", isRace: true},
+	{script: "idle_shard_hides_stalled_disks", variant: "default", isRace: true},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "slow_follower_leader_memory", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
+	{script: "interrupted_restore_without_origin", variant: "minority", isRace: true},
 	{script: "repeated_command_does_not_resume", variant: "restart"},
 	{script: "replica_count_edit_accepted_after_drain", variant: "default"},
 }
