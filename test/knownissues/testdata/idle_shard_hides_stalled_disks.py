@@ -14,7 +14,7 @@ def run_scenario(trial: Trial) -> str:
     cluster.initialize_nodes()
     cluster.require_reply("OK", "SET", "card", "100")
     time.sleep(2)
-    cluster.run_command("fault", "disk", "--delay=1h", "--node=2,3")
+    cluster.run_command("fault", "disk", "--delay=1m", "--node=2,3")
     if trial.is_control:
         cluster.execute_on_node(1, "SET", "card", "40")
     time.sleep(4)
