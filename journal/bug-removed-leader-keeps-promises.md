@@ -9,3 +9,5 @@
 **Tests.** `TestResignedOrRemovedLeaderReleasesItsPromises`. On real processes, writes resumed after 9.9 s.
 
 **Cost.** None.
+
+The case no longer reaches its trigger, because a change of voters first requires the remaining majority to sync a new entry.

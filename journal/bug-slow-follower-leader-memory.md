@@ -6,5 +6,5 @@ Found by a model tester.
 - **Cause.** It kept 32 MiB plus twice the snapshot, and the default `GOGC` doubled that.
 - **Fix.** It keeps the larger of the two, not their sum. After each collection, a node limits the growth of its heap to 32 MiB, or 10% if that is more.
 - **Tests.** `TestGCPercentFollowsLiveHeap`.
-- **Result.** On real processes, from 121 to 345 MiB. One later run on a saturated host went from 125 to 425 MiB, 4 MiB beyond the limit of the case, so it remains a known issue.
+- **Result.** On real processes, from 121 to 345 MiB. Two later runs on a saturated host reached 425 and 484 MiB, beyond the limit of the case, so it remains a known issue.
 - **Cost and limits.** More collections while the live heap exceeds 32 MiB. Setting `GOGC` turns the adjustment off.
