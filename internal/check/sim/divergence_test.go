@@ -77,3 +77,16 @@ func TestShardWithoutAMajorityOfHashesServesNothingAndKeepsItsData(t *testing.T)
 		})
 	}
 }
+
+// The writes share an entry, and only the last one uses the corrupt record.
+func TestRepliesBeforeCorruptionInOneEntryAreChecked(t *testing.T) {
+	runDivergence(t, func(*settings) {}, func(d *divergence) {
+		d.beginCorruption(d.leader)
+		value, _ := d.leader.process.replica.GetState().GetValue([]byte("x"))
+		d.flipRandomBit(value)
+		for _, key := range []string{"y", "counter", "x"} {
+			d.sendToLeader(newSetCommand(key, []byte("1000000000000")))
+		}
+		d.runWhileCorrupted(d.scaleTimeout(0.15), nil)
+	})
+}

@@ -36,12 +36,15 @@ func (r *Replica) applyCommitted() {
 			onResult = r.completeOldestWrite
 			r.prepareOldestWrite()
 		}
-		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) || r.checkMemoryFailure(r.state.CheckIntegrity()) {
+		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
 			return
 		}
-		size += kv.WeighCopy(r.state.GetCopiedSize() - copiedSize)
-		r.core.MarkApplied()
-		r.recordHash(&entry)
+		if !r.checkMemoryFailure(r.state.CheckIntegrity()) {
+			size += kv.WeighCopy(r.state.GetCopiedSize() - copiedSize)
+			r.core.MarkApplied()
+			r.recordHash(&entry)
+		}
+		// The commands before one that found a corrupt record have been answered.
 		if r.options.OnApply != nil {
 			r.options.OnApply(new(entry))
 		}
