@@ -4,8 +4,8 @@
 
 **Cause.** The only series was a gauge of the leader's current view.
 
-**Fix.** The leader counts the event `state-diverged`, and the alert also fires on its increase. A node with a conflicting history sets the gauge for itself. A diverged leader still loses its counter when it exits.
+**Fix.** The leader counts the event `state-diverged`, and the alert also fires on its increase. A node with a conflicting history sets the gauge for itself. A diverged leader exits with its counter, so a node that starts with divergence as its stored recovery cause counts the event again. The alert also fires if that count is positive after a restart, which covers a second divergence of one node.
 
-**Tests.** `alerts_test.yml`. The case passes on real processes.
+**Tests.** `alerts_test.yml` and `TestDivergedNodeRebuildsItself`. The case passes on real processes.
 
 **Cost.** None.

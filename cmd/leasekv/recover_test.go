@@ -155,6 +155,7 @@ func TestDivergedNodeRebuildsItself(t *testing.T) {
 		}
 		return err
 	})
+	require.Positive(t, getStatus(t, cluster.Admin, nodes[2]).Metrics.Events[replica.EventStateDiverged])
 	for _, node := range nodes[:2] {
 		require.Error(t, findInFile(cluster.Directory.GetLogFile(node.ID), "the state has diverged"))
 	}

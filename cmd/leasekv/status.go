@@ -20,7 +20,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the leader, lease and members of every shard",
-		Long:  "Show the leader, lease and members of every shard. The exit status is 1 if a shard is not serving.",
+		Long:  "Show the leader, lease and members of every shard.\nThe exit status is 1 if a shard is not serving, or has too few caught-up voters to commit writes.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := location.loadCluster()
@@ -39,7 +39,7 @@ func newStatusCommand() *cobra.Command {
 			default:
 				err = printShardTable(output, status)
 			}
-			return cmp.Or(err, status.CheckServing())
+			return cmp.Or(err, status.CheckServing(), status.CheckCommitting())
 		},
 	}
 	location.registerFlags(command.Flags())

@@ -2,11 +2,13 @@ package node
 
 import (
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -21,6 +23,7 @@ type meter struct {
 	syncTimes eventloop.Histogram
 	// syncStartTime is zero unless a write is pending.
 	syncStartTime time.Time
+	syncEndTime   time.Time
 }
 
 func newMeter() *meter {
@@ -30,8 +33,16 @@ func newMeter() *meter {
 func (m *meter) BeginWrite() { m.syncStartTime = time.Now() }
 
 func (m *meter) EndWrite() {
-	m.syncTimes.AddSample(time.Since(m.syncStartTime))
+	m.syncEndTime = time.Now()
+	m.syncTimes.AddSample(m.syncEndTime.Sub(m.syncStartTime))
 	m.syncStartTime = time.Time{}
+}
+
+// countPreviousDivergence counts the divergence that ended the previous process, usually before any scrape.
+func (m *meter) countPreviousDivergence(recoveryCause string) {
+	if strings.Contains(recoveryCause, replica.DivergenceCause) {
+		m.events[replica.EventStateDiverged]++
+	}
 }
 
 func (n *node) countEvent(event raft.Event) {

@@ -87,6 +87,7 @@ type node struct {
 
 	members         *members
 	epochStore      *epochStore
+	diskMonitor     *diskMonitor
 	stopReservation stopReservation
 	stopper         *stopper // nil until the node is asked to stop
 
@@ -115,7 +116,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -150,6 +151,7 @@ func (n *node) openStorage() (err error) {
 		return err
 	})
 	if err == nil {
+		n.meter.countPreviousDivergence(n.store.GetRecoveryCause())
 		n.executor.OnDelayedWrite = n.store.RenewWriteTime
 		n.closeFunctions = append(n.closeFunctions, n.store.Close, n.sealStorage)
 	}

@@ -23,7 +23,11 @@ groups:
           summary: "No machine of {{ $labels.job }} responds."
 
       - alert: LeasekvStateDiverged
-        expr: leasekv_state_diverged == 1 or increase(leasekv_events_total{event="state-diverged"}[15m]) > 0
+        # A diverged node restarts with the count 1, which is no increase if its previous process had that count too.
+        expr: >
+          leasekv_state_diverged == 1
+          or increase(leasekv_events_total{event="state-diverged"}[15m]) > 0
+          or leasekv_events_total{event="state-diverged"} > 0 and ignoring (event) resets(leasekv_cpu_seconds_total[15m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ if $labels.follower }}Node {{ $labels.follower }} holds{{ else }}A node has held{{ end }} other data than the leader of shard {{ $labels.shard }}."

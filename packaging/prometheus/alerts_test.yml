@@ -217,3 +217,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: critical, machine: "m2", shard: "0", node: "2", event: "state-diverged"}
             exp_annotations: {summary: "A node has held other data than the leader of shard 0."}
+  # Node 1 diverges a second time and restarts. Node 2 has not diverged again.
+  - interval: 1m
+    input_series:
+      - {series: 'leasekv_events_total{job="leasekv",shard="0",node="1",event="state-diverged"}', values: 1x15}
+      - {series: 'leasekv_cpu_seconds_total{job="leasekv",shard="0",node="1"}', values: 100+1x9 0+1x5}
+      - {series: 'leasekv_events_total{job="leasekv",shard="0",node="2",event="state-diverged"}', values: 1x15}
+      - {series: 'leasekv_cpu_seconds_total{job="leasekv",shard="0",node="2"}', values: 100+1x15}
+    alert_rule_test:
+      - alertname: LeasekvStateDiverged
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, shard: "0", node: "1", event: "state-diverged"}
+            exp_annotations: {summary: "A node has held other data than the leader of shard 0."}

@@ -19,7 +19,6 @@ var knownIssues = []knownIssue{
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "fast_restart_delays_client_lease", variant: "default", isRace: true},
 	{script: "slow_preferred_leader_loops", variant: "default", isRace: true},
-	{script: "idle_shard_hides_stalled_disks", variant: "default", isRace: true},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "slow_follower_leader_memory", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},

@@ -23,6 +23,8 @@ type NodeStatus struct {
 	InstanceID string `json:"instance_id,omitempty"`
 	// IsStopping is true from SIGTERM until the exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
+	// IsDiskStalled is true while a log write or a test of the idle disk is overdue.
+	IsDiskStalled bool `json:"is_disk_stalled,omitempty"`
 	// Security is nil unless the cluster is secured.
 	Security *security.Status `json:"security,omitempty"`
 	// Counters holds totals since the start of the process, by name.
@@ -50,6 +52,8 @@ func (s *NodeStatus) CheckReady() error {
 		return errors.New("no leader")
 	case replica.IsLagging:
 		return errors.New("lagging")
+	case s.IsDiskStalled:
+		return errors.New("disk stalled")
 	case replica.Role == raft.RoleLeader && !s.IsServing():
 		return errors.New("no lease")
 	}
@@ -62,4 +66,22 @@ func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == raft.RoleLoadin
 // IsServing reports whether the node can answer reads.
 func (s *NodeStatus) IsServing() bool {
 	return s.Replica.LeaseRemaining > 0 || s.Replica.ServingRemaining > 0
+}
+
+// CountToleratedFailures returns the further caught-up voters that the shard of this leader can lose.
+// It is negative if the shard cannot commit writes in time.
+func (s *NodeStatus) CountToleratedFailures() int {
+	voterCount, availableCount := 1, 1
+	if s.IsDiskStalled {
+		availableCount = 0
+	}
+	for _, peer := range s.Replica.Peers {
+		if !peer.IsLearner {
+			voterCount++
+			if peer.IsCaughtUp() {
+				availableCount++
+			}
+		}
+	}
+	return availableCount - raft.ComputeQuorum(voterCount)
 }

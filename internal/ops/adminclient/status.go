@@ -123,6 +123,21 @@ func (s ClusterStatus) CheckServing() error {
 	return errors.Join(fmt.Errorf("%d of %d shards are not serving", len(failures), len(s.Shards)), joinErrors(failures))
 }
 
+// CheckCommitting returns an error that describes the shards that serve reads without a caught-up majority.
+func (s ClusterStatus) CheckCommitting() error {
+	var failures []error
+	for _, shard := range s.Shards {
+		if shard.lacksCommitQuorum() {
+			failures = append(failures, fmt.Errorf("shard %d: %s", shard.Shard, shard.DescribeProblems()))
+		}
+	}
+	return joinErrors(failures)
+}
+
+func (s ShardStatus) lacksCommitQuorum() bool {
+	return s.IsServing && s.FindLeaderMember().Status.CountToleratedFailures() < 0
+}
+
 // FindLeaderMember returns the status of Leader, or nil.
 func (s ShardStatus) FindLeaderMember() *MemberStatus {
 	index := slices.IndexFunc(s.Members, func(member MemberStatus) bool { return member.ID == s.Leader })
@@ -188,6 +203,9 @@ func (s ShardStatus) DescribeProblems() string {
 		}
 	}
 	for _, member := range s.Members {
+		if member.Status != nil && member.Status.IsDiskStalled {
+			problems = append(problems, fmt.Sprintf("the disk of node %d is stalled", member.ID))
+		}
 		if member.Status != nil && member.Status.Replica.MachineMemory.IsRefusingWrites {
 			problems = append(problems, fmt.Sprintf("the machine of node %d is low on memory, so writes that add data are refused", member.ID))
 		}
@@ -201,6 +219,8 @@ func (s ShardStatus) DescribeProblems() string {
 		}
 	}
 	switch {
+	case s.lacksCommitQuorum():
+		problems = slices.Insert(problems, 0, "too few voters are caught up to commit writes")
 	case s.IsServing:
 	case emptyCount == len(s.Members):
 		return "every node is empty: run leasekv init for a new cluster, or leasekv restore if the shard has lost its data"

@@ -46,7 +46,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		writer.writeFlag(nodeReady, describeProblem(status) == "")
 		if status != nil {
 			writer.writeReplica(status)
-			writer.writeFollowers(&status.Replica)
+			writer.writeFollowers(status)
 			writer.writeElections(&status.Metrics)
 			writer.writeCounters(status.Counters)
 			writer.writeSecurity(status.Security)

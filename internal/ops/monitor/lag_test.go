@@ -3,6 +3,7 @@ package monitor_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,31 @@ func TestLaggingFollowerCountsNowhere(t *testing.T) {
 	testcluster.RequireSuccess(t, "fault", "heal", directory)
 	waitForSum(t, cluster, 1, 1, "tolerated_failures")
 	waitForResponse(t, readinessURL, http.StatusOK, "ready")
+}
+
+// TestIdleShardReportsStalledDisks sends no write. It stalls the leader's disk, and then a follower's too.
+func TestIdleShardReportsStalledDisks(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
+	directory, leader, nodes := "--data-dir="+string(cluster.Directory), cluster.WaitForLeader(0), cluster.Topology.GetShardNodes(0)
+	waitForSum(t, cluster, 1, 1, "tolerated_failures")
+
+	testcluster.RequireSuccess(t, "fault", "disk", "--stall", directory, fmt.Sprint("--node=", leader.ID))
+	waitForResponse(t, formatURL(cluster, leader.Machine, "/readyz"), http.StatusServiceUnavailable, "not ready")
+	waitForSum(t, cluster, 0, 0, "tolerated_failures")
+
+	testcluster.RequireSuccess(t, "fault", "disk", "--stall", directory, fmt.Sprint("--node=", nodes[(leader.Replica+1)%len(nodes)].ID))
+	waitForSum(t, cluster, -1, -1, "tolerated_failures")
+	testcluster.WaitUntil(t, func() error {
+		expected := fmt.Sprintf("the disk of node %d is stalled", leader.ID)
+		output, err := testcluster.RunCommand(t, "status", directory)
+		if err == nil || !strings.Contains(output, expected) || !strings.Contains(output, "too few voters are caught up") {
+			return fmt.Errorf("expected a failure for the lack of a quorum with %q, actual %q", expected, output)
+		}
+		return nil
+	})
+
+	testcluster.RequireSuccess(t, "fault", "heal", directory)
+	waitForSum(t, cluster, 1, 1, "tolerated_failures")
+	waitForResponse(t, formatURL(cluster, leader.Machine, "/readyz"), http.StatusOK, "ready")
 }

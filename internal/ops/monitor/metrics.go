@@ -122,27 +122,21 @@ func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
 	w.writeValue(pendingSync, status.Metrics.PendingSyncTime.Seconds())
 }
 
-func (w metricWriter) writeFollowers(state *replica.Status) {
+func (w metricWriter) writeFollowers(status *adminapi.NodeStatus) {
+	state := &status.Replica
 	if state.HasConflict {
 		w.writeFlag(stateDiverged, true, strconv.FormatUint(uint64(state.ID), 10))
 	}
 	if state.Role != raft.RoleLeader {
 		return
 	}
-	voterCount, availableCount := 1, 1
 	for _, peer := range state.Peers {
 		follower := strconv.FormatUint(uint64(peer.ID), 10)
 		w.writeValue(replicationLag, float64(computeLag(state.CommitIndex, peer.MatchIndex)), follower)
 		w.writeValue(clockDrift, peer.ClockDrift, follower)
 		w.writeFlag(stateDiverged, slices.ContainsFunc(state.Divergences, func(d replica.Divergence) bool { return d.Peer == peer.ID }), follower)
-		if !peer.IsLearner {
-			voterCount++
-			if peer.IsCaughtUp() {
-				availableCount++
-			}
-		}
 	}
-	w.writeValue(toleratedFailures, float64(availableCount-raft.ComputeQuorum(voterCount)))
+	w.writeValue(toleratedFailures, float64(status.CountToleratedFailures()))
 }
 
 func computeLag(commit, index raft.Index) uint64 { return uint64(commit - min(commit, index)) }

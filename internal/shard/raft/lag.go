@@ -66,8 +66,11 @@ func (c *Core) isLagging(follower *progress) bool {
 }
 
 // isStalled reports whether a sync, or the acknowledgement of a heartbeat, is outstanding for more than maxLag,
-// without the time that the lag of the leader explains.
+// without the time that the lag of the leader explains, or whether follower reports a stalled disk.
 func (c *Core) isStalled(follower *progress) bool {
+	if follower.reportedLatency == maxLatency {
+		return true
+	}
 	cutoff := c.now.Raw.Add(-maxLag - roundTripIterationCount*c.measureLoopDelay(follower.loopDelay).duration)
 	if follower.lastResponse == beginning {
 		return follower.syncProbe.startTime < cutoff

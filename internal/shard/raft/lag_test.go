@@ -58,3 +58,18 @@ func TestLeaderDoesNotReportItsOwnLagAsThatOfItsFollowers(t *testing.T) {
 	require.True(t, isCaughtUpAfter("create 3; advance 1s; hold 2 1; pause 1; advance 900ms; resume 1; pause 1; advance 1s; resume 1"))
 	require.False(t, isCaughtUpAfter("advance 2s"))
 }
+
+func TestIdleFollowerReportsItsStalledDiskToTheLeader(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runCommand("create", []string{"3"})
+	network.runUntilIdle()
+	leader, follower := network.parseNodes("1")[0].core, network.parseNodes("2")[0].core
+	for _, isStalled := range []bool{false, true, false} {
+		follower.SetDiskStalled(isStalled)
+		network.runCommand("advance", []string{"1s"})
+		network.runUntilIdle()
+		require.Equal(t, isStalled, leader.GetPeers()[0].IsLagging)
+		require.Equal(t, isStalled, follower.GetStatus().IsLagging)
+		require.True(t, leader.GetPeers()[1].IsCaughtUp())
+	}
+}

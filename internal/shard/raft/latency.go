@@ -15,7 +15,7 @@ const (
 	pingInterval = 250 * time.Millisecond
 	// latencyTestInterval is the longest time between two writes of a node that is being measured.
 	latencyTestInterval = time.Second
-	// maxLatency bounds the latencies in messages.
+	// maxLatency bounds the latencies in messages, and stands for a stalled disk.
 	maxLatency = time.Hour
 )
 
@@ -85,6 +85,10 @@ func (c *Core) ReportDiskProgress(now clock.Reading) {
 	}
 }
 
+// SetDiskStalled passes on the result of a disk test outside the log. While it is true, a follower
+// reports maxLatency without a request, so that the leader of an idle shard counts it as lagging.
+func (c *Core) SetDiskStalled(isStalled bool) { c.ping.isDiskStalled = isStalled }
+
 // leaderLatency times one heartbeat round at a time.
 type leaderLatency struct {
 	roundTrip latencyMeter
@@ -143,6 +147,8 @@ type pingState struct {
 
 	// checkAnswers holds the responses to checks that wait for a sync.
 	checkAnswers []Message
+	// isDiskStalled is the argument of SetDiskStalled.
+	isDiskStalled bool
 }
 
 func (c *Core) acceptLatencyRequest(message *Message) {
@@ -226,6 +232,9 @@ func (c *Core) attachLatency(response *Message) {
 	if c.isLatencyRequested() && c.ping.roundTrip.last != 0 {
 		response.RoundTrip = c.ping.roundTrip.getLatency(c.now.Raw)
 		response.Latency = max(response.RoundTrip, c.diskLatency.getLatency(c.now.Raw))
+	}
+	if c.ping.isDiskStalled {
+		response.Latency = maxLatency
 	}
 }
 

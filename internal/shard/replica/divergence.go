@@ -12,6 +12,9 @@ import (
 // EventStateDiverged reports a follower whose state hash differs from the leader's.
 const EventStateDiverged raft.EventKind = "state-diverged"
 
+// DivergenceCause begins the stored recovery cause of a node whose state differed from the majority's.
+const DivergenceCause = "the state has diverged"
+
 // hashComparer detects a state that differs from the majority's (journal/state-comparison.md).
 //
 // Each response to an append carries the follower's applied index and state hash. A hash that a majority
@@ -138,7 +141,7 @@ func (r *Replica) compareWithAgreed(agreed indexedHash) {
 	switch own, found := r.hashes.own.findHash(agreed.index); {
 	case !found || !r.isComparable(agreed.index):
 	case own != agreed:
-		cause := fmt.Errorf("the state has diverged: its hash at index %d is %#x, but a majority has %#x", own.index, own.hash, agreed.hash)
+		cause := fmt.Errorf("%s: its hash at index %d is %#x, but a majority has %#x", DivergenceCause, own.index, own.hash, agreed.hash)
 		r.checkDataFailure(invalidDataError{cause, firstLogIndex})
 	case agreed.index > r.hashes.confirmed.index:
 		r.hashes.confirmed = agreed
