@@ -21,12 +21,13 @@ const (
 	pathDivergedFollower        Path = "divergence/follower"
 	pathDivergedFollowerElected Path = "divergence/follower-elected"
 	pathValueBitFlipped         Path = "divergence/bit-flip-in-value"
+	pathLookupBitFlipped        Path = "divergence/bit-flip-in-lookup"
 	// This is too rare to be required of a short sweep. A test reaches it.
 	pathNoMajorityOfHashes Path = "divergence/no-majority"
 )
 
 var divergencePaths = []Path{
-	pathDivergedLeader, pathDivergedFollower, pathDivergedFollowerElected, pathValueBitFlipped, getEventPath(raft.EventReleaseOnCorruption),
+	pathDivergedLeader, pathDivergedFollower, pathDivergedFollowerElected, pathValueBitFlipped, pathLookupBitFlipped, getEventPath(raft.EventReleaseOnCorruption),
 }
 
 // divergence corrupts the state of one voter of a converged shard. That node must serve no wrong
@@ -51,7 +52,7 @@ func newDivergence(c *cluster) *divergence {
 
 func (c *cluster) simulateDivergence() {
 	d := newDivergence(c)
-	drawElement(c.random, d.divergeLeader, d.divergeFollower, d.electDivergedFollower, d.flipValueBit)()
+	drawElement(c.random, d.divergeLeader, d.divergeFollower, d.electDivergedFollower, d.flipValueBit, d.flipLookupBit)()
 	d.checkRepair()
 }
 
@@ -140,6 +141,32 @@ func (d *divergence) flipValueBit() {
 	d.runWhileCorrupted(d.scaleTimeout(3), d.hasConverged)
 	d.sendToLeader(newSetCommand(key, []byte("1000000000000")))
 	d.runWhileCorrupted(d.scaleTimeout(0.05), nil)
+}
+
+// flipLookupBit corrupts a variable that leads to a key or a request ID, or decides its expiry. The clients then read
+// the key and repeat the request.
+func (d *divergence) flipLookupBit() {
+	credit := newRequestCommand(kv.OpCredit, 1, []byte("repeated"))
+	d.sendToLeader(credit)
+	d.runFor(d.scaleTimeout(0.1))
+	target := drawElement(d.random, d.leader, d.followers[0])
+	d.beginCorruption(target)
+	process := target.process
+	state := process.replica.GetState()
+	key := []byte(drawElement(d.random, modelKeys[:]...))
+	if variables := drawElement(d.random, state.ListLookupMemory(key, nil), state.ListLookupMemory(credit.Keys[0], credit.RequestID)); len(variables) > 0 {
+		d.countPath(pathLookupBitFlipped)
+		d.flipRandomBit(drawElement(d.random, variables...))
+	}
+	d.sendToLeader(credit)
+	d.scheduleReads(drawElement(d.random, 0, 20), d.scaleTimeout(0.1))
+	d.scheduleWrites(drawElement(d.random, 0, 20), d.scaleTimeout(0.1))
+	d.runWhileCorrupted(d.scaleTimeout(0.15), nil)
+	d.runWhileCorrupted(d.scaleTimeout(3), d.hasConverged)
+	// A flip that no lookup has used yet would end the process after this scenario.
+	if target.process == process {
+		target.endProcess(exitKill, target.restartDelay)
+	}
 }
 
 // interruptRepair sometimes cuts the power of the corrupted node, before or after it has recorded the divergence.

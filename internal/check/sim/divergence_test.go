@@ -35,6 +35,7 @@ func TestDivergedNodeServesNothingAndRebuildsItself(t *testing.T) {
 	for name, scenario := range map[string]func(*divergence){
 		"leader": (*divergence).divergeLeader, "follower": (*divergence).divergeFollower,
 		"elected follower": (*divergence).electDivergedFollower, "bit flip in a value": (*divergence).flipValueBit,
+		"bit flip in a lookup": (*divergence).flipLookupBit,
 	} {
 		t.Run(name, func(t *testing.T) { runDivergence(t, func(*settings) {}, scenario) })
 	}

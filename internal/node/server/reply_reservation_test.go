@@ -90,7 +90,7 @@ func TestScanWithALongPatternVisitsFewLongKeys(t *testing.T) {
 	require.Less(t, strings.Count(client.readReply(), "{b}"), scanStepSize/2)
 }
 
-func TestNewExpiryTimesOfAFullShardHaveAMargin(t *testing.T) {
+func TestFullShardAcceptsDistinctExpiryTimes(t *testing.T) {
 	const keyCount = 1000
 	var limited limitedReplica
 	client := startCommittingHarness(t, limited.wrapReplica).connectClient()
@@ -98,18 +98,8 @@ func TestNewExpiryTimesOfAFullShardHaveAMargin(t *testing.T) {
 		client.runScript(fmt.Sprintf("SET {b}%d 1 => +OK", index))
 	}
 	limited.isLowOnMemory.Store(true)
-	replyCounts := map[string]int{}
 	for index := range keyCount {
-		client.sendCommands(fmt.Sprintf("EXPIRE {b}%d %d", index, 1000+index))
-		replyCounts[client.readReply()]++
+		client.runScript(fmt.Sprintf("EXPIRE {b}%d %d => :1", index, 1000+index))
 	}
-	require.Greater(t, replyCounts["-OOM low on memory"], keyCount/2)
-	client.runScript(`
-		EXPIRE {b}0 5000 XX => :1
-		EXPIRE {b}999 5000 XX => :0
-		EXPIRE {b}999 5000 GT => :0
-		EXPIRE {b}999 5000 LT => -OOM...
-		EXPIRE {b}999 10 => :1
-		EXPIRE {b}998 0 => :1
-		EXPIRE {b}998 5000 => :0`)
+	client.runScript("SET {b}0 1 => -OOM...")
 }

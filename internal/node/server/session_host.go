@@ -8,9 +8,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// expiryMarginDivisor gives the fraction by which new expiry times may enlarge a shard that is out of memory.
-const expiryMarginDivisor = 16
-
 // sessionHost implements session.Host.
 type sessionHost struct{ *Server }
 
@@ -25,13 +22,11 @@ func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() 
 func (h sessionHost) CheckMemory(command []byte) error {
 	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
 	err := h.replica.CheckMachineMemory()
-	usage := state.GetDataSize()
-	hasExpirySpace := state.GetExpiryMemoryUsage() < usage/expiryMarginDivisor || err == nil && usage < limit+limit/expiryMarginDivisor
-	if usage >= limit {
+	if state.GetDataSize() >= limit {
 		state.BeginSweep()
 		err = fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
 	}
-	if err != nil && !state.IsDuplicateRequest(command) && !state.IsExpireAllowed(command, hasExpirySpace) {
+	if err != nil && !state.IsDuplicateRequest(command) {
 		return err
 	}
 	return nil

@@ -63,7 +63,7 @@ func (s *State) executeSet(command *Command) Result {
 		return result
 	}
 	if command.TTL > 0 {
-		expiry = computeExpiry(s.keys.now, command.TTL, keyExpiryGranularity)
+		expiry = computeExpiry(s.keys.now.value, command.TTL, keyExpiryGranularity)
 	} else if !command.KeepsTTL {
 		expiry = noExpiry
 	}
@@ -133,9 +133,9 @@ func (s *State) putInteger(lookup *keyLookup, key []byte, value int64) {
 func (s *State) executeExpire(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
 	value, oldExpiry := lookup.getVisible()
-	newExpiry := s.keys.now
+	newExpiry := s.keys.now.value
 	if command.TTL > 0 {
-		newExpiry = computeExpiry(s.keys.now, command.TTL, keyExpiryGranularity)
+		newExpiry = computeExpiry(s.keys.now.value, command.TTL, keyExpiryGranularity)
 	}
 	if !lookup.isLive || command.ExpireFlags&^findSatisfiedFlags(oldExpiry, newExpiry) != 0 {
 		return newIntegerResult(0)
@@ -202,7 +202,7 @@ func (s *State) executeRequest(prepared *preparedRequest) Result {
 	current := request{digest: prepared.digest, slot: uint16(slot.ComputeSlot(prepared.key)), change: prepared.change}
 	current.outcome, current.remaining = s.changeBalance(prepared)
 	granularity := max(1, prepared.retention/cohortsPerRetention)
-	expiry := computeExpiry(s.keys.now, prepared.retention, granularity)
+	expiry := computeExpiry(s.keys.now.value, prepared.retention, granularity)
 	if !prepared.hasExactRetention {
 		expiry = max(expiry, s.requests.getLastExpiry())
 	}

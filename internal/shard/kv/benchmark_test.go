@@ -189,6 +189,24 @@ func BenchmarkMassExpirySteps(b *testing.B) {
 	timer.reportPercentiles(b)
 }
 
+// BenchmarkDistinctExpirySteps expires a shard in which each key has its own expiry time, 10 ms of log time at a step.
+func BenchmarkDistinctExpirySteps(b *testing.B) {
+	var timer stepTimer
+	for b.Loop() {
+		state := newTestState(b, 1)
+		for number, rank := range rand.New(rand.NewPCG(1, 2)).Perm(shardKeyCount) {
+			applyCommand(b, state, newSet(formatKey(number), "1000000000", time.Duration(rank+1)*time.Millisecond))
+		}
+		for now := raft.LogTime(0); state.CountKeys() > 0; now = now.AddDuration(10 * time.Millisecond) {
+			timer.timeStep(func() { state.AdvanceTime(now) })
+			for hasMore := true; hasMore; {
+				timer.timeStep(func() { hasMore = state.RunMaintenance() })
+			}
+		}
+	}
+	timer.reportPercentiles(b)
+}
+
 func readResidentSize(b *testing.B) int {
 	debug.FreeOSMemory()
 	text, err := os.ReadFile("/proc/self/statm")

@@ -50,6 +50,7 @@ type cellArray struct {
 // is empty.
 type cellStore struct {
 	arrays      []cellArray // by size class, up to the largest that was used
+	cellCount   int
 	memoryUsage int64
 }
 
@@ -73,6 +74,7 @@ func (s *cellStore) allocateCell(class int) reference {
 		panic(fmt.Sprintf("kv: %d records of %d bytes exceed MaxMemoryUsage", array.cellCount, cellSizes[class]))
 	}
 	array.cellCount++
+	s.cellCount++
 	array.memory.growMemory(array.cellCount * cellSizes[class])
 	s.memoryUsage += int64(cellSizes[class])
 	return s.getLastCell(class)
@@ -81,6 +83,7 @@ func (s *cellStore) allocateCell(class int) reference {
 func (s *cellStore) releaseLastCell(class int) {
 	array := &s.arrays[class]
 	array.cellCount--
+	s.cellCount--
 	array.memory.shrinkMemory(array.cellCount * cellSizes[class])
 	s.memoryUsage -= int64(cellSizes[class])
 }

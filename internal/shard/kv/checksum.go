@@ -17,15 +17,26 @@ const (
 	maxSmallValueSize = 256
 )
 
-var errChecksumMismatch = errors.New("a stored key, value or request ID does not match its checksum")
+var errChecksumMismatch = errors.New("a stored key, value, request ID, index entry or expiry time does not match its checksum")
 
-// CheckIntegrity returns an error once a lookup has found a corrupt record. The caller must call it after
+// CheckIntegrity returns an error once a lookup has found corrupt memory. The caller must call it after
 // it has read values or results, and must discard them if it fails.
 func (s *State) CheckIntegrity() error {
-	if s.keys.isCorrupt || s.requests.isCorrupt {
+	if !s.keys.isIntact() || !s.requests.isIntact() || s.keys.seed != s.requests.seed {
 		return errChecksumMismatch
 	}
 	return nil
+}
+
+func (t *keyTable) isIntact() bool {
+	return !t.isCorrupt && !t.index.isCorrupt && t.now.isIntact() && t.schedule.isIntact() && t.live.count+t.expired.count == t.cells.cellCount
+}
+
+func (t *requestTable) isIntact() bool {
+	for _, queue := range t.queues {
+		t.isCorrupt = t.isCorrupt || !queue.isIntact()
+	}
+	return !t.isCorrupt && !t.index.isCorrupt
 }
 
 func putChecksum(target []byte, hash uint64) { binary.LittleEndian.PutUint32(target, uint32(hash)) }

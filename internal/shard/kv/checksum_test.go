@@ -20,12 +20,8 @@ func TestReadDetectsEveryBitFlipInARecord(t *testing.T) {
 		memory := state.keys.cells.getCell(lookup.cell)
 		for bit := range 8 * len(lookup.record.encoded) {
 			memory[bit/8] ^= 1 << (bit % 8)
-			if new(keyRecord).decodeRecord(memory) {
-				state.GetValue(key)
-				require.Error(t, state.CheckIntegrity(), "value size %d, bit %d", valueSize, bit)
-			} else {
-				require.Panics(t, func() { state.GetValue(key) })
-			}
+			state.GetValue(key)
+			require.Error(t, state.CheckIntegrity(), "value size %d, bit %d", valueSize, bit)
 			memory[bit/8] ^= 1 << (bit % 8)
 			state.keys.isCorrupt = false
 		}
@@ -71,7 +67,7 @@ func TestRepeatedDebitDetectsEveryBitFlipInItsRequest(t *testing.T) {
 func TestDataSizeExcludesChecksums(t *testing.T) {
 	const keyCount = 2 * maxSmallValueSize
 	getRecordSize := func(state *State) int64 {
-		return state.GetDataSize() - state.keys.index.getMemoryUsage() - state.requests.index.getMemoryUsage() - state.GetExpiryMemoryUsage()
+		return state.GetDataSize() - state.keys.index.getMemoryUsage() - state.requests.index.getMemoryUsage() - state.keys.schedule.getMemoryUsage()
 	}
 	state := NewSeededState(1)
 	t.Cleanup(state.Close)

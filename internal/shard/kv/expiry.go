@@ -32,52 +32,122 @@ func (t *totals) addTotals(other totals) {
 
 func (t totals) negateTotals() totals { return totals{count: -t.count, size: -t.size, hash: -t.hash} }
 
+func (t totals) computeChecksum() uint64 { return uint64(t.count) ^ uint64(t.size) ^ t.hash }
+
 // expiryGroup summarizes the keys with one expiry time.
 type expiryGroup struct {
-	expiry raft.LogTime
+	expiry mirrored[raft.LogTime]
 	totals
+	checksum uint64
 }
 
-// expirySchedule holds a group for each future expiry time. Any number of keys thus expire
-// together in constant time, and their memory is freed later. The zero value is empty.
+// expirySchedule holds a group for each of the earliest future expiry times. Any number of keys thus expire
+// together in constant time, and their memory is freed later.
 type expirySchedule struct {
 	groups *btree.BTreeG[expiryGroup]
 	// nextExpiry is a lower bound of the expiry times of the groups.
-	nextExpiry raft.LogTime
-	expiring   expiryTotals
+	nextExpiry mirrored[raft.LogTime]
+	// expiring covers all live keys with an expiry time. unscheduledCount of them are in no group.
+	expiring         expiryTotals
+	unscheduledCount mirrored[int]
+
+	// A live key is in a group if it expires by horizon, or by refillHorizon if its cell precedes refillCursor (expiry_refill.go).
+	horizon, refillHorizon mirrored[raft.LogTime]
+	refillCursor           mirrored[reference]
+	isRefilling            bool
+	hasCorruptGroup        bool
 }
 
-// addTotals adds change, which may be negative, to the group of expiry.
-func (s *expirySchedule) addTotals(expiry raft.LogTime, change totals) {
+func (s *expirySchedule) isIntact() bool {
+	return !s.hasCorruptGroup && s.nextExpiry.isIntact() && s.unscheduledCount.isIntact() &&
+		s.horizon.isIntact() && s.refillHorizon.isIntact() && s.refillCursor.isIntact()
+}
+
+func (s *expirySchedule) hasUnscheduledKeys() bool {
+	return s.unscheduledCount.value > 0
+}
+
+// setHorizon ends a refill. All live keys that expire by horizon must be in groups.
+func (s *expirySchedule) setHorizon(horizon raft.LogTime) {
+	s.horizon.setValue(horizon)
+	s.refillCursor.setValue(0)
+	s.isRefilling = false
+}
+
+// addTotals adds change, which may be negative, for the live key in cell.
+func (s *expirySchedule) addTotals(cell reference, expiry raft.LogTime, change totals, maxGroupCount int) {
+	if !s.hasUnscheduledKeys() {
+		s.setHorizon(math.MaxInt64)
+	}
+	s.expiring.addRecords(expiry, change.count)
+	s.addUnscheduledCount(change.count)
+	if expiry <= s.horizon.value || cell < s.refillCursor.value && expiry <= s.refillHorizon.value {
+		s.addToGroup(expiry, change, maxGroupCount)
+	}
+}
+
+// addToGroup drops the last group, and lowers the horizons, if there are then more than maxGroupCount.
+func (s *expirySchedule) addToGroup(expiry raft.LogTime, change totals, maxGroupCount int) {
 	if s.groups == nil {
 		const degree = 16
-		s.groups = btree.NewG(degree, func(left, right expiryGroup) bool { return left.expiry < right.expiry })
+		s.groups = btree.NewG(degree, func(left, right expiryGroup) bool {
+			if !left.expiry.isIntact() || !right.expiry.isIntact() {
+				s.hasCorruptGroup = true
+			}
+			return left.expiry.value < right.expiry.value
+		})
 	}
-	if s.groups.Len() == 0 || expiry < s.nextExpiry {
-		s.nextExpiry = expiry
+	if s.groups.Len() == 0 || expiry < s.nextExpiry.value {
+		s.nextExpiry.setValue(expiry)
 	}
-	group, _ := s.groups.Get(expiryGroup{expiry: expiry})
-	group.expiry = expiry
+	group := s.verifyGroup(s.groups.Get(expiryGroup{expiry: newMirrored(expiry)}))
 	group.addTotals(change)
-	s.expiring.addRecords(expiry, change.count)
+	group.expiry, group.checksum = newMirrored(expiry), group.computeChecksum()
+	s.addUnscheduledCount(-change.count)
 	if group.count == 0 {
 		s.groups.Delete(group)
 	} else {
 		s.groups.ReplaceOrInsert(group)
 	}
+	if s.groups.Len() > maxGroupCount {
+		last := s.verifyGroup(s.groups.DeleteMax())
+		s.addUnscheduledCount(last.count)
+		s.refillHorizon.setValue(last.expiry.value - 1)
+		s.horizon.setValue(min(s.horizon.value, s.refillHorizon.value))
+	}
+}
+
+func (s *expirySchedule) addUnscheduledCount(count int) {
+	s.unscheduledCount.setValue(s.unscheduledCount.value + count)
+}
+
+// verifyGroup takes the results of a method of the tree.
+func (s *expirySchedule) verifyGroup(group expiryGroup, found bool) expiryGroup {
+	if found && (!group.expiry.isIntact() || group.checksum != group.computeChecksum()) {
+		s.hasCorruptGroup = true
+	}
+	return group
 }
 
 // removeExpired removes the groups that have expired at now, and returns their sum.
 func (s *expirySchedule) removeExpired(now raft.LogTime) (expired totals) {
-	for s.countGroups() > 0 && s.nextExpiry <= now {
-		group, _ := s.groups.Min()
-		if s.nextExpiry = group.expiry; group.expiry <= now {
+	for s.countGroups() > 0 && s.nextExpiry.value <= now {
+		group := s.verifyGroup(s.groups.Min())
+		if s.nextExpiry.setValue(group.expiry.value); group.expiry.value <= now {
 			s.groups.DeleteMin()
 			expired.addTotals(group.totals)
-			s.expiring.addRecords(group.expiry, -group.count)
+			s.expiring.addRecords(group.expiry.value, -group.count)
 		}
 	}
 	return expired
+}
+
+// getNextExpiry returns a lower bound of the expiry times of all live keys.
+func (s *expirySchedule) getNextExpiry() (expiry raft.LogTime, found bool) {
+	if s.hasUnscheduledKeys() && (s.countGroups() == 0 || s.nextExpiry.value > s.horizon.value) {
+		return s.horizon.value + 1, true
+	}
+	return s.nextExpiry.value, s.countGroups() > 0
 }
 
 func (s *expirySchedule) countGroups() int {
@@ -88,28 +158,6 @@ func (s *expirySchedule) countGroups() int {
 }
 
 func (s *expirySchedule) getMemoryUsage() int64 {
-	const groupSize = 64 // 32 bytes, in tree nodes that are at least half full
+	const groupSize = 64 // 32 bytes without the checksums, in tree nodes that are at least half full
 	return int64(s.countGroups()) * groupSize
-}
-
-// GetExpiryMemoryUsage returns the part of GetMemoryUsage that grows with the number of distinct expiry times.
-func (s *State) GetExpiryMemoryUsage() int64 { return s.keys.schedule.getMemoryUsage() }
-
-// IsExpireAllowed reports whether encoded, a value of AppendCommand, is an OpExpire that fits the memory. Without
-// hasSpace it must add no expiry time, or one of the few within maxShortTTL, after which it frees memory.
-func (s *State) IsExpireAllowed(encoded []byte, hasSpace bool) bool {
-	const maxShortTTL = 10 * time.Second
-	var command Command
-	if DecodeCommand(encoded, &command) != nil || command.Op != OpExpire || command.Validate() != nil {
-		return false
-	}
-	lookup := s.keys.findKey(command.Keys[0])
-	if hasSpace || !lookup.isLive || command.TTL <= maxShortTTL {
-		return true
-	}
-	if lookup.record.expiry == noExpiry {
-		return command.ExpireFlags&(ExpireIfVolatile|ExpireIfGreater) != 0 // These conditions fail.
-	}
-	group, _ := s.keys.schedule.groups.Get(expiryGroup{expiry: lookup.record.expiry})
-	return group.count == 1
 }

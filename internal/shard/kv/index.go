@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	hashBits      = 30
-	referenceBits = 64 - hashBits
+	hashBits      = 29
+	hashShift     = 64 - hashBits
+	referenceBits = hashShift - 1
 	referenceMask = 1<<referenceBits - 1
 
 	minSegmentSize = 16
@@ -24,24 +25,29 @@ type keyHash uint32
 type hashSeed [2]uint64
 
 func (s hashSeed) computeHash(data []byte) keyHash {
-	return max(1, keyHash(siphash.Hash(s[0], s[1], data)>>referenceBits))
+	return max(1, keyHash(siphash.Hash(s[0], s[1], data)>>hashShift))
 }
 
 // reference locates a record in referenceBits bits. The owner of an index defines its meaning.
 type reference uint64
 
-// indexEntry packs a keyHash above a reference. 0 is an empty entry.
+// indexEntry packs a keyHash, a bit that makes the parity even, and a reference. 0 is an empty entry.
 type indexEntry uint64
 
 func newIndexEntry(hash keyHash, target reference) indexEntry {
-	return indexEntry(hash)<<referenceBits | indexEntry(target)
+	word := uint64(hash)<<hashShift | uint64(target)
+	return indexEntry(word | computeParity(word)<<referenceBits)
 }
 
-func (e indexEntry) getHash() keyHash        { return keyHash(e >> referenceBits) }
+func (e indexEntry) getHash() keyHash        { return keyHash(e >> hashShift) }
 func (e indexEntry) getReference() reference { return reference(e & referenceMask) }
 
 // segmentPointer names the segment that holds all hashes with one prefix of depth bits.
-type segmentPointer struct{ number, depth uint32 }
+type segmentPointer struct{ number, depth, checksum uint32 }
+
+func newSegmentPointer(number int, depth uint32) segmentPointer {
+	return segmentPointer{number: uint32(number), depth: depth, checksum: uint32(number) ^ depth}
+}
 
 // hashIndex is a multimap from keyHash to reference, by extendible hashing. The top bits of a
 // hash select a segment, and a full segment splits alone, so growth never touches more than
@@ -53,10 +59,12 @@ type hashIndex struct {
 	entries []indexEntry // a view of memory
 	// directory has 1<<depth elements.
 	directory   []segmentPointer
-	depth       uint32
-	segmentSize int
+	depth       mirrored[uint32]
+	segmentSize mirrored[int]
 	// entryCounts holds the number of entries in each segment.
 	entryCounts []uint16
+	// isCorrupt is set by the first damage. The index may then miss entries, and ignore changes.
+	isCorrupt bool
 
 	// While isDeferring, inserted entries are only appended to deferred (index_build.go).
 	isDeferring   bool
@@ -64,24 +72,38 @@ type hashIndex struct {
 	deferredCount int
 }
 
-// locateHash returns the segment of hash and the home position of hash in it.
+// locateHash returns the segment of hash and the home position of hash in it. After damage, that is an empty segment.
 func (x *hashIndex) locateHash(hash keyHash) (pointer segmentPointer, segment []indexEntry, home int) {
-	pointer = x.directory[hash>>(hashBits-x.depth)]
-	start := int(pointer.number) * x.segmentSize
-	return pointer, x.entries[start : start+x.segmentSize], x.computeHome(hash, pointer.depth)
+	if x.depth.isIntact() && x.segmentSize.isIntact() {
+		if pointer = x.directory[hash>>(hashBits-x.depth.value)]; pointer.checksum == pointer.number^pointer.depth {
+			start := int(pointer.number) * x.segmentSize.value
+			return pointer, x.entries[start : start+x.segmentSize.value], x.computeHome(hash, pointer.depth)
+		}
+	}
+	x.isCorrupt = true
+	return segmentPointer{}, make([]indexEntry, 1), 0
+}
+
+// verifyEntry returns entry, or an empty entry if its parity is wrong. It must precede every use of the hash or the reference.
+func (x *hashIndex) verifyEntry(entry indexEntry) indexEntry {
+	if computeParity(uint64(entry)) != 0 {
+		x.isCorrupt = true
+		return 0
+	}
+	return entry
 }
 
 // computeHome scales the bits of hash after its prefix to a position. The end of a segment is
 // the home of no hash, and takes the overflow.
 func (x *hashIndex) computeHome(hash keyHash, depth uint32) int {
-	homeCount := x.segmentSize - x.segmentSize/32 - 1
+	homeCount := x.segmentSize.value - x.segmentSize.value/32 - 1
 	return int(uint64(hash<<(32-hashBits+depth)) * uint64(homeCount) >> 32)
 }
 
 // skipSmaller returns the first position from home whose entry is empty or not below hash.
-func skipSmaller(segment []indexEntry, home int, hash keyHash) int {
+func (x *hashIndex) skipSmaller(segment []indexEntry, home int, hash keyHash) int {
 	position := home
-	for segment[position] != 0 && segment[position].getHash() < hash {
+	for x.verifyEntry(segment[position]) != 0 && segment[position].getHash() < hash {
 		position++
 	}
 	return position
@@ -93,14 +115,14 @@ func (x *hashIndex) seekHash(hash keyHash) []indexEntry {
 		return nil
 	}
 	_, segment, home := x.locateHash(hash)
-	return segment[skipSmaller(segment, home, hash):]
+	return segment[x.skipSmaller(segment, home, hash):]
 }
 
 // findReferences yields the references that are stored with hash.
 func (x *hashIndex) findReferences(hash keyHash) iter.Seq[reference] {
 	return func(yield func(reference) bool) {
 		for _, entry := range x.seekHash(hash) {
-			if entry.getHash() != hash || !yield(entry.getReference()) {
+			if x.verifyEntry(entry).getHash() != hash || !yield(entry.getReference()) {
 				return
 			}
 		}
@@ -113,10 +135,11 @@ func (x *hashIndex) insertEntry(entry indexEntry) {
 		return
 	}
 	if x.directory == nil {
-		x.directory, x.entryCounts, x.segmentSize = []segmentPointer{{}}, []uint16{0}, minSegmentSize
+		x.directory, x.entryCounts = []segmentPointer{{}}, []uint16{0}
+		x.segmentSize.setValue(minSegmentSize)
 		x.growMemory()
 	}
-	for !x.tryInsert(entry) {
+	for x.verifyEntry(entry) != 0 && !x.tryInsert(entry) && !x.isCorrupt {
 		x.growSegment(entry.getHash())
 	}
 }
@@ -127,9 +150,9 @@ func computeEntryLimit(segmentSize int) int { return segmentSize * 27 / 32 }
 // tryInsert returns false if the segment of entry is full.
 func (x *hashIndex) tryInsert(entry indexEntry) bool {
 	pointer, segment, home := x.locateHash(entry.getHash())
-	position := skipSmaller(segment, home, entry.getHash())
+	position := x.skipSmaller(segment, home, entry.getHash())
 	end := position
-	for segment[end] != 0 {
+	for x.verifyEntry(segment[end]) != 0 {
 		end++
 	}
 	if end == len(segment)-1 || int(x.entryCounts[pointer.number]) >= computeEntryLimit(len(segment)) {
@@ -148,8 +171,8 @@ func (x *hashIndex) growSegment(hash keyHash) {
 	oldEntries := buffer[:copy(buffer[:], segment)]
 	clear(segment)
 	x.entryCounts[pointer.number] = 0
-	if x.segmentSize < maxSegmentSize {
-		x.segmentSize *= 2
+	if x.segmentSize.value < maxSegmentSize {
+		x.segmentSize.setValue(2 * x.segmentSize.value)
 	} else {
 		x.addSegment(hash, pointer)
 	}
@@ -166,19 +189,19 @@ func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
 	if pointer.depth == hashBits {
 		panic(fmt.Sprintf("kv: too many index entries have hash %#x", hash))
 	}
-	if pointer.depth == x.depth {
+	if pointer.depth == x.depth.value {
 		directory := make([]segmentPointer, 2*len(x.directory))
 		for i := range directory {
 			directory[i] = x.directory[i/2]
 		}
 		x.directory = directory
-		x.depth++
+		x.depth.setValue(x.depth.value + 1)
 	}
-	aliasCount := 1 << (x.depth - pointer.depth)
+	aliasCount := 1 << (x.depth.value - pointer.depth)
 	start := int(hash>>(hashBits-pointer.depth)) * aliasCount
 	for i := range aliasCount / 2 {
-		x.directory[start+i].depth++
-		x.directory[start+aliasCount/2+i] = segmentPointer{number: uint32(len(x.entryCounts)), depth: pointer.depth + 1}
+		x.directory[start+i] = newSegmentPointer(int(pointer.number), pointer.depth+1)
+		x.directory[start+aliasCount/2+i] = newSegmentPointer(len(x.entryCounts), pointer.depth+1)
 	}
 	x.entryCounts = append(x.entryCounts, 0)
 }
@@ -188,12 +211,13 @@ func (x *hashIndex) growMemory() {
 	x.entries = viewEntries(&x.memory)
 }
 
-// findEntry returns the position of entry, which must exist.
+// findEntry returns the position of entry. Its absence sets isCorrupt.
 func (x *hashIndex) findEntry(entry indexEntry) (pointer segmentPointer, segment []indexEntry, position int) {
 	pointer, segment, position = x.locateHash(entry.getHash())
 	for ; segment[position] != entry; position++ {
-		if segment[position] == 0 {
-			panic(fmt.Sprintf("kv: index has no entry with hash %#x and reference %#x", entry.getHash(), entry.getReference()))
+		if x.verifyEntry(segment[position]) == 0 {
+			x.isCorrupt = true
+			break
 		}
 	}
 	return pointer, segment, position
@@ -201,14 +225,18 @@ func (x *hashIndex) findEntry(entry indexEntry) (pointer segmentPointer, segment
 
 // replaceReference changes the reference of an entry.
 func (x *hashIndex) replaceReference(hash keyHash, source, target reference) {
-	_, segment, position := x.findEntry(newIndexEntry(hash, source))
-	segment[position] = newIndexEntry(hash, target)
+	if _, segment, position := x.findEntry(newIndexEntry(hash, source)); !x.isCorrupt {
+		segment[position] = newIndexEntry(hash, target)
+	}
 }
 
 // removeEntry deletes entry and moves the displaced entries after it one position back.
 func (x *hashIndex) removeEntry(entry indexEntry) {
 	pointer, segment, position := x.findEntry(entry)
-	for segment[position+1] != 0 && x.computeHome(segment[position+1].getHash(), pointer.depth) <= position {
+	if x.isCorrupt {
+		return
+	}
+	for x.verifyEntry(segment[position+1]) != 0 && x.computeHome(segment[position+1].getHash(), pointer.depth) <= position {
 		segment[position] = segment[position+1]
 		position++
 	}
@@ -233,7 +261,7 @@ func (x *hashIndex) scanEntries(start keyHash, count int, visit func(reference))
 	var previous keyHash
 	for ; count > 0 && start < 1<<hashBits; count -= segmentCost {
 		for _, entry := range x.seekHash(start) {
-			if entry == 0 {
+			if x.verifyEntry(entry) == 0 {
 				continue
 			}
 			position := entry.getHash() / scanGranularity * scanGranularity
@@ -252,7 +280,7 @@ func (x *hashIndex) scanEntries(start keyHash, count int, visit func(reference))
 }
 
 func (x *hashIndex) getMemoryUsage() int64 {
-	return int64(len(x.entryCounts)) * int64(x.segmentSize) * entrySize
+	return int64(len(x.entryCounts)) * int64(x.segmentSize.value) * entrySize
 }
 
 func (x *hashIndex) freeMemory() {

@@ -32,7 +32,7 @@ func (x *hashIndex) buildSegments(isDuplicate func(first, second reference) bool
 				return true
 			}
 			// This stays within the deferred array, because each entry came from there.
-			entries = append(entries, x.fillSegment(segmentPointer{number: uint32(number), depth: x.depth}, sorted)...)
+			entries = append(entries, x.fillSegment(newSegmentPointer(number, x.depth.value), sorted)...)
 		}
 	}
 	for _, entry := range entries {
@@ -52,7 +52,7 @@ func (x *hashIndex) takeSortedEntries(number int, buffer *[maxSegmentSize]indexE
 	unsorted := x.entries[number*maxSegmentSize:][:x.entryCounts[number]]
 	var starts [maxSegmentSize + 1]uint16
 	for _, entry := range unsorted {
-		starts[x.computeHome(entry.getHash(), x.depth)+1]++
+		starts[x.computeHome(entry.getHash(), x.depth.value)+1]++
 	}
 	var total uint16
 	for home, count := range &starts {
@@ -60,7 +60,7 @@ func (x *hashIndex) takeSortedEntries(number int, buffer *[maxSegmentSize]indexE
 		starts[home] = total
 	}
 	for _, entry := range unsorted {
-		start := &starts[x.computeHome(entry.getHash(), x.depth)]
+		start := &starts[x.computeHome(entry.getHash(), x.depth.value)]
 		buffer[*start] = entry
 		*start++
 	}
@@ -90,13 +90,13 @@ func containsDuplicate(sorted []indexEntry, isDuplicate func(first, second refer
 
 // fillSegment stores entries, which are sorted by hash, in an empty segment. It returns those that found no space.
 func (x *hashIndex) fillSegment(pointer segmentPointer, sorted []indexEntry) (remaining []indexEntry) {
-	segment := x.entries[int(pointer.number)*x.segmentSize:][:x.segmentSize]
+	segment := x.entries[int(pointer.number)*x.segmentSize.value:][:x.segmentSize.value]
 	count := 0
 	for position := -1; count < min(len(sorted), computeEntryLimit(len(segment))); count++ {
 		if position = max(position+1, x.computeHome(sorted[count].getHash(), pointer.depth)); position == len(segment)-1 {
 			break
 		}
-		segment[position] = sorted[count]
+		segment[position] = x.verifyEntry(sorted[count])
 	}
 	x.entryCounts[pointer.number] = uint16(count)
 	return sorted[count:]
@@ -105,17 +105,18 @@ func (x *hashIndex) fillSegment(pointer segmentPointer, sorted []indexEntry) (re
 // partitionEntries gives the empty index x enough segments for entries, and copies each entry to
 // the start of its segment, unsorted. It returns those that found no space, in the memory of entries.
 func (x *hashIndex) partitionEntries(entries []indexEntry) (remaining []indexEntry) {
-	for len(entries)>>x.depth > computeEntryLimit(maxSegmentSize) {
-		x.depth++
+	for len(entries)>>x.depth.value > computeEntryLimit(maxSegmentSize) {
+		x.depth.setValue(x.depth.value + 1)
 	}
-	x.directory, x.entryCounts, x.segmentSize = make([]segmentPointer, 1<<x.depth), make([]uint16, 1<<x.depth), maxSegmentSize
+	x.directory, x.entryCounts = make([]segmentPointer, 1<<x.depth.value), make([]uint16, 1<<x.depth.value)
+	x.segmentSize.setValue(maxSegmentSize)
 	for number := range x.directory {
-		x.directory[number] = segmentPointer{number: uint32(number), depth: x.depth}
+		x.directory[number] = newSegmentPointer(number, x.depth.value)
 	}
 	x.growMemory()
 	remaining = entries[:0]
 	for _, entry := range entries {
-		number := int(entry.getHash() >> (hashBits - x.depth))
+		number := int(entry.getHash() >> (hashBits - x.depth.value))
 		if count := &x.entryCounts[number]; *count < maxSegmentSize {
 			x.entries[number*maxSegmentSize+int(*count)] = entry
 			*count++

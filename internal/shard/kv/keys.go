@@ -2,7 +2,7 @@ package kv
 
 import (
 	"bytes"
-	"fmt"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,7 +13,7 @@ import (
 // overwritten or swept.
 type keyTable struct {
 	seed  hashSeed
-	now   raft.LogTime
+	now   mirrored[raft.LogTime]
 	index hashIndex
 	cells cellStore
 
@@ -54,9 +54,10 @@ func (t *keyTable) hasValue(lookup *keyLookup, expected []byte) bool {
 	return lookup.isLive && len(lookup.record.value) == len(expected) && bytes.Equal(t.readValue(lookup), expected)
 }
 
+// readRecord yields an empty record if the cell cannot be decoded.
 func (t *keyTable) readRecord(cell reference, record *keyRecord) {
 	if !record.decodeRecord(t.cells.getCell(cell)) {
-		panic(fmt.Sprintf("kv: cell %d of size class %d holds no valid record", cell.getPosition(), cell.getClass()))
+		*record, t.isCorrupt = keyRecord{}, true
 	}
 }
 
@@ -68,9 +69,10 @@ func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
 	lookup.hash = hash
 	for cell := range t.index.findReferences(lookup.hash) {
 		if t.readVerifiedRecord(cell, &lookup.record); bytes.Equal(lookup.record.key, key) {
-			lookup.cell, lookup.isStored, lookup.isLive = cell, true, !lookup.record.isExpired(t.now)
+			lookup.cell, lookup.isStored, lookup.isLive = cell, true, !lookup.record.isExpired(t.now.value)
 			break
 		}
+		t.isCorrupt = t.isCorrupt || t.seed.computeHash(lookup.record.key) != hash
 	}
 	return lookup
 }
@@ -103,7 +105,7 @@ func (t *keyTable) storeRecord(cell reference, record *keyRecord) {
 	summary := summarizeRecord(record)
 	record.writeCell(t.cells.getCell(cell), summary.hash)
 	t.checksumUsage += record.computeChecksumUsage(cell)
-	t.updateTotals(record, summary)
+	t.updateTotals(cell, record, summary)
 }
 
 // removeRecord deletes a stored record, and moves the last record of its size class into the gap.
@@ -116,6 +118,9 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 		t.readRecord(last, &moved)
 		t.snapshot.preserveRecord(last, &moved)
 		t.index.replaceReference(t.seed.computeHash(moved.key), last, lookup.cell)
+		if cursor := t.schedule.refillCursor.value; lookup.cell < cursor && cursor <= last {
+			t.refillWithRecord(&moved)
+		}
 		copy(t.cells.getCell(lookup.cell), t.cells.getCell(last))
 	}
 	t.cells.releaseLastCell(class)
@@ -127,27 +132,37 @@ func (t *keyTable) retireRecord(lookup *keyLookup) {
 	summary := summarizeRecord(&lookup.record)
 	t.verifyChecksum(lookup.cell, checksumSize, summary.hash)
 	t.checksumUsage -= lookup.record.computeChecksumUsage(lookup.cell)
-	t.updateTotals(&lookup.record, summary.negateTotals())
+	t.updateTotals(lookup.cell, &lookup.record, summary.negateTotals())
 }
 
 func summarizeRecord(record *keyRecord) totals {
 	return totals{count: 1, size: int64(len(record.encoded)), hash: xxhash.Sum64(record.encoded)}
 }
 
-func (t *keyTable) updateTotals(record *keyRecord, change totals) {
-	if record.isExpired(t.now) {
+func (t *keyTable) updateTotals(cell reference, record *keyRecord, change totals) {
+	if record.isExpired(t.now.value) {
 		t.expired.addTotals(change)
 		return
 	}
 	t.live.addTotals(change)
 	if record.expiry != noExpiry {
-		t.schedule.addTotals(record.expiry, change)
+		t.schedule.addTotals(cell, record.expiry, change, t.computeMaxGroupCount())
 	}
 }
 
 func (t *keyTable) advanceTime(now raft.LogTime) {
-	t.now = now
-	expired := t.schedule.removeExpired(now)
+	if now > t.schedule.horizon.value && t.schedule.isRefilling {
+		t.refillSchedule(math.MaxInt)
+	}
+	t.now.setValue(now)
+	t.markExpired(t.schedule.removeExpired(now))
+	// Only a step of log time over half of the groups leaves no time for a refill in the background.
+	if now > t.schedule.horizon.value {
+		t.refillSchedule(math.MaxInt)
+	}
+}
+
+func (t *keyTable) markExpired(expired totals) {
 	t.live.addTotals(expired.negateTotals())
 	t.expired.addTotals(expired)
 }
@@ -159,11 +174,12 @@ func (t *keyTable) needsSweep() bool {
 	return t.expired.count > 0 && (t.isSweeping || t.expired.size*liveToExpiredRatio >= t.live.size)
 }
 
-// sweepExpired frees expired records. A unit of budget is about the work of one random memory access.
+// The work of a pass over the cells is counted in bytes of sequential access. A unit of budget is about one random access.
+const bytesPerBudgetUnit, inspectionCost, removalCost = 512, 64, 3 * 512
+
+// sweepExpired frees expired records.
 func (t *keyTable) sweepExpired(budget int) {
-	// The work is counted in bytes of sequential access.
-	const bytesPerUnit, inspectionCost, removalCost = 512, 64, 3 * 512
-	for remaining := budget * bytesPerUnit; remaining > 0 && t.needsSweep(); remaining -= inspectionCost {
+	for remaining := budget * bytesPerBudgetUnit; remaining > 0 && t.needsSweep(); remaining -= inspectionCost {
 		class, position := t.sweepCursor.getClass(), t.sweepCursor.getPosition()
 		t.isSweeping = class < len(t.cells.arrays)
 		switch {
@@ -173,7 +189,7 @@ func (t *keyTable) sweepExpired(budget int) {
 			t.sweepCursor = newCellReference(class+1, 0)
 		default:
 			lookup := keyLookup{cell: t.sweepCursor}
-			if t.readVerifiedRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now) {
+			if t.readVerifiedRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now.value) {
 				lookup.hash = t.seed.computeHash(lookup.record.key)
 				t.removeRecord(&lookup)
 				remaining -= removalCost + cellSizes[class]

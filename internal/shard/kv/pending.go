@@ -49,5 +49,5 @@ func (s *State) ExpiresBy(key []byte, limit raft.LogTime) bool {
 		return false
 	}
 	ttl, _ := s.GetTTL(key)
-	return ttl != NoTTL && s.keys.now.AddDuration(ttl) <= limit
+	return ttl != NoTTL && s.keys.now.value.AddDuration(ttl) <= limit
 }

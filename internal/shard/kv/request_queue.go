@@ -22,11 +22,18 @@ type cohort struct {
 	expiry raft.LogTime
 	end    queueOffset
 	totals
+	checksum uint64
 }
+
+func (c *cohort) computeChecksum() uint64 {
+	return uint64(c.expiry) ^ uint64(c.end) ^ c.totals.computeChecksum()
+}
+
+func (c *cohort) isIntact() bool { return c.checksum == c.computeChecksum() }
 
 // requestRange is a part of a queue, which cohorts partition.
 type requestRange struct {
-	start   queueOffset
+	start   mirrored[queueOffset]
 	cohorts []cohort
 }
 
@@ -36,11 +43,18 @@ type requestQueue struct {
 	// blockNumbers index requestTable.blocks. The first block begins at blockStart.
 	blockNumbers []int
 	blockStart   queueOffset
-	// The requests in [storedStart, live.start) have expired but are still indexed.
-	storedStart, end queueOffset
-	live             requestRange
+	// The requests in [storedStart, live.start.value) have expired but are still indexed.
+	storedStart queueOffset
+	end         mirrored[queueOffset]
+	live        requestRange
 	// pinned holds the requests that the open Snapshot has yet to copy. It keeps their blocks, but not their index entries.
 	pinned requestRange
+}
+
+// isIntact verifies the bounds of the live range, and the cohorts that can expire or grow next.
+func (q *requestQueue) isIntact() bool {
+	cohorts := q.live.cohorts
+	return q.end.isIntact() && q.live.start.isIntact() && (len(cohorts) == 0 || cohorts[0].isIntact() && cohorts[len(cohorts)-1].isIntact())
 }
 
 // getReference returns the location of the stored or pinned request at offset.
@@ -62,29 +76,31 @@ func (q *requestQueue) extendLiveRange(size int, expiry raft.LogTime, change tot
 	if len(q.live.cohorts) == 0 || q.getLastExpiry() < expiry {
 		q.live.cohorts = append(q.live.cohorts, cohort{expiry: expiry})
 	}
-	q.end = q.end.advanceOffset(size)
+	q.end.setValue(q.end.value.advanceOffset(size))
 	last := &q.live.cohorts[len(q.live.cohorts)-1]
-	last.end = q.end
+	last.end = q.end.value
 	last.addTotals(change)
+	last.checksum = last.computeChecksum()
 }
 
 // removeExpired removes the cohorts that have expired at now from the live range, and returns their sum.
+// It stops at a corrupt one.
 func (q *requestQueue) removeExpired(now raft.LogTime) (expired totals) {
-	for live := &q.live; len(live.cohorts) > 0 && live.cohorts[0].expiry <= now; live.cohorts = live.cohorts[1:] {
-		live.start = live.cohorts[0].end
+	for live := &q.live; len(live.cohorts) > 0 && live.cohorts[0].expiry <= now && live.cohorts[0].isIntact(); live.cohorts = live.cohorts[1:] {
+		live.start.setValue(live.cohorts[0].end)
 		expired.addTotals(live.cohorts[0].totals)
 	}
 	return expired
 }
 
-func (q *requestQueue) needsSweep() bool { return q.storedStart < q.live.start }
+func (q *requestQueue) needsSweep() bool { return q.storedStart < q.live.start.value }
 
 // getNeededStart returns the offset of the first request that is stored or pinned, or end if there is none.
 func (q *requestQueue) getNeededStart() queueOffset {
 	if len(q.pinned.cohorts) == 0 {
 		return q.storedStart
 	}
-	return min(q.storedStart, q.pinned.start)
+	return min(q.storedStart, q.pinned.start.value)
 }
 
-func (q *requestQueue) isEmpty() bool { return q.getNeededStart() == q.end }
+func (q *requestQueue) isEmpty() bool { return q.getNeededStart() == q.end.value }

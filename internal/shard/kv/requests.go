@@ -35,7 +35,7 @@ type requestTable struct {
 type requestBlock struct {
 	memory region
 	queue  *requestQueue
-	start  queueOffset
+	start  mirrored[queueOffset]
 }
 
 // readAt returns the request at target, and its encoding.
@@ -52,17 +52,20 @@ func (t *requestTable) getMemoryAt(target reference) []byte {
 // client from searching for IDs that collide.
 func (t *requestTable) computeHash(digest requestDigest) keyHash {
 	high, low := bits.Mul64(binary.LittleEndian.Uint64(digest[:])^t.seed[0], binary.LittleEndian.Uint64(digest[8:])^t.seed[1])
-	return max(1, keyHash((high^low)>>referenceBits))
+	return max(1, keyHash((high^low)>>hashShift))
 }
 
 // findRequest returns the live request with digest.
 func (t *requestTable) findRequest(digest requestDigest) (request, bool) {
-	for target := range t.index.findReferences(t.computeHash(digest)) {
-		if block := &t.blocks[target/requestBlockSize]; block.start+queueOffset(target%requestBlockSize) < block.queue.live.start {
+	hash := t.computeHash(digest)
+	for target := range t.index.findReferences(hash) {
+		block := &t.blocks[target/requestBlockSize]
+		t.isCorrupt = t.isCorrupt || !block.start.isIntact()
+		if block.start.value+queueOffset(target%requestBlockSize) < block.queue.live.start.value {
 			continue
 		}
 		stored, encoded := t.readAt(target)
-		if !hasChecksum(t.getMemoryAt(target)[len(encoded):], xxhash.Sum64(encoded)) {
+		if !hasChecksum(t.getMemoryAt(target)[len(encoded):], xxhash.Sum64(encoded)) || t.computeHash(stored.digest) != hash {
 			t.isCorrupt = true
 		}
 		if stored.digest == digest {
@@ -80,13 +83,17 @@ func (t *requestTable) addRequest(r *request, expiry raft.LogTime) {
 
 func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 	queue := t.selectQueue(expiry)
-	start := int(queue.end % requestBlockSize)
+	if !queue.isIntact() {
+		t.isCorrupt = true
+		return
+	}
+	start := int(queue.end.value % requestBlockSize)
 	if start == 0 {
 		t.addBlock(queue)
 	}
-	target := queue.getReference(queue.end)
+	target := queue.getReference(queue.end.value)
 	memory := &t.blocks[target/requestBlockSize].memory
-	if queue.end < requestBlockSize {
+	if queue.end.value < requestBlockSize {
 		memory.growMemory(start + len(encoded) + checksumSize)
 	} else {
 		memory.growMemory(requestBlockSize)
@@ -185,7 +192,7 @@ func (t *requestTable) needsSweep() bool {
 
 // sweepExpired frees up to count expired requests.
 func (t *requestTable) sweepExpired(count int) {
-	for count > 0 && t.needsSweep() {
+	for count > 0 && t.needsSweep() && t.isIntact() {
 		queue := t.queues[slices.IndexFunc(t.queues, (*requestQueue).needsSweep)]
 		var addresses prefetchList
 		entries := make([]indexEntry, 0, prefetchBatchSize)
@@ -214,7 +221,7 @@ func (t *requestTable) dequeueRequest(queue *requestQueue) indexEntry {
 func (t *requestTable) getMemoryUsage() int64 {
 	usage := t.index.getMemoryUsage()
 	for _, queue := range t.queues {
-		usage += int64(queue.end - queue.storedStart)
+		usage += int64(queue.end.value - queue.storedStart)
 	}
 	return usage
 }

@@ -148,7 +148,7 @@ func (s *State) restoreRecord(record *Record) error {
 }
 
 func (s *State) addLiveRequest(record *Record) {
-	if record.Time > s.keys.now {
+	if record.Time > s.keys.now.value {
 		s.requests.addEncodedRequest(record.encoded, record.Time)
 	}
 }

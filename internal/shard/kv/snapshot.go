@@ -31,9 +31,9 @@ func (s *State) BeginSnapshot() *Snapshot {
 	}
 	snapshot := &Snapshot{
 		state:    s,
-		keys:     keySnapshot{now: s.keys.now, ranges: make([]cellRange, len(s.keys.cells.arrays))},
+		keys:     keySnapshot{now: s.keys.now.value, ranges: make([]cellRange, len(s.keys.cells.arrays))},
 		requests: requestSnapshot{table: &s.requests},
-		header:   wire.AppendUint([]byte{byte(RecordHeader), snapshotVersion}, s.keys.now),
+		header:   wire.AppendUint([]byte{byte(RecordHeader), snapshotVersion}, s.keys.now.value),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
 	for class, array := range s.keys.cells.arrays {
@@ -195,13 +195,13 @@ func (s requestSnapshot) appendRecords(buffer []byte) []byte {
 		buffer = wire.AppendUint(append(buffer, byte(RecordRequest)), pinned.cohorts[0].expiry)
 		countOffset, count := len(buffer), uint16(0)
 		buffer = append(buffer, 0, 0)
-		for ; len(buffer) < limit && pinned.start < pinned.cohorts[0].end; count++ {
-			_, encoded := s.table.readAt(queue.getReference(pinned.start))
+		for ; len(buffer) < limit && pinned.start.value < pinned.cohorts[0].end; count++ {
+			_, encoded := s.table.readAt(queue.getReference(pinned.start.value))
 			buffer = append(buffer, encoded...)
-			pinned.start = pinned.start.advanceOffset(len(encoded))
+			pinned.start.setValue(pinned.start.value.advanceOffset(len(encoded)))
 		}
 		binary.LittleEndian.PutUint16(buffer[countOffset:], count)
-		if pinned.start == pinned.cohorts[0].end {
+		if pinned.start.value == pinned.cohorts[0].end {
 			pinned.cohorts = pinned.cohorts[1:]
 		}
 	}

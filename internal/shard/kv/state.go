@@ -12,6 +12,7 @@ package kv
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -52,12 +53,14 @@ func NewState() *State {
 func NewSeededState(seed uint64) *State { return newState(hashSeed{seed, ^seed}) }
 
 func newState(seed hashSeed) *State {
-	return &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}}
+	s := &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}}
+	s.keys.schedule.setHorizon(math.MaxInt64)
+	return s
 }
 
 // AdvanceTime sets the log time, which expires keys and request IDs. It ignores an earlier time.
 func (s *State) AdvanceTime(now raft.LogTime) {
-	if now > s.keys.now {
+	if now > s.keys.now.value {
 		s.keys.advanceTime(now)
 		s.requests.advanceTime(now)
 	}
@@ -90,7 +93,7 @@ func (s *State) PrefetchKeys(keys [][]byte) {
 func (s *State) GetTTL(key []byte) (ttl time.Duration, found bool) {
 	lookup := s.keys.findKey(key)
 	if _, expiry := lookup.getVisible(); expiry != noExpiry {
-		return time.Duration(expiry - s.keys.now), true
+		return time.Duration(expiry - s.keys.now.value), true
 	}
 	return NoTTL, lookup.isLive
 }
@@ -113,7 +116,7 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 	}
 	var record keyRecord
 	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
-		if s.keys.readVerifiedRecord(cell, &record); !record.isExpired(s.keys.now) {
+		if s.keys.readVerifiedRecord(cell, &record); !record.isExpired(s.keys.now.value) {
 			visit(record.key)
 		}
 	})
@@ -141,7 +144,7 @@ func (s *State) GetDataSize() int64 {
 // GetNextExpiry returns a lower bound of the next key expiry that is later than the current log
 // time, or false if no key has an expiry time.
 func (s *State) GetNextExpiry() (raft.LogTime, bool) {
-	return s.keys.schedule.nextExpiry, s.keys.schedule.countGroups() > 0
+	return s.keys.schedule.getNextExpiry()
 }
 
 // GetNextRequestExpiry returns the earliest expiry time of a request ID, or false if none is remembered.
@@ -152,12 +155,12 @@ func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
 // GetHash returns a checksum of the keys, values, request IDs and expiry times, in constant time.
 func (s *State) GetHash() uint64 { return s.keys.live.hash + s.requests.live.hash }
 
-// RunMaintenance frees some expired keys and request IDs, in some tens of microseconds, and reports
-// whether another call would free more.
+// RunMaintenance frees some expired keys and request IDs and extends the expiry schedule, in some tens of
+// microseconds. It reports whether work remains.
 func (s *State) RunMaintenance() (hasMore bool) {
 	const budget = 128
 	s.sweepExpired(budget)
-	return s.keys.needsSweep() || s.requests.needsSweep()
+	return s.keys.needsSweep() || s.keys.needsRefill() || s.requests.needsSweep()
 }
 
 // BeginSweep makes RunMaintenance free the expired keys even if they are few. It is for a state at a memory limit.
@@ -165,6 +168,7 @@ func (s *State) BeginSweep() { s.keys.isSweeping = s.keys.expired.count > 0 }
 
 func (s *State) sweepExpired(budget int) {
 	s.keys.sweepExpired(budget)
+	s.keys.refillSchedule(budget * bytesPerBudgetUnit)
 	s.requests.sweepExpired(budget)
 }
 

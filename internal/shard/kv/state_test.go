@@ -181,7 +181,7 @@ func TestRequestOffsetsMayExceedTheReference(t *testing.T) {
 	const requestCount = 60_000
 	state := newTestState(t, 1)
 	const start = referenceMask + 1 - requestBlockSize
-	state.requests.queues = []*requestQueue{{blockStart: start, storedStart: start, live: requestRange{start: start}, end: start}}
+	state.requests.queues = []*requestQueue{{blockStart: start, storedStart: start, live: requestRange{start: newMirrored[queueOffset](start)}, end: newMirrored[queueOffset](start)}}
 	applyCommand(t, state, newSet("a", strconv.Itoa(requestCount), 0))
 	for range 2 {
 		for number := range requestCount {

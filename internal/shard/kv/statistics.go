@@ -25,7 +25,7 @@ func (s *State) GetKeyStatistics() KeyStatistics {
 	expiring := s.keys.schedule.expiring
 	return KeyStatistics{
 		KeyCount: int64(s.CountKeys()), ExpiringCount: expiring.count,
-		TTLSecondSum: expiring.secondSum - expiring.count*truncateToSeconds(s.keys.now),
+		TTLSecondSum: expiring.secondSum - expiring.count*truncateToSeconds(s.keys.now.value),
 	}
 }
 
