@@ -7,7 +7,7 @@ a key, no allocation in a read, no pause near the 2 ms read budget, and a restor
 
 ## Choice
 
-- **Index:** extendible hashing over 16 KiB segments of 8-byte entries (30 bits of hash, 34 of reference). A full
+- **Index:** extendible hashing over 16 KiB segments of 8-byte entries (29 bits of hash, a parity bit, 34 of reference). A full
   segment splits alone and needs no key for it, so growth has no background phase. A segment is sorted by hash,
   which makes a miss as short as a hit, and a `SCAN` cursor simply a hash value.
 - **Records:** one array without gaps for each size class. A deletion moves the last record into the gap, so
