@@ -99,22 +99,48 @@ func newAddAuthorityCommand() *cobra.Command {
 }
 
 func newRemoveAuthoritiesCommand() *cobra.Command {
-	command := &cobra.Command{Use: "remove-old-authorities", Short: "Trust only the newest authority", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "remove-old-authorities",
+		Short: "Trust only the newest authority",
+		Long:  "Trust only the newest authority. A node of every machine must confirm that it uses the current files.",
+		Args:  cobra.NoArgs,
+	}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
-		cluster = discoverMachines(command.Context(), cluster)
-		// A node that does not respond reads its files when it starts.
-		nodeCounts, _ := querySecurityRows(command.Context(), cluster, directory)
-		for row := range nodeCounts {
-			if row.problem != "" {
-				return fmt.Errorf("machine %s may still need an old authority (%s): give it the current files, and wait until leasekv certs status succeeds", row.machine, row.problem)
-			}
+		// The issuing host holds every machine's certificate, but perhaps no user's secret.
+		client := adminclient.NewMachineClient(cluster, cluster.Nodes[0].Machine)
+		if err := client.CheckCredentials(); err != nil {
+			return err
 		}
-		err := directory.RemoveOldAuthorities(cluster.ID, adminclient.ListCertificateSubjects(cluster))
+		cluster, err := client.DiscoverCluster(command.Context())
+		if err == nil {
+			err = checkDeployedFiles(command.Context(), client.WithCluster(cluster), directory)
+		}
+		if err == nil {
+			err = directory.RemoveOldAuthorities(cluster.ID, adminclient.ListCertificateSubjects(cluster))
+		}
 		if err == nil {
 			printWrittenFiles(command, directory.GetAuthorityFile())
 		}
 		return err
 	})
+}
+
+// checkDeployedFiles returns an error unless each machine with nodes is seen to use the files of directory.
+func checkDeployedFiles(ctx context.Context, client *adminclient.Client, directory security.Directory) error {
+	const format = "machine %s may still need an old authority (%v): give it the current files, and wait until leasekv certs status succeeds"
+	nodeCounts, err := querySecurityRows(ctx, client, directory)
+	hasResponded := map[string]bool{}
+	for row := range nodeCounts {
+		if hasResponded[row.machine] = true; row.problem != "" {
+			return fmt.Errorf(format, row.machine, row.problem)
+		}
+	}
+	for _, node := range client.GetCluster().Nodes {
+		if !hasResponded[node.Machine] {
+			return fmt.Errorf(format, node.Machine, err)
+		}
+	}
+	return nil
 }
 
 // securityRow describes the nodes of one machine that report the same.
@@ -133,7 +159,7 @@ respond, has an invalid file, or uses other content than the files on this host.
 		Args: cobra.NoArgs,
 	}
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
-		nodeCounts, err := querySecurityRows(command.Context(), discoverMachines(command.Context(), cluster), directory)
+		nodeCounts, err := querySecurityRows(command.Context(), adminclient.NewClient(discoverMachines(command.Context(), cluster)), directory)
 		if len(nodeCounts) == 0 {
 			return err
 		}
@@ -148,10 +174,10 @@ func discoverMachines(ctx context.Context, cluster *topology.Cluster) *topology.
 }
 
 // querySecurityRows counts the responding nodes by what they report, and returns an error for the others.
-func querySecurityRows(ctx context.Context, cluster *topology.Cluster, directory security.Directory) (map[securityRow]int, error) {
+func querySecurityRows(ctx context.Context, client *adminclient.Client, directory security.Directory) (map[securityRow]int, error) {
 	var mutex sync.Mutex
-	client, nodeCounts := adminclient.NewClient(cluster), map[securityRow]int{}
-	err := adminclient.ForEachNode(cluster.Nodes, func(node topology.Node) error {
+	nodeCounts := map[securityRow]int{}
+	err := adminclient.ForEachNode(client.GetCluster().Nodes, func(node topology.Node) error {
 		status, err := client.GetSecurityStatus(ctx, node)
 		if err == nil {
 			row := securityRow{node.Machine, status, directory.DescribeDifference(node.Machine, status)}
