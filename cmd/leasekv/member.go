@@ -110,16 +110,14 @@ func (f *memberFlags) newClusterCommands() []*cobra.Command {
 func (f *memberFlags) newPlanCommand(usage, description string, checkArguments cobra.PositionalArgs, fillPlan planFunc) *cobra.Command {
 	return &cobra.Command{Use: usage, Short: description, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
 		return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
-			plan := operator.NewPlan(ctx)
-			plan.BasePort, plan.KeepsLeaders = cmp.Or(int(f.basePort), plan.BasePort), f.keepsLeaders
-			machines, err := f.resolveMachines(plan, arguments)
-			if err == nil {
-				err = fillPlan(plan, operator.GetCluster(), machines)
-			}
-			if err != nil {
-				return err
-			}
-			return operator.ApplyPlan(ctx, plan)
+			return operator.ApplyChange(ctx, func(plan *member.Plan) error {
+				plan.BasePort, plan.KeepsLeaders = cmp.Or(int(f.basePort), plan.BasePort), f.keepsLeaders
+				machines, err := f.resolveMachines(plan, arguments)
+				if err != nil {
+					return err
+				}
+				return fillPlan(plan, operator.GetCluster(), machines)
+			})
 		})
 	}}
 }

@@ -1,13 +1,17 @@
 package maintenance
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/member"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func TestPlanIncludesTheUncommittedStepOfAnInterruptedCommand(t *testing.T) {
@@ -25,4 +29,38 @@ func TestPlanIncludesTheUncommittedStepOfAnInterruptedCommand(t *testing.T) {
 	require.NoError(t, operator.ApplyPlan(ctx, plan))
 	nodes := operator.GetCluster().Nodes
 	require.True(t, nodes[1].IsDrained && nodes[2].IsDrained, "nodes %+v", nodes)
+}
+
+func TestChangeContinuesALateStepOfItsInterruptedRun(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := testcluster.NewContext(t), testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
+	machine, port := topology.NewLocalMachines(4)[3], testcluster.ReservePorts(t, 1)
+	late := cluster.Topology.GetLayout(0).GetNextRevision()
+	late.Nodes = append(late.Nodes, topology.Node{
+		ID: 9, Replica: 3, Machine: machine.Name, Host: machine.Host, ClientPort: port, PeerPort: port + 1, AdminPort: port + 2, IsLearner: true, Replaces: 3,
+	})
+	sendLateStep := sync.OnceFunc(func() {
+		testcluster.WaitUntil(t, func() error { return cluster.Admin.ChangeLayout(ctx, cluster.WaitForLeader(0), late) })
+	})
+
+	operator, err := member.NewOperator(ctx, cluster.Admin, member.Options{Parallelism: 1, OnProgress: func(line string) { t.Log(line) }})
+	require.NoError(t, err)
+	require.NoError(t, operator.ApplyChange(ctx, func(plan *member.Plan) error {
+		sendLateStep()
+		plan.BasePort = port
+		return plan.ReplaceNode(3, machine)
+	}))
+	require.Equal(t, []raft.NodeID{1, 2, 9}, operator.GetCluster().GetLayout(0).ListVoters())
+}
+
+// The command must still be examining the quorum when its context expires.
+func TestChangeIsNotRefusedOnOneObservation(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := testcluster.NewContext(t), testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, cluster.Topology.GetMachineNodes("m3")))
+	operator, err := member.NewOperator(ctx, cluster.Admin, member.Options{Parallelism: 1, OnProgress: func(line string) { t.Log(line) }})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	require.ErrorIs(t, operator.ApplyChange(ctx, func(plan *member.Plan) error { return plan.RemoveNode(2) }), context.DeadlineExceeded)
 }

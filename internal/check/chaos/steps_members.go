@@ -102,12 +102,10 @@ func (s *script) applyPlan(ctx context.Context, operator *member.Operator, fillP
 		}
 		s.local.newNodePorts = ports
 	}
-	plan := member.NewPlan(operator.GetCluster())
-	plan.BasePort = s.local.newNodePorts.BasePort
-	if err := fillPlan(plan); err != nil {
-		return err
-	}
-	return operator.ApplyPlan(ctx, plan)
+	return operator.ApplyChange(ctx, func(plan *member.Plan) error {
+		plan.BasePort = s.local.newNodePorts.BasePort
+		return fillPlan(plan)
+	})
 }
 
 func (s *script) changeMembers(description string, fillPlan func(*member.Plan) error) {

@@ -10,11 +10,7 @@ import (
 // DrainMachine returns once the named machine leads no shard, and the running nodes that its shutdown
 // would make necessary have caught up. It stays drained until UndoDrain.
 func (o *Operator) DrainMachine(ctx context.Context, name string) error {
-	plan := NewPlan(o.GetCluster())
-	if err := plan.DrainMachine(name, true); err != nil {
-		return err
-	}
-	if err := o.ApplyPlan(ctx, plan); err != nil {
+	if err := o.ApplyChange(ctx, func(plan *Plan) error { return plan.DrainMachine(name, true) }); err != nil {
 		return err
 	}
 	nodes := o.GetCluster().GetMachineNodes(name)
@@ -43,14 +39,14 @@ func (o *Operator) waitForRemainingVoters(ctx context.Context, drained topology.
 
 // UndoDrain waits until the nodes of the named machine have caught up, and gives it leaders again.
 func (o *Operator) UndoDrain(ctx context.Context, name string) error {
-	plan, nodes := NewPlan(o.GetCluster()), o.GetCluster().GetMachineNodes(name)
-	if err := plan.DrainMachine(name, false); err != nil {
+	nodes, err := o.GetCluster().FindMachineNodes(name)
+	if err != nil {
 		return err
 	}
 	if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error { return o.waitUntilCaughtUp(ctx, nodes[index]) }); err != nil {
 		return err
 	}
-	return o.ApplyPlan(ctx, plan)
+	return o.ApplyChange(ctx, func(plan *Plan) error { return plan.DrainMachine(name, false) })
 }
 
 // RestartMachines restarts the nodes of the named machines, one machine at a time, and then returns

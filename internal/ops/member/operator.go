@@ -22,10 +22,15 @@ const (
 	returnTimeout = 5 * time.Second
 	// settleTimeout is how long a command waits for an election or a commit that is in progress before it changes anything.
 	settleTimeout = 3 * time.Second
+	// maxPlanCount bounds the plans of one ApplyChange.
+	maxPlanCount = 5
 )
 
 // ErrConcurrentChange means that a shard's layout differs from the one that the plan expects.
 var ErrConcurrentChange = errors.New("another command has changed the shard; run this one again")
+
+// errPlanOutdated means that a shard has committed the planned step with other IDs, ports or another preferred leader.
+var errPlanOutdated = fmt.Errorf("the plan is outdated: %w", ErrConcurrentChange)
 
 // Options configures an Operator.
 type Options struct {
@@ -58,16 +63,20 @@ func NewOperator(ctx context.Context, client *adminclient.Client, options Option
 	}
 	o := &Operator{options: options, client: client}
 	o.mergeCluster(cluster)
-	// Only a leader is certain to know its shard's newest layout. A shard without one fails later, if it has to change.
+	o.refreshLayouts(ctx)
+	return o, context.Cause(ctx)
+}
+
+// refreshLayouts asks the leaders, which alone are certain to know the newest layouts. A shard without one fails later, if it has to change.
+func (o *Operator) refreshLayouts(ctx context.Context) {
 	var shards sync.WaitGroup
-	for shard := range cluster.ShardCount {
+	for shard := range o.GetCluster().ShardCount {
 		shards.Go(func() {
 			_ = o.waitForPendingEntries(ctx, shard)
 			_, _ = o.findLeader(ctx, shard)
 		})
 	}
 	shards.Wait()
-	return o, context.Cause(ctx)
 }
 
 // waitForPendingEntries waits until a leader of shard has applied what its log held at the call. That may
@@ -175,6 +184,21 @@ func (o *Operator) runLimited(ctx context.Context, count int, run func(ctx conte
 	return adminclient.RunLimited(ctx, count, o.options.Parallelism, run)
 }
 
+// ApplyChange applies a new plan that fillPlan has completed. The last request of an interrupted run of
+// the same command can take effect at any later time, and then requires another plan.
+func (o *Operator) ApplyChange(ctx context.Context, fillPlan func(*Plan) error) error {
+	for planCount := 1; ; planCount++ {
+		plan := o.NewPlan(ctx)
+		if err := fillPlan(plan); err != nil {
+			return err
+		}
+		if err := o.ApplyPlan(ctx, plan); !errors.Is(err, errPlanOutdated) || planCount == maxPlanCount {
+			return err
+		}
+		o.refreshLayouts(ctx)
+	}
+}
+
 // ApplyPlan changes nothing if a shard that has to change has no leader, or would lose its quorum.
 // Otherwise it makes every step, and moves each changed shard to its preferred leader.
 func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
@@ -203,15 +227,14 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	})
 }
 
-// checkSteps assumes that new nodes and learners will be available, because their promotion waits for that.
 func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step, getListenHosts func() map[string]string) error {
 	if len(steps) == 0 {
 		return nil
 	}
 	listenHosts := getListenHosts()
-	var health shardHealth
-	if err := retryUntilSettled(ctx, func() (err error) {
-		if health, err = observeShard(ctx, o.getClient(), shard); err != nil {
+	if err := retryUntilSettled(ctx, func() error {
+		health, err := observeShard(ctx, o.getClient(), shard)
+		if err != nil {
 			return err
 		}
 		return o.preserveAddresses(ctx, health.getLeaderNode(), steps, listenHosts)
@@ -222,26 +245,29 @@ func (o *Operator) checkSteps(ctx context.Context, shard int, steps []step, getL
 		if !next.changesVoters {
 			continue
 		}
-		err := checkQuorum(next.layout, func(id raft.NodeID) error {
-			if node := health.layout.FindNode(id); node == nil || node.IsLearner {
-				return nil
-			}
-			return health.checkVoter(id)
-		})
-		if err == nil {
-			err = retryUntilSettled(ctx, func() error {
-				health, err := o.observeCurrentShard(ctx, shard)
-				if err != nil {
-					return err
-				}
-				return o.verifyQuorum(ctx, health, health.newQuorumRequest(next.layout, raft.None))
-			})
-		}
+		err := retryUntilSettled(ctx, func() error { return o.checkFutureQuorum(ctx, next.layout) })
 		if err != nil {
 			return fmt.Errorf("shard %d cannot %s: %w", shard, next.description, err)
 		}
 	}
 	return nil
+}
+
+// checkFutureQuorum assumes that new nodes and learners will be available, because their promotion waits for that.
+func (o *Operator) checkFutureQuorum(ctx context.Context, next topology.Layout) error {
+	health, err := o.observeCurrentShard(ctx, next.Shard)
+	if err != nil {
+		return err
+	}
+	if err := checkQuorum(next, func(id raft.NodeID) error {
+		if node := health.layout.FindNode(id); node == nil || node.IsLearner {
+			return nil
+		}
+		return health.checkVoter(id)
+	}); err != nil {
+		return err
+	}
+	return o.verifyQuorum(ctx, health, health.newQuorumRequest(next, raft.None))
 }
 
 // retryUntilSettled repeats attempt for settleTimeout after its first failure. It cancels no attempt,
@@ -285,10 +311,15 @@ func (o *Operator) applyStep(ctx context.Context, next step) error {
 		}
 		return fmt.Errorf("revision %d is not committed", revision)
 	})
-	if err == nil && (committed.Revision.Number != revision || !isEqual(committed, next.layout)) {
+	switch {
+	case err != nil:
+		return err
+	case committed.Revision.Number != revision || !hasEqualPlacement(committed, next.layout):
 		return fmt.Errorf("shard %d: %w", shard, ErrConcurrentChange)
+	case !isEqual(committed, next.layout):
+		return fmt.Errorf("shard %d: %w", shard, errPlanOutdated)
 	}
-	return err
+	return nil
 }
 
 // checkVoters adds what the nodes report about themselves to the leader's own check.

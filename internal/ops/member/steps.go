@@ -104,3 +104,10 @@ func findFirst(nodes []topology.Node, isMatch func(topology.Node) bool) *topolog
 func isEqual(a, b topology.Layout) bool {
 	return a.PreferredLeader == b.PreferredLeader && slices.Equal(a.Nodes, b.Nodes)
 }
+
+// hasEqualPlacement also ignores what a plan chooses freely: IDs, ports and the preferred leader.
+func hasEqualPlacement(a, b topology.Layout) bool {
+	return slices.EqualFunc(a.Nodes, b.Nodes, func(a, b topology.Node) bool {
+		return a.Machine == b.Machine && a.IsLearner == b.IsLearner && a.IsDrained == b.IsDrained && a.Replaces == b.Replaces
+	})
+}
