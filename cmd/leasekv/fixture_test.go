@@ -14,6 +14,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
@@ -42,6 +43,15 @@ func findInFile(path, expected string) error {
 	return nil
 }
 
+// removeBootHistories deletes the machine records that a reboot would.
+func removeBootHistories(t *testing.T, cluster *topology.Cluster) {
+	for _, member := range cluster.Nodes {
+		path, err := node.GetBootHistoryPath(cluster.ID, member)
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(path))
+	}
+}
+
 // startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
 func startFixtureNode(t *testing.T, dataDirectory string, flags ...string) (clusterFile string, adminClient *adminclient.Client, stop func() error) {
 	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
@@ -49,6 +59,8 @@ func startFixtureNode(t *testing.T, dataDirectory string, flags ...string) (clus
 	require.NoError(t, err)
 	cluster.ID, clusterFile = "fixture", filepath.Join(t.TempDir(), "cluster.toml")
 	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
+	// An earlier test may have run this cluster ID on these ports.
+	removeBootHistories(t, cluster)
 	process := testcluster.StartCommand(t, append([]string{"node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory}, flags...)...)
 	return clusterFile, adminclient.NewClient(cluster), process.Stop
 }

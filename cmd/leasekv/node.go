@@ -1,11 +1,14 @@
 package main
 
 import (
+	"os"
+
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 const confirmShardCountUsage = "accept data of the first release whose keys suggest that shard_count was lowered"
@@ -38,7 +41,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 				return err
 			}
 			options.Cluster, options.ID, options.Logger = cluster.RestoreListenHost(base, self.Machine), self.ID, newLogger(command)
-			options.NewMetricsHandler = monitor.NewNodeMetricsHandler
+			options.NewMetricsHandler, options.HistoryFile = monitor.NewNodeMetricsHandler, os.Getenv(supervisor.HistoryFileVariable)
 			return node.Run(command.Context(), options)
 		},
 	}

@@ -23,7 +23,10 @@ func (b adminBackend) GetInventory(ctx context.Context) (replica.Inventory, erro
 }
 
 func (b adminBackend) FenceEpoch(ctx context.Context, request replica.FenceRequest) error {
-	return b.runOperation(ctx, func(done func(error)) { b.node.replica.FenceEpoch(request, done) })
+	if err := b.runOperation(ctx, func(done func(error)) { b.node.replica.FenceEpoch(request, done) }); err != nil {
+		return err
+	}
+	return b.node.loop.Call(ctx, b.node.historyGuard.handleFence)
 }
 
 func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart) error {

@@ -64,6 +64,7 @@ func (m *members) processChanges() time.Duration {
 		m.adoptLayouts()
 	}
 	m.node.epochStore.syncEpochs()
+	m.node.historyGuard.processChanges()
 	m.publishOrigin()
 	m.storeConfirmedSettings()
 	sleep := m.gossip.Process()

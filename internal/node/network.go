@@ -79,10 +79,9 @@ func (n *network) handleConnected(id raft.NodeID) {
 	n.gossip.HandleConnected(id)
 	n.node.members.gossip.HandleConnected(id)
 	n.connectionTimes[id] = time.Now()
-	// The peer may have restarted on an empty directory, and then states no origin.
-	delete(n.peerOrigins, id)
-	n.compareOrigins()
+	n.forgetPeerHistory(id)
 	n.announceOrigin(id)
+	n.node.historyGuard.witness.sendReport(id)
 	if peer, found := n.node.members.view.Load().FindNode(id); !found || peer.Shard == n.node.self.Shard {
 		n.node.replica.ReportConnected(id)
 	}
@@ -123,6 +122,8 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 		err = n.receiveMessage(peer, payload)
 	case transport.ChannelLayouts:
 		err = n.receiveGossip(peer, channel, payload, n.node.members.gossip.ReceiveMessage)
+	case transport.ChannelWitness:
+		err = n.receiveGossip(peer, channel, payload, n.node.historyGuard.witness.receiveReport)
 	default:
 		err = n.receiveGossip(peer, channel, payload, n.gossip.ReceiveMessage)
 	}

@@ -40,6 +40,8 @@ type Options struct {
 	Cluster       *topology.Cluster
 	ID            raft.NodeID
 	DataDirectory string
+	// HistoryFile, unless empty, keeps the machineRecord across reboots. It must be outside DataDirectory.
+	HistoryFile string
 	// EnableFaults accepts injected faults and records the intervals of lease reads. It is off because an
 	// injected clock fault can cause stale reads. Turn it on only in tests (journal/fault-signals.md).
 	EnableFaults bool
@@ -88,6 +90,7 @@ type node struct {
 	members         *members
 	epochStore      *epochStore
 	diskMonitor     *diskMonitor
+	historyGuard    *historyGuard
 	stopReservation stopReservation
 	stopper         *stopper // nil until the node is asked to stop
 
@@ -230,6 +233,7 @@ func (n *node) startReplica() error {
 		RebalanceDelay:        cluster.RebalanceDelay,
 		GetConnectionAge:      n.network.getConnectionAge,
 	})
+	n.historyGuard = newHistoryGuard(n)
 	if cluster.ShardCount > 1 {
 		n.replica.AwaitOrigin()
 	}

@@ -30,7 +30,11 @@ func (n *network) getInventory() (replica.Inventory, error) {
 	}
 	inventory.LeaderEpochs = map[int]raft.Epoch{}
 	for shard := range n.node.options.Cluster.ShardCount {
-		if epoch := n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch(); epoch > 0 {
+		epoch := n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch()
+		if shard == n.node.self.Shard {
+			epoch = max(epoch, n.node.historyGuard.getLeaderEpoch())
+		}
+		if epoch > 0 {
 			inventory.LeaderEpochs[shard] = epoch
 		}
 	}

@@ -31,29 +31,38 @@ func (p peerOrigins) hasMemberWithOrigin(shard int, origin raft.HistoryID) bool 
 	return slices.ContainsFunc(slices.Collect(maps.Values(p)), func(peer peerOrigin) bool { return peer.shard == shard && peer.origin == origin })
 }
 
-// checkOrigin returns raft.ErrForeignHistory if no other shard has the origin of self, and either two shards or most
-// of the known nodes contradict it. A node has few peers in other shards, which may all be on machines with the wrong
-// directories. So those machines must include its own, or be at least quorum and more than the ones that agree.
-func (p peerOrigins) checkOrigin(self peerOrigin, quorum int) error {
-	agreeingCount, otherCount, otherShards, otherMachines := 1, 0, map[int]bool{}, map[string]bool{}
-	for _, peer := range p {
-		switch {
-		case peer.origin != self.origin && (peer.mayBePerShard || self.mayBePerShard) && !p.hasMemberWithOrigin(self.shard, peer.origin):
-			// Nothing shows that this shard has ever had that origin.
-		case peer.origin != self.origin:
-			otherCount++
-			otherShards[peer.shard], otherMachines[peer.machine] = true, true
-		case peer.shard != self.shard:
-			return nil
-		default:
-			// The nodes of a shard are on different machines.
-			agreeingCount++
-		}
+// isOutweighed reports whether no other shard agrees with self, and either two shards or most of the known nodes
+// contradict it. A node has few peers in other shards, which may all be on machines with the wrong directories.
+// So those machines must include its own, or be at least quorum and more than the ones that agree.
+func isOutweighed(self peerOrigin, agreeing, contradicting []peerOrigin, quorum int) bool {
+	if slices.ContainsFunc(agreeing, func(peer peerOrigin) bool { return peer.shard != self.shard }) {
+		return false
+	}
+	// The nodes of a shard are on different machines.
+	agreeingCount, otherShards, otherMachines := 1+len(agreeing), map[int]bool{}, map[string]bool{}
+	for _, peer := range contradicting {
+		otherShards[peer.shard], otherMachines[peer.machine] = true, true
 	}
 	delete(otherShards, self.shard)
-	hasEnoughNodes := len(otherShards) > 1 || len(otherShards) == 1 && otherCount > agreeingCount
+	hasEnoughNodes := len(otherShards) > 1 || len(otherShards) == 1 && len(contradicting) > agreeingCount
 	hasEnoughMachines := len(otherMachines) > 1 && (otherMachines[self.machine] || len(otherMachines) >= max(quorum, agreeingCount+1))
-	if !hasEnoughNodes || !hasEnoughMachines {
+	return hasEnoughNodes && hasEnoughMachines
+}
+
+// checkOrigin returns raft.ErrForeignHistory if the peers of other origins outweigh self.
+func (p peerOrigins) checkOrigin(self peerOrigin, quorum int) error {
+	var agreeing, contradicting []peerOrigin
+	for _, peer := range p {
+		switch {
+		case peer.origin == self.origin:
+			agreeing = append(agreeing, peer)
+		case (peer.mayBePerShard || self.mayBePerShard) && !p.hasMemberWithOrigin(self.shard, peer.origin):
+			// Nothing shows that this shard has ever had that origin.
+		default:
+			contradicting = append(contradicting, peer)
+		}
+	}
+	if !isOutweighed(self, agreeing, contradicting, quorum) {
 		return nil
 	}
 	return fmt.Errorf("%w: the other shards do not have the origin ID %v, so the data is from another init or restore: "+
@@ -70,18 +79,27 @@ func (n *network) announceOrigin(peer raft.NodeID) {
 }
 
 func (n *network) recordPeerOrigin(peer topology.Node, history raft.History) {
-	if peer.Shard != n.node.self.Shard && history.Origin == n.node.replica.GetHistory().Origin {
+	// Without an origin, only the report of a witness confirms anything, if the peer can send one.
+	isConfirmation := history.Origin != 0 || n.transport.GetVersion(peer.ID) < transport.WitnessProtocolVersion
+	if peer.Shard != n.node.self.Shard && history.Origin == n.node.replica.GetHistory().Origin && isConfirmation {
 		n.node.replica.ConfirmOrigin()
 	}
-	if stated := newPeerOrigin(peer, history); n.peerOrigins[peer.ID] != stated {
-		n.peerOrigins[peer.ID] = stated
-		n.compareOrigins()
+	guard, stated := n.node.historyGuard, newPeerOrigin(peer, history)
+	isChanged := n.peerOrigins[peer.ID] != stated
+	n.peerOrigins[peer.ID] = stated
+	if peer.Shard == n.node.self.Shard && history.InitRecordHash != 0 {
+		report := reportedHistory{stated, shardHistory{isKnown: true, initRecordHash: history.InitRecordHash}}
+		isChanged = isChanged || guard.witness.reported[peer.ID] != report
+		guard.witness.reported[peer.ID] = report
+	}
+	if isChanged {
+		guard.updateSuspension()
 	}
 }
 
-func (n *network) compareOrigins() {
-	if replica := n.node.replica; replica.GetRoute().Term > 0 {
-		self := newPeerOrigin(n.node.self, replica.GetHistory())
-		replica.SetForeignOrigin(n.peerOrigins.checkOrigin(self, raft.ComputeQuorum(n.node.members.getLayout().CountVoters())))
-	}
+// forgetPeerHistory is called for a new connection. The peer may have restarted on an empty directory, and then states nothing.
+func (n *network) forgetPeerHistory(id raft.NodeID) {
+	delete(n.peerOrigins, id)
+	delete(n.node.historyGuard.witness.reported, id)
+	n.node.historyGuard.updateSuspension()
 }

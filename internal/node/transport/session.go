@@ -111,7 +111,7 @@ func (s *session) HandleInput(input []byte) (consumed int) {
 func (s *session) handleFrame(channel Channel, payload []byte) {
 	t, peer := s.transport, &s.link.peer
 	switch {
-	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
+	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelWitness, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
 		t.counters.ReceivedFrames++
 		t.options.OnFrame(peer.ID, channel, payload)
 	case channel == channelAck:

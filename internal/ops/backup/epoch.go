@@ -86,10 +86,14 @@ func listNodes(members []Member) (nodes []topology.Node) {
 	return nodes
 }
 
-// chooseEpoch returns an epoch above those of members. It follows the wall clock where it can,
+// chooseEpoch returns an epoch above those that members are in or remember. It follows the wall clock where it can,
 // so that it also exceeds an epoch that only unreachable nodes or old disks remember.
 func chooseEpoch(members []Member, now time.Time) raft.Epoch {
-	return max(raft.Epoch(max(1, now.Sub(epochOrigin)/time.Minute)), findEpochLimit(members))
+	epoch := max(raft.Epoch(max(1, now.Sub(epochOrigin)/time.Minute)), findEpochLimit(members))
+	for _, member := range members {
+		epoch = max(epoch, member.Inventory.LeaderEpochs[member.Node.Shard]+1)
+	}
+	return epoch
 }
 
 // findEpochLimit returns the lowest epoch above those of members.

@@ -23,6 +23,10 @@ const (
 	holdPollInterval = 5 * time.Millisecond
 )
 
+// HistoryFileVariable names the file in which a node records its history across reboots. It is an environment
+// variable because the executable may have been replaced by an earlier release, which would reject a flag.
+const HistoryFileVariable = "LEASEKV_HISTORY_FILE"
+
 // nodeExit describes the end of one process.
 type nodeExit struct {
 	cause  error
@@ -117,6 +121,7 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	}
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
+	command.Env = append(command.Env, HistoryFileVariable+"="+s.Directory.GetHistoryFile(node.ID))
 	command.ExtraFiles = []*os.File{s.lock}
 	if s.counterFile != nil {
 		affinity.PassCounterFile(command, s.counterFile)

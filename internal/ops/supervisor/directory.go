@@ -23,17 +23,19 @@ import (
 //	security/       certificates, users and secrets (RunLocal with TLS)
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
+//	history/        node-<id> names the history in which that node last had a leader
 //	logs/           node-<id>.log and its predecessor node-<id>.log.1
 //	hold/           node-<id> postpones the restart of that node (only with faults enabled)
 type Directory string
 
 const (
-	clusterFileName   = "cluster.toml"
-	initPendingName   = "init-pending"
-	logDirectoryName  = "logs"
-	holdDirectoryName = "hold"
-	directoryMode     = 0o700
-	fileMode          = 0o600
+	clusterFileName      = "cluster.toml"
+	initPendingName      = "init-pending"
+	logDirectoryName     = "logs"
+	holdDirectoryName    = "hold"
+	historyDirectoryName = "history"
+	directoryMode        = 0o700
+	fileMode             = 0o600
 )
 
 func (d Directory) joinPath(names ...string) string {
@@ -51,6 +53,11 @@ func (d Directory) GetNodeDirectory(id raft.NodeID) string { return d.joinPath(f
 // GetLogFile returns the path of a node's log.
 func (d Directory) GetLogFile(id raft.NodeID) string {
 	return d.joinPath(logDirectoryName, formatNodeName(id)+".log")
+}
+
+// GetHistoryFile returns the path of a node's HistoryFileVariable.
+func (d Directory) GetHistoryFile(id raft.NodeID) string {
+	return d.joinPath(historyDirectoryName, formatNodeName(id))
 }
 
 func (d Directory) getHoldFile(id raft.NodeID) string {
@@ -104,7 +111,7 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
 	uninitializedEntryPattern = regexp.MustCompile(`^(lost\+found|init-pending|(init-pending|cluster\.toml)\.\d+\.tmp)$`)
-	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|security|members\.json|node-\d+|.*\.toml)$`)
+	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|history|security|members\.json|node-\d+|.*\.toml)$`)
 )
 
 // checkEntries returns an error if the name of an entry does not match allowed.
@@ -131,5 +138,5 @@ func (d Directory) createSubdirectories(enableFaults bool) error {
 			return err
 		}
 	}
-	return os.MkdirAll(d.joinPath(logDirectoryName), directoryMode)
+	return errors.Join(os.MkdirAll(d.joinPath(logDirectoryName), directoryMode), os.MkdirAll(d.joinPath(historyDirectoryName), directoryMode))
 }

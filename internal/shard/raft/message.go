@@ -16,7 +16,7 @@ type ProtocolVersion uint64
 // The versions that this build speaks. Version 1 lacks Message.Committed.
 const (
 	OldestProtocolVersion ProtocolVersion = 1
-	NewestProtocolVersion ProtocolVersion = 4
+	NewestProtocolVersion ProtocolVersion = 5
 )
 
 // MessageType says which fields of a Message are set.

@@ -40,8 +40,7 @@ func (c *Core) CheckSuspension() error {
 	state := &c.directory.suspension
 	if len(state.laterEpochs) == 0 {
 		if epoch := c.state.Term.GetEpoch(); state.leaderEpoch > epoch {
-			return fmt.Errorf("%w: the shard has had a leader in epoch %d, but this node is in epoch %d: "+
-				"start the members on their current directories, or give up the later epoch with leasekv recover", ErrForeignHistory, state.leaderEpoch, epoch)
+			return DescribeLaterLeaderEpoch(state.leaderEpoch, epoch)
 		}
 		return state.originCause
 	}
@@ -50,7 +49,13 @@ func (c *Core) CheckSuspension() error {
 		ErrForeignHistory, peer, state.laterEpochs[peer], c.state.Term.GetEpoch())
 }
 
-// SetForeignOrigin suspends this node if cause is not nil, because the rest of the cluster has another origin.
+// DescribeLaterLeaderEpoch returns the ErrForeignHistory of a node in epoch whose shard has had a leader in leaderEpoch.
+func DescribeLaterLeaderEpoch(leaderEpoch, epoch Epoch) error {
+	return fmt.Errorf("%w: the shard has had a leader in epoch %d, but this node is in epoch %d: "+
+		"start the members on their current directories, or give up the later epoch with leasekv recover", ErrForeignHistory, leaderEpoch, epoch)
+}
+
+// SetForeignOrigin suspends this node if cause is not nil, because its machine or the rest of the cluster has another history.
 func (c *Core) SetForeignOrigin(cause error) {
 	wasSuspended := c.isSuspended()
 	c.directory.suspension.originCause = cause

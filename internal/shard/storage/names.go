@@ -21,6 +21,9 @@ const (
 // LeaderEpochsName is the name of a file that the node keeps beside the store's, and the prefix of its temporary files.
 const LeaderEpochsName = "leader-epochs"
 
+// ShardHistoriesName replaces LeaderEpochsName in a cluster without an origin ID.
+const ShardHistoriesName = LeaderEpochsName + "-by-init"
+
 // formatNumberedName pads number, so that names sort in numeric order.
 func formatNumberedName(prefix string, number uint64) string {
 	return fmt.Sprintf("%s%020d", prefix, number)

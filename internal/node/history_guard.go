@@ -1,0 +1,110 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// historyGuard suspends the replica while its machine or the other shards contradict the history of its directory.
+type historyGuard struct {
+	node    *node
+	machine *machineRecord
+	witness *shardWitness
+
+	// own and hasLeader are as of the last processChanges. own is unknown while the node is empty.
+	own       shardHistory
+	hasLeader bool
+	// isInitConfirmed is true once a shard of this directory's cluster is known to have elected a leader. That took a
+	// majority whose machines do not contradict it, which outweighs a record of another init on this machine.
+	isInitConfirmed bool
+	// isRecorded is true once this process has written the machine record, one of whose files may have been missing.
+	isRecorded        bool
+	leaderHintVersion uint64
+}
+
+func newHistoryGuard(n *node) *historyGuard {
+	g := &historyGuard{node: n, machine: n.openMachineRecord()}
+	g.own, g.hasLeader = g.readReplicaState()
+	g.witness = n.openShardWitness(g.own)
+	return g
+}
+
+func (g *historyGuard) readReplicaState() (own shardHistory, hasLeader bool) {
+	history, route := g.node.replica.GetHistory(), g.node.replica.GetRoute()
+	return shardHistory{route.Term > 0, history.Origin, history.InitRecordHash, route.Term.GetEpoch()}, route.Leader != raft.None
+}
+
+// processChanges runs in every iteration of the loop.
+func (g *historyGuard) processChanges() {
+	g.checkLeaderHints()
+	own, hasLeader := g.readReplicaState()
+	if own == g.own && hasLeader == g.hasLeader {
+		return
+	}
+	if hasLeader && (!g.isRecorded || own != g.machine.history) {
+		g.isRecorded = true
+		g.machine.storeHistory(own)
+	} else if !g.own.isKnown {
+		// The operator has emptied the node, and begins another history.
+		g.resetMachineRecord()
+	}
+	g.own, g.hasLeader = own, hasLeader
+	g.updateSuspension()
+	g.witness.sendReports()
+}
+
+// checkLeaderHints confirms only an origin, because hints also pass between two inits without one.
+func (g *historyGuard) checkLeaderHints() {
+	table := g.node.network.gossip.GetTable()
+	if g.isInitConfirmed || !g.machine.history.isKnown || g.own.origin == g.machine.history.origin || table.GetVersion() == g.leaderHintVersion {
+		return
+	}
+	g.leaderHintVersion = table.GetVersion()
+	for shard := range g.node.options.Cluster.ShardCount {
+		g.isInitConfirmed = g.isInitConfirmed || table.GetHint(shard).HasLeader()
+	}
+	g.updateSuspension()
+}
+
+// handleFence discards a record that contradicts the directory which a restore or recover has chosen.
+func (g *historyGuard) handleFence() {
+	if own, _ := g.readReplicaState(); g.machine.checkHistory(own) != nil {
+		g.resetMachineRecord()
+	}
+	g.updateSuspension()
+}
+
+func (g *historyGuard) resetMachineRecord() {
+	if g.machine.history.isKnown {
+		g.machine.storeHistory(shardHistory{})
+	}
+}
+
+// getLeaderEpoch returns the newest epoch of this shard in the evidence against the directory. The next epoch must exceed it.
+func (g *historyGuard) getLeaderEpoch() (epoch raft.Epoch) {
+	if !g.own.isKnown || g.machine.checkHistory(g.own) != nil {
+		epoch = g.machine.history.epoch
+	}
+	for _, report := range g.witness.reported {
+		epoch = max(epoch, report.history.epoch)
+	}
+	return epoch
+}
+
+func (g *historyGuard) updateSuspension() {
+	own, _ := g.readReplicaState()
+	if !own.isKnown {
+		return
+	}
+	n := g.node
+	self, quorum := newPeerOrigin(n.self, n.replica.GetHistory()), raft.ComputeQuorum(n.members.getLayout().CountVoters())
+	cause := n.network.peerOrigins.checkOrigin(self, quorum)
+	if own.origin == 0 {
+		cause = cmp.Or(cause, g.witness.checkHistory(own, self, quorum))
+	}
+	if !g.isInitConfirmed || !g.machine.history.hasOtherInit(own) {
+		cause = cmp.Or(cause, g.machine.checkHistory(own))
+	}
+	n.replica.SetForeignOrigin(cause)
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+const (
+	recordVersion            = 1
+	recordChecksumSize       = 8
+	recordWriteRetryInterval = 10 * time.Second
+)
+
+// encodeRecord returns fields between a format version and a checksum.
+func encodeRecord(fields []byte) []byte {
+	data := append([]byte{recordVersion}, fields...)
+	return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+// decodeRecord verifies a result of encodeRecord, and returns the zero value with an error.
+func decodeRecord[Record any](data []byte, readFields func(*wire.Reader) Record) (zero Record, err error) {
+	size := len(data) - recordChecksumSize
+	if size < 0 || binary.LittleEndian.Uint64(data[size:]) != xxhash.Sum64(data[:size]) {
+		return zero, errors.New("checksum mismatch")
+	}
+	reader := wire.NewReader(data[:size])
+	if version := reader.ReadUint(); version != recordVersion {
+		reader.Fail("format version is %d, expected %d", version, recordVersion)
+	}
+	record := readFields(&reader)
+	if err := reader.Finish(); err != nil {
+		return zero, err
+	}
+	return record, nil
+}
+
+// recordFile is a small file of evidence against outdated directories. It is replaced in the background.
+type recordFile struct {
+	path   string
+	logger *slog.Logger
+	// pending holds the newest content that the writer has not taken yet.
+	pending chan []byte
+}
+
+// newRecordFile returns a file whose last content is written before the node exits.
+func (n *node) newRecordFile(path string) *recordFile {
+	f := &recordFile{path: path, logger: n.logger, pending: make(chan []byte, 1)}
+	var writer sync.WaitGroup
+	writer.Go(f.writePendingContents)
+	n.closeFunctions = append(n.closeFunctions, func() error {
+		close(f.pending)
+		writer.Wait()
+		return nil
+	})
+	return f
+}
+
+// loadContent reports whether decode has accepted the content. An unreadable file counts as no evidence.
+func (f *recordFile) loadContent(decode func([]byte) error) bool {
+	data, err := os.ReadFile(f.path)
+	if err == nil {
+		err = decode(data)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.logger.Warn("ignoring an unreadable record of the cluster's history", "file", f.path, "error", err)
+	}
+	return err == nil
+}
+
+// storeContent does not block. Only the event loop may call it.
+func (f *recordFile) storeContent(data []byte) {
+	select {
+	case <-f.pending:
+	default:
+	}
+	f.pending <- data
+}
+
+func (f *recordFile) writePendingContents() {
+	var data []byte
+	var retry <-chan time.Time
+	for {
+		select {
+		case data = <-f.pending:
+		case <-retry:
+		}
+		if data == nil {
+			return
+		}
+		retry = nil
+		if err := vfs.ReplaceFile(f.path, data, 0o600); err != nil {
+			f.logger.Warn("cannot store a record of the cluster's history", "file", f.path, "error", err)
+			retry = time.After(recordWriteRetryInterval)
+		}
+	}
+}
