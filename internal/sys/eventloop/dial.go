@@ -14,6 +14,7 @@ import (
 type dialer struct {
 	loop     *Loop
 	address  string
+	timeout  time.Duration
 	priority Priority
 	done     func(*Conn, error) Handler // nil once it has been called
 	timer    *Timer
@@ -24,23 +25,37 @@ type dialer struct {
 // Dial connects to address, a host and a port. It calls done once, on the loop and never inside
 // this call, with a connection or an error. The result of done is treated as in Listen, and is
 // ignored after an error.
+//
+// The name resolution and the connect each have timeout. The next Dial of address uses a resolution that has ended later.
 func (l *Loop) Dial(address string, timeout time.Duration, priority Priority, done func(*Conn, error) Handler) {
-	d := &dialer{loop: l, address: address, priority: priority, done: done, fd: -1}
+	d := &dialer{loop: l, address: address, timeout: timeout, priority: priority, done: done, fd: -1}
 	d.timer = l.NewTimer(func() { d.finishDial(nil, fmt.Errorf("no answer within %v: %w", timeout, os.ErrDeadlineExceeded)) })
 	d.timer.Reset(timeout)
 	if resolved, err := netip.ParseAddrPort(address); err == nil {
 		l.Post(func() { d.startConnect(resolved) })
 		return
 	}
+	if resolved, found := l.lateResolutions[address]; found {
+		delete(l.lateResolutions, address)
+		l.Post(func() { d.startConnect(resolved) })
+		return
+	}
 	go func() {
-		resolved, err := resolveAddress(address)
-		l.Post(func() {
-			if err != nil {
-				d.finishDial(nil, err)
-			}
-			d.startConnect(resolved)
-		})
+		resolved, err := l.resolveName(address)
+		l.Post(func() { d.handleResolution(resolved, err) })
 	}()
+}
+
+func (d *dialer) handleResolution(resolved netip.AddrPort, err error) {
+	switch {
+	case err != nil:
+		d.finishDial(nil, err)
+	case d.done == nil:
+		d.loop.lateResolutions[d.address] = resolved
+	default:
+		d.timer.Reset(d.timeout)
+		d.startConnect(resolved)
+	}
 }
 
 func (d *dialer) startConnect(address netip.AddrPort) {

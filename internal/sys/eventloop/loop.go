@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,10 @@ type Loop struct {
 	timers         timerHeap
 	meter          lagMeter
 
+	resolveName func(address string) (netip.AddrPort, error)
+	// lateResolutions holds, by address, the results that arrived after the timeout of their Dial.
+	lateResolutions map[string]netip.AddrPort
+
 	budgets         budgets
 	deferredReaders fifo.Queue[deferredReader]
 	deferredWriters fifo.Queue[*Conn]
@@ -130,6 +135,7 @@ func New() (*Loop, error) {
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}
 	l := &Loop{poller: poller, wakeFD: wakeFD, readBuffer: make([]byte, peerReadSize), stopped: make(chan struct{})}
+	l.resolveName, l.lateResolutions = resolveAddress, map[string]netip.AddrPort{}
 	for priority := range l.handshakeSlots {
 		l.handshakeSlots[priority] = make(chan struct{}, 1)
 	}
