@@ -138,6 +138,26 @@ func chooseOrigin(status adminclient.ClusterStatus, shards []int, ignoresUnreach
 	return choice, err
 }
 
+// findFencedOrigin returns the origin that an interrupted restore of all shards has drawn for a cluster without one, or 0.
+// The nodes that it has not fenced still have none, and may be the majority.
+func findFencedOrigin(targets []restoreTarget) (origin raft.HistoryID) {
+	for _, target := range targets {
+		if len(target.members) == 0 {
+			return 0
+		}
+		for _, member := range target.members {
+			actual := member.getHistory().Origin
+			if actual == 0 || member.Inventory.Status.Term == 0 {
+				continue
+			}
+			if origin = cmp.Or(origin, actual); actual != origin || !member.awaitsRestore() {
+				return 0
+			}
+		}
+	}
+	return origin
+}
+
 // fetchLeaderEpochs returns, by shard, the newest epoch in the leader hints of a few nodes with data. A shard that
 // has lost its directories must exceed it, or its leaders would never replace those hints.
 func fetchLeaderEpochs(ctx context.Context, client *adminclient.Client, status adminclient.ClusterStatus) map[int]raft.Epoch {
@@ -164,7 +184,9 @@ func fetchLeaderEpochs(ctx context.Context, client *adminclient.Client, status a
 func (b *Backup) chooseHistories(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
 	status := client.GetClusterStatus(ctx)
 	choice, err := chooseOrigin(status, shards, false)
-	if err != nil {
+	if fenced := findFencedOrigin(targets); fenced != 0 {
+		choice = originChoice{existing: fenced}
+	} else if err != nil {
 		return err
 	}
 	origin, err := choice.obtainOrigin(ctx, client)

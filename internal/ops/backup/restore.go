@@ -155,15 +155,22 @@ func findFailure(members []Member) error {
 }
 
 func checkNoData(targets []restoreTarget, shards []int) (err error) {
-	var emptyShards []int
+	var emptyShards, stoppedShards []int
 	for _, shard := range shards {
 		index := slices.IndexFunc(targets[shard].members, hasData)
+		if index >= 0 && !targets[shard].canElectLeader() {
+			stoppedShards = append(stoppedShards, shard)
+		}
 		if index < 0 {
 			emptyShards = append(emptyShards, shard)
 		} else if member := targets[shard].members[index]; err == nil {
 			err = adminclient.AnnotateError(member.Node, fmt.Errorf("restore never overwrites data, and the node holds %d keys and %d request IDs",
 				member.Inventory.Status.KeyCount, member.Inventory.Status.RequestIDCount))
 		}
+	}
+	if len(stoppedShards) > 0 {
+		err = errors.Join(err, fmt.Errorf("shards %[1]s hold data but cannot elect a leader, as after two concurrent restores: "+
+			"run leasekv recover --shard %[1]s", formatShards(stoppedShards)))
 	}
 	if err != nil && len(emptyShards) > 0 {
 		return errors.Join(err, fmt.Errorf("to restore only the shards without data, as after an interruption, add --shard %s", formatShards(emptyShards)))
