@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +22,9 @@ const (
 type nodeQuery[T any] func(context.Context, *respconn.Conn) (T, error)
 
 type queryResult[T any] struct {
-	value T
-	err   error
+	address string
+	value   T
+	err     error
 }
 
 // startQueries runs query on a new, verified connection to each of addresses. The channel receives one result for each.
@@ -42,7 +43,7 @@ func startQueries[T any](ctx context.Context, c *Client, addresses []string, que
 			if err != nil {
 				err = fmt.Errorf("%s: %w", address, err)
 			}
-			results <- queryResult[T]{value, err}
+			results <- queryResult[T]{address, value, err}
 		}()
 	}
 	return results, cancel
@@ -101,21 +102,6 @@ func (c *Client) discoverCluster(ctx context.Context) (*routing.Table, error) {
 	return table, nil
 }
 
-// verifyMembers fails unless seed lists each of addresses in CLUSTER NODES. CLUSTER SLOTS omits unreachable members.
-func verifyMembers(ctx context.Context, seed *respconn.Conn, addresses []string) error {
-	reply, err := seed.Execute(ctx, "CLUSTER", "NODES")
-	if err != nil {
-		return err
-	}
-	bracketRemover := strings.NewReplacer("[", "", "]", "")
-	for _, address := range addresses {
-		if !strings.Contains(string(reply.Bytes), " "+bracketRemover.Replace(address)+"@") {
-			return fmt.Errorf("CLUSTER NODES does not list %s", address)
-		}
-	}
-	return nil
-}
-
 // classifySeeds returns those of options.Addresses that return a slot map within seedComparisonTimeout, and those that refuse it.
 func classifySeeds(ctx context.Context, options Options) (serving, cutOff []string) {
 	ctx, cancel := context.WithTimeout(ctx, seedComparisonTimeout)
@@ -150,15 +136,19 @@ func (c *Client) fetchInitialTable(ctx context.Context) (*routing.Table, error) 
 	var tables []*routing.Table
 	var failures []error
 	var comparisonEnd <-chan time.Time // nil until the first success
+	silent := slices.Clone(addresses)
 	for range addresses {
 		var result queryResult[*routing.Table]
 		select {
 		case <-comparisonEnd:
-			return tables[0], nil
+			return tables[0], c.checkSilentSeeds(ctx, tables[0], silent)
 		case result = <-results:
 		}
 		if errors.Is(result.err, conflict) {
 			return nil, result.err
+		}
+		if result.err == nil || errors.Is(result.err, ErrWrongNode) || errors.Is(result.err, routing.ErrInvalidSlotMap) {
+			silent = slices.DeleteFunc(silent, func(address string) bool { return address == result.address })
 		}
 		if result.err != nil {
 			failures = append(failures, result.err)
@@ -171,7 +161,7 @@ func (c *Client) fetchInitialTable(ctx context.Context) (*routing.Table, error) 
 	if len(tables) == 0 {
 		return nil, errors.Join(failures...)
 	}
-	return tables[0], nil
+	return tables[0], c.checkSilentSeeds(ctx, tables[0], silent)
 }
 
 func fetchTable(ctx context.Context, connection *respconn.Conn) (*routing.Table, error) {

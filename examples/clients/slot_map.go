@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 )
 
 const slotCount = 16384
@@ -61,7 +63,7 @@ func (m *slotMap) listAddresses() (addresses []string) {
 // canReplace accepts another identity only at most of the addresses of a previous shard, as after a restore on
 // the same machines. A restored copy or another cluster can answer at a single reused address.
 func (m *slotMap) canReplace(previous *slotMap) bool {
-	if len(previous.shards) == 0 || m.identity == previous.identity {
+	if m.identity == previous.identity {
 		return true
 	}
 	addresses, members := m.listAddresses(), previous.shards[0].addresses
@@ -69,11 +71,49 @@ func (m *slotMap) canReplace(previous *slotMap) bool {
 	return 2*len(missing) < len(members)
 }
 
-func fetchSlotMap(ctx context.Context, connections *connectionSet, address string) (*slotMap, error) {
+// seedComparison chooses the first slot map, because a reused address can lead to another cluster or a restored copy.
+type seedComparison struct {
+	seeds []string
+	// identities maps each address that has answered to its identity.
+	identities   sync.Map
+	getStartTime func() time.Time
+}
+
+func newSeedComparison(seeds []string) *seedComparison {
+	return &seedComparison{seeds: seeds, getStartTime: sync.OnceValue(time.Now)}
+}
+
+// checkSlotMap accepts a cluster that most seeds belong to. If half do, or the seeds are aliases, it must be the only
+// one that answers within attemptTimeout.
+func (c *seedComparison) checkSlotMap(ctx context.Context, connections *connectionSet, address string, fetched *slotMap) error {
+	// Unlike the slot map, this includes the unreachable members.
+	members, err := connections.executeCommand(ctx, address, "CLUSTER", "NODES")
+	if err != nil {
+		return err
+	}
+	matchCount, isAnyListed, hasConflict := 0, false, false
+	for _, seed := range c.seeds {
+		isListed := strings.Contains(fmt.Sprint(members), " "+strings.NewReplacer("[", "", "]", "").Replace(seed)+"@")
+		identity, hasAnswered := c.identities.Load(seed)
+		if identity == fetched.identity || isListed {
+			matchCount++
+		}
+		isAnyListed, hasConflict = isAnyListed || isListed, hasConflict || hasAnswered && !isListed && identity != fetched.identity
+	}
+	isUndecidable := 2*matchCount == len(c.seeds) || !isAnyListed
+	if 2*matchCount > len(c.seeds) || isUndecidable && !hasConflict && time.Since(c.getStartTime()) >= attemptTimeout {
+		return nil
+	}
+	return fmt.Errorf("only %d of %d seeds belong to the cluster at %s: remove retired ones", matchCount, len(c.seeds), address)
+}
+
+func fetchSlotMap(ctx context.Context, connections *connectionSet, address string, comparison *seedComparison) (*slotMap, error) {
 	info, err := connections.executeCommand(ctx, address, "INFO", "cluster")
 	if err != nil {
 		return nil, err
 	}
+	result := &slotMap{identity: fmt.Sprint(identityPattern.FindAllString(fmt.Sprint(info), -1))}
+	comparison.identities.Store(address, result.identity)
 	reply, err := connections.executeCommand(ctx, address, "CLUSTER", "SLOTS")
 	if err != nil {
 		// A node that is cut off from its shard refuses the map, but redirects a key of another shard.
@@ -82,7 +122,6 @@ func fetchSlotMap(ctx context.Context, connections *connectionSet, address strin
 		}
 		return nil, err
 	}
-	result := &slotMap{identity: fmt.Sprint(identityPattern.FindAllString(fmt.Sprint(info), -1))}
 	entries, _ := reply.([]any)
 	for _, entry := range entries {
 		if shard, isValid := parseShard(entry); isValid {

@@ -112,14 +112,16 @@ func (s *store) isFinalError(err error) bool {
 func (s *store) refreshSlotMap() error {
 	ctx, cancel := context.WithTimeout(s.ctx, slotMapTimeout)
 	defer cancel()
-	previous := s.slotMap.Load()
+	previous, comparison := s.slotMap.Load(), newSeedComparison(s.seeds)
 	addresses := previous.listAddresses()
 	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
 	addresses = append(addresses, s.seeds...)
 	current, err := retryCall(ctx, func() []string { return addresses }, func(error) bool { return false },
 		func(ctx context.Context, address string) (*slotMap, error) {
-			fetched, err := fetchSlotMap(ctx, s.readers, address)
-			if err == nil && !fetched.canReplace(previous) {
+			fetched, err := fetchSlotMap(ctx, s.readers, address, comparison)
+			if err == nil && len(previous.shards) == 0 {
+				err = comparison.checkSlotMap(ctx, s.readers, address, fetched)
+			} else if err == nil && !fetched.canReplace(previous) {
 				err = fmt.Errorf("%s has the identity %q, expected %q", address, fetched.identity, previous.identity)
 			}
 			return fetched, err

@@ -1,6 +1,6 @@
 // @ts-check
 import calculateSlot from "cluster-key-slot";
-import { parseRedirect, retryCall } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, parseRedirect, retryCall } from "./retry.js";
 
 const FETCH_TIMEOUT_MS = 10_000;
 
@@ -15,6 +15,32 @@ const parseShard = ([firstSlot, lastSlot, ...nodes]) => ({
 
 /** @type {(shards: Shard[]) => string[]} */
 const listAddresses = (shards) => shards.flatMap((shard) => shard.addresses);
+
+/** Chooses the first slot map, because a reused address can lead to another cluster or a restored copy. */
+class SeedComparison {
+  /** @type {Map<string, string>} the identity of each address that has answered */
+  identities = new Map();
+  /** @type {number | undefined} */
+  #startTime;
+
+  /**
+   * Accepts a cluster that most seeds belong to. If half do, or the seeds are aliases, it must be the only one
+   * that answers within ATTEMPT_TIMEOUT_MS.
+   * @param {string[]} seeds
+   * @param {string} identity
+   * @param {string} members the reply to CLUSTER NODES, which unlike the slot map includes the unreachable members
+   */
+  checkCluster(seeds, identity, members) {
+    const unlisted = seeds.filter((seed) => !members.includes(` ${seed.replace(/[[\]]/g, "")}@`));
+    const unmatched = unlisted.filter((seed) => this.identities.get(seed) !== identity);
+    if (2 * unmatched.length < seeds.length) return;
+    this.#startTime ??= performance.now();
+    const isUndecidable = 2 * unmatched.length === seeds.length || unlisted.length === seeds.length;
+    const hasConflict = unmatched.some((seed) => this.identities.has(seed));
+    if (isUndecidable && !hasConflict && performance.now() - this.#startTime >= ATTEMPT_TIMEOUT_MS) return;
+    throw new Error(`the seeds ${unmatched} do not belong to the cluster ${identity}: remove retired ones`);
+  }
+}
 
 export class SlotMap {
   /** @type {Shard[]} */
@@ -46,20 +72,28 @@ export class SlotMap {
   async refreshShards(isClosed) {
     const members = listAddresses(this.#shards);
     const addresses = [...members.splice(Math.floor(Math.random() * members.length)), ...members, ...this.#seeds];
-    const fetched = await retryCall(AbortSignal.timeout(FETCH_TIMEOUT_MS), () => addresses, isClosed, (address) => this.#fetchShards(address));
+    const comparison = new SeedComparison();
+    const fetched = await retryCall(AbortSignal.timeout(FETCH_TIMEOUT_MS), () => addresses, isClosed, (address) => this.#fetchShards(address, comparison));
     [this.#identity, this.#shards] = [fetched.identity, fetched.shards];
   }
 
-  /** @param {string} address */
-  async #fetchShards(address) {
+  /**
+   * @param {string} address
+   * @param {SeedComparison} comparison
+   */
+  async #fetchShards(address, comparison) {
     const info = await this.#connections.executeCommand(address, ["INFO", "cluster"]);
+    const identity = String(info.match(/^(cluster_id|origin_id):.*/gm));
+    comparison.identities.set(address, identity);
     const entries = await this.#connections.executeCommand(address, ["CLUSTER", "SLOTS"]).catch(async (error) => {
       // A node that is cut off from its shard refuses the map, but redirects a key of another shard.
       const redirect = await this.#connections.executeCommand(address, ["EXISTS", String(Math.random())]).catch((refusal) => refusal);
       throw parseRedirect(redirect) ? redirect : error;
     });
-    const [identity, shards] = [String(info.match(/^(cluster_id|origin_id):.*/gm)), entries.map(parseShard)];
-    if (this.#shards.length > 0 && identity !== this.#identity && !this.#isReplacedBy(shards)) {
+    const shards = entries.map(parseShard);
+    if (this.#shards.length === 0) {
+      comparison.checkCluster(this.#seeds, identity, String(await this.#connections.executeCommand(address, ["CLUSTER", "NODES"])));
+    } else if (identity !== this.#identity && !this.#isReplacedBy(shards)) {
       throw new Error(`${address} has the identity ${identity}, expected ${this.#identity}`);
     }
     return { identity, shards };

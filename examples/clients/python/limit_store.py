@@ -267,14 +267,38 @@ class SlotMap(NamedTuple):
 
         A restored copy or another cluster can answer at a single reused address.
         """
-        if not previous.shards or self.identity == previous.identity:
+        if self.identity == previous.identity:
             return True
         members = set(previous.shards[0].addresses)
         return 2 * len(members.intersection(self.list_addresses())) > len(members)
 
 
-def fetch_slot_map(node: NodeClient, call: Call, previous: SlotMap) -> SlotMap:
+class SeedComparison:
+    """Chooses the first slot map, because a reused address can lead to another cluster or a restored copy."""
+
+    def __init__(self, seeds: list[Address]) -> None:
+        self.identities: dict[Address, list[str]] = {}  # of each address that has answered
+        self._seeds, self._start_time = seeds, math.inf
+
+    def check_cluster(self, identity: list[str], members: str) -> None:
+        """Accepts a cluster that most seeds belong to, by their identity or by members, the reply to CLUSTER NODES.
+
+        If half do, or the seeds are aliases, it must be the only one that answers within ATTEMPT_TIMEOUT_SECONDS.
+        """
+        unlisted = [(host, port) for host, port in self._seeds if f" {host}:{port}@" not in members]
+        unmatched = [seed for seed in unlisted if self.identities.get(seed) != identity]
+        if 2 * len(unmatched) < len(self._seeds):
+            return
+        self._start_time = min(self._start_time, time.monotonic())
+        is_undecidable = 2 * len(unmatched) == len(self._seeds) or unlisted == self._seeds
+        has_conflict = any(seed in self.identities for seed in unmatched)
+        if not is_undecidable or has_conflict or time.monotonic() - self._start_time < ATTEMPT_TIMEOUT_SECONDS:
+            raise ClusterError(f"the seeds {unmatched} do not belong to the cluster {identity}: remove retired ones")
+
+
+def fetch_slot_map(node: NodeClient, address: Address, call: Call, previous: SlotMap, comparison: SeedComparison) -> SlotMap:
     identity = re.findall(r"(?m)^(?:cluster_id|origin_id):.*", node.execute_command(call, "INFO", "cluster"))
+    comparison.identities[address] = identity
     try:
         entries = node.execute_command(call, "CLUSTER", "SLOTS")
     except ClusterDownError:
@@ -282,7 +306,9 @@ def fetch_slot_map(node: NodeClient, call: Call, previous: SlotMap) -> SlotMap:
         node.execute_command(call, "EXISTS", random.getrandbits(32))
         raise
     fetched = SlotMap(identity, [Shard(range(first, last + 1), [(host, port) for host, port, *_ in nodes]) for first, last, *nodes in entries])
-    if not fetched.can_replace(previous):
+    if not previous.shards:
+        comparison.check_cluster(identity, str(node.execute_command(call, "CLUSTER", "NODES")))
+    elif not fetched.can_replace(previous):
         raise ClusterError(f"a node has the identity {identity}, expected {previous.identity}")
     return fetched
 
@@ -341,11 +367,11 @@ class LimitStore:
     def _refresh_slot_map(self) -> None:
         """Asks the nodes of the last map before the seeds, whose machines may have been replaced."""
         call, previous = Call(SLOT_MAP_TIMEOUT_SECONDS), self._slot_map
-        members = previous.list_addresses()
+        members, comparison = previous.list_addresses(), SeedComparison(self._seeds)
         random.shuffle(members)
         self._slot_map = call.run_attempts(
             lambda: members + self._seeds,
-            lambda address: self._start_attempt(address, True, lambda node: fetch_slot_map(node, call, previous)),
+            lambda address: self._start_attempt(address, True, lambda node: fetch_slot_map(node, address, call, previous, comparison)),
         )
 
     def _restart_threads(self) -> None:

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	AnyShard = -1
 	// zeroOrigin is the origin ID of an empty node, and of a cluster that was created without one.
 	zeroOrigin = "0000000000000000"
+	// epochSpan is the number of terms in an epoch.
+	epochSpan = 1_000_000_000
 )
 
 // Identity is what a node states about itself. The fields are empty for a server other than leasekv.
@@ -34,6 +37,8 @@ type Identity struct {
 	origin string
 	// backupSource is the ComputeSourceID of the cluster whose backup was restored into the shard, or 0.
 	backupSource uint64
+	// epoch rises with each restore of the shard on the same machines.
+	epoch uint64
 	// clockMilliseconds is a reading of the clock of CLIENT DEADLINE, or 0 if the node lacks that command.
 	clockMilliseconds int64
 }
@@ -55,6 +60,11 @@ func ParseIdentity(reply resp.Reply) (Identity, error) {
 	if identity.backupSource, err = strconv.ParseUint(cmp.Or(fields["backup_source"], "0"), 16, 64); err != nil {
 		return Identity{}, fmt.Errorf("backup_source in INFO: %w", err)
 	}
+	term, err := strconv.ParseUint(cmp.Or(fields["term"], "0"), 10, 64)
+	if err != nil {
+		return Identity{}, fmt.Errorf("term in INFO: %w", err)
+	}
+	identity.epoch = term / epochSpan
 	if identity.clockMilliseconds, err = strconv.ParseInt(cmp.Or(fields["clock_ms"], "0"), 10, 64); err != nil {
 		return Identity{}, fmt.Errorf("clock_ms in INFO: %w", err)
 	}
@@ -84,11 +94,18 @@ type IdentityVerifier struct {
 	hasClusterID bool
 	// origins holds the first origin and those of FollowRestore. Only the last one is accepted.
 	origins []string
+	// restoreEpochs holds the newest epoch of the accepted nodes that held a backup.
+	restoreEpochs map[restoredShard]uint64
+}
+
+type restoredShard struct {
+	backupSource uint64
+	shard        string
 }
 
 // NewIdentityVerifier returns a verifier that requires clusterID, unless that is empty.
 func NewIdentityVerifier(clusterID string) *IdentityVerifier {
-	return &IdentityVerifier{clusterID: clusterID, hasClusterID: clusterID != ""}
+	return &IdentityVerifier{clusterID: clusterID, hasClusterID: clusterID != "", restoreEpochs: map[restoredShard]uint64{}}
 }
 
 // VerifyIdentity returns an error unless node belongs to the cluster, and to shard or AnyShard.
@@ -119,6 +136,9 @@ func (v *IdentityVerifier) verifyOrigin(node Identity) error {
 	if expected := v.origins[len(v.origins)-1]; node.origin != expected {
 		return fmt.Errorf("%w: origin ID %s differs from %s", ErrWrongOrigin, node.origin, expected)
 	}
+	if key := (restoredShard{node.backupSource, node.shard}); node.backupSource != 0 {
+		v.restoreEpochs[key] = max(v.restoreEpochs[key], node.epoch)
+	}
 	return nil
 }
 
@@ -148,12 +168,30 @@ func (v *IdentityVerifier) hasCurrentOrigin(node Identity) bool {
 	return len(v.origins) > 0 && node.clusterID == v.clusterID && node.origin == v.origins[len(v.origins)-1]
 }
 
+// isLaterRestore reports whether node holds a backup of an accepted origin, or of the source of one. In the second
+// case only its epoch tells it from an earlier restore, whose directories have returned.
+func (v *IdentityVerifier) isLaterRestore(node Identity) bool {
+	if slices.ContainsFunc(v.origins, func(origin string) bool { return node.backupSource == ComputeSourceID(v.clusterID, origin) }) {
+		return true
+	}
+	hasKnownSource := false
+	for key, epoch := range v.restoreEpochs {
+		if key == (restoredShard{node.backupSource, node.shard}) {
+			return node.epoch > epoch
+		}
+		hasKnownSource = hasKnownSource || key.backupSource == node.backupSource
+	}
+	return hasKnownSource && node.epoch > slices.Max(slices.Collect(maps.Values(v.restoreEpochs)))
+}
+
+// HoldsBackup reports whether a restore has created the data of the node's shard.
+func (i Identity) HoldsBackup() bool { return i.backupSource != 0 }
+
 // findRestoredMajority returns the new origin of a majority of members that holds a backup of the cluster, or "".
 func (v *IdentityVerifier) findRestoredMajority(members []Identity) string {
 	memberCounts := map[string]int{}
 	for _, node := range members {
-		isSource := func(origin string) bool { return node.backupSource == ComputeSourceID(v.clusterID, origin) }
-		if node.clusterID != v.clusterID || slices.Contains(v.origins, node.origin) || !slices.ContainsFunc(v.origins, isSource) {
+		if node.clusterID != v.clusterID || slices.Contains(v.origins, node.origin) || !v.isLaterRestore(node) {
 			continue
 		}
 		if memberCounts[node.origin]++; memberCounts[node.origin] > len(members)/2 {

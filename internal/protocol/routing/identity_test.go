@@ -74,3 +74,27 @@ func TestRestoreIsFollowedOnlyIfItHasReplacedTheMembers(t *testing.T) {
 	require.True(t, verifier.FollowRestore([][]Identity{{newNode("dd", "aa")}}), "a second restore of one backup")
 	require.False(t, verifier.FollowRestore([][]Identity{{restored}}), "the return of the first restore")
 }
+
+func TestSecondRestoreOfOneSourceIsFollowedOnlyInALaterEpoch(t *testing.T) {
+	newNode := func(origin, source string, shard, epoch int) Identity {
+		identity, err := ParseIdentity(resp.Reply{Kind: resp.KindBulk, Bytes: fmt.Appendf(nil, "cluster_id:blue\r\nshard:%d\r\norigin_id:%s\r\nbackup_source:%x\r\nterm:%d",
+			shard, origin, ComputeSourceID("blue", source), epoch*epochSpan+len(origin))})
+		require.NoError(t, err)
+		return identity
+	}
+	for name, test := range map[string]struct {
+		node     Identity
+		expected bool
+	}{
+		"later restore":               {newNode("cc", "aa", 0, 8), true},
+		"later, in an unused shard":   {newNode("cc", "aa", 1, 8), true},
+		"same epoch, higher term":     {newNode("ccc", "aa", 0, 7), false},
+		"earlier restore":             {newNode("cc", "aa", 0, 6), false},
+		"earlier, in an unused shard": {newNode("cc", "aa", 1, 6), false},
+		"foreign backup":              {newNode("cc", "ff", 0, 8), false},
+	} {
+		verifier := NewIdentityVerifier("")
+		require.NoError(t, verifier.VerifyIdentity(newNode("bb", "aa", 0, 7), AnyShard))
+		require.Equal(t, test.expected, verifier.FollowRestore([][]Identity{{test.node}}), name)
+	}
+}

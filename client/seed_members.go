@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+// memberList is the reply to CLUSTER NODES. Unlike a slot map, it includes the unreachable members.
+type memberList string
+
+func fetchMemberList(ctx context.Context, node *respconn.Conn) (memberList, error) {
+	reply, err := node.Execute(ctx, "CLUSTER", "NODES")
+	return memberList(reply.Bytes), err
+}
+
+func (m memberList) containsAddress(address string) bool {
+	return strings.Contains(string(m), " "+strings.NewReplacer("[", "", "]", "").Replace(address)+"@")
+}
+
+// verifyMembers fails unless seed lists each of addresses as a member.
+func verifyMembers(ctx context.Context, seed *respconn.Conn, addresses []string) error {
+	members, err := fetchMemberList(ctx, seed)
+	if err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		if !members.containsAddress(address) {
+			return fmt.Errorf("CLUSTER NODES does not list %s", address)
+		}
+	}
+	return nil
+}
+
+// checkSilentSeeds fails if a majority of Options.Addresses has not answered, and is not in the cluster of table. They may
+// be the intended cluster in an outage. With ClusterID, only a restored copy could be mistaken for it.
+func (c *Client) checkSilentSeeds(ctx context.Context, table *routing.Table, silent []string) error {
+	seeds := c.options.Addresses
+	if 2*len(silent) <= len(seeds) {
+		return nil
+	}
+	responding := slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool { return slices.Contains(silent, seed) })
+	members, err := queryFirstNode(ctx, c, append(responding, table.Shards[0].Addresses...), func(ctx context.Context, node *respconn.Conn) (memberList, error) {
+		if identity, err := fetchIdentity(ctx, node); err != nil || c.options.ClusterID != "" && !identity.HoldsBackup() {
+			return "", err
+		}
+		return fetchMemberList(ctx, node)
+	})
+	if err != nil {
+		return err
+	}
+	unknown := slices.DeleteFunc(silent, func(address string) bool {
+		// An alias or a proxy is in no list. So absence counts only if a seed of the same form is listed.
+		isComparable := func(seed string) bool {
+			return members.containsAddress(seed) && hasHostName(seed) == hasHostName(address)
+		}
+		return members.containsAddress(address) || !slices.ContainsFunc(seeds, isComparable)
+	})
+	if 2*len(unknown) <= len(seeds) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s do not answer and are not members of the cluster at %s: remove them if they are retired",
+		ErrWrongNode, strings.Join(unknown, ", "), strings.Join(responding, ", "))
+}
+
+func hasHostName(address string) bool {
+	_, err := netip.ParseAddrPort(address)
+	return err != nil
+}

@@ -1,0 +1,54 @@
+package stockclients
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+// The outage lasts longer than the examples wait for silent seeds.
+func TestForeignClusterAtTheFirstSeedIsNotUsedDuringAnOutage(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		foreign, members := startMockShard(t, 1)[0], startMockShard(t, 2)
+		getStartTime := sync.OnceValue(time.Now)
+		foreign.setScript(func(command []string) string {
+			getStartTime()
+			if slices.Equal(command, []string{"CLUSTER", "NODES"}) {
+				return encodeBulk("1 " + foreign.address + "@1 master\n")
+			}
+			return map[string]string{"INFO": encodeBulk("cluster_id:red\r\n"), "GET": encodeBulk("foreign")}[command[0]]
+		})
+		for _, member := range members {
+			member.setScript(func([]string) string {
+				if time.Since(getStartTime()) < 3*time.Second {
+					return closeConnection
+				}
+				return replyAsLeader
+			})
+		}
+		openStore(foreign, members[0], members[1])
+	})
+}
+
+func TestStoreStartsWhileMostSeedsAreMembersThatAreDown(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		// Without a member list, the seeds may be aliases.
+		for _, hasMemberList := range []bool{true, false} {
+			nodes, members := startMockShard(t, 3), ""
+			for _, node := range nodes {
+				if node.setResult(closeConnection); hasMemberList {
+					members += "1 " + node.address + "@1 slave\n"
+				}
+			}
+			nodes[0].setMembers(nodes[0])
+			nodes[0].setScript(func(command []string) string {
+				if slices.Equal(command, []string{"CLUSTER", "NODES"}) {
+					return encodeBulk(members)
+				}
+				return replyAsLeader
+			})
+			openStore(nodes...)
+		}
+	})
+}
