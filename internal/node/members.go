@@ -65,6 +65,7 @@ func (m *members) processChanges() time.Duration {
 	}
 	m.node.epochStore.syncEpochs()
 	m.node.historyGuard.processChanges()
+	m.node.network.batchWitness.reportNewBatches()
 	m.publishOrigin()
 	m.storeConfirmedSettings()
 	sleep := m.gossip.Process()

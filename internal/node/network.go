@@ -24,6 +24,7 @@ type network struct {
 	// peerMemberships holds what the connected peers have stated while this node was empty.
 	peerMemberships map[raft.NodeID]replica.PeerMembership
 	peerOrigins     peerOrigins
+	batchWitness    *batchWitness
 
 	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
 	hasHeardLeader bool
@@ -39,6 +40,7 @@ type network struct {
 func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
 	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]replica.PeerMembership{}, peerOrigins: peerOrigins{}}
+	n.batchWitness = newBatchWitness(node)
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:           cluster.ShardCount,
 		AcceptsSubstitutions: func(peer raft.NodeID) bool { return n.transport.GetVersion(peer) >= hints.SubstitutionProtocolVersion },
@@ -55,6 +57,7 @@ func newNetwork(node *node) *network {
 		ElectionTimeout: cluster.Timing.ElectionTimeout,
 		FindMachine:     node.members.findMachine,
 		GetGeneration:   func(id raft.NodeID) raft.Generation { return node.replica.GetGeneration(id) },
+		GetDirectoryID:  func() string { return node.store.GetDirectoryID().String() },
 		OnFrame:         receiveFrame,
 		OnConnected:     n.handleConnected,
 		OnDisconnected:  n.handleDisconnected,
@@ -76,6 +79,7 @@ func (n *network) Send(message *raft.Message) {
 }
 
 func (n *network) handleConnected(id raft.NodeID) {
+	n.batchWitness.sendReport(id)
 	n.gossip.HandleConnected(id)
 	n.node.members.gossip.HandleConnected(id)
 	n.connectionTimes[id] = time.Now()
@@ -122,6 +126,8 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 		err = n.receiveMessage(peer, payload)
 	case transport.ChannelLayouts:
 		err = n.receiveGossip(peer, channel, payload, n.node.members.gossip.ReceiveMessage)
+	case transport.ChannelBatches:
+		err = n.batchWitness.receiveReport(peer, payload)
 	case transport.ChannelWitness:
 		err = n.receiveGossip(peer, channel, payload, n.node.historyGuard.witness.receiveReport)
 	default:

@@ -79,6 +79,7 @@ var faults = []fault{
 	{"attribute-change", 1, (*faultGenerator).changeAttributes},
 	{"file-deleted-while-running", 1, (*faultGenerator).deleteFileWhileRunning},
 	{"rollback", 2, (*faultGenerator).rollBackUnnoticed},
+	{"reported-copy", 1, (*faultGenerator).reportCopy},
 }
 
 // faultGenerator draws and applies the faults of a run.

@@ -27,11 +27,12 @@ const (
 	ChannelLayouts
 	// channelAck has no payload (liveness.go).
 	channelAck
-	// ChannelWitness needs WitnessProtocolVersion.
+	// ChannelWitness and ChannelBatches need WitnessProtocolVersion.
 	ChannelWitness
+	ChannelBatches
 )
 
-// WitnessProtocolVersion is the first protocol version with ChannelWitness.
+// WitnessProtocolVersion is the first protocol version with ChannelWitness and ChannelBatches.
 const WitnessProtocolVersion raft.ProtocolVersion = 5
 
 const (
@@ -86,7 +87,7 @@ func ParseFrame(input []byte, version raft.ProtocolVersion) (channel Channel, pa
 	start := frameHeaderSize + checksumSize
 	end := start + int(payloadSize)
 	switch size = end + checksumSize; {
-	case channel < channelHello || channel > ChannelWitness || channel == channelAck && version < ackProtocolVersion:
+	case channel < channelHello || channel > ChannelBatches || channel == channelAck && version < ackProtocolVersion:
 		return 0, nil, 0, fmt.Errorf("%w: unknown channel %d, so this is not the leasekv peer protocol", wire.ErrMalformed, channel)
 	case payloadSize > maxPayloadSize:
 		return 0, nil, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", wire.ErrMalformed, payloadSize, maxPayloadSize)

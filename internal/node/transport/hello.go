@@ -42,6 +42,8 @@ type hello struct {
 	generation raft.Generation
 	// retention is the sender's Options.RequestIDRetention. It is optional, and 0 if absent.
 	retention time.Duration
+	// directoryID follows retention from WitnessProtocolVersion, and is empty if absent.
+	directoryID string
 }
 
 func appendHello(buffer []byte, h hello) []byte {
@@ -55,8 +57,11 @@ func appendHello(buffer []byte, h hello) []byte {
 	buffer = wire.AppendUint(buffer, h.rank.incarnation)
 	buffer = wire.AppendUint(buffer, h.rank.sequence)
 	buffer = raft.AppendGeneration(buffer, h.generation)
-	if h.retention > 0 {
+	if h.retention > 0 || h.directoryID != "" {
 		buffer = wire.AppendUint(buffer, h.retention)
+	}
+	if h.directoryID != "" {
+		buffer = wire.AppendBytes(buffer, h.directoryID)
 	}
 	return appendHelloChecksum(buffer)
 }
@@ -78,6 +83,9 @@ func decodeHello(data []byte) (hello, error) {
 		h.generation = raft.ReadGeneration(&reader)
 		if reader.Len() > 0 {
 			h.retention = time.Duration(reader.ReadBounded(math.MaxInt64))
+		}
+		if h.versions.highest >= WitnessProtocolVersion && reader.Len() > 0 {
+			h.directoryID = string(reader.ReadBytes())
 		}
 	}
 	return h, reader.Err()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -24,14 +25,18 @@ type session struct {
 	transport *Transport
 	conn      *eventloop.Conn
 	// link is nil for an accepted connection until its hello is verified.
-	link           *link
-	rank           rank
-	remote         remoteProcess
-	version        raft.ProtocolVersion // the negotiated version, or 0 during the handshake
-	isClosed       bool
-	handshakeTimer *eventloop.Timer
-	startTime      time.Time
-	liveness       liveness
+	link              *link
+	rank              rank
+	remote            remoteProcess
+	remoteDirectoryID string
+	version           raft.ProtocolVersion // the negotiated version, or 0 during the handshake
+	isClosed          bool
+	handshakeTimer    *eventloop.Timer
+	startTime         time.Time
+	liveness          liveness
+	// helloSequence is that of this node's hello, and hasFrame is true after the first frame that follows the handshake.
+	helloSequence uint64
+	hasFrame      bool
 }
 
 func newSession(transport *Transport, conn *eventloop.Conn, link *link) *session {
@@ -74,10 +79,10 @@ func (s *session) sendFrame(channel Channel, payload []byte) {
 func (s *session) sendHello() {
 	t := s.transport
 	t.lastRank.sequence++
-	s.rank = t.lastRank
+	s.rank, s.helloSequence = t.lastRank, t.lastRank.sequence
 	s.sendFrame(channelHello, appendHello(nil, hello{
 		versions: supportedVersions, sender: t.options.Identity, receiver: s.link.peer.ID, rank: s.rank, generation: t.getGeneration(t.options.Identity.ID),
-		retention: t.options.RequestIDRetention,
+		retention: t.options.RequestIDRetention, directoryID: t.getDirectoryID(),
 	}))
 }
 
@@ -110,8 +115,15 @@ func (s *session) HandleInput(input []byte) (consumed int) {
 
 func (s *session) handleFrame(channel Channel, payload []byte) {
 	t, peer := s.transport, &s.link.peer
+	if !s.hasFrame {
+		s.hasFrame = true
+		if err := s.recordRunningProcess(); err != nil {
+			s.abortSession(err)
+			return
+		}
+	}
 	switch {
-	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelWitness, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
+	case channel == ChannelHints, channel == ChannelLayouts, channel == ChannelWitness, channel == ChannelBatches, channel == ChannelRaft && peer.Shard == t.options.Identity.Shard:
 		t.counters.ReceivedFrames++
 		t.options.OnFrame(peer.ID, channel, payload)
 	case channel == channelAck:
@@ -159,8 +171,8 @@ func (s *session) acceptHello(remote hello) error {
 	if err := t.checkCertificate(s.conn, remote.sender.ID); err != nil {
 		return err
 	}
-	s.remote = remoteProcess{remote.rank.incarnation, remote.generation}
-	if err := link.checkReplacement(s.remote); err != nil {
+	s.remote, s.remoteDirectoryID = remoteProcess{remote.rank.incarnation, remote.generation}, remote.directoryID
+	if err := cmp.Or(s.checkDuplicate(remote.sender.ID), link.checkReplacement(s.remote)); err != nil {
 		return err
 	}
 	if s.link == nil {

@@ -56,7 +56,9 @@ type Options struct {
 	FindMachine func(id raft.NodeID) string
 	// GetGeneration, if not nil, is raft.Core.GetGeneration.
 	GetGeneration func(id raft.NodeID) raft.Generation
-	OnFrame       FrameFunc
+	// GetDirectoryID, if not nil, returns a value that only block-level copies of this node's directory share.
+	GetDirectoryID func() string
+	OnFrame        FrameFunc
 	// OnConnected is called for each new connection. Frames sent before it may have been lost.
 	OnConnected func(peer raft.NodeID)
 	// OnDisconnected is called when a connection ends without a replacement.
@@ -87,6 +89,7 @@ type Transport struct {
 	// raft.None for all other senders.
 	refusalLogTimes map[raft.NodeID]time.Time
 	retentions      []peerRetention
+	processLogs     map[raft.NodeID]processLog
 }
 
 // New returns a Transport without peers. Pass its AcceptConnection method to Loop.Listen.
@@ -96,6 +99,7 @@ func New(options Options) *Transport {
 		links:           map[raft.NodeID]*link{},
 		lastRank:        rank{incarnation: rand.Uint64()},
 		unidentified:    admission.NewPendingSet[*session](maxUnidentifiedCount),
+		processLogs:     map[raft.NodeID]processLog{},
 		refusalLogTimes: map[raft.NodeID]time.Time{},
 	}
 }

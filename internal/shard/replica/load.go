@@ -56,6 +56,15 @@ func (r *Replica) loadState() {
 // IsLoaded reports whether the state and the log have been read from storage.
 func (r *Replica) IsLoaded() bool { return r.isLoaded }
 
+// RequireRecovery is that of raft.Core. During the load, it takes effect at the end.
+func (r *Replica) RequireRecovery(cause error) {
+	if !r.isLoaded {
+		r.reportedCopyCause = cause
+	} else if r.core.RequireRecovery() {
+		r.options.Logger.Warn("the node must recover from its peers", "cause", cause)
+	}
+}
+
 func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes *hashHistory) {
 	r.state.Close()
 	r.state, r.isLoaded = state, true
@@ -66,6 +75,9 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 	if r.options.Store.IsRollbackSuspected() {
 		r.options.Logger.Warn("the data directory may have been rolled back, so this node waits for every voter")
 		r.core.SuspectRollback()
+	}
+	if r.reportedCopyCause != nil {
+		r.RequireRecovery(r.reportedCopyCause)
 	}
 	r.snapshots.completeAdoption(contents.Snapshot.Index, r.options.Clock.Now().Raw, r.random)
 	if r.options.OnApply != nil {

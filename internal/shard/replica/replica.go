@@ -113,9 +113,11 @@ type Replica struct {
 	policy  *leadership.Policy
 	state   *kv.State
 	// isLoaded is false until state and log have been read from storage.
-	isLoaded  bool
-	hasFailed bool
-	route     Route
+	isLoaded bool
+	// reportedCopyCause is that of a RequireRecovery during the load.
+	reportedCopyCause error
+	hasFailed         bool
+	route             Route
 	// now is the raw time at the start of the current or last Process.
 	now clock.Instant
 

@@ -56,6 +56,9 @@ func (r bootRecord) raiseSyncedBatch(number uint64) {
 
 func (r bootRecord) getSyncedBatch() uint64 { return binary.LittleEndian.Uint64(r[syncedBatchOffset:]) }
 
+// GetSyncedBatch returns the number of the last synced batch. It must not be called during LoadContents.
+func (s *Store) GetSyncedBatch() uint64 { return s.bootRecord.getSyncedBatch() }
+
 // checkNewestBatch returns a cause of recovery if a batch after number was synced during this boot.
 func (r bootRecord) checkNewestBatch(number uint64) error {
 	if synced := r.getSyncedBatch(); number < synced {
