@@ -6,7 +6,7 @@ var knownIssues = []knownIssue{
 	{script: "block_copies_vote_twice", variant: "two_machines"},
 	{script: "frozen_leader_stale_read", variant: "cut"},
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
-	{script: "foreign_whole_shard", variant: "cut_off"},
+	{script: "foreign_whole_shard", variant: "reboot"},
 	{script: "foreign_directories_without_origin", variant: "majority"},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
@@ -22,7 +22,6 @@ var knownIssues = []knownIssue{
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "slow_follower_leader_memory", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
-	{script: "interrupted_restore_without_origin", variant: "minority", isRace: true},
 	{script: "repeated_command_does_not_resume", variant: "restart"},
 	{script: "replica_count_edit_accepted_after_drain", variant: "default"},
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """G8: without ClusterID, Dial must fail with ErrWrongNode if the addresses lead to different clusters.
 
-Trigger: two addresses lead to the intended cluster, and their nodes are paused, and one to another cluster.
+Trigger: one address leads to the intended cluster, whose node is paused, and one to another cluster.
 Control: no pause.
 """
 
@@ -18,9 +18,8 @@ def run_scenario(trial: Trial) -> str:
     cluster.write_debited_balance()
     foreign_cluster.require_reply("OK", "SET", "card", "100")
     if not trial.is_control:
-        for node_id in (1, 2):
-            cluster.processes[node_id].send_signal(signal.SIGSTOP)
-    driver = Driver(trial, "go-client", [cluster.get_port(1), cluster.get_port(2), foreign_cluster.get_port(1)])
+        cluster.processes[1].send_signal(signal.SIGSTOP)
+    driver = Driver(trial, "go-client", [cluster.get_port(1), foreign_cluster.get_port(1)])
     if "error" in (start_result := driver.start_result.result(40)):
         return f"expected and actual: Dial fails: {start_result['error']}"
     result = driver.run_debit("card", 60, "id-2")

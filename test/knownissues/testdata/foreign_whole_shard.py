@@ -1,11 +1,27 @@
 #!/usr/bin/env python3
-"""Variants of foreign_majority. whole: all nodes of shard 0 start on the directories of another init, and are read at once.
-cut_off: the nodes of the right origin are down meanwhile."""
+"""P2: a shard must not serve the directories of another init.
+
+All nodes of shard 0 start on them after a reboot, without a supervisor's history files, while the other shards are down.
+Control: they start on their current directories.
+"""
+
+import hashlib
+import os
 import time
-from harness import Cluster, Trial, ViolationError, run_check
+import tomllib
+from pathlib import Path
+
+from harness import HOST, Cluster, Trial, ViolationError, run_check
 
 
-def run_scenario(trial: Trial, is_cut_off: bool) -> str:
+def remove_boot_history(cluster: Cluster, node_id: int) -> None:
+    """Delete the machine record of node_id in /dev/shm, as a reboot does."""
+    key = f"{tomllib.loads(cluster.config_text)['cluster_id']}/{node_id}/{HOST}:{cluster.get_port(node_id, 'peer')}"
+    for path in Path(f"/dev/shm/leasekv-{os.geteuid()}").glob(f"*-history-{hashlib.sha256(key.encode()).digest()[7::-1].hex()}"):
+        path.unlink()
+
+
+def run_scenario(trial: Trial) -> str:
     cluster = Cluster(trial, shard_count=3)
     cluster.initialize_nodes(volume="earlier")
     key = cluster.find_key(range(5000))
@@ -13,15 +29,17 @@ def run_scenario(trial: Trial, is_cut_off: bool) -> str:
     cluster.stop_nodes()
     cluster.initialize_nodes()
     cluster.write_debited_balance(key)
-    cluster.stop_nodes(*(cluster.node_ids if is_cut_off else (1, 2, 3)))
+    cluster.stop_nodes()
+    for node_id in (1, 2, 3):
+        remove_boot_history(cluster, node_id)
     time.sleep(3)
     cluster.start_nodes(1, 2, 3, volume="original" if trial.is_control else "earlier")
     start = time.monotonic()
-    while (elapsed := time.monotonic() - start) < (15 if is_cut_off else 3):
+    while (elapsed := time.monotonic() - start) < 15:
         if "100" in [cluster.execute_on_node(node_id, "GET", key) for node_id in (1, 2, 3)]:
             raise ViolationError(f"GET returned '100' after {elapsed:.2f} s, expected '40' or a refusal")
     return "no node returned the foreign value"
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"whole": lambda trial: run_scenario(trial, False), "cut_off": lambda trial: run_scenario(trial, True)}, trial_count=5)
+    run_check(__doc__, {"reboot": run_scenario}, trial_count=5)
