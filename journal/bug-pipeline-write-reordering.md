@@ -27,7 +27,7 @@ The Go client of a048044 sent single writes. All of them resumed after every han
 | node-redis | **9 of 1,077** | 3 of 255 | 0 | 0 |
 | ioredis | 0 of 1,046; 5 more failed with too many redirects | 0 of 766 | 0 | **1** |
 
-**What remains.** ioredis and node-redis resend each command separately, on whichever connection they have at that moment, and a node knows no order between connections.
+**What remains.** ioredis and node-redis resend each command separately, on whichever connection they have at that moment, and a node knows no order between connections ([the partial fix and the proof](bug-node-client-reorders-pipeline.md)).
 Which error a write gets, and when its connection closes, depend on gaps in the input, so a client that stalls inside a pipeline can still resend its parts concurrently.
 `MOVED` for a key of another shard is outside the rule, because this node never executes that key.
 

@@ -13,4 +13,4 @@ as failed instead, so that a client still knows a node that returns and becomes 
 
 **Cost.** One flood of a hint when a follower fails or returns. Earlier releases read it as the end of a substitution.
 
-**Not changed.** The last survivor of a shard answers `MOVED` to dead nodes. It sees the same as a node that a partition separates from a working majority, whose clients need that redirect.
+The redirects of a shard's last survivor are [a separate bug](bug-survivor-redirects-to-dead-node.md).

@@ -14,7 +14,6 @@ var knownIssues = []knownIssue{
 	{script: "late_write_kill_with_lost_voter", variant: "default", isRace: true},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
 	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
-	{script: "survivor_redirects_to_dead_node", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "fast_restart_delays_client_lease", variant: "default", isRace: true},

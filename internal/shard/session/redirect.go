@@ -33,6 +33,8 @@ func (s *Session) redirectOrHold() bool {
 		target = s.chooseGuess(now)
 	}
 	switch {
+	case target != "" && g.IsMajorityDown && !s.library.RequiresRedirect:
+		s.refuseHead(fmt.Sprintf("CLUSTERDOWN shard %d has no majority: too many of its nodes refuse connections from node %d", g.Shard, g.ID))
 	// A keyless read is held like a read without a leader, unless this node will not be able to answer it.
 	case target != "" && r.command.IsKeyless && (isPeerBetter || g.isRemoved || r.sequence <= s.redirectedSequence || heldTime >= timeout):
 		s.refuseHead(fmt.Sprintf("CLUSTERDOWN node %d cannot read shard %d: send the command to %s", g.ID, g.Shard, target))
@@ -59,7 +61,15 @@ func (s *Session) redirectHead(address string) {
 		s.recordRefusal(address)
 		s.redirectedSequence = s.queue.lastSequence
 	}
-	*s.output = s.group.AppendRedirect(*s.output, r.slot, address)
+	switch {
+	case s.needsAsk(address):
+		s.appendAsk()
+	case s.admitRedirect():
+		*s.output = s.group.AppendRedirect(*s.output, r.slot, address)
+	default:
+		s.setCloseTimeout(maxCloseDelay) // Only a new connection can redirect this key again.
+		s.appendRefusal(dependentRequestMessage)
+	}
 	s.popRequest()
 }
 
@@ -73,15 +83,19 @@ func (s *Session) chooseGuess(now clock.Instant) string {
 
 // refuseHead answers the head request, which was not executed, with a retryable error.
 func (s *Session) refuseHead(message string) {
+	if s.isHeadOrdered() {
+		s.recordRefusal("")
+		s.refusal.code, _, _ = strings.Cut(message, " ")
+	}
+	s.appendRefusal(message)
+	s.popRequest()
+}
+
+func (s *Session) appendRefusal(message string) {
 	if s.queue.head.isWrite() {
 		s.group.Counters.RefusedWrites++
 	} else {
 		s.group.Counters.RefusedReads++
 	}
-	if s.isHeadOrdered() {
-		s.recordRefusal("")
-		s.refusal.code, _, _ = strings.Cut(message, " ")
-	}
 	*s.output = resp.AppendError(*s.output, message)
-	s.popRequest()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -15,7 +16,7 @@ import (
 // before the client read the refusal, and the retry of the first would then execute after it.
 //
 // The client therefore needs a new connection, and the node closes this one. The durations below only choose the
-// error, and a moment for the close at which no request is likely to be in transit.
+// error, and a moment for the close at which no request is likely to be in transit. call_boundary.go has the exception.
 const (
 	// closeIdleTime without input precedes a close.
 	closeIdleTime = 10 * time.Millisecond
@@ -49,6 +50,9 @@ type writeRefusal struct {
 	// isObsolete is true from obsoleteTime, when a new connection would have got a different reply.
 	isObsolete   bool
 	obsoleteTime clock.Instant
+	// isAsking is that of the refused requests. closeTime, unless 0, is when the connection closes at the latest.
+	isAsking  bool
+	closeTime clock.Instant
 }
 
 // HasRefusedWrite reports whether the session executes no more writes. It then needs polling until IsCloseDue.
@@ -74,6 +78,12 @@ func (s *Session) recordRefusal(address string) {
 		s.refusal.isActive, s.lastInputTime = true, s.group.Host.Now()
 	}
 	s.refusal.address, s.refusal.lastSequence, s.refusal.hasPipelineEnded = address, s.queue.lastSequence, false
+	s.refusal.isAsking = r.isAsking
+}
+
+// setCloseTimeout keeps an earlier closeTime.
+func (s *Session) setCloseTimeout(timeout time.Duration) {
+	s.refusal.closeTime = cmp.Or(s.refusal.closeTime, s.group.Host.Now().Add(timeout))
 }
 
 func (s *Session) markRefusalObsolete() {
@@ -86,6 +96,8 @@ func (s *Session) markRefusalObsolete() {
 // A client that pipelines may be about to resend on this connection, so its next write starts the close.
 func (s *Session) pollRefusal() {
 	switch g := s.group; {
+	case s.library.ResendsBatches && s.IsEmpty() && (!s.isPipelineArriving() || s.refusal.address == g.Address):
+		s.refusal.isObsolete = false // Only a pipeline that never ends needs a close.
 	case g.isLeader() && !s.hasPipelinedWrites:
 		s.markRefusalObsolete()
 	case !g.isLeader() && g.Host.FindOtherLeader(g.Replica.GetRoute()) == s.refusal.address:
@@ -115,7 +127,8 @@ func (s *Session) followsRefusal(r *Request) bool {
 // repeatRefusal handles a head request that followsRefusal, and reports whether it was answered.
 func (s *Session) repeatRefusal() bool {
 	g, r := s.group, s.queue.head
-	target := g.Host.FindOtherLeader(g.Replica.GetRoute())
+	route := g.Replica.GetRoute()
+	target, isOutage := g.Host.FindOtherLeader(route), route.Outage != raft.Outage{}
 	isObsolete := g.isLeader() || s.isInRefusedPipeline(r) && target != s.refusal.address
 	if isObsolete {
 		s.markRefusalObsolete()
@@ -131,7 +144,7 @@ func (s *Session) repeatRefusal() bool {
 		}
 	case g.isLeader():
 		s.redirectHead(g.Address) // Every client resends after MOVED, and several reconnect if it names the same node.
-	case target == "" && !r.isWrite(): // Holding it would delay the reads of other keys.
+	case target == "" && isOutage && !r.isWrite(): // Holding it would delay the reads of other keys.
 		s.refuseHead(cmp.Or(s.refusal.code, "TRYAGAIN") + pipelinedRefusalCause)
 	default:
 		return s.redirectOrHold()
@@ -149,6 +162,9 @@ func (s *Session) isRetry(mustBeComplete bool) bool {
 // The client then spends no retries on this connection.
 // Some clients resend each write as its refusal arrives. A close in between would let their later writes pass the others.
 func (s *Session) waitsForGap(r *Request) bool {
+	if s.library.ResendsBatches && !s.isInRefusedPipeline(r) {
+		return false
+	}
 	isFirst := !s.isInRefusedPipeline(r) || r.isWrite() && r.sequence > s.refusal.lastSequence && s.refusal.hasHashOf(r.data)
 	return isFirst && !s.IsFull() && !s.hasInputGap()
 }
@@ -171,8 +187,13 @@ func (s *Session) isQueueResent() bool {
 
 // IsCloseDue reports whether the caller must close the connection once the session is empty.
 func (s *Session) IsCloseDue() bool {
-	if !s.refusal.isActive || !s.hasInputGap() {
+	switch {
+	case s.refusal.closeTime != 0 && s.getReadTime() >= s.refusal.closeTime:
+		return true
+	case !s.refusal.isActive || !s.hasInputGap():
 		return false
+	case s.library.ResendsBatches:
+		return s.getObsoleteDuration() >= maxCloseDelay
 	}
 	return s.getReadTime().Sub(s.lastRequestTime) >= unusedTimeout || s.getObsoleteDuration() >= maxCloseDelay ||
 		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address)

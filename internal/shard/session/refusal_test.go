@@ -158,3 +158,15 @@ func TestKeylessReadDoesNotChangeTheRefusalOfItsPipeline(t *testing.T) {
 	h.sendPipeline("W")
 	h.expectReplies("-MOVED", "-CLUSTERDOWN", "-MOVED")
 }
+
+func TestReadOfARefusedKeyIsHeldDuringAHandover(t *testing.T) {
+	h := startFollower(t, Library{})
+	h.sendPipeline("WR")
+	h.expectReplies("-MOVED", "-MOVED")
+	h.changeRoute(replica.Route{Term: 3})
+	h.sendPipeline("R")
+	h.expectReplies()
+	h.changeRoute(replica.Route{Leader: 3, Term: 3})
+	h.advanceTime(0)
+	h.expectReplies("-MOVED 0 node:3")
+}

@@ -25,16 +25,24 @@ func (d *pipelineDigest) addWrite(write *Request) {
 	d.count++
 }
 
-func (w *writeRefusal) addHashes(write *Request) {
+// listKeys returns the keys of a write, or all arguments of a read.
+func (r *Request) listKeys() [][]byte {
 	var command kv.Command
-	if len(w.hashes) >= maxRefusedRequests || kv.DecodeCommand(write.data, &command) != nil {
+	if r.isWrite() && kv.DecodeCommand(r.data, &command) == nil {
+		return command.Keys
+	}
+	return r.Arguments
+}
+
+func (w *writeRefusal) addHashes(write *Request) {
+	if len(w.hashes) >= maxRefusedRequests {
 		return
 	}
 	if w.hashes == nil {
 		w.hashes = map[uint64]struct{}{}
 	}
 	w.hashes[xxhash.Sum64(write.data)] = struct{}{}
-	for _, key := range command.Keys {
+	for _, key := range write.listKeys() {
 		w.hashes[xxhash.Sum64(key)] = struct{}{}
 	}
 }

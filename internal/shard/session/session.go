@@ -85,8 +85,11 @@ type Session struct {
 	// reservedSize is the expected size of the replies that the proposed writes will add when they are applied.
 	reservedSize int
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
-	proposalTerm raft.Term
-	refusal      writeRefusal
+	proposalTerm   raft.Term
+	refusal        writeRefusal
+	library        Library
+	isAsking       bool
+	redirectedKeys redirectedKeys
 	// hasPipelinedWrites is true once a write and another request were unanswered together.
 	hasPipelinedWrites bool
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
@@ -132,7 +135,7 @@ func (s *Session) CountRequests() int { return s.queue.count }
 
 // GetQueuedSize returns the size of the unanswered requests and of their waiting or reserved replies.
 func (s *Session) GetQueuedSize() int {
-	return s.queue.size + s.reservedSize + len(s.refusal.hashes)*refusedHashSize
+	return s.queue.size + s.reservedSize + (len(s.refusal.hashes)+len(s.redirectedKeys))*refusedHashSize
 }
 
 // CountBehindNextWrite returns the number of requests behind the first write that is not proposed.
@@ -189,7 +192,7 @@ func (s *Session) newRequest(command *Command, version resp.Version, keySlot int
 	s.measureArrival()
 	r := requestPool.Get().(*Request)
 	r.session, r.command, r.Version, r.slot = s, command, version, keySlot
-	r.arrivalTime, r.acceptsFollower = s.arrivalTime, s.acceptsFollower
+	r.arrivalTime, r.acceptsFollower, r.isAsking = s.arrivalTime, s.acceptsFollower, s.isAsking
 	if command != nil {
 		s.lastRequestTime = s.arrivalTime
 	}
@@ -209,6 +212,7 @@ func (s *Session) RunQueue() {
 
 // runHead reports whether it answered at least the head request.
 func (s *Session) runHead() bool {
+	s.endRefusalAtCallBoundary()
 	r := s.queue.head
 	switch {
 	case r.state == stateAnswered:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """L1: commands that a client sends in order on one connection take effect in that order.
 
-Two node-redis cluster clients with default options each send 5,000 INCRs of one key without awaiting the replies, repeatedly.
+Two ioredis cluster clients with default options each send 5,000 INCRs of one key, one in each iteration of the event loop, without awaiting the replies, repeatedly.
 Trigger: `transfer` moves the leadership every 0 to 0.7 s. Control: no transfer.
 """
 
@@ -14,16 +14,18 @@ from clients_support import get_source_directory
 from harness import HOST, Cluster, SetupError, Trial, ViolationError, kill_process, run_check
 
 PROGRAM = """
-import { setTimeout as sleep } from "node:timers/promises";
-import { createCluster } from "@redis/client";
+import { setImmediate as yieldToLoop, setTimeout as sleep } from "node:timers/promises";
+import { Cluster } from "ioredis";
 const counts = { correct: 0, error: 0, reordered: 0 }, deadline = Date.now() + 30000;
 let keyCount = 0;
 await Promise.all(Array.from({ length: 2 }, async () => {
-  const client = createCluster({ rootNodes: process.argv.slice(1).map((address) => ({ url: `redis://${address}` })) }).on("error", () => {});
-  await client.connect();
+  const client = new Cluster(process.argv.slice(1)).on("error", () => {});
+  await client.get("counter");
   while (Date.now() < deadline && counts.reordered == 0) {
     const key = `counter:${keyCount++}`;
-    const results = await Promise.allSettled(Array.from({ length: 5000 }, () => client.incr(key)));
+    const calls = [];
+    for (; calls.length < 5000; await yieldToLoop()) calls.push(client.incr(key).then((value) => ({ value }), (reason) => ({ reason })));
+    const results = await Promise.all(calls);
     if (results.some((result) => result.reason)) counts.error++;
     else counts[results.every((result, index) => result.value == index + 1) ? "correct" : "reordered"]++;
     await sleep(5);

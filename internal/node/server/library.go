@@ -1,0 +1,31 @@
+package server
+
+import (
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+)
+
+const keepAliveRequest = "*1\r\n$4\r\nPING\r\n"
+
+// libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
+var libraries = map[string]session.Library{
+	"rueidis":    {ResendsBatches: true},
+	"node-redis": {ResendsSeparately: true, RequiresRedirect: true},
+	"go-redis":   {RequiresRedirect: true},
+	"jedis":      {RequiresRedirect: true},
+	"lettuce":    {RequiresRedirect: true},
+}
+
+func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
+	if isKeyword(arguments[2], "lib-name") {
+		name, _, _ := strings.Cut(string(arguments[3][:min(len(arguments[3]), maxClientNameSize)]), "(")
+		c.session.SetLibrary(libraries[strings.ToLower(name)])
+	}
+	return answerOK(c, output, arguments)
+}
+
+func answerAsking(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
+	c.session.SetAsking(true)
+	return answerOK(c, output, arguments)
+}
