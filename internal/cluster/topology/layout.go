@@ -154,7 +154,7 @@ func (l Layout) CheckAddresses(current Layout) error {
 	}
 	for _, node := range l.Nodes {
 		if member := current.FindNode(node.ID); member != nil && formatAddress(*member) != formatAddress(node) {
-			return fmt.Errorf("the command's cluster file gives node %d %s, but the leader has %s: use a current copy of the file", node.ID, formatAddress(node), formatAddress(*member))
+			return fmt.Errorf("the command's cluster file gives node %d %s, but a running node has %s: use a current copy of the file", node.ID, formatAddress(node), formatAddress(*member))
 		}
 	}
 	return nil

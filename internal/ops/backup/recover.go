@@ -226,7 +226,7 @@ func (p *RecoveryPlan) DescribeConsequences() []string {
 // ExecutePlan starts the new epoch, waits until the shard serves, and returns the epoch.
 func (p *RecoveryPlan) ExecutePlan(ctx context.Context, client *adminclient.Client) (raft.Epoch, error) {
 	p.listenHosts = client.FetchListenHosts(ctx, listNodes(p.listReachable()))
-	if err := p.checkCurrent(ctx, client); err != nil {
+	if err := cmp.Or(p.checkAddresses(ctx, client), p.checkCurrent(ctx, client)); err != nil {
 		return 0, fmt.Errorf("%w; nothing was modified: run recover again", err)
 	}
 	epoch, err := p.startEpoch(ctx, client)

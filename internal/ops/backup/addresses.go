@@ -1,0 +1,26 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+)
+
+// checkAddresses returns an error if the plan would commit another address for a responding member than
+// that member uses. A new revision overrides every cluster file, so no edit could undo that.
+func (p *RecoveryPlan) checkAddresses(ctx context.Context, client *adminclient.Client) error {
+	next := p.computeNextLayout(0)
+	if next.Revision == p.survey.layout.Revision {
+		return nil
+	}
+	return adminclient.ForEachNode(listNodes(p.listReachable()), func(node topology.Node) error {
+		own, err := client.FetchLayout(ctx, node)
+		if err != nil {
+			return err
+		}
+		own.Nodes = slices.DeleteFunc(own.Nodes, func(other topology.Node) bool { return other.ID != node.ID })
+		return next.CheckAddresses(own)
+	})
+}
