@@ -8,6 +8,7 @@ import (
 const (
 	// MembersPath answers GET with the layouts that have changed. With ?shard=N it answers with that
 	// shard's layout, and with ?known=N with none if N is the sum of the node's revisions.
+	// ?referrals adds LayoutResponse.Referrals.
 	MembersPath   = "/v1/members"
 	RebalancePath = "/v1/rebalance"
 	// QuorumPath takes a QuorumRequest, and ReleaseStopPath a ReleaseStopRequest.
@@ -20,6 +21,8 @@ type LayoutResponse struct {
 	topology.LayoutSet
 	// Origin is nil from an empty node, and from a node of a release without histories.
 	Origin *raft.HistoryID `json:"origin_id,omitempty"`
+	// Referrals lists the members of an empty node's shard, as its connected peers have stated them.
+	Referrals []topology.Node `json:"referrals,omitempty"`
 }
 
 // QuorumRequest asks a leader to append an empty entry, and to wait until RequiredCount of Voters have synced it.

@@ -55,5 +55,19 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 	} else if query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
 		layouts = cluster.ListChangedLayouts()
 	}
-	writeJSON(writer, http.StatusOK, adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: h.Members.GetOrigin()})
+	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: h.Members.GetOrigin()}
+	if query.Has("referrals") && response.Origin == nil {
+		response.Referrals = h.listReferrals(request.Context())
+	}
+	writeJSON(writer, http.StatusOK, response)
+}
+
+func (h *handler) listReferrals(ctx context.Context) (nodes []topology.Node) {
+	inventory, _ := h.Backend.GetInventory(ctx) // A node that is loading has none.
+	for _, stated := range inventory.PeerMemberships {
+		if layout, err := topology.DecodeLayout(h.Node.Shard, stated.Members); err == nil {
+			nodes = append(nodes, layout.Nodes...)
+		}
+	}
+	return nodes
 }

@@ -63,7 +63,8 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		if pollIndex%2 == 1 || len(nodes) == 0 {
 			nodes = current.Nodes
 		}
-		next, err := client.FetchCluster(ctx, nodes[selector%len(nodes)])
+		polled := nodes[selector%len(nodes)]
+		next, err := client.FetchCluster(ctx, polled)
 		if err != nil || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
@@ -72,6 +73,8 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 			next, err = client.DiscoverCluster(ctx)
 		} else if err != nil {
 			next, err = current, nil // The next poll asks another node.
+		} else if len(s.stopFunctions) == 0 {
+			next, err = client.FollowReferrals(ctx, polled)
 		}
 		if err == nil && next != current {
 			err = s.applyCluster(ctx, next)
