@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,12 +34,13 @@ type script func(command []string) string
 // mockNode is a server on loopback that follows a script. As a leader, it returns each key as its own value.
 // Like a real node, it executes no write on a connection after it has refused one.
 type mockNode struct {
-	address    string
-	port       int
-	script     atomic.Value
-	slotMap    atomic.Value
-	resetCount atomic.Int64 // of connections that had sent a debit
-	sockets    sync.Map     // the keys are net.Conn
+	address             string
+	port                int
+	script              atomic.Value
+	slotMap             atomic.Value
+	resetCount          atomic.Int64 // of connections that had sent a debit
+	sockets             sync.Map     // the keys are net.Conn, and the value is true once a firewall discards its data
+	discardedDebitCount atomic.Int64
 }
 
 // startMockShard returns nodes whose slot maps list them in order.
@@ -93,9 +95,15 @@ func (n *mockNode) closeSockets() {
 	}
 }
 
+func (n *mockNode) discardInputOfSockets() {
+	for socket := range n.sockets.Range {
+		n.sockets.Store(socket, true)
+	}
+}
+
 func (n *mockNode) serveConnection(socket net.Conn) {
 	defer socket.Close()
-	n.sockets.Store(socket, nil)
+	n.sockets.Store(socket, false)
 	var reader respconn.Reader
 	var isSilent, hasDebit, hasRefused, isReadOnly bool
 	for {
@@ -110,6 +118,12 @@ func (n *mockNode) serveConnection(socket net.Conn) {
 			command := []string{strings.ToUpper(string(request.PopElement().Bytes))}
 			for request.Count > 0 {
 				command = append(command, string(request.PopElement().Bytes))
+			}
+			if isDiscarded, _ := n.sockets.Load(socket); isDiscarded.(bool) {
+				if isDebit(command) && slices.Contains(command, "swipe") {
+					n.discardedDebitCount.Add(1)
+				}
+				continue
 			}
 			result := "-TRYAGAIN an earlier write was refused\r\n"
 			if !hasRefused || !isDebit(command) {

@@ -199,9 +199,11 @@ class NodeClient:
     Attempts run on these threads because redis-py has timeouts only for single socket operations.
     """
 
-    def __init__(self, address: Address, is_reader: bool) -> None:
+    def __init__(self, address: Address, is_reader: bool, store_closed: threading.Event) -> None:
         self.executor = DaemonExecutor()
-        self._is_reader, self._is_closed = is_reader, False
+        # Set once a reply is overdue. The other pooled connections may be dead too, so the store replaces this client.
+        self.has_timed_out = False
+        self._is_reader, self._store_closed, self._is_retired = is_reader, store_closed, False
         self._pool = redis.ConnectionPool(
             ResettingConnection,
             host=address[0],
@@ -223,7 +225,9 @@ class NodeClient:
             self._check_call(call)
             is_reusable = False
             connection.send_command(*command)
-            while not connection.can_read(ATTEMPT_TIMEOUT_SECONDS):
+            # The wait ends before the call can start its next attempt on this node.
+            while not connection.can_read(ATTEMPT_TIMEOUT_SECONDS - HEDGE_DELAY_SECONDS):
+                self.has_timed_out = True
                 self._check_call(call)
             reply = connection.read_response()
             is_reusable = True
@@ -233,17 +237,18 @@ class NodeClient:
             is_reusable = self._is_reader or is_final_error(error)
             raise
         finally:
-            if self._is_closed or not is_reusable:
+            if self._is_retired or not is_reusable:
                 connection.disconnect()
             self._pool.release(connection)
 
-    def close(self) -> None:
-        self._is_closed = True
+    def retire_connections(self) -> None:
+        """Closes the idle connections, and the others when their attempts end."""
+        self._is_retired = True
         self.executor.stop_threads()
         self._pool.disconnect(inuse_connections=False)
 
     def _check_call(self, call: Call) -> None:
-        if self._is_closed or call.has_ended():
+        if self._store_closed.is_set() or call.has_ended():
             raise redis.TimeoutError("the call has ended")
 
 
@@ -347,7 +352,7 @@ class LimitStore:
         with self._lock:
             self._closed.set()
             for node in self._nodes.values():
-                node.close()
+                node.retire_connections()
 
     def _execute_command(self, timeout_seconds: float, name: str, key: str, *arguments: str | int) -> Any:
         call, slot = Call(timeout_seconds), key_slot(key.encode())
@@ -360,9 +365,11 @@ class LimitStore:
         with self._lock:
             if self._closed.is_set():
                 raise RuntimeError("the store is closed")
-            if (node := self._nodes.get((address, is_reader))) is None:
-                node = self._nodes[address, is_reader] = NodeClient(address, is_reader)
-        return node.executor.submit_task(lambda: run_attempt(node))
+            if (node := self._nodes.get((address, is_reader))) is None or node.has_timed_out:
+                if node is not None:
+                    node.retire_connections()
+                node = self._nodes[address, is_reader] = NodeClient(address, is_reader, self._closed)
+            return node.executor.submit_task(lambda: run_attempt(node))
 
     def _refresh_slot_map(self) -> None:
         """Asks the nodes of the last map before the seeds, whose machines may have been replaced."""
