@@ -93,6 +93,17 @@ func TestRemovedNodeLearnsOfCommitsThatItLacks(t *testing.T) {
 
 	process := testcluster.StartCommand(t, "node", oldClusterFile, "--id", fmt.Sprint(removed.ID), "--data-dir", cluster.Directory.GetNodeDirectory(removed.ID))
 	testcluster.WaitForOutput(t, process, "has been removed")
-	writeKey(t, cluster.Admin, 0, "value")
-	waitForKnownCommit(t, cluster.Admin, removed, getStatus(t, cluster.Admin, cluster.WaitForLeader(0)).Replica.CommitIndex)
+	var commitIndex raft.Index
+	testcluster.WaitUntil(t, func() error {
+		status := getStatus(t, cluster.Admin, removed).Replica
+		// Until its restart check ends, the node copies entries, and so may hold the latest write.
+		if status.LastIndex >= commitIndex {
+			writeKey(t, cluster.Admin, 0, "value")
+			commitIndex = getStatus(t, cluster.Admin, cluster.WaitForLeader(0)).Replica.CommitIndex
+		}
+		if status.KnownCommitIndex < commitIndex {
+			return fmt.Errorf("expected a known commit index of at least %d, actual %d", commitIndex, status.KnownCommitIndex)
+		}
+		return nil
+	})
 }
