@@ -84,6 +84,11 @@ func (c *Core) isLagReported(follower *progress) bool {
 	return c.isStalled(follower) || follower.lastResponse != beginning && c.isLagging(follower)
 }
 
+// isHeartbeatOverdue is true on a follower whose leader can no longer tell it that it lags.
+func (c *Core) isHeartbeatOverdue() bool {
+	return c.follower.leader != None && c.now.Raw.Sub(c.outage.contactTime) > maxLag+c.config.Timing.HeartbeatInterval
+}
+
 // isBehindLog reports whether follower needs entries that are no longer in memory.
 func (c *Core) isBehindLog(follower *progress) bool { return follower.sent < c.log.base.Index }
 

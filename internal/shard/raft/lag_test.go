@@ -18,6 +18,8 @@ func TestLeaderAndFollowersReportLag(t *testing.T) {
 		"stalled majority":              {"stall-disk 3,4,5; propose 1; advance 2s", []NodeID{3, 4, 5}},
 		"end of a stall":                {"stall-disk 3,4,5; propose 1; advance 2s; resume 3,4,5; advance 300ms", nil},
 		"lost responses while idle":     {"cut 5 1; advance 2s", []NodeID{5}},
+		"lost heartbeats":               {"cut 1 5; advance 3s", []NodeID{5}},
+		"end of a cut":                  {"cut 1 5; advance 3s; heal 1 5; advance 2s", nil},
 		"late first response":           {"cut 5 1,2,3,4; transfer 1 2; advance 2s; heal 5 1,2,3,4; advance 1s", nil},
 		"no response to a later leader": {"cut 5 1,2,3,4; transfer 1 2; advance 3s", []NodeID{5}},
 	} {

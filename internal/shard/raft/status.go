@@ -24,7 +24,8 @@ type Status struct {
 	LastIndex, CommitIndex, AppliedIndex Index
 	// KnownCommit is that of the HardState while the log is older, and otherwise zero.
 	KnownCommit Position
-	// IsLagging is true on a follower that its leader last reported as lagging, or whose log the leader's does not continue.
+	// IsLagging is true on a follower that its leader last reported as lagging, whose log the leader's does not continue,
+	// or whose heartbeat is overdue.
 	IsLagging bool
 }
 
@@ -63,7 +64,7 @@ func (c *Core) GetStatus() Status {
 	return Status{
 		Role: role, Term: c.state.Term, IsRecovering: c.state.IsRecovering,
 		LastIndex: c.log.getLastIndex(), CommitIndex: c.log.commit, AppliedIndex: c.log.applied, KnownCommit: knownCommit,
-		IsLagging: c.follower.isLagging || c.follower.hasHint,
+		IsLagging: c.follower.isLagging || c.follower.hasHint || c.isHeartbeatOverdue(),
 	}
 }
 
