@@ -17,11 +17,29 @@ func (c *Cluster) GetFixedSettings(shard int) raft.FixedSettings {
 	for _, member := range c.GetShardNodes(shard) {
 		ids = append(ids, member.ID)
 	}
+	settings.FounderHash = computeFounderHash(ids)
+	return settings
+}
+
+func computeFounderHash(ids []raft.NodeID) raft.HistoryID {
 	slices.Sort(ids)
 	var encoded []byte
 	for _, id := range ids {
 		encoded = wire.AppendUint(encoded, id)
 	}
-	settings.FounderHash = raft.ComputeHistoryID(encoded)
-	return settings
+	return raft.ComputeHistoryID(encoded)
+}
+
+// InferReplicaCount returns the replica_count with which a generated cluster gives shard founderHash, or 0 if there is none.
+func InferReplicaCount(shard int, founderHash raft.HistoryID) int {
+	for count := 1; count <= MaxReplicaCount; count++ {
+		ids := make([]raft.NodeID, count)
+		for replica := range ids {
+			ids[replica] = raft.NodeID(1 + shard*count + replica)
+		}
+		if computeFounderHash(ids) == founderHash {
+			return count
+		}
+	}
+	return 0
 }

@@ -87,6 +87,10 @@ func (c *Core) adoptHistory(remote History, epoch Epoch) {
 	if epoch == c.state.Term.GetEpoch() && remote.EpochID == 0 {
 		remote.EpochID, remote.AncestorLimit = local.EpochID, local.AncestorLimit
 	}
+	if remote.Origin != 0 {
+		// A node that joined later learns the founders only from its peers.
+		c.state.History.Settings.FounderHash = cmp.Or(local.Settings.FounderHash, remote.Settings.FounderHash)
+	}
 	c.enterHistory(remote, epoch)
 }
 
