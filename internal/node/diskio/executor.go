@@ -30,9 +30,9 @@ type Executor struct {
 	// writeGroup counts runSubmitter and the durable writes that run on goroutines.
 	writeGroup sync.WaitGroup
 
-	// OnDelayedWrite is called, on any goroutine, before a log write that an injected fault has held back.
-	// A real disk delays a write only after the kernel has set the timestamps of its file.
-	OnDelayedWrite func()
+	// BeforeWrite is called, on any goroutine, just before the kernel starts a log write and sets the timestamps of
+	// its file. An injected fault or a frozen file system delays a write before that call, and a slow disk after it.
+	BeforeWrite func()
 
 	faults Faults
 	// stalledOperations restart the operations that Faults.IsStalled holds, oldest first.
@@ -60,7 +60,7 @@ func NewExecutor(loop *eventloop.Loop) (*Executor, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Executor{loop: loop, aio: aio, submissions: make(chan submission, maxWriteCount), submitWrite: aio.submitWrite, OnDelayedWrite: func() {}}
+	e := &Executor{loop: loop, aio: aio, submissions: make(chan submission, maxWriteCount), submitWrite: aio.submitWrite, BeforeWrite: func() {}}
 	if err := loop.WatchReadable(aio.eventFD, e.finishWrites); err != nil {
 		return nil, errors.Join(err, aio.close())
 	}
@@ -104,6 +104,7 @@ func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done f
 func (e *Executor) runSubmitter() {
 	for next := range e.submissions {
 		write, slot := next.write, next.slot
+		e.prepareWrite(write)
 		if errno := e.submitWrite(next.descriptor, write.data, write.offset, slot); errno != 0 {
 			// XFS declines most writes. Repeating them here saves an iteration of the loop.
 			err := write.file.WrapError("write", errno)
@@ -118,10 +119,18 @@ func (e *Executor) runSubmitter() {
 	}
 }
 
+func (e *Executor) prepareWrite(write pendingWrite) {
+	write.file.WaitUntilThawed()
+	e.BeforeWrite()
+}
+
 func isDeclined(errno unix.Errno) bool { return errno == unix.EAGAIN || errno == unix.EOPNOTSUPP }
 
 func (e *Executor) writeOnGoroutine(write pendingWrite) {
-	e.writeGroup.Go(func() { e.postResult(write.done, write.file.WriteDurably(write.data, write.offset)) })
+	e.writeGroup.Go(func() {
+		e.prepareWrite(write)
+		e.postResult(write.done, write.file.WriteDurably(write.data, write.offset))
+	})
 }
 
 // handleFailure repeats a write only if the kernel declined to perform it without blocking. Any

@@ -53,10 +53,7 @@ func (e *Executor) stallOperation(restart func()) {
 
 func (e *Executor) writeWithFaults(write pendingWrite) {
 	if e.faults.IsStalled {
-		e.stallOperation(func() {
-			e.OnDelayedWrite()
-			e.WriteDurably(write.file, write.data, write.offset, write.done)
-		})
+		e.stallOperation(func() { e.WriteDurably(write.file, write.data, write.offset, write.done) })
 		return
 	}
 	e.faultCount++
@@ -67,7 +64,7 @@ func (e *Executor) writeWithFaults(write pendingWrite) {
 	faults := e.faults
 	e.writeGroup.Go(func() {
 		time.Sleep(faults.Delay)
-		e.OnDelayedWrite()
+		e.prepareWrite(write)
 		e.postResult(write.done, faults.writeAfterDelay(write.file, write.data, write.offset))
 	})
 }

@@ -48,6 +48,7 @@ type logWriter struct {
 	// hasStepEnded is set, also off the event loop, after each disk operation that a batch may wait for.
 	hasStepEnded atomic.Bool
 
+	label labelWriter
 	maintenance
 }
 
@@ -215,6 +216,7 @@ func (w *logWriter) finishBatch(err error) {
 	if w.err == nil {
 		w.recordSyncedBatch(&pending)
 		w.startMaintenance()
+		w.updateLabel()
 	}
 	pending.done(w.err)
 }

@@ -35,6 +35,8 @@ func (s *Store) VerifyFiles(done func(error)) {
 			w.err = s.wrapError(w.checkObservedFiles(observed))
 			w.startMaintenance()
 		}
+		w.label.writeCount = 0
+		w.updateLabel()
 		done(w.err)
 	})
 }

@@ -15,15 +15,16 @@ import (
 // writeTimeTolerance covers the time from reading the clock until the kernel starts the write.
 const writeTimeTolerance = int64(250 * time.Millisecond)
 
-// RenewWriteTime records the present in the data of the pending Executor.WriteDurably. An Executor that
-// has held the write back calls it, on any goroutine, before it starts the write.
+// RenewWriteTime records the present in the data of the pending Executor.WriteDurably. An Executor
+// calls it, on any goroutine, after everything that can hold the write back.
 func (s *Store) RenewWriteTime() {
 	w, now := &s.log, s.directory.GetTime()
-	w.writeTime.Store(now)
 	setWriteTime(w.blocks, len(w.payload), w.offset, now)
+	// finishWrite loads this, which orders the accesses above before those of the next batch.
+	w.writeTime.Store(now)
 }
 
-// finishWrite completes the pending batch. If a pause or a frozen file system has made the write late, a new
+// finishWrite completes the pending batch. If a pause has made the write late, a new
 // manifest first explains its timestamp.
 func (w *logWriter) finishWrite(err error) {
 	s, file, writeTime := w.store, w.getActive().file, w.writeTime.Load()

@@ -102,13 +102,14 @@ func (t linkTable) applyChange(change link) linkTable {
 }
 
 type memoryDirectory struct {
-	path            string
-	inode           uint64
-	isLocked        bool
-	lockTokens      []LockToken
-	links           linkTable
-	syncedLinks     linkTable
-	unsyncedChanges []link
+	path               string
+	inode              uint64
+	isLocked           bool
+	lockTokens         []LockToken
+	links              linkTable
+	syncedLinks        linkTable
+	unsyncedChanges    []link
+	label, syncedLabel string
 	// lockedBlockName is valid while isLocked.
 	lockedBlockName string
 }
@@ -120,7 +121,7 @@ func (d *memoryDirectory) recordChange(change link) {
 
 func (d *memoryDirectory) syncLinks() {
 	d.syncedLinks = append(d.syncedLinks[:0], d.links...)
-	d.unsyncedChanges = nil
+	d.unsyncedChanges, d.syncedLabel = nil, d.label
 }
 
 // handle is the part that open files and directories share.
@@ -182,6 +183,16 @@ func (h *directoryHandle) LockVolatileBlock(name string) error {
 }
 
 func (h *directoryHandle) GetTime() int64 { return h.memory.logicalTime }
+
+func (h *directoryHandle) SetLabel(label []byte) error {
+	if err := h.checkOpen(); err != nil {
+		return err
+	}
+	h.directory.label = string(label)
+	return nil
+}
+
+func (h *directoryHandle) GetLabel() ([]byte, error) { return []byte(h.directory.label), h.checkOpen() }
 
 func (h *directoryHandle) List() ([]string, error) {
 	if err := h.checkOpen(); err != nil {

@@ -51,6 +51,9 @@ func (m *Memory) Crash() {
 				directory.links = directory.links.applyChange(change)
 			}
 		}
+		if directory.label != directory.syncedLabel && m.random.Float64() < lossProbability {
+			directory.label = directory.syncedLabel
+		}
 		for _, entry := range directory.links {
 			entry.file.dropUnsyncedSectors(m.random)
 			if m.random.IntN(2) == 0 {
@@ -151,7 +154,10 @@ func (m *Memory) ChangeAttributes(path string) {
 func (m *Memory) Wipe(path string) { m.RollBack(path, Image{}) }
 
 // Image is a copy of a directory, with the attributes of its files.
-type Image struct{ links linkTable }
+type Image struct {
+	links linkTable
+	label string
+}
 
 func (t linkTable) cloneFiles() linkTable {
 	clone := make(linkTable, len(t))
@@ -163,13 +169,14 @@ func (t linkTable) cloneFiles() linkTable {
 
 // CaptureImage copies the visible contents of the directory at path.
 func (m *Memory) CaptureImage(path string) Image {
-	return Image{m.findDirectory(path).links.cloneFiles()}
+	directory := m.findDirectory(path)
+	return Image{directory.links.cloneFiles(), directory.label}
 }
 
 // RollBack restores image at block level: inode numbers and all timestamps return too.
 func (m *Memory) RollBack(path string, image Image) {
 	directory := m.findDirectory(path)
-	directory.links = image.links.cloneFiles()
+	directory.links, directory.label = image.links.cloneFiles(), image.label
 	directory.syncAll()
 }
 
@@ -178,7 +185,7 @@ type CopyOptions struct {
 	// IsInPlace overwrites existing files, which keep their inodes, and leaves the other files.
 	// Otherwise the directory is emptied first.
 	IsInPlace bool
-	// PreservesTimes restores the modification times, as cp -a does.
+	// PreservesTimes restores the modification times and the label, as cp -a does.
 	PreservesTimes bool
 	// SkipsEqualFiles leaves the files whose contents are unchanged, as rsync --checksum does.
 	SkipsEqualFiles bool
@@ -190,6 +197,9 @@ func (m *Memory) RestoreCopy(path string, image Image, options CopyOptions) {
 		m.Wipe(path)
 	}
 	directory := m.findDirectory(path)
+	if options.PreservesTimes {
+		directory.label = image.label
+	}
 	for _, source := range image.links {
 		file, err := directory.links.findFile("open", source.name)
 		if err != nil {

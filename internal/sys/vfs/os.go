@@ -83,6 +83,26 @@ func (d *osDirectory) acquireLock() error {
 
 func (*osDirectory) GetTime() int64 { return time.Now().UnixNano() }
 
+// labelAttribute is the extended attribute that holds the label.
+const labelAttribute = "user.leasekv"
+
+func (d *osDirectory) SetLabel(label []byte) error {
+	return d.lock.Control("fsetxattr", func(descriptor int) error { return unix.Fsetxattr(descriptor, labelAttribute, label, 0) })
+}
+
+func (d *osDirectory) GetLabel() ([]byte, error) {
+	label := make([]byte, MaxLabelSize)
+	var size int
+	err := d.lock.Control("fgetxattr", func(descriptor int) (err error) {
+		size, err = unix.Fgetxattr(descriptor, labelAttribute, label)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return label[:size], nil
+}
+
 func (d *osDirectory) List() ([]string, error) {
 	file, err := d.root.Open(".")
 	if err != nil {
@@ -209,6 +229,15 @@ func (f OSFile) WriteDurably(data []byte, offset int64) error {
 			data, offset = data[size:], offset+int64(size)
 		}
 		return nil
+	})
+}
+
+// WaitUntilThawed blocks while the file system is frozen. A write of no bytes takes the lock that a freeze holds,
+// and changes no timestamp. The next write reports any error.
+func (f OSFile) WaitUntilThawed() {
+	_ = f.Control("write", func(descriptor int) error {
+		_, err := unix.Pwrite(descriptor, nil, 0)
+		return err
 	})
 }
 

@@ -15,6 +15,8 @@ const (
 	SectorSize = 512
 	// BlockSize is the unit of I/O, and the largest supported physical sector.
 	BlockSize = 4096
+	// MaxLabelSize lets the label of a directory fit into an inode of 256 bytes.
+	MaxLabelSize = 32
 )
 
 // ErrLocked means that another process holds the lock on a directory.
@@ -41,6 +43,10 @@ type Directory interface {
 	LockVolatileBlock(name string) error
 	// GetTime returns the present on the clock from which files get their timestamps.
 	GetTime() int64
+	// SetLabel replaces the label, up to MaxLabelSize bytes that belong to the directory itself and to none of its files.
+	SetLabel(label []byte) error
+	// GetLabel returns no bytes, and possibly an error, if no label was set.
+	GetLabel() ([]byte, error)
 	// List returns the names of the entries in ascending order.
 	List() ([]string, error)
 	// Create returns an empty file with a new inode. It replaces any file of that name.
