@@ -121,6 +121,18 @@ func TestBlockedSubmissionDoesNotBlockLoop(t *testing.T) {
 	f.requireContents(data, 0)
 }
 
+func TestBeforeWriteCanChangeTheDataOfEveryKindOfWrite(t *testing.T) {
+	for _, faults := range []Faults{{}, {Delay: time.Millisecond}} {
+		for _, size := range []int{vfs.BlockSize, 2 * maxSubmitSize} {
+			f, data := newFixture(t), makeBlocks(size, 1)
+			f.setFaults(faults)
+			f.callOnLoop(func() { f.executor.BeforeWrite = func() { copy(data, makeBlocks(size, 2)) } })
+			require.NoError(t, <-f.startWrite(data, 0))
+			f.requireContents(makeBlocks(size, 2), 0)
+		}
+	}
+}
+
 func TestWriteErrorNamesFile(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.file.Close())

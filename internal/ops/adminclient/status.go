@@ -190,6 +190,7 @@ func (s ShardStatus) DescribeProblems() string {
 			recoveringCount++
 			problems = append(problems, fmt.Sprintf("node %d has run on another directory, and must recover", member.ID))
 		case status.Replica.IsRollbackSuspected:
+			recoveringCount++
 			problems = append(problems, fmt.Sprintf("node %d may have been rolled back, and waits for an answer from every voter", member.ID))
 		case status.Replica.IsLogObsolete:
 			obsoleteCount++

@@ -29,7 +29,7 @@ func (s *shardSurvey) canVote(voter, candidate *Member) bool {
 		return false
 	case !canExchangeVotes(voter, candidate) || status.Epoch > candidate.getLogEpoch():
 		return false
-	case status.IsRollbackSuspected && !s.reachesAllVoters(voter):
+	case status.IsRollbackSuspected && (!s.reachesAllVoters(voter) || s.hasSuspectedMajority(voter)):
 		return false
 	}
 	// The logs of a leader's followers grow between the queries.
@@ -41,6 +41,17 @@ func (s *shardSurvey) reachesAllVoters(source *Member) bool {
 		peer := s.getMember(member.ID)
 		return !member.IsLearner && (peer.Err != nil || peer.Inventory.Status.Term > 0 && !canExchangeVotes(source, &peer))
 	})
+}
+
+// hasSuspectedMajority reports whether a majority of the voters in the log of source suspects a rollback or is recovering.
+func (s *shardSurvey) hasSuspectedMajority(source *Member) bool {
+	count := 0
+	for _, member := range source.Inventory.Members {
+		if status := s.getMember(member.ID).Inventory.Status; !member.IsLearner && (status.IsRollbackSuspected || status.IsRecovering) {
+			count++
+		}
+	}
+	return count >= source.Inventory.Members.CountQuorum()
 }
 
 func (m *Member) isSupersededBy(holder *Member) bool {

@@ -14,6 +14,8 @@ type restartCheck struct {
 	intact nodeTimes
 	best   Position
 	logs   map[NodeID]Position
+	// unsuspected holds the peers that have answered while they could vote, so neither recovering nor suspecting a rollback.
+	unsuspected nodeTimes
 	// relayed is the end of the best log, if this node could not merge it into its own.
 	relayed logSuffix
 	// receivedCopies holds, for each peer, the last answer with entries.
@@ -172,6 +174,9 @@ func (c *Core) recordRestartAnswer(message *Message) {
 	}
 	c.recordCommit(message.Committed)
 	check.recordLog(message)
+	if !message.IsRejected && !message.IsStalled {
+		check.unsuspected.addNode(message.From, c.now.Raw)
+	}
 	if check.answered.containsNode(message.From) {
 		return
 	}

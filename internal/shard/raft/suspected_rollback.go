@@ -3,7 +3,8 @@ package raft
 // Storage can have evidence of a rollback that a power loss, rarely, leaves too. Recovery would then stop
 // the shard after a power loss of all nodes. So the node runs the restart check without timeouts: it neither
 // votes nor acknowledges until every voter has answered, and never votes for a log older than the best answer
-// (journal/bug-late-write-power-loss-stops-shard.md).
+// (journal/bug-late-write-power-loss-stops-shard.md). If a majority is suspected or recovering, no answer
+// may hold its writes, so the suspicion lasts until an operator starts a new epoch.
 
 // SuspectRollback follows RestoreState if storage has such evidence.
 func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsRecovering }
@@ -13,12 +14,16 @@ func (c *Core) isBlockedBySuspicion(position Position) bool {
 	if !c.state.IsRollbackSuspected || c.restart == nil {
 		return false
 	}
-	for _, member := range c.log.getMembership() {
+	membership, suspectedCount := c.log.getMembership(), 0
+	for _, member := range membership {
 		if member.ID != c.config.ID && !member.IsLearner && !c.restart.answered.containsNode(member.ID) {
 			return true
 		}
+		if !member.IsLearner && !c.restart.unsuspected.containsNode(member.ID) {
+			suspectedCount++
+		}
 	}
-	return position.IsBefore(c.restart.best)
+	return suspectedCount >= membership.CountQuorum() || position.IsBefore(c.restart.best)
 }
 
 // advanceSuspicion ends the suspicion once the log is as new as every voter's. If a leader exists

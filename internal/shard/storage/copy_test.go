@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -113,7 +114,8 @@ func TestRealCopyToolsAreDetected(t *testing.T) {
 					node.removeBootRecord()
 				}
 				if name == "rsync -r inplace" && variant == "same process" {
-					// Only the write time reveals this restore, and it is no proof.
+					// A power loss can lose the label. Only the write time then reveals this restore, and it is no proof.
+					require.NoError(t, unix.Setxattr(node.options.Directory, "user.leasekv", nil, 0))
 					_, err := node.openAndLoad()
 					require.NoError(t, err)
 					require.True(t, node.store.IsRollbackSuspected())

@@ -61,6 +61,25 @@ func TestOverwrittenSegmentIsDetectedAfterReboot(t *testing.T) {
 	}
 }
 
+func TestLabelProvesOverwrittenSegmentAfterReboot(t *testing.T) {
+	for batchCount := range 3 * maxLabelWriteCount {
+		node := newMemoryNode(t, uint64(batchCount))
+		require.NoError(t, node.restartIntact())
+		for range batchCount {
+			require.NoError(t, node.appendEntries(10))
+		}
+		image := node.memory.CaptureImage(testDirectory)
+		require.NoError(t, node.appendEntries())
+		if batchCount >= maxLabelWriteCount {
+			node.store.VerifyFiles(func(err error) { require.NoError(t, err) })
+		}
+		node.executor.runUntilIdle()
+		node.memory.Reboot()
+		node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+		node.restartRecovering("restored copy")
+	}
+}
+
 func TestAttributeChangesAfterKillCauseNoRecovery(t *testing.T) {
 	for seed := range uint64(20) {
 		node := newMemoryNode(t, seed)
