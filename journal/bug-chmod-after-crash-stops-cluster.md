@@ -12,6 +12,9 @@
 Contents, inodes, birth and modification times and modes are equal, and the change times are those of the `chmod`. If this happens on every node, the peers agree too. Serving after the first would be a stale read after the second,
 so letting the voters compare their logs was rejected. The shard waits for `leasekv recover`, which loses nothing.
 
+The label of the directory does not separate the two: `cp -a` restores it, and the second power loss can undo it. The proof holds for any format that writes batches into existing files.
+A new inode for each batch would survive `cp -a`, but would put a journal commit before each acknowledgement. It was not built.
+
 **Tests.** `TestAttributeChangesAfterKillCauseNoRecovery` and `TestBootRecordDoesNotCoverRunOnAnotherMachine`. The tester's script passes, and fails if the boot records are deleted.
 
 **Cost.** None.

@@ -19,8 +19,16 @@ In the first, node 2 loses power at the instant of the snapshot. In the second i
 its memory is empty, and node 3 is in the same state. So nodes 2 and 3 act alike. They are an intact majority in the first run and must serve (P5), which in the second is a stale read.
 
 The proof covers only that much. A record on a second device, or peers that remember each other's batch numbers, would catch some such rollbacks: those that spare the device, or go back beyond the last contact. Neither was built.
-A restore of only segments, in place and after a reboot, also passes if the copy itself caught a batch half written, or if every holder of a write is restored so.
 
-**Tests.** `TestBlockLevelRollbackWithinOneBootIsDetected` and `TestOverwrittenSegmentIsDetectedAfterReboot`. The simulator's `rollback-within-boot` and `overwritten-segments` cut off every holder, and end no other fault. All four variants of the tester's script pass. A restored loop device is detected within a boot, and not after the record is deleted.
+**Segments overwritten on every holder.** This documented limit was reproduced by restoring the segments of all nodes in place and deleting their boot records. All suspected a rollback, answered each other, and served the old balance. That is no block-level rollback, because evidence exists. Two rules use it:
 
-**Cost.** Two clock reads and one store for each batch, and 4 KiB of `/dev/shm` for each directory. A node waits needlessly if a power loss keeps the timestamp of its last write but none of its sectors, or falls between a write that started 250 ms late and its manifest.
+- *The label*, an extended attribute of the directory, gets the number of a batch after its sync. It is never ahead, so a shorter log is proof and starts recovery, even if the copy caught a batch half written.
+  It is not synced, which would add a journal commit to each batch, and it is written at most eight times a second.
+- If a power loss has undone the label, the late timestamps remain. A suspicion no longer ends while a majority is suspected or recovering, because that majority may have held a write alone.
+  Such a node already answers probes as unable to vote, so no message changed.
+
+A restore passes both only if the label is lost or restored too, and the copy has a torn batch or is restored within 250 ms of its last batch. The directory then equals one that a power loss leaves, and the proof above applies.
+
+**Tests.** `TestBlockLevelRollbackWithinOneBootIsDetected` and `TestOverwrittenSegmentIsDetectedAfterReboot`. `TestLabelProvesOverwrittenSegmentAfterReboot` and `TestSuspicionEndsOnlyIfEveryMajorityHasAnIntactVoter` cover the two rules, and each turns the stale read into a refusal on real processes. The simulator's `rollback-within-boot` and `overwritten-segments` cut off every holder, and end no other fault. All four variants of the tester's script pass. A restored loop device is detected within a boot, and not after the record is deleted.
+
+**Cost.** Two clock reads and one store for each batch, and 4 KiB of `/dev/shm` for each directory. A node waits needlessly if a power loss keeps the timestamp of its last write but none of its sectors, or falls between a write that started 250 ms late and its manifest. If that happens to a majority, or to a shard of one node, the shard needs `leasekv recover`. The label takes up to eight jobs a second.

@@ -11,7 +11,7 @@ var knownIssues = []knownIssue{
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
 
-	{script: "late_write_kill_with_lost_voter", variant: "default", isRace: true},
+	{script: "power_loss_keeps_only_timestamp", variant: "default"},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
 	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},

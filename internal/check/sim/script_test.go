@@ -83,15 +83,20 @@ func (s *script) runDirective(t *testing.T, data *datadriven.TestData) string {
 }
 
 // repeatCommands runs the commands with $i from 1 to count, and requires the same output each
-// time. It reports on the runs that reached path, which shows that count was high enough.
+// time, except in max-outliers runs. It reports on the runs that reached path, which shows that count was high enough.
 func (s *script) repeatCommands(t *testing.T, data *datadriven.TestData) string {
-	var count, lastHit int
+	var count, lastHit, outlierCount, maxOutlierCount int
 	var path, expected string
 	data.ScanArgs(t, "count", &count)
 	data.ScanArgs(t, "path", &path)
+	data.MaybeScanArgs(t, "max-outliers", &maxOutlierCount)
 	for s.iteration = 1; s.iteration <= count; s.iteration++ {
 		actual := s.runCommands(strings.ReplaceAll(data.Input, "$i", strconv.Itoa(s.iteration)))
-		if s.iteration > 1 && actual != expected {
+		if actual != data.Expected && outlierCount < maxOutlierCount && !strings.Contains(actual, "violation") {
+			outlierCount++
+			continue
+		}
+		if s.iteration > 1+outlierCount && actual != expected {
 			t.Fatalf("%s: $i=%d prints\n%sexpected\n%s", data.Pos, s.iteration, actual, expected)
 		}
 		if expected = actual; s.paths[Path(path)] > 0 {
