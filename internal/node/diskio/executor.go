@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +26,8 @@ type Executor struct {
 	writes [maxWriteCount]pendingWrite
 	// submissions passes writes to runSubmitter. It has space for every slot.
 	submissions chan submission
+	// submissionCount orders BeforeWrite before the completion, because Go's memory model does not cover the kernel.
+	submissionCount atomic.Uint64
 	// submitWrite is aio.submitWrite, except in tests.
 	submitWrite func(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno
 	// writeGroup counts runSubmitter and the durable writes that run on goroutines.
@@ -105,6 +108,7 @@ func (e *Executor) runSubmitter() {
 	for next := range e.submissions {
 		write, slot := next.write, next.slot
 		e.prepareWrite(write)
+		e.submissionCount.Add(1)
 		if errno := e.submitWrite(next.descriptor, write.data, write.offset, slot); errno != 0 {
 			// XFS declines most writes. Repeating them here saves an iteration of the loop.
 			err := write.file.WrapError("write", errno)
@@ -145,6 +149,7 @@ func (e *Executor) handleFailure(write pendingWrite, errno unix.Errno) {
 
 func (e *Executor) finishWrites() {
 	for _, event := range e.aio.collectCompletions() {
+		e.submissionCount.Load()
 		write := e.writes[event.tag]
 		e.writes[event.tag] = pendingWrite{}
 		switch {

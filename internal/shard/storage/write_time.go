@@ -19,9 +19,8 @@ const writeTimeTolerance = int64(250 * time.Millisecond)
 // calls it, on any goroutine, after everything that can hold the write back.
 func (s *Store) RenewWriteTime() {
 	w, now := &s.log, s.directory.GetTime()
-	setWriteTime(w.blocks, len(w.payload), w.offset, now)
-	// finishWrite loads this, which orders the accesses above before those of the next batch.
 	w.writeTime.Store(now)
+	setWriteTime(w.blocks, len(w.payload), w.offset, now)
 }
 
 // finishWrite completes the pending batch. If a pause has made the write late, a new
