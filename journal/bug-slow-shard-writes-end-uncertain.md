@@ -10,5 +10,6 @@
 
 **Cost.** A shard that stalls between the two round trips answers one round trip later.
 
-**Values near 1 MiB.** 500 clients wrote 1,000 such values to one shard without an error. The load of 64 shards on one saturated disk was not repeated.
+**Values near 1 MiB.** 500 clients wrote 1,000 such values to one shard without an error. Nor was a write uncertain in runs of 15 s with all nodes on three CPUs of a busy host: 288 connections on 48 shards, 256 on 16 shards (also with `fast`, and on a048044),
+pipelines of 32 values, and `MSET`s of 1 MB. Leaders changed in several of them, and two writes got `CLUSTERDOWN`. TLS was not tried.
 A single disk operation that outlasts the timeout on a majority looks like a stall until it ends, so any bound on the reply to a stalled shard also ends such a write as `UNCERTAIN`.

@@ -33,3 +33,6 @@ The first run on that machine, shortly after its boot, also had 44 elections at 
 | A scheduling weight that follows a leader's load | Not built: an unprivileged process cannot raise its priority again |
 
 No option avoids the timeouts, so nothing was changed. On one machine, 64 shards carry this load.
+
+The growing queue is in the clients and sockets, because a node stops reading at its limits. With 64 connections that sent `GET`s without waiting to a leader on one CPU for 18 s,
+the leader stayed at 36 MiB (quorum reads: 71 to 73 MiB), and answered a new connection within 13 ms.
