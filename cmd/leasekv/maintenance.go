@@ -123,7 +123,10 @@ func newRestartCommand() *cobra.Command {
 		Short: "Restart nodes without an outage, one machine at a time",
 		Long: `Stop each node as SIGTERM does, once its shard has a quorum without it, and wait until its
 supervisor has started it again and it has caught up. The new process reads the installed binary
-and the cluster file anew.`,
+and the cluster file anew.
+
+Repeating an unfinished command within 24 hours skips the nodes that it has restarted, unless their
+binary or cluster file has changed since.`,
 		RunE: func(command *cobra.Command, names []string) error {
 			if isAll == (len(names) > 0) {
 				return errors.New("either machine names or --all is required")

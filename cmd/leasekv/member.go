@@ -62,9 +62,14 @@ func (f *memberFlags) newNodeCommands() []*cobra.Command {
 		})
 	add.Flags().IntVar(&f.shard, "shard", 0, "number of the shard")
 	markFlagsRequired(add, "shard")
-	remove := f.newPlanCommand("remove --node ID", "Remove a node from its shard", cobra.NoArgs,
-		func(plan *member.Plan, _ *topology.Cluster, _ []topology.Machine) error {
-			return plan.RemoveNode(raft.NodeID(f.node))
+	var remove *cobra.Command
+	remove = f.newPlanCommand("remove --node ID", "Remove a node from its shard", cobra.NoArgs,
+		func(plan *member.Plan, cluster *topology.Cluster, _ []topology.Machine) error {
+			err := plan.RemoveNode(raft.NodeID(f.node))
+			if _, isMember := cluster.FindNode(raft.NodeID(f.node)); err == nil && !isMember {
+				fmt.Fprintf(remove.OutOrStdout(), "node %d is not a member, so this run removes no node\n", f.node)
+			}
+			return err
 		})
 	replace := f.newPlanCommand("replace --node ID MACHINE", "Replace a node by a new one on another machine", cobra.ExactArgs(1),
 		func(plan *member.Plan, _ *topology.Cluster, machines []topology.Machine) error {

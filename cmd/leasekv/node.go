@@ -28,6 +28,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, _ []string) error {
 			node.ConfigureRuntime()
+			options.AreFilesUnchanged = newFileChangeCheck(clusterFile)
 			base, err := topology.LoadCluster(clusterFile)
 			cluster := base
 			if err == nil && membersFile != "" {

@@ -61,6 +61,8 @@ type Options struct {
 	// is then shorter. It is off because those CPUs may be a limit that the operator chose. The
 	// supervisor turns it on if it chose them itself (journal/restart-time.md).
 	LoadsOnAllCPUs bool
+	// AreFilesUnchanged is that of adminserver.Options.
+	AreFilesUnchanged func() bool
 	// NewMetricsHandler, unless nil, adds /metrics to the admin port.
 	NewMetricsHandler adminserver.MetricsHandlerFactory
 	// Logger defaults to slog.Default.
@@ -263,6 +265,7 @@ func (n *node) startAdminServer() error {
 			Backend:           adminBackend{n},
 			Security:          n.security,
 			Members:           adminBackend{n},
+			AreFilesUnchanged: n.options.AreFilesUnchanged,
 			NewMetricsHandler: n.options.NewMetricsHandler,
 			Logger:            n.logger,
 		})

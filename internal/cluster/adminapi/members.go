@@ -15,6 +15,8 @@ const (
 	QuorumPath      = "/v1/quorum"
 	ReleaseStopPath = "/v1/stop/release"
 	StopPath        = "/v1/stop"
+	// RestartMarkPath answers GET with a RestartMark, which POST replaces.
+	RestartMarkPath = "/v1/restart-mark"
 )
 
 type LayoutResponse struct {
@@ -39,4 +41,10 @@ type QuorumRequest struct {
 // ReleaseStopRequest ends the reservation of QuorumRequest.StoppingNode.
 type ReleaseStopRequest struct {
 	Node raft.NodeID `json:"node"`
+}
+
+// RestartMark tells a repeated restart command that it has already replaced this process.
+type RestartMark struct {
+	// Command identifies the unfinished command, and is empty if there is none.
+	Command string `json:"command"`
 }

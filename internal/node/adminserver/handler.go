@@ -48,6 +48,7 @@ func newHandler(options Options) *handler {
 	}))
 	h.addDataRoutes()
 	h.addHealthRoutes()
+	h.addRestartMarkRoutes()
 	if options.NewMetricsHandler != nil {
 		h.addRoute(security.RoleReadOnly, "GET /metrics", options.NewMetricsHandler(options.Node, h.getStatus))
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	Security *security.Store
 	// Members may be nil.
 	Members MemberBackend
+	// AreFilesUnchanged, unless nil, reports whether a new process would read the same binary and cluster file.
+	AreFilesUnchanged func() bool
 	// NewMetricsHandler may be nil.
 	NewMetricsHandler MetricsHandlerFactory
 	Logger            *slog.Logger

@@ -198,3 +198,15 @@ func (c *Client) ReleaseStop(ctx context.Context, leader topology.Node, id raft.
 func (c *Client) StopNode(ctx context.Context, node topology.Node) error {
 	return c.sendCommand(ctx, node, adminapi.StopPath, adminapi.EmptyBody{})
 }
+
+// GetRestartMark returns the mark of the process of node.
+func (c *Client) GetRestartMark(ctx context.Context, node topology.Node) (adminapi.RestartMark, error) {
+	var mark adminapi.RestartMark
+	err := c.sendQuery(ctx, node, adminapi.RestartMarkPath, &mark)
+	return mark, err
+}
+
+// SetRestartMark replaces the mark of the process of node.
+func (c *Client) SetRestartMark(ctx context.Context, node topology.Node, mark adminapi.RestartMark) error {
+	return c.sendCommand(ctx, node, adminapi.RestartMarkPath, mark)
+}

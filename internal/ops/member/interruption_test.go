@@ -98,3 +98,16 @@ func TestMonitorPortsOfJoinedMachinesAreStable(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, cluster.Machines, restarted.Machines)
 }
+
+func TestReplacementAndRemovalResumeAfterTheNodeIsGone(t *testing.T) {
+	cluster := generateCluster(t, 2)
+	for range 2 {
+		plan := NewPlan(cluster)
+		require.NoError(t, plan.ReplaceNode(7, newMachine("m6")))
+		require.NoError(t, plan.RemoveNode(5))
+		cluster, _ = applySteps(t, plan, selectAll)
+		require.Equal(t, []string{"m1", "m2", "m3", "m4", "m1", "m3", "m4", "m5", "m6"}, listNodeMachines(cluster))
+	}
+	require.ErrorContains(t, NewPlan(cluster).ReplaceNode(7, newMachine("m7")), "not a member")
+	require.ErrorContains(t, NewPlan(cluster).RemoveNode(11), "not a member")
+}

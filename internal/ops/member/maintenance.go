@@ -3,7 +3,9 @@ package member
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
@@ -51,6 +53,7 @@ func (o *Operator) UndoDrain(ctx context.Context, name string) error {
 
 // RestartMachines restarts the nodes of the named machines, one machine at a time, and then returns
 // each shard to its preferred leader. A node's supervisor must start it again when it exits.
+// It resumes an unfinished call for the same machines.
 func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 	var groups [][]topology.Node
 	nodeCount := 0
@@ -67,10 +70,18 @@ func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 		}
 	}
 	o.setStepCount(nodeCount)
+	mark := adminapi.RestartMark{Command: fmt.Sprint(slices.Sorted(slices.Values(names)))}
+	restarted := o.findMarkedNodes(ctx, slices.Concat(groups...), mark)
 	for _, nodes := range groups {
-		if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error { return o.restartNode(ctx, nodes[index]) }); err != nil {
+		if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error {
+			return o.restartNode(ctx, nodes[index], mark, restarted[nodes[index].ID])
+		}); err != nil {
 			return err
 		}
 	}
-	return o.runLimited(ctx, o.GetCluster().ShardCount, o.returnLeadership)
+	if err := o.runLimited(ctx, o.GetCluster().ShardCount, o.returnLeadership); err != nil {
+		return err
+	}
+	o.setRestartMarks(ctx, slices.Concat(groups...), adminapi.RestartMark{})
+	return nil
 }

@@ -132,8 +132,22 @@ func (p *Plan) isLatestAddition(node topology.Node) bool {
 	return layout.Revision.Number > 0 && node.ID == layout.GetLastNodeID() && int(node.ID) > p.cluster.ShardCount*p.cluster.ReplicaCount
 }
 
-// RemoveNode removes a voter or a learner.
+// findFormerShard returns the shard from which the node id has been removed, as far as the numbering of nodes shows that.
+func (p *Plan) findFormerShard(id raft.NodeID) (shard int, found bool) {
+	if _, isMember := p.cluster.FindNode(id); isMember || id == raft.None {
+		return 0, false
+	}
+	if shard = int(id-1) / p.cluster.ReplicaCount; shard >= p.cluster.ShardCount {
+		shard = int(id-1) % p.cluster.ShardCount
+	}
+	return shard, id <= p.cluster.Revisions[shard].LastNodeID
+}
+
+// RemoveNode removes a voter or a learner, unless an earlier command has done so.
 func (p *Plan) RemoveNode(id raft.NodeID) error {
+	if _, wasRemoved := p.findFormerShard(id); wasRemoved {
+		return nil
+	}
 	node, err := p.findNode(id)
 	if err == nil {
 		removeNode(&p.targets[node.Shard], id)
@@ -143,6 +157,12 @@ func (p *Plan) RemoveNode(id raft.NodeID) error {
 
 // ReplaceNode replaces a node by a new one on machine, unless its replacement has begun already.
 func (p *Plan) ReplaceNode(id raft.NodeID, machine topology.Machine) error {
+	if shard, wasRemoved := p.findFormerShard(id); wasRemoved && slices.ContainsFunc(p.cluster.GetShardNodes(shard), func(node topology.Node) bool {
+		return node.Machine == machine.Name && p.isLatestAddition(node)
+	}) {
+		p.ResumeChanges()
+		return nil
+	}
 	node, err := p.findNode(id)
 	if err != nil {
 		return err

@@ -4,18 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // restartNode skips a node that another command removes meanwhile.
-func (o *Operator) restartNode(ctx context.Context, node topology.Node) error {
-	health, err := o.reserveStop(ctx, node)
-	if err == nil {
-		err = o.replaceProcess(ctx, health, node)
-		o.releaseStop(ctx, health, node)
+func (o *Operator) restartNode(ctx context.Context, node topology.Node, mark adminapi.RestartMark, wasRestarted bool) (err error) {
+	description := "skip node %d on %s, which an unfinished run of this command has restarted"
+	if !wasRestarted {
+		description, err = "restart node %d on %s", o.replaceAndMarkProcess(ctx, node, mark)
 	}
 	if err == nil {
 		err = o.waitUntilCaughtUp(ctx, node)
@@ -25,9 +26,41 @@ func (o *Operator) restartNode(ctx context.Context, node topology.Node) error {
 		return nil
 	}
 	if err == nil {
-		o.reportProgress(1, node.Shard, fmt.Sprintf("restart node %d on %s", node.ID, node.Machine))
+		o.reportProgress(1, node.Shard, fmt.Sprintf(description, node.ID, node.Machine))
 	}
 	return err
+}
+
+func (o *Operator) replaceAndMarkProcess(ctx context.Context, node topology.Node, mark adminapi.RestartMark) error {
+	health, err := o.reserveStop(ctx, node)
+	if err != nil {
+		return err
+	}
+	defer o.releaseStop(ctx, health, node)
+	if err = o.replaceProcess(ctx, health, node); err == nil {
+		o.setRestartMarks(ctx, []topology.Node{node}, mark)
+	}
+	return err
+}
+
+func (o *Operator) findMarkedNodes(ctx context.Context, nodes []topology.Node, expected adminapi.RestartMark) map[raft.NodeID]bool {
+	var mutex sync.Mutex
+	isMarked := map[raft.NodeID]bool{}
+	_ = adminclient.ForEachNode(nodes, func(node topology.Node) error { // A node that does not answer is restarted.
+		mark, err := o.getClient().GetRestartMark(ctx, node)
+		mutex.Lock()
+		defer mutex.Unlock()
+		isMarked[node.ID] = err == nil && mark == expected
+		return err
+	})
+	return isMarked
+}
+
+// setRestartMarks also runs after ctx is done. It ignores failures: older releases and stopped nodes have no mark, and marks expire.
+func (o *Operator) setRestartMarks(ctx context.Context, nodes []topology.Node, mark adminapi.RestartMark) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
+	defer cancel()
+	_ = adminclient.ForEachNode(nodes, func(node topology.Node) error { return o.getClient().SetRestartMark(ctx, node, mark) })
 }
 
 // reserveStop waits until the shard can do without node, and its leader permits no other stop.
