@@ -1,6 +1,9 @@
 package kv
 
-import "unsafe"
+import (
+	"errors"
+	"unsafe"
+)
 
 // deferEntries makes the empty index x collect entries without indexing them, until buildSegments.
 // That avoids a cache miss for each entry, and all splits (journal/key-table.md).
@@ -10,6 +13,26 @@ func (x *hashIndex) appendDeferredEntry(entry indexEntry) {
 	x.deferredCount++
 	x.deferred.growMemory(x.deferredCount * entrySize)
 	viewEntries(&x.deferred)[x.deferredCount-1] = entry
+}
+
+// estimateBuiltSize returns about the value of getMemoryUsage after buildSegments.
+func (x *hashIndex) estimateBuiltSize() int64 {
+	entryCount := minSegmentSize
+	for x.deferredCount > computeEntryLimit(entryCount) {
+		entryCount *= 2
+	}
+	return int64(entryCount) * entrySize
+}
+
+// ErrIndexTooLarge means that the indexes of a snapshot would exceed the argument of LimitIndexGrowth.
+var ErrIndexTooLarge = errors.New("the indexes of the snapshot exceed the available memory")
+
+// LimitIndexGrowth bounds the bytes that RestoreChunk may allocate in the one step that builds the indexes.
+func (s *State) LimitIndexGrowth(maxSize int64) { s.maxIndexGrowth = maxSize }
+
+func (s *State) estimateIndexGrowth() int64 {
+	// The deferred entries of the keys are freed before the second index is built.
+	return s.keys.index.estimateBuiltSize() + max(s.requests.index.estimateBuiltSize()-int64(s.keys.index.deferredCount)*entrySize, 0)
 }
 
 func viewEntries(memory *region) []indexEntry {

@@ -154,6 +154,9 @@ func (s *State) addLiveRequest(record *Record) {
 }
 
 func (s *State) buildIndexes() error {
+	if s.estimateIndexGrowth() > s.maxIndexGrowth {
+		return ErrIndexTooLarge
+	}
 	var first, second keyRecord
 	found := s.keys.index.buildSegments(func(firstCell, secondCell reference) bool {
 		s.keys.readRecord(firstCell, &first)

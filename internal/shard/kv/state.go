@@ -33,8 +33,9 @@ type State struct {
 	keys     keyTable
 	requests requestTable
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
-	lastRestored RecordKind
-	copiedSize   int
+	lastRestored   RecordKind
+	maxIndexGrowth int64
+	copiedSize     int
 
 	// These are reused by each ApplyCommand.
 	command       Command
@@ -53,7 +54,7 @@ func NewState() *State {
 func NewSeededState(seed uint64) *State { return newState(hashSeed{seed, ^seed}) }
 
 func newState(seed hashSeed) *State {
-	s := &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}}
+	s := &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}, maxIndexGrowth: math.MaxInt64}
 	s.keys.schedule.setHorizon(math.MaxInt64)
 	return s
 }

@@ -38,6 +38,10 @@ func (c *Core) CompactLog(retainedSize, snapshotSize int) {
 	}
 	if index > log.base.Index {
 		log.dropEntriesUpTo(index)
+		// A sent message may refer to an array that the log has outgrown, which would keep all its entries alive.
+		for i, sent := 0, c.outbox[:cap(c.outbox)]; i < len(sent); i++ {
+			sent[i].Entries = nil
+		}
 	}
 }
 

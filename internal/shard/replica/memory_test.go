@@ -96,6 +96,23 @@ func TestSnapshotReceptionWaitsForMemory(t *testing.T) {
 	require.NoError(t, leader.CheckMachineMemory(), "growth counts from the installed state")
 }
 
+func TestSnapshotIsAbandonedIfItsIndexWouldNotFit(t *testing.T) {
+	shard := startHalfFilledShard(t)
+	leader, follower := shard[0], shard[2]
+	runShard(shard[:2], time.Minute)
+	writeValues(t, shard[:2], testKeyCount)
+	follower.inbox, follower.time = nil, leader.time
+	// The index takes 8 KiB.
+	follower.SetMemoryLimits([]MemoryLimit{{"host", 16 << 10, 6 << 10}})
+	require.Equal(t, memoryLow, follower.memoryGuard.level)
+	runShard(shard, 3*time.Second)
+	require.NotEqual(t, leader.state.GetHash(), follower.state.GetHash())
+
+	follower.SetMemoryLimits([]MemoryLimit{{"host", 16 << 10, 10 << 10}})
+	runShard(shard, 30*time.Second)
+	require.Equal(t, leader.state.GetHash(), follower.state.GetHash())
+}
+
 func TestMemoryLevels(t *testing.T) {
 	const mebibyte, gibibyte = 1 << 20, 1 << 30
 	for name, test := range map[string]struct {

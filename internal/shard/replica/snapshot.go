@@ -46,7 +46,10 @@ type snapshotter struct {
 	carriedIndex   raft.Index
 	// isRequested is true if a follower or a backup needs a newer snapshot than the adopted one.
 	isRequested bool
-	current     *snapshotTask
+	// damagedIndex is the snapshot in which this process has found damage, or 0. needsReplacement lasts until the next one is durable.
+	damagedIndex     raft.Index
+	needsReplacement bool
+	current          *snapshotTask
 }
 
 type snapshotTask struct {
@@ -103,6 +106,10 @@ func (s *snapshotter) completeAdoption(index raft.Index, now clock.Instant, rand
 	s.thresholdFactor, s.isRequested = 1+random.Float64()*(maxThresholdFactor-1), false
 }
 
+func (s *snapshotter) isAdoptedDamaged() bool {
+	return s.needsReplacement && s.damagedIndex == s.adoptedIndex
+}
+
 // getLogSize returns the size of the stored log after the adopted snapshot.
 func (r *Replica) getLogSize() int64 {
 	return r.options.Store.GetLogSize() + r.snapshots.carriedLogSize
@@ -125,7 +132,7 @@ func (r *Replica) computeThreshold(dataSize int64, factor float64) int64 {
 // double the bytes written, whatever the size of the data.
 func (r *Replica) isSnapshotDue() bool {
 	state, store := &r.snapshots, r.options.Store
-	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex || r.receiver.current != nil {
+	if state.newestIndex != state.adoptedIndex || r.core.GetStatus().AppliedIndex <= state.adoptedIndex && !state.isAdoptedDamaged() || r.receiver.current != nil {
 		return false
 	}
 	threshold := r.computeThreshold(store.GetSnapshotSize(), state.thresholdFactor)
@@ -187,6 +194,11 @@ func (r *Replica) advanceSnapshot() clock.Instant {
 	if state.current == nil && r.isSnapshotDue() {
 		metadata, startSize := r.core.DescribeApplied(), r.options.Store.GetLogSize()
 		r.beginSnapshot(metadata, func() {
+			// The replacement of a damaged snapshot may have its index, and then its file name.
+			if state.needsReplacement = false; metadata.Index == state.adoptedIndex {
+				state.isRequested = false
+				return
+			}
 			state.newestIndex = metadata.Index
 			state.carriedIndex, state.carriedLogSize = metadata.Index, r.options.Store.GetLogSize()-startSize
 			r.core.AdoptSnapshot(metadata)

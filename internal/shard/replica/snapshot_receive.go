@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -131,6 +132,10 @@ func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata,
 	if task.isBusy || len(chunks) == 0 {
 		return
 	}
+	// No later reading of the limits can interrupt the job that builds the indexes.
+	if limit := r.memoryGuard.limit; limit.TotalSize > 0 {
+		task.state.LimitIndexGrowth(limit.AvailableSize)
+	}
 	task.isComplete = includesLastChunk(chunks)
 	var restoreErr error
 	r.runStep(&task.job, func() error {
@@ -149,6 +154,8 @@ func (r *Replica) storeChunks(task *receiveTask, metadata raft.SnapshotMetadata,
 	}, func(err error) {
 		switch {
 		case r.checkFailure(err):
+		case errors.Is(restoreErr, kv.ErrIndexTooLarge):
+			r.abandonReceive()
 		case restoreErr != nil:
 			r.options.Logger.Warn("snapshot from the leader is invalid", "index", metadata.Index, "error", restoreErr)
 			r.endReceive()

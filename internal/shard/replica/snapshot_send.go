@@ -133,7 +133,7 @@ func (r *Replica) findOldestJobStart() clock.Instant {
 
 func (r *Replica) startSender(peer raft.NodeID) {
 	index := r.snapshots.adoptedIndex
-	if base := r.core.GetLogBase(); index < base {
+	if base := r.core.GetLogBase(); index < base || r.snapshots.isAdoptedDamaged() {
 		r.snapshots.isRequested = true
 		if task := r.snapshots.current; task != nil {
 			index = task.metadata.Index
@@ -179,13 +179,26 @@ func (r *Replica) readChunks(sender *snapshotSender) {
 		}
 		return nil
 	}, func(err error) {
-		switch {
-		case errors.Is(err, fs.ErrNotExist) && index < r.snapshots.newestIndex:
+		switch isDamaged := errors.Is(err, storage.ErrCorrupt); {
+		case (isDamaged || errors.Is(err, fs.ErrNotExist)) && index < r.snapshots.newestIndex:
 			sender.isRejected = true
+		case isDamaged && r.snapshots.damagedIndex == 0:
+			r.replaceDamagedSnapshot(index, err)
 		case !r.checkFailure(err):
 			sender.message.Snapshot, sender.chunks = sender.reader.GetMetadata(), append(sender.chunks, chunks...)
 		}
 	})
+}
+
+// replaceDamagedSnapshot ends the transfers, and has the state in memory written again. A second damaged
+// snapshot ends the process, so that a failing disk does not keep the followers waiting.
+func (r *Replica) replaceDamagedSnapshot(index raft.Index, damage error) {
+	r.options.Logger.Error("replacing a damaged snapshot from memory; test this node's disk", "error", damage)
+	r.snapshots.damagedIndex, r.snapshots.needsReplacement, r.snapshots.isRequested = index, true, true
+	for _, sender := range r.senders {
+		r.endJob(&sender.job)
+	}
+	r.senders = nil
 }
 
 // receiveSnapshotResponse drops the chunks up to the acknowledged one. The last chunk gets no

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -61,4 +62,26 @@ func TestLogForStalledFollowerIsBoundedAndThenDropped(t *testing.T) {
 	shard[2].jobDuration = 0
 	offerWrites(leader, leader, 5*time.Second)
 	require.True(t, leader.GetStatus().Peers[1].IsCaughtUp())
+}
+
+func TestLeaderReplacesItsDamagedSnapshot(t *testing.T) {
+	for _, laterWriteCount := range []int{0, 1} {
+		shard := startHalfFilledShard(t)
+		leader, follower := shard[0], shard[2]
+		runShard(shard[:2], time.Minute)
+		writeValues(t, shard[:2], testKeyCount)
+		index := leader.GetStatus().AppliedIndex
+		leader.RequestSnapshot(index)
+		runShard(shard[:2], time.Second)
+		writeValues(t, shard[:2], laterWriteCount)
+		leader.memory.FlipBit("node", fmt.Sprintf("snapshot-%020d", index), 8*testValueSize*testKeyCount/2)
+		follower.inbox, follower.time = nil, leader.time
+		runShard(shard, 10*time.Second)
+		require.Equal(t, leader.state.GetHash(), follower.state.GetHash())
+
+		leader.memory.Crash()
+		leader.startProcess()
+		leader.runFor(time.Second)
+		require.False(t, leader.GetStatus().IsRecovering)
+	}
 }

@@ -177,7 +177,7 @@ func (r *recordReader) fillBuffer() error {
 		r.buffer = vfs.AllocateBlocks(int(min(r.size, transferSize)))
 	}
 	expectedSize := min(int64(len(r.buffer)), r.size-r.offset)
-	readSize, err := r.file.ReadAt(r.buffer, r.offset)
+	readSize, err := readBlocks(r.file, r.buffer, r.offset)
 	if err != nil {
 		return err
 	}

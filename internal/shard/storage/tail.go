@@ -82,5 +82,5 @@ func (t *tailSearch) readBatchAround(file vfs.File, record segmentRecord, offset
 }
 
 func describeCorruptSector(record segmentRecord, offset int64) error {
-	return formatDamage("%s has a checksum mismatch in the sector at offset %d", record.getName(), offset)
+	return formatDamage("%s has a checksum mismatch in the sector at offset %d, or it cannot be read", record.getName(), offset)
 }

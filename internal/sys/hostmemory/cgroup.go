@@ -41,15 +41,18 @@ type cgroup struct {
 	directory string
 }
 
+// mountPathDecoder reverses the escapes of the kernel in mountinfo, which procfs keeps.
+var mountPathDecoder = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
 // findCgroups returns the cgroup at path and its ancestors, as far as they are mounted.
 func findCgroups(rootDirectory string, mounts []*procfs.MountInfo, version *cgroupVersion, path string) (cgroups []cgroup) {
 	for _, mount := range mounts {
-		relativePath, err := filepath.Rel(mount.Root, path)
+		relativePath, err := filepath.Rel(mountPathDecoder.Replace(mount.Root), path)
 		if getMountVersion(mount) != version || err != nil || !filepath.IsLocal(relativePath) {
 			continue
 		}
 		for ; ; relativePath = filepath.Dir(relativePath) {
-			cgroups = append(cgroups, cgroup{version, filepath.Join(rootDirectory, mount.MountPoint, relativePath)})
+			cgroups = append(cgroups, cgroup{version, filepath.Join(rootDirectory, mountPathDecoder.Replace(mount.MountPoint), relativePath)})
 			if relativePath == "." {
 				return cgroups
 			}

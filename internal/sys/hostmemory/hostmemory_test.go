@@ -53,6 +53,10 @@ func TestReadLimits(t *testing.T) {
 			"v1/a/memory.limit_in_bytes": "1000\n", "v1/a/memory.usage_in_bytes": "900\n",
 			"v1/a/memory.stat": "inactive_file 7\ntotal_inactive_file 30\ntotal_active_file 2\n",
 		}, []Limit{{"/v1/a", 1000, 132}}},
+		"escaped root and mount point": {map[string]string{
+			"proc/7/cgroup": `0::/a\x2db.scope` + "\n", "proc/7/mountinfo": `46 36 0:42 /a\134x2db.scope /v\0402 rw - cgroup2 cgroup2 rw` + "\n",
+			"v 2/memory.max": "1000\n", "v 2/memory.current": "900\n", "v 2/memory.stat": "",
+		}, []Limit{{"/v 2", 1000, 100}}},
 		"v1 container without a namespace": {map[string]string{
 			"proc/7/cgroup": "4:memory:/docker/x\n", "proc/7/mountinfo": "40 36 0:36 /docker/x /v1 ro - cgroup cgroup rw,memory\n",
 			"v1/memory.limit_in_bytes": "1000\n", "v1/memory.usage_in_bytes": "900\n", "v1/memory.stat": "",
