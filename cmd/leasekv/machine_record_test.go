@@ -9,7 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
+
+func waitForMachineSuspension(t *testing.T, client *adminclient.Client) {
+	for _, node := range client.GetCluster().Nodes {
+		testcluster.WaitUntil(t, func() error {
+			if actual := getStatus(t, client, node).Replica.ExclusionCause; !strings.Contains(actual, "on this machine") {
+				return fmt.Errorf("node %d: expected a suspension by the machine record, actual cause %q", node.ID, actual)
+			}
+			return nil
+		})
+	}
+}
 
 func TestSupervisorExposesTheDirectoriesOfAnEarlierInitAfterAReboot(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
@@ -33,14 +45,29 @@ func TestSupervisorExposesTheDirectoriesOfAnEarlierInitAfterAReboot(t *testing.T
 		require.NoError(t, os.Rename(directory+"-unmounted", directory))
 	}
 	testcluster.StartCommand(t, "local", location)
-	for _, node := range nodes {
-		testcluster.WaitUntil(t, func() error {
-			if actual := getStatus(t, cluster.Admin, node).Replica.ExclusionCause; !strings.Contains(actual, "on this machine") {
-				return fmt.Errorf("node %d: expected a suspension by the machine record, actual cause %q", node.ID, actual)
-			}
-			return nil
-		})
-	}
+	waitForMachineSuspension(t, cluster.Admin)
 	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "MAY BE LOST")
 	requireKey(t, cluster.Admin, 0, "earlier")
+}
+
+func TestSuspensionOfAWholeSupervisorDirectoryOutlastsAReboot(t *testing.T) {
+	d := newDeployment(t)
+	var archives []string
+	for range 2 {
+		machines := d.startMachinesByName()
+		d.runCommand("init")
+		waitUntilHealthy(t, d.client)
+		archives = append(archives, d.moveDirectories(machines))
+	}
+	for _, name := range d.client.GetCluster().GetMachineNames() {
+		require.NoError(t, os.Rename(filepath.Join(archives[0], name), filepath.Join(d.directory, name)))
+	}
+	for range 2 {
+		machines := d.startMachinesByName()
+		waitForMachineSuspension(t, d.client)
+		for _, machine := range machines {
+			require.NoError(t, machine.Stop())
+		}
+		removeBootHistories(t, d.client.GetCluster())
+	}
 }

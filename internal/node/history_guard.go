@@ -27,6 +27,10 @@ func newHistoryGuard(n *node) *historyGuard {
 	g := &historyGuard{node: n, machine: n.openMachineRecord()}
 	g.own, g.hasLeader = g.readReplicaState()
 	g.witness = n.openShardWitness(g.own)
+	if g.machine.checkHistory(g.own) != nil {
+		// Options.HistoryFile may have returned with the directory, and would then admit it after a reboot.
+		g.machine.storeHistory(g.machine.history)
+	}
 	return g
 }
 
