@@ -39,6 +39,12 @@ func (b syncedBatch) isAfter(other syncedBatch) bool {
 	return b.directoryID == other.directoryID && b.generation == other.generation && b.number > other.number
 }
 
+// provesCopy reports whether a process that started at initial and has reached current lacks b. A clone of its
+// memory has its incarnation.
+func (b syncedBatch) provesCopy(initial, current syncedBatch) bool {
+	return b.isAfter(current) || b.isAfter(initial) && b.incarnation != initial.incarnation
+}
+
 // batchWitness keeps the last synced batch of each member of the shard in memory, as that member's boot record does.
 // It exposes a block-level copy or rollback that starts on another machine or after a reboot.
 type batchWitness struct {
@@ -102,8 +108,8 @@ func (w *batchWitness) receiveReport(id raft.NodeID, payload []byte) error {
 	if sender.number != 0 && !w.peers[id].isAfter(sender) {
 		w.peers[id] = sender
 	}
-	if own.isAfter(w.initial) && own.incarnation != w.initial.incarnation && own.generation == n.replica.GetGeneration(n.self.ID) {
-		n.replica.RequireRecovery(fmt.Errorf("the data directory is a copy or was rolled back: it ended at batch %d, but node %d knows the synced batch %d", w.initial.number, id, own.number))
+	if own.provesCopy(w.initial, w.getSyncedBatch()) && own.generation == n.replica.GetGeneration(n.self.ID) {
+		n.replica.RequireRecovery(fmt.Errorf("the data directory is a copy or was rolled back: node %d knows the synced batch %d, which it lacks", id, own.number))
 	}
 	return nil
 }
