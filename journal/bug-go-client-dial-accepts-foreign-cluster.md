@@ -6,6 +6,12 @@ Found by a model tester of the clients. With 300 ms of lag on the intended clust
 
 **Fix.** `Dial` waits 5 s, or 1 s once a majority of the addresses agrees. No finite wait tells a slow address from a dead one, and requiring all answers, or a majority, would keep applications from starting while two of three seed machines are down. `ClusterID` needs no wait to exclude a foreign cluster.
 
-**Test.** `TestDialComparesSlowAddresses`. On real processes: `Dial` fails with `ErrWrongNode`.
+**During an outage.** With two intended addresses down, the foreign one still decided. But that cluster does not list the two in `CLUSTER NODES`, as the intended one would. So `Dial` fails if a majority of the addresses are silent and no members.
+Members that are down never cause that. With `ClusterID`, the rule applies only to a cluster that holds a backup. The five examples took the first answer even without an outage, and now accept only a cluster that most seeds belong to, or the only one that answers if that cannot be decided.
 
-**Cost.** A silent address delays `Dial` by 1 s, and a silent majority by 5 s.
+**What remains, and why.** Take the addresses A and B, where A is silent. In run 1, A is retired and B intended. In run 2, A is intended and B foreign. The client receives the same bytes, nothing favours either address, and run 1 is a healthy cluster that must be usable.
+With aliases, no member list names A, so run 1 may as well have a member at A that is down, and any number of such addresses.
+
+**Tests.** `TestDialComparesSlowAddresses`, `TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses` and test/stockclients/seeds_test.go. On real processes, `Dial` fails with `ErrWrongNode` in both cases.
+
+**Cost.** A silent address delays `Dial` by 1 s, and a silent majority by 5 s. A program whose addresses are mostly retired machines does not start. An example that cannot decide waits 2 s.

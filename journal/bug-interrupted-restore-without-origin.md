@@ -4,8 +4,8 @@
 
 **Cause.** The nodes that the first run fenced have an origin ID and the others have none, so the repetition takes some for foreign. With a fenced minority, this came with the refusal of keyless foreign directories.
 
-**Fix.** Open, and not attempted. That refusal stays, because it keeps a restore from stopping a healthy shard.
+**Fix.** A restore of all shards keeps an origin if every node that has one has the same, and was fenced by a restore that never sent data. Any other foreign directory is still refused.
 
-**Tests.** An expected failure in `test/knownissues`.
+**Tests.** `TestRepeatedRestoreKeepsTheOriginOfItsFences`. The tester's script passes with one and with three of six nodes fenced.
 
 **Cost.** None.

@@ -9,7 +9,8 @@
 **Fix.** A node writes the epochs of its hints to `leader-epochs` whenever one rises, and publishes them at its start, before it announces its origin. The file has a checksum and the origin ID, so that neither damage nor another `init` suspends a healthy node.
 Such a hint has the epoch's first term, which no node leads. Storing whole hints was rejected, because a stored term could outrank a running leader.
 
-**Still open.** The shard serves if it [hears no other shard](bug-foreign-majority.md), or the cluster has no origin ID. `restore` does not wait for the file, so one node of another shard must have heard the new leader and written it.
+No other shard may have been running to write that file. The [machine record](bug-foreign-majority.md) of the shard's own nodes covers that case, and its entry proves what remains.
+A cluster without an origin ID uses [witnesses](bug-foreign-directories-without-origin.md) instead of hints.
 
 **Tests.** `TestShardOnDirectoriesFromBeforeARestoreIsSuspendedUntilRecover` and `TestDamagedEpochRecordYieldsNoEpoch`. The tester's script is refused.
 

@@ -38,5 +38,8 @@ func TestDialUsesANameThatWasResolvedAfterThePreviousTimeout(t *testing.T) {
 	}
 	require.ErrorIs(t, dialPeer(time.Millisecond), os.ErrDeadlineExceeded)
 	answers <- netip.MustParseAddrPort(listener.Addr().String())
-	require.Eventually(t, func() bool { return dialPeer(5*time.Second) == nil }, 30*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() (isStored bool) {
+		return loop.Call(t.Context(), func() { isStored = len(loop.lateResolutions) > 0 }) == nil && isStored
+	}, time.Minute, time.Millisecond)
+	require.NoError(t, dialPeer(time.Minute))
 }
