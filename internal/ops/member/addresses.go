@@ -62,6 +62,22 @@ func (o *Operator) checkPorts(ctx context.Context, leader topology.Node, id raft
 	return nil
 }
 
+// checkNewPorts returns a permanent error if leader knows that another shard has taken a port of a node that next adds.
+func (o *Operator) checkNewPorts(ctx context.Context, leader topology.Node, next topology.Layout) error {
+	cluster, err := o.getClient().FetchCluster(ctx, leader)
+	if err != nil {
+		return err
+	}
+	for _, node := range next.Nodes {
+		if _, isMember := cluster.FindNode(node.ID); !isMember && slices.ContainsFunc(cluster.Nodes, func(other topology.Node) bool {
+			return other.Shard != next.Shard && node.SharesPort(other)
+		}) {
+			return adminclient.MarkPermanent(fmt.Errorf("%w on host %s: %w", errPortCollision, node.Host, errPlanOutdated))
+		}
+	}
+	return nil
+}
+
 // removeLearner undoes the addition of learner.
 func (o *Operator) removeLearner(ctx context.Context, learner topology.Node) error {
 	current := o.GetCluster().GetLayout(learner.Shard)

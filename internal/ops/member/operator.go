@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ const (
 // ErrConcurrentChange means that a shard's layout differs from the one that the plan expects.
 var ErrConcurrentChange = errors.New("another command has changed the shard; run this one again")
 
-// errPlanOutdated means that a shard has committed the planned step with other IDs, ports or another preferred leader.
+// errPlanOutdated means that a shard has committed the planned step with other IDs, ports or another preferred leader,
+// or that a planned port has been taken.
 var errPlanOutdated = fmt.Errorf("the plan is outdated: %w", ErrConcurrentChange)
 
 // Options configures an Operator.
@@ -307,7 +309,7 @@ func (o *Operator) applyStep(ctx context.Context, next step) error {
 			}
 		}
 		if err := o.getClient().ChangeLayout(ctx, leader, next.layout); err != nil {
-			return err
+			return cmp.Or(o.checkNewPorts(ctx, leader, next.layout), err)
 		}
 		return fmt.Errorf("revision %d is not committed", revision)
 	})
