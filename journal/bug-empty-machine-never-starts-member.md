@@ -4,7 +4,7 @@
 
 **Cause.** That machine's cluster file listed only empty nodes. An empty node adopts no layout without a leader, so it could not pass one on.
 
-**Fix.** A supervisor without nodes also asks the members that peers have named to an empty node. Other supervisors do not, because a leftover machine of an earlier `init` would then stop their nodes.
+**Fix.** A supervisor without nodes also uses the [layouts that peers have stated](bug-recover-replaces-moved-shard.md) to an empty node. Other supervisors do not, because a leftover machine of an earlier `init` would then stop their nodes.
 
 **Tests.** `TestEmptyJoinedMachineFindsItsNodeThroughAnEmptyMember`, on real processes.
 

@@ -44,7 +44,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			}
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
-			client := adminclient.NewClient(cluster)
+			client := adminclient.NewClient(cluster).WithPeerLayouts(ctx)
 			plans, err := backup.PlanRecovery(ctx, client, shards, options)
 			if err != nil {
 				return err

@@ -39,6 +39,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			}
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
+			options.Client = options.Client.WithPeerLayouts(ctx)
 			if len(shards) > 0 && !allowsForeignBackup {
 				if err := source.CheckSource(ctx, options.Client); err != nil {
 					return fmt.Errorf("%w; nothing was modified: check --input, or add --allow-foreign-backup to load it anyway", err)

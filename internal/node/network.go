@@ -21,8 +21,8 @@ type network struct {
 
 	// connectionTimes holds the start of each present connection.
 	connectionTimes map[raft.NodeID]time.Time
-	// peerMemberships holds what the connected peers have stated while this node was empty.
-	peerMemberships map[raft.NodeID]replica.PeerMembership
+	// peerMemberships holds, by peer and shard, what the connected peers have stated while this node was empty.
+	peerMemberships map[raft.NodeID]map[int]replica.PeerMembership
 	peerOrigins     peerOrigins
 	batchWitness    *batchWitness
 
@@ -39,7 +39,7 @@ type network struct {
 
 func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
-	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]replica.PeerMembership{}, peerOrigins: peerOrigins{}}
+	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]map[int]replica.PeerMembership{}, peerOrigins: peerOrigins{}}
 	n.batchWitness = newBatchWitness(node)
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:           cluster.ShardCount,

@@ -1,31 +1,67 @@
 package node
 
 import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
-// recordPeerLayout keeps the layout of this node's shard from a payload that the node, being empty, cannot
-// adopt. It may name the only members that still hold data.
+// recordPeerLayout keeps the layouts from a payload that the node, being empty, cannot
+// adopt. They may name the only members that still hold data.
 func (n *network) recordPeerLayout(peer raft.NodeID, origin raft.HistoryID, payload []byte) error {
-	hint, err := hints.DecodeHint(payload, n.node.options.Cluster.ShardCount, n.node.self.Shard)
-	if err != nil || hint.Version == 0 {
-		return err
+	shardHints, err := hints.DecodeHints(payload, n.node.options.Cluster.ShardCount)
+	if n.peerMemberships[peer] == nil {
+		n.peerMemberships[peer] = map[int]replica.PeerMembership{}
 	}
-	membership, err := raft.DecodeMembership([]byte(hint.Data))
-	if err == nil {
-		n.peerMemberships[peer] = replica.PeerMembership{Origin: origin, Members: membership}
+	for shard, hint := range shardHints {
+		if hint.Version == 0 {
+			continue
+		}
+		membership, err := raft.DecodeMembership([]byte(hint.Data))
+		if err != nil {
+			return err
+		}
+		n.peerMemberships[peer][shard] = replica.PeerMembership{Origin: origin, Members: membership}
 	}
 	return err
+}
+
+func (b adminBackend) ListPeerLayouts(ctx context.Context) ([]adminapi.PeerLayout, error) {
+	return fetchResult(ctx, b, func(done func([]adminapi.PeerLayout, error)) { done(b.node.network.listPeerLayouts(), nil) })
+}
+
+// listPeerLayouts returns the newest layout of each origin and shard.
+func (n *network) listPeerLayouts() []adminapi.PeerLayout {
+	type key struct {
+		origin raft.HistoryID
+		shard  int
+	}
+	newest := map[key]adminapi.PeerLayout{}
+	for _, memberships := range n.peerMemberships {
+		for shard, stated := range memberships {
+			layout, err := topology.DecodeLayout(shard, stated.Members)
+			if current := (key{stated.Origin, shard}); err == nil && layout.Revision.Number > newest[current].Layout.Revision.Number {
+				newest[current] = adminapi.PeerLayout{Origin: stated.Origin, Layout: layout}
+			}
+		}
+	}
+	return slices.Collect(maps.Values(newest))
 }
 
 // getInventory adds what the gossip knows to the inventory of the replica.
 func (n *network) getInventory() (replica.Inventory, error) {
 	inventory, err := n.node.replica.GetInventory()
 	if inventory.Status.LastIndex == 0 {
-		for _, stated := range n.peerMemberships {
-			inventory.PeerMemberships = append(inventory.PeerMemberships, stated)
+		for _, memberships := range n.peerMemberships {
+			if stated, found := memberships[n.node.self.Shard]; found {
+				inventory.PeerMemberships = append(inventory.PeerMemberships, stated)
+			}
 		}
 	}
 	inventory.LeaderEpochs = map[int]raft.Epoch{}

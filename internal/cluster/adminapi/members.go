@@ -8,7 +8,7 @@ import (
 const (
 	// MembersPath answers GET with the layouts that have changed. With ?shard=N it answers with that
 	// shard's layout, and with ?known=N with none if N is the sum of the node's revisions.
-	// ?referrals adds LayoutResponse.Referrals.
+	// ?peers adds LayoutResponse.PeerLayouts.
 	MembersPath   = "/v1/members"
 	RebalancePath = "/v1/rebalance"
 	// QuorumPath takes a QuorumRequest, and ReleaseStopPath a ReleaseStopRequest.
@@ -23,8 +23,14 @@ type LayoutResponse struct {
 	topology.LayoutSet
 	// Origin is nil from an empty node, and from a node of a release without histories.
 	Origin *raft.HistoryID `json:"origin_id,omitempty"`
-	// Referrals lists the members of an empty node's shard, as its connected peers have stated them.
-	Referrals []topology.Node `json:"referrals,omitempty"`
+	// PeerLayouts is set only by an empty node.
+	PeerLayouts []PeerLayout `json:"peer_layouts,omitempty"`
+}
+
+// PeerLayout is a committed layout that a connected peer has stated to an empty node, which cannot adopt it.
+type PeerLayout struct {
+	Origin raft.HistoryID  `json:"origin_id"`
+	Layout topology.Layout `json:"layout"`
 }
 
 // QuorumRequest asks a leader to append an empty entry, and to wait until RequiredCount of Voters have synced it.

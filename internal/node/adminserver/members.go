@@ -18,6 +18,8 @@ type MemberBackend interface {
 	GetCluster() *topology.Cluster
 	// GetOrigin returns the origin of the node's data, or nil if the node is empty.
 	GetOrigin() *raft.HistoryID
+	// ListPeerLayouts returns adminapi.LayoutResponse.PeerLayouts.
+	ListPeerLayouts(ctx context.Context) ([]adminapi.PeerLayout, error)
 	// ChangeLayout appends next, whose revision must follow the current one, to the leader's log.
 	ChangeLayout(ctx context.Context, next topology.Layout) error
 	// ReturnLeadership starts a transfer to the preferred leader, if that is caught up and stable.
@@ -56,18 +58,12 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 		layouts = cluster.ListChangedLayouts()
 	}
 	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: h.Members.GetOrigin()}
-	if query.Has("referrals") && response.Origin == nil {
-		response.Referrals = h.listReferrals(request.Context())
-	}
-	writeJSON(writer, http.StatusOK, response)
-}
-
-func (h *handler) listReferrals(ctx context.Context) (nodes []topology.Node) {
-	inventory, _ := h.Backend.GetInventory(ctx) // A node that is loading has none.
-	for _, stated := range inventory.PeerMemberships {
-		if layout, err := topology.DecodeLayout(h.Node.Shard, stated.Members); err == nil {
-			nodes = append(nodes, layout.Nodes...)
+	if query.Has("peers") && response.Origin == nil {
+		var err error
+		if response.PeerLayouts, err = h.Members.ListPeerLayouts(request.Context()); err != nil {
+			writeError(writer, http.StatusServiceUnavailable, err)
+			return
 		}
 	}
-	return nodes
+	writeJSON(writer, http.StatusOK, response)
 }

@@ -56,16 +56,19 @@ func decodeMessage(payload []byte, hintCount int, target *message) error {
 	return nil
 }
 
-// DecodeHint returns the hint for shard in the payload of a Gossip, or the zero value if it has none.
-func DecodeHint(payload []byte, shardCount, shard int) (Hint, error) {
+// DecodeHints returns the hints in the payload of a Gossip, by shard.
+func DecodeHints(payload []byte, shardCount int) (map[int]Hint, error) {
 	var decoded message
-	err := decodeMessage(payload, 2*shardCount, &decoded)
+	if err := decodeMessage(payload, 2*shardCount, &decoded); err != nil {
+		return nil, err
+	}
+	hints := map[int]Hint{}
 	for _, item := range decoded.entries {
-		if item.index == shard {
-			return item.hint, err
+		if item.index < shardCount {
+			hints[item.index] = item.hint
 		}
 	}
-	return Hint{}, err
+	return hints, nil
 }
 
 // EncodeHint returns a payload with hint for shard, or without entries if hint names no leader.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
@@ -94,17 +93,11 @@ func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error
 
 // checkNoUnlistedMembers returns an error if the empty nodes have heard of further members, which may hold the cluster's data.
 func (c *Client) checkNoUnlistedMembers(ctx context.Context) error {
-	return ForEachNode(c.cluster.Nodes, func(node topology.Node) error {
-		var inventory replica.Inventory
-		err := RetryUntilSuccess(ctx, func() (err error) {
-			inventory, err = c.GetInventory(ctx, node)
-			return err
-		})
-		for _, stated := range inventory.PeerMemberships {
-			for _, member := range stated.Members {
-				if _, found := c.cluster.FindNode(member.ID); !found {
-					return fmt.Errorf("%w, but a running node with data names a member that the cluster file lacks (node %d): see leasekv recover", ErrNotEmpty, member.ID)
-				}
+	return RetryUntilSuccess(ctx, func() error {
+		stated, err := c.DiscoverPeerLayouts(ctx, c.cluster.Nodes)
+		for _, member := range stated.Nodes {
+			if _, found := c.cluster.FindNode(member.ID); !found {
+				return MarkPermanent(fmt.Errorf("%w, but a running node with data names a member that the cluster file lacks (node %d): see leasekv recover", ErrNotEmpty, member.ID))
 			}
 		}
 		return err

@@ -1,7 +1,6 @@
 package adminclient
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -64,21 +63,6 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 // no node responds, it returns the client's cluster and an error.
 func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error) {
 	view, err := c.sampleViews(ctx, c.cluster.Nodes)
-	return view.cluster, err
-}
-
-// FollowReferrals is DiscoverCluster, and also asks the members that peers have named to node, if that is empty.
-// The client's cluster may list none of the nodes that still hold the layouts.
-func (c *Client) FollowReferrals(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
-	var response adminapi.LayoutResponse
-	err := c.sendQuery(ctx, node, fmt.Sprintf("%s?shard=%d&referrals", adminapi.MembersPath, node.Shard), &response)
-	if err != nil || len(response.Referrals) == 0 {
-		return c.cluster, err
-	}
-	// The listed nodes outvote a referred one that runs on a foreign directory.
-	nodes := slices.Concat(c.cluster.Nodes, response.Referrals)
-	slices.SortStableFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
-	view, err := c.mergeViews(ctx, slices.CompactFunc(nodes, func(a, b topology.Node) bool { return a.ID == b.ID }))
 	return view.cluster, err
 }
 

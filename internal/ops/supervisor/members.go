@@ -74,7 +74,9 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		} else if err != nil {
 			next, err = current, nil // The next poll asks another node.
 		} else if len(s.stopFunctions) == 0 {
-			next, err = client.FollowReferrals(ctx, polled)
+			if next, err = client.DiscoverPeerLayouts(ctx, []topology.Node{polled}); next != current {
+				next = client.WithPeerLayouts(ctx).GetCluster()
+			}
 		}
 		if err == nil && next != current {
 			err = s.applyCluster(ctx, next)

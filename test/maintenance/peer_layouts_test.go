@@ -1,0 +1,81 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+)
+
+// The first cluster file lists one running node, which is empty. Only m5 still holds the layout.
+func TestEmptyJoinedMachineFindsItsNodeThroughAnEmptyMember(t *testing.T) {
+	t.Parallel()
+	clusterFile, machines := startMachines(t, 1, false)
+	firstFile := filepath.Join(t.TempDir(), "first.toml")
+	require.NoError(t, os.WriteFile(firstFile, loadCluster(t, clusterFile).Format(), 0o600))
+	for source, destination := range map[string]string{"m2": "m4", "m3": "m5"} {
+		machines[destination] = startMachine(t, clusterFile, destination, "--join")
+		testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--from", source, destination+"=127.0.0.1")
+		require.NoError(t, machines[source].Stop())
+	}
+	for _, name := range []string{"m1", "m4"} {
+		machines[name].Kill()
+	}
+	require.NoError(t, machines["m5"].Stop())
+	startMachine(t, firstFile, "m1")
+	startMachine(t, firstFile, "m4", "--join")
+	startMachine(t, clusterFile, "m5")
+
+	current := loadCluster(t, clusterFile)
+	_, err := adminclient.NewClient(current).WaitForNodes(testcluster.NewContext(t), current.GetMachineNodes("m4"))
+	require.NoError(t, err)
+}
+
+// Only the empty nodes of shard 0 hear from the members of shard 1, none of which the first cluster file lists.
+func TestFirstClusterFileCannotReplaceAShardThatHasMoved(t *testing.T) {
+	t.Parallel()
+	clusterFile, machines := startMachines(t, 2, false)
+	first, firstFile, backupDirectory := loadCluster(t, clusterFile), filepath.Join(t.TempDir(), "first.toml"), t.TempDir()
+	require.NoError(t, os.WriteFile(firstFile, first.Format(), 0o600))
+	testcluster.RequireSuccess(t, "backup", "--config", clusterFile, "--output", backupDirectory)
+	expectReply := func(expected string, arguments ...string) {
+		waitUntil(t, func(ctx context.Context) error {
+			leader, err := adminclient.NewClient(loadCluster(t, clusterFile)).FindLeader(ctx, 1)
+			if err != nil {
+				return err
+			}
+			if actual, err := sendCommand(ctx, leader, arguments...); actual != expected {
+				return errors.Join(fmt.Errorf("expected %q, actual %q", expected, actual), err)
+			}
+			return nil
+		})
+	}
+	expectReply("OK", "SET", "key", "kept")
+	for id := 4; id <= 6; id++ {
+		name := fmt.Sprint("m", id)
+		startMachine(t, clusterFile, name, "--join")
+		testcluster.RequireSuccess(t, "member", "replace", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), fmt.Sprint("--node=", id), name+"=127.0.0.1")
+	}
+	for _, machine := range machines {
+		require.NoError(t, machine.Stop())
+	}
+	for name := range machines {
+		startMachine(t, firstFile, name)
+	}
+	testcluster.WaitUntil(t, func() error {
+		_, err := testcluster.RunCommand(t, "recover", "--config", firstFile, "--shard=1")
+		return err
+	})
+
+	require.Contains(t, testcluster.RequireSuccess(t, "recover", "--config", firstFile, "--shard=1", "--force", "--start-empty"), "no shard needs recovery")
+	expectRefusal(t, "never overwrites data", "restore", "--config", firstFile, "--shard=1", "--input", backupDirectory)
+	expectRefusal(t, "a member that the cluster file lacks", "init", "--config", firstFile)
+	expectReply("kept", "GET", "key")
+}
