@@ -100,5 +100,6 @@ shorten them, at the cost of refusing bursts that the shard can apply, so nothin
 
 - A disk that completes no operation of the leader for 4 s, while a majority of followers syncs promptly, still causes a handover, whatever the reason.
 - A handover during an overload interrupts reads for up to 2 s, because the voters wait for CPUs.
-- On a saturated disk a bulk load can almost stop, as it could before. One of 2 million keys ended only when the 8 writers did, after 50 s. We did not trace why.
+- On a saturated disk a bulk load can almost stop, as it could before. One of 2 million keys ended only when the 8 writers did, after 50 s. Admission explains that: once a commit takes longer than its target, the window stays near 64 KiB.
+  With 1, 100 and 400 ms added to each disk operation, one shard took about 290,000, 5,800 and 740 values of 100 bytes a second, without an error. A larger window would let writes end `UNCERTAIN`, so it was not changed.
 - The load of 100 million keys, which once had 3 elections, was not repeated.

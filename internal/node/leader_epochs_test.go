@@ -29,3 +29,9 @@ func TestDamagedEpochRecordYieldsNoEpoch(t *testing.T) {
 		requireRejection(data[:index], 2)
 	}
 }
+
+func TestEpochRecordOfRelease199cdc2Decodes(t *testing.T) {
+	actual, err := decodeEpochRecord([]byte("\x01\x87\x80\x80\x80\x80\x80\x80\x80\x80\x01\x02\x00\xc0\xdb\x20\xcb\x7b\x0f\x70\xe6\x25\x63\xc5"), 2)
+	require.NoError(t, err)
+	require.Equal(t, epochRecord{origin: 1<<63 + 7, epochs: []raft.Epoch{0, 536_000}}, actual)
+}

@@ -20,7 +20,6 @@ var knownIssues = []knownIssue{
 	{script: "fast_restart_delays_client_lease", variant: "default", isRace: true},
 	{script: "slow_preferred_leader_loops", variant: "default", isRace: true},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
-	{script: "slow_follower_leader_memory", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "repeated_command_does_not_resume", variant: "restart"},
 	{script: "replica_count_edit_accepted_after_drain", variant: "default"},

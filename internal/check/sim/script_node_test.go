@@ -244,6 +244,8 @@ func (s *script) damageDisk(n *node, a arguments) {
 		n.disk.Wipe(dataDirectory)
 	case "restore-copy":
 		n.disk.RestoreCopy(dataDirectory, s.state.images[n], vfs.CopyOptions{IsInPlace: a.hasFlag("in-place"), PreservesTimes: true})
+	case "overwrite":
+		n.disk.RestoreCopy(dataDirectory, s.state.images[n], vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
 	case "roll-back":
 		n.disk.RollBack(dataDirectory, s.state.images[n])
 	case "flip-bit":
