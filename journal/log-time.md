@@ -44,4 +44,4 @@ followers look silent or frozen.
 
 With two followers of 84f4b83 and the leader at twice the rate, the key expired after 10.08 s. Without a fault, `PTTL`
 after 9 s predicted 10.10-10.12 s in four runs. An earlier run took 16.16 s, minutes before a load average of 300 was
-seen on the host; the cause was not traced.
+seen on the host. Pauses of the leader have that effect: with ten of 600 ms, the key expired after 17.2 s, and without them after 10.1 s.

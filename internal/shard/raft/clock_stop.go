@@ -24,7 +24,7 @@ func (c *Core) ReportClockState(isStopped bool) {
 	}
 	c.clockStop = clockStop{isActive: isStopped, start: c.now.Raw}
 	if state := c.leader; state != nil {
-		state.lease, state.firstLeaseRound = lease{}, state.round+1
+		state.lease, state.firstLeaseRound, state.logClock.hasClockStopped = lease{}, state.round+1, true
 		for _, follower := range state.followers {
 			follower.rate = rateCheck{}
 		}

@@ -19,13 +19,18 @@ type logClock struct {
 	start   LogTime
 	elapsed time.Duration
 	reading clock.Reading
+	// maxConfirmed bounds what a follower can have confirmed at reading. It advances no faster than the leader's clocks
+	// or those of a majority, so a follower's clock cannot keep a gain for a later fault of other clocks.
+	maxConfirmed time.Duration
+	// hasClockStopped is true if the clocks have stood still since reading. The caller then advances the raw one by estimates.
+	hasClockStopped bool
 }
 
 // peerClock is what a follower's raw clock confirms of logClock.elapsed.
 type peerClock struct {
-	// nonce and reading are from the newest response.
-	nonce   uint64
-	reading clock.Instant
+	// nonce and reading are from the newest response, whose round the leader sent at sendTime.
+	nonce             uint64
+	reading, sendTime clock.Instant
 	// changeTime is the leader's raw time at the first response with this reading. isStopped is
 	// true if responses have repeated it for longer than any clock takes to tick.
 	changeTime clock.Instant
@@ -64,24 +69,29 @@ func (c *Core) advanceLogClock() { c.leader.logClock = c.computeLogClock(c.now) 
 func (c *Core) computeLogClock(now clock.Reading) logClock {
 	state := c.leader.logClock
 	interval := c.filterInterval(min(now.Raw.Sub(state.reading.Raw), now.Boot.Sub(state.reading.Boot)))
-	state.reading = now
-	state.elapsed = max(state.elapsed, min(state.elapsed+interval, c.computeElapsedLimit()))
+	if state.hasClockStopped || c.clockStop.isActive {
+		interval, state.hasClockStopped = 0, false
+	}
+	state.reading, state.maxConfirmed = now, state.maxConfirmed+interval
+	limit := c.computeElapsedLimit(func(peer *peerClock) time.Duration { return peer.confirmed })
+	state.elapsed = max(state.elapsed, min(state.elapsed+interval, limit))
 	return state
 }
 
 // computeElapsedLimit returns the highest logClock.elapsed that a majority of the clocks supports, among them a
 // running one of another voter. A stopped clock is one of the faulty minority, so it need not agree.
 // A leader that is the only voter relies on its own clocks.
-func (c *Core) computeElapsedLimit() time.Duration {
+func (c *Core) computeElapsedLimit(getConfirmed func(*peerClock) time.Duration) time.Duration {
 	if c.countOwnVote() >= c.log.getMembership().CountQuorum() || defect.LogTimeUnconfirmed {
 		return math.MaxInt64
 	}
 	var maxConfirmed time.Duration
 	limit := computeQuorumValue(c, math.MaxInt64, func(follower *progress) time.Duration {
-		if maxConfirmed = max(maxConfirmed, follower.clock.confirmed); follower.clock.isStopped {
+		confirmed := getConfirmed(&follower.clock)
+		if maxConfirmed = max(maxConfirmed, confirmed); follower.clock.isStopped {
 			return math.MaxInt64
 		}
-		return follower.clock.confirmed
+		return confirmed
 	})
 	return min(limit, maxConfirmed)
 }
@@ -104,11 +114,25 @@ func (c *Core) recordPeerClock(follower *progress, response *Message) {
 		peer.changeTime = c.now.Raw
 	}
 	peer.isStopped = c.now.Raw.Sub(peer.changeTime) >= maxInterval
-	peer.nonce, peer.reading = response.Nonce, response.SenderTime
+	peer.nonce, peer.reading, peer.sendTime = response.Nonce, response.SenderTime, sent.Raw
 	// A follower that was absent or slow resumes from a time that was confirmed before it read its clock.
 	peer.confirmed = max(peer.confirmed, sent.logElapsed)
 	// Time that the log has lost, and the backlog of delayed responses, must not become credit for
 	// a fast leader. The credit that remains lasts until the next response, also if delays vary.
 	const leadDivisor = 10
 	peer.confirmed = min(peer.confirmed, state.elapsed+maxInterval+maxInterval/leadDivisor, sent.logElapsed+2*maxInterval)
+	c.limitPeerClocks()
+}
+
+// limitPeerClocks removes what a follower's clock has gained on the leader's or on a majority's. It extrapolates each
+// reading from the send time of its round, so a delayed response does not slow log time.
+func (c *Core) limitPeerClocks() {
+	state, maxInterval := &c.leader.logClock, c.config.Timing.getMaxClockInterval()
+	limit := c.computeElapsedLimit(func(peer *peerClock) time.Duration {
+		return peer.confirmed + min(c.now.Raw.Sub(peer.sendTime), maxInterval)
+	})
+	state.maxConfirmed = max(state.elapsed, min(state.maxConfirmed, limit))
+	for _, follower := range c.leader.followers {
+		follower.clock.confirmed = min(follower.clock.confirmed, state.maxConfirmed)
+	}
 }

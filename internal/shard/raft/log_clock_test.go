@@ -2,6 +2,7 @@ package raft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,4 +19,48 @@ func TestLogTimeAdvancesWithLaggingFollowerInMajority(t *testing.T) {
 	elapsed, actual := network.now-startTime, network.getLogTime()-startLogTime
 	require.LessOrEqual(t, actual, elapsed)
 	require.Greater(t, actual, elapsed/2)
+}
+
+func TestClocksThatRunFastInTurnDoNotAdvanceLogTime(t *testing.T) {
+	for nodeCount, minorities := range map[string][]string{"3": {"2", "1"}, "5": {"1,2", "1,3"}} {
+		t.Run(nodeCount+" nodes", func(t *testing.T) {
+			network := &testNetwork{t: t}
+			network.runScript("create "+nodeCount, "upgrade")
+			startTime, startLogTime := network.now, network.getLogTime()
+			for range 20 {
+				for _, minority := range minorities {
+					network.setClockSkew(minority, 1)
+					network.runScript("advance 750ms")
+					network.setClockSkew(minority, 0)
+					network.runScript("advance 750ms")
+				}
+			}
+			require.Equal(t, Term(1), network.findLeader().GetTerm())
+			elapsed, actual := network.now-startTime, network.getLogTime()-startLogTime
+			require.LessOrEqual(t, actual, elapsed+network.timing.ComputeMaxLogTimeGain())
+			require.Greater(t, actual, elapsed/2)
+		})
+	}
+}
+
+func TestSlowMinorityDoesNotDelayLogTime(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 5", "upgrade")
+	network.setClockSkew("2,3", -0.9)
+	startTime, startLogTime := network.now, network.getLogTime()
+	network.runScript("advance 60s")
+	require.InEpsilon(t, network.now-startTime, network.getLogTime()-startLogTime, 2*network.timing.MaxClockDrift)
+}
+
+func TestEstimatedTimeOfAStoppedClockIsNoLogTime(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 3", "upgrade")
+	leader, now := network.findLeader(), network.readClock(network.nodes[0])
+	expected := leader.GetLogTime(now)
+	now.Raw, now.Boot = now.Raw.Add(time.Millisecond), now.Boot.Add(time.Millisecond)
+	require.Greater(t, leader.GetLogTime(now), expected)
+	for _, isStopped := range []bool{true, false} {
+		leader.ReportClockState(isStopped)
+		require.Equal(t, expected, leader.GetLogTime(now), "isStopped=%t", isStopped)
+	}
 }
