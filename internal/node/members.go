@@ -30,8 +30,9 @@ type members struct {
 	logged      topology.Layout
 	isCommitted bool
 
-	peers     map[raft.NodeID]bool
-	fallbacks hints.Fallbacks
+	peers        map[raft.NodeID]bool
+	fallbacks    hints.Fallbacks
+	formerVoters formerVoters
 
 	// leaderHintVersion is that of the last table that storeConfirmedSettings examined.
 	leaderHintVersion uint64
@@ -177,5 +178,6 @@ func (m *members) updatePeers() {
 		}
 	}
 	m.peers = peers
+	m.linkFormerVoters()
 	links.CheckCertificates()
 }

@@ -254,6 +254,23 @@ func (l Layout) GetMembership() raft.Membership {
 
 // DecodeLayout is the inverse of Layout.GetMembership.
 func DecodeLayout(shard int, membership raft.Membership) (Layout, error) {
+	layout, err := decodeLocations(shard, membership)
+	if err != nil {
+		return Layout{}, err
+	}
+	return layout, layout.checkPreferredLeader()
+}
+
+// DecodeNode returns the node that one member of a layout describes.
+func DecodeNode(shard int, member raft.Member) (Node, error) {
+	layout, err := decodeLocations(shard, raft.Membership{member})
+	if err != nil {
+		return Node{}, err
+	}
+	return layout.Nodes[0], nil
+}
+
+func decodeLocations(shard int, membership raft.Membership) (Layout, error) {
 	layout := Layout{Shard: shard}
 	for replica, member := range membership {
 		reader := wire.NewReader([]byte(member.Location))
@@ -270,5 +287,5 @@ func DecodeLayout(shard int, membership raft.Membership) (Layout, error) {
 			return Layout{}, fmt.Errorf("location of node %d: %w", member.ID, err)
 		}
 	}
-	return layout, layout.checkPreferredLeader()
+	return layout, nil
 }

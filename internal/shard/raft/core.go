@@ -129,6 +129,9 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 		c.restart = nil
 		c.emitEvent(EventRecoveryStarted, None)
 	}
+	if c.isRemoved {
+		c.storeRemoval()
+	}
 }
 
 // HandleMessage handles a message. The caller must read now after the message arrived.

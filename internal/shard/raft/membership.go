@@ -40,6 +40,7 @@ func (c *Core) ChangeMembership(now clock.Reading, next Membership) error {
 	if err := c.checkMembershipReady(next); err != nil {
 		return err
 	}
+	c.recordFormerVoter(next)
 	c.appendEntry(EntryMembership, EncodeMembership(next))
 	c.updateFollowers()
 	c.updateLease()

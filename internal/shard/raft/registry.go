@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+import (
+	"math"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
 
 // RegistryProtocolVersion is the first protocol version whose snapshots carry the Registry.
 const RegistryProtocolVersion ProtocolVersion = 3
@@ -19,6 +23,8 @@ type Registry struct {
 	// TermBoundaries holds the entries before and at the start of the newest unverified terms (unverified_term.go).
 	// A build without this field ignores it, so it needs no feature version.
 	TermBoundaries []Position
+	// FormerVoters holds the newest removals (removal.go). It needs no feature version either.
+	FormerVoters []FormerVoter
 }
 
 // DirectoryRecord names the newest directory of a member.
@@ -35,11 +41,17 @@ func EncodeRegistry(registry Registry) []byte {
 	for _, record := range registry.Directories {
 		buffer = AppendGeneration(wire.AppendUint(buffer, record.ID), record.Generation)
 	}
-	if len(registry.TermBoundaries) > 0 {
+	if len(registry.TermBoundaries)+len(registry.FormerVoters) > 0 {
 		buffer = wire.AppendUint(buffer, len(registry.TermBoundaries))
 	}
 	for _, position := range registry.TermBoundaries {
 		buffer = appendPosition(buffer, position)
+	}
+	if len(registry.FormerVoters) > 0 {
+		buffer = wire.AppendUint(buffer, len(registry.FormerVoters))
+	}
+	for _, voter := range registry.FormerVoters {
+		buffer = wire.AppendUint(wire.AppendBytes(wire.AppendUint(buffer, voter.ID), voter.Location), voter.RemovalTime)
 	}
 	return buffer
 }
@@ -54,6 +66,12 @@ func decodeRegistry(data []byte) (Registry, error) {
 	if reader.Len() > 0 {
 		for range reader.ReadBounded(maxTermBoundaryCount) {
 			registry.TermBoundaries = append(registry.TermBoundaries, readPosition(&reader))
+		}
+	}
+	if reader.Len() > 0 {
+		for range reader.ReadBounded(maxFormerVoterCount) {
+			member := Member{ID: ReadNodeID(&reader), Location: string(reader.ReadBytes())}
+			registry.FormerVoters = append(registry.FormerVoters, FormerVoter{member, LogTime(reader.ReadBounded(math.MaxInt64))})
 		}
 	}
 	return registry, reader.Err()

@@ -1,5 +1,26 @@
 package raft
 
+import (
+	"slices"
+	"time"
+)
+
+// A voter that missed its removal, and one whose volume is rolled back, can be a majority of an old membership. So the
+// members keep contacting former voters, and a node that learns of its removal durably stops voting
+// (journal/bug-rollback-across-promotion.md).
+
+// These bound the connection attempts to machines that no longer exist.
+const (
+	maxFormerVoterCount  = 8
+	formerVoterRetention = 30 * 24 * time.Hour
+)
+
+// FormerVoter is a voter whose removal a leader appended at RemovalTime. The removal may never have been committed.
+type FormerVoter struct {
+	Member
+	RemovalTime LogTime
+}
+
 // EventReleaseOnRemoval means that a leader has learned of its own removal.
 const EventReleaseOnRemoval EventKind = "release-on-removal"
 
@@ -11,6 +32,33 @@ func (c *Core) MarkRemoved() {
 	}
 	c.DisableCampaigns()
 	c.isRemoved = true
+	if c.isLoaded {
+		c.storeRemoval()
+	}
+}
+
+// storeRemoval keeps this directory from voting after a restart. Only a majority without it can end a recovery.
+func (c *Core) storeRemoval() {
+	c.state.IsRecovering, c.restart = true, nil
+}
+
+// ListFormerVoters returns the voters that were removed within formerVoterRetention, oldest first.
+func (c *Core) ListFormerVoters() []FormerVoter {
+	now := c.log.getEntry(c.log.getLastIndex()).Time
+	return slices.DeleteFunc(slices.Clone(c.log.getRegistry().FormerVoters), func(voter FormerVoter) bool {
+		return c.log.getMembership().IsVoter(voter.ID) || time.Duration(now-voter.RemovalTime) > formerVoterRetention
+	})
+}
+
+// recordFormerVoter precedes the entry of next, so every log with a removal has the location of the removed voter.
+func (c *Core) recordFormerVoter(next Membership) {
+	for _, member := range c.log.getMembership() {
+		if !member.IsLearner && !next.IsVoter(member.ID) && member.Location != "" {
+			registry, voters := c.log.getRegistry(), append(c.ListFormerVoters(), FormerVoter{member, c.GetLogTime(c.now)})
+			registry.FormerVoters = voters[max(0, len(voters)-maxFormerVoterCount):]
+			c.appendRegistry(registry)
+		}
+	}
 }
 
 // IsRemoved reports whether MarkRemoved was called.

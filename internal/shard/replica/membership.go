@@ -46,3 +46,6 @@ func (r *Replica) MarkRemoved() { r.core.MarkRemoved() }
 
 // IsRemoved reports whether MarkRemoved was called.
 func (r *Replica) IsRemoved() bool { return r.core.IsRemoved() }
+
+// ListFormerVoters returns the recently removed voters, which may not know of their removal.
+func (r *Replica) ListFormerVoters() []raft.FormerVoter { return r.core.ListFormerVoters() }
