@@ -15,3 +15,17 @@ func answerClientLease(c *connection, output []byte, arguments [][]byte) ([]byte
 	c.session.SetLeaseReads(acceptsLease)
 	return clientlease.AppendReport(output, c.server.replica.ReportClientLease()), nil
 }
+
+// refreshClientLease lets the report that was just queued include the rounds that the reads before it wait for.
+// Otherwise a client would need one more quorum read to acquire its lease.
+func refreshClientLease(c *connection) {
+	report := c.server.replica.ReportClientLease()
+	c.session.RefreshLastReply(func(output []byte) []byte {
+		if current := c.server.replica.ReportClientLease(); current.Term == report.Term {
+			report.ConfirmedRound = current.ConfirmedRound
+		} else if report.Term == 0 {
+			report = current
+		}
+		return clientlease.AppendReport(output, report)
+	})
+}

@@ -48,6 +48,31 @@ func TestClientLeaseSelectsTheKindOfLaterReads(t *testing.T) {
 	}
 }
 
+// reportingReplica is a Replica with a variable report.
+type reportingReplica struct {
+	Replica
+	report clientlease.Report
+}
+
+func (r *reportingReplica) ReportClientLease() clientlease.Report { return r.report }
+
+func TestQueuedLeaseReportIncludesRoundsOfItsOwnTerm(t *testing.T) {
+	for laterTerm, expected := range map[uint64]string{1: "*[:1 :3 :8 :1000]", 2: leaseReport} {
+		h := startHarness(t)
+		source := &reportingReplica{Replica: h.replica, report: h.replica.ReportClientLease()}
+		h.callOnLoop(func() { h.server.replica = source })
+		client := h.connectClient()
+		client.sendCommands("CLIENT LEASE OFF", "GET b", "CLIENT LEASE OFF")
+		client.expectReplies(leaseReport)
+		h.waitForReadWaiters(1)
+		h.callOnLoop(func() {
+			source.report = clientlease.Report{Term: laterTerm, NextRound: 9, ConfirmedRound: 8}
+			h.replica.completeReads(1, nil)
+		})
+		client.expectReplies("nil", expected)
+	}
+}
+
 func TestClientLeaseDoesNotCoverAnEarlierRead(t *testing.T) {
 	h := startHarness(t)
 	client := h.connectClient()

@@ -47,6 +47,9 @@ func (c *connection) runCommand(arguments [][]byte) error {
 		if command.describesNode && !c.session.IsEmpty() {
 			c.answerAgainInOrder(command, arguments)
 		}
+		if command.onQueued != nil && !c.session.IsEmpty() {
+			command.onQueued(c)
+		}
 	}
 	return err
 }

@@ -44,6 +44,8 @@ type command struct {
 	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
 	// describesNode is true if earlier requests can change the answer. It uses only the connection's server and version.
 	describesNode bool
+	// onQueued, unless nil, runs if the answer has to wait for earlier requests.
+	onQueued func(c *connection)
 	// read appends the reply to r. It has no side effects, because its reply may be discarded.
 	read func(output []byte, state *kv.State, r *session.Request) []byte
 	// readsOnlyValues is session.Command.ReadsOnlyValues.
@@ -138,7 +140,7 @@ func init() {
 			{name: "setname", arity: 3, answer: answerSetName},
 			{name: "setinfo", arity: 4, answer: answerSetInfo},
 			{name: "info", arity: 2, answer: answerClientInfo},
-			{name: "lease", arity: 3, answer: answerClientLease},
+			{name: "lease", arity: 3, answer: answerClientLease, onQueued: refreshClientLease},
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},

@@ -28,8 +28,9 @@ type Timer struct {
 	lastProbe               Probe
 	hasSentProbe            bool
 	// pendingReport answered the oldest probe whose round is not known to be confirmed.
-	pendingReport   Report
-	pendingSendTime time.Duration
+	pendingReport    Report
+	pendingSendTime  time.Duration
+	hasPendingReport bool
 }
 
 // PrepareRead returns the probe that must precede the next reads on the connection, if there is one.
@@ -48,11 +49,21 @@ func (t *Timer) PrepareRead(now time.Duration) (probe Probe, isDue bool) {
 
 // HandleReport takes the reply to probe.
 func (t *Timer) HandleReport(probe Probe, report Report) {
-	if pending := t.pendingReport; pending.Term != 0 && pending.Term == report.Term {
-		if report.ConfirmedRound < pending.NextRound {
-			return
-		}
-		t.expiry, t.renewalInterval = t.pendingSendTime+pending.Duration, pending.Duration/probesPerLease
+	if !t.confirmPendingProbe(report) && report.Term != 0 && report.Term == t.pendingReport.Term {
+		return
 	}
-	t.pendingReport, t.pendingSendTime = report, probe.sendTime
+	t.pendingReport, t.pendingSendTime, t.hasPendingReport = report, probe.sendTime, true
+	// A report that has waited behind a quorum read confirms its own probe.
+	t.confirmPendingProbe(report)
+}
+
+// confirmPendingProbe extends the lease if report confirms a round that was sent after the pending probe. If the node
+// did not lead when that probe arrived, each of its rounds was.
+func (t *Timer) confirmPendingProbe(report Report) (isConfirmed bool) {
+	pending := t.pendingReport
+	isConfirmed = t.hasPendingReport && (pending.Term == 0 || pending.Term == report.Term) && report.ConfirmedRound >= max(pending.NextRound, 1)
+	if isConfirmed {
+		t.expiry, t.renewalInterval = t.pendingSendTime+report.Duration, report.Duration/probesPerLease
+	}
+	return isConfirmed
 }

@@ -20,6 +20,10 @@ func TestTimer(t *testing.T) {
 		"the lease runs from the send of the confirmed probe": {{0, "OFF", 1, 5, 4}, {500, "OFF", 1, 6, 5}, {799, "ON", 1, 6, 5}, {800, "OFF", 1, 6, 5}},
 		"an earlier round confirms nothing":                   {{0, "OFF", 1, 5, 3}, {50, "OFF", 1, 5, 4}, {100, "OFF", 1, 5, 4}},
 		"a round of another term confirms nothing":            {{0, "OFF", 1, 5, 4}, {50, "OFF", 2, 9, 8}, {100, "OFF", 2, 10, 9}, {849, "ON", 0, 0, 0}, {850, "OFF", 0, 0, 0}},
+		"a first report needs its own round":                  {{0, "OFF", 1, 5, 4}, {50, "OFF", 1, 5, 4}},
+		"a report confirms its own round":                     {{0, "OFF", 1, 5, 5}, {799, "ON", 1, 6, 5}, {800, "OFF", 1, 6, 5}},
+		"any round confirms a probe from before the election": {{0, "OFF", 0, 0, 0}, {50, "OFF", 1, 5, 1}, {799, "ON", 1, 5, 1}, {800, "OFF", 1, 5, 1}},
+		"an election confirms nothing":                        {{0, "OFF", 0, 0, 0}, {50, "OFF", 1, 2, 0}, {100, "OFF", 1, 2, 0}},
 		"a follower confirms nothing":                         {{0, "OFF", 0, 0, 0}, {50, "OFF", 0, 0, 0}, {100, "OFF", 0, 0, 0}},
 		"rounds may take longer than a probe interval":        {{0, "OFF", 1, 5, 1}, {50, "OFF", 1, 7, 3}, {100, "OFF", 1, 9, 5}, {101, "ON", 1, 9, 5}},
 		"most reads need no probe": {

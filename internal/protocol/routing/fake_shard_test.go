@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +54,7 @@ type fakeRequest struct {
 }
 
 type fakeSocket struct {
+	commandNames                   []string        // without CLIENT; "REQUEST" stands for a request
 	deadlines                      []time.Duration // of CLIENT DEADLINE, on the node's clock
 	shard                          *fakeShard
 	node                           *fakeNode
@@ -182,11 +184,13 @@ func (s *fakeSocket) Close()        { s.isClosed = true }
 func (s *fakeSocket) SendRequest(request *Request[int]) {
 	s.shard.getPendingRequest(request.Payload).attemptCount++
 	s.node.requestCount++
+	s.commandNames = append(s.commandNames, "REQUEST")
 	s.node.busyUntil = max(s.node.busyUntil, s.shard.now) + s.node.serviceTime
 	s.sendReply(s.executeRequest(request.Class), s.node.requestDelay)
 }
 
 func (s *fakeSocket) SendCommand(arguments ...string) {
+	s.commandNames = append(s.commandNames, strings.TrimPrefix(strings.Join(arguments, " "), "CLIENT "))
 	reply := resp.Reply{Kind: resp.KindBulk}
 	switch {
 	case arguments[0] == "EXISTS":

@@ -22,13 +22,20 @@ type connectionLease struct {
 }
 
 // prepareReads tells the node whether it may use its lease for the reads that were submitted before this call.
-func (c *Connection[P]) prepareReads() {
+// isAcquiring is true if it has sent probe without a lease.
+func (c *Connection[P]) prepareReads() (probe clientlease.Probe, isAcquiring bool) {
 	if c.lease.support == leaseUnsupported {
-		return
+		return probe, false
 	}
 	if probe, isDue := c.lease.timer.PrepareRead(c.router.host.ReadClock()); isDue {
-		c.sendCommand(func(reply resp.Reply) { c.lease.handleReply(probe, reply) }, probe.ListArguments()...)
+		c.sendLeaseProbe(probe)
+		return probe, !probe.AcceptsLease
 	}
+	return probe, false
+}
+
+func (c *Connection[P]) sendLeaseProbe(probe clientlease.Probe) {
+	c.sendCommand(func(reply resp.Reply) { c.lease.handleReply(probe, reply) }, probe.ListArguments()...)
 }
 
 func (l *connectionLease) handleReply(probe clientlease.Probe, reply resp.Reply) {

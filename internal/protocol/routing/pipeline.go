@@ -116,16 +116,23 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 			p.failRequest(queue.Pop(), context.Canceled)
 		case p.isExpired(queue.Peek(), now): // after a pause of this process, expireRequests may not have run yet
 			p.failRequest(queue.Pop(), p.describeRetryTimeout())
+		case isPrepared:
+			c.sendNextRequest(queue)
 		default:
-			if !isPrepared {
-				isPrepared = true
-				c.prepareReads()
+			isPrepared = true
+			probe, isAcquiring := c.prepareReads()
+			// The reply to a probe behind a quorum read grants the lease. Otherwise a backlog would need a second window of them.
+			if c.sendNextRequest(queue); isAcquiring && p.hasQueued() {
+				c.sendLeaseProbe(probe)
 			}
-			c.prepareDeadline(queue.Peek())
-			c.socket.SendRequest(queue.Peek())
-			c.inFlight.Push(queue.Pop())
 		}
 	}
+}
+
+func (c *Connection[P]) sendNextRequest(queue *fifo.Queue[Request[P]]) {
+	c.prepareDeadline(queue.Peek())
+	c.socket.SendRequest(queue.Peek())
+	c.inFlight.Push(queue.Pop())
 }
 
 // activateConnection makes c, a connection to the leader, carry new requests.

@@ -21,13 +21,16 @@ type probeResult struct {
 // sendProbe probes the node once c is open. handleResult is not called if c closes first.
 func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 	c.runWhenOpen(func() {
-		c.prepareReads()
+		leaseProbe, isAcquiring := c.prepareReads()
 		var result probeResult
 		isAnswered, sendTime := false, c.router.host.ReadClock()
 		c.sendCommand(func(reply resp.Reply) {
 			isAnswered = reply.Kind == resp.KindInteger
 			result.redirect, _ = ParseMoved(reply.Bytes, c.address)
 		}, "EXISTS", c.router.probeKey)
+		if isAcquiring {
+			c.sendLeaseProbe(leaseProbe)
+		}
 		c.sendCommand(func(reply resp.Reply) {
 			if isAnswered && reply.Kind != resp.KindError {
 				role, isLeaseKV := parseInfoFields(reply.Bytes)["raft_role"]
