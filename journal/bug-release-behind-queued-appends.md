@@ -6,6 +6,11 @@
 
 **Fix.** A leader that loses its quorum resets the connections with a backlog. The simulator's narrow links have a bounded queue instead, because it has no sockets.
 
-**Tests.** `TestDiscardBacklogResetsOnlyConnectionWithBacklog`. On real processes a successor served after 26 s, which includes the buffers of the proxy that limited the rate.
+That left two cases. A backlog in a proxy does not show in the kernel, so the leader also resets a connection whose release is unacknowledged for 1.5 s.
+And the kernel ended each blocked connection after about 4 s, whereupon the new one confirmed a round, so the leader kept its quorum. It now releases once a commit has waited for 0.7 E, and at least 7 s,
+if its round trip is mostly long and a follower reports a low latency.
 
-**Cost.** A reconnection. Appends in buffers beyond the leader's machine still arrive.
+**Tests.** `TestDiscardBacklogResetsOnlyConnectionWithBacklog`, `TestReleaseIsPendingUntilItsAcknowledgement` and `TestLeaderReleasesAlthoughEachReconnectionConfirmsARound`.
+On real processes a successor served after 5.3 to 9.7 s in eight runs. Without the last rule, two of 13 runs took over 20 s. The reset after 1.5 s was not measured by itself.
+
+**Cost.** A reconnection. Neither limit shrinks with `fast`, where this fault can therefore last more than 2 E.

@@ -1,11 +1,11 @@
-# Leadership keeps returning to a node with a slow clock
+# Leadership kept returning to a node with a slow clock
 
 **Found by** a model tester of the clock fixes: 22 elections in 80 s with a `rebalance_delay` of 1 s. No write was delayed.
 
-**Cause.** The slow leader hands over, and its successor needs one election timeout to measure that node's clock.
+**Cause.** The slow leader hands over, and its successor needs one election timeout to measure that node's clock. Two slow nodes also handed over to each other.
 
-**Fix.** Open, and not attempted. The default delay exceeds that time.
+**Fix.** A node that has left for that reason reports no latency for 2 E, without which leadership does not return. A follower with a slow clock ranks last as a target.
 
-**Tests.** An expected failure in `test/knownissues`.
+**Tests.** `TestLeadershipDoesNotReturnToSlowClock` and `TestLeaderWithSlowClockSkipsAnotherSlowClock`. On real processes there was one election in 30 s.
 
-**Cost.** None.
+**Cost.** Leadership returns no sooner than 2 E after such a handover.

@@ -10,12 +10,16 @@ import (
 // backlogTimeoutDivisor gives, from the election timeout, the time in which the last entries of a transfer may still be delivered.
 const backlogTimeoutDivisor = 10
 
+// releaseAckTimeout exceeds a round trip between two lagging event loops (F1).
+const releaseAckTimeout = 1500 * time.Millisecond
+
 // handleEvent is replica.Options.OnEvent.
 func (n *node) handleEvent(event raft.Event) {
 	n.countEvent(event)
 	if timeout, isRelease := getBacklogTimeout(event.Kind, n.options.Cluster.Timing.ElectionTimeout); isRelease {
 		// An observer of events must not call the replica, which a disconnection does.
 		n.loop.NewTimer(n.discardBacklogs).Reset(timeout)
+		n.loop.NewTimer(func() { n.resetUnreleasedPeers(event.Term) }).Reset(timeout + releaseAckTimeout)
 	}
 }
 
@@ -38,5 +42,14 @@ func (n *node) discardBacklogs() {
 	}
 	for _, member := range n.members.getLayout().Nodes {
 		n.network.transport.DiscardBacklog(member.ID)
+	}
+}
+
+// resetUnreleasedPeers covers a backlog beyond this machine, as in a proxy. A later term shows that an election has begun.
+func (n *node) resetUnreleasedPeers(releasedTerm raft.Term) {
+	for _, member := range n.members.getLayout().Nodes {
+		if n.replica.GetRoute().Term == releasedTerm && n.replica.IsReleasePending(member.ID) {
+			n.network.transport.ResetConnection(member.ID)
+		}
 	}
 }

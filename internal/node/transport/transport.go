@@ -152,11 +152,17 @@ func (t *Transport) SendFrame(peer raft.NodeID, channel Channel, payload []byte)
 
 // DiscardBacklog resets the connection to peer if the kernel holds a backlog of its frames.
 func (t *Transport) DiscardBacklog(peer raft.NodeID) {
+	if link := t.links[peer]; link != nil && link.current != nil && link.current.conn.MeasureSendQueue() > 0 {
+		t.ResetConnection(peer)
+	}
+}
+
+// ResetConnection replaces the connection to peer, and drops the frames that have not reached it.
+func (t *Transport) ResetConnection(peer raft.NodeID) {
 	if link := t.links[peer]; link != nil && link.current != nil {
-		if session := link.current; session.conn.MeasureSendQueue() > 0 {
-			session.conn.Abort()
-			session.detachFromLink()
-		}
+		session := link.current
+		session.conn.Abort()
+		session.detachFromLink()
 	}
 }
 

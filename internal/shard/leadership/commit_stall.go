@@ -54,6 +54,9 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 	if best == raft.None {
 		best = p.findSuccessorWithoutDeliveries(maxRoundTrip)
 	}
+	if best == raft.None {
+		best = p.findSuccessorOfCongestedLeader()
+	}
 	if best != raft.None {
 		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
 	}
@@ -83,6 +86,19 @@ func (p *Policy) findSuccessorWithoutDeliveries(duration time.Duration) raft.Nod
 	// The predecessor may share the fault.
 	return p.findBestTarget(func(voter raft.VoterView) bool {
 		return voter.ID != p.predecessor && (voter.IsElectable || isReportedFast(voter))
+	})
+}
+
+// findSuccessorOfCongestedLeader returns raft.None unless a commit has waited for longer than any silence that a leader
+// survives, and the round trip is mostly long. On links that have become narrow, each reconnection confirms one
+// round before the backlog blocks them again, which is too brief for a check or a series of reports.
+func (p *Policy) findSuccessorOfCongestedLeader() raft.NodeID {
+	if p.isTransferring() || p.now.Raw.Sub(p.commitTimer.startTime) < max(p.options.Timing.ComputeQuorumTimeout(), 2*latencyWindow) {
+		return raft.None
+	}
+	return p.findBestTarget(func(voter raft.VoterView) bool {
+		limit := max(longRoundTrip, slowFactor*max(voter.Latency, p.loadGuard.latency))
+		return isReportedFast(voter) && voter.Match >= p.leader.CommitIndex && p.latencies.ownRoundTrips.measureTimeAbove(limit) >= slowDuration
 	})
 }
 

@@ -110,3 +110,11 @@ func TestLeaderServesWithoutLease(t *testing.T) {
 	network.runScript("split 1 2,3", "advance 1s")
 	require.Zero(t, leader.core.GetServingRemaining(network.readClock(leader)))
 }
+
+func TestLeaderWithSlowClockSkipsAnotherSlowClock(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 5", "upgrade")
+	network.setClockSkew("1,2", -0.05)
+	network.runScript("advance 60s")
+	require.Equal(t, Term(2), network.findLeader().GetTerm())
+}

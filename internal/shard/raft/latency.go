@@ -145,6 +145,10 @@ type pingState struct {
 	sendTime   clock.Instant
 	responders nodeTimes
 
+	// withheldUntil keeps leadership from returning to a node whose clock was too slow for a lease, until its
+	// successor has measured that clock. A return needs a reported latency.
+	withheldUntil clock.Instant
+
 	// checkAnswers holds the responses to checks that wait for a sync.
 	checkAnswers []Message
 	// isDiskStalled is the argument of SetDiskStalled.
@@ -229,7 +233,7 @@ func (c *Core) handlePing(message *Message) {
 
 // attachLatency adds the measurements to an AppendResponse, once a majority has answered a ping.
 func (c *Core) attachLatency(response *Message) {
-	if c.isLatencyRequested() && c.ping.roundTrip.last != 0 {
+	if c.isLatencyRequested() && c.ping.roundTrip.last != 0 && c.now.Raw >= c.ping.withheldUntil {
 		response.RoundTrip = c.ping.roundTrip.getLatency(c.now.Raw)
 		response.Latency = max(response.RoundTrip, c.diskLatency.getLatency(c.now.Raw))
 	}

@@ -23,6 +23,9 @@ func (c *Core) stepDown(successor NodeID, cause EventKind) {
 	if defect.DeposedLeaderApplies {
 		c.log.advanceConfirmed(c.log.commit)
 	}
+	if c.isClockTooSlow() {
+		c.ping.withheldUntil = c.now.Raw.Add(2 * c.config.Timing.ElectionTimeout)
+	}
 	c.leader = nil
 	c.beginRelease(Release{Leader: c.config.ID, Term: c.state.Term, Successor: successor}, cause)
 }
@@ -62,6 +65,12 @@ func (c *Core) handleReleaseResponse(message *Message) {
 	}
 }
 
+// IsReleasePending reports whether peer has not acknowledged this node's release, and no later leader is known.
+func (c *Core) IsReleasePending(peer NodeID) bool {
+	state := &c.release
+	return state.own.Term != 0 && state.own.Term >= c.promise.term && peer != c.config.ID && !state.acknowledged.containsNode(peer)
+}
+
 // advanceRelease sends this node's release until every peer has it or a later leader is known.
 func (c *Core) advanceRelease() clock.Instant {
 	state := &c.release
@@ -73,7 +82,7 @@ func (c *Core) advanceRelease() clock.Instant {
 		state.resendTime = c.now.Raw.Add(c.getResendInterval())
 	}
 	for _, member := range c.log.getMembership() {
-		if member.ID == c.config.ID || state.acknowledged.containsNode(member.ID) {
+		if !c.IsReleasePending(member.ID) {
 			continue
 		}
 		deadline = state.resendTime

@@ -42,7 +42,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 	c.now = now
 	return LeaderView{
 		QuorumSize: c.log.getMembership().CountQuorum(), IsVoter: c.countOwnVote() > 0, CanServe: c.isStateCurrent(),
-		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.computeQuorumTimeout() || c.isClockTooSlow(),
+		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.ComputeQuorumTimeout() || c.isClockTooSlow(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
 		CommitIndex: c.log.commit,
@@ -76,13 +76,15 @@ type VoterView struct {
 	// IsBehindLog is true if only a snapshot can catch the follower up.
 	IsBehindLog    bool
 	IsClockStopped bool
-	// IsClockSlow is true if the follower's clock is slower than the leader's beyond the drift bound.
+	// IsClockSlow is true if the follower's clock is slower than the leader's beyond the drift bound, or no
+	// faster than that of a leader whose clock is too slow for a lease.
 	IsClockSlow bool
 }
 
 // AppendVoterViews appends the other voters that are not recovering. The node must lead.
 func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterView {
 	c.now = now
+	isOwnClockSlow := c.isClockTooSlow()
 	for _, follower := range c.leader.followers {
 		if !follower.isCounted() {
 			continue
@@ -95,7 +97,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
 			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id),
 			IsUpToDate: isWithinLog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
-			IsClockSlow: c.isFollowerClockSlow(follower),
+			IsClockSlow: c.isFollowerClockSlow(follower) || isOwnClockSlow && follower.rate.fastIntervalCount == 0,
 		})
 	}
 	return views

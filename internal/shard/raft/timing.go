@@ -50,9 +50,9 @@ func (t Timing) ComputeEffectiveLease() time.Duration {
 	return min(t.LeaseDuration, time.Duration(bound))
 }
 
-// computeQuorumTimeout returns for how long a leader keeps its term without a majority (L6): most of
+// ComputeQuorumTimeout returns for how long a leader keeps its term without a majority (L6): most of
 // ElectionTimeout, so that a short lease causes no election, and never less than the lease.
-func (t Timing) computeQuorumTimeout() time.Duration {
+func (t Timing) ComputeQuorumTimeout() time.Duration {
 	return max(t.ElectionTimeout*7/10, t.ComputeEffectiveLease())
 }
 

@@ -62,3 +62,6 @@ func (r *Replica) IsTransferring() bool { return r.core.GetTransferTarget() != r
 
 // NeedsSnapshot reports whether this node leads and peer cannot catch up from its log.
 func (r *Replica) NeedsSnapshot(peer raft.NodeID) bool { return r.core.NeedsSnapshot(peer) }
+
+// IsReleasePending reports whether peer has not acknowledged this node's release, and no later leader is known.
+func (r *Replica) IsReleasePending(peer raft.NodeID) bool { return r.core.IsReleasePending(peer) }
