@@ -32,3 +32,9 @@ the code has, in 465,354 states with a restart and an election. It found no viol
 
 One planned defect has no counterexample at three nodes with two terms, or at five nodes with one: counting answers by the newest
 membership instead of that at the applied index. It is therefore not among the cases, and the models do not show that this rule is needed.
+
+## The exemption
+
+A model that compared the checks with the promises found that the timeouts could not expire before a holder had answered, which left out the rollbacks that had lost writes.
+They now expire at any step, and only a reboot without a report exempts a run, from one property. The boot record adds 15% to the states. A commit index on each node
+is a size of its own: three terms and one entry, in 3,142,866 states.

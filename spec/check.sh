@@ -13,6 +13,8 @@ declare -A sizes=(
   [lease/two-rounds]="-DMAX_TERM=2 -DMAX_ROUND=2 -DPROMISE_TICKS=3"
   [lease/three-terms]="-DMAX_TERM=3 -DMAX_ROUND=1 -DPROMISE_TICKS=2"
   [rollback/small]="-DMAX_TERM=2 -DMAX_INDEX=2"
+  [rollback/conflicts]="-DMAX_TERM=3 -DMAX_INDEX=1 -DHAS_COMMIT_INDEXES=true"
+  [rollback/two-entry-conflicts]="-DMAX_TERM=2 -DMAX_INDEX=2 -DHAS_COMMIT_INDEXES=true"
   [rollback/restarts]="-DMAX_TERM=3 -DMAX_INDEX=2 -DHAS_ROLLBACK=false"
   [rollback/three-entries]="-DMAX_TERM=2 -DMAX_INDEX=3"
   [rollback/three-terms]="-DMAX_TERM=3 -DMAX_INDEX=2"
@@ -35,6 +37,7 @@ cases=(
   "rollback/small"
   "leaderless/restart"
   "leaderless/restart RELAY_KEEPS_TERM keepsCommittedEntries"
+  "rollback/conflicts"
   "rollback/restarts"
   "leaderless/wipe"
   "leaderless/three-terms"
@@ -51,7 +54,14 @@ cases=(
   "lease/small ACK_BEFORE_SYNC servingCount"
 
   "rollback/small EXPECT_RECOVERY isUnreachable"
-  "rollback/small EXPECT_LOSS_WITHOUT_HOLDER keepsCommittedEntries"
+  "rollback/small EXPECT_UNDETECTABLE_LOSS isUnreachable"
+  "rollback/small BOOT_RECORD_IGNORED keepsCommittedEntries"
+  "rollback/small ACK_BEFORE_BOOT_RECORD keepsCommittedEntries"
+  "rollback/small RECOVERY_NOT_STORED keepsCommittedEntries"
+  "rollback/small TERM_GAP_OMITTED hasOneLeaderPerTerm"
+  "rollback/conflicts APPEND_IGNORES_CONFLICT keepsKnownCommits"
+  "rollback/conflicts COPY_IGNORES_CONFLICT keepsKnownCommits"
+  "rollback/conflicts CONFLICT_ACKNOWLEDGED acknowledgesOnlyOwnEntries"
   "rollback/small VOTE_BEFORE_ANSWERS keepsCommittedEntries"
   "rollback/small ACK_BEFORE_ANSWERS keepsCommittedEntries"
   "rollback/small BEST_LOG_IGNORED keepsCommittedEntries"
@@ -84,7 +94,7 @@ cases=(
 case "$*" in
   "") ;;
   --large)
-    cases=(rollback/three-terms rollback/three-entries leaderless/three-entries leaderless/restart-and-changes
+    cases=(rollback/three-terms rollback/two-entry-conflicts rollback/three-entries leaderless/three-entries leaderless/restart-and-changes
       leaderless/five-node-changes leaderless/five-node-election)
     ;;
   *)

@@ -1,5 +1,5 @@
 /*
- * The restart check, the known commit and recovery (P6) in a shard of three nodes. Node 0 restarts
+ * The boot record, the restart check, recovery and conflicts (P6) in a shard of three nodes. Node 0 restarts
  * any number of times, once from an earlier image of its volume. README.md lists what the model abstracts.
  */
 
@@ -13,6 +13,11 @@
 
 #ifndef HAS_ROLLBACK
 #define HAS_ROLLBACK true
+#endif
+
+/* Whether each node has a commit index. Only the rules for conflicts need it. */
+#ifndef HAS_COMMIT_INDEXES
+#define HAS_COMMIT_INDEXES false
 #endif
 
 #include "common.pml"
@@ -32,6 +37,7 @@ typedef Node {
 	byte log;
 	unsigned term : 2 = 1;
 	unsigned hasVoted : 1 = true;
+	unsigned commit : 3;
 	unsigned role : 2
 }
 
@@ -46,7 +52,7 @@ typedef Term {
 }
 
 /*
- * The check only forbids steps, so the model lets its timeouts expire as early as the condition of P6 allows:
+ * The timeouts may expire at any step. The check only forbids steps, so they always expire as soon as that is harmless:
  * the wait for answers once a holder has answered, and the wait for the best log once the rollback is reported.
  */
 typedef RestartCheck {
@@ -60,6 +66,9 @@ typedef RestartCheck {
 /* The fault model. No rule of the protocol reads it. */
 typedef Rollback {
 	unsigned hasOccurred : 1;
+	unsigned includesReboot : 1;
+	/* The only exemption from keepsCommittedEntries: after a reboot, the timeouts have expired without a report. */
+	unsigned isUndetectable : 1;
 	/* True from the rollback until the node has received a message that P6 requires. */
 	unsigned isUnreported : 1;
 	/* The peers that had the erased term and log at their first answer to this process. */
@@ -85,6 +94,7 @@ Rollback rollback;
 
 hidden byte entries, sharedCount, reportedCommit, termNumber;
 hidden byte hasOneLeaderPerTerm, keepsCommittedEntries, recoversOnlyAfterLoss, holdsAcknowledgedCommits, isUnreachable;
+hidden byte keepsKnownCommits, acknowledgesOnlyOwnEntries;
 
 #define self nodes[_pid]
 #define restarted nodes[RESTARTED]
@@ -109,6 +119,16 @@ hidden byte hasOneLeaderPerTerm, keepsCommittedEntries, recoversOnlyAfterLoss, h
 #else
 #define isVoter (!isRecovering)
 #endif
+
+/* Core.getTermGap. The gap is assumed to exceed the erased terms. */
+#ifdef TERM_GAP_OMITTED
+#define followsTermGap(t) true
+#else
+#define followsTermGap(t) (_pid != RESTARTED || !rollback.isUndetectable || (t) > rollback.erasedTerm)
+#endif
+
+/* raftLog.findContradiction */
+#define contradictsCommit(other) (countSharedEntries(self.log, other) < min(self.commit, getLastIndex(other)))
 
 /* Core.getVoteTime */
 #define canVote(position) ((position) >= getPosition(self.log) && \
@@ -140,7 +160,7 @@ inline proposeEntry() {
 inline handleVote(candidate) {
 	adoptTerm(nodes[candidate].term);
 	if
-	:: !self.hasVoted && canVote(getPosition(nodes[candidate].log)) ->
+	:: !self.hasVoted && followsTermGap(self.term) && canVote(getPosition(nodes[candidate].log)) ->
 		self.hasVoted = true;
 		checkProperty(hasOneLeaderPerTerm, terms(self.term).leader == NONE);
 		terms(self.term).leader = candidate;
@@ -151,10 +171,11 @@ inline handleVote(candidate) {
 
 /* An acknowledgement commits at once, which is the strictest case. Any node may learn of that later, or never. */
 inline commitEntries(t, lastIndex) {
+	checkProperty(acknowledgesOnlyOwnEntries, isPrefix(entries, self.log));
 	if
 	:: hasLeader(t) && lastIndex > terms(t).commit && getTerm(entries, lastIndex) == t ->
 		terms(t).commit = lastIndex;
-		checkProperty(keepsCommittedEntries, isPrefix(entries, committedLog) || isPrefix(committedLog, entries));
+		checkProperty(keepsCommittedEntries, rollback.isUndetectable || isPrefix(entries, committedLog) || isPrefix(committedLog, entries));
 		committedLog = mergeEntries(committedLog, entries)
 	:: else
 	fi
@@ -162,8 +183,9 @@ inline commitEntries(t, lastIndex) {
 
 inline reportRollback() {
 	rollback.isUnreported = false;
+	rollback.includesReboot = false;
 	rollback.holders = 0;
-	rollback.erasedTerm = 0;
+	rollback.erasedTerm = rollback.isUndetectable * rollback.erasedTerm;
 	rollback.erasedPosition = 0;
 	rollback.loadedIndex = 0
 }
@@ -174,6 +196,11 @@ inline resetCheck(isNowActive) {
 	check.firstCopiedIndex = 0;
 	check.awaitsFirstAppend = isNowActive;
 	check.bestPosition = 0
+}
+
+inline expireTimeouts() {
+	rollback.isUndetectable = rollback.includesReboot;
+	reportRollback()
 }
 
 /* Ends a check that has timed out, and discards values that no later step reads, which merges equivalent states. */
@@ -230,11 +257,29 @@ inline handleMatch(t, match) {
 	rollback.loadedIndex = 0
 }
 
+/* Core.acceptLeaderLog. The code then stays out until a restart, which only forbids steps. */
+#if defined(APPEND_IGNORES_CONFLICT) || defined(CONFLICT_ACKNOWLEDGED)
+#define acceptsLeaderLog(t, lastIndex) true
+#else
+#define acceptsLeaderLog(t, lastIndex) (countSharedEntries(self.log, terms(t).log) >= min(self.commit, lastIndex))
+#endif
+
+inline replaceLog(newLog) {
+	checkProperty(keepsKnownCommits, countSharedEntries(self.log, newLog) >= self.commit);
+	self.log = newLog
+}
+
 inline acceptEntries(t, lastIndex) {
 	adoptTerm(t);
 	self.role = FOLLOWER;
 	entries = getPrefix(terms(t).log, lastIndex);
-	self.log = mergeEntries(self.log, entries)
+	if
+#ifdef CONFLICT_ACKNOWLEDGED
+	:: contradictsCommit(entries)
+#endif
+	:: isPrefix(entries, self.log)
+	:: else -> replaceLog(entries)
+	fi
 }
 
 /* Core.endRestartCheckIfCurrent */
@@ -309,16 +354,22 @@ inline recordRestartAnswer(peer) {
 #define canMerge(source) (isPrefix(self.log, source) || getTerm(source, getLastIndex(source)) >= promiseTerm)
 #endif
 
+#ifdef COPY_IGNORES_CONFLICT
+#define acceptsCopy true
+#else
+#define acceptsCopy (!contradictsCommit(entries))
+#endif
+
 inline copyEntries(source) {
 	if
-	:: getPosition(self.log) < getPosition(source) && self.role != LEADER && canMerge(source) && !isPrefix(entries, self.log) ->
+	:: getPosition(self.log) < getPosition(source) && self.role != LEADER && canMerge(source) && acceptsCopy && !isPrefix(entries, self.log) ->
 		sharedCount = countSharedEntries(self.log, entries);
 		if
 		:: check.awaitsFirstAppend && (check.firstCopiedIndex == 0 || sharedCount < check.firstCopiedIndex) ->
 			check.firstCopiedIndex = sharedCount + 1
 		:: else
 		fi;
-		self.log = entries;
+		replaceLog(entries);
 		self.role = FOLLOWER
 	:: else
 	fi
@@ -352,6 +403,15 @@ inline handleProbeResponse(peer, lastIndex, commitIndex) {
 	copyEntries(nodes[peer].log)
 }
 
+/* The boot record names the last synced batch, so it exposes every earlier image. */
+#if defined(BOOT_RECORD_IGNORED)
+#define isBeforeBootRecord(imageIndex) false
+#elif defined(ACK_BEFORE_BOOT_RECORD)
+#define isBeforeBootRecord(imageIndex) ((imageIndex) + 1 != getLastIndex(self.log))
+#else
+#define isBeforeBootRecord(imageIndex) true
+#endif
+
 inline restartNode() {
 	self.role = FOLLOWER;
 	resetCheck(!isRecovering && rollback.isUnreported);
@@ -375,7 +435,12 @@ inline rollBackVolume(imageTerm, logTerm, lastIndex) {
 	rollback.erasedTerm = self.term;
 	rollback.erasedCommit = countSharedEntries(self.log, committedLog);
 	rollback.erasedPosition = getPosition(entries);
+	if
+	:: !rollback.includesReboot && isBeforeBootRecord(lastIndex) -> reportRollback(); beginRecovery()
+	:: else
+	fi;
 	self.log = getPrefix(terms(logTerm).log, lastIndex);
+	self.commit = 0;
 	self.term = imageTerm;
 	self.hasVoted = false;
 	promiseTerm = getTerm(self.log, getLastIndex(self.log));
@@ -394,6 +459,11 @@ inline rollBackVolume(imageTerm, logTerm, lastIndex) {
 #endif
 #define canSetCommitFloor (!isRecovering && reachesKnownCommit && isCaughtUp && !check.isActive)
 
+inline learnCommit() {
+	sharedCount = countSharedEntries(self.log, terms(self.term).log);
+	self.commit = max(self.commit, min(sharedCount, terms(self.term).commit))
+}
+
 #define canPropose (self.role == LEADER && getLastIndex(self.log) < MAX_INDEX)
 #define canFollow(t) ((t) >= self.term && terms(t).leader != NONE && terms(t).leader != _pid)
 #define receiveVoteRequest(n) \
@@ -402,8 +472,9 @@ inline rollBackVolume(imageTerm, logTerm, lastIndex) {
 /* The peers are symmetric, so node 2 does not win term 1. */
 #define runElections \
 	:: d_step { _pid != 2 && terms(1).leader == NONE -> terms(1).leader = _pid; self.role = LEADER } \
+	:: d_step { HAS_COMMIT_INDEXES -> learnCommit() } \
 	receiveVoteRequest(0) receiveVoteRequest(1) receiveVoteRequest(2) \
-	:: d_step { self.term < MAX_TERM && terms(1).leader != NONE && canVote(getPosition(self.log)) -> \
+	:: d_step { self.term < MAX_TERM && terms(1).leader != NONE && followsTermGap(self.term + 1) && canVote(getPosition(self.log)) -> \
 		self.term++; self.hasVoted = true; self.role = CANDIDATE }
 
 /* In both processes, the local variables are the arguments of one step, and 0 between steps. */
@@ -418,7 +489,13 @@ active proctype runRestartedNode() {
 		:: canFollow(source) ->
 			select(lastIndex : 0 .. getLastIndex(terms(source).log));
 			select(argument : 0 .. 1);
-			d_step { handleAppendAfterRestart(source, lastIndex, argument); finishStep() }
+			d_step {
+				if
+				:: acceptsLeaderLog(source, lastIndex) -> handleAppendAfterRestart(source, lastIndex, argument)
+				:: else
+				fi;
+				finishStep()
+			}
 		:: else -> source = 0
 		fi
 	}
@@ -430,12 +507,20 @@ active proctype runRestartedNode() {
 		d_step { handleProbeResponse(source, lastIndex, argument); finishStep() }
 	}
 	:: d_step { check.isActive && isCaughtUp && isCurrent -> resetCheck(false) }
-#ifdef EXPECT_LOSS_WITHOUT_HOLDER
-	:: d_step { resetCheck(false) }
+	:: d_step { rollback.isUnreported && !isRecovering -> expireTimeouts(); finishStep() }
+#ifdef EXPECT_UNDETECTABLE_LOSS
+	:: d_step { checkProperty(isUnreachable, isPrefix(getPrefix(terms(1).log, terms(1).commit), committedLog)) }
 #endif
-	:: d_step { getLastIndex(self.log) < rollback.erasedCommit -> checkProperty(holdsAcknowledgedCommits, !canSetCommitFloor) }
+	:: d_step { !rollback.isUndetectable && getLastIndex(self.log) < rollback.erasedCommit -> checkProperty(holdsAcknowledgedCommits, !canSetCommitFloor) }
 	:: d_step { restartNode() }
+#ifdef RECOVERY_NOT_STORED
+	:: d_step { isRecovering = false; restartNode() }
+#endif
 	:: atomic { HAS_ROLLBACK && !rollback.hasOccurred && terms(1).leader != NONE ->
+		if
+		:: rollback.includesReboot = true
+		:: skip
+		fi;
 		select(argument : 1 .. self.term);
 		select(source : 1 .. argument);
 		select(lastIndex : 0 .. getLastIndex(terms(source).log));
@@ -457,7 +542,14 @@ active [NODE_COUNT - 1] proctype runPeer() {
 		:: canFollow(source) ->
 			select(lastIndex : 0 .. getLastIndex(terms(source).log));
 			skip;
-			d_step { acceptEntries(source, lastIndex); commitEntries(source, lastIndex); source = 0; lastIndex = 0 }
+			d_step {
+				if
+				:: acceptsLeaderLog(source, lastIndex) -> acceptEntries(source, lastIndex); commitEntries(source, lastIndex)
+				:: else
+				fi;
+				source = 0;
+				lastIndex = 0
+			}
 		:: else -> source = 0
 		fi
 	}
