@@ -4,7 +4,8 @@
 
 **Cause.** The slow leader hands over, and its successor needs one election timeout to measure that node's clock. Two slow nodes also handed over to each other.
 
-**Fix.** A node that has left for that reason reports no latency for 2 E, without which leadership does not return. A follower with a slow clock ranks last as a target.
+**Fix.** A node that has left for that reason reports no latency for 2 E, without which leadership does not return. It also prefers a target whose clock is faster than its own.
+Ranking every slower clock last broke P5 in the simulator: to a leader whose clocks have stopped, all healthy followers can look slow.
 
 **Tests.** `TestLeadershipDoesNotReturnToSlowClock` and `TestLeaderWithSlowClockSkipsAnotherSlowClock`. On real processes there was one election in 30 s.
 

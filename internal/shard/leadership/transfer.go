@@ -114,7 +114,7 @@ func (p *Policy) handOver(isExcluded func(raft.VoterView) bool) error {
 // computePenalty orders targets before their rank or their log does; lower is better.
 func (p *Policy) computePenalty(voter raft.VoterView) int {
 	switch {
-	case p.core.IsAvoided(voter.ID) || voter.IsClockSlow:
+	case p.core.IsAvoided(voter.ID) || voter.SharesSlowClock:
 		return 3
 	case p.options.GetConnectionAge(voter.ID) < stableConnectionAge:
 		return 2

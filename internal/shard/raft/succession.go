@@ -76,9 +76,10 @@ type VoterView struct {
 	// IsBehindLog is true if only a snapshot can catch the follower up.
 	IsBehindLog    bool
 	IsClockStopped bool
-	// IsClockSlow is true if the follower's clock is slower than the leader's beyond the drift bound, or no
-	// faster than that of a leader whose clock is too slow for a lease.
+	// IsClockSlow is true if the follower's clock is slower than the leader's beyond the drift bound.
 	IsClockSlow bool
+	// SharesSlowClock is true if the leader's clock is too slow for a lease, and the follower's is not known to be faster.
+	SharesSlowClock bool
 }
 
 // AppendVoterViews appends the other voters that are not recovering. The node must lead.
@@ -97,7 +98,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
 			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id),
 			IsUpToDate: isWithinLog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
-			IsClockSlow: c.isFollowerClockSlow(follower) || isOwnClockSlow && follower.rate.fastIntervalCount == 0,
+			IsClockSlow: c.isFollowerClockSlow(follower), SharesSlowClock: isOwnClockSlow && follower.rate.fastIntervalCount == 0,
 		})
 	}
 	return views
