@@ -4,7 +4,7 @@
 
 **Cause.** Any one follower confirmed log time, and each term granted a new unconfirmed lead.
 
-**Fix.** Log time never exceeds what a majority has confirmed. It runs behind that time instead of ahead of it, so a term gains nothing. A clock that is seen to stand still is left out, or it would stop expiry in a bare majority.
+**Fix.** Log time never exceeds what a majority has confirmed. It runs behind that time instead of ahead of it, so a term gains nothing.
 Within its term a fast leader can use up that distance, at most 1.5 s, so request IDs are kept that much longer.
 A fixed debt of 1.5 s at each election was rejected, because it makes every TTL that much late.
 

@@ -79,16 +79,18 @@ func (c *Core) computeLogClock(now clock.Reading) logClock {
 }
 
 // computeElapsedLimit returns the highest logClock.elapsed that a majority of the clocks supports, among them a
-// running one of another voter. A stopped clock is one of the faulty minority, so it need not agree.
+// running one of another voter. A clock that is stopped right now need not agree if no majority responds without it.
 // A leader that is the only voter relies on its own clocks.
 func (c *Core) computeElapsedLimit(getConfirmed func(*peerClock) time.Duration) time.Duration {
 	if c.countOwnVote() >= c.log.getMembership().CountQuorum() || defect.LogTimeUnconfirmed {
 		return math.MaxInt64
 	}
+	cutoff := c.now.Raw.Add(-2 * c.config.Timing.getMaxClockInterval())
+	hasRunningMajority := c.isMajority(true, func(follower *progress) bool { return follower.lastResponse > cutoff && !follower.clock.isStopped })
 	var maxConfirmed time.Duration
 	limit := computeQuorumValue(c, math.MaxInt64, func(follower *progress) time.Duration {
 		confirmed := getConfirmed(&follower.clock)
-		if maxConfirmed = max(maxConfirmed, confirmed); follower.clock.isStopped {
+		if maxConfirmed = max(maxConfirmed, confirmed); follower.clock.isStopped && follower.lastResponse > cutoff && !hasRunningMajority {
 			return math.MaxInt64
 		}
 		return confirmed

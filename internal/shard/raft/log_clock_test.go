@@ -64,3 +64,16 @@ func TestEstimatedTimeOfAStoppedClockIsNoLogTime(t *testing.T) {
 		require.Equal(t, expected, leader.GetLogTime(now), "isStopped=%t", isStopped)
 	}
 }
+
+func TestStoppedClockConfirmsNoLogTime(t *testing.T) {
+	for _, command := range []string{"kill 3", "resume 3"} {
+		network := &testNetwork{t: t}
+		network.runScript("create 5", "upgrade")
+		network.setClockSkew("3", -1)
+		network.runScript("advance 2s", command)
+		network.setClockSkew("1,2", 1)
+		startTime, startLogTime := network.now, network.getLogTime()
+		network.runScript("advance 5s")
+		require.LessOrEqual(t, network.getLogTime()-startLogTime, network.now-startTime+network.timing.ComputeMaxLogTimeGain(), command)
+	}
+}
