@@ -17,8 +17,6 @@ var knownIssues = []knownIssue{
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
-	{script: "fast_restart_delays_client_lease", variant: "default", isRace: true},
-	{script: "slow_preferred_leader_loops", variant: "default", isRace: true},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "repeated_command_does_not_resume", variant: "restart"},
