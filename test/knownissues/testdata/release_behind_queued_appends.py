@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P5, B7: the links of a leader under a bulk load narrow to 60 KB/s. The other two nodes must serve within 2 E."""
+"""P5, B7: with `fast`, the links of a leader under a bulk load narrow to 60 KB/s. The other two nodes must serve within 2 E."""
 
 import contextlib
 import socket
@@ -23,7 +23,7 @@ class BulkLimitedProxy(RateLimitedProxy):
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = Cluster(trial, f"--listen-host={BACKEND_HOST}")
+    cluster = Cluster(trial, f"--listen-host={BACKEND_HOST}", "--profile=fast")
     proxies = [BulkLimitedProxy(trial, cluster.get_port(node_id, "peer")) for node_id in cluster.node_ids]
     for node_id in cluster.node_ids:
         for port_type in ("client", "admin"):
@@ -45,9 +45,9 @@ def run_scenario(trial: Trial) -> str:
     time.sleep(2)
     for proxy in proxies:
         proxy.bytes_per_s = 60e3
-    duration_s = wait_for_leader_read(cluster, [2, 3], 60)
-    result = f"expected a read from another leader within 20 s, actual {duration_s}"
-    if duration_s is None or duration_s > 20:
+    duration_s = wait_for_leader_read(cluster, [2, 3], 20)
+    result = f"expected a read from another leader within 2 s, actual {duration_s}"
+    if duration_s is None or duration_s > 2:
         raise ViolationError(result)
     return result
 
