@@ -156,6 +156,21 @@ func TestDebitEndsBeforeItsRequestIDCanExpire(t *testing.T) {
 	})
 }
 
+func TestDebitEndsWhileNoConnectionOpens(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		node := startMockShard(t, 1)[0]
+		s := openStore(node)
+		node.setResult(closeConnection)
+		const callerTimeout = 90 * time.Second
+		ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
+		defer cancel()
+		startTime := time.Now()
+		_, err := s.Debit(ctx, "card", 10, "swipe")
+		require.ErrorContains(t, err, "outcome unknown")
+		require.Less(t, time.Since(startTime), callerTimeout-10*time.Second)
+	})
+}
+
 func TestDebitHasANodeDeadlineUnlessTheNodeLacksTheCommand(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		node, olderNode := startMockShard(t, 1)[0], startMockShard(t, 1)[0]

@@ -66,7 +66,7 @@ class NodeSelector {
  * first of listNodes. An attempt that takes longer than HEDGE_DELAY_MS continues beside the next, so a slow reply is used too.
  * @template T
  * @param {AbortSignal} signal
- * @param {() => string[]} listNodes
+ * @param {() => string[]} listNodes runs before each attempt, and ends the call if it throws
  * @param {(error: any) => boolean} isFinal
  * @param {(address: string) => Promise<T>} send
  * @returns {Promise<T>}
@@ -85,11 +85,12 @@ export async function retryCall(signal, listNodes, isFinal, send) {
     return await new Promise((resolve, reject) => {
       handleAbort = () => reject(new Error(`aborted; last attempt: ${lastError}`, { cause: lastError }));
       signal.addEventListener("abort", handleAbort);
+      const startAttempt = () => runAttempt().catch(reject);
       async function runAttempt() {
         const attemptNumber = ++attemptCount;
         const retryDelayMs = Math.min(attemptNumber * RETRY_DELAY_STEP_MS, MAX_RETRY_DELAY_MS);
         const addresses = listNodes(); // empty while the first slot map is loading
-        timer = setTimeout(runAttempt, addresses.length > 0 ? HEDGE_DELAY_MS : retryDelayMs);
+        timer = setTimeout(startAttempt, addresses.length > 0 ? HEDGE_DELAY_MS : retryDelayMs);
         const attempt = selector.beginAttempt(addresses);
         if (!attempt) return;
         try {
@@ -100,10 +101,10 @@ export async function retryCall(signal, listNodes, isFinal, send) {
           selector.recordFailure(attempt, error);
           if (isSettled || attemptNumber < attemptCount) return;
           clearTimeout(timer);
-          timer = setTimeout(runAttempt, retryDelayMs);
+          timer = setTimeout(startAttempt, retryDelayMs);
         }
       }
-      runAttempt().catch(reject);
+      startAttempt();
     });
   } finally {
     isSettled = true;

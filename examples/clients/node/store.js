@@ -62,8 +62,12 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
       const elapsedMs = Math.max(performance.now() - startTime, Date.now() - wallStartTime);
       if (elapsedMs >= MAX_DEBIT_DURATION_MS) throw new DebitExpiredError(`no decision within ${MAX_DEBIT_DURATION_MS} ms`);
     }
+    function listNodes() {
+      checkDeadline(); // also ends a call for which no connection opens
+      return slotMap.findNodes(key);
+    }
     try {
-      return parseDecision(await retryCall(signal, () => slotMap.findNodes(key), isFinal, (address) => writers.executeCommand(address, command, checkDeadline)));
+      return parseDecision(await retryCall(signal, listNodes, isFinal, (address) => writers.executeCommand(address, command, checkDeadline)));
     } catch (/** @type {any} */ error) {
       // Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
       throw /^(NOKEY|BADVALUE|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });
