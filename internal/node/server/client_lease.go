@@ -12,6 +12,7 @@ func answerClientLease(c *connection, output []byte, arguments [][]byte) ([]byte
 	if !acceptsLease && !isKeyword(arguments[2], "off") {
 		return nil, fmt.Errorf("mode %s of CLIENT LEASE must be ON or OFF", quoteArgument(arguments[2]))
 	}
+	c.session.MarkReadsIndependent() // The Go client sends its writes on another connection.
 	c.session.SetLeaseReads(acceptsLease)
 	return clientlease.AppendReport(output, c.server.replica.ReportClientLease()), nil
 }

@@ -17,3 +17,6 @@ func (s *Session) SetLibrary(library Library) {
 		s.library = library
 	}
 }
+
+// MarkReadsIndependent declares that no write will depend on earlier reads, so that refused reads alone close no connection.
+func (s *Session) MarkReadsIndependent() { s.hasIndependentReads = true }

@@ -43,7 +43,7 @@ func (s *Session) serveLeaseReads() bool {
 		return false
 	}
 	// Without a lease, a costly read would run in vain, and a suspension would restart the timeout of a waiting one.
-	if r := s.queue.head; (r.command.Cost > 0 || s.wasHeld(r) || len(s.readWaits) > 0) && !s.holdsLease() {
+	if r := s.queue.head; (r.command.Cost > 0 || s.wasHeld(r) || len(s.readWaits) > 0 || s.refusal.isActive) && !s.holdsLease() {
 		return false
 	}
 	limits := s.getReadLimits()

@@ -29,6 +29,9 @@ func (s *Session) redirectOrHold() bool {
 	target := g.Host.FindOtherLeader(route)
 	// The followers of an isolated leader answer the reads that it cannot confirm.
 	isPeerBetter := route.IsCutOff || route.IsIsolated && route.Leader == g.ID && !r.isWrite()
+	if target != "" || isPeerBetter {
+		target = s.keepPipelineTarget(target)
+	}
 	if target == "" && isPeerBetter && heldTime >= min(GuessDelay, timeout) {
 		target = s.chooseGuess(now)
 	}
@@ -58,7 +61,12 @@ func (s *Session) redirectOrHold() bool {
 func (s *Session) redirectHead(address string) {
 	r := s.queue.head
 	if s.isHeadOrdered() {
-		s.recordRefusal(address)
+		// The writes behind a read must keep the error of the requests before it.
+		if !r.isWrite() && s.refusal.isActive && s.refusal.address == "" && s.isInRefusedPipeline(r) {
+			s.recordRefusal("")
+		} else {
+			s.recordRefusal(address)
+		}
 		s.redirectedSequence = s.queue.lastSequence
 	}
 	switch {

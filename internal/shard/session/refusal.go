@@ -58,10 +58,12 @@ type writeRefusal struct {
 // HasRefusedWrite reports whether the session executes no more writes. It then needs polling until IsCloseDue.
 func (s *Session) HasRefusedWrite() bool { return s.refusal.isActive }
 
-// isHeadOrdered reports whether later writes must not pass a refusal of the head request.
+// isHeadOrdered reports whether later writes must not pass a refusal of the head request. The part of a pipeline
+// that is not parsed yet may hold a write.
 func (s *Session) isHeadOrdered() bool {
 	r := s.queue.head
-	return r.isWrite() || s.hasPipelinedWrites && !r.command.IsKeyless
+	mayPrecedeWrite := s.hasPipelinedWrites || !s.hasIndependentReads && (s.IsFull() || s.isPipelineArriving() || s.refusal.isActive && s.isInRefusedPipeline(r))
+	return r.isWrite() || mayPrecedeWrite && !r.command.IsKeyless
 }
 
 func (s *Session) recordRefusal(address string) {
@@ -120,8 +122,20 @@ func (s *Session) followsRefusal(r *Request) bool {
 		return false
 	case r.isWrite(), s.hasPipelinedWrites && slices.ContainsFunc(r.Arguments, s.refusal.hasHashOf):
 		return true
+	case !s.hasPipelinedWrites && len(s.refusal.hashes) == 0: // Only reads have arrived so far.
+		return false
 	}
 	return s.refusal.address != "" && (r.sequence <= s.refusal.lastSequence || !r.acceptsFollower && s.isInRefusedPipeline(r))
+}
+
+// keepPipelineTarget returns the target of the refused pipeline for a head read of it, and otherwise target.
+func (s *Session) keepPipelineTarget(target string) string {
+	r, address := s.queue.head, s.refusal.address
+	if r.isWrite() || r.command.IsKeyless || address == "" || address == target || address == s.group.Address || !s.isInRefusedPipeline(r) {
+		return target
+	}
+	s.markRefusalObsolete()
+	return address
 }
 
 // repeatRefusal handles a head request that followsRefusal, and reports whether it was answered.

@@ -170,3 +170,43 @@ func TestReadOfARefusedKeyIsHeldDuringAHandover(t *testing.T) {
 	h.advanceTime(0)
 	h.expectReplies("-MOVED 0 node:3")
 }
+
+func TestWriteDoesNotOvertakeReadsThatWereRefusedBeforeItWasParsed(t *testing.T) {
+	h := startFollower(t, Library{})
+	h.session.FinishInput(backlogInputSize, 0, false)
+	h.sendPipeline("RR")
+	h.expectReplies("-MOVED 0 node:2", "-MOVED 0 node:2")
+	for _, route := range []replica.Route{{Leader: 3, Term: 3}, {Term: 3, IsCutOff: true}} {
+		h.changeRoute(route)
+		h.sendPipeline("R")
+		h.expectReplies("-MOVED 0 node:2")
+	}
+	h.changeRoute(replica.Route{Leader: selfID, Term: 4})
+	h.sendPipeline("R")
+	h.expectReplies("+")
+	h.sendPipeline("W")
+	h.expectReplies("-MOVED 0 node:2")
+	h.advanceTime(time.Hour)
+	h.sendPipeline("W")
+	require.Empty(t, h.proposals)
+}
+
+func TestSingleOrIndependentReadsStopNoWrite(t *testing.T) {
+	h := startFollower(t, Library{})
+	h.sendPipeline("R")
+	h.session.MarkReadsIndependent()
+	h.session.FinishInput(backlogInputSize, 0, false)
+	h.sendPipeline("RR")
+	h.expectReplies("-MOVED", "-MOVED", "-MOVED")
+	require.False(t, h.session.HasRefusedWrite())
+}
+
+func TestRedirectedReadDoesNotChangeTheErrorOfItsPipeline(t *testing.T) {
+	h := startRefusal(t, replica.Route{Term: 2}, "-CLUSTERDOWN")
+	h.session.backlogTime = h.now
+	h.changeRoute(replica.Route{Leader: 2, Term: 2})
+	h.session.QueueRead(&getCommand, resp.Version2, 0, [][]byte{[]byte("other")})
+	h.increment = 2
+	h.sendPipeline("W")
+	h.expectReplies("-MOVED", "-CLUSTERDOWN")
+}

@@ -91,7 +91,8 @@ type Session struct {
 	isAsking       bool
 	redirectedKeys redirectedKeys
 	// hasPipelinedWrites is true once a write and another request were unanswered together.
-	hasPipelinedWrites bool
+	hasPipelinedWrites  bool
+	hasIndependentReads bool
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
 	isThrottled, isInThrottleQueue bool
 
