@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -16,11 +17,14 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// captureSegments returns a function that writes the present log of a node back in place. A temporary manifest
+// captureSegments returns a function that writes the present log and label of a node back in place. A temporary manifest
 // explains the new modification times. So after removeBootRecords this looks like a power loss, as a rollback
 // at block level does, provided that the node has not restarted since.
 func captureSegments(t *testing.T, directory string) (rollBack func()) {
 	t.Helper()
+	const labelAttribute = "user.leasekv"
+	label := make([]byte, vfs.BlockSize)
+	labelSize, labelErr := unix.Getxattr(directory, labelAttribute, label) // fails without extended attributes
 	paths, err := filepath.Glob(filepath.Join(directory, "segment-*"))
 	require.NoError(t, err)
 	contents := make([][]byte, len(paths))
@@ -29,6 +33,9 @@ func captureSegments(t *testing.T, directory string) (rollBack func()) {
 		require.NoError(t, err)
 	}
 	return func() {
+		if labelErr == nil {
+			require.NoError(t, unix.Setxattr(directory, labelAttribute, label[:labelSize], 0))
+		}
 		for index, path := range paths {
 			require.NoError(t, os.WriteFile(path, contents[index], 0o600))
 		}
