@@ -45,6 +45,9 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
 			client := adminclient.NewClient(cluster).WithPeerLayouts(ctx)
+			if options.StartsEmpty {
+				client = backup.AwaitPeerLayouts(ctx, client)
+			}
 			plans, err := backup.PlanRecovery(ctx, client, shards, options)
 			if err != nil {
 				return err

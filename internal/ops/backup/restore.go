@@ -31,6 +31,11 @@ func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []in
 	if err := b.checkMemoryLimit(ctx, options, shards); err != nil {
 		return err
 	}
+	// The first inspection waits for the nodes to start.
+	if _, err := inspectTargets(ctx, options.Client, shards); err != nil {
+		return err
+	}
+	options.Client = AwaitPeerLayouts(ctx, options.Client)
 	targets, err := inspectTargets(ctx, options.Client, shards)
 	if err != nil {
 		return err

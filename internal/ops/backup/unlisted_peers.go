@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // markUnlistedPeers sets hasUnlistedPeer in members, unless one of them holds data. An empty node of a release
@@ -45,4 +47,11 @@ func checkUnlistedPeers(members []Member) error {
 			"use the current cluster file, or run this release of leasekv on those nodes", formatIDs(connected))
 	}
 	return nil
+}
+
+// AwaitPeerLayouts is Client.WithPeerLayouts after two redial intervals of the peer transport, in which
+// unlisted members connect to nodes that have just started.
+func AwaitPeerLayouts(ctx context.Context, client *adminclient.Client) *adminclient.Client {
+	clock.SleepUntilDone(ctx, min(client.GetCluster().Timing.ElectionTimeout/2, 2*time.Second))
+	return client.WithPeerLayouts(ctx)
 }
