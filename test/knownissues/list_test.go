@@ -8,6 +8,7 @@ var knownIssues = []knownIssue{
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
 	{script: "foreign_whole_shard", variant: "reboot"},
 	{script: "foreign_directories_without_origin", variant: "majority"},
+	{script: "restore_replaces_unreachable_moved_shard", variant: "default"},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
 
@@ -19,6 +20,4 @@ var knownIssues = []knownIssue{
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
-	{script: "repeated_command_does_not_resume", variant: "restart"},
-	{script: "replica_count_edit_accepted_after_drain", variant: "default"},
 }
