@@ -160,24 +160,41 @@ func findFencedOrigin(targets []restoreTarget) (origin raft.HistoryID) {
 
 // fetchLeaderEpochs returns, by shard, the newest epoch in the leader hints of a few nodes with data. A shard that
 // has lost its directories must exceed it, or its leaders would never replace those hints.
+// If all of them are loading, it waits for the first.
 func fetchLeaderEpochs(ctx context.Context, client *adminclient.Client, status adminclient.ClusterStatus) map[int]raft.Epoch {
 	const sampleSize = 8
-	var nodes []topology.Node
+	var nodes, loadingNodes []topology.Node
 	for _, shard := range status.Shards {
 		for _, member := range shard.Members {
-			if member.Status != nil && member.Status.Replica.LastIndex > 0 && len(nodes) < sampleSize {
-				node, _ := client.GetCluster().FindNode(member.ID)
+			switch node, _ := client.GetCluster().FindNode(member.ID); {
+			case member.Status == nil:
+			case member.Status.IsLoading():
+				loadingNodes = append(loadingNodes, node)
+			case member.Status.Replica.LastIndex > 0:
 				nodes = append(nodes, node)
 			}
 		}
 	}
+	nodes = append(nodes, loadingNodes...)
+	nodes = nodes[:min(len(nodes), sampleSize)]
+	members := queryMembers(ctx, client, nodes)
+	for len(filterMembers(members, (*Member).hasLog)) == 0 && len(filterMembers(members, (*Member).isLoading)) > 0 {
+		waitForPollInterval(ctx, client)
+		members = queryMembers(ctx, client, nodes)
+	}
 	epochs := map[int]raft.Epoch{}
-	for _, member := range queryMembers(ctx, client, nodes) {
+	for _, member := range members {
 		for shard, epoch := range member.Inventory.LeaderEpochs {
 			epochs[shard] = max(epochs[shard], epoch)
 		}
 	}
 	return epochs
+}
+
+// computeMinEpoch also exceeds the epoch of the recover that set the revision of layout. Only the cluster file
+// may remember it, and the revision of a later recover must outrank that layout's successors.
+func computeMinEpoch(leaderEpochs map[int]raft.Epoch, layout topology.Layout) raft.Epoch {
+	return max(leaderEpochs[layout.Shard], raft.Epoch(layout.Revision.Number/revisionSpan)) + 1
 }
 
 // chooseHistories sets the history and the lowest epoch of the targets of shards.
@@ -203,7 +220,7 @@ func (b *Backup) chooseHistories(ctx context.Context, client *adminclient.Client
 			return err
 		}
 		history.Origin, history.BackupSource = origin, b.Manifest.computeSourceID()
-		targets[shard].history, targets[shard].minEpoch = history, leaderEpochs[shard]+1
+		targets[shard].history, targets[shard].minEpoch = history, computeMinEpoch(leaderEpochs, targets[shard].layout)
 	}
 	return nil
 }
@@ -251,7 +268,7 @@ func checkPlanOrigins(ctx context.Context, client *adminclient.Client, plans []R
 	chosen, chosenErr := chooseOrigin(status, emptyShards, executable[0].options.RemovesUnreachable)
 	leaderEpochs := fetchLeaderEpochs(ctx, client, status)
 	for _, plan := range executable {
-		if plan.minEpoch = leaderEpochs[plan.Shard] + 1; !plan.Seed.hasLog() {
+		if plan.minEpoch = computeMinEpoch(leaderEpochs, plan.survey.layout); !plan.Seed.hasLog() {
 			plan.origin, plan.Obstacle = chosen, cmp.Or(chosenErr, checkOriginSupport(plan.listReachable(), chosen.existing))
 		} else if err := cmp.Or(existingErr, plan.Seed.getHistory().CheckOrigin(raft.History{Origin: existing})); err != nil {
 			plan.Obstacle = fmt.Errorf("the log of node %d does not match the other shards: %w", plan.Seed.Node.ID, err)
