@@ -158,6 +158,9 @@ func (c *connection) advanceQueue() {
 		c.session.RunQueue()
 		switch {
 		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()) && !c.waitForTransmission():
+			if !c.isEnding && c.session.MayCloseReorder() {
+				c.session.AddReply([]byte(malformedReply))
+			}
 			c.closeAfterReplies()
 		case c.IsOutputFull():
 			c.pauseInput() // The loop calls HandleDrain only during a pause.

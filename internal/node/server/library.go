@@ -8,11 +8,14 @@ import (
 
 const keepAliveRequest = "*1\r\n$4\r\nPING\r\n"
 
+// malformedReply begins with no RESP type. See session.Library.SplitsAtClose.
+const malformedReply = "closed after a redirect: the unanswered requests were not executed\r\n"
+
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
 	"rueidis":    {ResendsBatches: true},
 	"node-redis": {ResendsSeparately: true, RequiresRedirect: true},
-	"go-redis":   {RequiresRedirect: true},
+	"go-redis":   {SplitsAtClose: true, RequiresRedirect: true},
 	"jedis":      {RequiresRedirect: true},
 	"lettuce":    {RequiresRedirect: true},
 }

@@ -1,7 +1,11 @@
 package server
 
 import (
+	"io"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -34,4 +38,19 @@ func TestKeepAliveEndsTheRefusalOfRueidis(t *testing.T) {
 	client.expectReplies("+PONG")
 	client.sendCommands("INCR b")
 	client.expectReplies(":1")
+}
+
+func TestCloseAfterARedirectedPipelineOfGoRedisIsNotRetryable(t *testing.T) {
+	for requests, expected := range map[string]bool{"go-redis,INCR b,INCR b": true, "go-redis,INCR b": false, "redis-py,INCR b,INCR b": false} {
+		t.Run(requests, func(t *testing.T) {
+			t.Parallel()
+			h := startHarness(t)
+			h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
+			client := h.connectClient()
+			client.sendCommands(strings.Split("CLIENT SETINFO LIB-NAME "+requests, ",")...)
+			output, err := io.ReadAll(client.socket)
+			require.NoError(t, err)
+			require.Equal(t, expected, strings.HasSuffix(string(output), malformedReply), "%q", output)
+		})
+	}
 }

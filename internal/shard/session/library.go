@@ -7,6 +7,9 @@ type Library struct {
 	ResendsBatches bool
 	// ResendsSeparately is true if the library routes each request anew after MOVED, and resends none after TRYAGAIN.
 	ResendsSeparately bool
+	// SplitsAtClose is true if, after a close inside a pipeline, the library resends its redirected and its unanswered
+	// requests concurrently. After a malformed reply it resends only the redirected ones.
+	SplitsAtClose bool
 	// RequiresRedirect is true if only MOVED makes the library fetch another slot map.
 	RequiresRedirect bool
 }
@@ -20,3 +23,8 @@ func (s *Session) SetLibrary(library Library) {
 
 // MarkReadsIndependent declares that no write will depend on earlier reads, so that refused reads alone close no connection.
 func (s *Session) MarkReadsIndependent() { s.hasIndependentReads = true }
+
+// MayCloseReorder reports whether a plain close could make the client reorder a redirected pipeline.
+func (s *Session) MayCloseReorder() bool {
+	return s.library.SplitsAtClose && s.isRedirectedAway() && (s.hasPipelinedWrites || s.hasRefusedOnlyReads())
+}

@@ -58,6 +58,14 @@ type writeRefusal struct {
 // HasRefusedWrite reports whether the session executes no more writes. It then needs polling until IsCloseDue.
 func (s *Session) HasRefusedWrite() bool { return s.refusal.isActive }
 
+func (s *Session) hasRefusedOnlyReads() bool {
+	return !s.hasPipelinedWrites && len(s.refusal.hashes) == 0
+}
+
+func (s *Session) isRedirectedAway() bool {
+	return s.refusal.address != "" && s.refusal.address != s.group.Address
+}
+
 // isHeadOrdered reports whether later writes must not pass a refusal of the head request. The part of a pipeline
 // that is not parsed yet may hold a write.
 func (s *Session) isHeadOrdered() bool {
@@ -122,7 +130,7 @@ func (s *Session) followsRefusal(r *Request) bool {
 		return false
 	case r.isWrite(), s.hasPipelinedWrites && slices.ContainsFunc(r.Arguments, s.refusal.hasHashOf):
 		return true
-	case !s.hasPipelinedWrites && len(s.refusal.hashes) == 0: // Only reads have arrived so far.
+	case s.hasRefusedOnlyReads():
 		return false
 	}
 	return s.refusal.address != "" && (r.sequence <= s.refusal.lastSequence || !r.acceptsFollower && s.isInRefusedPipeline(r))
@@ -206,6 +214,8 @@ func (s *Session) IsCloseDue() bool {
 		return true
 	case !s.refusal.isActive || !s.hasInputGap():
 		return false
+	case s.library.SplitsAtClose && s.hasRefusedOnlyReads() && s.group.isLeader() && s.isPipelineArriving():
+		return false // The close would fail reads that this node answers.
 	case s.library.ResendsBatches:
 		return s.getObsoleteDuration() >= maxCloseDelay
 	}
@@ -224,7 +234,7 @@ func (s *Session) getObsoleteDuration() time.Duration {
 func (s *Session) hasInputGap() bool {
 	readTime, isArriving := s.getReadTime(), s.isPipelineArriving()
 	idleTime, busyDelay := closeIdleTime, busyCloseDelay
-	if s.hasPipelinedWrites && s.refusal.address != "" && s.refusal.address != s.group.Address {
+	if s.hasPipelinedWrites && s.isRedirectedAway() {
 		idleTime, busyDelay = redirectedIdleTime, redirectedBusyDelay
 	}
 	isIdle := !isArriving && readTime.Sub(s.lastInputTime) >= idleTime
