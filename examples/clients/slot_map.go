@@ -43,14 +43,14 @@ func computeSlot(key string) int64 {
 	return int64(checksum % slotCount)
 }
 
-func (m *slotMap) findNodes(key string) []string {
+func (m *slotMap) findShard(key string) shard {
 	slot := computeSlot(key)
 	for _, shard := range m.shards {
 		if shard.firstSlot <= slot && slot <= shard.lastSlot {
-			return shard.addresses
+			return shard
 		}
 	}
-	return nil
+	return shard{}
 }
 
 func (m *slotMap) listAddresses() (addresses []string) {

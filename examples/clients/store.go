@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -25,6 +26,9 @@ const (
 	writeDeadline  = 25 * time.Second
 	writerLifetime = 20 * time.Second
 	closeDelay     = 20 * time.Second
+	// maxActiveDebitCount bounds the debits of a shard that send attempts. The others wait, because the retries of all
+	// debits that accumulate in a failover would overload this process.
+	maxActiveDebitCount = 256
 )
 
 // Decision is the reply to a debit.
@@ -49,6 +53,7 @@ type store struct {
 	// readers and writers are separate, so that a read never waits for the commit of a write.
 	readers, writers *connectionSet
 	slotMap          atomic.Pointer[slotMap]
+	debitSemaphores  sync.Map // from the firstSlot of a shard to a chan struct{}
 }
 
 func newStore(seeds []string, library library) *store {
@@ -71,7 +76,19 @@ func (s *store) Get(ctx context.Context, key string) (string, error) {
 func (s *store) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDebitDuration)
 	defer cancel()
+	semaphore := s.getDebitSemaphore(key)
+	select {
+	case semaphore <- struct{}{}:
+		defer func() { <-semaphore }()
+	case <-ctx.Done():
+		return parseDecision(nil, ctx.Err())
+	}
 	return parseDecision(s.executeCommand(ctx, s.writers, "DEBIT", key, strconv.FormatInt(amount, 10), requestID))
+}
+
+func (s *store) getDebitSemaphore(key string) chan struct{} {
+	semaphore, _ := s.debitSemaphores.LoadOrStore(s.slotMap.Load().findShard(key).firstSlot, make(chan struct{}, maxActiveDebitCount))
+	return semaphore.(chan struct{})
 }
 
 // Close closes all connections.
@@ -98,7 +115,7 @@ func parseDecision(reply any, err error) (Decision, error) {
 }
 
 func (s *store) executeCommand(ctx context.Context, connections *connectionSet, command ...string) (any, error) {
-	listNodes := func() []string { return s.slotMap.Load().findNodes(command[1]) }
+	listNodes := func() []string { return s.slotMap.Load().findShard(command[1]).addresses }
 	return retryCall(ctx, listNodes, s.isFinalError, func(ctx context.Context, address string) (any, error) {
 		return connections.executeCommand(ctx, address, command...)
 	})
