@@ -21,7 +21,7 @@ func (r *Request) measureCost(state *kv.State) int {
 // Neither its own reply nor the reads between it and the write before it can wait for the client or for a quota.
 func (s *Session) findReplySpace(write *Request, copySize int) (replySize int, hasSpace bool) {
 	connection := s.connection
-	if replySize = measureReadsBefore(write, s.group.Replica.GetState()); replySize >= maxOrderedReadCost {
+	if replySize = measureReadsBefore(write, s.group.Replica.GetState(), s.largestProposalSize); replySize >= maxOrderedReadCost {
 		return 0, false
 	}
 	if !write.returnsPrevious {
@@ -42,11 +42,12 @@ func (s *Session) findReplySpace(write *Request, copySize int) (replySize int, h
 }
 
 // measureReadsBefore returns the cost of the reads between write and the write before it, up to about maxOrderedReadCost.
-func measureReadsBefore(write *Request, state *kv.State) int {
+// The writes in flight may give each key a value of up to proposalSize.
+func measureReadsBefore(write *Request, state *kv.State, proposalSize int) int {
 	cost := 0
 	for r := write.previous; r != nil && !r.isWrite() && cost < maxOrderedReadCost; r = r.previous {
 		if r.state == stateQueued {
-			cost += r.measureCost(state)
+			cost += max(r.measureCost(state), len(r.Arguments)*proposalSize)
 		}
 	}
 	return cost

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -27,8 +28,7 @@ func (s *Session) redirectOrHold() bool {
 	heldTime := s.getHeldTime(r, now)
 	timeout := g.RequestTimeout
 	target := g.Host.FindOtherLeader(route)
-	// The followers of an isolated leader answer the reads that it cannot confirm.
-	isPeerBetter := route.IsCutOff || route.IsIsolated && route.Leader == g.ID && !r.isWrite()
+	isPeerBetter := s.isPeerBetter(route)
 	if target != "" || isPeerBetter {
 		target = s.keepPipelineTarget(target)
 	}
@@ -56,6 +56,12 @@ func (s *Session) redirectOrHold() bool {
 		s.refuseHead(fmt.Sprintf("CLUSTERDOWN shard %d had no leader within request_timeout %v", g.Shard, timeout))
 	}
 	return true
+}
+
+// isPeerBetter reports whether any peer is more likely to answer the head request. The followers of an isolated
+// leader answer the reads that it cannot confirm.
+func (s *Session) isPeerBetter(route replica.Route) bool {
+	return route.IsCutOff || route.IsIsolated && route.Leader == s.group.ID && !s.queue.head.isWrite()
 }
 
 func (s *Session) redirectHead(address string) {

@@ -166,7 +166,7 @@ func (s *Session) repeatRefusal() bool {
 		}
 	case g.isLeader():
 		s.redirectHead(g.Address) // Every client resends after MOVED, and several reconnect if it names the same node.
-	case target == "" && isOutage && !r.isWrite(): // Holding it would delay the reads of other keys.
+	case target == "" && isOutage && !r.isWrite() && !s.isPeerBetter(route): // Holding it would delay the reads of other keys.
 		s.refuseHead(cmp.Or(s.refusal.code, "TRYAGAIN") + pipelinedRefusalCause)
 	default:
 		return s.redirectOrHold()

@@ -210,3 +210,13 @@ func TestRedirectedReadDoesNotChangeTheErrorOfItsPipeline(t *testing.T) {
 	h.sendPipeline("W")
 	h.expectReplies("-MOVED", "-CLUSTERDOWN")
 }
+
+func TestCutOffNodeRedirectsTheResentReadOfARefusedKey(t *testing.T) {
+	h := newHarness(t)
+	h.changeRoute(replica.Route{Term: 2, IsCutOff: true, Outage: raft.Outage{IsLeaderSilent: true}})
+	h.sendPipeline("RW")
+	h.advanceTime(GuessDelay)
+	h.sendPipeline("R")
+	h.advanceTime(GuessDelay)
+	h.expectReplies("-MOVED 0 peer:1", "-MOVED 0 peer:1", "-MOVED 0 peer:1")
+}

@@ -82,6 +82,8 @@ type Session struct {
 	// nextWrite is the first write in stateQueued.
 	nextWrite                   *Request
 	proposedCount, proposedSize int
+	// largestProposalSize is the size of the largest write since proposedCount was last 0.
+	largestProposalSize int
 	// reservedSize is the expected size of the replies that the proposed writes will add when they are applied.
 	reservedSize int
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.

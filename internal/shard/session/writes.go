@@ -101,6 +101,7 @@ func (s *Session) proposeNextWrite() error {
 	g.HasReplicaInput = true
 	r.state = stateProposed
 	s.proposedCount++
+	s.largestProposalSize = max(s.largestProposalSize, len(r.data))
 	r.weight, r.reservedSize = len(r.data)+kv.WeighCopy(copySize), replySize
 	s.proposedSize += r.weight
 	s.reservedSize += r.reservedSize
@@ -109,7 +110,9 @@ func (s *Session) proposeNextWrite() error {
 }
 
 func (s *Session) endProposal(write *Request) {
-	s.proposedCount--
+	if s.proposedCount--; s.proposedCount == 0 {
+		s.largestProposalSize = 0
+	}
 	s.proposedSize -= write.weight
 	s.reservedSize -= write.reservedSize
 }
