@@ -53,7 +53,8 @@ type Options struct {
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
 	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
 	// cluster's request_id_retention, after which a resent DEBIT or CREDIT would be applied again.
-	// Resending also ends 10 s before that retention, so that the last attempt ends within it.
+	// Those two commands are resent for at most 50 s or, if longer, 4 election timeouts less 10 s, so that
+	// a call that begins within the retention ends while the cluster remembers its request ID.
 	RetryTimeout time.Duration
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads
 	// and writes separately. Further requests fail with ErrOverloaded. Defaults: 131,072 and 64 MiB.
@@ -86,6 +87,9 @@ func (o *Options) applyDefaults() error {
 
 // Client is a connection to a whole cluster. Create it with Dial and share it.
 type Client struct {
+	// debitRetryTimeout, if not 0, replaces options.RetryTimeout for DEBIT and CREDIT.
+	debitRetryTimeout time.Duration
+
 	options  Options
 	clock    *suspendClock
 	verifier *routing.IdentityVerifier

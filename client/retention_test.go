@@ -25,6 +25,10 @@ func TestDefaultRetryTimeoutIsWithinEveryRetention(t *testing.T) {
 	}
 }
 
+func TestMinRequestIDGraceIsThatOfTheNodes(t *testing.T) {
+	require.Equal(t, new(topology.Cluster).ComputeRequestIDGrace(), minRequestIDGrace)
+}
+
 func TestDialRefusesRetryTimeoutThatOutlastsRequestIDs(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
 	retention := cluster.Topology.RequestIDRetention
@@ -35,7 +39,8 @@ func TestDialRefusesRetryTimeoutThatOutlastsRequestIDs(t *testing.T) {
 		}
 		if actual == nil {
 			client.Close()
-			require.Less(t, client.options.RetryTimeout+routing.WriteTimeout, retention)
+			require.Less(t, client.debitRetryTimeout+routing.WriteTimeout, cluster.Topology.ComputeRequestIDGrace())
+			require.Equal(t, 50*time.Second, client.debitRetryTimeout)
 		}
 	}
 }

@@ -33,7 +33,9 @@ type routedRequest = routing.Request[*request]
 
 func newShard(client *Client, index int, description routing.Shard) *shard {
 	s := &shard{client: client, index: index}
-	pipeline := routing.PipelineOptions{ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout}
+	pipeline := routing.PipelineOptions{
+		ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout, DeduplicatedRetryTimeout: client.debitRetryTimeout,
+	}
 	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
 	return s
 }

@@ -75,7 +75,7 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 	write := &s.write
 	*write = kv.Command{
 		Keys: command.keys.appendKeys(write.Keys[:0], arguments), Values: write.Values[:0],
-		Retention:         s.options.GetRetention() + s.options.Cluster.Timing.ComputeMaxLogTimeGain(),
+		Retention:         s.options.GetRetention() + s.options.Cluster.ComputeRequestIDGrace() + s.options.Cluster.Timing.ComputeMaxLogTimeGain(),
 		HasExactRetention: s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion,
 	}
 	keySlot, err := s.findSlot(write.Keys)

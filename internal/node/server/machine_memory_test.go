@@ -61,7 +61,7 @@ func TestExactRetentionFollowsTheFeatureVersion(t *testing.T) {
 	}
 }
 
-func TestRetentionIsThatOfTheShardPlusTheGainOfLogTime(t *testing.T) {
+func TestRetentionIsThatOfTheShardPlusTheGraceAndTheGainOfLogTime(t *testing.T) {
 	h := startHarness(t, func(options *Options) { options.GetRetention = func() time.Duration { return 7 * time.Hour } })
 	h.connectClient().sendCommands("DEBIT b 1 id")
 	h.waitForProposals(1)
@@ -69,5 +69,5 @@ func TestRetentionIsThatOfTheShardPlusTheGainOfLogTime(t *testing.T) {
 	h.callOnLoop(func() { encoded = h.replica.proposals[0].command })
 	var command kv.Command
 	require.NoError(t, kv.DecodeCommand(encoded, &command))
-	require.Equal(t, 7*time.Hour+h.server.options.Cluster.Timing.ComputeMaxLogTimeGain(), command.Retention)
+	require.Equal(t, 7*time.Hour+time.Minute+h.server.options.Cluster.Timing.ComputeMaxLogTimeGain(), command.Retention)
 }

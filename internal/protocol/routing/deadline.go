@@ -37,7 +37,7 @@ func (c *Connection[P]) prepareDeadline(request *Request[P]) {
 	if request.Class != DeduplicatedWrite || c.deadline.nodeTime == 0 {
 		return
 	}
-	if deadline := (request.StartTime + c.pipeline.RetryTimeout + WriteTimeout).Truncate(deadlineGranularity); deadline != c.deadline.current {
+	if deadline := (request.StartTime + c.pipeline.getRetryTimeout(request.Class) + WriteTimeout).Truncate(deadlineGranularity); deadline != c.deadline.current {
 		c.sendDeadline(deadline)
 	}
 }

@@ -32,6 +32,34 @@ func TestLateAttemptOfADebitEndsWithItsConnection(t *testing.T) {
 	require.True(t, debit.isEnded)
 }
 
+func TestDeduplicatedRetryTimeoutEndsOnlyDebits(t *testing.T) {
+	const debitTimeout = 30 * time.Second
+	s := newFakeShard(t, time.Hour)
+	s.router.writes.DeduplicatedRetryTimeout = debitTimeout
+	s.leader.isDown = true
+	debit, write := s.submitRequest(DeduplicatedWrite), s.submitRequest(PlainWrite)
+	debitAfterWrite := s.submitRequest(DeduplicatedWrite)
+	s.advanceClock(debitTimeout + time.Second)
+	require.True(t, debit.isEnded)
+	require.False(t, write.isEnded)
+	s.leader.isDown = false
+	s.advanceClock(WriteTimeout)
+	require.True(t, debitAfterWrite.isEnded)
+	require.Equal(t, []int{0, 1, 0}, []int{debit.attemptCount, write.attemptCount, debitAfterWrite.attemptCount})
+}
+
+func TestNodeDeadlineFollowsDeduplicatedRetryTimeout(t *testing.T) {
+	const debitTimeout = 30 * time.Second
+	s := newFakeShard(t, time.Hour)
+	s.router.writes.DeduplicatedRetryTimeout = debitTimeout
+	s.submitRequest(PlainWrite)
+	s.advanceClock(time.Second)
+	socket := s.leader.sockets[0]
+	socket.connection.RecordIdentity(Identity{clockMilliseconds: convertToNodeTime(s.now).Milliseconds()})
+	s.submitRequest(DeduplicatedWrite)
+	require.Equal(t, s.now+debitTimeout+WriteTimeout, socket.connection.deadline.current)
+}
+
 // convertToNodeTime models a clock that has another origin and runs 1% slow.
 func convertToNodeTime(hostTime time.Duration) time.Duration {
 	return time.Hour + hostTime - hostTime/100

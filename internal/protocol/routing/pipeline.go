@@ -17,6 +17,8 @@ type PipelineOptions struct {
 	ConnectionCount, Window int
 	// RetryTimeout is the age from which a request is no longer sent or resent.
 	RetryTimeout time.Duration
+	// DeduplicatedRetryTimeout, if not 0, is a shorter RetryTimeout for the class DeduplicatedWrite.
+	DeduplicatedRetryTimeout time.Duration
 }
 
 // pipeline holds the reads, the scans or the writes of a shard, so that a read never waits for a commit.
@@ -165,8 +167,15 @@ func (p *pipeline[P]) isAbandoned(request *Request[P]) bool {
 	return p.hedges.isObsolete(request.hedgeID) || p.router.host.IsCancelled(&request.Payload)
 }
 
+func (p *pipeline[P]) getRetryTimeout(class Class) time.Duration {
+	if class == DeduplicatedWrite && p.DeduplicatedRetryTimeout != 0 {
+		return p.DeduplicatedRetryTimeout
+	}
+	return p.RetryTimeout
+}
+
 func (p *pipeline[P]) isExpired(request *Request[P], now time.Duration) bool {
-	return now-request.StartTime >= p.RetryTimeout
+	return now-request.StartTime >= p.getRetryTimeout(request.Class)
 }
 
 func (p *pipeline[P]) failRequest(request Request[P], cause error) {
@@ -205,11 +214,15 @@ func (p *pipeline[P]) beginBackOff() {
 }
 
 func (p *pipeline[P]) describeRetryTimeout() error {
+	timeout := p.RetryTimeout.String()
+	if shorter := p.getRetryTimeout(DeduplicatedWrite); shorter != p.RetryTimeout {
+		timeout += fmt.Sprintf(", or %v for DEBIT and CREDIT", shorter)
+	}
 	if p.router.lastFailure == nil {
-		return fmt.Errorf("%w (%v)", ErrRetryTimeout, p.RetryTimeout)
+		return fmt.Errorf("%w (%v)", ErrRetryTimeout, timeout)
 	}
 	// The last failure may be another request's, so it is text and not a wrapped cause.
-	return fmt.Errorf("%w (%v); last failure on the shard: %s", ErrRetryTimeout, p.RetryTimeout, p.router.lastFailure.Error())
+	return fmt.Errorf("%w (%v); last failure on the shard: %s", ErrRetryTimeout, timeout, p.router.lastFailure.Error())
 }
 
 // expireRequests removes queued requests that are abandoned or older than RetryTimeout.
