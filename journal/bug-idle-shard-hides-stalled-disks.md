@@ -11,5 +11,7 @@ An empty entry every 2 s was rejected: it causes snapshots of idle shards, and l
 
 **Tests.** `TestIdleShardReportsStalledDisks` on real processes, `TestIdleFollowerReportsItsStalledDiskToTheLeader`, and `node/disk_monitor_test.go`.
 
-**Cost.** One write of 4 KiB every 2 s on each idle node, and none while its log is written. No format changes. An older leader does not count such a follower as lagging.
+**Cost.** One write of 4 KiB every 2 s on each idle node, and none while its log is written.
+In three alternating runs of an idle `leasekv local` with 320 nodes on three CPUs, the median CPU use rose from 0.63 to 0.69 cores, and disk writes from 0.8 to 1.3 MiB/s. A full restart took 8.7 to 10.3 s before, and 8.2 to 9.7 s after.
+No format changes. An older leader does not count such a follower as lagging.
 A file system without `O_TMPFILE` gets a warning and no test.

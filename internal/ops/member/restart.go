@@ -12,11 +12,21 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
+var errStopLost = errors.New("the stop request has not arrived")
+
 // restartNode skips a node that another command removes meanwhile.
 func (o *Operator) restartNode(ctx context.Context, node topology.Node, mark adminapi.RestartMark, wasRestarted bool) (err error) {
 	description := "skip node %d on %s, which an unfinished run of this command has restarted"
 	if !wasRestarted {
-		description, err = "restart node %d on %s", o.replaceAndMarkProcess(ctx, node, mark)
+		description = "restart node %d on %s"
+		// Each stop request needs a quorum check of its own.
+		err = adminclient.RetryUntilSuccess(ctx, func() error {
+			err := o.replaceAndMarkProcess(ctx, node, mark)
+			if errors.Is(err, errStopLost) {
+				return err
+			}
+			return adminclient.MarkPermanent(err)
+		})
 	}
 	if err == nil {
 		err = o.waitUntilCaughtUp(ctx, node)
@@ -128,6 +138,9 @@ func (o *Operator) replaceProcess(ctx context.Context, health shardHealth, node 
 				return adminclient.MarkPermanent(ErrConcurrentChange)
 			}
 		} else if health.hasProcess(node, status) {
+			if stopErr != nil && !status.IsStopping {
+				return adminclient.MarkPermanent(fmt.Errorf("%w: %w", errStopLost, stopErr))
+			}
 			return errors.Join(fmt.Errorf("process %d still runs", status.ProcessID), stopErr)
 		}
 		return err
