@@ -19,6 +19,17 @@ const (
 	majorityComparisonTimeout = time.Second
 )
 
+// limitComparisonTimeout shortens timeout, so that Dial's remaining queries can end before the deadline of ctx.
+func limitComparisonTimeout(ctx context.Context, timeout time.Duration) time.Duration {
+	const maxQueryReserve = time.Second
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return timeout
+	}
+	remaining := time.Until(deadline)
+	return min(timeout, remaining-min(remaining/2, maxQueryReserve))
+}
+
 type nodeQuery[T any] func(context.Context, *respconn.Conn) (T, error)
 
 type queryResult[T any] struct {
@@ -104,7 +115,7 @@ func (c *Client) discoverCluster(ctx context.Context) (*routing.Table, error) {
 
 // classifySeeds returns those of options.Addresses that return a slot map within seedComparisonTimeout, and those that refuse it.
 func classifySeeds(ctx context.Context, options Options) (serving, cutOff []string) {
-	ctx, cancel := context.WithTimeout(ctx, seedComparisonTimeout)
+	ctx, cancel := context.WithTimeout(ctx, limitComparisonTimeout(ctx, seedComparisonTimeout))
 	defer cancel()
 	failures := make([]error, len(options.Addresses))
 	var queries sync.WaitGroup
@@ -153,9 +164,9 @@ func (c *Client) fetchInitialTable(ctx context.Context) (*routing.Table, error) 
 		if result.err != nil {
 			failures = append(failures, result.err)
 		} else if tables = append(tables, result.value); len(tables) == len(addresses)/2+1 {
-			comparisonEnd = time.After(majorityComparisonTimeout)
+			comparisonEnd = time.After(limitComparisonTimeout(ctx, majorityComparisonTimeout))
 		} else if len(tables) == 1 {
-			comparisonEnd = time.After(seedComparisonTimeout)
+			comparisonEnd = time.After(limitComparisonTimeout(ctx, seedComparisonTimeout))
 		}
 	}
 	if len(tables) == 0 {

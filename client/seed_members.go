@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -21,6 +22,13 @@ func fetchMemberList(ctx context.Context, node *respconn.Conn) (memberList, erro
 
 func (m memberList) containsAddress(address string) bool {
 	return strings.Contains(string(m), " "+strings.NewReplacer("[", "", "]", "").Replace(address)+"@")
+}
+
+// mayHaveMoved reports whether address is on a machine of the cluster, from which a change of members may have
+// moved its node. That proves nothing if each of responding is on the same host, as with two local clusters.
+func (m memberList) mayHaveMoved(address string, responding []string) bool {
+	host := parseHost(address)
+	return strings.Contains(string(m), " "+host+":") && slices.ContainsFunc(responding, func(seed string) bool { return parseHost(seed) != host })
 }
 
 // verifyMembers fails unless seed lists each of addresses as a member.
@@ -59,13 +67,19 @@ func (c *Client) checkSilentSeeds(ctx context.Context, table *routing.Table, sil
 		isComparable := func(seed string) bool {
 			return members.containsAddress(seed) && hasHostName(seed) == hasHostName(address)
 		}
-		return members.containsAddress(address) || !slices.ContainsFunc(seeds, isComparable)
+		return members.containsAddress(address) || members.mayHaveMoved(address, responding) || !slices.ContainsFunc(seeds, isComparable)
 	})
 	if 2*len(unknown) <= len(seeds) {
 		return nil
 	}
 	return fmt.Errorf("%w: %s do not answer and are not members of the cluster at %s: remove them if they are retired",
 		ErrWrongNode, strings.Join(unknown, ", "), strings.Join(responding, ", "))
+}
+
+// parseHost returns "" for an invalid address.
+func parseHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
 }
 
 func hasHostName(address string) bool {

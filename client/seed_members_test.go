@@ -5,6 +5,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,4 +52,46 @@ func TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses(t *testing.T)
 			client.Close()
 		})
 	}
+}
+
+func TestDialAcceptsSilentAddressesOnOtherMachinesOfTheCluster(t *testing.T) {
+	for hosts, isAccepted := range map[[2]string]bool{{"db2", "db3"}: true, {"db20", "db30"}: false} {
+		node := startMockCluster(t, 1, 1)[0][0]
+		members := "1 db1:7000@1 master\n2 " + hosts[0] + ":7004@1 slave\n3 " + hosts[1] + ":7005@1 slave\n"
+		node.setScript(scriptCommand("CLUSTER", string(resp.AppendBulk(nil, members))))
+		client, err := Dial(t.Context(), Options{
+			Addresses: []string{"db1:7000", "db2:7001", "db3:7002"},
+			DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+				if address != "db1:7000" {
+					return nil, syscall.ECONNREFUSED
+				}
+				return new(net.Dialer).DialContext(ctx, "tcp", node.address)
+			},
+		})
+		if !isAccepted {
+			require.ErrorIs(t, err, ErrWrongNode)
+			continue
+		}
+		require.NoError(t, err)
+		client.Close()
+	}
+}
+
+func TestDialStopsWaitingForSilentAddressesBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	nodes := startMockCluster(t, 1, 3)[0]
+	ctx, cancel := context.WithTimeout(t.Context(), seedComparisonTimeout)
+	defer cancel()
+	client, err := Dial(ctx, Options{
+		Addresses:    []string{nodes[0].address, nodes[1].address, nodes[2].address},
+		RetryTimeout: time.Minute,
+		DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+			if address != nodes[0].address {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	require.NoError(t, err)
+	client.Close()
 }

@@ -83,24 +83,27 @@ func newSeedComparison(seeds []string) *seedComparison {
 	return &seedComparison{seeds: seeds, getStartTime: sync.OnceValue(time.Now)}
 }
 
-// checkSlotMap accepts a cluster that most seeds belong to. If half do, or the seeds are aliases, it must be the only
-// one that answers within attemptTimeout.
+// checkSlotMap accepts a cluster that most seeds belong to. If half do, or the seeds are aliases or have moved off
+// its other machines, it must be the only one that answers within attemptTimeout.
 func (c *seedComparison) checkSlotMap(ctx context.Context, connections *connectionSet, address string, fetched *slotMap) error {
 	// Unlike the slot map, this includes the unreachable members.
 	members, err := connections.executeCommand(ctx, address, "CLUSTER", "NODES")
 	if err != nil {
 		return err
 	}
-	matchCount, isAnyListed, hasConflict := 0, false, false
+	matchCount, movedCount, isAnyListed, hasConflict := 0, 0, false, false
+	respondingHost, _, _ := net.SplitHostPort(address)
 	for _, seed := range c.seeds {
 		isListed := strings.Contains(fmt.Sprint(members), " "+strings.NewReplacer("[", "", "]", "").Replace(seed)+"@")
 		identity, hasAnswered := c.identities.Load(seed)
 		if identity == fetched.identity || isListed {
 			matchCount++
+		} else if host, _, _ := net.SplitHostPort(seed); host != respondingHost && strings.Contains(fmt.Sprint(members), " "+host+":") {
+			movedCount++
 		}
 		isAnyListed, hasConflict = isAnyListed || isListed, hasConflict || hasAnswered && !isListed && identity != fetched.identity
 	}
-	isUndecidable := 2*matchCount == len(c.seeds) || !isAnyListed
+	isUndecidable := 2*(matchCount+movedCount) >= len(c.seeds) || !isAnyListed
 	if 2*matchCount > len(c.seeds) || isUndecidable && !hasConflict && time.Since(c.getStartTime()) >= attemptTimeout {
 		return nil
 	}

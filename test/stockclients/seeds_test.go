@@ -1,6 +1,7 @@
 package stockclients
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -50,5 +51,18 @@ func TestStoreStartsWhileMostSeedsAreMembersThatAreDown(t *testing.T) {
 			})
 			openStore(nodes...)
 		}
+	})
+}
+
+func TestStoreStartsAfterMostSeedsHaveMovedOffTheirMachines(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		node := startMockShard(t, 1)[0]
+		node.setScript(func(command []string) string {
+			if slices.Equal(command, []string{"CLUSTER", "NODES"}) {
+				return encodeBulk("1 " + node.address + "@1 master\n2 127.0.0.2:1@1 slave\n3 127.0.0.3:1@1 slave\n")
+			}
+			return replyAsLeader
+		})
+		openStore(node, &mockNode{address: fmt.Sprint("127.0.0.2:", node.port)}, &mockNode{address: fmt.Sprint("127.0.0.3:", node.port)})
 	})
 }

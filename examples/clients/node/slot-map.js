@@ -16,6 +16,9 @@ const parseShard = ([firstSlot, lastSlot, ...nodes]) => ({
 /** @type {(shards: Shard[]) => string[]} */
 const listAddresses = (shards) => shards.flatMap((shard) => shard.addresses);
 
+/** @type {(address: string) => string} */
+const parseHost = (address) => address.replace(/[[\]]|:\d+$/g, "");
+
 /** Chooses the first slot map, because a reused address can lead to another cluster or a restored copy. */
 class SeedComparison {
   /** @type {Map<string, string>} the identity of each address that has answered */
@@ -24,18 +27,20 @@ class SeedComparison {
   #startTime;
 
   /**
-   * Accepts a cluster that most seeds belong to. If half do, or the seeds are aliases, it must be the only one
-   * that answers within ATTEMPT_TIMEOUT_MS.
+   * Accepts a cluster that most seeds belong to. If half do, or the seeds are aliases or have moved off its other
+   * machines, it must be the only one that answers within ATTEMPT_TIMEOUT_MS.
    * @param {string[]} seeds
+   * @param {string} address of the responding node
    * @param {string} identity
    * @param {string} members the reply to CLUSTER NODES, which unlike the slot map includes the unreachable members
    */
-  checkCluster(seeds, identity, members) {
+  checkCluster(seeds, address, identity, members) {
     const unlisted = seeds.filter((seed) => !members.includes(` ${seed.replace(/[[\]]/g, "")}@`));
     const unmatched = unlisted.filter((seed) => this.identities.get(seed) !== identity);
     if (2 * unmatched.length < seeds.length) return;
     this.#startTime ??= performance.now();
-    const isUndecidable = 2 * unmatched.length === seeds.length || unlisted.length === seeds.length;
+    const unknown = unmatched.map(parseHost).filter((host) => host === parseHost(address) || !members.includes(` ${host}:`));
+    const isUndecidable = 2 * unknown.length <= seeds.length || unlisted.length === seeds.length;
     const hasConflict = unmatched.some((seed) => this.identities.has(seed));
     if (isUndecidable && !hasConflict && performance.now() - this.#startTime >= ATTEMPT_TIMEOUT_MS) return;
     throw new Error(`the seeds ${unmatched} do not belong to the cluster ${identity}: remove retired ones`);
@@ -92,7 +97,7 @@ export class SlotMap {
     });
     const shards = entries.map(parseShard);
     if (this.#shards.length === 0) {
-      comparison.checkCluster(this.#seeds, identity, String(await this.#connections.executeCommand(address, ["CLUSTER", "NODES"])));
+      comparison.checkCluster(this.#seeds, address, identity, String(await this.#connections.executeCommand(address, ["CLUSTER", "NODES"])));
     } else if (identity !== this.#identity && !this.#isReplacedBy(shards)) {
       throw new Error(`${address} has the identity ${identity}, expected ${this.#identity}`);
     }

@@ -285,17 +285,19 @@ class SeedComparison:
         self.identities: dict[Address, list[str]] = {}  # of each address that has answered
         self._seeds, self._start_time = seeds, math.inf
 
-    def check_cluster(self, identity: list[str], members: str) -> None:
+    def check_cluster(self, responding_host: str, identity: list[str], members: str) -> None:
         """Accepts a cluster that most seeds belong to, by their identity or by members, the reply to CLUSTER NODES.
 
-        If half do, or the seeds are aliases, it must be the only one that answers within ATTEMPT_TIMEOUT_SECONDS.
+        If half do, or the seeds are aliases or have moved off its other machines, it must be the only one that
+        answers within ATTEMPT_TIMEOUT_SECONDS.
         """
         unlisted = [(host, port) for host, port in self._seeds if f" {host}:{port}@" not in members]
         unmatched = [seed for seed in unlisted if self.identities.get(seed) != identity]
         if 2 * len(unmatched) < len(self._seeds):
             return
         self._start_time = min(self._start_time, time.monotonic())
-        is_undecidable = 2 * len(unmatched) == len(self._seeds) or unlisted == self._seeds
+        unknown = [host for host, _ in unmatched if host == responding_host or f" {host}:" not in members]
+        is_undecidable = 2 * len(unknown) <= len(self._seeds) or unlisted == self._seeds
         has_conflict = any(seed in self.identities for seed in unmatched)
         if not is_undecidable or has_conflict or time.monotonic() - self._start_time < ATTEMPT_TIMEOUT_SECONDS:
             raise ClusterError(f"the seeds {unmatched} do not belong to the cluster {identity}: remove retired ones")
@@ -312,7 +314,7 @@ def fetch_slot_map(node: NodeClient, address: Address, call: Call, previous: Slo
         raise
     fetched = SlotMap(identity, [Shard(range(first, last + 1), [(host, port) for host, port, *_ in nodes]) for first, last, *nodes in entries])
     if not previous.shards:
-        comparison.check_cluster(identity, str(node.execute_command(call, "CLUSTER", "NODES")))
+        comparison.check_cluster(address[0], identity, str(node.execute_command(call, "CLUSTER", "NODES")))
     elif not fetched.can_replace(previous):
         raise ClusterError(f"a node has the identity {identity}, expected {previous.identity}")
     return fetched
