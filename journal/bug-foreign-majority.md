@@ -13,8 +13,8 @@ So those machines must also include the node's own, or be a quorum and more than
 **Without a current node.** The machine knew better than its directory, so each node keeps a *machine record*: the origin, init record and epoch in which it last had a leader. One copy is in `/dev/shm`, and a supervisor keeps another in `history/`.
 A directory that contradicts it is suspended. Sibling nodes add nothing to it, because each has its own record.
 
-A record can be wrong, if the machine once ran a foreign directory. So it is discarded when the node is emptied and initialized, or fenced by `recover`. A leader hint of the directory's origin overrides it too, because that leader needed a majority without such a record.
-A peer's mere agreement was rejected as an override: three machines on old volumes would confirm each other. A process of the old cluster that was never stopped still has such hints.
+A record can be wrong, if the machine once ran a foreign directory. So it is discarded when the node is emptied and initialized, or fenced by `recover`. [A current leader of the shard](bug-old-hints-override-machine-record.md) overrides it too, because that leader needs a majority without such a record.
+A peer's mere agreement was rejected as an override: three machines on old volumes would confirm each other.
 
 **What remains, and why.** In run 1, the earlier cluster stops, and a majority of one shard reboots. In run 2, a second cluster runs in between, and the reboot brings back every file that nodes and supervisors may write.
 Those nodes have the same files, memory and messages in both. P5 requires them to serve in run 1, so they serve in run 2. A node without a supervisor may write only its data directory, unless `LEASEKV_HISTORY_FILE` names another path.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -15,12 +16,14 @@ type historyGuard struct {
 	// own and hasLeader are as of the last processChanges. own is unknown while the node is empty.
 	own       shardHistory
 	hasLeader bool
-	// isInitConfirmed is true once a shard of this directory's cluster is known to have elected a leader. That took a
+	// isInitConfirmed is true once this shard is known to have a current leader of the directory's init. That takes a
 	// majority whose machines do not contradict it, which outweighs a record of another init on this machine.
 	isInitConfirmed bool
+	// firstAppendTime is when the first append of appendTerm arrived from such a leader.
+	appendTerm      raft.Term
+	firstAppendTime time.Time
 	// isRecorded is true once this process has written the machine record, one of whose files may have been missing.
-	isRecorded        bool
-	leaderHintVersion uint64
+	isRecorded bool
 }
 
 func newHistoryGuard(n *node) *historyGuard {
@@ -41,7 +44,6 @@ func (g *historyGuard) readReplicaState() (own shardHistory, hasLeader bool) {
 
 // processChanges runs in every iteration of the loop.
 func (g *historyGuard) processChanges() {
-	g.checkLeaderHints()
 	own, hasLeader := g.readReplicaState()
 	if own == g.own && hasLeader == g.hasLeader {
 		return
@@ -58,17 +60,20 @@ func (g *historyGuard) processChanges() {
 	g.witness.sendReports()
 }
 
-// checkLeaderHints confirms only an origin, because hints also pass between two inits without one.
-func (g *historyGuard) checkLeaderHints() {
-	table := g.node.network.gossip.GetTable()
-	if g.isInitConfirmed || !g.machine.history.isKnown || g.own.origin == g.machine.history.origin || table.GetVersion() == g.leaderHintVersion {
+// handleAppend confirms the directory's init once its leader has led for longer than it could without a majority.
+// Leader hints would not suffice, because a process of an earlier cluster that was never stopped still has them.
+func (g *historyGuard) handleAppend(message *raft.Message) {
+	leader := shardHistory{isKnown: true, origin: message.History.Origin, initRecordHash: message.History.InitRecordHash}
+	if g.isInitConfirmed || !g.machine.history.hasOtherInit(leader) || g.own.hasOtherInit(leader) {
 		return
 	}
-	g.leaderHintVersion = table.GetVersion()
-	for shard := range g.node.options.Cluster.ShardCount {
-		g.isInitConfirmed = g.isInitConfirmed || table.GetHint(shard).HasLeader()
+	if message.Term != g.appendTerm {
+		g.appendTerm, g.firstAppendTime = message.Term, time.Now()
 	}
-	g.updateSuspension()
+	if time.Since(g.firstAppendTime) > 2*g.node.options.Cluster.Timing.ElectionTimeout {
+		g.isInitConfirmed = true
+		g.updateSuspension()
+	}
 }
 
 // handleFence discards a record that contradicts the directory which a restore or recover has chosen.

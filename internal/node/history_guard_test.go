@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -148,6 +149,39 @@ func TestElectedLeaderOutweighsTheMachineRecordOfAMinority(t *testing.T) {
 	c.waitForLeader(members...)
 }
 
+// The other shard has a leader, and one member of this shard remembers one, or still leads.
+func TestRunningNodesOfAnEarlierInitDoNotOutweighTheMachineRecordsOfAMajority(t *testing.T) {
+	for name, histories := range map[string][2]raft.History{
+		"two origins":      {{Origin: 1}, {Origin: 2}},
+		"two init records": {{InitRecordHash: 1}, {InitRecordHash: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 2, topology.NewFastTiming(), false)
+			majority, records := c.topology.GetShardNodes(0)[:2], map[string][]byte{}
+			earlier := c.createHistory(histories[0])
+			c.createHistory(histories[1])
+			c.stopNodes(c.topology.Nodes...)
+			for _, member := range majority {
+				path, err := node.GetBootHistoryPath(c.topology.ID, member)
+				require.NoError(t, err)
+				records[path], err = os.ReadFile(path)
+				require.NoError(t, err)
+			}
+			c.restartNodes(earlier, true, c.topology.Nodes...)
+			c.waitForLeader(c.topology.Nodes...)
+
+			c.stopNodes(majority...)
+			for path, record := range records {
+				require.NoError(t, os.WriteFile(path, record, 0o600))
+			}
+			c.restartNodes(earlier, false, majority...)
+			time.Sleep(3 * c.topology.Timing.ElectionTimeout)
+			c.waitForSuspension("on this machine", majority...)
+		})
+	}
+}
+
 func TestWitnessesSuspendAMajorityOfAnotherInitWithoutAnOrigin(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, topology.NewFastTiming(), false)
@@ -175,4 +209,16 @@ func TestWitnessSuspendsARevertedShardWithoutAnOriginUntilRecover(t *testing.T) 
 	c.waitForSuspension("has had a leader in epoch 7", members...)
 	c.startEpoch(0, 8, history)
 	c.findServingNode(members, directory, "GET", "b")
+}
+
+func TestInventoryHoldsTheWitnessedEpochAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2, topology.NewFastTiming(), false)
+	directory, witnesses := c.createHistory(raft.History{InitRecordHash: 1}), c.topology.GetShardNodes(1)
+	c.stopNodes(c.topology.Nodes...)
+	c.restartNodes(directory, true, witnesses...)
+	c.waitForLeader(witnesses...)
+	inventory, err := c.admin.GetInventory(c.ctx, witnesses[0])
+	require.NoError(t, err)
+	require.Equal(t, raft.Epoch(1), inventory.LeaderEpochs[0], "a restore of shard 0 must exceed the witnessed epoch")
 }

@@ -147,7 +147,10 @@ func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
 	if self := n.node.self.ID; n.message.From != peer || n.message.To != self {
 		return fmt.Errorf("message from node %d to node %d arrived on the connection from %d to %d", n.message.From, n.message.To, peer, self)
 	}
-	n.hasHeardLeader = n.hasHeardLeader || n.message.Type == raft.MessageAppend
+	if n.message.Type == raft.MessageAppend {
+		n.hasHeardLeader = true
+		n.node.historyGuard.handleAppend(&n.message)
+	}
 	n.node.replica.ReceiveMessage(&n.message)
 	return nil
 }

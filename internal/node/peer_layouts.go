@@ -66,7 +66,7 @@ func (n *network) getInventory() (replica.Inventory, error) {
 	}
 	inventory.LeaderEpochs = map[int]raft.Epoch{}
 	for shard := range n.node.options.Cluster.ShardCount {
-		epoch := n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch()
+		epoch := max(n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch(), n.node.historyGuard.witness.stored[shard].epoch)
 		if shard == n.node.self.Shard {
 			epoch = max(epoch, n.node.historyGuard.getLeaderEpoch())
 		}

@@ -112,7 +112,6 @@ func (w *shardWitness) receiveReport(id raft.NodeID, payload []byte) error {
 	}
 	if report.receiver.isKnown && !report.receiver.contradicts(guard.own) {
 		n.replica.ConfirmOrigin()
-		guard.isInitConfirmed = guard.isInitConfirmed || report.sender.isKnown && report.receiver.initRecordHash != 0
 	}
 	guard.updateSuspension()
 	return nil
