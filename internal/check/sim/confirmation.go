@@ -12,7 +12,7 @@ const CheckConfirmation Check = "confirmation"
 
 // confirmationChecker records which nodes know of each commit.
 type confirmationChecker struct {
-	// commitAcks holds, by node ID, the highest index that was both synced and known to be committed.
+	// commitAcks holds, by node ID, the highest index that was both synced and known to be committed, or acknowledged from memory.
 	commitAcks [maxNodeCount + 1]raft.Index
 	// members is from the last applied membership entry.
 	members raft.Membership
@@ -28,7 +28,7 @@ type unaffectedKeys struct {
 
 // checkCommitReport observes a message that n sends.
 func (c *cluster) checkCommitReport(n *node, message *raft.Message) {
-	if max(message.CommitAck, message.LeaderAck.Index, message.Confirmed) > c.confirmation.commitAcks[n.id] {
+	if max(message.CommitAck, message.VolatileAck.Index, message.LeaderAck.Index, message.Confirmed) > c.confirmation.commitAcks[n.id] {
 		c.recordCommitAck(n)
 	}
 	if message.Type == raft.MessageQueryResponse && message.Committed.Term > message.Term {
@@ -38,7 +38,7 @@ func (c *cluster) checkCommitReport(n *node, message *raft.Message) {
 
 func (c *cluster) recordCommitAck(n *node) {
 	if commitAck := &c.confirmation.commitAcks[n.id]; !n.isForeign {
-		*commitAck = max(*commitAck, min(n.process.replica.GetStatus().CommitIndex, n.process.replica.GetSyncedIndex()))
+		*commitAck = max(*commitAck, n.process.replica.GetVolatileAck(), min(n.process.replica.GetStatus().CommitIndex, n.process.replica.GetSyncedIndex()))
 	}
 }
 
