@@ -7,7 +7,7 @@
 **Fix.** A leader that loses its quorum resets the connections with a backlog. The simulator's narrow links have a bounded queue instead, because it has no sockets.
 
 That left two cases. A backlog in a proxy does not show in the kernel, so the leader also resets a connection whose release is unacknowledged for 1.5 s.
-And the kernel ended each blocked connection after about 4 s, whereupon the new one confirmed a round, so the leader kept its quorum. It now releases once a commit has waited for 0.7 E, and at least 7 s,
+And the kernel ended each blocked connection after about 4 s, whereupon the new one confirmed a round, so the leader kept its quorum. It now releases once a commit has waited for 0.7 E, and at least 3.9 s,
 if its round trip is mostly long and a follower reports a low latency.
 
 **Tests.** `TestDiscardBacklogResetsOnlyConnectionWithBacklog`, `TestReleaseIsPendingUntilItsAcknowledgement` and `TestLeaderReleasesAlthoughEachReconnectionConfirmsARound`.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -29,6 +31,27 @@ func TestLeaderReleasesAlthoughEachReconnectionConfirmsARound(t *testing.T) {
 			c.transmitMessage(&c.links[leader.id][peer], c.nodes[peer-1], raft.AppendMessage(nil, &truncated, raft.NewestProtocolVersion))
 			c.scheduleTask(remaining, func() { leader.postTask(func() { leader.process.replica.ReportConnected(peer) }) })
 			return true
+		}
+		c.requireSuccessor(t, leader, c.scaleTimeout(2))
+	})
+}
+
+func TestLeaderReleasesIfItsOnlyLinkIsTooNarrowForALease(t *testing.T) {
+	forEachFastShard(t, func(c *cluster, leader *node) {
+		c.settings.RequestTimeout = c.scaleTimeout(1)
+		leader.endProcess(exitKill, 0)
+		c.setRanking(leader.id)
+		c.runFor(3 * c.settings.RebalanceDelay)
+		require.True(t, leader.isLeader(), "seed %d", c.seed)
+		followers := c.listOtherNodes(leader)
+		for _, n := range followers[len(followers)/2:] {
+			c.cutPair(leader, n)
+		}
+		// The full queue delays the responses beyond the lease, and drops the answers to checks.
+		for _, n := range followers {
+			route := &c.links[n.id][leader.id]
+			route.delay, route.delayedUntil, route.filteredUntil = 4*time.Second, never, never
+			route.isDropped = func(message *raft.Message) bool { return message.Type == raft.MessagePingResponse }
 		}
 		c.requireSuccessor(t, leader, c.scaleTimeout(2))
 	})

@@ -40,7 +40,7 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 	// From this round trip on, every commit is late and a check may never complete.
 	maxRoundTrip := max(p.options.Timing.ElectionTimeout/2, slowDuration)
 	isRoundTripExcessive := p.leader.RoundTrip >= maxRoundTrip
-	if p.now.Raw.Sub(timer.startTime) < timeout && !isRoundTripExcessive {
+	if p.now.Raw.Sub(timer.startTime) < timeout && !isRoundTripExcessive && !p.exceedsCongestionTimeout(p.leaseTime) {
 		return false
 	}
 	p.core.RequestElectability()
@@ -89,15 +89,21 @@ func (p *Policy) findSuccessorWithoutDeliveries(duration time.Duration) raft.Nod
 	})
 }
 
-// findSuccessorOfCongestedLeader returns raft.None unless a commit has waited for longer than any silence that a leader
-// survives, and the round trip is mostly long. On links that have become narrow, each reconnection confirms one
+// exceedsCongestionTimeout reports whether more time has passed than a leader survives in silence, or needs to find itself slow.
+func (p *Policy) exceedsCongestionTimeout(since clock.Instant) bool {
+	return p.now.Raw.Sub(since) >= max(p.options.Timing.ComputeQuorumTimeout(), latencyWindow+minReportSpan)
+}
+
+// findSuccessorOfCongestedLeader returns raft.None unless a commit or the lease has been missing for the congestion
+// timeout, and the round trip is mostly long. On links that have become narrow, each reconnection confirms one
 // round before the backlog blocks them again, which is too brief for a check or a series of reports.
 func (p *Policy) findSuccessorOfCongestedLeader() raft.NodeID {
-	if p.isTransferring() || p.now.Raw.Sub(p.commitTimer.startTime) < max(p.options.Timing.ComputeQuorumTimeout(), 2*latencyWindow) {
+	if p.isTransferring() || !p.exceedsCongestionTimeout(min(p.commitTimer.startTime, p.leaseTime)) {
 		return raft.None
 	}
+	minLimit := min(longRoundTrip, p.options.Timing.ComputeEffectiveLease())
 	return p.findBestTarget(func(voter raft.VoterView) bool {
-		limit := max(longRoundTrip, slowFactor*max(voter.Latency, p.loadGuard.latency))
+		limit := max(minLimit, slowFactor*max(voter.Latency, p.loadGuard.latency))
 		return isReportedFast(voter) && voter.Match >= p.leader.CommitIndex && p.latencies.ownRoundTrips.measureTimeAbove(limit) >= slowDuration
 	})
 }

@@ -56,6 +56,8 @@ type Policy struct {
 	// term is the last term that this node led, and leaderTime the last time at which it did.
 	term       raft.Term
 	leaderTime clock.Instant
+	// leaseTime is when this node last held a lease, or began its term.
+	leaseTime clock.Instant
 	// predecessor is the last other node that this one has followed.
 	predecessor raft.NodeID
 	// urgency is that of the transfer in progress.
@@ -116,9 +118,12 @@ func (p *Policy) observeLeader(now clock.Reading) (isLeader bool) {
 	p.now, p.leaderTime, p.leader = now, now.Raw, p.core.GetLeaderView(now)
 	if term := p.core.GetTerm(); term != p.term {
 		p.term, p.snapshotJobDuration, p.latencies = term, 0, newLatencyMonitor(now.Raw)
-		p.commitTimer = commitTimer{}
+		p.commitTimer, p.leaseTime = commitTimer{}, now.Raw
 		p.inheritLatency()
 		p.balancer.restartChecks()
+	}
+	if p.core.GetLeaseRemaining(now) > 0 {
+		p.leaseTime = now.Raw
 	}
 	return true
 }

@@ -215,9 +215,9 @@ func (c *Core) advanceElection() clock.Instant {
 	}
 	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
 	// Votes never expire, but a winner that no longer reaches a majority would hold the promises
-	// of the remaining voters until it steps down, and delay the next election by that time.
+	// of the remaining voters until it steps down, and delay the next election by that time. So would one that has turned slow.
 	isConnected := c.hasQuorum(c.contact.responders, since)
-	if state.isCandidate && isVoteDurable && isConnected && c.canSyncVote() && c.hasQuorum(state.votes, beginning) {
+	if state.isCandidate && isVoteDurable && isConnected && c.canSyncVote() && c.hasQuorum(state.votes, beginning) && !c.isBlockedByFasterPeer() {
 		peerLogs := state.peerLogs
 		c.becomeLeader()
 		c.rewindFollowers(peerLogs)

@@ -88,6 +88,8 @@ func (c *Core) recordSupport(answer *Message) {
 	c.election.supporters.addNode(answer.From, c.now.Raw)
 	if c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw)) <= c.scaleTimeout(supportTimeoutDivisor) {
 		c.contact.promptSupporters.addNode(answer.From, c.now.Raw)
+	} else {
+		c.contact.promptSupporters.removeNode(answer.From)
 	}
 }
 
@@ -126,6 +128,12 @@ func (c *Core) recordContender(requester contender) {
 func (c *Core) isBlockedByPeer(requester contender) bool {
 	first := c.election.firstContender
 	return first.isBlocking(requester) && !c.clockStop.isActive && c.now.Raw.Sub(first.requestTime) < c.scaleTimeout(contenderTimeoutDivisor)
+}
+
+// isBlockedByFasterPeer reports whether this node's round trips are slow or fail, while an electable peer with fast ones is asking.
+func (c *Core) isBlockedByFasterPeer() bool {
+	own := c.describeOwnContender()
+	return (own.isSlow() || !own.isElectable()) && !c.election.firstContender.isSlow() && c.isBlockedByPeer(own)
 }
 
 // isVoteReserved reports whether a peer that precedes the sender of request may be about to campaign for

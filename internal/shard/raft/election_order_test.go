@@ -93,3 +93,26 @@ func TestVoterWithStoppedClockIsBlockedByNoContender(t *testing.T) {
 	require.True(t, core.canSupportContenders())
 	require.True(t, core.isFirstContender(contender{id: 3, precedence: unelectablePrecedence + 1}))
 }
+
+func TestCandidateThatHasTurnedSlowYieldsToAFasterPeer(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]bool{time.Second: true, 3 * time.Second: false} {
+		core, now := newLeaderlessCore()
+		now.Raw = now.Raw.Add(time.Minute)
+		core.AdvanceTimers(now)
+		core.becomeCandidate()
+		core.TakeWrite(now)
+		core.CompleteWrite()
+		term := core.GetTerm()
+		for _, member := range core.log.getMembership()[1:] {
+			for _, age := range []time.Duration{0, roundTrip} {
+				answer := Message{Type: MessageProbeResponse, From: member.ID, To: 1, Term: term, Nonce: core.nonce}
+				answer.setProbeTime(now.Raw.Add(-age))
+				core.HandleMessage(now, &answer)
+			}
+			core.HandleMessage(now, &Message{Type: MessageVoteResponse, From: member.ID, To: 1, Term: term, RequestTerm: term})
+		}
+		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: term, Precedence: successorPrecedence - 5})
+		core.AdvanceTimers(now)
+		require.Equal(t, expected, core.IsLeader(), "round trip %v", roundTrip)
+	}
+}

@@ -54,8 +54,11 @@ func (c *Core) learnRelease(release Release) {
 	}
 	if release.Successor == c.config.ID {
 		c.election.isSuccessor, c.election.waitUntil = true, 0
-	} else {
-		c.postponeCampaign()
+		return
+	}
+	// If the successor cannot win, every other node campaigns before the one that wanted to leave.
+	if c.postponeCampaign(); release.Leader == c.config.ID {
+		c.election.waitUntil = c.election.waitUntil.Add(c.scaleTimeout(backoffDivisor))
 	}
 }
 

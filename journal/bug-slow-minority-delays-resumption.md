@@ -1,0 +1,14 @@
+# A slow minority delayed the resumption of a healthy majority
+
+**Found by** the simulator: seed 100066179 at 199cdc2, and a modified build that ran only `checkHealthyMajority`.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A candidate's own requests saturated its narrow links, and it then won | A candidate that has turned slow or lost its support does not take over while a fast peer is asking | `TestCandidateThatHasTurnedSlowYieldsToAFasterPeer` |
+| A leader's rounds were too late for a lease, and its links lost the answers to its checks | The [rule for congested links](bug-release-behind-queued-appends.md) also applies to a missing lease | `TestLeaderReleasesIfItsOnlyLinkIsTooNarrowForALease` |
+| A release overtook the last entries on a link that was fast in one direction, and the slow leader won again every 6 s | After a transfer, the former leader campaigns after all others | `TestFormerLeaderDoesNotWinIfItsSuccessorFails` |
+
+**Cost.** A failed transfer takes E/10 longer if only the former leader can win.
+
+**Open.** Two of 209,654 runs of that build missed the check's limit for other reasons. A node with a round trip of 0.197 E, just below the E/5 that counts as slow, won, and had a lease but no write within 2 E.
+A leader with stopped clocks and 4.5 s of lag was still in its term after 38 s.
