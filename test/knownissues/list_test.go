@@ -15,7 +15,6 @@ var knownIssues = []knownIssue{
 
 	{script: "power_loss_keeps_only_timestamp", variant: "default"},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
-	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
