@@ -91,26 +91,28 @@ func TestRecoverAShardThatWaitsForALostCommit(t *testing.T) {
 	waitUntilHealthy(t, cluster.Admin)
 }
 
-func TestRemovedNodeLearnsOfCommitsThatItLacks(t *testing.T) {
+func TestRemovedNodeCannotVoteAfterARestartWithoutPeers(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 4})
 	removed, oldClusterFile := cluster.Topology.Nodes[3], writeClusterFile(t, cluster.Topology)
 	waitUntilHealthy(t, cluster.Admin)
 	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{removed}))
 	testcluster.RequireSuccess(t, "member", "remove", "--data-dir", string(cluster.Directory), "--node", fmt.Sprint(removed.ID))
 
-	process := testcluster.StartCommand(t, "node", oldClusterFile, "--id", fmt.Sprint(removed.ID), "--data-dir", cluster.Directory.GetNodeDirectory(removed.ID))
+	arguments := []string{"node", oldClusterFile, "--id", fmt.Sprint(removed.ID), "--data-dir", cluster.Directory.GetNodeDirectory(removed.ID)}
+	process := testcluster.StartCommand(t, arguments...)
 	testcluster.WaitForOutput(t, process, "has been removed")
-	var commitIndex raft.Index
 	testcluster.WaitUntil(t, func() error {
-		status := getStatus(t, cluster.Admin, removed).Replica
-		// Until its restart check ends, the node copies entries, and so may hold the latest write.
-		if status.LastIndex >= commitIndex {
-			writeKey(t, cluster.Admin, 0, "value")
-			commitIndex = getStatus(t, cluster.Admin, cluster.WaitForLeader(0)).Replica.CommitIndex
-		}
-		if status.KnownCommitIndex < commitIndex {
-			return fmt.Errorf("expected a known commit index of at least %d, actual %d", commitIndex, status.KnownCommitIndex)
+		// The cause appears once the state is durable.
+		if status := getStatus(t, cluster.Admin, removed).Replica; status.RecoveryCause == "" {
+			return fmt.Errorf("expected a recovery cause, actual status %+v", status)
 		}
 		return nil
 	})
+
+	require.NoError(t, process.Stop())
+	require.NoError(t, cluster.Process.Stop())
+	testcluster.StartCommand(t, arguments...)
+	statuses, err := cluster.Admin.WaitForNodes(testcluster.NewContext(t), []topology.Node{removed})
+	require.NoError(t, err)
+	require.True(t, statuses[0].Replica.IsRecovering, "a node that is not recovering may vote")
 }
