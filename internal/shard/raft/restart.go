@@ -158,6 +158,8 @@ func (c *Core) handleProbeResponse(message *Message) {
 	}
 	if c.restart != nil {
 		c.recordRestartAnswer(message)
+	} else if c.isRemoved {
+		c.recordCommit(message.Committed)
 	}
 	c.copyEntries(message)
 	c.recordSupport(message)
