@@ -10,6 +10,6 @@ One shard that had lost its records likewise made the other shard serve its old 
 **Fix.** Only appends from the leader of the node's own shard override it, and only once they have arrived in one term for two election timeouts. A leader without a majority releases sooner, even if it was frozen with its clocks.
 The same rule replaces the override by witnesses in a cluster without an origin.
 
-**Tests.** `TestRunningNodesOfAnEarlierInitDoNotOutweighTheMachineRecordsOfAMajority`. On real processes, both cases are refused. No frozen leader was run.
+**Tests.** `TestRunningNodesOfAnEarlierInitDoNotOutweighTheMachineRecordsOfAMajority`. On real processes, both cases are refused. No leader with frozen clocks was run.
 
 **Cost.** A minority with a wrong record rejoins two election timeouts later. A majority with wrong records needs `recover --force`, even if the other shards serve.

@@ -41,3 +41,14 @@ func TestEpochExceedsThatOfTheRevision(t *testing.T) {
 	require.Equal(t, raft.Epoch(10), computeMinEpoch(map[int]raft.Epoch{0: 5}, newLayout(9*revisionSpan+2, 1)))
 	require.Equal(t, raft.Epoch(6), computeMinEpoch(map[int]raft.Epoch{0: 5}, newLayout(2, 1)))
 }
+
+func TestRestoreChoosesTheFencedOrigin(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 1, ReplicaCount: 1, Profile: "fast"})
+	require.NoError(t, err)
+	cluster.Nodes[0].AdminPort = server.Listener.Addr().(*net.TCPAddr).Port
+	targets := []restoreTarget{{members: []Member{newFencedMember(7, 5)}}}
+	require.NoError(t, (&Backup{Manifest: &Manifest{}}).chooseHistories(t.Context(), adminclient.NewClient(cluster), []int{0}, targets))
+	require.Equal(t, raft.HistoryID(7), targets[0].history.Origin)
+}
