@@ -41,6 +41,8 @@ WRITE_DEADLINE_SECONDS = 25
 WRITER_LIFETIME_SECONDS = 20
 # For the reads, or the writes, of each node. An attempt on a silent node holds its thread until its call has ended.
 MAX_THREAD_COUNT = 64
+# For the whole store. Each thread can keep a socket open, and Python does not raise the usual limit of 1,024 descriptors.
+MAX_IDLE_THREAD_COUNT = 512
 SLOT_MAP_INTERVAL_SECONDS = 1.0
 SLOT_MAP_TIMEOUT_SECONDS = 10.0
 
@@ -169,11 +171,20 @@ class DaemonExecutor:
 
     def __init__(self) -> None:
         self._tasks: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
-        self._idle_threads, self._unstarted_threads = threading.Semaphore(0), threading.Semaphore(MAX_THREAD_COUNT)
+        self._lock, self._thread_count, self._unfinished_task_count = threading.Lock(), 0, 0
+
+    def count_idle_threads(self) -> int:
+        return max(self._thread_count - self._unfinished_task_count, 0)
+
+    def needs_new_thread(self) -> bool:
+        return self.count_idle_threads() == 0 and self._thread_count < MAX_THREAD_COUNT
 
     def submit_task(self, run_task: Callable[[], Any]) -> Future[Any]:
-        if not self._idle_threads.acquire(blocking=False) and self._unstarted_threads.acquire(blocking=False):
-            threading.Thread(target=self._run_tasks, daemon=True).start()
+        with self._lock:
+            if self.needs_new_thread():
+                threading.Thread(target=self._run_tasks, daemon=True).start()
+                self._thread_count += 1
+            self._unfinished_task_count += 1
         future: Future[Any] = Future()
         self._tasks.put((future, run_task))
         return future
@@ -189,7 +200,8 @@ class DaemonExecutor:
                     future.set_result(run_task())
                 except Exception as error:
                     future.set_exception(error)
-            self._idle_threads.release()
+            with self._lock:
+                self._unfinished_task_count -= 1
         self.stop_threads()
 
 
@@ -326,7 +338,7 @@ class LimitStore:
     def __init__(self, addresses: list[Address]) -> None:
         """Takes the addresses of nodes on several machines."""
         self._seeds, self._slot_map = [(host, port) for host, port in addresses], SlotMap([], [])
-        self._nodes: dict[tuple[Address, bool], NodeClient] = {}
+        self._nodes: dict[tuple[Address, bool], NodeClient] = {}  # the least recently used first
         self._lock, self._closed = threading.Lock(), threading.Event()
         try:
             self._refresh_slot_map()
@@ -367,11 +379,24 @@ class LimitStore:
         with self._lock:
             if self._closed.is_set():
                 raise RuntimeError("the store is closed")
-            if (node := self._nodes.get((address, is_reader))) is None or node.has_timed_out:
+            if (node := self._nodes.pop((address, is_reader), None)) is None or node.has_timed_out:
                 if node is not None:
                     node.retire_connections()
-                node = self._nodes[address, is_reader] = NodeClient(address, is_reader, self._closed)
+                node = NodeClient(address, is_reader, self._closed)
+            self._nodes[address, is_reader] = node
+            if node.executor.needs_new_thread():
+                self._evict_idle_nodes()
             return node.executor.submit_task(lambda: run_attempt(node))
+
+    def _evict_idle_nodes(self) -> None:
+        """Retires the least recently used clients until at most MAX_IDLE_THREAD_COUNT threads are idle. The caller holds _lock."""
+        excess_count = sum(node.executor.count_idle_threads() for node in self._nodes.values()) - MAX_IDLE_THREAD_COUNT
+        for key, node in list(self._nodes.items()):
+            if excess_count <= 0:
+                break
+            if idle_count := node.executor.count_idle_threads():
+                self._nodes.pop(key).retire_connections()
+                excess_count -= idle_count
 
     def _refresh_slot_map(self) -> None:
         """Asks the nodes of the last map before the seeds, whose machines may have been replaced."""
@@ -393,6 +418,8 @@ class LimitStore:
 
     def _refresh_periodically(self) -> None:
         while not self._closed.wait(SLOT_MAP_INTERVAL_SECONDS):
+            with self._lock:
+                self._evict_idle_nodes()
             try:
                 self._refresh_slot_map()
             except Exception as error:
