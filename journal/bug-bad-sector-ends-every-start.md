@@ -5,8 +5,8 @@
 **Cause.** `EIO` from a read counted as a failed operation, not as damage, so the node never recovered (P6).
 
 **Fix.** After such an error each block is read again. One that still fails counts as damaged, so the node keeps the data before it, sets the file aside and recovers.
-If all blocks of a larger read fail, the node still exits: a detached volume that returns should not cost a majority its votes.
+If another block of the file fails too, the node still exits (bug-read-outage-sets-data-aside.md): a detached volume that returns should not cost a majority its votes.
 
 **Tests.** `TestUnreadableBlockStartsRecoveryWithTheEarlierEntries`, `TestTransientReadErrorCausesNoRecovery` and `TestFailureOfAllReadsDuringTheLoadCausesNoRecovery`.
 
-**Cost.** A read that fails twice on a disk that then accepts writes causes a recovery, even if a third attempt would have succeeded.
+**Cost.** A block that fails three times on an otherwise working disk causes a recovery, even if a fourth attempt would have succeeded.

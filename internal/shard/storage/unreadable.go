@@ -16,24 +16,34 @@ func isMediaError(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
 }
 
-// readBlocks is file.ReadAt. After a media error it reads each block again, and turns those that still fail into
-// damage. If all of several blocks fail, the device may only be detached, so the error is returned.
+// readBlocks is file.ReadAt. After a media error it reads each block again.
 func readBlocks(file vfs.File, buffer []byte, offset int64) (int, error) {
-	size, firstErr := file.ReadAt(buffer, offset)
-	if !isMediaError(firstErr) {
-		return size, firstErr
+	if size, err := file.ReadAt(buffer, offset); !isMediaError(err) {
+		return size, err
 	}
-	failedSize := 0
 	for start := 0; start < len(buffer); start += vfs.BlockSize {
-		block := buffer[start:][:vfs.BlockSize]
-		if size, err := file.ReadAt(block, offset+int64(start)); isMediaError(err) {
-			failedSize += copy(block, bytes.Repeat([]byte{unreadableByte}, vfs.BlockSize))
-		} else if err != nil || size < vfs.BlockSize {
+		if size, err := rereadBlock(file, buffer[start:][:vfs.BlockSize], offset+int64(start)); err != nil || size < vfs.BlockSize {
 			return start + size, err
 		}
 	}
-	if failedSize == len(buffer) && failedSize > vfs.BlockSize {
-		return 0, firstErr
-	}
 	return len(buffer), nil
+}
+
+// rereadBlock turns a block into damage only if it fails both before and after a successful read of another block.
+// If that one fails too, the device may only be detached, so the error is returned.
+func rereadBlock(file vfs.File, block []byte, offset int64) (int, error) {
+	if size, err := file.ReadAt(block, offset); !isMediaError(err) {
+		return size, err
+	}
+	var otherOffset int64
+	if offset == 0 {
+		otherOffset = vfs.BlockSize
+	}
+	if _, err := file.ReadAt(block, otherOffset); err != nil {
+		return 0, err
+	}
+	if size, err := file.ReadAt(block, offset); !isMediaError(err) {
+		return size, err
+	}
+	return copy(block, bytes.Repeat([]byte{unreadableByte}, vfs.BlockSize)), nil
 }

@@ -66,3 +66,28 @@ func TestFailureOfAllReadsDuringTheLoadCausesNoRecovery(t *testing.T) {
 	node.memory.Kill()
 	require.NoError(t, node.restartIntact())
 }
+
+func TestReadOutageOfAnyLengthCausesNoRecovery(t *testing.T) {
+	for count := 1; count <= 20; count++ {
+		for _, beginsAfterOpen := range []bool{false, true} {
+			fault := &readFault{end: math.MaxInt64}
+			node := newNodeWithReadFault(t, fault)
+			if !beginsAfterOpen {
+				fault.count = count
+			}
+			store, err := Open(node.options)
+			if beginsAfterOpen {
+				fault.count = count
+			}
+			if err == nil {
+				_, err = store.LoadContents(nil)
+			}
+			if err != nil {
+				require.ErrorIs(t, err, syscall.EIO)
+			}
+			fault.count = 0
+			node.memory.Kill()
+			require.NoError(t, node.restartIntact(), "%d failed reads", count)
+		}
+	}
+}
