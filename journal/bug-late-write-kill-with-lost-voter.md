@@ -13,9 +13,9 @@ and one that survives records the time of the thaw. A stalled device needs nothi
 
 **Cost.** One system call for each batch, away from the event loop.
 
-**What remains, and why.** Compare two runs in which the last batch on the disk has the time t0. In the first, the next write starts at t1, and a power loss keeps its timestamp but none of its sectors.
+**What remains, and why.** The label announces a write on ext4 and XFS (bug-kill-keeps-only-timestamp.md). On a file system without extended attributes, or without ordered metadata, compare two runs in which the last batch on the disk has the time t0. In the first, the next write starts at t1, and a power loss keeps its timestamp but none of its sectors.
 In the second, that write is acknowledged, a program overwrites the segment with its copy from t0 at t1, and a power loss undoes the label. Contents and attributes are equal, so the node acts alike.
 If the other holder of the write is unreachable or restored too, serving would be a stale read in the second run. So the shard waits in both. A freeze or a pause that begins between reading the clock and the write,
-and is followed by a power loss before the next manifest, leaves the same state. Only a durable record before each write would separate them, at twice the syncs.
+and is followed by a power loss before the next manifest, leaves the same state. A synced record before a write would separate the runs on every file system. It was not built.
 
 `power_loss_keeps_only_timestamp` in test/knownissues shows that state. Start the missing voter, or run `leasekv recover --force --remove-unreachable`.

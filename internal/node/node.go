@@ -157,7 +157,7 @@ func (n *node) openStorage() (err error) {
 	})
 	if err == nil {
 		n.meter.countPreviousDivergence(n.store.GetRecoveryCause())
-		n.executor.BeforeWrite = n.store.RenewWriteTime
+		n.executor.BeforeWrite = n.store.AnnounceWrite
 		n.closeFunctions = append(n.closeFunctions, n.store.Close, n.sealStorage)
 	}
 	// The executor closes before the store, because it waits for the write in flight.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
@@ -158,6 +160,21 @@ func TestEveryNodeRedirectsToTheLeaderOfAnotherShard(t *testing.T) {
 }
 
 // The election timeout exceeds the test's timeout, so only a handover can produce a new leader.
+func TestWriteAfterAnIdlePeriodIsAnnouncedInTheLabel(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, raft.NewDefaultTiming(), false)
+	start := time.Now()
+	time.Sleep(250 * time.Millisecond)
+	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
+	// The followers can commit the write before the leader starts its own.
+	c.waitUntil("the label has the time of the write", func() bool {
+		const timeOffset, labelSize = 24, 32
+		label := make([]byte, labelSize)
+		_, err := unix.Getxattr(c.getOptions(leader).DataDirectory, "user.leasekv", label)
+		return err == nil && int64(binary.LittleEndian.Uint64(label[timeOffset:])) > start.UnixNano()
+	})
+}
+
 func TestStoppedLeaderHandsOverAndRejoins(t *testing.T) {
 	t.Parallel()
 	timing := raft.NewDefaultTiming()

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"sync"
 )
 
 // The label of the directory holds the DirectoryID and the number of a synced batch. It outlasts a reboot, and a
@@ -12,22 +14,50 @@ import (
 // maxLabelWriteCount bounds the writes of the label between two calls of VerifyFiles.
 const maxLabelWriteCount = 8
 
-// labelWriter belongs to the event loop, except that the running job owns hasWarned.
+// labelWriter belongs to the event loop.
 type labelWriter struct {
-	batchNumber       uint64
-	writeCount        int
-	isBusy, hasWarned bool
+	batchNumber uint64
+	writeCount  int
+	isBusy      bool
 }
 
-// readLabelledBatch returns 0 unless the directory has a label of id.
-func (s *Store) readLabelledBatch(id DirectoryID) uint64 {
-	const numberSize = 8
-	// updateLabel reports a file system without labels.
+// labelContents holds the fields after the DirectoryID. announcedTime is that of AnnounceWrite.
+type labelContents struct {
+	batchNumber   uint64
+	announcedTime int64
+}
+
+// storedLabel is the last label. Its batch number starts at 0, because a repair can reuse numbers under a new DirectoryID.
+// Its mutex is held during I/O, so the event loop never takes it.
+type storedLabel struct {
+	mutex sync.Mutex
+	labelContents
+	hasWarned bool
+}
+
+// readLabel returns the zero value unless the directory has a label of id.
+func (s *Store) readLabel(id DirectoryID) labelContents {
+	const fieldSize = 8
+	// writeLabel reports a file system without labels.
 	label, _ := s.directory.GetLabel()
-	if number, found := bytes.CutPrefix(label, id[:]); found && len(number) == numberSize {
-		return binary.LittleEndian.Uint64(number)
+	if fields, found := bytes.CutPrefix(label, id[:]); found && len(fields) == 2*fieldSize {
+		return labelContents{binary.LittleEndian.Uint64(fields), int64(binary.LittleEndian.Uint64(fields[fieldSize:]))}
 	}
-	return 0
+	return labelContents{}
+}
+
+// writeLabel blocks. It never lowers the batch number, and keeps the time if announcedTime is 0.
+func (s *Store) writeLabel(batchNumber uint64, announcedTime int64) {
+	stored, id := &s.storedLabel, s.GetDirectoryID()
+	stored.mutex.Lock()
+	defer stored.mutex.Unlock()
+	stored.labelContents = labelContents{max(batchNumber, stored.batchNumber), cmp.Or(announcedTime, stored.announcedTime)}
+	label := binary.LittleEndian.AppendUint64(id[:], stored.batchNumber)
+	label = binary.LittleEndian.AppendUint64(label, uint64(stored.announcedTime))
+	if err := s.directory.SetLabel(label); err != nil && !stored.hasWarned {
+		stored.hasWarned = true
+		s.options.Logger.Warn("after a reboot, an interrupted write cannot be distinguished from overwritten segments", "error", err)
+	}
 }
 
 // updateLabel starts to record the last synced batch. No batch waits for that.
@@ -38,14 +68,10 @@ func (w *logWriter) updateLabel() {
 	}
 	state.isBusy, state.batchNumber = true, w.nextBatch-1
 	state.writeCount++
-	id := s.GetDirectoryID()
-	label := binary.LittleEndian.AppendUint64(id[:], state.batchNumber)
+	batchNumber := state.batchNumber
 	s.options.Executor.Run(func() error {
 		return s.runUnlessClosed(func() error {
-			if err := s.directory.SetLabel(label); err != nil && !state.hasWarned {
-				state.hasWarned = true
-				s.options.Logger.Warn("overwritten segments may go undetected after a reboot", "error", err)
-			}
+			s.writeLabel(batchNumber, 0)
 			return nil
 		})
 	}, func(error) {

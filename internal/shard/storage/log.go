@@ -37,8 +37,8 @@ type logWriter struct {
 	snapshot  raft.Position
 	lastIndex raft.Index
 
-	// writeTime is the time that the newest batch records.
-	writeTime atomic.Int64
+	// writeTime is the time that the newest batch records, and explainedTime the last one that is synced or announced.
+	writeTime, explainedTime atomic.Int64
 
 	pending         pendingBatch
 	payload, blocks []byte
@@ -225,6 +225,7 @@ func (w *logWriter) recordSyncedBatch(synced *pendingBatch) {
 	size := int64(len(w.blocks))
 	w.offset += size
 	w.store.bootRecord.raiseSyncedBatch(w.nextBatch)
+	w.explainedTime.Store(w.writeTime.Load())
 	w.nextBatch++
 	w.averageBatchSize += (size - w.averageBatchSize) / batchSizeWeightDivisor
 	w.state, w.lastIndex = synced.state, synced.lastIndex

@@ -135,7 +135,9 @@ func (s *Store) inspectMetadata() (cause, err error) {
 	}
 	s.manifest.Store(m)
 	s.openBootRecord(m.directoryID)
-	s.bootRecord.raiseSyncedBatch(s.readLabelledBatch(m.directoryID))
+	label := s.readLabel(m.directoryID)
+	s.bootRecord.raiseSyncedBatch(label.batchNumber)
+	s.storedLabel.announcedTime = label.announcedTime
 	// An inode number alone does not identify a manifest, because file systems reuse it.
 	s.isLogEndKnown = m.ownStamp.birthTime != 0 && (m.isSealed || s.bootRecord.hasManifestStamp(m.ownStamp))
 	err = checkInodeStamp(manifestName, m.ownStamp, attributes)

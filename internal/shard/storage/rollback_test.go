@@ -246,3 +246,62 @@ func TestPowerLossDuringLateWriteCausesNoRecovery(t *testing.T) {
 		require.NoError(t, node.restartIntact())
 	}
 }
+
+func TestInterruptedWriteThatKeepsOnlyItsTimestampCausesNoSuspicion(t *testing.T) {
+	for _, idleTime := range []time.Duration{0, 100 * time.Millisecond, 200 * time.Millisecond, time.Hour} {
+		node := newMemoryNode(t, 1)
+		require.NoError(t, node.restartIntact())
+		require.NoError(t, node.appendEntries(10))
+		node.executor.runUntilIdle()
+		node.memory.AdvanceClock(idleTime)
+		node.store.AppendWrite(node.makeWrite(2, 10), func(error) {})
+		node.store.AnnounceWrite()
+		// A delayed job for the previous batch must keep the announced time.
+		node.store.writeLabel(1, 0)
+		node.memory.AdvanceClock(100 * time.Millisecond)
+		require.NoError(t, node.store.log.getActive().file.UpdateTimes())
+		for range 2 {
+			node.memory.Reboot()
+			require.NoError(t, node.restartIntact())
+			require.False(t, node.store.IsRollbackSuspected(), "idle time %v", idleTime)
+		}
+	}
+}
+
+func TestAnnouncedWriteDoesNotExplainALaterRestore(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	require.NoError(t, node.restartIntact())
+	require.NoError(t, node.appendEntries(10))
+	node.executor.runUntilIdle()
+	image := node.memory.CaptureImage(testDirectory)
+	node.memory.AdvanceClock(time.Second)
+	// The label does not get the number of the next batch.
+	node.store.log.label.writeCount = maxLabelWriteCount
+	node.store.AppendWrite(node.makeWrite(2, 10), func(err error) { require.NoError(t, err) })
+	node.store.AnnounceWrite()
+	node.executor.runUntilIdle()
+	node.memory.Reboot()
+	node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+	_, err := node.openAndLoad()
+	require.NoError(t, err)
+	require.True(t, node.store.IsRollbackSuspected())
+}
+
+func TestLabelOfRepairedDirectoryIsNotAhead(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	require.NoError(t, node.restartIntact())
+	image := node.memory.CaptureImage(testDirectory)
+	for range maxLabelWriteCount {
+		require.NoError(t, node.appendEntries())
+	}
+	node.executor.runUntilIdle()
+	node.memory.Reboot()
+	node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{})
+	node.restartRecovering("restored copy")
+	require.NoError(t, node.appendEntries(10))
+	node.executor.runUntilIdle()
+	expected := node.store.GetDirectoryID()
+	node.memory.Reboot()
+	require.NoError(t, node.restartIntact())
+	require.Equal(t, expected, node.store.GetDirectoryID())
+}

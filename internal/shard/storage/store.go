@@ -123,6 +123,7 @@ type Store struct {
 	// Timestamps are then not needed as evidence of a copy.
 	isLogEndKnown bool
 
+	storedLabel         storedLabel
 	isRollbackSuspected bool
 	// log belongs to LoadContents, and afterwards to the event loop.
 	log logWriter

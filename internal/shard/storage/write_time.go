@@ -15,8 +15,24 @@ import (
 // writeTimeTolerance covers the time from reading the clock until the kernel starts the write.
 const writeTimeTolerance = int64(250 * time.Millisecond)
 
-// RenewWriteTime records the present in the data of the pending Executor.WriteDurably. An Executor
-// calls it, on any goroutine, after everything that can hold the write back.
+// AnnounceWrite is called by an Executor, off the event loop, after everything that can hold the pending write back.
+// A kill or a power loss can keep the timestamp of a write and none of its data. After an idle period the label therefore
+// gets the time first. It needs no sync, because a journal commits changes of metadata in order.
+func (s *Store) AnnounceWrite() {
+	// The label can wait for the journal, which outdates its time.
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		now := s.directory.GetTime()
+		if now <= s.log.explainedTime.Load()+writeTimeTolerance/2 {
+			break
+		}
+		s.writeLabel(s.log.nextBatch-1, now)
+		s.log.explainedTime.Store(now)
+	}
+	s.RenewWriteTime()
+}
+
+// RenewWriteTime records the present in the data of the pending Executor.WriteDurably.
 func (s *Store) RenewWriteTime() {
 	w, now := &s.log, s.directory.GetTime()
 	w.writeTime.Store(now)
@@ -66,7 +82,7 @@ func (s *Store) announceErasure() error {
 }
 
 // checkWriteTimes suspects a rollback if a segment that can hold the end of the log has a late modification.
-// That is no proof: a power loss can keep the timestamp of a write that it erases.
+// That is no proof: without a label, an interrupted write can leave the same timestamp.
 // A torn batch explains any time, and so does its erasure by an interrupted start.
 func (s *Store) checkWriteTimes(replay *logReplay, names []string) error {
 	m, wasTorn := s.manifest.Load(), replay.tornSegment != nil || slices.Contains(names, temporaryPrefix+manifestName)
@@ -78,7 +94,7 @@ func (s *Store) checkWriteTimes(replay *logReplay, names []string) error {
 		if err != nil {
 			return err
 		}
-		if isLateModification(attributes.ModifyTime, replay.writeTime, m) {
+		if isLateModification(attributes.ModifyTime, replay.writeTime, m) && attributes.ModifyTime > s.storedLabel.announcedTime+writeTimeTolerance {
 			s.options.Logger.Warn("a segment was modified after its last batch", "file", writable.getName(), "delay", time.Duration(attributes.ModifyTime-replay.writeTime))
 			s.isRollbackSuspected = true
 			return s.updateManifest(func(m *manifest) { m.suspectedBatch = replay.newestNumber })

@@ -2,9 +2,11 @@
 """B7: an intact majority must serve after a power loss.
 
 A power loss can keep the timestamp of a write in flight and none of its data. All nodes are killed, the segments of node 2
-get that timestamp, and the records in /dev/shm are deleted. Node 3 stays down. Control: no timestamp is set.
+get that timestamp, and the records in /dev/shm are deleted. Its label is removed, as on a file system without extended
+attributes. Node 3 stays down. Control: no timestamp is set.
 """
 
+import os
 import signal
 import time
 
@@ -21,6 +23,7 @@ def run_scenario(trial: Trial) -> str:
     time.sleep(0.3)
     for path in () if trial.is_control else get_data_directory(cluster, 2).glob("segment-*"):
         path.touch()
+    os.removexattr(get_data_directory(cluster, 2), "user.leasekv")
     remove_boot_records(cluster.directory)
     cluster.start_nodes(1, 2)
     reply = cluster.execute_command("GET", "card", timeout_s=10)
