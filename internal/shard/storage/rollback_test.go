@@ -296,7 +296,7 @@ func TestLabelOfRepairedDirectoryIsNotAhead(t *testing.T) {
 	}
 	node.executor.runUntilIdle()
 	node.memory.Reboot()
-	node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{})
+	node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true})
 	node.restartRecovering("restored copy")
 	require.NoError(t, node.appendEntries(10))
 	node.executor.runUntilIdle()
