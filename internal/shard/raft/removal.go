@@ -39,7 +39,7 @@ func (c *Core) MarkRemoved() {
 
 // storeRemoval keeps this directory from voting after a restart. Only a majority without it can end a recovery.
 func (c *Core) storeRemoval() {
-	c.state.IsRecovering, c.restart = true, nil
+	c.state.IsRecovering, c.restart, c.follower.recoveryIndex = true, nil, 0
 }
 
 // ListFormerVoters returns the voters that were removed within formerVoterRetention, oldest first.

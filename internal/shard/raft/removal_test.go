@@ -30,6 +30,17 @@ func TestRemovedNodeFormsNoMajorityWithRolledBackVoter(t *testing.T) {
 	}
 }
 
+func TestEarlierRecoveryDoesNotUndoAStoredRemoval(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 3", "upgrade", "wipe 3", "restart 3", "advance 1s")
+	removed := network.nodes[2]
+	require.False(t, removed.state.IsRecovering)
+	network.runScript("change-membership 1 1,2", "advance 1s")
+	removed.core.MarkRemoved()
+	network.runScript("advance 1s")
+	require.True(t, removed.state.IsRecovering)
+}
+
 func TestFormerVotersAreReplicatedAndExpire(t *testing.T) {
 	network := &testNetwork{t: t}
 	network.runScript("create 3", "upgrade")
