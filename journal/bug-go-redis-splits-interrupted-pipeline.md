@@ -14,5 +14,6 @@
 
 go-redis does the same after its own read timeout of 5 s, also against a048044 (`stalled_pipeline_reordered`). If the network stalls the second half of the redirects, the node has sent the same bytes as in a run without a stall, and can send nothing that arrives in time.
 The leader then receives two pipelines on two connections, as it would from two independent callers.
+This holds only if the node redirects the whole pipeline. The malformed line directly after the first `MOVED` would leave almost no room for the stall, but would fail such pipelines in every handover. It was not tried.
 
 With go-redis or rueidis, requests that stall for over 250 ms exactly between two commands can also get a second target, if the leader changes again meanwhile. The rest looks like a new pipeline, which must get the present leader.

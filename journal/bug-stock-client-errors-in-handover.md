@@ -35,7 +35,7 @@ A node that leads again provokes the change with `ASK` to itself. It closes the 
 | `ASK` for every client | The Go client of a048044 does not follow it, and a pool resends on another connection |
 | `ASK` to the node itself before every other refusal | It would also make the kind of reply independent of gaps in the input. But on such a redirect rueidis closes its old connection after 5 s, and uses it until its next map, which takes up to 8 s with 320 nodes. Each handover could then fail calls |
 
-That last effect remains, as with `MOVED` before, in clusters of over 224 nodes when a node that has refused a write becomes the leader before a keep-alive. It follows from the source, and was not reproduced.
+That last effect remains, as with `MOVED` before, in clusters of over 224 nodes when a node that has refused a write becomes the leader before a keep-alive. It was [reproduced later](bug-self-redirect-splits-rueidis-call.md).
 
 The new test also showed that a read of a refused key got `TRYAGAIN` in the few milliseconds of a handover without a leader. It is held unless the leader is silent.
 

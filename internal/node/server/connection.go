@@ -160,6 +160,11 @@ func (c *connection) advanceQueue() {
 		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()) && !c.waitForTransmission():
 			if !c.isEnding && c.session.MayCloseReorder() {
 				c.session.AddReply([]byte(malformedReply))
+				// With TLS, a pool does not notice the close. The reset fails its next write, which it retries, before
+				// it reads malformedReply. A client that is still writing would resend executed requests after a reset.
+				if c.session.IsInputIdle() {
+					c.socket.AbortAfterDelivery()
+				}
 			}
 			c.closeAfterReplies()
 		case c.IsOutputFull():

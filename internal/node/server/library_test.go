@@ -4,8 +4,10 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -16,7 +18,7 @@ func connectRedirectedRueidis(t *testing.T) (*harness, *testClient) {
 	client := h.connectClient()
 	// The GET consumes ASKING, so the write does not follow it.
 	client.sendCommands("CLIENT SETINFO LIB-NAME rueidis(tag)", "ASKING", "GET a", "INCR b")
-	client.expectReplies("+OK", "+OK", "-MOVED ...", "-MOVED ...")
+	client.expectReplies("+OK", "+OK", "-MOVED ...", "-ASK ...")
 	h.callOnLoop(func() {
 		h.replica.commitsAtOnce = true
 		h.changeRoute(replica.Route{Leader: selfID, Term: 3})
@@ -53,4 +55,19 @@ func TestCloseAfterARedirectedPipelineOfGoRedisIsNotRetryable(t *testing.T) {
 			require.Equal(t, expected, strings.HasSuffix(string(output), malformedReply), "%q", output)
 		})
 	}
+}
+
+func TestIdleConnectionIsResetAfterTheMalformedReply(t *testing.T) {
+	h := startHarness(t)
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
+	client := h.connectClient()
+	client.sendCommands("CLIENT SETINFO LIB-NAME go-redis", "INCR b", "INCR b")
+	client.expectReplies("+OK", "-MOVED ...", "-MOVED ...")
+	socket, err := client.socket.SyscallConn()
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		var socketError int
+		err := socket.Control(func(fd uintptr) { socketError, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR) })
+		return err == nil && socketError != 0
+	}, 30*time.Second, 10*time.Millisecond)
 }

@@ -15,6 +15,10 @@ import (
 // closes the old one after 5 s.
 const askingTimeout = 7 * time.Second
 
+// selfRedirectDelay precedes a leader's first redirect to itself, at which the library replaces its connection. A call
+// that the previous leader redirects at that moment would be split between both connections.
+const selfRedirectDelay = 250 * time.Millisecond
+
 // SetAsking sets whether the requests that are queued from now on directly follow ASKING.
 func (s *Session) SetAsking(isAsking bool) { s.isAsking = isAsking }
 
@@ -35,12 +39,19 @@ func (s *Session) endRefusalAtCallBoundary() {
 	}
 }
 
+// needsAsk is also true for a redirect to a known leader: ASKING ends a refusal there without a self-redirect.
+// Other targets get MOVED, because a loop of redirects shows its last code to the application.
 func (s *Session) needsAsk(address string) bool {
-	return s.library.ResendsBatches && address == s.group.Address && !s.queue.head.isAsking
+	if address == s.group.Address {
+		return s.library.ResendsBatches && !s.queue.head.isAsking
+	}
+	return s.library.ResendsBatches && address == s.refusal.address && s.refusal.hasKnownLeader
 }
 
-func (s *Session) appendAsk() {
-	s.setCloseTimeout(askingTimeout)
+func (s *Session) appendAsk(address string) {
+	if address == s.group.Address {
+		s.setCloseTimeout(askingTimeout)
+	}
 	s.group.Counters.Redirects++
-	*s.output = resp.AppendError(*s.output, fmt.Sprintf("ASK %d %s", s.queue.head.slot, s.group.Address))
+	*s.output = resp.AppendError(*s.output, fmt.Sprintf("ASK %d %s", s.queue.head.slot, address))
 }

@@ -28,3 +28,6 @@ func (s *Session) MarkReadsIndependent() { s.hasIndependentReads = true }
 func (s *Session) MayCloseReorder() bool {
 	return s.library.SplitsAtClose && s.isRedirectedAway() && (s.hasPipelinedWrites || s.hasRefusedOnlyReads())
 }
+
+// IsInputIdle reports whether the client appears to have sent all of its pipeline.
+func (s *Session) IsInputIdle() bool { return !s.isPipelineArriving() }

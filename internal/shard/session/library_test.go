@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func startReturnedLeader(t *testing.T, isAsking bool) *harness {
 	h := startFollower(t, Library{ResendsBatches: true})
 	h.session.SetAsking(isAsking)
 	h.sendPipeline("W")
-	h.expectReplies("-MOVED 0 node:2")
+	h.expectReplies("-ASK 0 node:2")
 	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
 	return h
 }
@@ -37,6 +38,7 @@ func TestRefusalEndsOnlyAtACallBoundary(t *testing.T) {
 			require.False(t, h.session.IsCloseDue())
 			for range 2 {
 				h.sendPipeline("WRW")
+				h.advanceTime(selfRedirectDelay)
 				h.expectReplies(expected, expected, expected)
 			}
 			require.Empty(t, h.proposals)
@@ -48,6 +50,32 @@ func TestRefusalEndsOnlyAtACallBoundary(t *testing.T) {
 			require.False(t, h.session.IsCloseDue())
 		}
 	}
+}
+
+func TestOnlyTheFirstSelfRedirectIsDelayed(t *testing.T) {
+	h := startReturnedLeader(t, false)
+	h.sendPipeline("W")
+	h.advanceTime(selfRedirectDelay - 1)
+	h.expectReplies()
+	h.advanceTime(1)
+	h.sendPipeline("W")
+	h.expectReplies("-ASK 0 node:1", "-ASK 0 node:1")
+}
+
+func TestResendEndsTheRefusalOfAReturnedLeader(t *testing.T) {
+	follower, leader := startFollower(t, Library{ResendsBatches: true}), startReturnedLeader(t, false)
+	follower.sendPipeline("WW")
+	leader.session.SetAsking(bytes.HasPrefix(follower.output, []byte("-ASK")))
+	leader.sendPipeline("WW")
+	require.Len(t, leader.proposals, 2)
+}
+
+func TestGuessedRedirectIsNotAsk(t *testing.T) {
+	h := startFollower(t, Library{ResendsBatches: true})
+	h.changeRoute(replica.Route{Term: 2, IsCutOff: true})
+	h.sendPipeline("W")
+	h.advanceTime(GuessDelay)
+	h.expectReplies("-MOVED 0 peer:1")
 }
 
 func TestKeepAliveEndsARefusalOutsideAPipeline(t *testing.T) {
@@ -73,6 +101,9 @@ func TestUnknownLibraryHasNoCallBoundary(t *testing.T) {
 
 func TestClientThatIgnoresAskIsClosed(t *testing.T) {
 	h := startReturnedLeader(t, false)
+	h.sendPipeline("W")
+	h.advanceTime(selfRedirectDelay)
+	h.expectReplies("-ASK")
 	for range askingTimeout / time.Second {
 		require.False(t, h.session.IsCloseDue())
 		h.sendPipeline("W")

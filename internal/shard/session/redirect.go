@@ -77,7 +77,7 @@ func (s *Session) redirectHead(address string) {
 	}
 	switch {
 	case s.needsAsk(address):
-		s.appendAsk()
+		s.appendAsk(address)
 	case s.admitRedirect():
 		*s.output = s.group.AppendRedirect(*s.output, r.slot, address)
 	default:

@@ -40,6 +40,8 @@ type writeRefusal struct {
 	isActive bool
 	// address is the target of a MOVED reply, or empty for another error. code is that of the last such error.
 	address, code string
+	// hasKnownLeader changes only with address, so that all redirects of a call have one code.
+	hasKnownLeader bool
 	// lastSequence is the last request that was queued at the refusal.
 	lastSequence uint64
 	pipeline     pipelineDigest
@@ -86,6 +88,10 @@ func (s *Session) recordRefusal(address string) {
 	}
 	if !s.refusal.isActive && !defect.RefusalOvertaken {
 		s.refusal.isActive, s.lastInputTime = true, s.group.Host.Now()
+	}
+	if address != s.refusal.address {
+		route := s.group.Replica.GetRoute()
+		s.refusal.hasKnownLeader = route.Leader != raft.None && route.Outage == raft.Outage{} && !s.isPeerBetter(route)
 	}
 	s.refusal.address, s.refusal.lastSequence, s.refusal.hasPipelineEnded = address, s.queue.lastSequence, false
 	s.refusal.isAsking = r.isAsking
@@ -185,7 +191,7 @@ func (s *Session) isRetry(mustBeComplete bool) bool {
 // Some clients resend each write as its refusal arrives. A close in between would let their later writes pass the others.
 func (s *Session) waitsForGap(r *Request) bool {
 	if s.library.ResendsBatches && !s.isInRefusedPipeline(r) {
-		return false
+		return s.refusal.address != s.group.Address && s.getObsoleteDuration() < selfRedirectDelay
 	}
 	isFirst := !s.isInRefusedPipeline(r) || r.isWrite() && r.sequence > s.refusal.lastSequence && s.refusal.hasHashOf(r.data)
 	return isFirst && !s.IsFull() && !s.hasInputGap()

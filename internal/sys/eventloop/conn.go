@@ -77,6 +77,7 @@ type Conn struct {
 	state             connState
 	closeCause        error
 	closeTimer        *Timer
+	abortTimer        *Timer        // runs abortIfDelivered
 	closingSize       int           // CountUntransmitted when closeTimer was set
 	reachabilityTimer *Timer        // runs checkReachability
 	bulkWriteTime     time.Duration // of the last bulk write that sent anything
@@ -381,7 +382,7 @@ func (c *Conn) sendOutput(maxSize int) (sendResult, error) {
 func (c *Conn) releaseSocket() {
 	c.loop.unregisterDescriptor(c.fd)
 	c.closeOrDeferDescriptor()
-	for _, timer := range []*Timer{c.closeTimer, c.reachabilityTimer} {
+	for _, timer := range []*Timer{c.closeTimer, c.abortTimer, c.reachabilityTimer} {
 		if timer != nil {
 			timer.Stop()
 		}
