@@ -14,4 +14,4 @@
 
 Each pooled connection with a refusal costs one of go-redis's four attempts. With a long pipeline among short ones, 8 of 12,234 calls failed with `MOVED` in 19 transfers (`stock_calls_after_leadership_return`, variant `pool`). 199cdc2 failed 5, and a048044 none.
 
-A returned leader that closes these connections after 10 ms without input was tried. Without TLS as many calls failed, and with TLS 92 instead of 2.
+A returned leader that closes these connections after 10 ms without input was tried. Without TLS as many calls failed, and with TLS 90 instead of 2.
