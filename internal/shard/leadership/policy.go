@@ -163,7 +163,10 @@ func (p *Policy) handOverIfNotVoter() {
 
 // handOverIfClockStopped ends the leadership of a node that has no lease and does not advance log time.
 func (p *Policy) handOverIfClockStopped() {
-	if p.leader.IsClockStopped && p.startTransfer(raft.None) == nil && p.leader.RoundTrip >= longRoundTrip {
+	// The preparation of a transfer takes several round trips, and must end within one election timeout.
+	const roundTripDivisor = 10
+	maxRoundTrip := min(longRoundTrip, p.options.Timing.ElectionTimeout/roundTripDivisor)
+	if p.leader.IsClockStopped && p.startTransfer(raft.None) == nil && p.leader.RoundTrip >= maxRoundTrip {
 		p.urgency = urgencyHigh
 	}
 }
