@@ -8,4 +8,4 @@
 
 **Tests.** `TestLeaderAndFollowersReportLag`.
 
-**Cost.** The followers of a dead or paused leader are not ready either, since they cannot tell the difference.
+**Cost.** None. The followers of a [silent leader](bug-failover-makes-all-machines-unready.md) stay ready.

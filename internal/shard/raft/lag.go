@@ -84,9 +84,14 @@ func (c *Core) isLagReported(follower *progress) bool {
 	return c.isStalled(follower) || follower.lastResponse != beginning && c.isLagging(follower)
 }
 
-// isHeartbeatOverdue is true on a follower whose leader can no longer tell it that it lags.
+// isHeartbeatOverdue is true on a follower whose leader can no longer tell it that it lags. It is false
+// while a majority hears no leader, because nothing is committed then, and those followers answer the reads.
 func (c *Core) isHeartbeatOverdue() bool {
-	return c.follower.leader != None && c.now.Raw.Sub(c.outage.contactTime) > maxLag+c.config.Timing.HeartbeatInterval
+	silenceStart := c.outage.contactTime
+	if silenceStart == beginning && c.outage.isSuspecting {
+		silenceStart = c.outage.suspicionStart
+	}
+	return c.follower.leader != None && !c.outage.hasMajority && silenceStart < c.now.Raw.Add(-maxLag-c.config.Timing.HeartbeatInterval)
 }
 
 // isBehindLog reports whether follower needs entries that are no longer in memory.

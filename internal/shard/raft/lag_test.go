@@ -75,3 +75,22 @@ func TestIdleFollowerReportsItsStalledDiskToTheLeader(t *testing.T) {
 		require.True(t, leader.GetPeers()[1].IsCaughtUp())
 	}
 }
+
+func TestFollowerLagsAfterLosingTheConnectionToItsLeader(t *testing.T) {
+	network := createQueryNetwork(t, 3)
+	network.runScript("cut 1 3")
+	follower := network.parseNodes("3")[0].core
+	follower.ReportDisconnected(1)
+	network.runScript("advance 1s")
+	require.False(t, follower.GetStatus().IsLagging)
+	network.runScript("advance 2s")
+	require.True(t, follower.GetStatus().IsLagging)
+}
+
+func TestFollowersOfADeadLeaderDoNotLag(t *testing.T) {
+	network := createQueryNetwork(t, 3)
+	network.runScript("kill 1", "advance 5s")
+	for _, node := range network.parseNodes("2,3") {
+		require.False(t, node.core.GetStatus().IsLagging, "node %d", node.id)
+	}
+}
