@@ -16,7 +16,7 @@ import (
 const (
 	// discoverySampleSize is the number of nodes that DiscoverCluster asks first.
 	discoverySampleSize = 16
-	// discoveryWindow is how long DiscoverCluster waits for further responses after the first.
+	// discoveryWindow is how long DiscoverCluster waits for further responses after the first of a node with data.
 	discoveryWindow = 100 * time.Millisecond
 )
 
@@ -99,8 +99,11 @@ func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (cluster
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
+			if views = append(views, view); view.origin == nil {
+				return nil // An empty node knows only its cluster file, so its response starts no discoveryWindow.
+			}
 			// Newer layouts count only if most nodes share their origin, so the first response does not suffice.
-			if views = append(views, view); view.cluster == c.cluster || 2*len(views) > len(nodes) {
+			if view.cluster == c.cluster || 2*len(views) > len(nodes) {
 				time.AfterFunc(discoveryWindow, cancel)
 			}
 		}
