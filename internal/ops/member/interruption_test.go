@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func newMachine(name string) topology.Machine { return topology.Machine{Name: name, Host: "localhost"} }
@@ -101,13 +102,18 @@ func TestMonitorPortsOfJoinedMachinesAreStable(t *testing.T) {
 
 func TestReplacementAndRemovalResumeAfterTheNodeIsGone(t *testing.T) {
 	cluster := generateCluster(t, 2)
-	for range 2 {
+	newPlan := func() *Plan {
 		plan := NewPlan(cluster)
+		plan.getFormerVoterShards = func() map[raft.NodeID]int { return map[raft.NodeID]int{5: 0, 7: 1} }
+		return plan
+	}
+	for range 2 {
+		plan := newPlan()
 		require.NoError(t, plan.ReplaceNode(7, newMachine("m6")))
 		require.NoError(t, plan.RemoveNode(5))
 		cluster, _ = applySteps(t, plan, selectAll)
 		require.Equal(t, []string{"m1", "m2", "m3", "m4", "m1", "m3", "m4", "m5", "m6"}, listNodeMachines(cluster))
 	}
-	require.ErrorContains(t, NewPlan(cluster).ReplaceNode(7, newMachine("m7")), "not a member")
-	require.ErrorContains(t, NewPlan(cluster).RemoveNode(11), "not a member")
+	require.ErrorContains(t, newPlan().ReplaceNode(7, newMachine("m7")), "not a member")
+	require.ErrorContains(t, newPlan().RemoveNode(11), "not a member")
 }

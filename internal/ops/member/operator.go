@@ -117,6 +117,19 @@ func (o *Operator) NewPlan(ctx context.Context) *Plan {
 	plan.isRunning = func(node topology.Node) bool {
 		return getStatus().Shards[node.Shard].Members[node.Replica].Status != nil
 	}
+	plan.getFormerVoterShards = func() map[raft.NodeID]int {
+		shards := map[raft.NodeID]int{}
+		for _, shard := range getStatus().Shards {
+			for _, member := range shard.Members {
+				if member.Status != nil {
+					for _, id := range member.Status.Replica.FormerVoters {
+						shards[id] = shard.Shard
+					}
+				}
+			}
+		}
+		return shards
+	}
 	return plan
 }
 

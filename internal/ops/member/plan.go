@@ -28,6 +28,8 @@ type Plan struct {
 	usedPorts  map[endpoint]bool
 	// isRunning takes a node of cluster.
 	isRunning func(node topology.Node) bool
+	// getFormerVoterShards, unless nil, returns the shard of each recently removed voter.
+	getFormerVoterShards func() map[raft.NodeID]int
 }
 
 type endpoint struct {
@@ -132,15 +134,13 @@ func (p *Plan) isLatestAddition(node topology.Node) bool {
 	return layout.Revision.Number > 0 && node.ID == layout.GetLastNodeID() && int(node.ID) > p.cluster.ShardCount*p.cluster.ReplicaCount
 }
 
-// findFormerShard returns the shard from which the node id has been removed, as far as the numbering of nodes shows that.
+// findFormerShard returns the shard whose log records the removal of the voter id. The numbering of nodes has gaps, so it proves nothing.
 func (p *Plan) findFormerShard(id raft.NodeID) (shard int, found bool) {
-	if _, isMember := p.cluster.FindNode(id); isMember || id == raft.None {
+	if _, isMember := p.cluster.FindNode(id); isMember || p.getFormerVoterShards == nil {
 		return 0, false
 	}
-	if shard = int(id-1) / p.cluster.ReplicaCount; shard >= p.cluster.ShardCount {
-		shard = int(id-1) % p.cluster.ShardCount
-	}
-	return shard, id <= p.cluster.Revisions[shard].LastNodeID
+	shard, found = p.getFormerVoterShards()[id]
+	return shard, found
 }
 
 // RemoveNode removes a voter or a learner, unless an earlier command has done so.

@@ -38,6 +38,8 @@ type Status struct {
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
 	// HasConflict is true if that cause is raft.ErrConflict.
 	HasConflict bool `json:"has_conflict,omitempty"`
+	// FormerVoters holds the IDs of raft.Core.ListFormerVoters.
+	FormerVoters []raft.NodeID `json:"former_voters,omitempty"`
 	// FeatureVersion is the committed version of the shard, and SupportedFeatureVersion that of this build.
 	FeatureVersion          raft.FeatureVersion `json:"feature_version"`
 	SupportedFeatureVersion raft.FeatureVersion `json:"supported_feature_version"`
@@ -86,6 +88,9 @@ func (r *Replica) GetStatus() Status {
 	// While loading, the store belongs to another goroutine.
 	if store := r.options.Store; r.isLoaded {
 		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()
+		for _, voter := range r.ListFormerVoters() {
+			status.FormerVoters = append(status.FormerVoters, voter.ID)
+		}
 		if status.IsRecovering {
 			status.RecoveryCause, status.IsRestoredCopy = store.GetRecoveryCause(), store.IsRestoredCopy()
 		}
