@@ -15,3 +15,4 @@ An empty entry every 2 s was rejected: it causes snapshots of idle shards, and l
 In three alternating runs of an idle `leasekv local` with 320 nodes on three CPUs, the median CPU use rose from 0.63 to 0.69 cores, and disk writes from 0.8 to 1.3 MiB/s. A full restart took 8.7 to 10.3 s before, and 8.2 to 9.7 s after.
 No format changes. An older leader does not count such a follower as lagging.
 A file system without `O_TMPFILE` gets a warning and no test.
+On a frozen file system the test blocks, so an idle node that gets SIGKILL does not exit until the thaw. Followers then answered reads after 0.5 s instead of 0.1 s, and writes resumed after 10 s either way, in one run each.
