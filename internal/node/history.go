@@ -64,6 +64,7 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 		}
 		payload = payload[len(payload)-reader.Len():]
 	}
+	n.connectionOrigins[peer] = remote.Origin
 	sender, found := n.node.members.view.Load().FindNode(peer)
 	if found {
 		n.recordPeerOrigin(sender, remote)

@@ -21,6 +21,8 @@ type network struct {
 
 	// connectionTimes holds the start of each present connection.
 	connectionTimes map[raft.NodeID]time.Time
+	// connectionOrigins holds the origins of the connected peers, including those that the view lacks.
+	connectionOrigins map[raft.NodeID]raft.HistoryID
 	// peerMemberships holds, by peer and shard, what the connected peers have stated while this node was empty.
 	peerMemberships map[raft.NodeID]map[int]replica.PeerMembership
 	peerOrigins     peerOrigins
@@ -40,6 +42,7 @@ type network struct {
 func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
 	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]map[int]replica.PeerMembership{}, peerOrigins: peerOrigins{}}
+	n.connectionOrigins = map[raft.NodeID]raft.HistoryID{}
 	n.batchWitness = newBatchWitness(node)
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:           cluster.ShardCount,
@@ -96,6 +99,7 @@ func (n *network) handleDisconnected(id raft.NodeID) {
 	n.node.members.gossip.HandleDisconnected(id)
 	n.node.members.fallbacks.RequestCheck()
 	delete(n.connectionTimes, id)
+	delete(n.connectionOrigins, id)
 	delete(n.peerMemberships, id)
 	n.node.replica.ReportDisconnected(id)
 }

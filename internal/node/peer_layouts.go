@@ -32,8 +32,20 @@ func (n *network) recordPeerLayout(peer raft.NodeID, origin raft.HistoryID, payl
 	return err
 }
 
-func (b adminBackend) ListPeerLayouts(ctx context.Context) ([]adminapi.PeerLayout, error) {
-	return fetchResult(ctx, b, func(done func([]adminapi.PeerLayout, error)) { done(b.node.network.listPeerLayouts(), nil) })
+func (b adminBackend) GetPeerReport(ctx context.Context) (adminapi.PeerReport, error) {
+	return fetchResult(ctx, b, func(done func(adminapi.PeerReport, error)) { done(b.node.network.getPeerReport(), nil) })
+}
+
+func (n *network) getPeerReport() (report adminapi.PeerReport) {
+	if n.node.members.origin.Load() == nil {
+		report.PeerLayouts = n.listPeerLayouts()
+	}
+	for id, origin := range n.connectionOrigins {
+		if shard, found := n.transport.FindPeerShard(id); found {
+			report.ConnectedPeers = append(report.ConnectedPeers, adminapi.ConnectedPeer{ID: id, Shard: shard, Origin: origin})
+		}
+	}
+	return report
 }
 
 // listPeerLayouts returns the newest layout of each origin and shard.

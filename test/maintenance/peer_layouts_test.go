@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,4 +79,39 @@ func TestFirstClusterFileCannotReplaceAShardThatHasMoved(t *testing.T) {
 	expectRefusal(t, "never overwrites data", "restore", "--config", firstFile, "--shard=1", "--input", backupDirectory)
 	expectRefusal(t, "a member that the cluster file lacks", "init", "--config", firstFile)
 	expectReply("kept", "GET", "key")
+}
+
+// A node states its layout only once it has loaded its log.
+func TestFirstClusterFileCannotReplaceTheDataOfALoadingMember(t *testing.T) {
+	t.Parallel()
+	clusterFile, machines := startMachines(t, 1, false)
+	firstFile, backupDirectory := filepath.Join(t.TempDir(), "first.toml"), t.TempDir()
+	require.NoError(t, os.WriteFile(firstFile, loadCluster(t, clusterFile).Format(), 0o600))
+	testcluster.RequireSuccess(t, "backup", "--config", clusterFile, "--output", backupDirectory)
+	joined := startMachine(t, clusterFile, "m4", "--join", "--enable-faults")
+	testcluster.RequireSuccess(t, "member", "add", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--shard=0", "m4=127.0.0.1")
+	for _, machine := range machines {
+		require.NoError(t, machine.Stop())
+	}
+	testcluster.RequireSuccess(t, "fault", "disk", "--config", clusterFile, "--machine=m4", "--delay=1m")
+	testcluster.RequireSuccess(t, "fault", "kill", "--config", clusterFile, "--machine=m4")
+	for name := range machines {
+		startMachine(t, firstFile, name)
+	}
+	const expected = "node 4 is running and may hold data"
+	testcluster.WaitUntil(t, func() error {
+		if actual := fmt.Sprint(testcluster.RunCommand(t, "recover", "--config", firstFile)); !strings.Contains(actual, expected) {
+			return fmt.Errorf("expected %q in %q", expected, actual)
+		}
+		return nil
+	})
+	expectRefusal(t, expected, "recover", "--config", firstFile, "--force", "--start-empty")
+	expectRefusal(t, expected, "restore", "--config", firstFile, "--input", backupDirectory)
+	expectRefusal(t, expected, "init", "--config", firstFile)
+
+	joined.Kill()
+	testcluster.WaitUntil(t, func() error {
+		_, err := testcluster.RunCommand(t, "restore", "--config", firstFile, "--input", backupDirectory)
+		return err
+	})
 }

@@ -8,7 +8,7 @@ import (
 const (
 	// MembersPath answers GET with the layouts that have changed. With ?shard=N it answers with that
 	// shard's layout, and with ?known=N with none if N is the sum of the node's revisions.
-	// ?peers adds LayoutResponse.PeerLayouts.
+	// ?peers adds LayoutResponse.PeerReport.
 	MembersPath   = "/v1/members"
 	RebalancePath = "/v1/rebalance"
 	// QuorumPath takes a QuorumRequest, and ReleaseStopPath a ReleaseStopRequest.
@@ -23,8 +23,21 @@ type LayoutResponse struct {
 	topology.LayoutSet
 	// Origin is nil from an empty node, and from a node of a release without histories.
 	Origin *raft.HistoryID `json:"origin_id,omitempty"`
+	PeerReport
+}
+
+// PeerReport describes a node's present peer connections.
+type PeerReport struct {
 	// PeerLayouts is set only by an empty node.
-	PeerLayouts []PeerLayout `json:"peer_layouts,omitempty"`
+	PeerLayouts    []PeerLayout    `json:"peer_layouts,omitempty"`
+	ConnectedPeers []ConnectedPeer `json:"connected_peers,omitempty"`
+}
+
+// ConnectedPeer is a peer that has stated its origin. A peer does so while it loads its data, before it can state a layout.
+type ConnectedPeer struct {
+	ID     raft.NodeID    `json:"id"`
+	Shard  int            `json:"shard"`
+	Origin raft.HistoryID `json:"origin_id"`
 }
 
 // PeerLayout is a committed layout that a connected peer has stated to an empty node, which cannot adopt it.

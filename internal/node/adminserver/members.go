@@ -18,8 +18,7 @@ type MemberBackend interface {
 	GetCluster() *topology.Cluster
 	// GetOrigin returns the origin of the node's data, or nil if the node is empty.
 	GetOrigin() *raft.HistoryID
-	// ListPeerLayouts returns adminapi.LayoutResponse.PeerLayouts.
-	ListPeerLayouts(ctx context.Context) ([]adminapi.PeerLayout, error)
+	GetPeerReport(ctx context.Context) (adminapi.PeerReport, error)
 	// ChangeLayout appends next, whose revision must follow the current one, to the leader's log.
 	ChangeLayout(ctx context.Context, next topology.Layout) error
 	// ReturnLeadership starts a transfer to the preferred leader, if that is caught up and stable.
@@ -58,9 +57,9 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 		layouts = cluster.ListChangedLayouts()
 	}
 	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: h.Members.GetOrigin()}
-	if query.Has("peers") && response.Origin == nil {
+	if query.Has("peers") {
 		var err error
-		if response.PeerLayouts, err = h.Members.ListPeerLayouts(request.Context()); err != nil {
+		if response.PeerReport, err = h.Members.GetPeerReport(request.Context()); err != nil {
 			writeError(writer, http.StatusServiceUnavailable, err)
 			return
 		}

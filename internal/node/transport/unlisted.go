@@ -28,3 +28,11 @@ func (t *Transport) findLink(sender Identity) *link {
 	}
 	return newLink(t, Peer{ID: sender.ID, Shard: sender.Shard})
 }
+
+// FindPeerShard returns the shard of a connected peer, which may be unlisted.
+func (t *Transport) FindPeerShard(id raft.NodeID) (shard int, found bool) {
+	if link := t.links[id]; link != nil && link.current != nil {
+		return link.peer.Shard, true
+	}
+	return 0, false
+}

@@ -30,6 +30,8 @@ type Client struct {
 	pooled, unpooled *http.Client
 	// getCredentials is nil unless the cluster is secured.
 	getCredentials credentials.Source
+	// connectedPeers is set by DiscoverPeerLayouts.
+	connectedPeers []adminapi.ConnectedPeer
 }
 
 // NewClient returns a client for cluster. On a secured cluster it acts as the operator: see GetCredentialSource.

@@ -3,6 +3,7 @@ package adminclient
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -10,11 +11,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// DiscoverPeerLayouts returns the client's cluster, merged with the layouts that peers have stated to the empty ones
+// DiscoverPeerLayouts returns a client whose cluster is merged with the layouts that peers have stated to the empty ones
 // among nodes. The client's cluster may list none of the nodes that still hold data. Those that it lists decide which
 // origin counts, or else the statements do. The error names the nodes that have not answered, and the result is still valid.
-func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node) (*topology.Cluster, error) {
+func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node) (*Client, error) {
 	var mutex sync.Mutex
+	var peers []adminapi.ConnectedPeer
 	heldOrigins, statedOrigins, layouts := OriginCounts{}, OriginCounts{}, map[raft.HistoryID][]topology.Layout{}
 	err := ForEachNode(nodes, func(node topology.Node) error {
 		var response adminapi.LayoutResponse
@@ -23,6 +25,7 @@ func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		peers = append(peers, response.ConnectedPeers...)
 		if response.Origin != nil {
 			heldOrigins[*response.Origin]++
 		}
@@ -37,16 +40,31 @@ func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node)
 	})
 	if len(heldOrigins) == 0 {
 		heldOrigins = statedOrigins
+	} else {
+		peers = slices.DeleteFunc(peers, func(peer adminapi.ConnectedPeer) bool { return heldOrigins[peer.Origin] == 0 })
 	}
 	merged := c.cluster
 	if origin, originErr := heldOrigins.SelectOrigin(); originErr == nil {
 		merged = merged.MergeLayoutsOfOrigin(origin, layouts[origin])
 	}
-	return merged, err
+	client := c.WithCluster(merged)
+	client.connectedPeers = peers
+	return client, err
 }
 
 // WithPeerLayouts returns a client that also knows what DiscoverPeerLayouts learns from the responding nodes.
 func (c *Client) WithPeerLayouts(ctx context.Context) *Client {
-	cluster, _ := c.DiscoverPeerLayouts(ctx, c.cluster.Nodes)
-	return c.WithCluster(cluster)
+	client, _ := c.DiscoverPeerLayouts(ctx, c.cluster.Nodes)
+	return client
+}
+
+// CheckConnectedPeers returns an error if DiscoverPeerLayouts has seen a node that joined the shard after layout. IDs only increase.
+func (c *Client) CheckConnectedPeers(layout topology.Layout) error {
+	for _, peer := range c.connectedPeers {
+		if peer.Shard == layout.Shard && peer.ID > layout.GetLastNodeID() {
+			return fmt.Errorf("node %d is running and may hold data, but the cluster file lacks it: "+
+				"use the current cluster file, wait until that node has loaded its data, or stop it", peer.ID)
+		}
+	}
+	return nil
 }

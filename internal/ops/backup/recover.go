@@ -76,6 +76,9 @@ func planShardRecovery(ctx context.Context, client *adminclient.Client, shard in
 	for startTime := time.Now(); ; waitForPollInterval(ctx, client) {
 		elapsed := time.Since(startTime)
 		plan := newRecoveryPlan(surveyShard(ctx, client, shard), options)
+		if plan.IsNeeded {
+			plan.Obstacle = cmp.Or(client.CheckConnectedPeers(plan.survey.layout), plan.Obstacle)
+		}
 		members := plan.Members
 		timeout := 3 * max(client.GetCluster().Timing.ElectionTimeout, mergeLeaderships(members).PromiseDuration)
 		index := slices.IndexFunc(members, func(member Member) bool { return member.Inventory.Status.Leader != raft.None })

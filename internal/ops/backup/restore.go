@@ -143,7 +143,7 @@ func inspectTargets(ctx context.Context, client *adminclient.Client, shards []in
 		return nil, fmt.Errorf("restore needs every node to be running: %w", err)
 	}
 	for _, shard := range shards {
-		if err := checkUnlistedPeers(targets[shard].members); err != nil {
+		if err := errors.Join(checkUnlistedPeers(targets[shard].members), client.CheckConnectedPeers(targets[shard].layout)); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", shard, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -74,7 +75,8 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		} else if err != nil {
 			next, err = current, nil // The next poll asks another node.
 		} else if len(s.stopFunctions) == 0 {
-			if next, err = client.DiscoverPeerLayouts(ctx, []topology.Node{polled}); next != current {
+			var stated *adminclient.Client
+			if stated, err = client.DiscoverPeerLayouts(ctx, []topology.Node{polled}); stated.GetCluster() != current {
 				next = client.WithPeerLayouts(ctx).GetCluster()
 			}
 		}
