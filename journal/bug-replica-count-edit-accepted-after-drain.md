@@ -7,6 +7,8 @@
 **Fix.** A node infers the original value from the stored hash of the founders' IDs, which later nodes adopt from their leader. If the IDs are not those of `leasekv config`, it uses the length of its init record, which only a founder's first directory has.
 Storing the value itself was rejected: it changes two formats, and the upgrade would record an edit as the original.
 
+**Open.** With IDs that were chosen by hand, a node that joined or was repaired has neither source, and accepts the edit: `replica_count_edit_with_custom_ids` in `test/knownissues`.
+
 **Tests.** `TestFoundersAndLaterNodesRefuseAnEditedReplicaCount`, on real processes.
 
 **Cost.** A file that was edited under an earlier build must be corrected. The error names the value.
