@@ -5,7 +5,7 @@
 **Cause.** `EIO` from a read counted as a failed operation, not as damage, so the node never recovered (P6).
 
 **Fix.** After such an error each block is read again. One that still fails counts as damaged, so the node keeps the data before it, sets the file aside and recovers.
-If another block of the file fails too, the node still exits (bug-read-outage-sets-data-aside.md): a detached volume that returns should not cost a majority its votes.
+If blocks throughout the file fail too, the node still exits (bug-read-outage-sets-data-aside.md): a detached volume that returns should not cost a majority its votes.
 
 **Tests.** `TestUnreadableBlockStartsRecoveryWithTheEarlierEntries`, `TestTransientReadErrorCausesNoRecovery` and `TestFailureOfAllReadsDuringTheLoadCausesNoRecovery`.
 

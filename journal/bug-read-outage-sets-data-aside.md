@@ -6,8 +6,8 @@
 
 **Cause.** The blocks that were read again before the device returned counted as bad sectors, because the later blocks were readable.
 
-**Fix.** A block is damaged only if it fails both before and after a successful read of another block of its file. If that read fails too, the node exits.
+**Fix.** A block is damaged only if it fails both before and after a successful read of another block of its file. If the reads of other blocks fail too, the node exits.
 
 **Test.** `TestReadOutageOfAnyLengthCausesNoRecovery`.
 
-**Cost.** Two more reads for a bad block. A file whose first two blocks are bad ends every start. A file of one block has no other to read, so three failed reads on a disk that then accepts writes count as damage.
+**Cost.** Two more reads for a bad block. A file of one block has no other to read, so three failed reads on a disk that then accepts writes count as damage.

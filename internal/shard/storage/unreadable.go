@@ -16,6 +16,9 @@ func isMediaError(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
 }
 
+// maxProbeOffset bounds the reads of readOtherBlock.
+const maxProbeOffset = 1 << 30
+
 // readBlocks is file.ReadAt. After a media error it reads each block again.
 func readBlocks(file vfs.File, buffer []byte, offset int64) (int, error) {
 	if size, err := file.ReadAt(buffer, offset); !isMediaError(err) {
@@ -30,20 +33,34 @@ func readBlocks(file vfs.File, buffer []byte, offset int64) (int, error) {
 }
 
 // rereadBlock turns a block into damage only if it fails both before and after a successful read of another block.
-// If that one fails too, the device may only be detached, so the error is returned.
+// If the others fail too, the device may only be detached, so the error is returned.
 func rereadBlock(file vfs.File, block []byte, offset int64) (int, error) {
 	if size, err := file.ReadAt(block, offset); !isMediaError(err) {
 		return size, err
 	}
-	var otherOffset int64
-	if offset == 0 {
-		otherOffset = vfs.BlockSize
-	}
-	if _, err := file.ReadAt(block, otherOffset); err != nil {
+	if err := readOtherBlock(file, block, offset); err != nil {
 		return 0, err
 	}
 	if size, err := file.ReadAt(block, offset); !isMediaError(err) {
 		return size, err
 	}
 	return copy(block, bytes.Repeat([]byte{unreadableByte}, vfs.BlockSize)), nil
+}
+
+// readOtherBlock reads blocks other than that at failedOffset until one succeeds. Their offsets double, because bad
+// sectors are often adjacent. It returns the last error, or nil if file has no other block.
+func readOtherBlock(file vfs.File, block []byte, failedOffset int64) (lastErr error) {
+	for offset := int64(0); offset <= maxProbeOffset; offset = max(2*offset, vfs.BlockSize) {
+		if offset == failedOffset {
+			continue
+		}
+		size, err := file.ReadAt(block, offset)
+		if err == nil && size == 0 {
+			break
+		}
+		if lastErr = err; !isMediaError(err) {
+			break
+		}
+	}
+	return lastErr
 }

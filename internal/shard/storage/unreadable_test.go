@@ -91,3 +91,9 @@ func TestReadOutageOfAnyLengthCausesNoRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestUnreadableFirstBlocksStartRecovery(t *testing.T) {
+	for _, blockCount := range []int64{1, 2, 3, 16} {
+		newNodeWithReadFault(t, &readFault{end: blockCount * vfs.BlockSize, count: math.MaxInt}).restartRecovering(formatSegmentName(1))
+	}
+}
