@@ -53,7 +53,7 @@ type Options struct {
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
 	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
 	// cluster's request_id_retention, after which a resent DEBIT or CREDIT would be applied again.
-	// Those two commands are resent for at most 50 s or, if longer, 4 election timeouts less 10 s, so that
+	// Those two commands are resent for at most 50 s, so that
 	// a call that begins within the retention ends while the cluster remembers its request ID.
 	RetryTimeout time.Duration
 	// MaxPendingCount and MaxPendingSize (bytes) bound the unanswered requests of one shard, reads

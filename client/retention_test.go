@@ -45,6 +45,16 @@ func TestDialRefusesRetryTimeoutThatOutlastsRequestIDs(t *testing.T) {
 	}
 }
 
+// The leader that recorded a request ID may have had a shorter election timeout than the node that Dial asks.
+func TestDebitRetryTimeoutIgnoresALongerGraceOfOneNode(t *testing.T) {
+	node := startMockCluster(t, 1, 1)[0][0]
+	node.mutex.Lock()
+	_, info, _ := bytes.Cut(node.identity, []byte("\r\n"))
+	node.identity = resp.AppendBulk(nil, string(info)+"request_id_retention_ms:3600000\r\nrequest_id_grace_ms:240000\r\n")
+	node.mutex.Unlock()
+	require.Equal(t, 50*time.Second, dialMock(t, node, Options{RetryTimeout: 2 * time.Minute}).debitRetryTimeout)
+}
+
 func TestRequestIDOutlastsARetentionThatIsTooShort(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1, Arguments: []string{"--request-id-retention", "1s"}})
 	client, ctx := dialCluster(t, cluster), testcluster.NewContext(t)

@@ -7,7 +7,7 @@ All six charged twice. Without the resets, none did.
 Nodes forgot the ID at the very time until which the manual allowed a repeat.
 
 **Fix.** Nodes remember an ID for a grace period beyond the retention: 1 minute, or 4 election timeouts if that is longer. An attempt of the examples executes at most 55 s after the start of its call.
-The Go client allowed a `RetryTimeout` of nearly the retention, so it now ends the resending of debits and credits 10 s before the end of the grace period, which it reads from `request_id_grace_ms` in `INFO`.
+The Go client allowed a `RetryTimeout` of nearly the retention, so it now ends the resending of debits and credits after 50 s, [whatever the timing](bug-debit-outlives-shorter-grace.md).
 The sum is the retention field of the log entry, so no format changes, and the IDs that an upgraded leader records are protected at once.
 
 | Rejected option | Reason |
@@ -19,5 +19,5 @@ The sum is the retention field of the log entry, so no format changes, and the I
 **Test.** `TestRetentionIsThatOfTheShardPlusTheGraceAndTheGainOfLogTime`, `TestDialRefusesRetryTimeoutThatOutlastsRequestIDs`, `TestDeduplicatedRetryTimeoutEndsOnlyDebits` and `TestNodeDeadlineFollowsDeduplicatedRetryTimeout`.
 On real processes all six clients charge once. So does a Go client with a `RetryTimeout` of 90 s that is cut off for 80 s, which charged twice before.
 
-**Cost.** By calculation, request IDs take 1.7% more memory with the default retention, and twice as much with the minimum. With the default timing, a debit of the Go client is resent for at most 50 s.
+**Cost.** By calculation, request IDs take 1.7% more memory with the default retention, and twice as much with the minimum. A debit of the Go client is resent for at most 50 s.
 A Go client of an earlier release with a longer `RetryTimeout` stays exposed until it is rebuilt.

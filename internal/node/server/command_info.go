@@ -84,7 +84,6 @@ func (s *Server) listInfoSections() []infoSection {
 			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
 			{"clock_ms", readDeadlineClock()},
 			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()},
-			{"request_id_grace_ms", s.options.Cluster.ComputeRequestIDGrace().Milliseconds()},
 		}},
 		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())}}},
 	}
