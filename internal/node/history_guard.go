@@ -19,11 +19,27 @@ type historyGuard struct {
 	// isInitConfirmed is true once this shard is known to have a current leader of the directory's init. That takes a
 	// majority whose machines do not contradict it, which outweighs a record of another init on this machine.
 	isInitConfirmed bool
-	// firstAppendTime is when the first append of appendTerm arrived from such a leader.
-	appendTerm      raft.Term
-	firstAppendTime time.Time
+	leadership      leadershipTimer
 	// isRecorded is true once this process has written the machine record, one of whose files may have been missing.
 	isRecorded bool
+}
+
+// leadershipTimer measures for how long the appends of one term have kept arriving.
+type leadershipTimer struct {
+	term           raft.Term
+	lastAppendTime time.Time
+	duration       time.Duration
+}
+
+// recordAppend returns that duration. An append adds at most heartbeatInterval, because one
+// that a pause or the network has delayed does not show that its sender led meanwhile.
+func (t *leadershipTimer) recordAppend(term raft.Term, now time.Time, heartbeatInterval time.Duration) time.Duration {
+	if term != t.term {
+		*t = leadershipTimer{term: term, lastAppendTime: now}
+	}
+	t.duration += min(now.Sub(t.lastAppendTime), heartbeatInterval)
+	t.lastAppendTime = now
+	return t.duration
 }
 
 func newHistoryGuard(n *node) *historyGuard {
@@ -67,10 +83,8 @@ func (g *historyGuard) handleAppend(message *raft.Message) {
 	if g.isInitConfirmed || !g.machine.history.hasOtherInit(leader) || g.own.hasOtherInit(leader) {
 		return
 	}
-	if message.Term != g.appendTerm {
-		g.appendTerm, g.firstAppendTime = message.Term, time.Now()
-	}
-	if time.Since(g.firstAppendTime) > 2*g.node.options.Cluster.Timing.ElectionTimeout {
+	timing := g.node.options.Cluster.Timing
+	if g.leadership.recordAppend(message.Term, time.Now(), timing.HeartbeatInterval) > 2*timing.ElectionTimeout {
 		g.isInitConfirmed = true
 		g.updateSuspension()
 	}
