@@ -98,9 +98,25 @@ func (f *recordFile) writePendingContents() {
 			return
 		}
 		retry = nil
-		if err := vfs.ReplaceFile(f.path, data, 0o600); err != nil {
+		if err := vfs.ReplaceFile(f.path, data, 0o600); err != nil && !f.overwriteContent(data) {
 			f.logger.Warn("cannot store a record of the cluster's history", "file", f.path, "error", err)
 			retry = time.After(recordWriteRetryInterval)
 		}
 	}
+}
+
+// overwriteContent reports whether it has stored data in place, which needs no free space. An outdated machine record
+// would suspend the current directory after a reboot. Only a write within one sector is atomic.
+func (f *recordFile) overwriteContent(data []byte) bool {
+	if len(data) > vfs.SectorSize {
+		return false
+	}
+	file, err := os.OpenFile(f.path, os.O_WRONLY, 0)
+	if err != nil {
+		return false
+	}
+	if _, err = file.Write(data); err == nil {
+		err = errors.Join(file.Truncate(int64(len(data))), file.Sync())
+	}
+	return errors.Join(err, file.Close()) == nil
 }
