@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -47,12 +48,26 @@ func TestDialRefusesRetryTimeoutThatOutlastsRequestIDs(t *testing.T) {
 
 // The leader that recorded a request ID may have had a shorter election timeout than the node that Dial asks.
 func TestDebitRetryTimeoutIgnoresALongerGraceOfOneNode(t *testing.T) {
-	node := startMockCluster(t, 1, 1)[0][0]
+	node, start := startMockCluster(t, 1, 1)[0][0], time.Now()
 	node.mutex.Lock()
 	_, info, _ := bytes.Cut(node.identity, []byte("\r\n"))
-	node.identity = resp.AppendBulk(nil, string(info)+"request_id_retention_ms:3600000\r\nrequest_id_grace_ms:240000\r\n")
+	node.identity = resp.AppendBulk(nil, string(info)+"clock_ms:1\r\nrequest_id_retention_ms:3600000\r\nrequest_id_grace_ms:240000\r\n")
 	node.mutex.Unlock()
-	require.Equal(t, 50*time.Second, dialMock(t, node, Options{RetryTimeout: 2 * time.Minute}).debitRetryTimeout)
+	var lastDeadline atomic.Value
+	node.setScript(func(arguments []string) string {
+		if arguments[0] == "CLIENT" && arguments[1] == "DEADLINE" {
+			lastDeadline.Store(arguments[2])
+			return ":1\r\n"
+		}
+		return answerAsLeader(arguments)
+	})
+	client := dialMock(t, node, Options{RetryTimeout: 30 * time.Minute})
+	require.Equal(t, 50*time.Second, client.debitRetryTimeout)
+	_, err := client.Debit(testcluster.NewContext(t), "card", 1)
+	require.NoError(t, err)
+	actual, err := time.ParseDuration(fmt.Sprint(lastDeadline.Load(), "ms"))
+	require.NoError(t, err)
+	require.Less(t, actual, minRequestIDGrace+time.Since(start))
 }
 
 func TestRequestIDOutlastsARetentionThatIsTooShort(t *testing.T) {

@@ -68,7 +68,7 @@ func TestFailureOfAllReadsDuringTheLoadCausesNoRecovery(t *testing.T) {
 }
 
 func TestReadOutageOfAnyLengthCausesNoRecovery(t *testing.T) {
-	for count := 1; count <= 20; count++ {
+	for count := 1; count <= 80; count++ {
 		for _, beginsAfterOpen := range []bool{false, true} {
 			fault := &readFault{end: math.MaxInt64}
 			node := newNodeWithReadFault(t, fault)
