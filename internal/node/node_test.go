@@ -159,7 +159,6 @@ func TestEveryNodeRedirectsToTheLeaderOfAnotherShard(t *testing.T) {
 	}
 }
 
-// The election timeout exceeds the test's timeout, so only a handover can produce a new leader.
 func TestWriteAfterAnIdlePeriodIsAnnouncedInTheLabel(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, raft.NewDefaultTiming(), false)
@@ -175,6 +174,7 @@ func TestWriteAfterAnIdlePeriodIsAnnouncedInTheLabel(t *testing.T) {
 	})
 }
 
+// The election timeout exceeds the test's timeout, so only a handover can produce a new leader.
 func TestStoppedLeaderHandsOverAndRejoins(t *testing.T) {
 	t.Parallel()
 	timing := raft.NewDefaultTiming()

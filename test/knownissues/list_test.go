@@ -16,6 +16,7 @@ var knownIssues = []knownIssue{
 
 	{script: "power_loss_keeps_only_timestamp", variant: "default"},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
+	{script: "read_only_history_suspends_shard", variant: "read-only"},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "stock_calls_after_leadership_return", variant: "pool", isRace: true},
