@@ -1,6 +1,6 @@
 # Stock clients saw a closed connection in a handover
 
-**Fixed for rueidis, open for node-redis. Found by** model testers of the fix of the write order. The cluster clients of five libraries, with 16 workers each, sent single `INCR`s for 30 s while the leadership alternated between two nodes.
+**Open. Found by** model testers of the fix of the write order. The cluster clients of five libraries, with 16 workers each, sent single `INCR`s for 30 s while the leadership alternated between two nodes.
 
 | Client | Transfers 0.5 to 4 s apart | The same on a048044 | 5.5 s apart |
 |---|---|---|---|
@@ -19,11 +19,10 @@
 
 The rule stays, because the bug that it fixes is worse. With a transfer about every second over 10 Mbit/s, a048044 silently reordered 25 of 146 go-redis pipelines and failed 16. With the rule, none of 97 was reordered and 41 failed.
 
-## The fix for rueidis
+## A fix for rueidis that was undone
 
-A refusal has to last only as long as the call that it hit. rueidis writes a call contiguously and resends after reading all its replies. It puts `ASKING` before all requests of a resend or before none,
-so a change in that shows the end of a call, whatever the delays. So does its keep-alive, an input that holds only `PING`. Either ends the refusal (`session/call_boundary.go`).
-A node that leads again provokes the change with `ASK` to itself. It closes the connection only if `ASK` is ignored for 7 s, or a refused pipeline does not end for 3 s.
+A refusal has to last only as long as the call that it hit. rueidis puts `ASKING` before all requests of a resend or before none, so a change in that shows the end of a call. So does its keep-alive `PING`.
+Either ended the refusal, and a node that led again provoked the change with `ASK` to itself. That ended the `EOF`s, but made rueidis [reorder other calls](bug-self-redirect-splits-rueidis-call.md) without an error.
 
 | Load | Before | After |
 |---|---|---|
@@ -35,13 +34,12 @@ A node that leads again provokes the change with `ASK` to itself. It closes the 
 | `ASK` for every client | The Go client of a048044 does not follow it, and a pool resends on another connection |
 | `ASK` to the node itself before every other refusal | It would also make the kind of reply independent of gaps in the input. But on such a redirect rueidis closes its old connection after 5 s, and uses it until its next map, which takes up to 8 s with 320 nodes. Each handover could then fail calls |
 
-That last effect remains, as with `MOVED` before, in clusters of over 224 nodes when a node that has refused a write becomes the leader before a keep-alive. It was [reproduced later](bug-self-redirect-splits-rueidis-call.md).
+Its test also showed that a read of a refused key got `TRYAGAIN` in the few milliseconds of a handover without a leader. It is held unless the leader is silent (`TestReadOfARefusedKeyIsHeldDuringAHandover`).
 
-The new test also showed that a read of a refused key got `TRYAGAIN` in the few milliseconds of a handover without a leader. It is held unless the leader is silent.
+`stock_calls_after_leadership_return` shows what is open for rueidis. 199cdc2 has both.
 
-**Tests.** `TestRefusalEndsOnlyAtACallBoundary`, `TestKeepAliveEndsTheRefusalOfRueidis`, `TestReadOfARefusedKeyIsHeldDuringAHandover`, and `TestLeadershipTransferFailsNoRueidisRequest` with eight transfers for each shard.
-
-**Cost.** A node depends on the name and behaviour of a library. A single-node client of rueidis can get `ASK`.
+- `many_callers`: up to 73 calls of 400 callers got `EOF` in 23 transfers. While the leadership alternates several times a second, calls hardly complete: one waited for all 40 s of such transfers.
+- `large_cluster`: above 224 nodes, rueidis can use a replaced connection after it has closed it. Calls failed with `client is closing` in three of five runs, as on 199cdc2.
 
 ## Why no reply helps node-redis
 

@@ -47,7 +47,6 @@ func connectRueidis(address string, isReader bool) (nodeClient, error) {
 		ConnWriteTimeout:  closeDelay,
 		DisableCache:      true,
 		DisableRetry:      true,
-		ClientSetInfo:     rueidis.DisableClientSetInfo, // A node can answer ASK to a client named rueidis, and only a cluster client follows that.
 	})
 	node := rueidisNode{client}
 	if err == nil {

@@ -56,9 +56,6 @@ type connection struct {
 
 // HandleInput implements eventloop.Handler.
 func (c *connection) HandleInput(input []byte) (consumed int) {
-	if c.session.HasRefusedWrite() && string(input) == keepAliveRequest {
-		c.session.HandleKeepAlive()
-	}
 	for consumed < len(input) && !c.isEnding && c.ensureQueueCapacity() {
 		if c.users != c.server.users && !c.refreshRole() {
 			size := c.parsePendingRequest(input[consumed:])
@@ -67,7 +64,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			}
 			continue
 		}
-		if c.session.IsEmpty() && c.mode == modeNormal && c.session.MayUseLease() && !c.session.HasRefusedWrite() && !c.session.IsAsking() {
+		if c.session.IsEmpty() && c.mode == modeNormal && c.session.MayUseLease() && !c.session.HasRefusedWrite() {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
 			}
@@ -91,16 +88,12 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 // parseRequest parses and dispatches one request. It returns 0 if input holds no complete request.
 func (c *connection) parseRequest(input []byte) (consumed int) {
 	arguments, consumed, err := c.parser.ParseRequest(input, c.server.arguments)
-	followsAsking := c.session.IsAsking() && (err != nil || len(arguments) > 0)
 	if err != nil {
 		c.addError(err)
 		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
 	} else if len(arguments) > 0 {
 		c.server.arguments = arguments
 		c.dispatchRequest(arguments)
-	}
-	if followsAsking {
-		c.session.SetAsking(false)
 	}
 	return consumed
 }

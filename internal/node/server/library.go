@@ -6,14 +6,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
-const keepAliveRequest = "*1\r\n$4\r\nPING\r\n"
-
 // malformedReply begins with no RESP type. See session.Library.SplitsAtClose.
 const malformedReply = "closed after a redirect: the unanswered requests were not executed\r\n"
 
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
-	"rueidis":    {ResendsBatches: true},
 	"node-redis": {ResendsSeparately: true, RequiresRedirect: true},
 	"go-redis":   {SplitsAtClose: true, RequiresRedirect: true},
 	"jedis":      {RequiresRedirect: true},
@@ -25,10 +22,5 @@ func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, er
 		name, _, _ := strings.Cut(string(arguments[3][:min(len(arguments[3]), maxClientNameSize)]), "(")
 		c.session.SetLibrary(libraries[strings.ToLower(name)])
 	}
-	return answerOK(c, output, arguments)
-}
-
-func answerAsking(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
-	c.session.SetAsking(true)
 	return answerOK(c, output, arguments)
 }

@@ -12,34 +12,14 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
-func connectRedirectedRueidis(t *testing.T) (*harness, *testClient) {
+func TestRefusalOfRueidisLastsUntilTheClose(t *testing.T) {
 	h := startHarness(t)
 	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
 	client := h.connectClient()
-	// The GET consumes ASKING, so the write does not follow it.
-	client.sendCommands("CLIENT SETINFO LIB-NAME rueidis(tag)", "ASKING", "GET a", "INCR b")
-	client.expectReplies("+OK", "+OK", "-MOVED ...", "-ASK ...")
-	h.callOnLoop(func() {
-		h.replica.commitsAtOnce = true
-		h.changeRoute(replica.Route{Leader: selfID, Term: 3})
-	})
-	return h, client
-}
-
-func TestAskingEndsTheRefusalOfRueidis(t *testing.T) {
-	h, client := connectRedirectedRueidis(t)
-	client.sendCommands("INCR b", "PING", "INCR b")
-	client.expectReplies("-ASK 3300 "+h.server.self.address, "+PONG", "-ASK ...")
-	client.sendCommands("ASKING", "INCR b", "INCR b")
-	client.expectReplies("+OK", ":1", ":2")
-}
-
-func TestKeepAliveEndsTheRefusalOfRueidis(t *testing.T) {
-	_, client := connectRedirectedRueidis(t)
-	client.sendCommands("PING")
-	client.expectReplies("+PONG")
-	client.sendCommands("INCR b")
-	client.expectReplies(":1")
+	client.sendCommands("CLIENT SETINFO LIB-NAME rueidis", "INCR b")
+	output, err := io.ReadAll(client.socket)
+	require.NoError(t, err)
+	require.Regexp(t, `^\+OK\r\n-MOVED .*\r\n$`, string(output))
 }
 
 func TestCloseAfterARedirectedPipelineOfGoRedisIsNotRetryable(t *testing.T) {

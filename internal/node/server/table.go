@@ -129,7 +129,6 @@ func init() {
 		{name: "select", arity: 2, answer: answerSelect},
 		{name: "readonly", arity: 1, answer: newFollowerReadsAnswer(true)},
 		{name: "readwrite", arity: 1, answer: newFollowerReadsAnswer(false)},
-		{name: "asking", arity: 1, answer: answerAsking},
 		{name: "multi", arity: 1, answer: answerMulti, allowedModes: allModes},
 		{name: "exec", arity: 1, answer: answerExec, allowedModes: modeTransaction},
 		{name: "discard", arity: 1, answer: answerDiscard, allowedModes: modeTransaction},

@@ -2,9 +2,6 @@ package session
 
 // Library describes how the client's library handles a refusal. The zero value suits an unknown library.
 type Library struct {
-	// ResendsBatches is true if the library sends the requests of one call contiguously, reads all their replies,
-	// and then resends those that got ASK together, each after ASKING.
-	ResendsBatches bool
 	// ResendsSeparately is true if the library routes each request anew after MOVED, and resends none after TRYAGAIN.
 	ResendsSeparately bool
 	// SplitsAtClose is true if, after a close inside a pipeline, the library resends its redirected and its unanswered

@@ -17,9 +17,8 @@ const librarySeedCount = 2000
 
 // exchange is a request for testKey and its reply.
 type exchange struct {
-	callIndex int
-	isWrite   bool
-	reply     string
+	isWrite bool
+	reply   string
 }
 
 func (e exchange) isRefused() bool {
@@ -48,14 +47,10 @@ func runRandomCalls(t *testing.T, library Library, seed uint64) (exchanges []exc
 	h.session.SetLibrary(library)
 	isOpen := func() bool { return !h.session.IsEmpty() || !h.session.IsCloseDue() }
 	for callIndex := 0; callIndex < 20 && isOpen(); callIndex++ {
-		if random.IntN(4) == 0 {
-			h.session.HandleKeepAlive()
-		}
-		h.session.SetAsking(random.IntN(3) == 0)
 		for inputCount := 1 + random.IntN(4); inputCount > 0 && isOpen(); inputCount-- {
 			pipeline := []string{"W", "R", "WW", "RW", "WRW"}[random.IntN(5)]
 			for _, kind := range pipeline {
-				exchanges = append(exchanges, exchange{callIndex: callIndex, isWrite: kind == 'W'})
+				exchanges = append(exchanges, exchange{isWrite: kind == 'W'})
 			}
 			h.increment = 1 + random.Int64N(2)
 			h.sendPipeline(pipeline)
@@ -77,20 +72,19 @@ func runRandomCalls(t *testing.T, library Library, seed uint64) (exchanges []exc
 }
 
 func TestNoWriteOvertakesARefusedWriteWithAnyLibrary(t *testing.T) {
-	for _, library := range []Library{{}, {ResendsBatches: true}, {ResendsSeparately: true}, {SplitsAtClose: true}} {
-		resumedCount := 0
+	for _, library := range []Library{{}, {ResendsSeparately: true}, {SplitsAtClose: true}} {
+		laterWriteCount := 0
 		for seed := range uint64(librarySeedCount) {
-			refusedCallIndex, exchanges := -1, runRandomCalls(t, library, seed)
+			hasRefusedWrite, exchanges := false, runRandomCalls(t, library, seed)
 			for index, e := range exchanges {
-				if e.isWrite && e.isRefused() {
-					refusedCallIndex = e.callIndex
-				} else if e.isWrite && refusedCallIndex >= 0 {
-					require.True(t, library.ResendsBatches && e.callIndex > refusedCallIndex, "%+v, seed %d: write %d executed after a refusal in %v", library, seed, index, exchanges)
-					resumedCount++
+				if e.isWrite && hasRefusedWrite {
+					require.True(t, e.isRefused(), "%+v, seed %d: write %d executed after a refusal in %v", library, seed, index, exchanges)
+					laterWriteCount++
 				}
+				hasRefusedWrite = hasRefusedWrite || e.isWrite && e.isRefused()
 			}
 		}
-		require.Equal(t, library.ResendsBatches, resumedCount > 0)
+		require.Positive(t, laterWriteCount)
 	}
 }
 

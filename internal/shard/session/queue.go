@@ -28,12 +28,12 @@ type Request struct {
 	state   requestState
 	// isAbandoned marks a write that was answered while the replica still refers to it.
 	isAbandoned bool
-	// acceptsFollower and isAsking are those of the session when the request arrived.
-	acceptsFollower, isAsking bool
-	Version                   resp.Version
-	slot                      int
-	sequence                  uint64
-	arrivalTime               clock.Instant
+	// acceptsFollower is that of the session when the request arrived.
+	acceptsFollower bool
+	Version         resp.Version
+	slot            int
+	sequence        uint64
+	arrivalTime     clock.Instant
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
 	data []byte
 	// Arguments excludes the command name.

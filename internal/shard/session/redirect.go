@@ -75,12 +75,9 @@ func (s *Session) redirectHead(address string) {
 		}
 		s.redirectedSequence = s.queue.lastSequence
 	}
-	switch {
-	case s.needsAsk(address):
-		s.appendAsk(address)
-	case s.admitRedirect():
+	if s.admitRedirect() {
 		*s.output = s.group.AppendRedirect(*s.output, r.slot, address)
-	default:
+	} else {
 		s.setCloseTimeout(maxCloseDelay) // Only a new connection can redirect this key again.
 		s.appendRefusal(dependentRequestMessage)
 	}

@@ -16,7 +16,7 @@ import (
 // before the client read the refusal, and the retry of the first would then execute after it.
 //
 // The client therefore needs a new connection, and the node closes this one. The durations below only choose the
-// error, and a moment for the close at which no request is likely to be in transit. call_boundary.go has the exception.
+// error, and a moment for the close at which no request is likely to be in transit.
 const (
 	// closeIdleTime without input precedes a close.
 	closeIdleTime = 10 * time.Millisecond
@@ -40,8 +40,6 @@ type writeRefusal struct {
 	isActive bool
 	// address is the target of a MOVED reply, or empty for another error. code is that of the last such error.
 	address, code string
-	// hasKnownLeader changes only with address, so that all redirects of a call have one code.
-	hasKnownLeader bool
 	// lastSequence is the last request that was queued at the refusal.
 	lastSequence uint64
 	pipeline     pipelineDigest
@@ -52,8 +50,7 @@ type writeRefusal struct {
 	// isObsolete is true from obsoleteTime, when a new connection would have got a different reply.
 	isObsolete   bool
 	obsoleteTime clock.Instant
-	// isAsking is that of the refused requests. closeTime, unless 0, is when the connection closes at the latest.
-	isAsking  bool
+	// closeTime, unless 0, is when the connection closes at the latest.
 	closeTime clock.Instant
 }
 
@@ -89,12 +86,7 @@ func (s *Session) recordRefusal(address string) {
 	if !s.refusal.isActive && !defect.RefusalOvertaken {
 		s.refusal.isActive, s.lastInputTime = true, s.group.Host.Now()
 	}
-	if address != s.refusal.address {
-		route := s.group.Replica.GetRoute()
-		s.refusal.hasKnownLeader = route.Leader != raft.None && route.Outage == raft.Outage{} && !s.isPeerBetter(route)
-	}
 	s.refusal.address, s.refusal.lastSequence, s.refusal.hasPipelineEnded = address, s.queue.lastSequence, false
-	s.refusal.isAsking = r.isAsking
 }
 
 // setCloseTimeout keeps an earlier closeTime.
@@ -112,8 +104,6 @@ func (s *Session) markRefusalObsolete() {
 // A client that pipelines may be about to resend on this connection, so its next write starts the close.
 func (s *Session) pollRefusal() {
 	switch g := s.group; {
-	case s.library.ResendsBatches && s.IsEmpty() && (!s.isPipelineArriving() || s.refusal.address == g.Address):
-		s.refusal.isObsolete = false // Only a pipeline that never ends needs a close.
 	case g.isLeader() && !s.hasPipelinedWrites:
 		s.markRefusalObsolete()
 	case !g.isLeader() && g.Host.FindOtherLeader(g.Replica.GetRoute()) == s.refusal.address:
@@ -190,9 +180,6 @@ func (s *Session) isRetry(mustBeComplete bool) bool {
 // The client then spends no retries on this connection.
 // Some clients resend each write as its refusal arrives. A close in between would let their later writes pass the others.
 func (s *Session) waitsForGap(r *Request) bool {
-	if s.library.ResendsBatches && !s.isInRefusedPipeline(r) {
-		return s.refusal.address != s.group.Address && s.getObsoleteDuration() < selfRedirectDelay
-	}
 	isFirst := !s.isInRefusedPipeline(r) || r.isWrite() && r.sequence > s.refusal.lastSequence && s.refusal.hasHashOf(r.data)
 	return isFirst && !s.IsFull() && !s.hasInputGap()
 }
@@ -222,8 +209,6 @@ func (s *Session) IsCloseDue() bool {
 		return false
 	case s.library.SplitsAtClose && s.hasRefusedOnlyReads() && s.group.isLeader() && s.isPipelineArriving():
 		return false // The close would fail reads that this node answers.
-	case s.library.ResendsBatches:
-		return s.getObsoleteDuration() >= maxCloseDelay
 	}
 	return s.getReadTime().Sub(s.lastRequestTime) >= unusedTimeout || s.getObsoleteDuration() >= maxCloseDelay ||
 		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address)

@@ -90,7 +90,6 @@ type Session struct {
 	proposalTerm   raft.Term
 	refusal        writeRefusal
 	library        Library
-	isAsking       bool
 	redirectedKeys redirectedKeys
 	// hasPipelinedWrites is true once a write and another request were unanswered together.
 	hasPipelinedWrites  bool
@@ -195,7 +194,7 @@ func (s *Session) newRequest(command *Command, version resp.Version, keySlot int
 	s.measureArrival()
 	r := requestPool.Get().(*Request)
 	r.session, r.command, r.Version, r.slot = s, command, version, keySlot
-	r.arrivalTime, r.acceptsFollower, r.isAsking = s.arrivalTime, s.acceptsFollower, s.isAsking
+	r.arrivalTime, r.acceptsFollower = s.arrivalTime, s.acceptsFollower
 	if command != nil {
 		s.lastRequestTime = s.arrivalTime
 	}
@@ -215,7 +214,6 @@ func (s *Session) RunQueue() {
 
 // runHead reports whether it answered at least the head request.
 func (s *Session) runHead() bool {
-	s.endRefusalAtCallBoundary()
 	r := s.queue.head
 	switch {
 	case r.state == stateAnswered:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """L1, C26: the INCRs of one call of a stock cluster client return consecutive values during handovers.
 
-Variants: `order` has 400 callers of rueidis, `pool` has pipelines of go-redis, and in `large_cluster` rueidis
+Variants: `many_callers` has 400 of rueidis, `pool` has pipelines of go-redis, and in `large_cluster` rueidis
 knows 320 addresses, which are aliases of one node, and therefore delays its refreshes as in a cluster of that size.
 Trigger: `transfer` moves the leadership away and back. Control: no transfer.
 """
@@ -60,7 +60,7 @@ func main() {
 		return results
 	}
 	sizes, maxInterval := []int{1, 1, 10, 10, 10, 10, 300, 300}, 40*time.Millisecond
-	if variant == "order" {
+	if variant == "many_callers" {
 		sizes, maxInterval = slices.Repeat([]int{1, 1, 1, 1000}, 100), 3*time.Second
 	} else if variant == "pool" {
 		sizes = append(sizes, 1500)
@@ -113,5 +113,5 @@ def run_scenario(variant: str, address_count: int, intervals_s: list[float], tri
 
 
 if __name__ == "__main__":
-    variants = {"order": (1, [0.2, 0.5, 0.8]), "pool": (1, [4, 0]), "large_cluster": (320, [9, 0.3])}
+    variants = {"many_callers": (1, [0.2, 0.5, 0.8]), "pool": (1, [4, 0]), "large_cluster": (320, [9, 0.3])}
     run_check(__doc__, {name: partial(run_scenario, name, *parameters) for name, parameters in variants.items()})
