@@ -1,15 +1,12 @@
-# A survivor without a majority redirected to dead nodes
+# A survivor without a majority redirects to dead nodes
 
-**Found by** a model tester. With two of three nodes killed, the third answered every read with `MOVED` to one of them instead of `CLUSTERDOWN`.
+**Open. Found by** a model tester. With two of three nodes killed, the third answers every read with `MOVED` to one of them instead of `CLUSTERDOWN` (`survivor_redirects_to_dead_node`).
 
-**Cause.** A node that hears no majority redirects, because its peers may work behind a partition. It did not use the one sign of a stopped process, a refused connection.
+**Cause.** A node that hears no majority redirects, because its peers may work behind a partition.
 
-**Fix.** Such a node connects to the other voters' client ports twice a second (`server/port_probe.go`). If at least half of the voters refuse, and no peer reports a leader, it answers `CLUSTERDOWN`.
-The peer port would be weaker evidence, because a firewall or proxy can close it while clients are served.
+**A fix that was undone.** Such a node connected to the other voters' client ports twice a second. If at least half of the voters refused, it answered `CLUSTERDOWN`, except to libraries that fetch a map only after `MOVED`.
+A model tester then put one node behind a firewall that rejects connections with a reset. `redis-cli`, and go-redis without `CLIENT SETINFO`, got `CLUSTERDOWN` for over 30 s from a shard that had a leader.
+That is worse than the wrong error from a shard that is down. Without the probes, both clients resume after the election.
 
-A firewall that rejects all of a host's connections looks like stopped processes. rueidis, ioredis and redis-py then fetch another map after `CLUSTERDOWN`. go-redis, node-redis, Jedis and Lettuce do so only after `MOVED`,
-so connections that name these libraries still get it. A machine that is off is as silent as one behind a partition, so redirects to it remain, as do those from the nodes of other shards.
-
-**Tests.** `TestSurvivorAnswersClusterDownOnlyIfAMajorityRefusesConnections`. On real processes, none of six reads is redirected.
-
-**Cost.** The probes. Behind a rejecting firewall, writes of rueidis fail until its next map, and a go-redis client that hides its name stays until its periodic refresh.
+**Why no reply suits both.** Stopped processes and that firewall both reset the node's connections and refuse new ones. The node sees the same in both runs, and behind the firewall its clients need the redirect.
+Alternating the two replies would still redirect to dead nodes, and would fail half of the `redis-cli` calls behind the firewall.

@@ -243,7 +243,6 @@ func (n *node) startReplica() error {
 		Cluster:       cluster,
 		ID:            n.self.ID,
 		Replica:       n.replica,
-		Loop:          n.loop,
 		Hints:         n.network.gossip,
 		DataDirectory: n.options.DataDirectory,
 		Logger:        n.logger,

@@ -11,10 +11,8 @@ const malformedReply = "closed after a redirect: the unanswered requests were no
 
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
-	"node-redis": {ResendsSeparately: true, RequiresRedirect: true},
-	"go-redis":   {SplitsAtClose: true, RequiresRedirect: true},
-	"jedis":      {RequiresRedirect: true},
-	"lettuce":    {RequiresRedirect: true},
+	"node-redis": {ResendsSeparately: true},
+	"go-redis":   {SplitsAtClose: true},
 }
 
 func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {

@@ -41,8 +41,6 @@ type Options struct {
 	// ID must be a node of Cluster.
 	ID      raft.NodeID
 	Replica Replica
-	// Loop, unless nil, probes the client ports of the other voters while this node hears no majority.
-	Loop *eventloop.Loop
 	// Hints supplies the leaders of other shards. The server publishes each term that this node wins.
 	Hints         *hints.Gossip
 	DataDirectory string
@@ -94,9 +92,6 @@ type Server struct {
 	hasGuessed bool
 	publisher  substitutionPublisher
 	slotMaps   slotMapCache
-	// lacksMajority is true while this node hears no majority, and no peer reports a running leader.
-	lacksMajority bool
-	portProbe     portProbe
 
 	// scheduled connections advance in the next Process, and polled ones at nextPollTime.
 	scheduled, polled []*connection
@@ -173,7 +168,6 @@ func (s *Server) HandleRouteChange() {
 		s.options.Hints.PublishLeader(s.self.shard, route.Leader, route.Term)
 	}
 	s.sessions.HandleRouteChange()
-	s.lacksMajority = (route.IsCutOff || route.IsIsolated) && route.ReportedLeader == raft.None
 	s.hasGuessed, s.publisher.isSettled = false, false
 	s.nextPollTime = time.Time{}
 }
@@ -198,7 +192,6 @@ func (s *Server) Process() time.Duration {
 	s.iteration++
 	s.sessions.HasReplicaInput = false
 	s.publishSubstitution()
-	s.probeClientPorts()
 	if !s.hasWaitingConnections() {
 		return eventloop.Forever
 	}

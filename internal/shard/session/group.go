@@ -71,8 +71,6 @@ type Group struct {
 	Options
 	// HasReplicaInput is set when a session gives the replica work for its Process. The caller clears it.
 	HasReplicaInput bool
-	// IsMajorityDown is set by the caller while so many voters refuse connections that the rest are no majority.
-	IsMajorityDown bool
 
 	mayHoldLease, isRemoved bool
 	// throttled sessions wait for the replica to admit their next write.

@@ -7,8 +7,6 @@ type Library struct {
 	// SplitsAtClose is true if, after a close inside a pipeline, the library resends its redirected and its unanswered
 	// requests concurrently. After a malformed reply it resends only the redirected ones.
 	SplitsAtClose bool
-	// RequiresRedirect is true if only MOVED makes the library fetch another slot map.
-	RequiresRedirect bool
 }
 
 // SetLibrary has no effect after a refusal, because that must end by the rule under which it began.

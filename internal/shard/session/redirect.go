@@ -36,8 +36,6 @@ func (s *Session) redirectOrHold() bool {
 		target = s.chooseGuess(now)
 	}
 	switch {
-	case target != "" && g.IsMajorityDown && !s.library.RequiresRedirect:
-		s.refuseHead(fmt.Sprintf("CLUSTERDOWN shard %d has no majority: too many of its nodes refuse connections from node %d", g.Shard, g.ID))
 	// A keyless read is held like a read without a leader, unless this node will not be able to answer it.
 	case target != "" && r.command.IsKeyless && (isPeerBetter || g.isRemoved || r.sequence <= s.redirectedSequence || heldTime >= timeout):
 		s.refuseHead(fmt.Sprintf("CLUSTERDOWN node %d cannot read shard %d: send the command to %s", g.ID, g.Shard, target))
