@@ -35,6 +35,28 @@ func TestVolatileAckRaisesTheAnswerOfANodeWithoutTheEntries(t *testing.T) {
 	require.False(t, core.hasMajorityUpTo(index-1), "a reader without the commit must not count nodes 4 and 5")
 }
 
+func TestVolatileAckRaisesTheOwnAnswer(t *testing.T) {
+	network := createQueryNetwork(t, 3)
+	network.runScript("split 1 2,3")
+	core := network.nodes[1].core
+	core.query.volatileAck = Position{Index: core.log.commit + 1, Term: core.GetTerm()}
+	require.Greater(t, network.runQuery(2), core.GetBoundedQuery())
+}
+
+func TestCommitFromAVolatileAckBringsTheTermOfItsSender(t *testing.T) {
+	network := createQueryNetwork(t, 5)
+	network.runScript("split 1,2 3,4,5", "propose 1", "advance 300ms")
+	node := network.nodes[1]
+	core := node.core
+	query := Message{
+		Type: MessageQuery, From: 3, To: 2, Term: core.GetTerm() + 2,
+		Committed: core.log.getPosition(core.log.commit), VolatileAck: core.GetLastPosition(),
+	}
+	core.HandleMessage(network.readClock(node), &query)
+	require.Equal(t, query.VolatileAck.Index, core.log.commit)
+	require.Equal(t, query.Term, core.GetTerm())
+}
+
 func TestHolderLearnsOfACommitFromAVolatileAck(t *testing.T) {
 	network, index := confirmFromMemory(t, true)
 	network.nodes[2].core.CompactLog(0, 0)
