@@ -63,7 +63,7 @@ type hashIndex struct {
 	segmentSize mirrored[int]
 	// entryCounts holds the number of entries in each segment.
 	entryCounts []uint16
-	// isCorrupt is set by the first damage. The index may then miss entries, and ignore changes.
+	// isCorrupt is set by the first damage. The index then ignores changes, and finds no entry, because its reference may be stale.
 	isCorrupt bool
 
 	// While isDeferring, inserted entries are only appended to deferred (index_build.go).
@@ -74,7 +74,7 @@ type hashIndex struct {
 
 // locateHash returns the segment of hash and the home position of hash in it. After damage, that is an empty segment.
 func (x *hashIndex) locateHash(hash keyHash) (pointer segmentPointer, segment []indexEntry, home int) {
-	if x.depth.isIntact() && x.segmentSize.isIntact() {
+	if !x.isCorrupt && x.depth.isIntact() && x.segmentSize.isIntact() {
 		if pointer = x.directory[hash>>(hashBits-x.depth.value)]; pointer.checksum == pointer.number^pointer.depth {
 			start := int(pointer.number) * x.segmentSize.value
 			return pointer, x.entries[start : start+x.segmentSize.value], x.computeHome(hash, pointer.depth)

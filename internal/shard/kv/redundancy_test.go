@@ -104,3 +104,14 @@ func TestBitFlipInExpiryScheduleCausesNoWrongKeyCount(t *testing.T) {
 		}
 	}
 }
+
+// A batch of commands continues after the first damage, and a corrupt index ignores removals.
+func TestCorruptIndexYieldsNoReferenceToAFreedCell(t *testing.T) {
+	state, key := newDebitedState(t, 1), formatKey(0)
+	state.keys.index.isCorrupt = true
+	for range 2 {
+		applyCommand(t, state, newDel(key))
+	}
+	require.Empty(t, scanAllKeys(state))
+	require.Error(t, state.CheckIntegrity())
+}
