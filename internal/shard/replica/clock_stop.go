@@ -45,9 +45,10 @@ func (r *Replica) probeClock() bool {
 }
 
 // receiveFollowerTime advances the stopped clock of a leader by the time between two responses of a follower,
-// because an iteration of a lagging event loop takes far longer than stoppedClockStep.
+// because an iteration of a lagging event loop takes far longer than stoppedClockStep. It must precede
+// HandleMessage, or the response would be dated before the advance, and its sender would count as silent.
 func (r *Replica) receiveFollowerTime(response *raft.Message) {
-	if r.clock.peerReadings == nil || !r.core.IsLeader() {
+	if r.clock.peerReadings == nil || response.Type != raft.MessageAppendResponse || !r.core.IsLeader() {
 		return
 	}
 	if previous, found := r.clock.peerReadings[response.From]; found && previous.nonce == response.Nonce {

@@ -84,3 +84,22 @@ func TestLogTimeOfASingleNodeIgnoresSteps(t *testing.T) {
 		require.InDelta(t, 60/1.005, time.Duration(leader.core.GetLogTime(leader.Now())-start).Seconds(), 0.001)
 	}
 }
+
+func TestResponseThatAdvancesAStoppedClockCountsAsRecent(t *testing.T) {
+	shard, isClockRunning := startProbedShard(t, 3)
+	leader := shard[0]
+	runShard(shard, 100*time.Millisecond)
+	*isClockRunning = false
+	startTime := leader.clock.Now().Raw
+	for _, elapsed := range []time.Duration{0, 9 * time.Second} {
+		_, err := leader.core.RequestRound()
+		require.NoError(t, err)
+		leader.Process()
+		shard[1].time = shard[1].time.Add(elapsed)
+		shard[1].runIteration()
+		leader.runIteration()
+	}
+	now := leader.clock.Now()
+	require.GreaterOrEqual(t, now.Raw.Sub(startTime), 9*time.Second)
+	require.True(t, leader.core.AppendVoterViews(nil, now)[0].IsResponsive)
+}

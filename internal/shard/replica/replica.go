@@ -192,6 +192,7 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 	if r.hasFailed || !r.core.IsPermitted(message) || !r.admitHistory(message) {
 		return
 	}
+	r.receiveFollowerTime(message)
 	r.core.HandleMessage(r.options.Clock.Now(), message)
 	switch message.Type {
 	case raft.MessageAppend:
@@ -200,7 +201,6 @@ func (r *Replica) ReceiveMessage(message *raft.Message) {
 		r.receiveFollowerHash(message)
 		r.receiveMemoryReport(message)
 		r.receiveDiskProgress(message)
-		r.receiveFollowerTime(message)
 	case raft.MessageSnapshot:
 		r.receiveSnapshotChunk(message)
 	case raft.MessageSnapshotResponse:
