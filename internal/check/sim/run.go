@@ -62,6 +62,7 @@ type Result struct {
 	StepCount     int
 	SimulatedTime time.Duration
 	// ResumeTime is the time from the end of the faults until reads resumed, in election timeouts.
+	// It includes the copying of snapshots, which P5 excludes, so it can exceed 2 without a violation.
 	ResumeTime float64
 	Paths      map[Path]int
 }
