@@ -4,7 +4,7 @@
 
 **Cause.** Answers to probes were dated by their arrival, so a stream of old answers kept the node first among the contenders.
 
-**Fix.** An answer echoes the send time of its probe. A node whose majority takes more than E/5 states a lower precedence, and follows every faster node whatever its log.
+**Fix.** An answer echoes the send time of its probe. A node whose majority takes more than E/5 ([now E/6](bug-slow-minority-delays-resumption.md)) states a lower precedence, and follows every faster node whatever its log.
 Ignoring late answers was rejected, because a shard that is slow everywhere must still elect.
 
 **Tests.** `TestContenderOnSlowLinksDelaysNoElection`. On real processes, reads resumed after 0.2 s.

@@ -102,6 +102,15 @@ func (c *Core) completeVoteSync() {
 	state.isSyncingVote, state.votedUntil, state.waitUntil = false, max(state.votedUntil, end), max(state.waitUntil, end)
 }
 
+// getElectionDeadline returns the instant before which this node grants no pre-vote. A candidate waits longer than
+// its voters, because isVoteReserved delays a vote by up to a round trip. It would win just as the requester raises the term.
+func (c *Core) getElectionDeadline() clock.Instant {
+	if c.election.isCandidate {
+		return c.election.votedUntil.Add(c.scaleTimeout(backoffDivisor))
+	}
+	return c.election.votedUntil
+}
+
 // computePriority orders candidates with equal logs; lower is better. The hash spreads the
 // leaders of a failed machine over the others.
 func (c *Core) computePriority(id NodeID) uint64 {
@@ -281,7 +290,7 @@ func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
 	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
 	c.recordContender(requester)
-	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), state.votedUntil)
+	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), c.getElectionDeadline())
 	canVote = canVote && !state.isSyncingVote && c.isFirstContender(requester)
 	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleTimeout(1) {
 		// The periodic tests have stopped, because this node cannot be elected itself.

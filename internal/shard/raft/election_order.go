@@ -18,6 +18,9 @@ const (
 	contenderTimeoutDivisor = 20
 	// supportTimeoutDivisor gives the time for which the answer to a probe counts. It exceeds a round trip under F1.
 	supportTimeoutDivisor = 5
+	// slowRoundTripDivisor gives the longest round trip of a fast contender. Its pre-vote, vote, takeover and first
+	// write take six round trips, and the promises leave them one election timeout. It also exceeds a round trip under F1.
+	slowRoundTripDivisor = 6
 )
 
 // Precedence orders the senders of pre-vote requests with equal logs; higher is first. The sender states
@@ -29,7 +32,7 @@ const (
 	unknownPrecedence Precedence = 0
 	// unelectablePrecedence is refused, so a node states its precedence for a round trip before it campaigns.
 	unelectablePrecedence Precedence = 1
-	// A sender whose round trip to a majority exceeds the support timeout subtracts slowPrecedenceOffset.
+	// A sender whose round trip to a majority exceeds the limit of slowRoundTripDivisor subtracts slowPrecedenceOffset.
 	// It then follows every faster sender, whatever its log.
 	slowPrecedenceOffset Precedence = 128
 	successorPrecedence  Precedence = math.MaxUint8
@@ -86,7 +89,7 @@ func (c *Core) recordSupport(answer *Message) {
 		return
 	}
 	c.election.supporters.addNode(answer.From, c.now.Raw)
-	if c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw)) <= c.scaleTimeout(supportTimeoutDivisor) {
+	if c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw)) <= c.scaleTimeout(slowRoundTripDivisor) {
 		c.contact.promptSupporters.addNode(answer.From, c.now.Raw)
 	} else {
 		c.contact.promptSupporters.removeNode(answer.From)

@@ -116,3 +116,29 @@ func TestCandidateThatHasTurnedSlowYieldsToAFasterPeer(t *testing.T) {
 		require.Equal(t, expected, core.IsLeader(), "round trip %v", roundTrip)
 	}
 }
+
+func TestCandidateGrantsNoPreVoteWhileAReservedVoteMayArrive(t *testing.T) {
+	for elapsed, expected := range map[time.Duration]bool{2400 * time.Millisecond: false, 3 * time.Second: true} {
+		core, now := newLeaderlessCore()
+		core.becomeCandidate()
+		core.TakeWrite(now)
+		core.CompleteWrite()
+		core.AdvanceTimers(now)
+		core.TakeMessages()
+		now.Raw = now.Raw.Add(elapsed)
+		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: core.GetTerm(), Precedence: successorPrecedence})
+		require.Equal(t, expected, !core.TakeMessages()[0].IsRejected, "elapsed %v", elapsed)
+	}
+}
+
+func TestContenderIsSlowIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]bool{1600 * time.Millisecond: false, 1970 * time.Millisecond: true} {
+		core, now := newLeaderlessCore()
+		for _, peer := range []NodeID{2, 3} {
+			answer := Message{Type: MessageProbeResponse, From: peer, To: 1, Term: 1, Nonce: core.nonce}
+			answer.setProbeTime(now.Raw.Add(-roundTrip))
+			core.HandleMessage(now, &answer)
+		}
+		require.Equal(t, expected, core.describeOwnContender().isSlow(), "round trip %v", roundTrip)
+	}
+}
