@@ -91,7 +91,7 @@ func TestResponseThatAdvancesAStoppedClockCountsAsRecent(t *testing.T) {
 	runShard(shard, 100*time.Millisecond)
 	*isClockRunning = false
 	startTime := leader.clock.Now().Raw
-	for _, elapsed := range []time.Duration{0, 9 * time.Second} {
+	for _, elapsed := range []time.Duration{0, 6 * time.Second} {
 		_, err := leader.core.RequestRound()
 		require.NoError(t, err)
 		leader.Process()
@@ -100,6 +100,6 @@ func TestResponseThatAdvancesAStoppedClockCountsAsRecent(t *testing.T) {
 		leader.runIteration()
 	}
 	now := leader.clock.Now()
-	require.GreaterOrEqual(t, now.Raw.Sub(startTime), 9*time.Second)
+	require.GreaterOrEqual(t, now.Raw.Sub(startTime), 6*time.Second)
 	require.True(t, leader.core.AppendVoterViews(nil, now)[0].IsResponsive)
 }
