@@ -117,8 +117,10 @@ func (c *cluster) checkUnaffectedKeys(n *node, index raft.Index) {
 	if index > n.process.unaffected.commitIndex {
 		return
 	}
+	state := n.process.replica.GetState()
 	for _, key := range n.process.unaffected.keys {
-		if _, exists := n.process.replica.GetState().GetValue(key); !exists {
+		// A lookup is void once the state has detected an injected bit flip.
+		if _, exists := state.GetValue(key); !exists && (n != c.corrupted || state.CheckIntegrity() == nil) {
 			c.reportViolation(CheckConfirmation, "the lease of %v covered %q although the committed index %d expires it", n, key, index)
 		}
 	}
