@@ -82,14 +82,21 @@ func (c *Client) ReplaceForeignLayouts(ctx context.Context, base *topology.Clust
 func (c *Client) sampleViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {
 	nodes = slices.Clone(nodes)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	view, err := c.mergeViews(ctx, nodes[:min(len(nodes), discoverySampleSize)])
-	if err != nil && len(nodes) > discoverySampleSize {
-		view, err = c.mergeViews(ctx, nodes[discoverySampleSize:])
+	views, err := c.fetchViews(ctx, nodes[:min(len(nodes), discoverySampleSize)])
+	hasData := slices.ContainsFunc(views, func(view clusterView) bool { return view.origin != nil })
+	if !hasData && len(nodes) > discoverySampleSize {
+		var remainingViews []clusterView
+		remainingViews, err = c.fetchViews(ctx, nodes[discoverySampleSize:])
+		views = append(views, remainingViews...)
 	}
-	return view, err
+	if len(views) == 0 {
+		return clusterView{cluster: c.cluster}, fmt.Errorf("no node in the cluster file responds: %w", err)
+	}
+	return mergeMajorityViews(c.cluster, views), nil
 }
 
-func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {
+// fetchViews returns the views of the nodes that respond in time, and an error that names the others.
+func (c *Client) fetchViews(ctx context.Context, nodes []topology.Node) ([]clusterView, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
@@ -109,10 +116,7 @@ func (c *Client) mergeViews(ctx context.Context, nodes []topology.Node) (cluster
 		}
 		return err
 	})
-	if len(views) == 0 {
-		return clusterView{cluster: c.cluster}, fmt.Errorf("no node in the cluster file responds: %w", err)
-	}
-	return mergeMajorityViews(c.cluster, views), nil
+	return views, err
 }
 
 // mergeMajorityViews merges the views of the origin that most nodes have into merged, or none if there is no such origin.

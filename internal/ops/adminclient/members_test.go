@@ -44,3 +44,18 @@ func TestDiscoveryWaitsForADistantMemberAfterEmptyNodes(t *testing.T) {
 		require.EqualValues(t, 1, discovered.SumRevisions())
 	})
 }
+
+func TestDiscoveryContinuesAfterASampleOfEmptyNodes(t *testing.T) {
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 64, ReplicaCount: 5})
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		client := NewClient(cluster)
+		client.pooled.Transport = distantMemberTransport{cluster}
+		// One sample in 20 contains the member.
+		for range 10 {
+			discovered, err := client.DiscoverCluster(t.Context())
+			require.NoError(t, err)
+			require.EqualValues(t, 1, discovered.SumRevisions())
+		}
+	})
+}
