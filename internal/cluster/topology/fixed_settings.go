@@ -13,31 +13,36 @@ func (c *Cluster) GetFixedSettings(shard int) raft.FixedSettings {
 	if c.Revisions[shard].Number > 0 {
 		return settings
 	}
-	var ids []raft.NodeID
-	for _, member := range c.GetShardNodes(shard) {
-		ids = append(ids, member.ID)
-	}
-	settings.FounderHash = computeFounderHash(ids)
+	settings.FounderHash = computeFounderHash(c.listSortedIDs(shard))
 	return settings
 }
 
-func computeFounderHash(ids []raft.NodeID) raft.HistoryID {
+func (c *Cluster) listSortedIDs(shard int) (ids []raft.NodeID) {
+	for _, member := range c.GetShardNodes(shard) {
+		ids = append(ids, member.ID)
+	}
 	slices.Sort(ids)
+	return ids
+}
+
+func computeFounderHash(sortedIDs []raft.NodeID) raft.HistoryID {
 	var encoded []byte
-	for _, id := range ids {
+	for _, id := range sortedIDs {
 		encoded = wire.AppendUint(encoded, id)
 	}
 	return raft.ComputeHistoryID(encoded)
 }
 
-// InferReplicaCount returns the replica_count with which a generated cluster gives shard founderHash, or 0 if there is none.
-func InferReplicaCount(shard int, founderHash raft.HistoryID) int {
+// InferReplicaCount returns the number of founders that gives shard founderHash, or 0 if it is unknown. The candidates are
+// the IDs of a generated cluster, and the shard's lowest IDs, which are the founders until one of them is removed.
+func (c *Cluster) InferReplicaCount(shard int, founderHash raft.HistoryID) int {
+	memberIDs := c.listSortedIDs(shard)
 	for count := 1; count <= MaxReplicaCount; count++ {
 		ids := make([]raft.NodeID, count)
 		for replica := range ids {
 			ids[replica] = raft.NodeID(1 + shard*count + replica)
 		}
-		if computeFounderHash(ids) == founderHash {
+		if computeFounderHash(ids) == founderHash || count <= len(memberIDs) && computeFounderHash(memberIDs[:count]) == founderHash {
 			return count
 		}
 	}
