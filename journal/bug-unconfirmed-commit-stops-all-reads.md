@@ -13,12 +13,14 @@ The [leader's own acknowledgement](bug-leaderless-reads-lagging-follower.md) mak
 
 The leader still releases when a confirmation stalls: another majority may be able to elect, and reads continue either way.
 
-If a follower failed between its sync and its acknowledgement, the written keys, `TTL`, `SCAN` and `DBSIZE` still waited for a disk. Now a node whose write has been outstanding for E/10, or that needs a snapshot,
-acknowledges the commit from memory, and its answers count as at least that index. A restart loses that knowledge, so the node abstains until a majority without it has shown no newer log,
-or an append echoes its nonce. A leader echoes a nonce only after a later round is confirmed, because a deposed one may lack the commit.
+**What remains.** If a follower fails between its sync and its acknowledgement, the keys of that entry, `SCAN` and `DBSIZE` wait until a majority has working disks. The survivors cannot
+serve the old value, because the failed node may have revealed the new one, and no node applies an unconfirmed entry.
+
+**Tried and undone.** In 96f5f35, a node that could not store a commit acknowledged it from memory, and abstained after a restart until it had provably regained it. That ended the outage.
+But a048044 and 199cdc2 still open such a node's directory and lack that rule, so a downgraded node could answer below its acknowledgement and complete the majority for a stale read.
+That follows from the code; a model tester did not reproduce it on real processes. A new feature version would close the gap, but also rule out every downgrade.
 
 **Tests.** `TestQueriesAreBoundedWhileCommitCannotBeConfirmed`, `TestBoundedQueryCoversOnlyUnaffectedReads`, `TestInheritedCommitIsPendingBeforeLeaderSendsAMessage` and the simulator's `checkDegradedReads`.
-`spec/leaderless.pml` verifies the rule, and both it and the simulator detect a follower that skips the test of the keys. The acknowledgement from memory has two defects of its own in that model, and the tests in `volatile_ack_test.go`. Reads continued on real processes in both variants.
+`spec/leaderless.pml` verifies the rule, and both it and the simulator detect a follower that skips the test of the keys. Reads continued on real processes in both variants.
 
-**Cost.** A follower that answers reads decodes the keys of pending entries. An append is about nine bytes longer. During an upgrade, a node whose restart check has timed out abstains until its leader is upgraded.
-An earlier build lacks that rule, so a node must not be downgraded between such an acknowledgement and its next catch-up.
+**Cost.** A follower that answers reads decodes the keys of pending entries.

@@ -20,9 +20,6 @@ declare -A sizes=(
   [rollback/three-terms]="-DMAX_TERM=3 -DMAX_INDEX=2"
   [leaderless/three-terms]="-DMAX_TERM=3"
   [leaderless/restart]="-DMAX_RESTARTS=1"
-  [leaderless/volatile]="-DMAX_INDEX=1 -DMAX_RESTARTS=1 -DHAS_VOLATILE_ACKS=true"
-  [leaderless/volatile-two-entries]="-DMAX_RESTARTS=1 -DHAS_VOLATILE_ACKS=true"
-  [leaderless/volatile-changes]="-DMAX_TERM=1 -DMAX_RESTARTS=1 -DMAX_CHANGES=2 -DHAS_VOLATILE_ACKS=true"
   [leaderless/wipe]="-DMAX_WIPES=1"
   [leaderless/changes]="-DMAX_CHANGES=2"
   [leaderless/five-nodes]="-DNODE_COUNT=5 -DMAX_TERM=1 -DMAX_INDEX=1 -DMAX_RESTARTS=1"
@@ -38,7 +35,6 @@ cases=(
   "lease/two-rounds"
   "lease/three-terms RELEASE_IGNORES_TERM servingCount"
   "rollback/small"
-  "leaderless/volatile"
   "leaderless/restart"
   "leaderless/restart RELAY_KEEPS_TERM keepsCommittedEntries"
   "rollback/conflicts"
@@ -88,8 +84,7 @@ cases=(
   "leaderless/five-nodes QUERY_IGNORES_PENDING isQueryReadCurrent"
   "leaderless/five-nodes EARLIER_QUERY_COUNTS isQueryReadCurrent"
   "leaderless/five-nodes LEASE_IGNORES_PENDING isLeaseReadCurrent"
-  "leaderless/volatile FLOOR_FROM_DELAYED_APPEND isQueryReadCurrent"
-  "leaderless/volatile ANSWER_OMITS_VOLATILE_ACK isQueryReadCurrent"
+  "leaderless/restart UNSYNCED_COMMIT_ACK isQueryReadCurrent"
   "leaderless/restart RESTARTED_NODE_ANSWERS isQueryReadCurrent"
   "leaderless/restart FLOOR_FROM_COMMIT isQueryReadCurrent"
   "leaderless/wipe RECOVERING_NODE_ANSWERS isQueryReadCurrent"
@@ -100,7 +95,7 @@ case "$*" in
   "") ;;
   --large)
     cases=(rollback/three-terms rollback/two-entry-conflicts rollback/three-entries leaderless/three-entries leaderless/restart-and-changes
-      leaderless/five-node-changes leaderless/five-node-election leaderless/volatile-changes leaderless/volatile-two-entries)
+      leaderless/five-node-changes leaderless/five-node-election)
     ;;
   *)
     echo "usage: $0 [--large]" >&2

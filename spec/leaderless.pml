@@ -24,10 +24,6 @@
 #define MAX_CHANGES 0
 #endif
 
-#ifndef HAS_VOLATILE_ACKS
-#define HAS_VOLATILE_ACKS false
-#endif
-
 #define ALL_NODES ((1 << NODE_COUNT) - 1)
 #ifndef INITIAL_VOTERS
 #define INITIAL_VOTERS ALL_NODES
@@ -52,8 +48,6 @@ typedef Node {
 	unsigned isRecovering : 1;
 	/* The highest CommitAck that the node has ever sent. It may reach any node at any later time. */
 	unsigned commitAck : 3;
-	/* A commit that the node has acknowledged from memory, with or without its entries. */
-	unsigned volatileAck : 3;
 	/* The node's answer to the query of the read. */
 	unsigned answer : 3 = NO_INDEX
 }
@@ -82,9 +76,6 @@ byte recoveryLog;
 byte confirmedIndex;
 /* The highest index that any node can have revealed when the read arrived, or 0 before the read. */
 byte requiredIndex;
-
-/* The state at the last restart, until that node has its commit floor. Later evidence is at least as new. */
-byte restartTerm, restartCommit, restartPositions[NODE_COUNT];
 
 hidden byte entries, node, follower, entryIndex, nodeSet, voterSet, durableIndex, leaderTerm;
 hidden byte keepsCommittedEntries, isQueryReadCurrent, isLeaseReadCurrent, isUnreachable;
@@ -115,7 +106,11 @@ hidden byte keepsCommittedEntries, isQueryReadCurrent, isLeaseReadCurrent, isUnr
 /* Core.getCommitAck, and the part of Core.updateCommitFloor that follows a truncation. Runs after every step. */
 inline finishStep() {
 	checkProperty(keepsCommittedEntries, countSharedEntries(self.log, committedLog) >= self.commit);
+#ifdef UNSYNCED_COMMIT_ACK
+	durableIndex = self.commit;
+#else
 	durableIndex = countSharedEntries(self.log, self.stableLog);
+#endif
 	if
 	:: !self.isRecovering -> self.commitAck = max(self.commitAck, min(self.commit, durableIndex))
 	:: else
@@ -264,20 +259,10 @@ inline handleRelay(t, i) {
 		terms(t).match[_pid] = i } \
 	:: d_step { !isLeader(_pid) && !self.isRecovering && self.commit < i && i <= terms(t).commit -> handleRelay(t, i) }
 
-inline recordRestartState(isNeeded) {
-	for (node : 0 .. NODE_COUNT - 1) {
-		restartPositions[node] = isNeeded * getPosition(nodes[node].log)
-	}
-	restartTerm = isNeeded * newestTerm;
-	restartCommit = isNeeded * terms(newestTerm).commit
-}
-
 inline restartNode() {
 	stepDown(_pid);
 	self.log = self.stableLog;
 	self.commit = 0;
-	self.volatileAck = 0;
-	recordRestartState(HAS_VOLATILE_ACKS);
 #ifndef RESTARTED_NODE_ANSWERS
 	self.commitFloor = NO_INDEX
 #endif
@@ -295,35 +280,13 @@ inline restartNode() {
 #define newCommitFloor getLastIndex(self.log)
 #endif
 
-/* Core.hasRegainedCommits: an append echoes the new nonce, or a majority without the node has no newer log. */
-#ifdef FLOOR_FROM_DELAYED_APPEND
-#define hasEchoedNonce true
-#else
-#define hasEchoedNonce (self.term > restartTerm || self.term == restartTerm && self.commit >= restartCommit)
-#endif
-
-inline setCommitFloor() {
-	collectNodes(node != _pid && !nodes[node].isRecovering && restartPositions[node] <= getPosition(self.log));
-	voterSet = getNewestVoters(self.log);
-	if
-	:: hasEchoedNonce || isMajority(nodeSet, voterSet) -> self.commitFloor = newCommitFloor; recordRestartState(false)
-	:: else
-	fi
-}
-
-#ifdef ANSWER_OMITS_VOLATILE_ACK
-#define ownAnswer self.commit
-#else
-#define ownAnswer max(self.commit, self.volatileAck)
-#endif
-
 /* Core.handleQuery. An answer of at least requiredIndex allows only correct reads, so the exhaustive searches omit it. */
 #if defined(EARLIER_QUERY_COUNTS)
 #define canAnswer true
 #elif defined(QUERY_IGNORES_COMMITS) || defined(QUERY_IGNORES_PENDING) || defined(EXPECT_READ_WITHOUT_LEADER)
 #define canAnswer (requiredIndex > 0)
 #else
-#define canAnswer (ownAnswer < requiredIndex)
+#define canAnswer (self.commit < requiredIndex)
 #endif
 
 /* Core.hasMajorityUpTo */
@@ -401,12 +364,10 @@ active [NODE_COUNT] proctype runNode() {
 		:: d_step { canPropose && wipeCount > 0 -> proposeCommand(); recoveryLog = self.log }
 		:: d_step { self.isRecovering && recoveryLog > 0 && isPrefix(recoveryLog, getPrefix(committedLog, confirmedIndex)) &&
 			isPrefix(recoveryLog, self.stableLog) -> self.isRecovering = false }
-		:: d_step { self.commitFloor == NO_INDEX && canSetCommitFloor -> setCommitFloor() }
-		:: d_step { HAS_VOLATILE_ACKS && !self.isRecovering && !isLeader(_pid) && self.commitAck < getLastIndex(committedLog) ->
-			self.volatileAck = getLastIndex(committedLog); self.commitAck = self.volatileAck }
+		:: d_step { self.commitFloor == NO_INDEX && canSetCommitFloor -> self.commitFloor = newCommitFloor }
 
 		:: d_step { _pid == 0 && requiredIndex == 0 -> requiredIndex = revealedIndex }
-		:: d_step { self.answer == NO_INDEX && !isAbstaining(_pid) && canAnswer -> self.answer = ownAnswer }
+		:: d_step { self.answer == NO_INDEX && !isAbstaining(_pid) && canAnswer -> self.answer = self.commit }
 		:: d_step {
 			for (argument : 0 .. min(self.commit, revealedIndex)) {
 				serveReads(argument)

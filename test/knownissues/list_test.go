@@ -13,6 +13,7 @@ var knownIssues = []knownIssue{
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
 
+	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
 	{script: "power_loss_keeps_only_timestamp", variant: "default"},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
 	{script: "read_only_history_suspends_shard", variant: "read-only"},

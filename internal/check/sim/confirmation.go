@@ -12,19 +12,12 @@ const CheckConfirmation Check = "confirmation"
 
 // confirmationChecker records which nodes know of each commit.
 type confirmationChecker struct {
-	// commitAcks holds, by node ID, the highest index that was both synced and known to be committed, or acknowledged from memory.
+	// commitAcks holds, by node ID, the highest index that was both synced and known to be committed.
 	commitAcks [maxNodeCount + 1]raft.Index
-	// volatileAcks holds, by node ID, the highest index that any process of the node has acknowledged from memory.
-	volatileAcks [maxNodeCount + 1]volatileAck
 	// members is from the last applied membership entry.
 	members raft.Membership
 	// raiseIndex, unless 0, is an index of this epoch from which raft.FeatureVersionConfirmedCommits applies.
 	raiseIndex raft.Index
-}
-
-type volatileAck struct {
-	index      raft.Index
-	generation raft.Generation
 }
 
 // unaffectedKeys lists existing keys that, according to a leader, no entry up to commitIndex affects.
@@ -35,33 +28,17 @@ type unaffectedKeys struct {
 
 // checkCommitReport observes a message that n sends.
 func (c *cluster) checkCommitReport(n *node, message *raft.Message) {
-	if max(message.CommitAck, message.VolatileAck.Index, message.LeaderAck.Index, message.Confirmed) > c.confirmation.commitAcks[n.id] {
+	if max(message.CommitAck, message.LeaderAck.Index, message.Confirmed) > c.confirmation.commitAcks[n.id] {
 		c.recordCommitAck(n)
 	}
 	if message.Type == raft.MessageQueryResponse && message.Committed.Term > message.Term {
 		c.reportViolation(CheckConfirmation, "%v is in term %d, whose leader may overwrite its committed entry %+v", n, message.Term, message.Committed)
 	}
-	c.checkVolatileAck(n, message)
-}
-
-// checkVolatileAck verifies what a sync would have ensured: no answer that counts is below an earlier acknowledgement.
-// It compares only within one generation, because the messages of a superseded directory do not count.
-func (c *cluster) checkVolatileAck(n *node, message *raft.Message) {
-	if n.isForeign {
-		return
-	}
-	acknowledged, answered := &c.confirmation.volatileAcks[n.id], max(message.Committed.Index, message.VolatileAck.Index)
-	if message.Type == raft.MessageQueryResponse && !message.IsRejected && answered < acknowledged.index && message.Generation == acknowledged.generation {
-		c.reportViolation(CheckConfirmation, "%v answers with index %d, but has acknowledged the commit of index %d from memory", n, answered, acknowledged.index)
-	}
-	if message.VolatileAck.Index > acknowledged.index {
-		*acknowledged = volatileAck{message.VolatileAck.Index, message.Generation}
-	}
 }
 
 func (c *cluster) recordCommitAck(n *node) {
 	if commitAck := &c.confirmation.commitAcks[n.id]; !n.isForeign {
-		*commitAck = max(*commitAck, n.process.replica.GetVolatileAck(), min(n.process.replica.GetStatus().CommitIndex, n.process.replica.GetSyncedIndex()))
+		*commitAck = max(*commitAck, min(n.process.replica.GetStatus().CommitIndex, n.process.replica.GetSyncedIndex()))
 	}
 }
 

@@ -65,7 +65,7 @@ func (c *cluster) checkLeaderlessReads() {
 
 // checkDegradedReads silences the leader around a write that a minority cannot sync, because it is cut off or its disks
 // are stalled. Each survivor must answer a read unless it needs a snapshot, and one must. If further voters fail,
-// the write sometimes goes to a key that the reads omit.
+// the write goes to a key that the reads omit.
 func (c *cluster) checkDegradedReads() {
 	leader, voters := c.waitForReadableVoters()
 	span, degraded := c.computeCommitTime(), voters[:len(voters)/2]
@@ -77,7 +77,7 @@ func (c *cluster) checkDegradedReads() {
 		}
 	}
 	survivors, key := voters[:len(voters)-c.random.IntN(len(voters)/2)], "y"
-	if len(survivors) < len(voters) && c.random.drawBool(0.5) {
+	if len(survivors) < len(voters) {
 		key = fillerPrefix + "0"
 	}
 	for range 3 {

@@ -49,7 +49,7 @@ var (
 	RefusalOvertaken bool
 	// ApplyBeforeConfirmation applies entries as soon as they are committed.
 	ApplyBeforeConfirmation bool
-	// UnsyncedCommitAck acknowledges the commit of entries that are not synced, and trusts a delayed append after a restart.
+	// UnsyncedCommitAck acknowledges the commit of entries that are not synced.
 	UnsyncedCommitAck bool
 	// QueryIgnoresCommits counts answers whose commit index is not applied.
 	QueryIgnoresCommits bool

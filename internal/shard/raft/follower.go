@@ -103,7 +103,6 @@ func (c *Core) acceptEntries(message *Message) {
 		state.isResponseDue = true
 	}
 	if c.restart != nil && c.log.commit >= message.Commit && c.log.getEntry(c.log.commit).Term == c.state.Term {
-		c.restart.hasCurrentCommit = c.restart.hasCurrentCommit || message.Nonce == c.nonce
 		c.endRestartCheckIfCurrent()
 	}
 }

@@ -95,7 +95,7 @@ type Message struct {
 	//   - Probe and ProbeResponse: the sender's last entry.
 	Position Position
 	// Nonce is the follower's nonce in Probe, ProbeResponse and AppendResponse, and in an Append
-	// that has a RecoveryIndex or a nonceEcho. In Snapshot and its response it numbers the transfer, and in Ping the ping,
+	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer, and in Ping the ping,
 	// unless it is a checkNonce.
 	// In a PreVoteResponse it is the number of terms that the candidate must skip (unverified_term.go).
 	Nonce uint64
@@ -154,8 +154,6 @@ type Message struct {
 	Confirmed Index
 	// CommitAck is the last index that the sender has synced and knows to be committed.
 	CommitAck Index
-	// VolatileAck is, in a Query and its response, a commit that the sender acknowledges without having synced it.
-	VolatileAck Position
 	// CommitTerm, unless 0, is in a Query and its response a term by which Committed was committed.
 	CommitTerm Term
 	// LeaderAck is the sender's own in an Append, and the highest that it has received in a Query and its response.
@@ -187,7 +185,7 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.FeatureVersion)
 		buffer = AppendGeneration(AppendGeneration(buffer, message.Generation), message.ReceiverGeneration)
 	}
-	buffer = wire.AppendBool(buffer, message.IsRejected || message.hidesVolatileAck(version))
+	buffer = wire.AppendBool(buffer, message.IsRejected)
 	buffer = appendPosition(buffer, message.Position)
 	buffer = wire.AppendUint(buffer, message.Nonce)
 	if version.HasHistory() {

@@ -32,14 +32,11 @@ type queryState struct {
 	compactedIndex Index
 	// leaderAck is the highest that this node has received.
 	leaderAck LeaderAck
-	// volatileAck is the highest commit that this process has acknowledged without storing its entries.
-	volatileAck Position
 }
 
 type queryAnswer struct {
 	sender
-	commit      Position
-	volatileAck Index
+	commit Position
 }
 
 // sender identifies the directory that an answer came from. It may prove superseded afterwards.
@@ -95,7 +92,7 @@ func (c *Core) hasMajorityUpTo(limit Index) bool {
 		membership = c.log.memberships[0].value
 	}
 	for _, answer := range c.query.answers {
-		isCovered := max(answer.commit.Index, answer.volatileAck) <= limit && !c.log.contradictsCommit(answer.commit)
+		isCovered := answer.commit.Index <= limit && !c.log.contradictsCommit(answer.commit)
 		if (isCovered || defect.QueryIgnoresCommits) && c.isCountedIn(membership, answer.sender) {
 			count++
 		}
@@ -125,7 +122,7 @@ func (c *Core) updateCommitFloor() {
 		state.hasCommitFloor = false
 	case state.hasCommitFloor:
 		state.commitFloor = min(state.commitFloor, c.log.getLastIndex())
-	case c.hasCaughtUpWithLeader() && c.hasRegainedCommits():
+	case c.hasCaughtUpWithLeader():
 		state.commitFloor, state.hasCommitFloor = c.log.getLastIndex(), true
 	}
 }
@@ -154,7 +151,7 @@ func (c *Core) advanceQuery() clock.Instant {
 			c.reports[i].hasAnswered, c.reports[i].exchangedCommitSum = false, 0
 		}
 		if !c.isAbstaining() {
-			c.recordAnswer(queryAnswer{sender{c.config.ID, c.state.Generation}, c.log.getPosition(c.log.commit), state.volatileAck.Index})
+			c.recordAnswer(queryAnswer{sender{c.config.ID, c.state.Generation}, c.log.getPosition(c.log.commit)})
 		}
 		for _, member := range c.log.memberships.getValueAt(c.log.commit) {
 			if member.ID != c.config.ID && !member.IsLearner {
@@ -212,6 +209,6 @@ func (c *Core) handleQueryResponse(message *Message) {
 	}
 	report.hasAnswered = true
 	if message.Nonce == c.nonce && (message.Query == c.query.sent || defect.EarlierQueryCounts) && !message.IsRejected {
-		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Committed, message.VolatileAck.Index})
+		c.recordAnswer(queryAnswer{sender{message.From, message.Generation}, message.Committed})
 	}
 }

@@ -28,7 +28,7 @@ type peerReport struct {
 func (c *Core) sendReport(message Message, peerCommit Index) {
 	log := &c.log
 	message.Committed, message.CommitAck, message.Confirmed = log.getPosition(log.commit), c.getCommitAck(), log.confirmed
-	message.CommitTerm, message.VolatileAck = c.getCommitTerm(), c.query.volatileAck
+	message.CommitTerm = c.getCommitTerm()
 	if c.query.leaderAck.Index > log.confirmed {
 		message.LeaderAck = c.query.leaderAck
 	}
@@ -65,7 +65,7 @@ func (c *Core) receiveReport(message *Message) *peerReport {
 		return report
 	}
 	// The leader of an earlier term must not overwrite what a later one has committed.
-	if max(message.Committed.Index, message.VolatileAck.Index) > c.log.commit && message.Term > c.state.Term && !defect.RelayKeepsTerm {
+	if message.Committed.Index > c.log.commit && message.Term > c.state.Term && !defect.RelayKeepsTerm {
 		c.adoptTerm(message.Term)
 	}
 	_, isContradicted := c.log.findContradiction(message.Position, message.Entries)
@@ -73,17 +73,12 @@ func (c *Core) receiveReport(message *Message) *peerReport {
 		return report
 	}
 	if !c.state.IsRecovering && !c.IsLogObsolete() && message.Committed.Term.GetEpoch() == c.state.Term.GetEpoch() {
-		report.commitAck = max(message.CommitAck, message.VolatileAck.Index)
+		report.commitAck = message.CommitAck
 		previous := c.log.commit
 		if c.acceptCommitted(message); c.log.commit > previous {
 			c.recordCommitTerm(cmp.Or(message.CommitTerm, message.Term))
 		}
-		if message.VolatileAck.Index > c.log.commit && c.log.containsPosition(message.VolatileAck) {
-			c.log.advanceCommit(message.VolatileAck.Index)
-			c.recordCommitTerm(message.Term)
-		}
 		c.recordLeaderAck(message.LeaderAck, c.log.commit)
-		c.recordVolatileAck(message.Committed)
 	}
 	return report
 }
@@ -118,7 +113,7 @@ func (c *Core) advanceRelay() {
 		return
 	}
 	ownAck := c.getCommitAck()
-	c.confirmByReports(max(ownAck, min(c.query.volatileAck.Index, c.log.commit)))
+	c.confirmByReports(ownAck)
 	c.confirmByReports(min(c.query.leaderAck.Index, c.log.commit))
 	for i := range c.reports {
 		report := &c.reports[i]
@@ -136,7 +131,7 @@ func (c *Core) confirmByReports(index Index) {
 		return
 	}
 	membership, count := c.log.memberships.getValueAt(index), 0
-	if max(c.getCommitAck(), c.query.volatileAck.Index) >= index && c.isCountedIn(membership, sender{c.config.ID, c.state.Generation}) {
+	if c.getCommitAck() >= index && c.isCountedIn(membership, sender{c.config.ID, c.state.Generation}) {
 		count++
 	}
 	ack := c.query.leaderAck
@@ -162,9 +157,6 @@ func appendReport(buffer []byte, message *Message, version ProtocolVersion) []by
 	if version >= commitTermProtocolVersion {
 		buffer = wire.AppendUint(buffer, message.CommitTerm)
 	}
-	if version >= volatileAckProtocolVersion {
-		buffer = appendPosition(buffer, message.VolatileAck)
-	}
 	buffer = appendLeaderAck(buffer, message.LeaderAck, version)
 	buffer = appendPosition(wire.AppendUint(buffer, message.Query), message.Committed)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, message.CommitAck), message.Confirmed)
@@ -174,9 +166,6 @@ func appendReport(buffer []byte, message *Message, version ProtocolVersion) []by
 func readReport(reader *wire.Reader, message *Message, version ProtocolVersion) {
 	if version >= commitTermProtocolVersion {
 		message.CommitTerm = readTerm(reader)
-	}
-	if version >= volatileAckProtocolVersion {
-		message.VolatileAck = readPosition(reader)
 	}
 	message.LeaderAck = readLeaderAck(reader, version)
 	message.Query, message.Committed = QueryNumber(reader.ReadUint()), readPosition(reader)

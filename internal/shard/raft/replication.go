@@ -66,7 +66,6 @@ type progress struct {
 	featureVersion    FeatureVersion
 	hasFeatureVersion bool
 
-	echo  nonceEcho
 	drift driftMeter
 	rate  rateCheck
 	clock peerClock
@@ -184,7 +183,6 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
 		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
 		Confirmed:      c.log.confirmed,
-		Nonce:          c.getEchoedNonce(follower),
 		LeaderAck:      c.newLeaderAck(),
 		Latency:        c.getRequestedLatency(follower),
 		IsLagging:      c.isLagReported(follower),
@@ -237,7 +235,6 @@ func (c *Core) handleAppendResponse(message *Message) {
 		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, state.round+1, 0
 		c.emitEvent(EventAppendRejected, follower.id)
 	}
-	c.recordFollowerNonce(follower, message.Nonce)
 	c.measureDrift(follower, message)
 	c.recordPeerClock(follower, message)
 	c.updateCommit()

@@ -16,10 +16,6 @@ type restartCheck struct {
 	logs   map[NodeID]Position
 	// unsuspected holds the peers that have answered while they could vote, so neither recovering nor suspecting a rollback.
 	unsuspected nodeTimes
-	// maxBest is the highest value that best has had.
-	maxBest Position
-	// hasCurrentCommit is true once the node has reached the commit index of an append that echoes its nonce.
-	hasCurrentCommit bool
 	// relayed is the end of the best log, if this node could not merge it into its own.
 	relayed logSuffix
 	// receivedCopies holds, for each peer, the last answer with entries.
@@ -101,7 +97,7 @@ func (c *Core) canAcknowledge() bool {
 // So a majority of the voters, without this node, must have answered, none with a newer log.
 func (c *Core) endRestartCheckIfCurrent() {
 	check, membership := c.restart, c.log.getMembership()
-	if !c.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !c.log.getLastPosition().IsBefore(check.maxBest) {
+	if !c.state.IsRollbackSuspected && check.intact.countVoters(membership, beginning) >= membership.CountQuorum() && !c.log.getLastPosition().IsBefore(check.best) {
 		c.restart = nil
 	}
 }
@@ -149,7 +145,6 @@ func (r *restartCheck) recordLog(answer *Message) {
 			r.best = position
 		}
 	}
-	r.maxBest = pickNewer(r.maxBest, r.best)
 }
 
 func (c *Core) handleProbeResponse(message *Message) {

@@ -39,6 +39,3 @@ func (r *Replica) IsKeyPending(key []byte) bool {
 	}
 	return pending.keys.IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time) && !defect.PendingIgnoresExpiry
 }
-
-// GetVolatileAck returns the highest index whose commit this process has acknowledged from memory.
-func (r *Replica) GetVolatileAck() raft.Index { return r.core.GetVolatileAck() }
