@@ -24,21 +24,24 @@ type historyGuard struct {
 	isRecorded bool
 }
 
-// leadershipTimer measures for how long the appends of one term have kept arriving.
+// leadershipTimer measures for how long the heartbeats of one term have kept arriving.
 type leadershipTimer struct {
-	term           raft.Term
-	lastAppendTime time.Time
-	duration       time.Duration
+	term              raft.Term
+	lastHeartbeatTime time.Time
+	duration          time.Duration
 }
 
 // recordAppend returns that duration. An append adds at most heartbeatInterval, because one
-// that a pause or the network has delayed does not show that its sender led meanwhile.
-func (t *leadershipTimer) recordAppend(term raft.Term, now time.Time, heartbeatInterval time.Duration) time.Duration {
-	if term != t.term {
-		*t = leadershipTimer{term: term, lastAppendTime: now}
+// that a pause or the network has delayed does not show that its sender led meanwhile. An append with entries adds
+// nothing, because a leader without a majority can send any number of them.
+func (t *leadershipTimer) recordAppend(message *raft.Message, now time.Time, heartbeatInterval time.Duration) time.Duration {
+	if message.Term != t.term {
+		*t = leadershipTimer{term: message.Term, lastHeartbeatTime: now}
 	}
-	t.duration += min(now.Sub(t.lastAppendTime), heartbeatInterval)
-	t.lastAppendTime = now
+	if len(message.Entries) == 0 {
+		t.duration += min(now.Sub(t.lastHeartbeatTime), heartbeatInterval)
+		t.lastHeartbeatTime = now
+	}
 	return t.duration
 }
 
@@ -84,7 +87,7 @@ func (g *historyGuard) handleAppend(message *raft.Message) {
 		return
 	}
 	timing := g.node.options.Cluster.Timing
-	if g.leadership.recordAppend(message.Term, time.Now(), timing.HeartbeatInterval) > 2*timing.ElectionTimeout {
+	if g.leadership.recordAppend(message, time.Now(), timing.HeartbeatInterval) > 2*timing.ElectionTimeout {
 		g.isInitConfirmed = true
 		g.updateSuspension()
 	}
