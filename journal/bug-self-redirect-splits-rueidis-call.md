@@ -1,6 +1,6 @@
 # A leader's redirect to itself splits another call of rueidis
 
-**Fixed by undoing its cause. Found by** a model tester of the [fix for rueidis](bug-stock-client-errors-in-handover.md). When the leadership returned to a node within seconds, the `INCR`s of a `DoMulti` call ran out of order, without an error. a048044 passed that script.
+**Partly fixed. Found by** a model tester of the [fix for rueidis](bug-stock-client-errors-in-handover.md). When the leadership returned to a node within seconds, the `INCR`s of a `DoMulti` call ran out of order, without an error. a048044 passed that script.
 
 **Cause.** At a redirect to the same node, rueidis replaces its connection. It chooses a connection for each redirected command separately, so a call that another node was redirecting at that moment went to both: 222 commands to the old one and 2,778 to the new one.
 
@@ -19,4 +19,9 @@ On real processes, with 7 or 400 callers and transfers 0 to 5 s apart, no call w
 
 **Cost.** The [failures of rueidis](bug-stock-client-errors-in-handover.md) are back.
 
-**What remains.** By its source, rueidis also replaces its connection at the `MOVED` that precedes a leader's close, and when a single command is redirected back to its first node, which no node can see. Neither was seen to reorder a call.
+**What remains.** rueidis also replaces its connection at the `MOVED` that precedes a leader's close. A second model tester delayed another call's redirects until that moment (`self_redirect_splits_rueidis_call`).
+That reordered the call in 6 of 76 trials, in 1 of 21 on 199cdc2, and in none of 28 on a048044 or without the delay.
+With 400 callers on a busy host and no proxy, 2 calls were reordered in 761 transfers that were 0.5 to 4 s apart. The one that was traced had another cause: a node changed the target of its redirects to itself inside the call,
+as it does after a [stall between two commands](bug-go-redis-splits-interrupted-pipeline.md). Whether the client had stalled is unknown.
+
+No further fix was tried. `TRYAGAIN` instead of the redirect would fail writes that now succeed. By its source, rueidis also replaces its connection when a single command is redirected back to its first node, which no node can see.
