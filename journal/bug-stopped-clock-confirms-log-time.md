@@ -7,6 +7,7 @@
 **Fix.** The exemption requires a response within the last second, and applies only while no majority with running clocks responds. A gain then needs faulty clocks on a majority at once.
 Removing the exemption stopped expiry in a bare majority, which a script of the simulator forbids.
 
-**Test.** `TestStoppedClockConfirmsNoLogTime`. The tester's script passes on real processes.
+**Tests.** `TestStoppedClockConfirmsNoLogTime`, `TestStoppedClockOfASilentFollowerIsNotExempt` and `TestLogTimeAdvancesWithAStoppedClockInABareMajority`. The tester's script passes on real processes.
 
-**Cost.** None.
+**Cost.** Keys and request IDs expire late while the majority with running clocks includes a slow follower. With five nodes, of which one follower had frozen clocks, one was isolated and one had a link delay of 3 s,
+a model tester measured log time at 0.4 times real time, and 1.0 on 199cdc2.

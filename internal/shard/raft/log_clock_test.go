@@ -77,3 +77,28 @@ func TestStoppedClockConfirmsNoLogTime(t *testing.T) {
 		require.LessOrEqual(t, network.getLogTime()-startLogTime, network.now-startTime+network.timing.ComputeMaxLogTimeGain(), command)
 	}
 }
+
+func TestStoppedClockOfASilentFollowerIsNotExempt(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 5", "upgrade")
+	network.setClockSkew("3", -1)
+	network.runScript("advance 2s", "kill 3")
+	network.setClockSkew("1,2", 1)
+	startTime, startLogTime := network.now, network.getLogTime()
+	// During each pause, only the two nodes with fast clocks respond.
+	for range 10 {
+		network.runScript("pause 4", "pause 5", "advance 1500ms", "resume 4", "resume 5", "advance 250ms")
+	}
+	require.Equal(t, Term(1), network.findLeader().GetTerm())
+	require.LessOrEqual(t, network.getLogTime()-startLogTime, network.now-startTime+network.timing.ComputeMaxLogTimeGain())
+}
+
+func TestLogTimeAdvancesWithAStoppedClockInABareMajority(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 5", "upgrade", "kill 4", "kill 5")
+	network.setClockSkew("3", -1)
+	network.runScript("advance 2s")
+	startTime, startLogTime := network.now, network.getLogTime()
+	network.runScript("advance 60s")
+	require.InEpsilon(t, network.now-startTime, network.getLogTime()-startLogTime, 2*network.timing.MaxClockDrift)
+}
