@@ -17,7 +17,11 @@ func (n *node) checkSettings() error {
 
 // checkReplicaCount covers a cluster file with a later revision of the shard, which does not list the founders.
 func (n *node) checkReplicaCount() error {
-	founderHash := n.store.GetHardState().History.Settings.FounderHash
+	state := n.store.GetHardState()
+	if !replica.AreSettingsFixed(state) {
+		return nil
+	}
+	founderHash := state.History.Settings.FounderHash
 	expected := cmp.Or(n.options.Cluster.InferReplicaCount(n.self.Shard, founderHash), len(n.store.GetInitRecord()))
 	if actual := n.options.Cluster.ReplicaCount; founderHash != 0 && expected != 0 && actual != expected {
 		return fmt.Errorf("%w: replica_count is %d instead of %d; undo the edit, because only leasekv member changes members", replica.ErrSettingsChanged, actual, expected)

@@ -33,9 +33,12 @@ func wrapSettingsError(cause error) error {
 		ErrSettingsChanged, cause)
 }
 
+// AreSettingsFixed returns false for the state of an empty node, which may have the settings of a failed init.
+func AreSettingsFixed(state raft.HardState) bool { return !state.IsRecovering || state.Term > 0 }
+
 // CheckStoredSettings returns ErrSettingsChanged if state belongs to data that was written with other settings.
 func CheckStoredSettings(state raft.HardState, settings raft.FixedSettings) error {
-	if state.IsRecovering && state.Term == 0 {
+	if !AreSettingsFixed(state) {
 		return nil
 	}
 	return wrapSettingsError(settings.CheckMatch(state.History.Settings))
