@@ -19,9 +19,25 @@ On real processes, with 7 or 400 callers and transfers 0 to 5 s apart, no call w
 
 **Cost.** The [failures of rueidis](bug-stock-client-errors-in-handover.md) are back.
 
-**What remains.** rueidis also replaces its connection at the `MOVED` that precedes a leader's close. A second model tester delayed another call's redirects until that moment (`self_redirect_splits_rueidis_call`).
+## The redirect before a leader's close
+
+rueidis also replaced its connection at the `MOVED` that preceded a leader's close. A second model tester delayed another call's redirects until that moment.
 That reordered the call in 6 of 76 trials, in 1 of 21 on 199cdc2, and in none of 28 on a048044 or without the delay.
 With 400 callers on a busy host and no proxy, 2 calls were reordered in 761 transfers that were 0.5 to 4 s apart. The one that was traced had another cause: a node changed the target of its redirects to itself inside the call,
 as it does after a [stall between two commands](bug-go-redis-splits-interrupted-pipeline.md). Whether the client had stalled is unknown.
 
-No further fix was tried. `TRYAGAIN` instead of the redirect would fail writes that now succeed. By its source, rueidis also replaces its connection when a single command is redirected back to its first node, which no node can see.
+**Fix.** A node recognizes rueidis by `CLIENT SETINFO` again, and never names itself to it. A leader answers `TRYAGAIN`, after which rueidis resends no write, and closes at the next gap in the input.
+Keeping the earlier target would not suffice: rueidis also replaces its connection when a single command is redirected back to its first node.
+
+**Tests.** `TestNoSelfRedirectReachesALibraryThatSplitsAtIt`, `TestLeaderRefusesAndClosesInsteadOfASelfRedirect` and `TestLeaderDoesNotRedirectRueidisToItself`.
+On real processes no call was reordered in 60 trials, of which 40 delayed the redirects until the `TRYAGAIN`. Without the fix, the eighth trial failed.
+
+**Cost.** Writes of rueidis that waited and then succeeded now fail unexecuted. With the leadership alternating between two nodes every 0.5 to 4 s, on a busy host:
+
+| Load | Before | After |
+|---|---|---|
+| 16 callers of single `INCR`s, 12 transfers | No error in 14,407 calls, slowest 789 ms | 108 `TRYAGAIN`s in 16,126 calls, slowest 134 ms |
+| 400 callers, a quarter with 1,000 `INCR`s, two runs of about 20 transfers | 36 `EOF`s in 12,572 calls | 2,912 `TRYAGAIN`s and 173 `EOF`s in 10,640 calls |
+
+**What remains.** A program that changes or disables rueidis's library name still gets the redirect. No node can see that a single command is redirected back to its first node.
+By the library's source that can split a call, also against a048044. A proxy that delayed a `GET` for that purpose reordered none in over 70 trials, but whether they hit the race is unknown.

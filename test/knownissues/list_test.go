@@ -7,7 +7,6 @@ var knownIssues = []knownIssue{
 	{script: "frozen_leader_stale_read", variant: "cut"},
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
 	{script: "stalled_pipeline_reordered", variant: "default", isRace: true},
-	{script: "self_redirect_splits_rueidis_call", variant: "default", isRace: true},
 	{script: "foreign_whole_shard", variant: "reboot"},
 	{script: "foreign_directories_without_origin", variant: "majority"},
 	{script: "restore_replaces_unreachable_moved_shard", variant: "default"},

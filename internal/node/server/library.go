@@ -13,6 +13,7 @@ const malformedReply = "closed after a redirect: the unanswered requests were no
 var libraries = map[string]session.Library{
 	"node-redis": {ResendsSeparately: true},
 	"go-redis":   {SplitsAtClose: true},
+	"rueidis":    {SplitsAtSelfRedirect: true},
 }
 
 func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {

@@ -51,3 +51,14 @@ func TestIdleConnectionIsResetAfterTheMalformedReply(t *testing.T) {
 		return err == nil && socketError != 0
 	}, 30*time.Second, 10*time.Millisecond)
 }
+
+func TestLeaderDoesNotRedirectRueidisToItself(t *testing.T) {
+	h := startHarness(t)
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
+	client := h.connectClient()
+	client.sendCommands("CLIENT SETINFO LIB-NAME rueidis", "INCR b", "INCR b")
+	client.expectReplies("+OK", "-MOVED ...", "-MOVED ...")
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 1, Term: 3}) })
+	client.sendCommands("INCR b")
+	client.expectReplies("-TRYAGAIN ...")
+}

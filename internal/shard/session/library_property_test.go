@@ -72,7 +72,7 @@ func runRandomCalls(t *testing.T, library Library, seed uint64) (exchanges []exc
 }
 
 func TestNoWriteOvertakesARefusedWriteWithAnyLibrary(t *testing.T) {
-	for _, library := range []Library{{}, {ResendsSeparately: true}, {SplitsAtClose: true}} {
+	for _, library := range []Library{{}, {ResendsSeparately: true}, {SplitsAtClose: true}, {SplitsAtSelfRedirect: true}} {
 		laterWriteCount := 0
 		for seed := range uint64(librarySeedCount) {
 			hasRefusedWrite, exchanges := false, runRandomCalls(t, library, seed)
@@ -99,4 +99,19 @@ func TestNoDependentRequestsAreBothRedirected(t *testing.T) {
 		}
 	}
 	require.Positive(t, writeCount)
+}
+
+func TestNoSelfRedirectReachesALibraryThatSplitsAtIt(t *testing.T) {
+	countSelfRedirects := func(library Library) (redirectCount int) {
+		for seed := range uint64(librarySeedCount) {
+			for _, e := range runRandomCalls(t, library, seed) {
+				if e.reply == "-MOVED 0 node:1\r\n" {
+					redirectCount++
+				}
+			}
+		}
+		return redirectCount
+	}
+	require.Positive(t, countSelfRedirects(Library{}))
+	require.Zero(t, countSelfRedirects(Library{SplitsAtSelfRedirect: true}))
 }

@@ -39,3 +39,14 @@ func TestConnectionThatCannotRedirectAKeyIsClosed(t *testing.T) {
 	}
 	require.True(t, h.session.IsCloseDue())
 }
+
+func TestLeaderRefusesAndClosesInsteadOfASelfRedirect(t *testing.T) {
+	h := startFollower(t, Library{SplitsAtSelfRedirect: true})
+	h.sendPipeline("WW")
+	h.expectReplies("-MOVED 0 node:2", "-MOVED 0 node:2")
+	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+	h.sendPipeline("WRW")
+	h.advanceTime(closeIdleTime)
+	h.expectReplies("-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN")
+	require.True(t, h.session.IsCloseDue())
+}

@@ -160,6 +160,8 @@ func (s *Session) repeatRefusal() bool {
 		} else {
 			s.redirectHead(s.refusal.address)
 		}
+	case g.isLeader() && s.library.SplitsAtSelfRedirect:
+		s.refuseHead("TRYAGAIN" + pipelinedRefusalCause)
 	case g.isLeader():
 		s.redirectHead(g.Address) // Every client resends after MOVED, and several reconnect if it names the same node.
 	case target == "" && isOutage && !r.isWrite() && !s.isPeerBetter(route): // Holding it would delay the reads of other keys.
@@ -211,7 +213,7 @@ func (s *Session) IsCloseDue() bool {
 		return false // The close would fail reads that this node answers.
 	}
 	return s.getReadTime().Sub(s.lastRequestTime) >= unusedTimeout || s.getObsoleteDuration() >= maxCloseDelay ||
-		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address)
+		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address || s.library.SplitsAtSelfRedirect && s.refusal.address == "")
 }
 
 func (s *Session) getObsoleteDuration() time.Duration {
@@ -225,7 +227,7 @@ func (s *Session) getObsoleteDuration() time.Duration {
 func (s *Session) hasInputGap() bool {
 	readTime, isArriving := s.getReadTime(), s.isPipelineArriving()
 	idleTime, busyDelay := closeIdleTime, busyCloseDelay
-	if s.hasPipelinedWrites && s.isRedirectedAway() {
+	if s.hasPipelinedWrites && s.isRedirectedAway() && !s.library.SplitsAtSelfRedirect {
 		idleTime, busyDelay = redirectedIdleTime, redirectedBusyDelay
 	}
 	isIdle := !isArriving && readTime.Sub(s.lastInputTime) >= idleTime
