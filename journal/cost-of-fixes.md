@@ -1,6 +1,6 @@
 # The fixes since a048044 cost the read target at peak
 
-Found by the benchmark of docs/results.md, in three alternating runs against a048044. **The cause is not traced.**
+Found by the benchmark of docs/results.md, in three alternating runs against a048044.
 
 | Build | Read p99 at peak, ms | a048044 beside it | Node cores | Read p99 at ten times peak, ms |
 |---|---|---|---|---|
@@ -19,5 +19,17 @@ The withheld vCPUs are in parentheses.
 | Without `updateLabel` | 1.14 (0.1), 8.13 (7.4), 1.74 (0.4) |
 | Without `WaitUntilThawed` | 1.17 (0.1), 2.75 (1.8), 2.37 (1.0) |
 | 199cdc2 | 1.38 (0.8), 2.34 (1.6), 1.30 (0.3) |
+
+A profile of the whole machine at peak (`perf record -a -g` for 4 s, 2 million keys, one run of each build) locates the added CPU time.
+The figures are percentages of all samples, so 3 is about one core.
+
+| Work | a048044 | 199cdc2 | bf1060f | Fix |
+|---|---|---|---|---|
+| Go's scheduler (`schedule`) and `sysmon` | 2.8 | 6.5 | 6.8 | Presumably the goroutine that [submits each log write](bug-stalled-device-blocks-event-loop.md) |
+| `readLatePeerInput` | 0 | 2.7 | 2.7 | [A frozen leader](bug-frozen-leader-stale-read.md) |
+| `probeClock` | under 0.5 | 0.7 | 0.7 | [Stopped clocks](bug-stopped-clock-confirms-log-time.md) |
+| `statx` | under 0.5 | 0.7 | 0.5 | [Deleted files](bug-deleted-directory-acknowledges-writes.md) |
+
+199cdc2 and bf1060f hardly differ, so the two series above probably differ by their hosts. The submitting goroutine alone raised the median p99 from 1.42 to 2.18 ms when it was added.
 
 The fixes stay, because each prevents a wrong answer or an outage.
