@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
@@ -27,8 +29,22 @@ func (m memberList) containsAddress(address string) bool {
 // mayHaveMoved reports whether address is on a machine of the cluster, from which a change of members may have
 // moved its node. That proves nothing if each of responding is on the same host, as with two local clusters.
 func (m memberList) mayHaveMoved(address string, responding []string) bool {
-	host := parseHost(address)
-	return strings.Contains(string(m), " "+host+":") && slices.ContainsFunc(responding, func(seed string) bool { return parseHost(seed) != host })
+	host, port, _ := net.SplitHostPort(address)
+	return strings.Contains(string(m), " "+host+":") && m.isInPortRange(port) &&
+		slices.ContainsFunc(responding, func(seed string) bool { return parseHost(seed) != host })
+}
+
+var clientPortPattern = regexp.MustCompile(`:(\d+)@`)
+
+// isInPortRange reports whether port differs from a member's by less than the number of members. A generated
+// cluster file has consecutive client ports, and another cluster on the same machines needs another range.
+func (m memberList) isInPortRange(port string) bool {
+	number, _ := strconv.Atoi(port)
+	matches := clientPortPattern.FindAllStringSubmatch(string(m), -1)
+	return slices.ContainsFunc(matches, func(match []string) bool {
+		memberPort, _ := strconv.Atoi(match[1])
+		return max(number-memberPort, memberPort-number) < len(matches)
+	})
 }
 
 // verifyMembers fails unless seed lists each of addresses as a member.

@@ -55,12 +55,17 @@ func TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses(t *testing.T)
 }
 
 func TestDialAcceptsSilentAddressesOnOtherMachinesOfTheCluster(t *testing.T) {
-	for hosts, isAccepted := range map[[2]string]bool{{"db2", "db3"}: true, {"db20", "db30"}: false} {
+	for silent, isAccepted := range map[[2]string]bool{
+		{"db2:7001", "db3:7002"}: true, {"db2:6998", "db3:7007"}: true,
+		{"db:7001", "b3:7002"}: false, {"db20:7001", "db30:7002"}: false,
+		// Another cluster on the same machines has its own range of ports.
+		{"db2:6997", "db3:7008"}: false, {"db2:8001", "db3:8002"}: false,
+	} {
 		node := startMockCluster(t, 1, 1)[0][0]
-		members := "1 db1:7000@1 master\n2 " + hosts[0] + ":7004@1 slave\n3 " + hosts[1] + ":7005@1 slave\n"
+		members := "1 db1:7000@1 master\n2 db2:7004@1 slave\n3 db3:7005@1 slave\n"
 		node.setScript(scriptCommand("CLUSTER", string(resp.AppendBulk(nil, members))))
 		client, err := Dial(t.Context(), Options{
-			Addresses: []string{"db1:7000", "db2:7001", "db3:7002"},
+			Addresses: []string{"db1:7000", silent[0], silent[1]},
 			DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
 				if address != "db1:7000" {
 					return nil, syscall.ECONNREFUSED
@@ -69,10 +74,10 @@ func TestDialAcceptsSilentAddressesOnOtherMachinesOfTheCluster(t *testing.T) {
 			},
 		})
 		if !isAccepted {
-			require.ErrorIs(t, err, ErrWrongNode)
+			require.ErrorIs(t, err, ErrWrongNode, "silent addresses %v", silent)
 			continue
 		}
-		require.NoError(t, err)
+		require.NoError(t, err, "silent addresses %v", silent)
 		client.Close()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -14,7 +15,10 @@ import (
 
 const slotCount = 16384
 
-var identityPattern = regexp.MustCompile(`(?m)^(cluster_id|origin_id):.*`)
+var (
+	identityPattern   = regexp.MustCompile(`(?m)^(cluster_id|origin_id):.*`)
+	clientPortPattern = regexp.MustCompile(`:(\d+)@`)
+)
 
 type slotMap struct {
 	// identity differs between clusters, and between a cluster and its restored copy.
@@ -98,7 +102,7 @@ func (c *seedComparison) checkSlotMap(ctx context.Context, connections *connecti
 		identity, hasAnswered := c.identities.Load(seed)
 		if identity == fetched.identity || isListed {
 			matchCount++
-		} else if host, _, _ := net.SplitHostPort(seed); host != respondingHost && strings.Contains(fmt.Sprint(members), " "+host+":") {
+		} else if host, port, _ := net.SplitHostPort(seed); host != respondingHost && mayHaveMoved(host, port, fmt.Sprint(members)) {
 			movedCount++
 		}
 		isAnyListed, hasConflict = isAnyListed || isListed, hasConflict || hasAnswered && !isListed && identity != fetched.identity
@@ -108,6 +112,17 @@ func (c *seedComparison) checkSlotMap(ctx context.Context, connections *connecti
 		return nil
 	}
 	return fmt.Errorf("only %d of %d seeds belong to the cluster at %s: remove retired ones", matchCount, len(c.seeds), address)
+}
+
+// mayHaveMoved reports whether host and port may be those of a former member. The client ports of a cluster are
+// consecutive, and another cluster on the same machines needs another range.
+func mayHaveMoved(host, port, members string) bool {
+	number, _ := strconv.Atoi(port)
+	matches := clientPortPattern.FindAllStringSubmatch(members, -1)
+	return strings.Contains(members, " "+host+":") && slices.ContainsFunc(matches, func(match []string) bool {
+		memberPort, _ := strconv.Atoi(match[1])
+		return max(number-memberPort, memberPort-number) < len(matches)
+	})
 }
 
 func fetchSlotMap(ctx context.Context, connections *connectionSet, address string, comparison *seedComparison) (*slotMap, error) {

@@ -8,15 +8,24 @@ import (
 	"time"
 )
 
-// The outage lasts longer than the examples wait for silent seeds.
 func TestForeignClusterAtTheFirstSeedIsNotUsedDuringAnOutage(t *testing.T) {
+	checkForeignClusterIsNotUsed(t, "127.0.0.1", "")
+}
+
+func TestForeignClusterOnTheSameMachinesIsNotUsedDuringAnOutage(t *testing.T) {
+	checkForeignClusterIsNotUsed(t, "localhost", "2 127.0.0.1:1@1 slave\n")
+}
+
+// The outage lasts longer than the examples wait for silent seeds. otherMembers are lines of the foreign CLUSTER NODES.
+func checkForeignClusterIsNotUsed(t *testing.T, foreignHost, otherMembers string) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
 		foreign, members := startMockShard(t, 1)[0], startMockShard(t, 2)
+		foreign.address = fmt.Sprint(foreignHost, ":", foreign.port)
 		getStartTime := sync.OnceValue(time.Now)
 		foreign.setScript(func(command []string) string {
 			getStartTime()
 			if slices.Equal(command, []string{"CLUSTER", "NODES"}) {
-				return encodeBulk("1 " + foreign.address + "@1 master\n")
+				return encodeBulk("1 " + foreign.address + "@1 master\n" + otherMembers)
 			}
 			return map[string]string{"INFO": encodeBulk("cluster_id:red\r\n"), "GET": encodeBulk("foreign")}[command[0]]
 		})

@@ -19,6 +19,17 @@ const listAddresses = (shards) => shards.flatMap((shard) => shard.addresses);
 /** @type {(address: string) => string} */
 const parseHost = (address) => address.replace(/[[\]]|:\d+$/g, "");
 
+/**
+ * The client ports of a cluster are consecutive, and another cluster on the same machines needs another range.
+ * @param {string} seed
+ * @param {string} members the reply to CLUSTER NODES
+ */
+function mayHaveMoved(seed, members) {
+  const port = Number(seed.split(":").at(-1));
+  const memberPorts = [...members.matchAll(/:(\d+)@/g)].map((match) => Number(match[1]));
+  return members.includes(` ${parseHost(seed)}:`) && memberPorts.some((memberPort) => Math.abs(port - memberPort) < memberPorts.length);
+}
+
 /** Chooses the first slot map, because a reused address can lead to another cluster or a restored copy. */
 class SeedComparison {
   /** @type {Map<string, string>} the identity of each address that has answered */
@@ -39,7 +50,7 @@ class SeedComparison {
     const unmatched = unlisted.filter((seed) => this.identities.get(seed) !== identity);
     if (2 * unmatched.length < seeds.length) return;
     this.#startTime ??= performance.now();
-    const unknown = unmatched.map(parseHost).filter((host) => host === parseHost(address) || !members.includes(` ${host}:`));
+    const unknown = unmatched.filter((seed) => parseHost(seed) === parseHost(address) || !mayHaveMoved(seed, members));
     const isUndecidable = 2 * unknown.length <= seeds.length || unlisted.length === seeds.length;
     const hasConflict = unmatched.some((seed) => this.identities.has(seed));
     if (isUndecidable && !hasConflict && performance.now() - this.#startTime >= ATTEMPT_TIMEOUT_MS) return;

@@ -290,6 +290,12 @@ class SlotMap(NamedTuple):
         return 2 * len(members.intersection(self.list_addresses())) > len(members)
 
 
+def may_have_moved(host: str, port: int, members: str) -> bool:
+    """The client ports of a cluster are consecutive, and another cluster on the same machines needs another range."""
+    member_ports = re.findall(r":(\d+)@", members)
+    return f" {host}:" in members and any(abs(int(port) - int(member_port)) < len(member_ports) for member_port in member_ports)
+
+
 class SeedComparison:
     """Chooses the first slot map, because a reused address can lead to another cluster or a restored copy."""
 
@@ -308,7 +314,7 @@ class SeedComparison:
         if 2 * len(unmatched) < len(self._seeds):
             return
         self._start_time = min(self._start_time, time.monotonic())
-        unknown = [host for host, _ in unmatched if host == responding_host or f" {host}:" not in members]
+        unknown = [host for host, port in unmatched if host == responding_host or not may_have_moved(host, port, members)]
         is_undecidable = 2 * len(unknown) <= len(self._seeds) or unlisted == self._seeds
         has_conflict = any(seed in self.identities for seed in unmatched)
         if not is_undecidable or has_conflict or time.monotonic() - self._start_time < ATTEMPT_TIMEOUT_SECONDS:
