@@ -10,4 +10,4 @@
 
 **Test.** `TestUnreadableFirstBlocksStartRecovery`. On real processes the node recovers, and a read outage still sets nothing aside.
 
-**Cost.** Up to 20 reads before a node exits in an outage. A file in which all of those blocks are bad still ends every start, until its directory is emptied.
+**Cost.** Up to 20 reads before a node exits in an outage. A file in which all of those blocks are bad [still ends every start](bug-unreadable-file-ends-every-start.md).

@@ -6,6 +6,6 @@
 
 **Fix.** The root and the mount point are decoded.
 
-**Test.** The case "escaped root and mount point" of `TestReadLimits`.
+**Test.** The case "escaped root and mount point" of `TestReadLimits`. A real node ran with the hierarchy mounted at a path with a space and a backslash, and simulated limit files. It refused a write at the limit, which a048044 accepted.
 
 **Cost.** None.

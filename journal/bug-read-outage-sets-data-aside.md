@@ -10,4 +10,4 @@
 
 **Test.** `TestReadOutageOfAnyLengthCausesNoRecovery`.
 
-**Cost.** Two more reads for a bad block. A file of one block has no other to read, so three failed reads on a disk that then accepts writes count as damage.
+**Cost.** Two more reads for a bad block. A file of one block has no other to read, so [another file is read](bug-device-outage-damages-small-file.md).

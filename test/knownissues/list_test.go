@@ -16,6 +16,7 @@ var knownIssues = []knownIssue{
 	{script: "unconfirmed_commit_blocks_written_key", variant: "default", isRace: true},
 	{script: "power_loss_keeps_only_timestamp", variant: "default"},
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
+	{script: "unreadable_file_ends_every_start", variant: "default"},
 	{script: "read_only_history_suspends_shard", variant: "read-only"},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "survivor_redirects_to_dead_node", variant: "default"},

@@ -122,6 +122,7 @@ func writeHeaderStream(file vfs.File, header []byte) error {
 
 // recordReader reads a record stream that fills the first size bytes of a file.
 type recordReader struct {
+	directory    vfs.Directory
 	name         string
 	file         vfs.File
 	attributes   vfs.Attributes
@@ -137,7 +138,7 @@ func openRecordReader(directory vfs.Directory, name string, sizeLimit int64) (*r
 	if err != nil {
 		return nil, err
 	}
-	return &recordReader{name: name, file: file, attributes: attributes, size: min(attributes.Size, sizeLimit)}, nil
+	return &recordReader{directory: directory, name: name, file: file, attributes: attributes, size: min(attributes.Size, sizeLimit)}, nil
 }
 
 func openWithAttributes(directory vfs.Directory, name string) (vfs.File, vfs.Attributes, error) {
@@ -177,7 +178,7 @@ func (r *recordReader) fillBuffer() error {
 		r.buffer = vfs.AllocateBlocks(int(min(r.size, transferSize)))
 	}
 	expectedSize := min(int64(len(r.buffer)), r.size-r.offset)
-	readSize, err := readBlocks(r.file, r.buffer, r.offset)
+	readSize, err := readBlocks(r.file, r.buffer, r.offset, r.probeDevice)
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (r *sectorReader) readSectors(file vfs.File, segmentID uint64, start, end i
 		if len(r.buffer) < size {
 			r.buffer = vfs.AllocateBlocks(size)
 		}
-		readSize, err := readBlocks(file, r.buffer[:size], offset)
+		readSize, err := readBlocks(file, r.buffer[:size], offset, readOtherBlock)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
@@ -19,13 +20,16 @@ func isMediaError(err error) bool {
 // maxProbeOffset bounds the reads of readOtherBlock.
 const maxProbeOffset = 1 << 30
 
+// deviceProbe reads something other than the block of file at failedOffset into block, and fails if nothing can be read.
+type deviceProbe func(file vfs.File, block []byte, failedOffset int64) error
+
 // readBlocks is file.ReadAt. After a media error it reads each block again.
-func readBlocks(file vfs.File, buffer []byte, offset int64) (int, error) {
+func readBlocks(file vfs.File, buffer []byte, offset int64, probeDevice deviceProbe) (int, error) {
 	if size, err := file.ReadAt(buffer, offset); !isMediaError(err) {
 		return size, err
 	}
 	for start := 0; start < len(buffer); start += vfs.BlockSize {
-		if size, err := rereadBlock(file, buffer[start:][:vfs.BlockSize], offset+int64(start)); err != nil || size < vfs.BlockSize {
+		if size, err := rereadBlock(file, buffer[start:][:vfs.BlockSize], offset+int64(start), probeDevice); err != nil || size < vfs.BlockSize {
 			return start + size, err
 		}
 	}
@@ -34,11 +38,11 @@ func readBlocks(file vfs.File, buffer []byte, offset int64) (int, error) {
 
 // rereadBlock turns a block into damage only if it fails both before and after a successful read of another block.
 // If the others fail too, the device may only be detached, so the error is returned.
-func rereadBlock(file vfs.File, block []byte, offset int64) (int, error) {
+func rereadBlock(file vfs.File, block []byte, offset int64, probeDevice deviceProbe) (int, error) {
 	if size, err := file.ReadAt(block, offset); !isMediaError(err) {
 		return size, err
 	}
-	if err := readOtherBlock(file, block, offset); err != nil {
+	if err := probeDevice(file, block, offset); err != nil {
 		return 0, err
 	}
 	if size, err := file.ReadAt(block, offset); !isMediaError(err) {
@@ -63,4 +67,32 @@ func readOtherBlock(file vfs.File, block []byte, failedOffset int64) (lastErr er
 		}
 	}
 	return lastErr
+}
+
+// probeDevice is readOtherBlock. For a file of one block, it reads the store's other files until one succeeds.
+func (r *recordReader) probeDevice(file vfs.File, block []byte, failedOffset int64) error {
+	if err := readOtherBlock(file, block, failedOffset); err != nil || r.attributes.Size > vfs.BlockSize {
+		return err
+	}
+	names, lastErr := r.directory.List()
+	for _, name := range names {
+		if name == r.name || name != manifestName && name != stampName && !isDataName(name) {
+			continue
+		}
+		if size, err := readFirstBlock(r.directory, name, block); err != nil {
+			lastErr = fmt.Errorf("neither %s nor another file can be read: %w", r.name, err)
+		} else if size > 0 {
+			return nil
+		}
+	}
+	return lastErr
+}
+
+func readFirstBlock(directory vfs.Directory, name string, block []byte) (int, error) {
+	file, err := directory.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(block, 0)
 }

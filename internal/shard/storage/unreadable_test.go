@@ -97,3 +97,53 @@ func TestUnreadableFirstBlocksStartRecovery(t *testing.T) {
 		newNodeWithReadFault(t, &readFault{end: blockCount * vfs.BlockSize, count: math.MaxInt}).restartRecovering(formatSegmentName(1))
 	}
 }
+
+// detachedFile fails *failureCount reads after *skippedCount successful ones. A read beyond the end does not reach the device.
+type detachedFile struct {
+	vfs.File
+	skippedCount, failureCount *int
+}
+
+func (f detachedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if attributes, _ := f.Stat(); offset < attributes.Size {
+		if *f.skippedCount--; *f.skippedCount < 0 && *f.failureCount > 0 {
+			*f.failureCount--
+			return 0, syscall.EIO
+		}
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestDeviceOutageAtAnyReadCausesNoRecovery(t *testing.T) {
+	for firstFailure, isReached := 0, true; isReached; firstFailure++ {
+		for length := 1; length <= 24; length++ {
+			node := newNodeWithReadFault(t, &readFault{})
+			skippedCount, failureCount := firstFailure, length
+			node.options.FS = &wrappingFS{FS: node.memory, wrapFile: func(file vfs.File) vfs.File { return detachedFile{file, &skippedCount, &failureCount} }}
+			store, err := Open(node.options)
+			if err == nil {
+				_, err = store.LoadContents(nil)
+			}
+			if err != nil {
+				require.ErrorIs(t, err, syscall.EIO)
+			}
+			isReached, failureCount = skippedCount < 0, 0
+			node.memory.Kill()
+			require.NoError(t, node.restartIntact(), "%d failed reads after %d successful ones", length, firstFailure)
+		}
+	}
+}
+
+func TestUnreadableFileOfOneBlockStartsRecovery(t *testing.T) {
+	for _, name := range []string{manifestName, stampName} {
+		fault := &readFault{end: vfs.BlockSize}
+		node := newNodeWithReadFault(t, fault)
+		store, err := Open(node.options)
+		require.NoError(t, err)
+		attributes, err := store.statFile(name)
+		require.NoError(t, err)
+		node.memory.Kill()
+		fault.inode, fault.count = attributes.Inode, math.MaxInt
+		require.Len(t, node.restartRecovering(name).Entries, 5)
+	}
+}
