@@ -29,6 +29,8 @@ type leadershipTimer struct {
 	term              raft.Term
 	lastHeartbeatTime time.Time
 	duration          time.Duration
+	// reconnectTime is when duration first exceeded two election timeouts, or zero.
+	reconnectTime time.Time
 }
 
 // recordAppend returns that duration. An append adds at most heartbeatInterval, because one
@@ -43,6 +45,20 @@ func (t *leadershipTimer) recordAppend(message *raft.Message, now time.Time, hea
 		t.lastHeartbeatTime = now
 	}
 	return t.duration
+}
+
+// checkLeadership reports whether the sender of message has led for longer than it could without a majority. Its timing may
+// differ from this node's, so a backlog of heartbeats can reach any duration. A new connection has no backlog, so
+// the caller must reconnect if needsReconnect is true. connectionTime is when the connection of message was established.
+func (t *leadershipTimer) checkLeadership(message *raft.Message, now, connectionTime time.Time, timing raft.Timing) (isConfirmed, needsReconnect bool) {
+	if t.recordAppend(message, now, timing.HeartbeatInterval) <= 2*max(timing.ElectionTimeout, message.Duration) {
+		return false, false
+	}
+	if t.reconnectTime.IsZero() {
+		t.reconnectTime = now
+		return false, true
+	}
+	return connectionTime.After(t.reconnectTime), false
 }
 
 func newHistoryGuard(n *node) *historyGuard {
@@ -86,8 +102,13 @@ func (g *historyGuard) handleAppend(message *raft.Message) {
 	if g.isInitConfirmed || !g.machine.history.hasOtherInit(leader) || g.own.hasOtherInit(leader) {
 		return
 	}
-	timing := g.node.options.Cluster.Timing
-	if g.leadership.recordAppend(message, time.Now(), timing.HeartbeatInterval) > 2*timing.ElectionTimeout {
+	n, sender := g.node, message.From
+	isConfirmed, needsReconnect := g.leadership.checkLeadership(message, time.Now(), n.network.connectionTimes[sender], n.options.Cluster.Timing)
+	if needsReconnect {
+		// message refers to the input buffer of the connection.
+		n.loop.Post(func() { n.network.transport.ReconnectPeer(sender) })
+	}
+	if isConfirmed {
 		g.isInitConfirmed = true
 		g.updateSuspension()
 	}

@@ -31,3 +31,27 @@ func TestOnlyHeartbeatsCountAsLeadership(t *testing.T) {
 	}
 	require.Equal(t, interval, timer.recordAppend(&raft.Message{Term: 1}, now, interval))
 }
+
+func TestLeadershipIsConfirmedOnlyOnANewConnectionAfterTheLongerTimeout(t *testing.T) {
+	timing, start := raft.NewDefaultTiming(), time.Now()
+	for leaderTimeout, expectedDuration := range map[time.Duration]time.Duration{time.Second: 20 * time.Second, 40 * time.Second: 80 * time.Second} {
+		var timer leadershipTimer
+		now := start
+		requireResult := func(term raft.Term, connectionTime time.Time, expectsConfirmation, expectsReconnect bool) {
+			t.Helper()
+			isConfirmed, needsReconnect := timer.checkLeadership(&raft.Message{Term: term, Duration: leaderTimeout}, now, connectionTime, timing)
+			require.Equal(t, expectsConfirmation, isConfirmed, "isConfirmed after %v", now.Sub(start))
+			require.Equal(t, expectsReconnect, needsReconnect, "needsReconnect after %v", now.Sub(start))
+			now = now.Add(timing.HeartbeatInterval)
+		}
+		for now.Sub(start) <= expectedDuration {
+			requireResult(1, start, false, false)
+		}
+		requireResult(1, start, false, true)
+		for range 1000 {
+			requireResult(1, start, false, false)
+		}
+		requireResult(1, now, true, false)
+		requireResult(2, now, false, false)
+	}
+}

@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -35,6 +36,17 @@ func newLink(transport *Transport, peer Peer) *link {
 func (l *link) close() {
 	l.isClosed = true
 	l.redialTimer.Stop()
+	l.closeSessions()
+}
+
+// ReconnectPeer replaces the connection to the peer, and so discards the frames in flight.
+func (t *Transport) ReconnectPeer(id raft.NodeID) {
+	if link := t.links[id]; link != nil {
+		link.closeSessions()
+	}
+}
+
+func (l *link) closeSessions() {
 	for _, session := range []*session{l.current, l.outgoing} {
 		if session != nil {
 			session.close()
