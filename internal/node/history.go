@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/transport"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -13,20 +12,6 @@ import (
 
 func (n *node) checkSettings() error {
 	return cmp.Or(replica.CheckStoredSettings(n.store.GetHardState(), n.options.Cluster.GetFixedSettings(n.self.Shard)), n.checkReplicaCount())
-}
-
-// checkReplicaCount covers a cluster file with a later revision of the shard, which does not list the founders.
-func (n *node) checkReplicaCount() error {
-	state := n.store.GetHardState()
-	if !replica.AreSettingsFixed(state) {
-		return nil
-	}
-	founderHash := state.History.Settings.FounderHash
-	expected := cmp.Or(n.options.Cluster.InferReplicaCount(n.self.Shard, founderHash), len(n.store.GetInitRecord()))
-	if actual := n.options.Cluster.ReplicaCount; founderHash != 0 && expected != 0 && actual != expected {
-		return fmt.Errorf("%w: replica_count is %d instead of %d; undo the edit, because only leasekv member changes members", replica.ErrSettingsChanged, actual, expected)
-	}
-	return nil
 }
 
 // storeConfirmedSettings records the settings in the directory of a cluster without an origin, once every

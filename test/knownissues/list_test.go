@@ -28,6 +28,5 @@ var knownIssues = []knownIssue{
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "joining_machine_has_no_livez", variant: "default"},
-	{script: "replica_count_edit_with_custom_ids", variant: "default"},
 	{script: "client_refuses_retired_seeds", variant: "default"},
 }

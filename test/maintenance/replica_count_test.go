@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 func TestFoundersAndLaterNodesRefuseAnEditedReplicaCount(t *testing.T) {
@@ -48,4 +49,34 @@ func TestReplicaCountCanBeEditedAfterAFailedInit(t *testing.T) {
 	startMachine(t, clusterFile, "m1")
 	_, err = adminclient.NewClient(cluster).WaitForLeader(testcluster.NewContext(t), 0)
 	require.NoError(t, err)
+}
+
+func TestNodesThatCannotInferReplicaCountRefuseAnEdit(t *testing.T) {
+	t.Parallel()
+	for name, revision := range map[string]uint64{"removed founder with a custom ID": 0, "no founder hash": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 1, ReplicaCount: 1, Profile: topology.ProfileFast, BasePort: testcluster.ReservePorts(t, 2)})
+			require.NoError(t, err)
+			cluster.Nodes[0].ID, cluster.PreferredLeaders[0], cluster.Revisions[0].Number = 101, 101, revision
+			clusterFile := filepath.Join(t.TempDir(), "cluster.toml")
+			require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
+			startMachine(t, clusterFile, "m1")
+			testcluster.RequireSuccess(t, "init", "--config", clusterFile)
+			joined := startMachine(t, clusterFile, "m2", "--join")
+			testcluster.RequireSuccess(t, "member", "replace", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--node=101", "m2=127.0.0.1")
+			require.NoError(t, joined.Stop())
+
+			edited, editedFile := loadCluster(t, clusterFile), filepath.Join(filepath.Dir(clusterFile), "edited.toml")
+			edited.ReplicaCount = 3
+			require.NoError(t, os.WriteFile(editedFile, edited.Format(), 0o600))
+			directory := supervisor.Directory(filepath.Join(filepath.Dir(clusterFile), "m2"))
+			recordPath := filepath.Join(directory.GetNodeDirectory(edited.Nodes[0].ID), "replica-count")
+			testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "node", "--config", editedFile, fmt.Sprint("--id=", edited.Nodes[0].ID), "--data-dir", filepath.Dir(recordPath)),
+				"replica_count is 3 instead of 1", recordPath)
+			require.NoError(t, startMachine(t, clusterFile, "m2").Stop())
+			require.NoError(t, os.Remove(recordPath))
+			startMachine(t, editedFile, "m2")
+		})
+	}
 }

@@ -33,16 +33,25 @@ func computeFounderHash(sortedIDs []raft.NodeID) raft.HistoryID {
 	return raft.ComputeHistoryID(encoded)
 }
 
+func computeGeneratedFounderHash(shard, count int) raft.HistoryID {
+	ids := make([]raft.NodeID, count)
+	for replica := range ids {
+		ids[replica] = raft.NodeID(1 + shard*count + replica)
+	}
+	return computeFounderHash(ids)
+}
+
+// HasGeneratedFounders reports whether founderHash is that of shard in a generated cluster with c.ReplicaCount.
+func (c *Cluster) HasGeneratedFounders(shard int, founderHash raft.HistoryID) bool {
+	return founderHash == computeGeneratedFounderHash(shard, c.ReplicaCount)
+}
+
 // InferReplicaCount returns the number of founders that gives shard founderHash, or 0 if it is unknown. The candidates are
 // the IDs of a generated cluster, and the shard's lowest IDs, which are the founders until one of them is removed.
 func (c *Cluster) InferReplicaCount(shard int, founderHash raft.HistoryID) int {
 	memberIDs := c.listSortedIDs(shard)
 	for count := 1; count <= MaxReplicaCount; count++ {
-		ids := make([]raft.NodeID, count)
-		for replica := range ids {
-			ids[replica] = raft.NodeID(1 + shard*count + replica)
-		}
-		if computeFounderHash(ids) == founderHash || count <= len(memberIDs) && computeFounderHash(memberIDs[:count]) == founderHash {
+		if computeGeneratedFounderHash(shard, count) == founderHash || count <= len(memberIDs) && computeFounderHash(memberIDs[:count]) == founderHash {
 			return count
 		}
 	}

@@ -24,6 +24,9 @@ const LeaderEpochsName = "leader-epochs"
 // ShardHistoriesName replaces LeaderEpochsName in a cluster without an origin ID.
 const ShardHistoriesName = LeaderEpochsName + "-by-init"
 
+// ReplicaCountName is another such file. It holds the replica_count with which the directory has run.
+const ReplicaCountName = "replica-count"
+
 // formatNumberedName pads number, so that names sort in numeric order.
 func formatNumberedName(prefix string, number uint64) string {
 	return fmt.Sprintf("%s%020d", prefix, number)
@@ -60,7 +63,7 @@ func isTemporaryName(name string) bool {
 // isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
 func isAllowedInEmptyDirectory(name string) bool {
 	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
-		strings.HasPrefix(name, LeaderEpochsName)
+		strings.HasPrefix(name, LeaderEpochsName) || strings.HasPrefix(name, ReplicaCountName)
 }
 
 // findNextSequence returns a segment sequence number above those in names and in m.
