@@ -27,6 +27,5 @@ var knownIssues = []knownIssue{
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
-	{script: "joining_machine_has_no_livez", variant: "default"},
 	{script: "client_refuses_retired_seeds", variant: "default"},
 }

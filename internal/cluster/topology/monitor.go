@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// SpareMonitorPortCount is the number of monitor ports that are reserved for machines that may join on the same host.
+const SpareMonitorPortCount = 64
+
 // FindMonitorPort returns the port of the named machine's metrics and status page. Machines that
 // share a host take consecutive ports from MonitorPort, in file order. found is false if the machine
 // is unknown or MonitorPort is 0.

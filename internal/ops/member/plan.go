@@ -311,9 +311,8 @@ func (p *Plan) allocatePort(host string) int {
 
 // isMonitorPort also covers the machines that may join on the same host later.
 func (p *Plan) isMonitorPort(port int) bool {
-	const spareCount = 64
 	first := p.cluster.MonitorPort
-	return first != 0 && port >= first && port < first+len(p.cluster.Machines)+spareCount
+	return first != 0 && port >= first && port < first+len(p.cluster.Machines)+topology.SpareMonitorPortCount
 }
 
 // listSteps chooses the preferred leaders, validates the targets, and returns the steps of each shard.

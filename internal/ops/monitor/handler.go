@@ -47,10 +47,20 @@ func NewHandler(options Options) http.Handler {
 	h.routes.HandleFunc("GET /{$}", h.servePage)
 	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
 	h.routes.Handle("GET /page.js", http.FileServerFS(pageFiles))
-	h.routes.HandleFunc("GET "+adminapi.LivenessPath, func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") })
+	h.routes.HandleFunc("GET "+adminapi.LivenessPath, serveLiveness)
 	h.routes.HandleFunc("GET "+adminapi.ReadinessPath, h.serveReadiness)
 	return h
 }
+
+// NewIdleHandler returns the health checks of a machine without nodes. Their responses are constant, so they need no check of the sender.
+func NewIdleHandler() http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET "+adminapi.LivenessPath, serveLiveness)
+	routes.HandleFunc("GET "+adminapi.ReadinessPath, func(writer http.ResponseWriter, _ *http.Request) { writeReadiness(writer, nil) })
+	return routes
+}
+
+func serveLiveness(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "live") }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
@@ -100,7 +110,11 @@ func (h *handler) servePage(writer http.ResponseWriter, _ *http.Request) {
 
 // serveReadiness reports only counts, because it needs no login.
 func (h *handler) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	samples, problemCounts := h.samples.getValue(), map[string]int{}
+	writeReadiness(writer, h.samples.getValue())
+}
+
+func writeReadiness(writer http.ResponseWriter, samples []nodeSample) {
+	problemCounts := map[string]int{}
 	for _, sample := range samples {
 		if problem := describeProblem(sample.status); problem != "" {
 			problemCounts[problem]++

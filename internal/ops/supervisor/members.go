@@ -83,7 +83,7 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		if err == nil && next != current {
 			err = s.applyCluster(ctx, next)
 		}
-		err = errors.Join(err, s.startMonitors(ctx))
+		err = errors.Join(err, s.updateIdleMonitor(ctx), s.startMonitors(ctx))
 		if err != nil && ctx.Err() == nil && time.Since(lastWarningTime) >= progressInterval {
 			lastWarningTime = time.Now()
 			s.Logger.Warn("cannot update the members", "cause", err)

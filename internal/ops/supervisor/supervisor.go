@@ -45,10 +45,11 @@ type supervisor struct {
 	// machineName is empty if the supervisor runs all machines.
 	machineName string
 	// nodes are those that it starts with, and cluster has the newest layouts.
-	nodes    []topology.Node
-	cluster  atomic.Pointer[topology.Cluster]
-	lock     *os.File
-	monitors monitorSet
+	nodes       []topology.Node
+	cluster     atomic.Pointer[topology.Cluster]
+	lock        *os.File
+	monitors    monitorSet
+	idleMonitor idleMonitor
 	// counterFile holds the affinity.SharedCounters of the nodes. It is nil if it could not be created.
 	counterFile *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
@@ -126,6 +127,8 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	if err := s.startMonitors(ctx); err != nil && s.discoverCluster(ctx).SumRevisions() == 0 {
 		return err
 	}
+	defer s.idleMonitor.closeServer()
+	_ = s.updateIdleMonitor(ctx) // followMembers repeats this call, and reports a failure.
 	if file, err := affinity.CreateCounterFile(); err != nil {
 		s.Logger.Warn("the nodes will neither coalesce wake-ups nor stagger their loads", "error", err)
 	} else {
