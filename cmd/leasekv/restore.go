@@ -1,10 +1,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -39,7 +42,8 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			}
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
-			options.Client = options.Client.WithPeerLayouts(ctx)
+			configured := options.Client
+			options.Client = configured.WithPeerLayouts(ctx)
 			if len(shards) > 0 && !allowsForeignBackup {
 				if err := source.CheckSource(ctx, options.Client); err != nil {
 					return fmt.Errorf("%w; nothing was modified: check --input, or add --allow-foreign-backup to load it anyway", err)
@@ -48,6 +52,8 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			startTime := time.Now()
 			if err = source.RestoreShards(ctx, options, shards); err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
+			} else if errors.Is(err, backup.ErrHasData) {
+				err = errors.Join(err, configured.CheckStatedMembers(configured.WithPeerLayouts(ctx)))
 			}
 			return err
 		},

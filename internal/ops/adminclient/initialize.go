@@ -95,10 +95,8 @@ func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error
 func (c *Client) checkNoUnlistedMembers(ctx context.Context) error {
 	return RetryUntilSuccess(ctx, func() error {
 		stated, err := c.DiscoverPeerLayouts(ctx, c.cluster.Nodes)
-		for _, member := range stated.GetCluster().Nodes {
-			if _, found := c.cluster.FindNode(member.ID); !found {
-				return MarkPermanent(fmt.Errorf("%w, but a running node with data names a member that the cluster file lacks (node %d): see leasekv recover", ErrNotEmpty, member.ID))
-			}
+		if err := c.CheckStatedMembers(stated); err != nil {
+			return MarkPermanent(fmt.Errorf("%w, but %w", ErrNotEmpty, err))
 		}
 		for shard := range c.cluster.ShardCount {
 			if err := stated.CheckConnectedPeers(c.cluster.GetLayout(shard)); err != nil {

@@ -58,6 +58,17 @@ func (c *Client) WithPeerLayouts(ctx context.Context) *Client {
 	return client
 }
 
+// CheckStatedMembers returns an error if stated, a result of DiscoverPeerLayouts, has a node that the cluster of c lacks.
+func (c *Client) CheckStatedMembers(stated *Client) error {
+	for _, member := range stated.cluster.Nodes {
+		if _, found := c.cluster.FindNode(member.ID); !found {
+			return fmt.Errorf("a running node with data names a member that the cluster file lacks (node %d): to continue with that data, see leasekv recover; "+
+				"for a separate cluster on these addresses, start them empty with a new file from leasekv config, which has another cluster_id", member.ID)
+		}
+	}
+	return nil
+}
+
 // CheckConnectedPeers returns an error if DiscoverPeerLayouts has seen a node that joined the shard after layout. IDs only increase.
 func (c *Client) CheckConnectedPeers(layout topology.Layout) error {
 	for _, peer := range c.connectedPeers {

@@ -20,6 +20,9 @@ import (
 // nodeStartTimeout is the wait for the nodes of a cluster that was just started.
 const nodeStartTimeout = 30 * time.Second
 
+// ErrHasData means that a member of a shard to restore holds keys or request IDs.
+var ErrHasData = errors.New("restore never overwrites data")
+
 var errIncomplete = errors.New("the restore is incomplete, and the shards that it has not loaded do not serve: run it again")
 
 // RestoreShards loads the backup into shards, or into all shards if that is empty, and waits until they
@@ -169,8 +172,8 @@ func checkNoData(targets []restoreTarget, shards []int) (err error) {
 		if index < 0 {
 			emptyShards = append(emptyShards, shard)
 		} else if member := targets[shard].members[index]; err == nil {
-			err = adminclient.AnnotateError(member.Node, fmt.Errorf("restore never overwrites data, and the node holds %d keys and %d request IDs",
-				member.Inventory.Status.KeyCount, member.Inventory.Status.RequestIDCount))
+			err = adminclient.AnnotateError(member.Node, fmt.Errorf("%w, and the node holds %d keys and %d request IDs",
+				ErrHasData, member.Inventory.Status.KeyCount, member.Inventory.Status.RequestIDCount))
 		}
 	}
 	if len(stoppedShards) > 0 {
