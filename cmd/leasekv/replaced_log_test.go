@@ -1,14 +1,18 @@
 package main_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
 // TestReplacedLogCanBeBroughtBack follows "Undoing a restore or recover" in docs/backup.md.
@@ -50,4 +54,49 @@ func TestReplacedLogCanBeBroughtBack(t *testing.T) {
 	testcluster.RequireSuccess(t, "recover", location, "--force")
 	requireKey(t, cluster.Admin, 0, "after the backup")
 	waitUntilHealthy(t, cluster.Admin)
+}
+
+// TestWritesOfRemovedNodesCanBeBroughtBack follows "Undoing a removal by recover" in docs/backup.md.
+func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
+	const keyCount = 8
+	d := newDeployment(t)
+	machines := d.startMachinesByName()
+	d.runCommand("init")
+	forEachKey := func(access func(*testing.T, *adminclient.Client, int, string), value string) {
+		for index := range keyCount {
+			access(t, d.client, index, value)
+		}
+	}
+	forEachKey(writeKey, "on all nodes")
+	waitUntilHealthy(t, d.client)
+	require.NoError(t, machines["a"].Stop())
+	forEachKey(writeKey, "on the removed nodes")
+	machines["b"].Kill()
+	machines["c"].Kill()
+	machines["a"] = d.startMachine("a")
+	testcluster.WaitUntil(t, func() error {
+		if output, _ := testcluster.RunCommand(t, "recover", "--config", d.clusterFile); strings.Count(output, "unreachable (") != 4 {
+			return fmt.Errorf("expected 4 unreachable nodes, actual:\n%s", output)
+		}
+		return nil
+	})
+	d.runCommand("recover", "--force", "--remove-unreachable")
+	forEachKey(writeKey, "after the removal")
+	for _, name := range []string{"b", "c"} {
+		machines[name] = d.startMachine(name)
+		testcluster.WaitForOutput(t, machines[name], "stopping a removed node")
+	}
+
+	for name, machine := range machines {
+		require.NoError(t, machine.Stop())
+		require.NoError(t, os.RemoveAll(supervisor.Directory(filepath.Join(d.directory, name)).GetMembersFile()))
+	}
+	for _, member := range d.client.GetCluster().GetMachineNodes("a") {
+		directory := supervisor.Directory(filepath.Join(d.directory, "a")).GetNodeDirectory(member.ID)
+		require.NoError(t, os.Rename(directory, directory+".saved"))
+	}
+	d.startMachinesByName()
+	d.runCommand("recover", "--force")
+	forEachKey(requireKey, "on the removed nodes")
+	waitUntilHealthy(t, d.client)
 }
