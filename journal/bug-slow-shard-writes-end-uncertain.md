@@ -13,3 +13,14 @@
 **Values near 1 MiB.** 500 clients wrote 1,000 such values to one shard without an error. Nor was a write uncertain in runs of 15 s with all nodes on three CPUs of a busy host: 288 connections on 48 shards, 256 on 16 shards (also with `fast`, and on a048044),
 pipelines of 32 values, and `MSET`s of 1 MB. Leaders changed in several of them, and two writes got `CLUSTERDOWN`. TLS was not tried.
 A single disk operation that outlasts the timeout on a majority looks like a stall until it ends, so any bound on the reply to a stalled shard also ends such a write as `UNCERTAIN`.
+
+**Disks that are slower than the timeout.** With a delay on all five disks, eight clients sent debits for 25 s, and repeated each until it was acknowledged:
+
+| Delay of a disk operation | `request_timeout` | Acknowledged | `UNCERTAIN` |
+|---|---|---|---|
+| 1.2 s | 1.5 s | 88 | 0 |
+| 1.8 s | 1.5 s | 0 | 120 |
+| 1.8 s | 2.5 s | 57 | 0 |
+
+The second row is that case, and breaks no promise. The leader answered all 475 reads, each request ID was charged once, and a write succeeded 0.25 s after the fault ended.
+Only a longer timeout acknowledges such writes, and it delays the replies of a stalled shard equally. So it remains a [setting](../docs/commands.md#overload).

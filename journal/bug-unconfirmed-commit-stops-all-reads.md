@@ -18,7 +18,15 @@ serve the old value, because the failed node may have revealed the new one, and 
 
 **Tried and undone.** In 96f5f35, a node that could not store a commit acknowledged it from memory, and abstained after a restart until it had provably regained it. That ended the outage.
 But a048044 and 199cdc2 still open such a node's directory and lack that rule, so a downgraded node could answer below its acknowledgement and complete the majority for a stale read.
-That follows from the code; a model tester did not reproduce it on real processes. A new feature version would close the gap, but also rule out every downgrade.
+At 0470906, `spec/leaderless.pml` finds that read with the earlier builds' rule (`FLOOR_FROM_DELAYED_APPEND`). A model tester did not reproduce it on real processes.
+
+**Why a feature version does not restore it.** One could close the gap, so the outage is not proved unavoidable. It stays for these reasons:
+
+- A node with a stalled disk can store nothing when it acknowledges, so earlier builds must be excluded beforehand, on every shard. Three real nodes went from a048044 to bf1060f and back, one at a time.
+  With a build that only adds feature version 3, a048044 refused the first directory. Every cluster would lose its downgrade, to keep a few keys readable while four of five nodes are faulty.
+- The simulator cannot show the change safe. At 0470906 with `hasRegainedCommits` always true, which is the unsafe rule, seeds 120000000 to 120004999 had no violation. It also downgrades a node only together with an empty directory.
+
+Another attempt needs a simulated fault that exposes that rule first, and fits a release that raises the feature version anyway.
 
 **Tests.** `TestQueriesAreBoundedWhileCommitCannotBeConfirmed`, `TestBoundedQueryCoversOnlyUnaffectedReads`, `TestInheritedCommitIsPendingBeforeLeaderSendsAMessage` and the simulator's `checkDegradedReads`.
 `spec/leaderless.pml` verifies the rule, and both it and the simulator detect a follower that skips the test of the keys. Reads continued on real processes in both variants.
