@@ -81,8 +81,12 @@ func (o *Options) applyDefaults() error {
 	if o.DialConnection == nil {
 		o.DialConnection = respconn.DialTCP
 	}
-	o.DialConnection = respconn.NewSecureDialer(newResettingDialer(o.DialConnection), o.GetCredentials)
+	o.DialConnection = o.wrapDialer(o.DialConnection)
 	return nil
+}
+
+func (o *Options) wrapDialer(dial respconn.DialFunc) respconn.DialFunc {
+	return respconn.NewSecureDialer(newResettingDialer(dial), o.GetCredentials)
 }
 
 // Client is a connection to a whole cluster. Create it with Dial and share it.
@@ -94,6 +98,8 @@ type Client struct {
 	clock    *suspendClock
 	verifier *routing.IdentityVerifier
 	layout   atomic.Pointer[layout]
+	// dialShard opens the connections that carry requests.
+	dialShard respconn.DialFunc
 	// refreshRequests asks the refresh goroutine for a new slot map.
 	refreshRequests chan struct{}
 
@@ -111,10 +117,20 @@ type layout struct {
 // Dial fetches the slot map from the first of options.Addresses to answer. ctx limits only this call.
 // It waits up to 5 s longer to compare the clusters of the others, or 1 s once a majority has answered.
 func Dial(ctx context.Context, options Options) (*Client, error) {
+	return dialWithResolver(ctx, options, net.DefaultResolver)
+}
+
+func dialWithResolver(ctx context.Context, options Options, resolver *net.Resolver) (*Client, error) {
+	dialShard := options.DialConnection
+	if dialShard == nil {
+		dialer := &hostDialer{resolver: resolver}
+		options.DialConnection, dialShard = dialer.dialName, dialer.dialWithFallback
+	}
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
 	c := &Client{options: options, clock: newSuspendClock(clock.System{}.ReadBoot), refreshRequests: make(chan struct{}, 1)}
+	c.dialShard = options.wrapDialer(dialShard)
 	table, err := c.discoverCluster(ctx)
 	if errors.Is(err, ErrWrongNode) {
 		return nil, fmt.Errorf("leasekv: check Options.Addresses and Options.ClusterID: %w", err)

@@ -71,7 +71,7 @@ func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 	client := c.shard.client
 	verified := respconn.Conn{Address: c.route.GetAddress(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
 		defer c.shard.runLocked(c.route.HandleProgress)
-		return client.options.DialConnection(ctx, address)
+		return client.dialShard(ctx, address)
 	}}
 	identity, err := client.connectVerified(ctx, &verified, c.shard.index)
 	c.shard.runLocked(func() { c.route.RecordIdentity(identity) })

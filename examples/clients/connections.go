@@ -4,17 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // library adapts the single-node client of a Redis library, which must not resend commands.
 type library struct {
 	// connectNode runs prepareConnection on each socket.
-	connectNode  func(address string, isReader bool) (nodeClient, error)
+	connectNode  func(dialer *nodeDialer) (nodeClient, error)
 	isErrorReply func(error) bool
 }
 
@@ -23,9 +25,36 @@ type nodeClient interface {
 	closeClient()
 }
 
-// dialNode makes Close discard unacknowledged data. Otherwise the kernel retransmits an abandoned debit for minutes.
-func dialNode(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{Timeout: attemptTimeout}).DialContext(ctx, "tcp", address)
+// nodeDialer opens and prepares the sockets of one nodeClient.
+type nodeDialer struct {
+	address         string
+	set             *connectionSet
+	hasStaleAddress atomic.Bool
+}
+
+// dialNode divides attemptTimeout among the addresses of the host.
+func (d *nodeDialer) dialNode(ctx context.Context) (socket net.Conn, err error) {
+	host, port, err := net.SplitHostPort(d.address)
+	if err != nil {
+		return nil, err
+	}
+	addresses, isStale, err := d.set.resolver.resolveHost(ctx, host)
+	if isStale {
+		d.hasStaleAddress.Store(true)
+	}
+	deadline := time.Now().Add(attemptTimeout)
+	for index, address := range addresses {
+		timeout := time.Until(deadline) / time.Duration(len(addresses)-index)
+		if socket, err = dialResetting(ctx, net.JoinHostPort(address, port), timeout); err == nil {
+			break
+		}
+	}
+	return socket, err
+}
+
+// dialResetting makes Close discard unacknowledged data. Otherwise the kernel retransmits an abandoned debit for minutes.
+func dialResetting(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
+	socket, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -35,9 +64,19 @@ func dialNode(ctx context.Context, address string) (net.Conn, error) {
 	return socket, nil
 }
 
-// prepareConnection lets a follower answer reads, or makes the node refuse a debit that a proxy or a pause has delayed.
-func prepareConnection(isReader bool, execute func(command ...string) (any, error)) error {
-	if isReader {
+// prepareConnection rejects another cluster at a stale address. It then lets a follower answer reads, or makes the
+// node refuse a debit that a proxy or a pause has delayed.
+func (d *nodeDialer) prepareConnection(execute func(command ...string) (any, error)) error {
+	if d.hasStaleAddress.Load() {
+		info, err := execute("INFO", "cluster")
+		if err != nil {
+			return err
+		}
+		if actual, expected := parseIdentity(info), d.set.slotMap.Load().identity; actual != expected {
+			return fmt.Errorf("the last known address of %s has the identity %q, expected %q", d.address, actual, expected)
+		}
+	}
+	if d.set.isReader {
 		_, err := execute("READONLY")
 		return err
 	}
@@ -55,6 +94,8 @@ type connectionSet struct {
 	ctx      context.Context
 	library  library
 	isReader bool
+	resolver *hostResolver
+	slotMap  *atomic.Pointer[slotMap]
 
 	mutex       sync.Mutex
 	connections map[string]*connection
@@ -73,7 +114,7 @@ func (s *connectionSet) beginCommand(address string) *connection {
 	if s.connections[address] == nil {
 		ctx, cancel := context.WithCancel(s.ctx)
 		c := &connection{closeConnection: cancel, getClient: sync.OnceValues(func() (nodeClient, error) {
-			client, err := s.library.connectNode(address, s.isReader)
+			client, err := s.library.connectNode(&nodeDialer{address: address, set: s})
 			if err == nil {
 				context.AfterFunc(ctx, client.closeClient)
 			}

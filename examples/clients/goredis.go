@@ -6,6 +6,7 @@ import (
 	"net"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/maintnotifications"
 )
 
 // GoRedisStore reads and debits limits with go-redis. Get returns redis.Nil for a missing key.
@@ -25,10 +26,10 @@ func isGoRedisErrorReply(err error) bool {
 
 type goRedisNode struct{ client *redis.Client }
 
-func connectGoRedis(address string, isReader bool) (nodeClient, error) {
+func connectGoRedis(dialer *nodeDialer) (nodeClient, error) {
 	options := &redis.Options{
-		Addr:                  address,
-		Dialer:                func(ctx context.Context, _, address string) (net.Conn, error) { return dialNode(ctx, address) },
+		Addr:                  dialer.address,
+		Dialer:                func(ctx context.Context, _, _ string) (net.Conn, error) { return dialer.dialNode(ctx) },
 		Protocol:              2,
 		DisableIdentity:       true,
 		DialerRetries:         1,
@@ -36,9 +37,11 @@ func connectGoRedis(address string, isReader bool) (nodeClient, error) {
 		ReadTimeout:           closeDelay,
 		ContextTimeoutEnabled: true,
 		OnConnect: func(ctx context.Context, connection *redis.Conn) error {
-			return prepareConnection(isReader, func(command ...string) (any, error) { return connection.Do(ctx, convertArguments(command)...).Result() })
+			return dialer.prepareConnection(func(command ...string) (any, error) { return connection.Do(ctx, convertArguments(command)...).Result() })
 		},
 	}
+	// Otherwise NewClient waits for a lookup of its own.
+	options.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
 	return goRedisNode{redis.NewClient(options)}, nil
 }
 

@@ -30,16 +30,16 @@ func isRueidisErrorReply(err error) bool {
 
 type rueidisNode struct{ client rueidis.Client }
 
-func connectRueidis(address string, isReader bool) (nodeClient, error) {
+func connectRueidis(dialer *nodeDialer) (nodeClient, error) {
 	var hasDialed atomic.Bool
 	client, err := rueidis.NewClient(rueidis.ClientOption{
-		InitAddress: []string{address},
-		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, _ *tls.Config) (net.Conn, error) {
+		InitAddress: []string{dialer.address},
+		DialCtxFn: func(ctx context.Context, _ string, _ *net.Dialer, _ *tls.Config) (net.Conn, error) {
 			// rueidis would replace a closed connection by an unprepared one. An error makes the store replace the client.
 			if hasDialed.Swap(true) {
 				return nil, net.ErrClosed
 			}
-			return dialNode(ctx, address)
+			return dialer.dialNode(ctx)
 		},
 		ForceSingleClient: true,
 		PipelineMultiplex: -1, // one connection, so that one prepareConnection suffices
@@ -50,7 +50,7 @@ func connectRueidis(address string, isReader bool) (nodeClient, error) {
 	})
 	node := rueidisNode{client}
 	if err == nil {
-		err = prepareConnection(isReader, func(command ...string) (any, error) { return node.executeCommand(context.Background(), command) })
+		err = dialer.prepareConnection(func(command ...string) (any, error) { return node.executeCommand(context.Background(), command) })
 	}
 	if err != nil && client != nil {
 		client.Close()

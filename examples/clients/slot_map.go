@@ -130,7 +130,7 @@ func fetchSlotMap(ctx context.Context, connections *connectionSet, address strin
 	if err != nil {
 		return nil, err
 	}
-	result := &slotMap{identity: fmt.Sprint(identityPattern.FindAllString(fmt.Sprint(info), -1))}
+	result := &slotMap{identity: parseIdentity(info)}
 	comparison.identities.Store(address, result.identity)
 	reply, err := connections.executeCommand(ctx, address, "CLUSTER", "SLOTS")
 	if err != nil {
@@ -150,6 +150,10 @@ func fetchSlotMap(ctx context.Context, connections *connectionSet, address strin
 		return nil, fmt.Errorf("%s returned an invalid slot map", address)
 	}
 	return result, nil
+}
+
+func parseIdentity(info any) string {
+	return fmt.Sprint(identityPattern.FindAllString(fmt.Sprint(info), -1))
 }
 
 func parseShard(entry any) (result shard, isValid bool) {

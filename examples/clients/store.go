@@ -59,8 +59,9 @@ type store struct {
 func newStore(seeds []string, library library) *store {
 	s := &store{seeds: slices.Clone(seeds), library: library}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.readers = &connectionSet{ctx: s.ctx, library: library, isReader: true, connections: map[string]*connection{}}
-	s.writers = &connectionSet{ctx: s.ctx, library: library, connections: map[string]*connection{}}
+	resolver := &hostResolver{hosts: map[string]*hostEntry{}}
+	s.readers = &connectionSet{ctx: s.ctx, library: library, isReader: true, resolver: resolver, slotMap: &s.slotMap, connections: map[string]*connection{}}
+	s.writers = &connectionSet{ctx: s.ctx, library: library, resolver: resolver, slotMap: &s.slotMap, connections: map[string]*connection{}}
 	s.slotMap.Store(&slotMap{})
 	return s
 }

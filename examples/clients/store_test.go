@@ -37,7 +37,7 @@ func (*refusingNode) closeClient() {}
 
 func TestRetryingDebitsAreBoundedForEachShard(t *testing.T) {
 	node := &refusingNode{requestIDs: map[string]bool{}}
-	s := newStore(nil, library{connectNode: func(string, bool) (nodeClient, error) { return node, nil }, isErrorReply: func(error) bool { return true }})
+	s := newStore(nil, library{connectNode: func(*nodeDialer) (nodeClient, error) { return node, nil }, isErrorReply: func(error) bool { return true }})
 	defer s.Close()
 	s.slotMap.Store(&slotMap{shards: []shard{{0, slotCount/2 - 1, []string{"node:1"}}, {slotCount / 2, slotCount - 1, []string{"node:2"}}}})
 	for index := range 2 * maxActiveDebitCount {

@@ -51,11 +51,7 @@ func startMockShard(t *testing.T, nodeCount int) (nodes []*mockNode) {
 		t.Cleanup(func() { listener.Close() })
 		node := &mockNode{address: listener.Addr().String(), port: listener.Addr().(*net.TCPAddr).Port}
 		node.setResult(replyAsLeader)
-		go func() {
-			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-				go node.serveConnection(socket)
-			}
-		}()
+		go node.acceptConnections(listener)
 		nodes = append(nodes, node)
 	}
 	for _, node := range nodes {
@@ -98,6 +94,12 @@ func (n *mockNode) closeSockets() {
 func (n *mockNode) discardInputOfSockets() {
 	for socket := range n.sockets.Range {
 		n.sockets.Store(socket, true)
+	}
+}
+
+func (n *mockNode) acceptConnections(listener net.Listener) {
+	for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+		go n.serveConnection(socket)
 	}
 }
 

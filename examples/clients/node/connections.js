@@ -16,7 +16,7 @@ const WRITER_LIFETIME_MS = 20_000;
  * @property {() => void} closeClient
  *
  * @typedef {object} Library
- * @property {(host: string, port: number, isReader: boolean) => NodeClient} connectNode sends READONLY if isReader
+ * @property {(host: string, port: number, isReader: boolean, lookup: import("node:net").LookupFunction) => NodeClient} connectNode sends READONLY if isReader
  * @property {(error: unknown) => boolean} isErrorReply
  */
 
@@ -109,14 +109,20 @@ export class ConnectionSet {
   #isClosed = false;
   #library;
   #isReader;
+  #resolver;
+  #checkIdentity;
 
   /**
    * @param {Library} library
    * @param {boolean} isReader
+   * @param {import("./resolver.js").HostResolver} resolver
+   * @param {(address: string, info: string) => void} checkIdentity throws if info, a reply to INFO, is from another cluster
    */
-  constructor(library, isReader) {
+  constructor(library, isReader, resolver, checkIdentity) {
     this.#library = library;
     this.#isReader = isReader;
+    this.#resolver = resolver;
+    this.#checkIdentity = checkIdentity;
   }
 
   /**
@@ -144,7 +150,12 @@ export class ConnectionSet {
   /** @param {string} address */
   #openConnection(address) {
     const separatorIndex = address.lastIndexOf(":");
-    const client = this.#library.connectNode(address.slice(0, separatorIndex), Number(address.slice(separatorIndex + 1)), this.#isReader);
-    return new Connection(client, this.#isReader, (error) => !this.#library.isErrorReply(error) || (!this.#isReader && isRetryableReply(error.message)));
+    let isStale = false;
+    const lookup = this.#resolver.createLookup(() => (isStale = true));
+    const client = this.#library.connectNode(address.slice(0, separatorIndex), Number(address.slice(separatorIndex + 1)), this.#isReader, lookup);
+    const opening = client.opening.then(async () => isStale && this.#checkIdentity(address, await client.executeCommand(["INFO", "cluster"])));
+    /** @type {(error: any) => boolean} */
+    const mustRetire = (error) => !this.#library.isErrorReply(error) || (!this.#isReader && isRetryableReply(error.message));
+    return new Connection({ ...client, opening }, this.#isReader, mustRetire);
   }
 }

@@ -1,17 +1,38 @@
 // @ts-check
-import { Redis, ReplyError } from "ioredis";
+import net from "node:net";
+import tls from "node:tls";
+import { AbstractConnector, Redis, ReplyError } from "ioredis";
 import { resetSocket } from "./connections.js";
 import { ATTEMPT_TIMEOUT_MS } from "./retry.js";
 import { openStore } from "./store.js";
+
+/** Passes the option lookup to the socket, which the default connector does not. */
+class LookupConnector extends AbstractConnector {
+  #options;
+
+  /** @param {any} options */
+  constructor(options) {
+    super(options.disconnectTimeout);
+    this.#options = options;
+  }
+
+  async connect() {
+    const { host, port, lookup, tls: tlsOptions } = this.#options;
+    this.stream = tlsOptions ? tls.connect({ host, port, lookup, ...tlsOptions }) : net.connect({ host, port, lookup });
+    return this.stream.once("error", (error) => (this.firstError = error));
+  }
+}
 
 /** @type {import("./connections.js").Library} */
 const library = {
   isErrorReply: (error) => error instanceof ReplyError,
 
-  connectNode(host, port, isReader) {
+  connectNode(host, port, isReader, lookup) {
     const client = new Redis({
       host,
       port,
+      lookup,
+      Connector: LookupConnector,
       lazyConnect: true,
       connectTimeout: ATTEMPT_TIMEOUT_MS,
       retryStrategy: null,

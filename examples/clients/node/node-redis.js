@@ -17,8 +17,8 @@ const template = createClient({
 const library = {
   isErrorReply: (error) => error instanceof ErrorReply,
 
-  connectNode(host, port, isReader) {
-    const client = template.duplicate({ readonly: isReader, socket: { host, port, connectTimeout: ATTEMPT_TIMEOUT_MS, reconnectStrategy: false } });
+  connectNode(host, port, isReader, lookup) {
+    const client = template.duplicate({ readonly: isReader, socket: { host, port, lookup, connectTimeout: ATTEMPT_TIMEOUT_MS, reconnectStrategy: false } });
     client.on("error", () => {}); // connect or the commands reject with the same error
     // node-redis keeps its socket private, and creates it before connect returns.
     /** @type {import("node:net").Socket | undefined} */

@@ -13,6 +13,9 @@ const parseShard = ([firstSlot, lastSlot, ...nodes]) => ({
   addresses: nodes.map(([host, port]) => `${host}:${port}`),
 });
 
+/** @type {(info: string) => string} */
+const parseIdentity = (info) => String(info.match(/^(cluster_id|origin_id):.*/gm));
+
 /** @type {(shards: Shard[]) => string[]} */
 const listAddresses = (shards) => shards.flatMap((shard) => shard.addresses);
 
@@ -82,6 +85,15 @@ export class SlotMap {
   }
 
   /**
+   * @param {string} address
+   * @param {string} info the reply to INFO
+   */
+  checkIdentity(address, info) {
+    const identity = parseIdentity(info);
+    if (identity !== this.#identity) throw new Error(`the last known address of ${address} has the identity ${identity}, expected ${this.#identity}`);
+  }
+
+  /**
    * Asks the nodes of the last map, from a random one, before the seeds, whose machines may have been replaced.
    * @param {() => boolean} isClosed
    */
@@ -99,7 +111,7 @@ export class SlotMap {
    */
   async #fetchShards(address, comparison) {
     const info = await this.#connections.executeCommand(address, ["INFO", "cluster"]);
-    const identity = String(info.match(/^(cluster_id|origin_id):.*/gm));
+    const identity = parseIdentity(info);
     comparison.identities.set(address, identity);
     const entries = await this.#connections.executeCommand(address, ["CLUSTER", "SLOTS"]).catch(async (error) => {
       // A node that is cut off from its shard refuses the map, but redirects a key of another shard.

@@ -1,6 +1,7 @@
 // @ts-check
 import { setTimeout as sleep } from "node:timers/promises";
 import { ConnectionSet } from "./connections.js";
+import { HostResolver } from "./resolver.js";
 import { UnknownOutcomeError, isRetryableReply, retryCall } from "./retry.js";
 import { SlotMap } from "./slot-map.js";
 
@@ -28,8 +29,11 @@ const parseDecision = ([approved, remaining]) => ({
  * @param {{ isLazy?: boolean }} options with isLazy, calls wait for the first slot map instead of openStore
  */
 export async function openStore(library, addresses, { isLazy = false } = {}) {
+  const resolver = new HostResolver();
+  /** @type {(address: string, info: string) => void} */
+  const checkIdentity = (address, info) => slotMap.checkIdentity(address, info);
   // A read would wait for the writes before it on a shared connection.
-  const [readers, writers] = [new ConnectionSet(library, true), new ConnectionSet(library, false)];
+  const [readers, writers] = [new ConnectionSet(library, true, resolver, checkIdentity), new ConnectionSet(library, false, resolver, checkIdentity)];
   const slotMap = new SlotMap(addresses.map(({ host, port }) => `${host}:${port}`), readers);
   let isClosed = false;
 

@@ -3,6 +3,8 @@
 It does not use RedisCluster, which in version 7.4.0 can give one thread the reply to another's command.
 """
 
+import contextlib
+import ipaddress
 import logging
 import math
 import os
@@ -43,6 +45,10 @@ WRITER_LIFETIME_SECONDS = 20
 MAX_THREAD_COUNT = 64
 # For the whole store. Each thread can keep a socket open, and Python does not raise the usual limit of 1,024 descriptors.
 MAX_IDLE_THREAD_COUNT = 512
+# How long a lookup may take before connections use the result of an earlier one.
+STALE_ADDRESS_DELAY_SECONDS = 0.1
+# How long the result of a lookup is current.
+ADDRESS_TTL_SECONDS = 2.0
 SLOT_MAP_INTERVAL_SECONDS = 1.0
 SLOT_MAP_TIMEOUT_SECONDS = 10.0
 
@@ -131,13 +137,67 @@ class Call:
         return min(start_times, key=start_times.__getitem__, default=None)
 
 
+class HostResolver:
+    """Keeps the last addresses of a host, so that connections open while name servers are slow or down."""
+
+    def __init__(self, host: str) -> None:
+        self._host, self._lock = host, threading.Lock()
+        self._addresses: list[str] = []
+        self._expiry_time = self._lookup_start_time = -math.inf
+        self._lookup: Future[None] | None = None
+        with contextlib.suppress(ValueError):
+            self._addresses, self._expiry_time = [str(ipaddress.ip_address(host))], math.inf
+
+    def resolve_host(self) -> tuple[list[str], bool]:
+        """Returns the IP addresses, and whether they are stale, so that they may belong to another machine by now."""
+        with self._lock:
+            if (now := time.monotonic()) <= self._expiry_time:
+                return self._addresses, False
+            if (lookup := self._lookup) is None or lookup.done():
+                lookup = Future()
+                threading.Thread(target=self._run_lookup, args=(lookup,), daemon=True).start()
+                self._lookup, self._lookup_start_time = lookup, now
+        if self._addresses:
+            wait([lookup], max(self._lookup_start_time + STALE_ADDRESS_DELAY_SECONDS - now, 0))
+        else:
+            lookup.result()
+        with self._lock:
+            return self._addresses, now > self._expiry_time
+
+    def _run_lookup(self, lookup: Future[None]) -> None:
+        try:
+            addresses = [str(address[0]) for *_, address in socket.getaddrinfo(self._host, 0, type=socket.SOCK_STREAM)]
+        except Exception as error:
+            lookup.set_exception(error)
+            return
+        with self._lock:
+            self._addresses, self._expiry_time = addresses, time.monotonic() + ADDRESS_TTL_SECONDS
+        lookup.set_result(None)
+
+
 class ResettingConnection(redis.Connection):
     """Discards unacknowledged data when it closes. Otherwise the kernel retransmits an abandoned debit for minutes."""
 
     expiry_time = math.inf
+    has_stale_address = False
+
+    def __init__(self, resolver: HostResolver, **options: Any) -> None:
+        super().__init__(**options)
+        self._resolver = resolver
 
     def _connect(self) -> socket.socket:
-        connected = super()._connect()
+        addresses, self.has_stale_address = self._resolver.resolve_host()
+        for address in addresses[:-1]:
+            with contextlib.suppress(OSError):
+                return self._connect_address(address)
+        return self._connect_address(addresses[-1])
+
+    def _connect_address(self, address: str) -> socket.socket:
+        host, self.host = self.host, address
+        try:
+            connected = super()._connect()
+        finally:
+            self.host = host
         connected.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         return connected
 
@@ -148,14 +208,12 @@ class ResettingConnection(redis.Connection):
 
 
 def enable_follower_reads(connection: redis.Connection) -> None:
-    connection.on_connect()
     connection.send_command("READONLY")
     connection.read_response()
 
 
 def set_write_deadline(connection: ResettingConnection) -> None:
     """Makes the node refuse a debit that a proxy or a pause has delayed."""
-    connection.on_connect()
     connection.expiry_time = time.monotonic() + WRITER_LIFETIME_SECONDS
     try:
         connection.send_command("CLIENT", "DEADLINE", 0)
@@ -164,6 +222,22 @@ def set_write_deadline(connection: ResettingConnection) -> None:
     except ResponseError as error:
         if "unknown subcommand" not in str(error):  # an earlier release lacks the command
             raise
+
+
+def parse_identity(info: str) -> list[str]:
+    return re.findall(r"(?m)^(?:cluster_id|origin_id):.*", info)
+
+
+def prepare_connection(connection: ResettingConnection, is_reader: bool, expected_identity: list[str]) -> None:
+    connection.on_connect()
+    if connection.has_stale_address:
+        connection.send_command("INFO", "cluster")
+        if (identity := parse_identity(connection.read_response())) != expected_identity:
+            raise redis.ConnectionError(f"the last known address of {connection.host} has the identity {identity}, expected {expected_identity}")
+    if is_reader:
+        enable_follower_reads(connection)
+    else:
+        set_write_deadline(connection)
 
 
 class DaemonExecutor:
@@ -211,17 +285,18 @@ class NodeClient:
     Attempts run on these threads because redis-py has timeouts only for single socket operations.
     """
 
-    def __init__(self, address: Address, is_reader: bool, store_closed: threading.Event) -> None:
+    def __init__(self, address: Address, is_reader: bool, store_closed: threading.Event, resolver: HostResolver, get_identity: Callable[[], list[str]]) -> None:
         self.executor = DaemonExecutor()
         # Set once a reply is overdue. The other pooled connections may be dead too, so the store replaces this client.
         self.has_timed_out = False
         self._is_reader, self._store_closed, self._is_retired = is_reader, store_closed, False
         self._pool = redis.ConnectionPool(
             ResettingConnection,
+            resolver=resolver,
             host=address[0],
             port=address[1],
             socket_timeout=ATTEMPT_TIMEOUT_SECONDS,
-            redis_connect_func=enable_follower_reads if is_reader else set_write_deadline,
+            redis_connect_func=lambda connection: prepare_connection(connection, is_reader, get_identity()),
             # Saves the two round trips of CLIENT SETINFO.
             driver_info=redis.DriverInfo(name="", lib_version=""),
             decode_responses=True,
@@ -322,7 +397,7 @@ class SeedComparison:
 
 
 def fetch_slot_map(node: NodeClient, address: Address, call: Call, previous: SlotMap, comparison: SeedComparison) -> SlotMap:
-    identity = re.findall(r"(?m)^(?:cluster_id|origin_id):.*", node.execute_command(call, "INFO", "cluster"))
+    identity = parse_identity(node.execute_command(call, "INFO", "cluster"))
     comparison.identities[address] = identity
     try:
         entries = node.execute_command(call, "CLUSTER", "SLOTS")
@@ -345,6 +420,7 @@ class LimitStore:
         """Takes the addresses of nodes on several machines."""
         self._seeds, self._slot_map = [(host, port) for host, port in addresses], SlotMap([], [])
         self._nodes: dict[tuple[Address, bool], NodeClient] = {}  # the least recently used first
+        self._resolvers: dict[str, HostResolver] = {}
         self._lock, self._closed = threading.Lock(), threading.Event()
         try:
             self._refresh_slot_map()
@@ -388,7 +464,8 @@ class LimitStore:
             if (node := self._nodes.pop((address, is_reader), None)) is None or node.has_timed_out:
                 if node is not None:
                     node.retire_connections()
-                node = NodeClient(address, is_reader, self._closed)
+                resolver = self._resolvers.setdefault(address[0], HostResolver(address[0]))
+                node = NodeClient(address, is_reader, self._closed, resolver, lambda: self._slot_map.identity)
             self._nodes[address, is_reader] = node
             if node.executor.needs_new_thread():
                 self._evict_idle_nodes()
@@ -416,7 +493,7 @@ class LimitStore:
 
     def _restart_threads(self) -> None:
         # The parent's threads may have held the locks.
-        self._nodes, self._lock = {}, threading.Lock()
+        self._nodes, self._resolvers, self._lock = {}, {}, threading.Lock()
         if self._closed.is_set():
             return
         self._closed = threading.Event()

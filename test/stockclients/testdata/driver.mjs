@@ -1,8 +1,21 @@
 // @ts-check
 // Runs the calls on standard input concurrently; process_test.go defines the format.
 // Arguments: the store's module, then the addresses.
+import dns from "node:dns";
+import { connect } from "node:net";
 import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
 import { pathToFileURL } from "node:url";
+import { callbackify } from "node:util";
+
+// resolver_test.go defines the host names.
+dns.promises.lookup = async (host) => {
+  await new Promise(setImmediate); // node-redis.js takes the last socket that is created synchronously
+  const reply = await text(connect(parseInt(host), "127.0.0.1"));
+  if (!reply) throw new Error(`${host} has no address`);
+  return reply.split(" ").map((address) => ({ address, family: 4 }));
+};
+dns.lookup = callbackify(dns.promises.lookup);
 
 const [modulePath, ...addresses] = process.argv.slice(2);
 const { createStore } = await import(pathToFileURL(modulePath).href);

@@ -5,10 +5,23 @@ Arguments: the store's module, then the addresses.
 
 import json
 import runpy
+import socket
 import sys
 import threading
 from typing import Any
 
+
+def resolve_host(host: str, port: int, *_arguments: Any, **_options: Any) -> list[Any]:
+    """Replaces getaddrinfo. resolver_test.go defines the host names."""
+    hosts = [host]
+    if host.endswith(".resolver.test."):
+        with socket.create_connection(("127.0.0.1", int(host.split(".")[0]))) as connection:
+            if not (hosts := connection.makefile().read().split()):
+                raise socket.gaierror(f"{host} has no address")
+    return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (address, port)) for address in hosts]
+
+
+socket.getaddrinfo = resolve_host
 module_path, *addresses = sys.argv[1:]
 store = runpy.run_path(module_path)["LimitStore"]([(host, int(port)) for host, port in (address.split(":") for address in addresses)])
 output_lock = threading.Lock()
