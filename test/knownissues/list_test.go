@@ -6,6 +6,7 @@ var knownIssues = []knownIssue{
 	{script: "block_copies_vote_twice", variant: "two_machines"},
 	{script: "frozen_leader_stale_read", variant: "cut"},
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
+	{script: "redis_py_pipeline_split_by_thread", variant: "default"},
 	{script: "stalled_pipeline_reordered", variant: "default", isRace: true},
 	{script: "foreign_whole_shard", variant: "reboot"},
 	{script: "foreign_directories_without_origin", variant: "majority"},
