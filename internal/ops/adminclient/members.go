@@ -30,8 +30,17 @@ func (c *Client) WithCluster(cluster *topology.Cluster) *Client {
 // FetchCluster returns the client's cluster, merged with the newer layouts that node knows. That node
 // may run on a foreign directory, so a caller that stores the result uses DiscoverCluster.
 func (c *Client) FetchCluster(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
+	cluster, _, err := c.FetchClusterAndOrigin(ctx, node)
+	return cluster, err
+}
+
+// FetchClusterAndOrigin is FetchCluster, and also returns the origin of node's data, or 0.
+func (c *Client) FetchClusterAndOrigin(ctx context.Context, node topology.Node) (*topology.Cluster, raft.HistoryID, error) {
 	view, err := c.fetchNewerLayouts(ctx, node)
-	return view.cluster, err
+	if view.origin == nil {
+		return view.cluster, 0, err
+	}
+	return view.cluster, *view.origin, err
 }
 
 // FetchShard is FetchCluster for the layout of node's own shard.
@@ -69,14 +78,13 @@ func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error)
 // ReplaceForeignLayouts returns the client's cluster, unless its LayoutOrigin is not the origin of the
 // running nodes. Then it returns base, merged with their layouts.
 func (c *Client) ReplaceForeignLayouts(ctx context.Context, base *topology.Cluster) *topology.Cluster {
-	if c.cluster.LayoutOrigin == 0 {
-		return c.cluster
-	}
 	view, err := c.WithCluster(base).sampleViews(ctx, c.cluster.Nodes)
 	if err != nil || *view.origin == 0 || *view.origin == c.cluster.LayoutOrigin {
 		return c.cluster
 	}
-	return view.cluster
+	replacement := *view.cluster
+	replacement.LayoutOrigin = *view.origin
+	return &replacement
 }
 
 func (c *Client) sampleViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {

@@ -65,7 +65,7 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 			nodes = current.Nodes
 		}
 		polled := nodes[selector%len(nodes)]
-		next, err := client.FetchCluster(ctx, polled)
+		next, polledOrigin, err := client.FetchClusterAndOrigin(ctx, polled)
 		if err != nil || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
@@ -79,6 +79,9 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 			if stated, err = client.DiscoverPeerLayouts(ctx, []topology.Node{polled}); stated.GetCluster() != current {
 				next = client.WithPeerLayouts(ctx).GetCluster()
 			}
+		}
+		if err == nil {
+			next, err = s.selectLayouts(ctx, next, polledOrigin)
 		}
 		if err == nil && next != current {
 			err = s.applyCluster(ctx, next)

@@ -3,10 +3,12 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // membersCheckTimeout bounds the delay of a start while other machines do not respond.
@@ -52,6 +54,9 @@ func (s *supervisor) adoptMembers(current *topology.Cluster) error {
 // replaceForeignMembers replaces a members file from another init or restore before a node reads it. Its
 // higher revisions would otherwise spread to all machines, and stop their nodes.
 func (s *supervisor) replaceForeignMembers(ctx context.Context) error {
+	if s.client.GetCluster().LayoutOrigin == 0 {
+		return nil
+	}
 	base, err := topology.LoadCluster(s.clusterFile)
 	if err != nil {
 		return err
@@ -64,4 +69,31 @@ func (s *supervisor) replaceForeignMembers(ctx context.Context) error {
 	}
 	s.Logger.Warn("replacing a members file from another init or restore", "origin_id", stored.LayoutOrigin)
 	return s.adoptMembers(current)
+}
+
+// selectLayouts returns next, unless the supervisor has outlasted the init or restore of its layouts. Then it returns only those
+// of the running nodes. It checks before a new node reads the members file, and whenever a supervisor without nodes
+// sees another origin, whose lower revisions it would ignore. polledOrigin is that of one node, or 0.
+func (s *nodeSet) selectLayouts(ctx context.Context, next *topology.Cluster, polledOrigin raft.HistoryID) (*topology.Cluster, error) {
+	current := s.cluster.Load()
+	startsNode := slices.ContainsFunc(s.selectNodes(next), func(node topology.Node) bool { return s.stopFunctions[node.ID] == nil })
+	needsCheck := startsNode && current.LayoutOrigin != 0
+	if len(s.stopFunctions) == 0 {
+		// This includes the layouts of a cluster without an origin, to which a restore gives one.
+		needsCheck = (current.SumRevisions() > 0 || current.LayoutOrigin != 0) &&
+			(next != current || polledOrigin != 0 && polledOrigin != current.LayoutOrigin)
+	}
+	if !needsCheck {
+		return next, nil
+	}
+	base, err := topology.LoadCluster(s.clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	replacement := s.client.WithCluster(current).ReplaceForeignLayouts(ctx, base)
+	if replacement == current {
+		return next, nil
+	}
+	s.Logger.Warn("replacing a members file from another init or restore", "origin_id", current.LayoutOrigin)
+	return replacement, nil
 }

@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""A new machine must not change the members of another shard.
+
+Trigger: its cluster file is from an earlier init, and has a higher revision of that shard. Control: it has the current file.
+"""
+
+import shutil
+
+from harness import HOST, Trial, ViolationError, run_check, wait_until
+from maintenance_support import MachineCluster
+
+
+def run_scenario(trial: Trial) -> str:
+    cluster = MachineCluster(trial, "--profile=fast", shard_count=2, replica_count=4)
+    first_text = cluster.config_path.read_text()
+    cluster.initialize_machines()
+    for node_id in (3, 4):
+        cluster.run_command("member", "remove", f"--node={node_id}", "--keep-leaders")
+    cluster.get_machine_config_path("m5").write_text(first_text if trial.is_control else cluster.config_path.read_text())
+    cluster.stop_machines(*cluster.hosts)
+    for name in cluster.hosts:
+        shutil.rmtree(cluster.directory / name)
+    cluster.config_path.write_text(first_text)
+    cluster.initialize_machines()
+    cluster.join_machine("m5")
+    cluster.run_command("member", "add", "--shard=1", "--keep-leaders", f"--base-port={trial.base_port + 30}", f"m5={HOST}")
+    if wait_until(lambda: "stopping a removed node" in cluster.read_output("m3"), 20):
+        raise ViolationError("after member add --shard=1, the supervisor of m3 stopped node 3, which is a voter of shard 0")
+    return "m3 runs its nodes"
+
+
+if __name__ == "__main__":
+    run_check(__doc__, {"default": run_scenario})
