@@ -109,8 +109,19 @@ func (c *cluster) endDuplicates() {
 // isSuperseded reports whether some log records a later directory of n, so that n has yet to recover.
 func (c *cluster) isSuperseded(n *node) bool {
 	return slices.ContainsFunc(c.nodes, func(peer *node) bool {
-		return peer.id != n.id && peer.isLoaded() && !peer.isForeign && n.process.replica.GetGeneration(n.id).IsBefore(peer.process.replica.GetGeneration(n.id))
+		return peer.id != n.id && n.process.replica.GetGeneration(n.id).IsBefore(peer.getRecordedGeneration(n.id))
 	})
+}
+
+// getRecordedGeneration returns the generation of id in the log of n, even while n is down or loading.
+func (n *node) getRecordedGeneration(id raft.NodeID) raft.Generation {
+	switch {
+	case n.isForeign:
+		return raft.Generation{}
+	case n.isLoaded():
+		return n.process.replica.GetGeneration(id)
+	}
+	return n.lastGenerations[id]
 }
 
 // restartIfRefused follows the advice in the refusal of a directory whose successor has been stopped.

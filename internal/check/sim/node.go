@@ -53,6 +53,8 @@ type node struct {
 	isDamaged bool
 	// mayBeSuperseded is true while a recovery of another directory with this ID may still take effect.
 	mayBeSuperseded bool
+	// lastGenerations holds, by node ID, the generations in the log of the last process that had loaded it.
+	lastGenerations [maxNodeCount + 1]raft.Generation
 	// isForeign is true while disk is that of another cluster, whose entries the checker does not know.
 	isForeign bool
 	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
@@ -205,6 +207,9 @@ func (n *node) startProcess() {
 func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 	c, p := n.cluster, n.process
 	c.writeTrace("%v exits: %s", n, [...]string{"kill", "reboot", "power loss"}[kind])
+	for _, peer := range c.nodes {
+		n.lastGenerations[peer.id] = n.getRecordedGeneration(peer.id)
+	}
 	n.process, n.startTime, n.hasDiskFault = nil, min(never, c.now+downtime), false
 	if p != nil {
 		p.interruptWrite()
