@@ -23,6 +23,6 @@ That is no proof that a fix is impossible, because a node need not redirect the 
 | In every pipeline | No wrong read in three trials | 224 of 12,679 |
 
 Neither was kept. Each such pipeline that meets a redirect, without any fault, executes its first request and fails the rest, although a handover must show only a short delay.
-That includes long pipelines of reads, because a write may follow. The first rule leaves shorter pipelines exposed, and both need `CLIENT SETINFO`.
+That includes long pipelines of reads, because a write may follow. The first rule leaves shorter pipelines exposed.
 
 With go-redis or rueidis, requests that stall for over 250 ms exactly between two commands can also get a second target, if the leader changes again meanwhile. The rest looks like a new pipeline, which must get the present leader.

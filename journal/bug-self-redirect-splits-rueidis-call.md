@@ -39,5 +39,4 @@ On real processes no call was reordered in 60 trials, of which 40 delayed the re
 | 16 callers of single `INCR`s, 12 transfers | No error in 14,407 calls, slowest 789 ms | 108 `TRYAGAIN`s in 16,126 calls, slowest 134 ms |
 | 400 callers, a quarter with 1,000 `INCR`s, two runs of about 20 transfers | 36 `EOF`s in 12,572 calls | 2,912 `TRYAGAIN`s and 173 `EOF`s in 10,640 calls |
 
-**What remains.** A program that changes or disables rueidis's library name still gets the redirect. No node can see that a single command is redirected back to its first node.
-By the library's source that can split a call, also against a048044. A proxy that delayed a `GET` for that purpose reordered none in over 70 trials, but whether they hit the race is unknown.
+The same split had two more triggers: [another library name](bug-unnamed-library-reorders-pipeline.md), and [a redirect back to a command's first node](bug-rueidis-redirected-to-first-node.md), which is partly open.

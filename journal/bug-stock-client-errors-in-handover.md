@@ -39,7 +39,9 @@ Its test also showed that a read of a refused key got `TRYAGAIN` in the few mill
 `stock_calls_after_leadership_return` shows what is open for rueidis. 199cdc2 has both.
 
 - `many_callers`: up to 73 calls of 400 callers got `EOF` in 23 transfers. While the leadership alternates several times a second, calls hardly complete: one waited for all 40 s of such transfers.
-- `large_cluster`: above 224 nodes, rueidis can use a replaced connection after it has closed it. Calls failed with `client is closing` in three of five runs, as on 199cdc2.
+- Above 224 nodes, rueidis can use a replaced connection after it has closed it. Calls failed with `client is closing` in three of five runs, as on 199cdc2.
+
+A [later fix](bug-rueidis-redirected-to-first-node.md) turned those waits into `TRYAGAIN`, and narrowed the second issue.
 
 ## Why no reply helps node-redis
 

@@ -59,6 +59,7 @@ func answerHello(c *connection, output []byte, arguments [][]byte) ([]byte, erro
 		if err := c.applyHello(arguments[1], arguments[2:]); err != nil {
 			return nil, err
 		}
+		c.inferLibrary(arguments[0])
 	}
 	if c.pending != nil {
 		return nil, errNotAuthenticated

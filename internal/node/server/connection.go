@@ -33,6 +33,8 @@ type connection struct {
 	isEnding bool
 	// isEvicted is set when the loop is about to free the connection's buffers.
 	isEvicted bool
+	// hasKnownLibraryName is true once CLIENT SETINFO has named a key of libraries.
+	hasKnownLibraryName bool
 
 	// quota is the cost that the connection may still incur in the iteration quotaIteration.
 	quota          int

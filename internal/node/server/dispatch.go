@@ -26,6 +26,7 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	}
 	command, err := resolveCommand(found, arguments)
 	if err != nil {
+		c.reviseLibrary(arguments)
 		return err
 	}
 	if err := c.checkRole(command, arguments[0]); err != nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/rueidis"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -61,4 +62,67 @@ func TestLeaderDoesNotRedirectRueidisToItself(t *testing.T) {
 	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 1, Term: 3}) })
 	client.sendCommands("INCR b")
 	client.expectReplies("-TRYAGAIN ...")
+}
+
+func TestRueidisIsRecognizedWithoutItsLibraryName(t *testing.T) {
+	for name, options := range map[string]rueidis.ClientOption{
+		"other name": {ClientSetInfo: []string{"payments", "1"}},
+		"no name":    {ClientSetInfo: rueidis.DisableClientSetInfo, DisableCache: true},
+		"RESP2":      {ClientSetInfo: rueidis.DisableClientSetInfo, DisableCache: true, AlwaysRESP2: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			options.InitAddress, options.ForceSingleClient = []string{h.address}, true
+			client, err := rueidis.NewClient(options)
+			require.NoError(t, err)
+			defer client.Close()
+			h.returnLeadership()
+			require.ErrorContains(t, client.Do(t.Context(), client.B().Incr().Key("b").Build()).Error(), "TRYAGAIN")
+		})
+	}
+}
+
+func TestGoRedisIsRecognizedWithoutItsLibraryName(t *testing.T) {
+	for request, expected := range map[string]bool{
+		"client maint_notifications on": true, "client MAINT_NOTIFICATIONS ON": false, "client SETINFO LIB-NAME ioredis": false,
+	} {
+		t.Run(request, func(t *testing.T) {
+			t.Parallel()
+			h := startHarness(t)
+			h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
+			client := h.connectClient()
+			client.sendCommands("hello 3", request, "INCR b", "INCR b")
+			output, err := io.ReadAll(client.socket)
+			require.NoError(t, err)
+			require.Equal(t, expected, strings.HasSuffix(string(output), malformedReply), "%q", output)
+		})
+	}
+}
+
+func TestOtherLibrariesAreNotTreatedAsRueidis(t *testing.T) {
+	h := startHarness(t)
+	h.returnLeadership()
+	for _, handshake := range [][]string{
+		{}, {"hello 3"}, {"HELLO 3", "CLIENT SETINFO lib-name Lettuce(spring)"}, {"CLIENT SETINFO LIB-NAME jedis", "HELLO 3"},
+		{"HELLO 3", "CLIENT SETINFO LIB-NAME redis-py"}, {"HELLO 3", "CLIENT SETINFO LIB-NAME node-redis"}, {"HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON"},
+	} {
+		client := h.connectClient()
+		client.sendCommands(append(handshake, "INCR b")...)
+		for range handshake {
+			client.readReply()
+		}
+		require.Contains(t, client.readReply(), "-MOVED", "handshake %q", handshake)
+	}
+}
+
+// returnLeadership makes node 2 regain the leadership, and sets the clock back so that this stays recent.
+func (h *harness) returnLeadership() {
+	h.callOnLoop(func() {
+		h.advanceTime(2 * time.Hour)
+		h.changeRoute(replica.Route{Leader: 2, Term: 2})
+		h.changeRoute(replica.Route{Leader: 1, Term: 3})
+		h.advanceTime(-time.Hour)
+		h.changeRoute(replica.Route{Leader: 2, Term: 4})
+		h.advanceTime(-time.Hour)
+	})
 }

@@ -130,7 +130,7 @@ func New(options Options) *Server {
 	s.slots = slot.GetRange(s.self.shard, options.Cluster.ShardCount)
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
-		RequiresClientLease: options.Cluster.RequiresClientLease, Address: s.self.address,
+		RequiresClientLease: options.Cluster.RequiresClientLease, Address: s.self.address, NodeCount: len(s.directory.nodes),
 		Replica: options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
 	}
 	if options.Security != nil {

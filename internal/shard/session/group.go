@@ -48,6 +48,8 @@ type Options struct {
 	Host           Host
 	// Address is the client address of this node.
 	Address string
+	// NodeCount is the number of nodes of all shards.
+	NodeCount int
 	// RequiresClientLease gives a session quorum reads until SetLeaseReads.
 	RequiresClientLease bool
 	// Counters is incremented by the sessions.
@@ -73,6 +75,7 @@ type Group struct {
 	HasReplicaInput bool
 
 	mayHoldLease, isRemoved bool
+	leaders                 leaderHistory
 	// throttled sessions wait for the replica to admit their next write.
 	throttled fifo.Queue[*Session]
 }
@@ -83,6 +86,7 @@ func (g *Group) HandleRouteChange() {
 	if leader := g.Replica.GetRoute().Leader; leader != raft.None {
 		g.mayHoldLease = leader == g.ID && !g.IsQuorumRead && !g.isRemoved
 	}
+	g.recordLeader()
 }
 
 // SetRemoved reports whether the node has left its shard. Its sessions then redirect all requests.

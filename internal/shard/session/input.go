@@ -20,6 +20,10 @@ func (s *Session) FinishInput(inputSize, keptSize int, isPaused bool) {
 	if s.refusal.isActive && !s.isPipelineArriving() {
 		s.refusal.hasPipelineEnded = true
 	}
+	if s.refusal.isActive && !s.refusal.hasPipelineEnded && s.library.SplitsAtSelfRedirect {
+		// This input stays in the refused pipeline, even if it repeats a write or is still queued at another caller's input.
+		s.refusal.lastSequence = s.queue.lastSequence
+	}
 	if s.hasPartialInput || keptSize > 0 || inputSize >= backlogInputSize {
 		s.measureArrival()
 		s.backlogTime = s.group.Host.Now()

@@ -7,8 +7,9 @@ type Library struct {
 	// SplitsAtClose is true if, after a close inside a pipeline, the library resends its redirected and its unanswered
 	// requests concurrently. After a malformed reply it resends only the redirected ones.
 	SplitsAtClose bool
-	// SplitsAtSelfRedirect is true if a MOVED that names the replying node makes the library replace its connection,
-	// even while it assigns the redirected requests of another pipeline to it. It resends no write after TRYAGAIN.
+	// SplitsAtSelfRedirect is true if a MOVED that names the replying node, or the node that first got the request, makes
+	// the library replace that connection, even while it assigns the redirected requests of another pipeline to it.
+	// After TRYAGAIN it resends reads, but no write.
 	SplitsAtSelfRedirect bool
 }
 

@@ -39,6 +39,8 @@ func (s *Session) redirectOrHold() bool {
 	// A keyless read is held like a read without a leader, unless this node will not be able to answer it.
 	case target != "" && r.command.IsKeyless && (isPeerBetter || g.isRemoved || r.sequence <= s.redirectedSequence || heldTime >= timeout):
 		s.refuseHead(fmt.Sprintf("CLUSTERDOWN node %d cannot read shard %d: send the command to %s", g.ID, g.Shard, target))
+	case s.library.SplitsAtSelfRedirect && !r.command.IsKeyless && g.mayHaveRedirected(target):
+		s.refuseHead(fmt.Sprintf("TRYAGAIN the leadership of shard %d has just returned to %s", g.Shard, target))
 	case target != "" && !r.command.IsKeyless:
 		s.redirectHead(target)
 	case route.Substitute == g.ID && r.isWrite() && s.lastReadSequence > r.sequence:

@@ -155,9 +155,15 @@ func (s *Session) repeatRefusal() bool {
 	case isObsolete && s.waitsForGap(r):
 		return false
 	case s.isInRefusedPipeline(r) && !s.isRetry(isObsolete):
-		if s.refusal.address == "" {
+		switch {
+		case s.refusal.address == "":
 			s.refuseHead(cmp.Or(s.refusal.code, "TRYAGAIN") + pipelinedRefusalCause)
-		} else {
+		case g.isLeader() && s.library.SplitsAtSelfRedirect && r.isWrite():
+			// The earlier target would redirect it back. Reads keep that target, and so stay behind the redirected writes.
+			s.recordRefusal(s.refusal.address)
+			s.appendRefusal("TRYAGAIN" + pipelinedRefusalCause)
+			s.popRequest()
+		default:
 			s.redirectHead(s.refusal.address)
 		}
 	case g.isLeader() && s.library.SplitsAtSelfRedirect:

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """L1, C26: the INCRs of one call of a stock cluster client return consecutive values during handovers.
 
-Variants: `many_callers` has 400 of rueidis, `pool` has pipelines of go-redis, and in `large_cluster` rueidis
-knows 320 addresses, which are aliases of one node, and therefore delays its refreshes as in a cluster of that size.
+Variants: `many_callers` has 400 of rueidis, and `pool` has pipelines of go-redis.
 Trigger: `transfer` moves the leadership away and back. Control: no transfer.
 """
 
@@ -92,12 +91,11 @@ func main() {
 """.replace("DURATION_S", str(DURATION_S))
 
 
-def run_scenario(variant: str, address_count: int, intervals_s: list[float], trial: Trial) -> str:
+def run_scenario(variant: str, intervals_s: list[float], trial: Trial) -> str:
     program = build_go_program(trial.directory, "calls", GO_PROGRAM)
     cluster = Cluster(trial)
     cluster.initialize_nodes()
-    addresses = [f"{HOST}:{'0' * index}{cluster.get_port(1)}" for index in range(address_count)]
-    process = subprocess.Popen([program, variant, *addresses], stdout=subprocess.PIPE)
+    process = subprocess.Popen([program, variant, f"{HOST}:{cluster.get_port(1)}"], stdout=subprocess.PIPE)
     trial.exit_stack.callback(kill_process, process)
     transfer_count, deadline, intervals = 0, time.monotonic() + DURATION_S, itertools.cycle(intervals_s)
     while time.monotonic() < deadline and not trial.is_control:
@@ -113,5 +111,5 @@ def run_scenario(variant: str, address_count: int, intervals_s: list[float], tri
 
 
 if __name__ == "__main__":
-    variants = {"many_callers": (1, [0.2, 0.5, 0.8]), "pool": (1, [4, 0]), "large_cluster": (320, [9, 0.3])}
-    run_check(__doc__, {name: partial(run_scenario, name, *parameters) for name, parameters in variants.items()})
+    variants = {"many_callers": [0.2, 0.5, 0.8], "pool": [4, 0]}
+    run_check(__doc__, {name: partial(run_scenario, name, intervals_s) for name, intervals_s in variants.items()})
