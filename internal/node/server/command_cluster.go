@@ -34,7 +34,7 @@ type slotMapCache struct {
 type shardView struct {
 	slots slot.Range
 	term  raft.Term
-	// nodes starts with the master. Those after the first onlineCount are failed followers.
+	// nodes starts with the master. Those after the first onlineCount are unreachable.
 	nodes       []*endpoint
 	onlineCount int
 }
@@ -57,7 +57,7 @@ func (s *Server) getSlotMap(key slotMapKey) []byte {
 	}
 	encoding, isCached := s.slotMaps.encodings[key]
 	if !isCached {
-		switch shards := s.listShards(); key.format {
+		switch shards := s.listShards(key.format); key.format {
 		case formatSlots:
 			encoding = encodeSlots(shards)
 		case formatShards:
@@ -70,7 +70,8 @@ func (s *Server) getSlotMap(key slotMapKey) []byte {
 	return encoding
 }
 
-func (s *Server) listShards() []shardView {
+// listShards omits no member from formatNodes, in which a starting client looks up its addresses.
+func (s *Server) listShards(format slotMapFormat) []shardView {
 	views := make([]shardView, len(s.directory.shards))
 	for shard, members := range s.directory.shards {
 		nodes := []*endpoint{s.chooseMaster(shard)}
@@ -81,7 +82,7 @@ func (s *Server) listShards() []shardView {
 			case member == nodes[0]:
 			case member == s.self || !slices.Contains(substitution.Unreachable, member.id):
 				nodes = append(nodes, member)
-			case substitution.Substitute == raft.None:
+			case substitution.Substitute == raft.None || format == formatNodes:
 				failed = append(failed, member)
 			}
 		}

@@ -60,11 +60,15 @@ func TestMapNamesSubstituteOfAnotherShardAndOmitsUnreachableNodes(t *testing.T) 
 		h.server.options.Hints.PublishSubstitution(1, hints.Substitution{Substitute: substitute.id, Unreachable: []raft.NodeID{leader.id}})
 	})
 	client := h.connectClient()
-	client.sendCommands("GET a", "CLUSTER NODES")
+	client.sendCommands("GET a", "CLUSTER NODES", "CLUSTER SLOTS", "CLUSTER SHARDS")
 	client.expectReplies("-MOVED 15495 " + substitute.address)
 	nodes := client.readReply()
 	require.Regexp(t, substitute.name+` \S+ master`, nodes)
-	require.NotContains(t, nodes, leader.name)
+	require.Regexp(t, leader.name+` \S+ slave,fail `, nodes, "a starting client looks up its addresses in CLUSTER NODES")
+	for _, slotMap := range []string{client.readReply(), client.readReply()} {
+		require.Contains(t, slotMap, substitute.name)
+		require.NotContains(t, slotMap, leader.name)
+	}
 }
 
 func TestIsolatedLeaderRedirectsOnlyTheReadsThatItCannotConfirm(t *testing.T) {
