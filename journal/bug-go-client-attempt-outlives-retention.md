@@ -13,4 +13,4 @@ and subtracts 2% for drift. A wall-clock deadline was rejected, because nothing 
 **Test.** `TestLateAttemptOfADebitEndsWithItsConnection`, `TestClosedConnectionIsReset`, `TestNodeRefusesADebitThatArrivesAfterItsCallHasEnded` and `TestNodeDeadlineIsNeverLateAndAtMostSlightlyEarly`.
 On real processes: one charge, also after the proxy has delivered the late attempt.
 
-**Cost.** One command a second on a write connection that carries debits, and one a minute on an idle one. The node reads its clock once for each such debit.
+**Cost.** One command a second on a write connection that carries debits, and one a minute on any other. The node reads its clock once for each such debit.

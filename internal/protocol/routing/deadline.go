@@ -12,7 +12,7 @@ const (
 	deadlineGranularity = time.Second
 	// The node's clock is assumed to run slower than the host's by one part in driftDivisor.
 	driftDivisor = 50
-	// maxReadingAge bounds the time that this assumption takes from a deadline on an idle connection.
+	// maxReadingAge bounds the time that this assumption takes from a deadline.
 	maxReadingAge = time.Minute
 )
 
@@ -42,9 +42,9 @@ func (c *Connection[P]) prepareDeadline(request *Request[P]) {
 	}
 }
 
-// refreshNodeTime runs every MonitorInterval.
+// refreshNodeTime runs every MonitorInterval. At most one refresh is in flight.
 func (c *Connection[P]) refreshNodeTime() {
-	if c.pipeline != &c.router.writes || !c.isActive || c.isWaiting() || c.deadline.nodeTime == 0 {
+	if c.pipeline != &c.router.writes || !c.isActive || !c.isOpen || c.commands.GetLength() > 0 || c.deadline.nodeTime == 0 {
 		return
 	}
 	if now := c.router.host.ReadClock(); now-c.deadline.receiveTime >= maxReadingAge {

@@ -79,3 +79,20 @@ func TestNodeDeadlineIsNeverLateAndAtMostSlightlyEarly(t *testing.T) {
 		require.IsIncreasing(t, []time.Duration{convertToNodeTime(limit - 3*time.Second), socket.deadlines[previousCount], convertToNodeTime(limit)})
 	}
 }
+
+func TestNodeTimeIsRefreshedWhilePlainWritesAreInFlight(t *testing.T) {
+	const minuteCount, writeInterval = 10, 100 * time.Millisecond
+	s := newFakeShard(t, DefaultRetryTimeout)
+	s.leader.requestDelay = 4 * writeInterval
+	s.submitRequest(PlainWrite)
+	socket := s.leader.sockets[0]
+	socket.connection.RecordIdentity(Identity{clockMilliseconds: convertToNodeTime(s.now).Milliseconds()})
+	for s.now < minuteCount*time.Minute {
+		s.submitRequest(PlainWrite)
+		s.advanceClock(writeInterval)
+	}
+	refreshCount, limit := len(socket.deadlines), s.now+DefaultRetryTimeout+WriteTimeout
+	require.LessOrEqual(t, refreshCount, minuteCount)
+	s.submitRequest(DeduplicatedWrite)
+	require.IsIncreasing(t, []time.Duration{convertToNodeTime(limit - 3*time.Second), socket.deadlines[refreshCount], convertToNodeTime(limit)})
+}
