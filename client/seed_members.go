@@ -30,21 +30,26 @@ func (m memberList) containsAddress(address string) bool {
 // moved its node. That proves nothing if each of responding is on the same host, as with two local clusters.
 func (m memberList) mayHaveMoved(address string, responding []string) bool {
 	host, port, _ := net.SplitHostPort(address)
-	return strings.Contains(string(m), " "+host+":") && m.isInPortRange(port) &&
+	return strings.Contains(string(m), " "+host+":") && m.mayHaveUsedPort(port) &&
 		slices.ContainsFunc(responding, func(seed string) bool { return parseHost(seed) != host })
 }
 
-var clientPortPattern = regexp.MustCompile(`:(\d+)@`)
+// portsPattern matches the client port and the peer port of a member.
+var portsPattern = regexp.MustCompile(`:(\d+)@(\d+)`)
 
-// isInPortRange reports whether port differs from a member's by less than the number of members. A generated
-// cluster file has consecutive client ports, and another cluster on the same machines needs another range.
-func (m memberList) isInPortRange(port string) bool {
+// mayHaveUsedPort reports whether port may be that of a former member. A generated cluster file of N nodes has consecutive
+// client ports, and peer ports that are N higher. If that still holds for N members, no node has moved.
+func (m memberList) mayHaveUsedPort(port string) bool {
 	number, _ := strconv.Atoi(port)
-	matches := clientPortPattern.FindAllStringSubmatch(string(m), -1)
-	return slices.ContainsFunc(matches, func(match []string) bool {
-		memberPort, _ := strconv.Atoi(match[1])
-		return max(number-memberPort, memberPort-number) < len(matches)
-	})
+	matches := portsPattern.FindAllStringSubmatch(string(m), -1)
+	isNearby, isAsGenerated := false, true
+	for _, match := range matches {
+		clientPort, _ := strconv.Atoi(match[1])
+		peerPort, _ := strconv.Atoi(match[2])
+		isNearby = isNearby || max(number-clientPort, clientPort-number) < len(matches)
+		isAsGenerated = isAsGenerated && peerPort == clientPort+len(matches)
+	}
+	return isNearby && !isAsGenerated
 }
 
 // verifyMembers fails unless seed lists each of addresses as a member.

@@ -61,25 +61,37 @@ func TestDialAcceptsSilentAddressesOnOtherMachinesOfTheCluster(t *testing.T) {
 		// Another cluster on the same machines has its own range of ports.
 		{"db2:6997", "db3:7008"}: false, {"db2:8001", "db3:8002"}: false,
 	} {
-		node := startMockCluster(t, 1, 1)[0][0]
-		members := "1 db1:7000@1 master\n2 db2:7004@1 slave\n3 db3:7005@1 slave\n"
-		node.setScript(scriptCommand("CLUSTER", string(resp.AppendBulk(nil, members))))
-		client, err := Dial(t.Context(), Options{
-			Addresses: []string{"db1:7000", silent[0], silent[1]},
-			DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
-				if address != "db1:7000" {
-					return nil, syscall.ECONNREFUSED
-				}
-				return new(net.Dialer).DialContext(ctx, "tcp", node.address)
-			},
-		})
-		if !isAccepted {
-			require.ErrorIs(t, err, ErrWrongNode, "silent addresses %v", silent)
-			continue
-		}
-		require.NoError(t, err, "silent addresses %v", silent)
-		client.Close()
+		checkDialWithSilentAddresses(t, "1 db1:7000@1 master\n2 db2:7004@1 slave\n3 db3:7005@1 slave\n", silent, isAccepted)
 	}
+}
+
+func TestDialRefusesNearbyPortsOfAClusterThatIsAsGenerated(t *testing.T) {
+	const firstMembers = "1 db1:7000@7004 master\n2 db2:7001@7005 slave\n3 db3:7002@7006 slave\n"
+	for lastMember, isAccepted := range map[string]bool{"4 db4:7003@7007 slave\n": false, "5 db5:7000@7001 slave\n": true, "": true} {
+		checkDialWithSilentAddresses(t, firstMembers+lastMember, [2]string{"db2:6998", "db3:6999"}, isAccepted)
+	}
+}
+
+// checkDialWithSilentAddresses dials db1:7000, whose reply to CLUSTER NODES is members, and silent.
+func checkDialWithSilentAddresses(t *testing.T, members string, silent [2]string, isAccepted bool) {
+	t.Helper()
+	node := startMockCluster(t, 1, 1)[0][0]
+	node.setScript(scriptCommand("CLUSTER", string(resp.AppendBulk(nil, members))))
+	client, err := Dial(t.Context(), Options{
+		Addresses: []string{"db1:7000", silent[0], silent[1]},
+		DialConnection: func(ctx context.Context, address string) (net.Conn, error) {
+			if address != "db1:7000" {
+				return nil, syscall.ECONNREFUSED
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", node.address)
+		},
+	})
+	if !isAccepted {
+		require.ErrorIs(t, err, ErrWrongNode, "silent addresses %v, members %q", silent, members)
+		return
+	}
+	require.NoError(t, err, "silent addresses %v, members %q", silent, members)
+	client.Close()
 }
 
 func TestDialStopsWaitingForSilentAddressesBeforeItsDeadline(t *testing.T) {

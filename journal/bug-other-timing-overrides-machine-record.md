@@ -13,4 +13,4 @@ That append was sent after the new hello, so it is no part of a backlog.
 **Tests.** `TestLeadershipIsConfirmedOnlyOnANewConnectionAfterTheLongerTimeout`. `TestElectedLeaderOutweighsTheMachineRecordOfAMinority` covers the reconnection.
 On real processes each case was stale in three of three runs, and is refused in three of three. A leader with the default timing and frozen clocks is refused before and after the fix.
 
-**Cost.** A minority with a wrong record reconnects once before it rejoins.
+**Cost.** A minority with a wrong record reconnects once before it rejoins. It waits longer for a leader with a longer timeout: 109 s instead of 19 s, with the `fast` timing and a leader's timeout of 10 s.

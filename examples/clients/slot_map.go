@@ -16,8 +16,8 @@ import (
 const slotCount = 16384
 
 var (
-	identityPattern   = regexp.MustCompile(`(?m)^(cluster_id|origin_id):.*`)
-	clientPortPattern = regexp.MustCompile(`:(\d+)@`)
+	identityPattern = regexp.MustCompile(`(?m)^(cluster_id|origin_id):.*`)
+	portsPattern    = regexp.MustCompile(`:(\d+)@(\d+)`)
 )
 
 type slotMap struct {
@@ -114,15 +114,19 @@ func (c *seedComparison) checkSlotMap(ctx context.Context, connections *connecti
 	return fmt.Errorf("only %d of %d seeds belong to the cluster at %s: remove retired ones", matchCount, len(c.seeds), address)
 }
 
-// mayHaveMoved reports whether host and port may be those of a former member. The client ports of a cluster are
-// consecutive, and another cluster on the same machines needs another range.
+// mayHaveMoved reports whether host and port may be those of a former member. A generated cluster file of N nodes has
+// consecutive client ports, and peer ports that are N higher. If that still holds for N members, no node has moved.
 func mayHaveMoved(host, port, members string) bool {
 	number, _ := strconv.Atoi(port)
-	matches := clientPortPattern.FindAllStringSubmatch(members, -1)
-	return strings.Contains(members, " "+host+":") && slices.ContainsFunc(matches, func(match []string) bool {
-		memberPort, _ := strconv.Atoi(match[1])
-		return max(number-memberPort, memberPort-number) < len(matches)
-	})
+	matches := portsPattern.FindAllStringSubmatch(members, -1)
+	isNearby, isAsGenerated := false, true
+	for _, match := range matches {
+		clientPort, _ := strconv.Atoi(match[1])
+		peerPort, _ := strconv.Atoi(match[2])
+		isNearby = isNearby || max(number-clientPort, clientPort-number) < len(matches)
+		isAsGenerated = isAsGenerated && peerPort == clientPort+len(matches)
+	}
+	return strings.Contains(members, " "+host+":") && isNearby && !isAsGenerated
 }
 
 func fetchSlotMap(ctx context.Context, connections *connectionSet, address string, comparison *seedComparison) (*slotMap, error) {

@@ -34,7 +34,7 @@ type script func(command []string) string
 // mockNode is a server on loopback that follows a script. As a leader, it returns each key as its own value.
 // Like a real node, it executes no write on a connection after it has refused one.
 type mockNode struct {
-	address             string
+	address, host       string
 	port                int
 	script              atomic.Value
 	slotMap             atomic.Value
@@ -43,16 +43,21 @@ type mockNode struct {
 	discardedDebitCount atomic.Int64
 }
 
+func startMockNode(t *testing.T, host string) *mockNode {
+	listener, err := net.Listen("tcp", host+":0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	node := &mockNode{address: listener.Addr().String(), host: host, port: listener.Addr().(*net.TCPAddr).Port}
+	node.setResult(replyAsLeader)
+	node.setMembers(node)
+	go node.acceptConnections(listener)
+	return node
+}
+
 // startMockShard returns nodes whose slot maps list them in order.
 func startMockShard(t *testing.T, nodeCount int) (nodes []*mockNode) {
 	for range nodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		t.Cleanup(func() { listener.Close() })
-		node := &mockNode{address: listener.Addr().String(), port: listener.Addr().(*net.TCPAddr).Port}
-		node.setResult(replyAsLeader)
-		go node.acceptConnections(listener)
-		nodes = append(nodes, node)
+		nodes = append(nodes, startMockNode(t, "127.0.0.1"))
 	}
 	for _, node := range nodes {
 		node.setMembers(nodes...)
@@ -80,7 +85,7 @@ func (n *mockNode) setDebitScript(script script) {
 func (n *mockNode) setMembers(members ...*mockNode) {
 	encoded := fmt.Sprintf("*1\r\n*%d\r\n:0\r\n:16383\r\n", 2+len(members))
 	for _, member := range members {
-		encoded += fmt.Sprintf("*3\r\n%s:%d\r\n%s", encodeBulk("127.0.0.1"), member.port, encodeBulk(member.address))
+		encoded += fmt.Sprintf("*3\r\n%s:%d\r\n%s", encodeBulk(member.host), member.port, encodeBulk(member.address))
 	}
 	n.slotMap.Store(encoded)
 }

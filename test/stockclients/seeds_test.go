@@ -9,23 +9,38 @@ import (
 )
 
 func TestForeignClusterAtTheFirstSeedIsNotUsedDuringAnOutage(t *testing.T) {
-	checkForeignClusterIsNotUsed(t, "127.0.0.1", "")
+	checkForeignClusterIsNotUsed(t, "127.0.0.1", func(foreign *mockNode, _ []*mockNode) string { return "1 " + foreign.address + "@1 master\n" })
 }
 
 func TestForeignClusterOnTheSameMachinesIsNotUsedDuringAnOutage(t *testing.T) {
-	checkForeignClusterIsNotUsed(t, "localhost", "2 127.0.0.1:1@1 slave\n")
+	checkForeignClusterIsNotUsed(t, "127.0.0.4", func(foreign *mockNode, _ []*mockNode) string {
+		return "1 " + foreign.address + "@1 master\n2 127.0.0.1:1@1 slave\n"
+	})
 }
 
-// The outage lasts longer than the examples wait for silent seeds. otherMembers are lines of the foreign CLUSTER NODES.
-func checkForeignClusterIsNotUsed(t *testing.T, foreignHost, otherMembers string) {
+func TestGeneratedForeignClusterWithNearbyPortsIsNotUsedDuringAnOutage(t *testing.T) {
+	checkForeignClusterIsNotUsed(t, "127.0.0.4", func(foreign *mockNode, intended []*mockNode) (members string) {
+		ports := map[string]int{foreign.host: foreign.port, "127.0.0.1": 1, "127.0.0.2": intended[0].port, "127.0.0.3": intended[1].port}
+		for host, port := range ports {
+			members += fmt.Sprintf("1 %s:%d@%d slave\n", host, port, port+len(ports))
+		}
+		return members
+	})
+}
+
+// The outage lasts longer than the examples wait for silent seeds. formatMembers returns the foreign CLUSTER NODES.
+func checkForeignClusterIsNotUsed(t *testing.T, foreignHost string, formatMembers func(foreign *mockNode, intended []*mockNode) string) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		foreign, members := startMockShard(t, 1)[0], startMockShard(t, 2)
-		foreign.address = fmt.Sprint(foreignHost, ":", foreign.port)
+		foreign, members := startMockNode(t, foreignHost), startMockShard(t, 2)
+		// Only formatMembers may make a port nearby, and not the kernel's choice.
+		for slices.ContainsFunc(members, func(member *mockNode) bool { return max(member.port-foreign.port, foreign.port-member.port) < 2 }) {
+			foreign = startMockNode(t, foreignHost)
+		}
 		getStartTime := sync.OnceValue(time.Now)
 		foreign.setScript(func(command []string) string {
 			getStartTime()
 			if slices.Equal(command, []string{"CLUSTER", "NODES"}) {
-				return encodeBulk("1 " + foreign.address + "@1 master\n" + otherMembers)
+				return encodeBulk(formatMembers(foreign, members))
 			}
 			return map[string]string{"INFO": encodeBulk("cluster_id:red\r\n"), "GET": encodeBulk("foreign")}[command[0]]
 		})

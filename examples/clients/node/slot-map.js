@@ -23,14 +23,17 @@ const listAddresses = (shards) => shards.flatMap((shard) => shard.addresses);
 const parseHost = (address) => address.replace(/[[\]]|:\d+$/g, "");
 
 /**
- * The client ports of a cluster are consecutive, and another cluster on the same machines needs another range.
+ * A generated cluster file of N nodes has consecutive client ports, and peer ports that are N higher.
+ * If that still holds for N members, no node has moved.
  * @param {string} seed
  * @param {string} members the reply to CLUSTER NODES
  */
 function mayHaveMoved(seed, members) {
   const port = Number(seed.split(":").at(-1));
-  const memberPorts = [...members.matchAll(/:(\d+)@/g)].map((match) => Number(match[1]));
-  return members.includes(` ${parseHost(seed)}:`) && memberPorts.some((memberPort) => Math.abs(port - memberPort) < memberPorts.length);
+  const memberPorts = [...members.matchAll(/:(\d+)@(\d+)/g)].map((match) => match.slice(1).map(Number));
+  const isNearby = memberPorts.some(([clientPort]) => Math.abs(port - clientPort) < memberPorts.length);
+  const isAsGenerated = memberPorts.every(([clientPort, peerPort]) => peerPort === clientPort + memberPorts.length);
+  return members.includes(` ${parseHost(seed)}:`) && isNearby && !isAsGenerated;
 }
 
 /** Chooses the first slot map, because a reused address can lead to another cluster or a restored copy. */

@@ -366,9 +366,14 @@ class SlotMap(NamedTuple):
 
 
 def may_have_moved(host: str, port: int, members: str) -> bool:
-    """The client ports of a cluster are consecutive, and another cluster on the same machines needs another range."""
-    member_ports = re.findall(r":(\d+)@", members)
-    return f" {host}:" in members and any(abs(int(port) - int(member_port)) < len(member_ports) for member_port in member_ports)
+    """A generated cluster file of N nodes has consecutive client ports, and peer ports that are N higher.
+
+    If that still holds for N members, no node has moved.
+    """
+    member_ports = re.findall(r":(\d+)@(\d+)", members)
+    is_nearby = any(abs(int(port) - int(client_port)) < len(member_ports) for client_port, _ in member_ports)
+    is_as_generated = all(int(peer_port) == int(client_port) + len(member_ports) for client_port, peer_port in member_ports)
+    return f" {host}:" in members and is_nearby and not is_as_generated
 
 
 class SeedComparison:
