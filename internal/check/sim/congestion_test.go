@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,4 +57,42 @@ func TestLeaderReleasesIfItsOnlyLinkIsTooNarrowForALease(t *testing.T) {
 		}
 		c.requireSuccessor(t, leader, c.scaleTimeout(2))
 	})
+}
+
+// The snapshot delays the heartbeats of its sender, so the other holder of the data always seems faster.
+func TestTakeoverCompletesSnapshotOnSaturatedLinks(t *testing.T) {
+	const keyCount, valueSize = 256, 32 << 10
+	fastTiming := raft.Timing{
+		ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005,
+		MaxClockPause: 50 * time.Millisecond, HeartbeatInterval: 50 * time.Millisecond,
+	}
+	for timing, linkRates := range map[raft.Timing][]float64{
+		fastTiming:              {1.8e6, 1.4e6, 1e6},
+		raft.NewDefaultTiming(): {500e3, 200e3, 100e3},
+	} {
+		for _, linkRate := range linkRates {
+			t.Run(fmt.Sprintf("E=%v,rate=%v", timing.ElectionTimeout, linkRate), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(1, settings{
+					NodeCount: 5, PreferredLeader: 1, Timing: timing, RequestTimeout: 1500 * time.Millisecond, RebalanceDelay: timing.ElectionTimeout,
+					LinkLatency: 100 * time.Microsecond, DiskLatency: 100 * time.Microsecond,
+					SegmentSize: 1 << 20, SnapshotLogSize: 2 << 20, RetainedLogSize: 64 << 10, SnapshotChunkSize: 256 << 10,
+				}, Options{})
+				defer c.closeNodes()
+				require.Nil(t, c.catchViolation(func() {
+					c.initializeShard()
+					c.checkConvergence()
+					c.partitionSide(c.nodes[3:], never)
+					c.runFor(c.scaleTimeout(2))
+					c.storeFullSnapshot(catchUpCase{keyCount: keyCount, valueSize: valueSize, writeRate: 8e6})
+					c.nodes[2].endProcess(exitPowerLoss, never)
+					c.runFor(c.scaleTimeout(2))
+					c.healLinks()
+					c.limitLinks(linkRate, time.Millisecond)
+					timeout := c.scaleTimeout(2) + 2*computeTransferTime(keyCount*valueSize, linkRate)
+					require.True(t, c.pollUntil(timeout, func() bool { return slices.ContainsFunc(c.nodes, (*node).isServing) }), c.describeNodes())
+				}))
+			})
+		}
+	}
 }

@@ -26,6 +26,10 @@ type commitTimer struct {
 // stalled or saturated disks alone never cost the lease.
 func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 	timer := &p.commitTimer
+	if p.mustFinishSnapshot() {
+		p.commitTimer, p.leaseTime = commitTimer{}, p.now.Raw
+		return false
+	}
 	if p.leader.CommitIndex >= timer.index {
 		*timer = commitTimer{index: p.leader.LastIndex, startTime: p.now.Raw}
 	}
@@ -61,6 +65,14 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
 	}
 	return best != raft.None
+}
+
+// mustFinishSnapshot reports whether this node must not hand over because it seems slow. A snapshot delays its
+// sender's heartbeats and restarts in each term, so only the first sender may try another node. The core still
+// ends a takeover that makes no progress for an election timeout.
+func (p *Policy) mustFinishSnapshot() bool {
+	return p.leader.IsTakeoverAfterTransfer && slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsBehindLog }) &&
+		!p.isMajority(true, func(voter raft.VoterView) bool { return voter.IsResponsive && !voter.IsBehindLog })
 }
 
 // findSuccessorWithoutDeliveries returns raft.None unless a majority answers heartbeats and has synced all that it

@@ -56,7 +56,7 @@ type Policy struct {
 	// term is the last term that this node led, and leaderTime the last time at which it did.
 	term       raft.Term
 	leaderTime clock.Instant
-	// leaseTime is when this node last held a lease, or began its term.
+	// leaseTime is when this node last held a lease, began its term, or had to finish a snapshot.
 	leaseTime clock.Instant
 	// predecessor is the last other node that this one has followed.
 	predecessor raft.NodeID

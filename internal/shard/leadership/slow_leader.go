@@ -65,7 +65,7 @@ func (p *Policy) checkLatencies() {
 	p.sampleReports()
 	state.areReportsSupported = p.core.RequestLatencies(p.selectLatencyRequest())
 	p.loadGuard.checkEnd(p.now.Raw, state.own)
-	if !p.isTransferring() {
+	if !p.isTransferring() && !p.mustFinishSnapshot() {
 		p.handOverIfSlow()
 	}
 }

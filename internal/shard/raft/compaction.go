@@ -130,6 +130,17 @@ func (c *Core) NeedsSnapshot(peer NodeID) bool {
 	return progress != nil && c.isBehindLog(progress) && c.isResponsive(progress)
 }
 
+// CanContinueSnapshot is NeedsSnapshot for a transfer that has begun. Its chunks delay the heartbeats,
+// so peer may be silent for as long as it keeps an incomplete snapshot, and a stored chunk counts as a response.
+func (c *Core) CanContinueSnapshot(peer NodeID) bool {
+	follower := c.findFollower(peer)
+	if follower == nil || !c.isBehindLog(follower) || c.isUpgradeRequired(follower) {
+		return false
+	}
+	since := c.now.Raw.Add(-c.config.Timing.ElectionTimeout)
+	return follower.lastResponse > since || follower.delivered.size > 0 && follower.delivered.time > since
+}
+
 // HasPeerSynced reports whether this node leads and peer has synced the log up to index.
 func (c *Core) HasPeerSynced(peer NodeID, index Index) bool {
 	progress := c.findFollower(peer)

@@ -16,6 +16,8 @@ type leaderState struct {
 	followers []*progress
 	// firstIndex is the first entry of the term.
 	firstIndex Index
+	// followsTransfer is true if the previous leader named a successor.
+	followsTransfer bool
 	// isStateUnconfirmed is set by SetStateConfirmed.
 	isStateUnconfirmed bool
 
@@ -58,17 +60,18 @@ func (l *leaderState) findProgress(id NodeID) *progress {
 }
 
 func (c *Core) becomeLeader() {
-	timing := c.config.Timing
+	timing, cause := c.config.Timing, c.GetElectionCause()
 	c.election.cancelCampaign()
 	c.restart = nil
 	c.promise = promise{leader: c.config.ID, term: c.state.Term, until: clock.Never}
 	c.state.Promise = PromiseRecord{Leader: c.config.ID, Term: c.state.Term, Duration: timing.ElectionTimeout, Lock: c.config.Lock}
 	c.leader = &leaderState{
-		firstIndex:    c.log.getLastIndex() + 1,
-		quorum:        quorumCheck{time: c.now.Raw},
-		progressTime:  c.now.Raw,
-		heartbeatTime: c.now.Raw.Add(timing.HeartbeatInterval),
-		logClock:      logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
+		firstIndex:      c.log.getLastIndex() + 1,
+		followsTransfer: cause == CauseTransfer,
+		quorum:          quorumCheck{time: c.now.Raw},
+		progressTime:    c.now.Raw,
+		heartbeatTime:   c.now.Raw.Add(timing.HeartbeatInterval),
+		logClock:        logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
 	}
 	c.updateFollowers()
 	if c.log.getMembershipIndex() == 0 {

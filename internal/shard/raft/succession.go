@@ -27,6 +27,8 @@ type LeaderView struct {
 	IsVoter    bool
 	// CanServe is false until the takeover is complete.
 	CanServe bool
+	// IsTakeoverAfterTransfer is true until the first commit of the term, if the previous leader named a successor.
+	IsTakeoverAfterTransfer bool
 	// IsClockStopped is true once the clocks have stood still for the quorum timeout, or run too slowly for a lease.
 	IsClockStopped bool
 	// WriteDuration is the age of the log write in flight, or 0. OperationDuration is that of
@@ -45,7 +47,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.ComputeQuorumTimeout() || c.isClockTooSlow(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
-		CommitIndex: c.log.commit,
+		CommitIndex: c.log.commit, IsTakeoverAfterTransfer: c.leader.followsTransfer && c.log.commit < c.leader.firstIndex,
 	}
 }
 

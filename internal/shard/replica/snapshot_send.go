@@ -62,7 +62,7 @@ func (r *Replica) findSender(peer raft.NodeID) *snapshotSender {
 func (r *Replica) advanceSenders() clock.Instant {
 	r.senders = slices.DeleteFunc(r.senders, func(sender *snapshotSender) bool {
 		// A follower that has installed this snapshot may already need a newer one.
-		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.NeedsSnapshot(sender.message.To) ||
+		isObsolete := sender.message.Term != r.core.GetTerm() || !r.core.CanContinueSnapshot(sender.message.To) ||
 			r.core.HasPeerSynced(sender.message.To, sender.message.Snapshot.Index) || sender.isRejected && r.now >= sender.resendTime
 		if isObsolete = isObsolete || r.isStateDisputed(); isObsolete {
 			r.endJob(&sender.job)
