@@ -29,6 +29,7 @@ var knownIssues = []knownIssue{
 	{script: "rueidis_redirected_to_first_node", variant: "large_cluster", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
+	{script: "snapshot_exceeds_quorum_timeout", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "client_refuses_retired_seeds", variant: "default"},
 }

@@ -96,3 +96,42 @@ func TestTakeoverCompletesSnapshotOnSaturatedLinks(t *testing.T) {
 		}
 	}
 }
+
+// This is an expected failure (journal/bug-winner-on-narrow-links-delays-writes.md). Only a few seeds show it.
+func TestKnownIssueWinnerOnNarrowLinksDelaysWrites(t *testing.T) {
+	const firstSeed, seedCount, delay = 120_100_000, 2000, 170 * time.Millisecond
+	for seed := range uint64(seedCount) {
+		c := newCluster(firstSeed+seed, settings{
+			NodeCount: 5, PreferredLeader: 5, RequestTimeout: 150 * time.Millisecond, RebalanceDelay: 500 * time.Millisecond,
+			Timing:      raft.Timing{ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005, HeartbeatInterval: 25 * time.Millisecond},
+			LinkLatency: 300 * time.Microsecond, DiskLatency: 150 * time.Microsecond, Jitter: 2,
+			SegmentSize: 32 << 10, SnapshotLogSize: 4 << 20, RetainedLogSize: 1000, SnapshotChunkSize: 500,
+		}, Options{})
+		violation := c.catchViolation(func() {
+			c.initializeShard()
+			c.checkConvergence()
+			c.runFor(c.scaleTimeout(2))
+			leader := c.findLeader()
+			followers := drawPermutation(c.random, c.listOtherNodes(leader))
+			slow := followers[0]
+			followers[1].endProcess(exitPowerLoss, never)
+			c.forEachLink(func(from, to *node, route *link) {
+				if from == slow || to == slow {
+					route.byteDuration, route.maxQueueDelay = delay/1000, delay
+				}
+			})
+			// Only slow receives the last entry, so it has the best log.
+			duration := c.random.drawUniform(c.scaleTimeout(0.9), c.scaleTimeout(1.1))
+			c.cutLinks(duration, func(from, to *node) bool { return to == leader || from == leader && to != slow })
+			newFaultGenerator(c).scheduleWrites(1, time.Millisecond)
+			c.runFor(duration)
+			c.checkServiceResumes(map[*node]time.Duration{slow: delay})
+		})
+		c.closeNodes()
+		if violation != nil {
+			require.Equal(t, CheckLiveness, violation.Check, violation)
+			return
+		}
+	}
+	t.Errorf("writes resumed in time in all %d seeds: remove this test and the known issue", seedCount)
+}
