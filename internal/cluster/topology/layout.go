@@ -124,8 +124,7 @@ func (c *Cluster) ValidateChange(next Layout) error {
 	}
 	current := c.GetLayout(next.Shard)
 	// The replacement of a single voter passes through two.
-	isReplacing := slices.ContainsFunc(current.Nodes, func(node Node) bool { return !node.IsLearner && node.Replaces != raft.None })
-	if next.CountVoters() == 1 && (current.CountVoters() > 2 || current.CountVoters() == 2 && !isReplacing) {
+	if next.CountVoters() == 1 && (current.CountVoters() > 2 || current.CountVoters() == 2 && !current.HasReplacingVoter()) {
 		return fmt.Errorf("shard %d would have one voter, which puts its majority on one machine", next.Shard)
 	}
 	if err := next.CheckAddresses(current); err != nil {
@@ -206,6 +205,11 @@ func (l Layout) CountVoters() (count int) {
 		}
 	}
 	return count
+}
+
+// HasReplacingVoter reports whether a replacement has been promoted, and its predecessor is not removed yet.
+func (l Layout) HasReplacingVoter() bool {
+	return slices.ContainsFunc(l.Nodes, func(node Node) bool { return !node.IsLearner && node.Replaces != raft.None })
 }
 
 // ListVoters returns the IDs of the nodes that are not learners.

@@ -105,8 +105,9 @@ func (p *RecoveryPlan) assessLoss(isTrusted func(*Member) bool) (loss possibleLo
 			return !member.Node.IsLearner && p.DescribeDefect(member) != "" && (isTrusted == nil || !isTrusted(member))
 		})
 		// A change of one voter needs only a majority of the new voters. So half of the voters suffice, after removing another
-		// voter or promoting a learner. A shard of two nodes permits neither.
-		if voterCount := layout.CountVoters(); 2*len(holders) > voterCount || 2*len(holders) == voterCount && len(layout.Nodes) > 2 {
+		// voter or promoting a learner. A shard of two nodes permits neither, except during the replacement of a single voter.
+		canChangeVoters := len(layout.Nodes) > 2 || layout.HasReplacingVoter()
+		if voterCount := layout.CountVoters(); 2*len(holders) > voterCount || 2*len(holders) == voterCount && canChangeVoters {
 			loss.holders = holders
 			break
 		}

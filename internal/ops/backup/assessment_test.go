@@ -41,6 +41,10 @@ func TestRecoveryAssessment(t *testing.T) {
 		return editMember(newMember(2, 10, true), func(i *inventory) { i.Status.CommitIndex, i.Digests = 9, []replica.EntryDigest{digest} })
 	}
 	correct, diverged := newCopy(replica.EntryDigest{StateHash: new(uint64(1)), Checksum: 1}), newCopy(replica.EntryDigest{StateHash: new(uint64(2))})
+	markReplacing := func(member Member) Member {
+		member.Node.Replaces = 1
+		return member
+	}
 	for name, test := range map[string]struct {
 		members       []Member
 		unlistedCount int
@@ -50,6 +54,9 @@ func TestRecoveryAssessment(t *testing.T) {
 		"uncommitted removal of the holder":  {members: []Member{deposed, empty, empty, empty, intact}, expected: "log of node 5"},
 		"uncommitted removal, holder down":   {members: []Member{deposed, newMember(1, 8, false), empty, empty, unreachable}, expected: "do not respond (5)"},
 		"uncommitted promotion":              {members: []Member{deposed, empty, empty, deposed}, unlistedCount: 1, expected: "MAY BE LOST"},
+		"successor of a single voter":        {members: []Member{intact, markReplacing(empty)}, expected: "Nodes 2 may have acknowledged"},
+		"single voter with a successor":      {members: []Member{empty, markReplacing(intact)}, expected: "Nodes 1 may have acknowledged"},
+		"two permanent voters":               {members: []Member{intact, empty}, expected: "No acknowledged write is lost"},
 		"holder known only to an empty node": {members: []Member{informed, empty, unreachable, intact}, unlistedCount: 1, expected: "log of node 4"},
 		"only a removed node has a log":      {members: []Member{informed, empty, intact, empty}, unlistedCount: 1, expected: "node 3 has the most up-to-date log, but is not a member"},
 		"empty start beside a missing voter": {members: []Member{empty, empty, unreachable}, options: RecoveryOptions{StartsEmpty: true}, expected: "--remove-unreachable"},
