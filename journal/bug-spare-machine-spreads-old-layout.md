@@ -12,9 +12,7 @@
 
 **Cost.** One more query of up to 16 nodes before a new node starts, or of all if none of those has data.
 
-**Open.** A node still reports the layouts of a cluster file from another `init` or `restore`, because that file has no origin ID: `foreign_cluster_file_replaces_members` in `test/knownissues`, which a048044 fails too.
-By the code, a foreign `members.json` does the same if its machine starts with empty nodes while no other node responds.
+**Regression.** A model tester of the fix found that it also replaced layouts that the running nodes share. Every new machine with a current cluster file logged a false warning.
+A retired machine lost its own name after a `restore`, and then did not restart without `--join`. In these cases the supervisor now changes only the origin: `TestSupervisorKeepsLayoutsThatTheRunningNodesShare`.
 
-While the shard is down, no node can tell such a cluster file from a current one whose layout the others have lost, and `recover` needs that one. While the shard has a leader, a fix is possible.
-Two were considered and not built: reporting only layouts from the log or the gossip, and ignoring a revision above that of a known leader. The first loses the layouts of a stopped shard at a restart.
-The second lets the old leader hints of retired nodes hide the current members from `recover`.
+A cluster file has no origin ID, so its layouts are [a separate bug](bug-foreign-cluster-file-replaces-members.md).

@@ -81,3 +81,75 @@ func TestSupervisorThatOutlastsAnInitDiscardsTheEarlierLayouts(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyMachineRefusesTheClusterFileOfAnotherInit(t *testing.T) {
+	const refusal = "are from another init or restore"
+	d := newDeployment(t)
+	original, foreign := d.client.GetCluster(), *d
+	// The check needs a lease, which a short pause ends under the fast profile.
+	defaults, err := topology.GenerateCluster(topology.Plan{ShardCount: 1})
+	require.NoError(t, err)
+	original.Timing = defaults.Timing
+	require.NoError(t, os.WriteFile(d.clusterFile, original.Format(), 0o600))
+	foreign.clusterFile = filepath.Join(d.directory, "foreign.toml")
+	foreignLayout := original.GetLayout(0).GetNextRevision()
+	foreignLayout.Revision.Number = 10
+	require.NoError(t, os.WriteFile(foreign.clusterFile, original.MergeLayouts(foreignLayout).Format(), 0o600))
+	spare := foreign.startMachine("spare", "--join")
+	machines := d.startMachinesByName()
+	d.runCommand("init")
+	waitUntilHealthy(t, d.client)
+
+	// This supervisor started before any shard had a leader.
+	addition := []string{"member", "add", "--shard=1", fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--keep-leaders", "spare=127.0.0.1"}
+	command := testcluster.StartCommand(t, append(addition, "--config", d.clusterFile)...)
+	testcluster.WaitForOutput(t, spare, refusal)
+	command.Kill()
+	require.NoError(t, spare.Stop())
+	require.NoError(t, os.RemoveAll(supervisor.Directory(filepath.Join(d.directory, "spare")).GetMembersFile()))
+	d.startMachine("spare", "--join")
+	d.runCommand(addition...)
+
+	d.moveDirectories(map[string]*supervisor.Process{"c": machines["c"]})
+	for _, name := range []string{"c", "new"} {
+		require.NoError(t, d.client.WaitUntilServing(testcluster.NewContext(t)))
+		output := testcluster.RequireFailure(t, "machine", "--config", foreign.clusterFile, "--name", name, "--join", "--data-dir", t.TempDir())
+		testcluster.RequireSubstrings(t, output, refusal, "shard 0")
+	}
+	discovered, err := d.client.DiscoverCluster(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, original.GetLayout(0), discovered.GetLayout(0))
+}
+
+func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {
+	d := newDeployment(t)
+	original, machines := *d, d.startMachinesByName()
+	original.clusterFile = filepath.Join(d.directory, "original.toml")
+	require.NoError(t, os.WriteFile(original.clusterFile, d.client.GetCluster().Format(), 0o600))
+	waitForOrigin := func(name string) {
+		_, expected, err := d.client.FetchClusterAndOrigin(t.Context(), d.client.GetCluster().Nodes[0])
+		require.NoError(t, err)
+		testcluster.WaitForValue(t, fmt.Sprint(expected), func() string {
+			stored, err := d.client.GetCluster().MergeMembersFile(supervisor.Directory(filepath.Join(d.directory, name)).GetMembersFile())
+			require.NoError(t, err)
+			return fmt.Sprint(stored.LayoutOrigin)
+		})
+	}
+	d.runCommand("init")
+	retired := original.startMachine("retired", "--join")
+	d.runCommand("member", "add", "--shard=0", fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--keep-leaders", "retired=127.0.0.1")
+	d.runCommand("member", "remove", "--node=7", "--keep-leaders")
+	testcluster.WaitForOutput(t, retired, "stopping a removed node")
+	testcluster.WaitForValue(t, "[]", func() string { return fmt.Sprint(findProcesses(t, filepath.Join(d.directory, "retired", "node-"))) })
+
+	d.moveDirectories(machines)
+	d.startMachinesByName()
+	d.runCommand("init")
+	waitUntilHealthy(t, d.client)
+	for name, machine := range map[string]*supervisor.Process{"retired": retired, "spare": d.startMachine("spare", "--join")} {
+		waitForOrigin(name)
+		require.NoError(t, machine.Stop())
+		require.NotContains(t, machine.GetOutput(), "from another init or restore")
+	}
+	original.startMachine("retired")
+}

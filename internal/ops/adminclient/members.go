@@ -53,6 +53,8 @@ func (c *Client) FetchShard(ctx context.Context, node topology.Node) (*topology.
 type clusterView struct {
 	cluster *topology.Cluster
 	origin  *raft.HistoryID
+	// source is that node. In a merged view it is one of the nodes, or the zero value if none was merged.
+	source topology.Node
 }
 
 func (c *Client) fetchNewerLayouts(ctx context.Context, node topology.Node) (clusterView, error) {
@@ -65,7 +67,7 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 		return clusterView{}, err
 	}
 	cluster, err := c.cluster.MergeSet(response.LayoutSet)
-	return clusterView{cluster, response.Origin}, err
+	return clusterView{cluster, response.Origin, node}, err
 }
 
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
@@ -136,12 +138,13 @@ func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterVi
 		}
 	}
 	expected, err := counts.SelectOrigin()
+	var source topology.Node
 	for _, view := range views {
 		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
-			merged = merged.MergeLayoutsOfOrigin(expected, view.cluster.ListChangedLayouts())
+			merged, source = merged.MergeLayoutsOfOrigin(expected, view.cluster.ListChangedLayouts()), view.source
 		}
 	}
-	return clusterView{merged, &expected}
+	return clusterView{merged, &expected, source}
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.
@@ -156,8 +159,12 @@ func (c *Client) ReturnLeadership(ctx context.Context, leader topology.Node) err
 
 // FetchLayout returns the layout of node's shard as node knows it, whatever its revision.
 func (c *Client) FetchLayout(ctx context.Context, node topology.Node) (topology.Layout, error) {
+	return c.fetchShardLayout(ctx, node, node.Shard)
+}
+
+func (c *Client) fetchShardLayout(ctx context.Context, node topology.Node, shard int) (topology.Layout, error) {
 	var response adminapi.LayoutResponse
-	if err := c.sendQuery(ctx, node, fmt.Sprintf("%s?shard=%d", adminapi.MembersPath, node.Shard), &response); err != nil {
+	if err := c.sendQuery(ctx, node, fmt.Sprintf("%s?shard=%d", adminapi.MembersPath, shard), &response); err != nil {
 		return topology.Layout{}, err
 	}
 	if len(response.Layouts) != 1 {

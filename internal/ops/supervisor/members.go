@@ -57,6 +57,7 @@ func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
 // nodes and all nodes, so it also works while it has none, or only nodes that are cut off.
 func (s *nodeSet) followMembers(ctx context.Context) {
 	var lastWarningTime time.Time
+	var foreignLayoutErr error
 	selector := rand.Int()
 	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
 		current := s.cluster.Load()
@@ -82,6 +83,13 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		}
 		if err == nil {
 			next, err = s.selectLayouts(ctx, next, polledOrigin)
+		}
+		if err == nil && len(s.stopFunctions) == 0 && len(s.selectNodes(next)) > 0 {
+			// A refusal is final, because a later check would pass during an election.
+			if foreignLayoutErr == nil {
+				foreignLayoutErr = s.checkForeignLayouts(ctx, next)
+			}
+			err = foreignLayoutErr
 		}
 		if err == nil && next != current {
 			err = s.applyCluster(ctx, next)

@@ -3,6 +3,10 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"reflect"
 	"slices"
 	"time"
 
@@ -11,8 +15,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// membersCheckTimeout bounds the delay of a start while other machines do not respond.
-const membersCheckTimeout = 500 * time.Millisecond
+const (
+	// membersCheckTimeout bounds the delay of a start while other machines do not respond.
+	membersCheckTimeout = 500 * time.Millisecond
+	// layoutCheckTimeout does the same for checkForeignLayouts, which delays only empty nodes.
+	layoutCheckTimeout = 3 * time.Second
+)
 
 // mergeMembersFile returns base if the file is damaged. It is only a copy of what the shards' logs hold.
 func (o Options) mergeMembersFile(base *topology.Cluster) (cluster *topology.Cluster, isDamaged bool, err error) {
@@ -94,6 +102,28 @@ func (s *nodeSet) selectLayouts(ctx context.Context, next *topology.Cluster, pol
 	if replacement == current {
 		return next, nil
 	}
+	if merged := *current.MergeLayouts(replacement.ListChangedLayouts()...); reflect.DeepEqual(merged.ListChangedLayouts(), replacement.ListChangedLayouts()) {
+		// No layout is discarded, so the order of the machines stays valid. It includes the retired ones.
+		merged.LayoutOrigin = replacement.LayoutOrigin
+		return &merged, nil
+	}
 	s.Logger.Warn("replacing a members file from another init or restore", "origin_id", current.LayoutOrigin)
 	return replacement, nil
+}
+
+// checkForeignLayouts keeps the first nodes of a machine from spreading the layouts of a cluster file from another init or
+// restore. Nodes with data are exempt: they may hold the only copy of a recover that has removed a serving leader.
+func (s *supervisor) checkForeignLayouts(ctx context.Context, cluster *topology.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, layoutCheckTimeout)
+	defer cancel()
+	if err := s.client.WithCluster(cluster).CheckRevisions(ctx); err != nil {
+		return fmt.Errorf("the members in %s are from another init or restore: %w; replace that file by the current one, delete %s if it exists, and restart this machine",
+			s.clusterFile, err, s.Directory.GetMembersFile())
+	}
+	return nil
+}
+
+func (s *supervisor) hasNodeDirectory(node topology.Node) bool {
+	_, err := os.Stat(s.Directory.GetNodeDirectory(node.ID))
+	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -98,6 +98,11 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	} else {
 		err = s.replaceForeignMembers(ctx)
 	}
+	if err == nil && len(s.nodes) == 0 {
+		err = s.checkForeignLayouts(ctx, base) // selectLayouts can still replace the members file.
+	} else if err == nil && !slices.ContainsFunc(s.nodes, s.hasNodeDirectory) {
+		err = s.checkForeignLayouts(ctx, s.client.GetCluster())
+	}
 	if err != nil {
 		return err
 	}

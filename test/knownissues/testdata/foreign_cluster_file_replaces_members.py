@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A new machine must not change the members of another shard.
+"""The restart of a machine must not change the members of another shard.
 
-Trigger: its cluster file is from an earlier init, and has a higher revision of that shard. Control: it has the current file.
+Trigger: it has data, and gets a cluster file from an earlier init with a higher revision of that shard. Control: it keeps its file.
 """
 
 import shutil
@@ -16,7 +16,7 @@ def run_scenario(trial: Trial) -> str:
     cluster.initialize_machines()
     for node_id in (3, 4):
         cluster.run_command("member", "remove", f"--node={node_id}", "--keep-leaders")
-    cluster.get_machine_config_path("m5").write_text(first_text if trial.is_control else cluster.config_path.read_text())
+    foreign_text = cluster.config_path.read_text()
     cluster.stop_machines(*cluster.hosts)
     for name in cluster.hosts:
         shutil.rmtree(cluster.directory / name)
@@ -24,8 +24,12 @@ def run_scenario(trial: Trial) -> str:
     cluster.initialize_machines()
     cluster.join_machine("m5")
     cluster.run_command("member", "add", "--shard=1", "--keep-leaders", f"--base-port={trial.base_port + 30}", f"m5={HOST}")
+    cluster.stop_machines("m5")
+    if not trial.is_control:
+        cluster.get_machine_config_path("m5").write_text(foreign_text)
+    cluster.start_machine("m5")
     if wait_until(lambda: "stopping a removed node" in cluster.read_output("m3"), 20):
-        raise ViolationError("after member add --shard=1, the supervisor of m3 stopped node 3, which is a voter of shard 0")
+        raise ViolationError("after the restart of m5, the supervisor of m3 stopped node 3, which is a voter of shard 0")
     return "m3 runs its nodes"
 
 
