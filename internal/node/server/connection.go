@@ -35,6 +35,8 @@ type connection struct {
 	isEvicted bool
 	// hasKnownLibraryName is true once CLIENT SETINFO has named a key of libraries.
 	hasKnownLibraryName bool
+	// hasRevisedLibrary is true once reviseLibrary has set the library.
+	hasRevisedLibrary bool
 
 	// quota is the cost that the connection may still incur in the iteration quotaIteration.
 	quota          int

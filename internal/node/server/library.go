@@ -31,15 +31,22 @@ func (c *connection) inferLibrary(helloSpelling []byte) {
 	}
 }
 
-// reviseLibrary takes an unsupported request. It undoes inferLibrary at CLIENT MAINT_NOTIFICATIONS in upper case,
+// libraryNamesByClient is indexed by the spelling of CLIENT before MAINT_NOTIFICATIONS.
+var libraryNamesByClient = map[string]string{"client": "ioredis", "CLIENT": "node-redis"}
+
+// reviseLibrary takes an unsupported request. It corrects inferLibrary at CLIENT MAINT_NOTIFICATIONS in upper case,
 // which is part of the handshake of ioredis and node-redis, but not of go-redis or rueidis.
 func (c *connection) reviseLibrary(arguments [][]byte) {
 	if !c.hasKnownLibraryName && len(arguments) > 1 && string(arguments[1]) == "MAINT_NOTIFICATIONS" {
-		c.session.SetLibrary(session.Library{})
+		c.hasRevisedLibrary = true
+		c.session.SetLibrary(libraries[libraryNamesByClient[string(arguments[0])]])
 	}
 }
 
 func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
+	if c.hasRevisedLibrary && !c.hasKnownLibraryName {
+		c.session.SetLibrary(session.Library{}) // redis-py sends SETINFO after MAINT_NOTIFICATIONS, and node-redis never does.
+	}
 	if isKeyword(arguments[2], "lib-name") {
 		name, _, _ := strings.Cut(string(arguments[3][:min(len(arguments[3]), maxClientNameSize)]), "(")
 		if library, isKnown := libraries[strings.ToLower(name)]; isKnown {

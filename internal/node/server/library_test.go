@@ -115,6 +115,23 @@ func TestOtherLibrariesAreNotTreatedAsRueidis(t *testing.T) {
 	}
 }
 
+func TestNodeRedisIsRecognizedWithoutItsLibraryName(t *testing.T) {
+	h := startHarness(t)
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
+	for handshake, expected := range map[[3]string]string{
+		{"HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON", "PING"}:                             "-TRYAGAIN ...",
+		{"hello 3", "client MAINT_NOTIFICATIONS ON", "PING"}:                             "-MOVED ...",
+		{"HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON", "CLIENT SETINFO LIB-NAME payments"}: "-MOVED ...",
+	} {
+		client := h.connectClient()
+		client.sendCommands(append(handshake[:], "INCR b", "INCR b")...)
+		for range handshake {
+			client.readReply()
+		}
+		client.expectReplies("-MOVED ...", expected)
+	}
+}
+
 // returnLeadership makes node 2 regain the leadership, and sets the clock back so that this stays recent.
 func (h *harness) returnLeadership() {
 	h.callOnLoop(func() {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -51,7 +52,24 @@ func TestLeaderRedirectsOnlyTheReadsOfARefusedPipeline(t *testing.T) {
 	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
 	h.increment++
 	h.sendPipeline("WRWR")
-	h.expectReplies("-TRYAGAIN", "-MOVED 0 node:2", "-TRYAGAIN", "-MOVED 0 node:2")
+	h.expectReplies("-UNCERTAIN", "-MOVED 0 node:2", "-UNCERTAIN", "-MOVED 0 node:2")
+}
+
+func TestWriteBehindARedirectedReadGetsNoErrorThatALibraryRetries(t *testing.T) {
+	h := startFollower(t, Library{SplitsAtSelfRedirect: true})
+	h.changeRoute(replica.Route{Leader: 3, Term: 3})
+	h.changeRoute(replica.Route{Leader: 2, Term: 4})
+	h.session.FinishInput(1, 1, false)
+	h.session.QueueRead(&getCommand, resp.Version2, 0, [][]byte{testKey})
+	h.session.RunQueue()
+	h.advanceTime(redirectTransitTime)
+	h.sendPipeline("RW")
+	h.expectReplies("-TRYAGAIN", "-MOVED 0 node:2", "-UNCERTAIN")
+
+	h.advanceTime(pipelineGap)
+	h.changeRoute(replica.Route{Leader: 3, Term: 5})
+	h.sendPipeline("WW")
+	h.expectReplies("-TRYAGAIN", "-TRYAGAIN")
 }
 
 func TestRepeatedWriteKeepsTheTargetOfItsPipeline(t *testing.T) {

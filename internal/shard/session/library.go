@@ -9,7 +9,7 @@ type Library struct {
 	SplitsAtClose bool
 	// SplitsAtSelfRedirect is true if a MOVED that names the replying node, or the node that first got the request, makes
 	// the library replace that connection, even while it assigns the redirected requests of another pipeline to it.
-	// After TRYAGAIN it resends reads, but no write.
+	// After TRYAGAIN it resends reads, and the writes that the program has marked as retryable.
 	SplitsAtSelfRedirect bool
 }
 

@@ -22,7 +22,7 @@ type exchange struct {
 }
 
 func (e exchange) isRefused() bool {
-	return e.reply[0] == '-' && !strings.HasPrefix(e.reply, "-UNCERTAIN")
+	return e.reply[0] == '-' && !strings.HasPrefix(e.reply, "-UNCERTAIN") || e.reply == "-"+splitPipelineMessage+"\r\n"
 }
 
 // runRandomStep may change the route, and then lets time pass.

@@ -70,6 +70,7 @@ func (s *Session) redirectHead(address string) {
 		// The writes behind a read must keep the error of the requests before it.
 		if !r.isWrite() && s.refusal.isActive && s.refusal.address == "" && s.isInRefusedPipeline(r) {
 			s.recordRefusal("")
+			s.refusal.hasRedirectedRead = true
 		} else {
 			s.recordRefusal(address)
 		}

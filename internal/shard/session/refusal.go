@@ -35,6 +35,10 @@ const (
 	maxRefusedRequests = 16 * MaxQueuedRequests
 )
 
+// splitPipelineMessage answers a write that was not executed. After TRYAGAIN, a library could resend it concurrently
+// with the redirected requests. UNCERTAIN is the only code that applications retry and libraries do not.
+const splitPipelineMessage = "UNCERTAIN other requests of this pipeline were redirected, so resend this write only after their replies"
+
 // writeRefusal is the last retryable refusal of a write of a session.
 type writeRefusal struct {
 	isActive bool
@@ -47,6 +51,8 @@ type writeRefusal struct {
 	hashes map[uint64]struct{}
 	// hasPipelineEnded is true once an input has arrived after a gap.
 	hasPipelineEnded bool
+	// hasRedirectedRead is true once a read got MOVED in a pipeline that keeps an empty address.
+	hasRedirectedRead bool
 	// isObsolete is true from obsoleteTime, when a new connection would have got a different reply.
 	isObsolete   bool
 	obsoleteTime clock.Instant
@@ -79,6 +85,7 @@ func (s *Session) recordRefusal(address string) {
 	if !s.refusal.isActive || !s.isInRefusedPipeline(r) || s.isRetry(!s.wasHeld(r)) {
 		s.refusal.pipeline = pipelineDigest{}
 	}
+	s.refusal.hasRedirectedRead = s.refusal.hasRedirectedRead && s.isInRefusedPipeline(r)
 	if r.isWrite() {
 		s.refusal.pipeline.addWrite(r)
 		s.refusal.addHashes(r)
@@ -156,13 +163,12 @@ func (s *Session) repeatRefusal() bool {
 		return false
 	case s.isInRefusedPipeline(r) && !s.isRetry(isObsolete):
 		switch {
+		case s.library.SplitsAtSelfRedirect && r.isWrite() && s.redirectsOnlyReads():
+			s.recordRefusal(s.refusal.address)
+			s.appendRefusal(splitPipelineMessage)
+			s.popRequest()
 		case s.refusal.address == "":
 			s.refuseHead(cmp.Or(s.refusal.code, "TRYAGAIN") + pipelinedRefusalCause)
-		case g.isLeader() && s.library.SplitsAtSelfRedirect && r.isWrite():
-			// The earlier target would redirect it back. Reads keep that target, and so stay behind the redirected writes.
-			s.recordRefusal(s.refusal.address)
-			s.appendRefusal("TRYAGAIN" + pipelinedRefusalCause)
-			s.popRequest()
 		default:
 			s.redirectHead(s.refusal.address)
 		}
@@ -176,6 +182,15 @@ func (s *Session) repeatRefusal() bool {
 		return s.redirectOrHold()
 	}
 	return true
+}
+
+// redirectsOnlyReads reports whether reads of the refused pipeline get a MOVED that its writes cannot get, because
+// earlier requests got another error, or because the target would redirect the writes back to this leader.
+func (s *Session) redirectsOnlyReads() bool {
+	if s.refusal.address == "" {
+		return s.refusal.hasRedirectedRead
+	}
+	return s.group.isLeader()
 }
 
 // isRetry reports whether the head write begins a resent pipeline. Without mustBeComplete, the
