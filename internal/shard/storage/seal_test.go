@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -53,5 +54,44 @@ func TestPowerLossWhileSealingOrUnsealingCausesNoRecovery(t *testing.T) {
 		}
 		memory.Crash()
 		require.NoError(t, node.restartIntact())
+	}
+}
+
+// writeLeaderPromise stores the promise of a leader that holds the current lock, and returns that lock.
+func (n *testNode) writeLeaderPromise() raft.LockID {
+	require.NoError(n, n.runWorkload(1))
+	n.executor.runUntilIdle()
+	state := n.store.log.state
+	state.Promise = raft.PromiseRecord{Leader: 1, Term: state.Term, Duration: time.Second, Lock: n.store.GetLockID()}
+	require.NoError(n, n.appendWrite(&raft.Write{State: state}))
+	return state.Promise.Lock
+}
+
+func TestCleanStopProvesEndOfLeaderAcrossReboots(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	lock := node.writeLeaderPromise()
+	for range 2 {
+		node.stopCleanly()
+		node.memory.Reboot()
+		require.NoError(t, node.restartIntact())
+		require.Equal(t, lock, node.store.GetHardState().Promise.Lock)
+		require.Equal(t, []raft.LockID{lock}, node.store.ListEarlierLocks())
+	}
+	node.stopCleanly()
+	node.writeLeaderPromise()
+	node.memory.Reboot()
+	require.NoError(t, node.restartIntact())
+	require.Empty(t, node.store.ListEarlierLocks())
+}
+
+// After the first reboot the directory could be a block-level copy, whose original still leads.
+func TestCleanStopProvesNothingAboutUnknownLeaderProcess(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	lock := node.writeLeaderPromise()
+	for range 2 {
+		node.memory.Reboot()
+		require.NoError(t, node.restartIntact())
+		require.NotContains(t, node.store.ListEarlierLocks(), lock)
+		node.stopCleanly()
 	}
 }
