@@ -30,6 +30,8 @@ type queryState struct {
 	hasCommitFloor bool
 	// compactedIndex is an entry that this node lacks, and that a peer has applied and can no longer relay.
 	compactedIndex Index
+	// refusedIndex is a commit that a peer has relayed while this node had no log space.
+	refusedIndex Index
 	// leaderAck is the highest that this node has received.
 	leaderAck LeaderAck
 }
@@ -49,8 +51,10 @@ func (c *Core) isCountedIn(membership Membership, from sender) bool {
 	return (membership.IsVoter(from.id) || defect.LearnerAnswerCounts) && !c.isSuperseded(from.id, from.generation)
 }
 
-// CanQuery reports whether this node's answers count, and it needs no snapshot to reach the commits of its peers.
-func (c *Core) CanQuery() bool { return c.canAnswerQueries() && c.log.commit >= c.query.compactedIndex }
+// CanQuery reports whether this node's answers count, and it needs no snapshot or sync to reach the commits of its peers.
+func (c *Core) CanQuery() bool {
+	return c.canAnswerQueries() && c.log.commit >= c.query.compactedIndex && (c.log.commit >= c.query.refusedIndex || c.hasLogSpace())
+}
 
 // canAnswerQueries reports whether this node has forgotten no commit, and all members confirm their commits.
 func (c *Core) canAnswerQueries() bool {

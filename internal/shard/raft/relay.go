@@ -88,6 +88,9 @@ func (c *Core) acceptCommitted(message *Message) {
 		c.query.compactedIndex = message.Position.Index
 		return
 	}
+	if !c.hasLogSpace() {
+		c.query.refusedIndex = max(c.query.refusedIndex, message.Committed.Index)
+	}
 	// Entries from a peer would hide from the leader that a rollback has erased them.
 	if len(message.Entries) > 0 && c.query.hasCommitFloor && c.hasLogSpace() {
 		last := c.log.getLastPosition()
