@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // uncheckedWrite is a write that the checker does not know, because the surviving history lacks it.
@@ -73,4 +74,23 @@ func TestCopyOfDivergedLeaderDoesNotOutvoteIntactNode(t *testing.T) {
 			require.False(t, d.runWhileCorrupted(d.scaleTimeout(2), func() bool { return intact.process != process || d.leader.isServing() }))
 		})
 	}
+}
+
+func TestConvergenceWaitsForTheEndOfASuspectedRollback(t *testing.T) {
+	suspicionCount := 0
+	runOnConvergedShard(t, func(s *settings) { s.NodeCount = 3 }, func(d *divergence) {
+		target := d.followers[0]
+		image := target.disk.CaptureImage(dataDirectory)
+		d.scheduleWrites(1, d.scaleTimeout(0.1))
+		d.runFor(d.scaleTimeout(0.5))
+		target.endProcess(exitPowerLoss, 0)
+		target.disk.RestoreCopy(dataDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+		target.isDamaged = true
+		if d.runUntil(d.scaleTimeout(1), target.isLoaded) && target.process.replica.GetStatus().IsRollbackSuspected {
+			suspicionCount++
+		}
+		d.checkConvergence()
+		require.False(t, target.process.replica.GetStatus().IsRollbackSuspected, "seed %d", d.seed)
+	})
+	require.Positive(t, suspicionCount)
 }

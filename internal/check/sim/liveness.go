@@ -170,7 +170,7 @@ func (c *cluster) hasConverged() bool {
 		}
 		c.checkState(n)
 		status := n.process.replica.GetStatus()
-		return status.IsRecovering || status.AppliedIndex < leaderStatus.AppliedIndex
+		return status.IsRecovering || status.IsRollbackSuspected || status.AppliedIndex < leaderStatus.AppliedIndex
 	}
 	hasWaiters := func(n *node) bool {
 		return n.process != nil && len(n.process.connections)+n.process.countWaiters() > 0
