@@ -26,9 +26,6 @@ const (
 	writeDeadline  = 25 * time.Second
 	writerLifetime = 20 * time.Second
 	closeDelay     = 20 * time.Second
-	// maxActiveDebitCount bounds the debits of a shard that send attempts. The others wait, because the retries of all
-	// debits that accumulate in a failover would overload this process.
-	maxActiveDebitCount = 256
 )
 
 // Decision is the reply to a debit.
@@ -53,7 +50,7 @@ type store struct {
 	// readers and writers are separate, so that a read never waits for the commit of a write.
 	readers, writers *connectionSet
 	slotMap          atomic.Pointer[slotMap]
-	debitSemaphores  sync.Map // from the firstSlot of a shard to a chan struct{}
+	debitQueues      sync.Map // from the firstSlot of a shard to a *debitQueue
 }
 
 func newStore(seeds []string, library library) *store {
@@ -77,19 +74,18 @@ func (s *store) Get(ctx context.Context, key string) (string, error) {
 func (s *store) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDebitDuration)
 	defer cancel()
-	semaphore := s.getDebitSemaphore(key)
-	select {
-	case semaphore <- struct{}{}:
-		defer func() { <-semaphore }()
-	case <-ctx.Done():
-		return parseDecision(nil, ctx.Err())
+	queue := s.getDebitQueue(key)
+	if err := queue.beginDebit(ctx); err != nil {
+		return parseDecision(nil, fmt.Errorf("wait for the earlier debits of the shard: %w", err))
 	}
-	return parseDecision(s.executeCommand(ctx, s.writers, "DEBIT", key, strconv.FormatInt(amount, 10), requestID))
+	reply, err := s.executeCommand(ctx, s.writers, "DEBIT", key, strconv.FormatInt(amount, 10), requestID)
+	queue.endDebit(err == nil || ctx.Err() == nil && s.library.isErrorReply(err))
+	return parseDecision(reply, err)
 }
 
-func (s *store) getDebitSemaphore(key string) chan struct{} {
-	semaphore, _ := s.debitSemaphores.LoadOrStore(s.slotMap.Load().findShard(key).firstSlot, make(chan struct{}, maxActiveDebitCount))
-	return semaphore.(chan struct{})
+func (s *store) getDebitQueue(key string) *debitQueue {
+	queue, _ := s.debitQueues.LoadOrStore(s.slotMap.Load().findShard(key).firstSlot, &debitQueue{})
+	return queue.(*debitQueue)
 }
 
 // Close closes all connections.

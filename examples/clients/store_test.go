@@ -40,9 +40,12 @@ func TestRetryingDebitsAreBoundedForEachShard(t *testing.T) {
 	s := newStore(nil, library{connectNode: func(*nodeDialer) (nodeClient, error) { return node, nil }, isErrorReply: func(error) bool { return true }})
 	defer s.Close()
 	s.slotMap.Store(&slotMap{shards: []shard{{0, slotCount/2 - 1, []string{"node:1"}}, {slotCount / 2, slotCount - 1, []string{"node:2"}}}})
+	s.getDebitQueue("b").activeCount, s.getDebitQueue("b").progressTime = 1, time.Now().Add(time.Hour) // never stalled
 	for index := range 2 * maxActiveDebitCount {
 		go func() { _, _ = s.Debit(t.Context(), "b", 1, fmt.Sprint(index)) }()
 	}
+	require.Eventually(t, func() bool { return node.countRequests() > 0 }, time.Minute, time.Millisecond)
+	s.getDebitQueue("b").endDebit(false)
 	require.Eventually(t, func() bool { return node.countRequests() >= maxActiveDebitCount }, time.Minute, 100*time.Millisecond)
 	_, err := s.Debit(t.Context(), "a", 1, "other shard")
 	require.NoError(t, err)

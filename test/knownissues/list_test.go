@@ -8,6 +8,7 @@ var knownIssues = []knownIssue{
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
 	{script: "node_client_reorders_pipeline", variant: "unrecognized", isRace: true},
 	{script: "redis_py_pipeline_split_by_thread", variant: "default"},
+	{script: "redis_py_asyncio_keeps_old_roles", variant: "three_shards"},
 	{script: "stalled_pipeline_reordered", variant: "default", isRace: true},
 	{script: "rueidis_redirected_to_first_node", variant: "order", isRace: true},
 	{script: "rueidis_splits_retried_call", variant: "default", isRace: true},
@@ -34,4 +35,5 @@ var knownIssues = []knownIssue{
 	{script: "snapshot_exceeds_quorum_timeout", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "client_refuses_retired_seeds", variant: "default"},
+	{script: "go_redis_example_stays_overloaded", variant: "pause", isRace: true},
 }

@@ -9,7 +9,7 @@ export const ATTEMPT_TIMEOUT_MS = 2000;
  * How long a call waits for a reply before it also asks another node. A follower confirms a read with a
  * majority, so it is never stale, and redirects a debit to the leader.
  */
-const HEDGE_DELAY_MS = 200;
+export const HEDGE_DELAY_MS = 200;
 /** The delay after a failed attempt grows by RETRY_DELAY_STEP_MS for each attempt, up to MAX_RETRY_DELAY_MS. */
 const RETRY_DELAY_STEP_MS = 10;
 const MAX_RETRY_DELAY_MS = 100;

@@ -82,9 +82,14 @@ export class SlotMap {
   }
 
   /** @param {string} key */
-  findNodes(key) {
+  findShard(key) {
     const slot = calculateSlot(key);
-    return this.#shards.find((shard) => shard.firstSlot <= slot && slot <= shard.lastSlot)?.addresses ?? [];
+    return this.#shards.find((shard) => shard.firstSlot <= slot && slot <= shard.lastSlot);
+  }
+
+  /** @param {string} key */
+  findNodes(key) {
+    return this.findShard(key)?.addresses ?? [];
   }
 
   /**

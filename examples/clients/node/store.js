@@ -1,6 +1,7 @@
 // @ts-check
 import { setTimeout as sleep } from "node:timers/promises";
 import { ConnectionSet } from "./connections.js";
+import { DebitQueue } from "./debit-queue.js";
 import { HostResolver } from "./resolver.js";
 import { UnknownOutcomeError, isRetryableReply, retryCall } from "./retry.js";
 import { SlotMap } from "./slot-map.js";
@@ -36,6 +37,16 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
   const [readers, writers] = [new ConnectionSet(library, true, resolver, checkIdentity), new ConnectionSet(library, false, resolver, checkIdentity)];
   const slotMap = new SlotMap(addresses.map(({ host, port }) => `${host}:${port}`), readers);
   let isClosed = false;
+  /** @type {Map<number | undefined, DebitQueue>} by the firstSlot of a shard */
+  const debitQueues = new Map();
+
+  /** @param {string} key */
+  function getDebitQueue(key) {
+    const firstSlot = slotMap.findShard(key)?.firstSlot;
+    const queue = debitQueues.get(firstSlot) ?? new DebitQueue();
+    debitQueues.set(firstSlot, queue);
+    return queue;
+  }
 
   function close() {
     isClosed = true;
@@ -71,7 +82,11 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
       return slotMap.findNodes(key);
     }
     try {
-      return parseDecision(await retryCall(signal, listNodes, isFinal, (address) => writers.executeCommand(address, command, checkDeadline)));
+      const queue = getDebitQueue(key);
+      await queue.beginDebit(signal, MAX_DEBIT_DURATION_MS);
+      const call = retryCall(signal, listNodes, isFinal, (address) => writers.executeCommand(address, command, checkDeadline));
+      call.then(() => queue.endDebit(true), (error) => queue.endDebit(library.isErrorReply(error)));
+      return parseDecision(await call);
     } catch (/** @type {any} */ error) {
       // Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
       throw /^(NOKEY|BADVALUE|IDCONFLICT) /.test(error.message) ? error : new UnknownOutcomeError(`outcome unknown: ${error}`, { cause: error });

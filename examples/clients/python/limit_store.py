@@ -14,6 +14,7 @@ import socket
 import struct
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from queue import SimpleQueue
@@ -43,6 +44,8 @@ WRITE_DEADLINE_SECONDS = 25
 WRITER_LIFETIME_SECONDS = 20
 # For the reads, or the writes, of each node. An attempt on a silent node holds its thread until its call has ended.
 MAX_THREAD_COUNT = 64
+# Up to MAX_THREAD_COUNT debits of a shard send attempts, or this many once it has answered none for HEDGE_DELAY_SECONDS.
+MAX_STALLED_DEBIT_COUNT = 4
 # For the whole store. Each thread can keep a socket open, and Python does not raise the usual limit of 1,024 descriptors.
 MAX_IDLE_THREAD_COUNT = 512
 # How long a lookup may take before connections use the result of an earlier one.
@@ -339,6 +342,43 @@ class NodeClient:
             raise redis.TimeoutError("the call has ended")
 
 
+class DebitQueue:
+    """Bounds the debits of a shard that send attempts. The retries of all that accumulate in a failover would overload this process."""
+
+    def __init__(self) -> None:
+        self._lock, self._active_count, self._progress_time = threading.Lock(), 0, 0.0
+        self._waiters: OrderedDict[threading.Event, None] = OrderedDict()  # the oldest first
+
+    def run_debit(self, timeout_seconds: float, send_debit: Callable[[], Any]) -> Any:
+        admitted, is_answered = threading.Event(), True
+        try:
+            with self._lock:
+                if self._active_count == 0:
+                    self._progress_time = time.monotonic()
+                self._waiters[admitted] = None
+                self._admit_waiters()
+            if not admitted.wait(timeout_seconds):
+                raise TimeoutError(f"the earlier debits of the shard took over {timeout_seconds} s")
+            return send_debit()
+        except TimeoutError:
+            is_answered = False
+            raise
+        finally:
+            with self._lock:
+                self._waiters.pop(admitted, None)
+                self._active_count -= admitted.is_set()
+                if is_answered:
+                    self._progress_time = time.monotonic()
+                self._admit_waiters()
+
+    def _admit_waiters(self) -> None:
+        """Gives a stalled shard the newest debits, because the oldest may all expire before a reply shows its recovery."""
+        is_stalled = time.monotonic() - self._progress_time > HEDGE_DELAY_SECONDS
+        while self._waiters and self._active_count < (MAX_STALLED_DEBIT_COUNT if is_stalled else MAX_THREAD_COUNT):
+            self._active_count += 1
+            self._waiters.popitem(last=is_stalled)[0].set()
+
+
 class Shard(NamedTuple):
     slots: range
     addresses: list[Address]  # the leader first
@@ -348,8 +388,8 @@ class SlotMap(NamedTuple):
     identity: list[str]  # differs between clusters, and between a cluster and its restored copy
     shards: list[Shard]
 
-    def find_nodes(self, slot: int) -> list[Address]:
-        return next(shard.addresses for shard in self.shards if slot in shard.slots)
+    def find_shard(self, slot: int) -> Shard:
+        return next(shard for shard in self.shards if slot in shard.slots)
 
     def list_addresses(self) -> list[Address]:
         return [address for shard in self.shards for address in shard.addresses]
@@ -426,6 +466,7 @@ class LimitStore:
         self._seeds, self._slot_map = [(host, port) for host, port in addresses], SlotMap([], [])
         self._nodes: dict[tuple[Address, bool], NodeClient] = {}  # the least recently used first
         self._resolvers: dict[str, HostResolver] = {}
+        self._debit_queues: dict[range, DebitQueue] = {}  # by the slots of a shard
         self._lock, self._closed = threading.Lock(), threading.Event()
         try:
             self._refresh_slot_map()
@@ -436,12 +477,14 @@ class LimitStore:
         os.register_at_fork(after_in_child=self._restart_threads)
 
     def get(self, timeout_seconds: float, key: str) -> str | None:
-        return self._execute_command(timeout_seconds, "GET", key)
+        return self._execute_command(Call(timeout_seconds), "GET", key)
 
     def debit(self, timeout_seconds: float, key: str, amount: int, request_id: str) -> Decision:
         """Subtracts amount at most once for each request_id. See UnknownOutcomeError."""
         try:
-            approved, remaining = self._execute_command(min(timeout_seconds, MAX_DEBIT_DURATION_SECONDS), "DEBIT", key, amount, request_id)
+            timeout_seconds = min(timeout_seconds, MAX_DEBIT_DURATION_SECONDS)
+            call, queue = Call(timeout_seconds), self._debit_queues.setdefault(self._slot_map.find_shard(key_slot(key.encode())).slots, DebitQueue())
+            approved, remaining = queue.run_debit(timeout_seconds, lambda: self._execute_command(call, "DEBIT", key, amount, request_id))
         except Exception as error:
             # Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
             if str(error).startswith(("NOKEY ", "BADVALUE ", "IDCONFLICT ")):
@@ -455,10 +498,10 @@ class LimitStore:
             for node in self._nodes.values():
                 node.retire_connections()
 
-    def _execute_command(self, timeout_seconds: float, name: str, key: str, *arguments: str | int) -> Any:
-        call, slot = Call(timeout_seconds), key_slot(key.encode())
+    def _execute_command(self, call: Call, name: str, key: str, *arguments: str | int) -> Any:
+        slot = key_slot(key.encode())
         return call.run_attempts(
-            lambda: self._slot_map.find_nodes(slot),
+            lambda: self._slot_map.find_shard(slot).addresses,
             lambda address: self._start_attempt(address, name == "GET", lambda node: node.execute_command(call, name, key, *arguments)),
         )
 
@@ -498,7 +541,7 @@ class LimitStore:
 
     def _restart_threads(self) -> None:
         # The parent's threads may have held the locks.
-        self._nodes, self._resolvers, self._lock = {}, {}, threading.Lock()
+        self._nodes, self._resolvers, self._debit_queues, self._lock = {}, {}, {}, threading.Lock()
         if self._closed.is_set():
             return
         self._closed = threading.Event()
