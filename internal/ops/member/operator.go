@@ -48,6 +48,8 @@ type Options struct {
 // Operator carries out plans and rolling restarts.
 type Operator struct {
 	options Options
+	// fileCluster is the cluster before the nodes' layouts were merged.
+	fileCluster *topology.Cluster
 
 	mutex                sync.Mutex // guards the following fields and the callbacks
 	client               *adminclient.Client
@@ -63,7 +65,7 @@ func NewOperator(ctx context.Context, client *adminclient.Client, options Option
 	if err != nil {
 		return nil, err
 	}
-	o := &Operator{options: options, client: client}
+	o := &Operator{options: options, fileCluster: client.GetCluster(), client: client}
 	o.mergeCluster(cluster)
 	o.refreshLayouts(ctx)
 	return o, context.Cause(ctx)
@@ -202,6 +204,11 @@ func (o *Operator) runLimited(ctx context.Context, count int, run func(ctx conte
 // ApplyChange applies a new plan that fillPlan has completed. The last request of an interrupted run of
 // the same command can take effect at any later time, and then requires another plan.
 func (o *Operator) ApplyChange(ctx context.Context, fillPlan func(*Plan) error) error {
+	if err := adminclient.RunLimited(ctx, o.fileCluster.ShardCount, o.fileCluster.ShardCount, func(ctx context.Context, shard int) error {
+		return o.checkFileLayout(ctx, o.fileCluster.GetLayout(shard))
+	}); err != nil {
+		return err
+	}
 	for planCount := 1; ; planCount++ {
 		plan := o.NewPlan(ctx)
 		if err := fillPlan(plan); err != nil {
