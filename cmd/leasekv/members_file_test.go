@@ -129,7 +129,8 @@ func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {
 	waitForOrigin := func(name string) {
 		_, expected, err := d.client.FetchClusterAndOrigin(t.Context(), d.client.GetCluster().Nodes[0])
 		require.NoError(t, err)
-		testcluster.WaitForValue(t, fmt.Sprint(expected), func() string {
+		require.NotNil(t, expected)
+		testcluster.WaitForValue(t, fmt.Sprint(*expected), func() string {
 			stored, err := d.client.GetCluster().MergeMembersFile(supervisor.Directory(filepath.Join(d.directory, name)).GetMembersFile())
 			require.NoError(t, err)
 			return fmt.Sprint(stored.LayoutOrigin)

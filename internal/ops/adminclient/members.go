@@ -34,13 +34,10 @@ func (c *Client) FetchCluster(ctx context.Context, node topology.Node) (*topolog
 	return cluster, err
 }
 
-// FetchClusterAndOrigin is FetchCluster, and also returns the origin of node's data, or 0.
-func (c *Client) FetchClusterAndOrigin(ctx context.Context, node topology.Node) (*topology.Cluster, raft.HistoryID, error) {
+// FetchClusterAndOrigin is FetchCluster, and also returns the origin of node's data, or nil if node is empty.
+func (c *Client) FetchClusterAndOrigin(ctx context.Context, node topology.Node) (*topology.Cluster, *raft.HistoryID, error) {
 	view, err := c.fetchNewerLayouts(ctx, node)
-	if view.origin == nil {
-		return view.cluster, 0, err
-	}
-	return view.cluster, *view.origin, err
+	return view.cluster, view.origin, err
 }
 
 // FetchShard is FetchCluster for the layout of node's own shard.

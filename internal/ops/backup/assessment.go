@@ -118,7 +118,7 @@ func (p *RecoveryPlan) assessLoss(isTrusted func(*Member) bool) (loss possibleLo
 // checkUnreachableVoters returns an error if the voters that do not respond may hold writes, or still serve. A majority of
 // responses does not rule that out: a node that has lost its data has also lost the changes of members that it acknowledged.
 func (p *RecoveryPlan) checkUnreachableVoters() error {
-	const advice = "start the missing nodes, with empty directories if their disks are lost, or add --remove-unreachable if they are permanently down"
+	const advice = "start the missing nodes, with empty directories and the current cluster file if their disks are lost, or add --remove-unreachable if they are permanently down"
 	for _, layout := range p.survey.listPossibleLayouts() {
 		missing := filterMembers(p.survey.listMembers(layout), func(member *Member) bool { return !member.Node.IsLearner && member.Err != nil })
 		if count, quorum := layout.CountVoters()-len(missing), raft.ComputeQuorum(layout.CountVoters()); count < quorum {

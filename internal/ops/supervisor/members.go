@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -67,7 +68,8 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		}
 		polled := nodes[selector%len(nodes)]
 		next, polledOrigin, err := client.FetchClusterAndOrigin(ctx, polled)
-		if err != nil || pollIndex%pollsPerSelection == 0 {
+		// An empty node learns no layouts while its shard has no leader.
+		if err != nil || polledOrigin == nil || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
 		// A single node may run on a foreign directory, so its newer layouts need confirmation.
@@ -82,7 +84,7 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 			}
 		}
 		if err == nil {
-			next, err = s.selectLayouts(ctx, next, polledOrigin)
+			next, err = s.selectLayouts(ctx, next, *cmp.Or(polledOrigin, new(raft.HistoryID)))
 		}
 		if err == nil && len(s.stopFunctions) == 0 && len(s.selectNodes(next)) > 0 {
 			// A refusal is final, because a later check would pass during an election.
