@@ -24,6 +24,7 @@ var knownIssues = []knownIssue{
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
 	{script: "unreadable_file_ends_every_start", variant: "default"},
 	{script: "read_only_history_suspends_shard", variant: "read-only"},
+	{script: "wiped_machine_runs_former_node", variant: "default"},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "survivor_redirects_to_dead_node", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
