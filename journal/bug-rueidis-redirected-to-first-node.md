@@ -23,7 +23,7 @@ With 320 addresses, which were aliases of one node, 61 calls failed with `client
 
 **Tests.** `session/leader_return_test.go` has one for each rule.
 
-**Cost.** More writes of rueidis fail unexecuted when the leadership returns within seconds, and calls with retried reads took up to 4 s. Single handovers and drains gave no error. With four shards, five runs of `restart --all` gave `TRYAGAIN` to 18 of 34,514 calls.
+**Cost.** More writes of rueidis fail unexecuted when the leadership returns within seconds, and calls with retried reads took up to 4 s. Single handovers and drains gave no error. With four shards, five runs of `restart --all` gave `TRYAGAIN` to 18 of 34,514 calls, until a [later fix](bug-rueidis-errors-in-maintenance.md).
 The first rule also [reordered retryable writes](bug-rueidis-splits-retryable-writes.md), and now answers `UNCERTAIN`.
 
 | Load | Failed calls before | After |

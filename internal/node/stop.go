@@ -21,6 +21,8 @@ const (
 	// clientIdleTimeout is the time without a redirect after which the clients are taken to have left.
 	// Closing a connection earlier would leave the outcome of the writes in its socket unknown.
 	clientIdleTimeout = 100 * time.Millisecond
+	// mapRefreshTimeout is the least duration of a leader's stop while a client has session.Library.RefreshesMapLate.
+	mapRefreshTimeout = 1500 * time.Millisecond
 )
 
 // stopper ends a node without an outage. A leader hands over, or its shard would wait for its
@@ -86,6 +88,9 @@ func (s *stopper) isNeeded(now time.Time) bool {
 	counters := n.server.GetCounters()
 	if counters.Redirects != s.redirectCount {
 		s.redirectCount, s.activityTime = counters.Redirects, now
+	}
+	if n.server.HasLateRefreshClient() && now.Sub(s.startTime) < mapRefreshTimeout {
+		return true
 	}
 	return counters.ConnectedClients > 0 && now.Sub(s.activityTime) < clientIdleTimeout
 }

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"errors"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -23,6 +24,8 @@ type NodeStatus struct {
 	InstanceID string `json:"instance_id,omitempty"`
 	// IsStopping is true from SIGTERM until the exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
+	// LeaderTenure is the time since this leader has succeeded another. It is 0 if there was none, and from older releases.
+	LeaderTenure time.Duration `json:"leader_tenure_ns,omitempty"`
 	// IsDiskStalled is true while a log write or a test of the idle disk is overdue.
 	IsDiskStalled bool `json:"is_disk_stalled,omitempty"`
 	// Security is nil unless the cluster is secured.

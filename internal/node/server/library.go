@@ -13,7 +13,7 @@ const malformedReply = "closed after a redirect: the unanswered requests were no
 var libraries = map[string]session.Library{
 	"node-redis": {ResendsSeparately: true},
 	"go-redis":   {SplitsAtClose: true},
-	"rueidis":    {SplitsAtSelfRedirect: true},
+	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true},
 	// These can send the same HELLO as go-redis or rueidis, and need none of their rules.
 	"ioredis":  {},
 	"redis-py": {},

@@ -160,6 +160,12 @@ func (s *Server) AcceptConnection(socket *eventloop.Conn) eventloop.Handler {
 // GetCounters returns the traffic counters.
 func (s *Server) GetCounters() Counters { return s.counters }
 
+// HasLateRefreshClient returns session.Group.HasLateRefreshClient.
+func (s *Server) HasLateRefreshClient() bool { return s.sessions.HasLateRefreshClient() }
+
+// GetLeaderTenure returns session.Group.GetLeaderTenure.
+func (s *Server) GetLeaderTenure() time.Duration { return s.sessions.GetLeaderTenure() }
+
 // HandleRouteChange must be called whenever the replica's route changes. It is safe inside a callback of
 // the replica. Held requests are executed or redirected in the next Process.
 func (s *Server) HandleRouteChange() {

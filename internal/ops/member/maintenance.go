@@ -48,6 +48,9 @@ func (o *Operator) UndoDrain(ctx context.Context, name string) error {
 	if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error { return o.waitUntilCaughtUp(ctx, nodes[index]) }); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.IsDrained }) {
+		o.waitBeforeReturns(ctx, func(topology.Node) bool { return true }) // The plan can change any preferred leader.
+	}
 	return o.ApplyChange(ctx, func(plan *Plan) error { return plan.DrainMachine(name, false) })
 }
 
@@ -79,6 +82,7 @@ func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 			return err
 		}
 	}
+	o.waitBeforeReturns(ctx, func(leader topology.Node) bool { return leader.ID != o.GetCluster().GetPreferredLeader(leader.Shard) })
 	if err := o.runLimited(ctx, o.GetCluster().ShardCount, o.returnLeadership); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
 var errStopLost = errors.New("the stop request has not arrived")
@@ -19,6 +20,7 @@ func (o *Operator) restartNode(ctx context.Context, node topology.Node, mark adm
 	description := "skip node %d on %s, which an unfinished run of this command has restarted"
 	if !wasRestarted {
 		description = "restart node %d on %s"
+		o.waitForLeaderTenure(ctx, node.Shard, session.ComputeMinTenureForRestart, func(leader topology.Node) bool { return leader.ID == node.ID })
 		// Each stop request needs a quorum check of its own.
 		err = adminclient.RetryUntilSuccess(ctx, func() error {
 			err := o.replaceAndMarkProcess(ctx, node, mark)

@@ -76,6 +76,8 @@ type Group struct {
 
 	mayHoldLease, isRemoved bool
 	leaders                 leaderHistory
+	// lateRefreshCount is the number of open sessions with Library.RefreshesMapLate.
+	lateRefreshCount int
 	// throttled sessions wait for the replica to admit their next write.
 	throttled fifo.Queue[*Session]
 }

@@ -17,6 +17,8 @@ const redirectTransitTime = 250 * time.Millisecond
 type leaderHistory struct {
 	address   string
 	startTime clock.Instant
+	// hasPredecessor is false while address is the first leader that this process knows.
+	hasPredecessor bool
 	// endTimes is when each earlier leader was succeeded, if a slot map could still name it at startTime.
 	endTimes map[string]clock.Instant
 }
@@ -25,6 +27,25 @@ type leaderHistory struct {
 // which grows from 1 s at 100 nodes to 30 s at 1,000, and a margin of 1 s.
 func computeMaxMapAge(nodeCount int) time.Duration {
 	return 2*time.Second + time.Duration(min(max(nodeCount-100, 0), 900))*29*time.Second/900
+}
+
+// ComputeMinTenureForRestart returns the tenure after which a restarted predecessor can lead again without a refusal
+// by mayHaveRedirected. The margin is for followers that have learned of the leader late.
+func ComputeMinTenureForRestart(nodeCount int) time.Duration {
+	return computeMaxMapAge(nodeCount) + redirectTransitTime
+}
+
+// ComputeMinTenureForReturn also lets a predecessor that keeps running close the connections on which it has refused writes.
+func ComputeMinTenureForReturn(nodeCount int) time.Duration {
+	return ComputeMinTenureForRestart(nodeCount) + unusedTimeout
+}
+
+// GetLeaderTenure returns the time since this node has succeeded another leader, or 0 if it does not lead or knows no predecessor.
+func (g *Group) GetLeaderTenure() time.Duration {
+	if !g.isLeader() || !g.leaders.hasPredecessor {
+		return 0
+	}
+	return g.Host.Now().Sub(g.leaders.startTime)
 }
 
 // recordLeader ignores substitutes, because a leader that was only silent has redirected no write.
@@ -42,7 +63,7 @@ func (g *Group) recordLeader() {
 	now := g.Host.Now()
 	maps.DeleteFunc(history.endTimes, func(_ string, endTime clock.Instant) bool { return now.Sub(endTime) >= computeMaxMapAge(g.NodeCount) })
 	history.endTimes[history.address] = now
-	history.address, history.startTime = address, now
+	history.address, history.startTime, history.hasPredecessor = address, now, history.address != ""
 }
 
 // mayHaveRedirected reports whether target has just regained the leadership, and may have redirected a request that is here now.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -82,4 +84,29 @@ func TestRepeatedWriteKeepsTheTargetOfItsPipeline(t *testing.T) {
 	h.sendPipeline("W")
 	h.advanceTime(maxCloseDelay)
 	h.expectReplies("-MOVED 0 node:2", "-MOVED 0 node:2", "-MOVED 0 node:2", "-MOVED 0 node:3")
+}
+
+func TestReturnAfterTheMinimumTenureIsRedirected(t *testing.T) {
+	for _, nodeCount := range []int{3, 320} {
+		h := startFollower(t, Library{SplitsAtSelfRedirect: true})
+		h.group.NodeCount = nodeCount
+		h.advanceTime(time.Minute)
+		require.Zero(t, h.group.GetLeaderTenure())
+		h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+		h.advanceTime(ComputeMinTenureForRestart(nodeCount))
+		require.Equal(t, ComputeMinTenureForRestart(nodeCount), h.group.GetLeaderTenure())
+		h.changeRoute(replica.Route{Leader: 2, Term: 4})
+		h.sendPipeline("W")
+		h.expectReplies("-MOVED 0 node:2")
+	}
+}
+
+func TestLateRefreshClientCountsUntilItsSessionCloses(t *testing.T) {
+	h := newHarness(t)
+	for _, expected := range []bool{true, true, false, false, true} {
+		h.session.SetLibrary(Library{RefreshesMapLate: expected})
+		require.Equal(t, expected, h.group.HasLateRefreshClient())
+	}
+	h.session.Close()
+	require.False(t, h.group.HasLateRefreshClient())
 }

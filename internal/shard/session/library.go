@@ -11,14 +11,30 @@ type Library struct {
 	// the library replace that connection, even while it assigns the redirected requests of another pipeline to it.
 	// After TRYAGAIN it resends reads, and the writes that the program has marked as retryable.
 	SplitsAtSelfRedirect bool
+	// RefreshesMapLate is true if the library keeps sending to a node for up to 1 s after its MOVED, and fails
+	// those writes if the node has exited.
+	RefreshesMapLate bool
 }
 
 // SetLibrary has no effect after a refusal, because that must end by the rule under which it began.
 func (s *Session) SetLibrary(library Library) {
 	if !s.refusal.isActive {
+		s.setLateRefresh(library.RefreshesMapLate)
 		s.library = library
 	}
 }
+
+func (s *Session) setLateRefresh(isLate bool) {
+	if s.library.RefreshesMapLate {
+		s.group.lateRefreshCount--
+	}
+	if s.library.RefreshesMapLate = isLate; isLate {
+		s.group.lateRefreshCount++
+	}
+}
+
+// HasLateRefreshClient reports whether an open session has Library.RefreshesMapLate.
+func (g *Group) HasLateRefreshClient() bool { return g.lateRefreshCount > 0 }
 
 // MarkReadsIndependent declares that no write will depend on earlier reads, so that refused reads alone close no connection.
 func (s *Session) MarkReadsIndependent() { s.hasIndependentReads = true }

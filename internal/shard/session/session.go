@@ -247,7 +247,10 @@ func (s *Session) popRequest() {
 }
 
 // Close abandons the queue, and no more replies are produced. Proposed writes may still commit.
-func (s *Session) Close() { s.isClosed, s.queue, s.nextWrite = true, requestQueue{}, nil }
+func (s *Session) Close() {
+	s.isClosed, s.queue, s.nextWrite = true, requestQueue{}, nil
+	s.setLateRefresh(false)
+}
 
 // IsClosed reports whether Close has been called.
 func (s *Session) IsClosed() bool { return s.isClosed }
