@@ -51,10 +51,12 @@ type store struct {
 	readers, writers *connectionSet
 	slotMap          atomic.Pointer[slotMap]
 	debitQueues      sync.Map // from the firstSlot of a shard to a *debitQueue
+	// slotMapLoaded is closed once slotMap has shards.
+	slotMapLoaded chan struct{}
 }
 
 func newStore(seeds []string, library library) *store {
-	s := &store{seeds: slices.Clone(seeds), library: library}
+	s := &store{seeds: slices.Clone(seeds), library: library, slotMapLoaded: make(chan struct{})}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	resolver := &hostResolver{hosts: map[string]*hostEntry{}}
 	s.readers = &connectionSet{ctx: s.ctx, library: library, isReader: true, resolver: resolver, slotMap: &s.slotMap, connections: map[string]*connection{}}
@@ -74,6 +76,9 @@ func (s *store) Get(ctx context.Context, key string) (string, error) {
 func (s *store) Debit(ctx context.Context, key string, amount int64, requestID string) (Decision, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxDebitDuration)
 	defer cancel()
+	if err := s.waitForSlotMap(ctx); err != nil {
+		return parseDecision(nil, err)
+	}
 	queue := s.getDebitQueue(key)
 	if err := queue.beginDebit(ctx); err != nil {
 		return parseDecision(nil, fmt.Errorf("wait for the earlier debits of the shard: %w", err))
@@ -81,6 +86,20 @@ func (s *store) Debit(ctx context.Context, key string, amount int64, requestID s
 	reply, err := s.executeCommand(ctx, s.writers, "DEBIT", key, strconv.FormatInt(amount, 10), requestID)
 	queue.endDebit(err == nil || ctx.Err() == nil && s.library.isErrorReply(err))
 	return parseDecision(reply, err)
+}
+
+func (s *store) waitForSlotMap(ctx context.Context) error {
+	if len(s.slotMap.Load().shards) > 0 {
+		return nil
+	}
+	select {
+	case <-s.slotMapLoaded:
+		return nil
+	case <-s.ctx.Done():
+		return errClosed
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the first slot map: %w", ctx.Err())
+	}
 }
 
 func (s *store) getDebitQueue(key string) *debitQueue {
@@ -143,7 +162,9 @@ func (s *store) refreshSlotMap() error {
 	if err != nil {
 		return fmt.Errorf("fetch the slot map: %w", err)
 	}
-	s.slotMap.Store(current)
+	if replaced := s.slotMap.Swap(current); len(replaced.shards) == 0 {
+		close(s.slotMapLoaded)
+	}
 	return nil
 }
 

@@ -82,8 +82,14 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
       return slotMap.findNodes(key);
     }
     try {
+      if (!slotMap.findShard(key)) {
+        // All keys share this queue until the first slot map has loaded, so a debit leaves it before it sends anything.
+        const startupQueue = getDebitQueue(key);
+        await startupQueue.beginDebit(signal, MAX_DEBIT_DURATION_MS);
+        await retryCall(signal, listNodes, isFinal, async () => {}).finally(() => startupQueue.endDebit(false));
+      }
       const queue = getDebitQueue(key);
-      await queue.beginDebit(signal, MAX_DEBIT_DURATION_MS);
+      await queue.beginDebit(signal, Math.max(startTime + MAX_DEBIT_DURATION_MS - performance.now(), 0));
       const call = retryCall(signal, listNodes, isFinal, (address) => writers.executeCommand(address, command, checkDeadline));
       call.then(() => queue.endDebit(true), (error) => queue.endDebit(library.isErrorReply(error)));
       return parseDecision(await call);
