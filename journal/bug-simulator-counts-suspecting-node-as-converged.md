@@ -11,3 +11,4 @@
 **What remains.** The suspicion lasted although both peers had answered. A leader answers a probe like a node that cannot vote, so with three voters it makes a majority seem suspected.
 The node therefore waits E and recovers through that leader, and until then the shard tolerates no failure.
 Counting the known leader's answer would be unsafe, because that node may have restarted on a rolled-back volume. Telling the two apart needs a new field in the answer, which was not tried.
+After a real rollback the wait breaks no promise, because the node counts as lost (P1, P6). After a false suspicion, the loss of another voter is the README's known issue that `power_loss_keeps_only_timestamp.py` shows.

@@ -28,7 +28,7 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 	timer := &p.commitTimer
 	if p.mustFinishSnapshot() {
 		p.commitTimer, p.leaseTime = commitTimer{}, p.now.Raw
-		return false
+		return p.releaseIfSnapshotStalled()
 	}
 	if p.leader.CommitIndex >= timer.index {
 		*timer = commitTimer{index: p.leader.LastIndex, startTime: p.now.Raw}
@@ -53,7 +53,7 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 		if p.isFarSlowerThan(voter, isSendingSnapshot) {
 			return voter.IsElectable || isRoundTripExcessive && voter.RoundTrip >= maxRoundTrip
 		}
-		return voter.IsElectable && voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex
+		return p.reachesOtherMajority(voter)
 	})
 	if best == raft.None {
 		best = p.findSuccessorWithoutDeliveries(maxRoundTrip)
@@ -69,10 +69,38 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 
 // mustFinishSnapshot reports whether this node must not hand over because it seems slow. A snapshot delays its
 // sender's heartbeats and restarts in each term, so only the first sender may try another node. The core still
-// ends a takeover that makes no progress for an election timeout.
+// ends a takeover that makes no progress for an election timeout. A disk above maxFollowerLatency is not
+// exempt, because such a node is no successor itself.
 func (p *Policy) mustFinishSnapshot() bool {
-	return p.leader.IsTakeoverAfterTransfer && slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsBehindLog }) &&
+	return p.leader.IsTakeoverAfterTransfer && p.latencies.ownDiskLatencies.measureTimeAbove(maxFollowerLatency) < slowDuration &&
+		slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsBehindLog }) &&
 		!p.isMajority(true, func(voter raft.VoterView) bool { return voter.IsResponsive && !voter.IsBehindLog })
+}
+
+// releaseIfSnapshotStalled releases to a follower that reaches another majority, if no voter has stored a chunk for
+// half an election timeout. A receiver with a stalled disk reports a busy job, which the core counts as progress.
+func (p *Policy) releaseIfSnapshotStalled() (hasReleased bool) {
+	timeout := p.options.Timing.ElectionTimeout / 2
+	hasDeliveredWithin := func(duration time.Duration) bool {
+		return slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return p.core.GetDeliveryTime(voter.ID) > p.now.Raw.Add(-duration) })
+	}
+	if !hasDeliveredWithin(timeout / 2) {
+		// The relayed checks also measure this node's disk.
+		p.core.RequestElectability()
+	}
+	if hasDeliveredWithin(timeout) {
+		return false
+	}
+	best := p.findBestTarget(p.reachesOtherMajority)
+	if best != raft.None {
+		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
+	}
+	return best != raft.None
+}
+
+// reachesOtherMajority reports whether voter can be elected, and reaches a voter that this node does not.
+func (p *Policy) reachesOtherMajority(voter raft.VoterView) bool {
+	return voter.IsElectable && voter.ReachesOtherVoter && voter.Match > p.leader.CommitIndex
 }
 
 // findSuccessorWithoutDeliveries returns raft.None unless a majority answers heartbeats and has synced all that it

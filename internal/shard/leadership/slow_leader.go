@@ -43,6 +43,8 @@ type latencyMonitor struct {
 	followers map[raft.NodeID]latencyHistory
 	// A disk that is slow on every machine would hide slow links, so a return compares the round trips too.
 	ownRoundTrips, preferredRoundTrips latencyHistory
+	// ownDiskLatencies omits the round trips, which a snapshot on narrow links raises.
+	ownDiskLatencies latencyHistory
 	// areReportsSupported is false during an upgrade from a build that reports no latency.
 	areReportsSupported bool
 	// The log grew to lastIndex at appendTime.
@@ -62,6 +64,7 @@ func (p *Policy) checkLatencies() {
 	}
 	state.nextSampleTime, state.own = p.now.Raw.Add(sampleInterval), state.own.appendSample(p.now.Raw, p.measureOwnLatency())
 	state.ownRoundTrips = state.ownRoundTrips.appendSample(p.now.Raw, p.leader.RoundTrip)
+	state.ownDiskLatencies = state.ownDiskLatencies.appendSample(p.now.Raw, p.leader.DiskLatency)
 	p.sampleReports()
 	state.areReportsSupported = p.core.RequestLatencies(p.selectLatencyRequest())
 	p.loadGuard.checkEnd(p.now.Raw, state.own)

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// runSnapshotTakeover runs check once nodes 1 and 2 hold the data, node 3 is down, and nodes 4 and 5 need a snapshot at linkRate.
+func runSnapshotTakeover(t *testing.T, timing raft.Timing, dataSize int, linkRate float64, check func(c *cluster)) {
+	t.Helper()
+	const valueSize = 32 << 10
+	c := newCluster(1, settings{
+		NodeCount: 5, PreferredLeader: 1, Timing: timing, RequestTimeout: 1500 * time.Millisecond, RebalanceDelay: timing.ElectionTimeout,
+		LinkLatency: 100 * time.Microsecond, DiskLatency: 100 * time.Microsecond,
+		SegmentSize: 1 << 20, SnapshotLogSize: 2 << 20, RetainedLogSize: 64 << 10, SnapshotChunkSize: 256 << 10,
+	}, Options{})
+	defer c.closeNodes()
+	require.Nil(t, c.catchViolation(func() {
+		c.initializeShard()
+		c.checkConvergence()
+		c.partitionSide(c.nodes[3:], never)
+		c.runFor(c.scaleTimeout(2))
+		c.storeFullSnapshot(catchUpCase{keyCount: dataSize / valueSize, valueSize: valueSize, writeRate: 8e6})
+		c.nodes[2].endProcess(exitPowerLoss, never)
+		c.runFor(c.scaleTimeout(2))
+		c.healLinks()
+		c.limitLinks(linkRate, time.Millisecond)
+		check(c)
+	}))
+}
+
+func (c *cluster) requireService(t *testing.T, timeout time.Duration) {
+	t.Helper()
+	require.True(t, c.pollUntil(timeout, func() bool { return slices.ContainsFunc(c.nodes, (*node).isServing) }), c.describeNodes())
+}
+
+func TestSuccessorReleasesIfDiskDelaysItsSnapshot(t *testing.T) {
+	for name, injectFault := range map[string]func(c *cluster, successor *node){
+		"slow sender": func(_ *cluster, successor *node) { successor.diskDelay, successor.slowUntil = 3*time.Second, never },
+		"stalled receivers": func(c *cluster, successor *node) {
+			c.runFor(c.scaleTimeout(0.2))
+			c.nodes[3].stallDiskFor(never)
+			c.nodes[4].stallDiskFor(never)
+			c.cutPair(successor, c.nodes[2])
+			c.nodes[2].startTime = c.now
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSnapshotTakeover(t, raft.NewDefaultTiming(), 24<<20, 200e3, func(c *cluster) {
+				require.True(t, c.pollUntil(c.scaleTimeout(2), func() bool { return c.findLeader() != nil }))
+				successor := c.listOtherNodes(c.findLeader())[0]
+				require.True(t, c.runUntil(c.scaleTimeout(2), successor.isLeader), c.describeNodes())
+				injectFault(c, successor)
+				c.limitLinks(100e6, time.Millisecond)
+				c.requireService(t, c.scaleTimeout(2))
+			})
+		})
+	}
+}
