@@ -64,18 +64,23 @@ func dialResetting(ctx context.Context, address string, timeout time.Duration) (
 	return socket, nil
 }
 
-// prepareConnection rejects another cluster at a stale address. It then lets a follower answer reads, or makes the
-// node refuse a debit that a proxy or a pause has delayed.
+// prepareConnection rejects another cluster at a stale address. It checks that last, because the first execute may dial.
 func (d *nodeDialer) prepareConnection(execute func(command ...string) (any, error)) error {
-	if d.hasStaleAddress.Load() {
-		info, err := execute("INFO", "cluster")
-		if err != nil {
-			return err
-		}
-		if actual, expected := parseIdentity(info), d.set.slotMap.Load().identity; actual != expected {
-			return fmt.Errorf("the last known address of %s has the identity %q, expected %q", d.address, actual, expected)
-		}
+	if err := d.configureConnection(execute); err != nil || !d.hasStaleAddress.Load() {
+		return err
 	}
+	info, err := execute("INFO", "cluster")
+	if err != nil {
+		return err
+	}
+	if actual, expected := parseIdentity(info), d.set.slotMap.Load().identity; actual != expected {
+		return fmt.Errorf("the last known address of %s has the identity %q, expected %q", d.address, actual, expected)
+	}
+	return nil
+}
+
+// configureConnection lets a follower answer reads, or makes the node refuse a debit that a proxy or a pause has delayed.
+func (d *nodeDialer) configureConnection(execute func(command ...string) (any, error)) error {
 	if d.set.isReader {
 		_, err := execute("READONLY")
 		return err
@@ -158,16 +163,13 @@ func (s *connectionSet) executeCommand(ctx context.Context, address string, comm
 		s.retireConnection(address, c)
 		return nil, err
 	}
-	// The deadline has passed if either clock says so: the monotonic one stops while the machine is suspended.
-	deadline, hasDeadline := ctx.Deadline()
-	isExpired := func() bool { return hasDeadline && min(time.Until(deadline), time.Until(deadline.Round(0))) <= 0 }
-	if ctx.Err() != nil || isExpired() {
+	if ctx.Err() != nil || hasDeadlinePassed(ctx) {
 		timer.Stop()
 		return nil, cmp.Or(ctx.Err(), errCallEnded)
 	}
 	// Another node's reply cancels ctx, but only this node's reply shows that the connection works.
 	commandContext := context.WithoutCancel(ctx)
-	if hasDeadline {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc
 		commandContext, cancel = context.WithDeadline(commandContext, deadline)
 		defer cancel()
@@ -177,8 +179,14 @@ func (s *connectionSet) executeCommand(ctx context.Context, address string, comm
 	if isAnswered {
 		timer.Stop()
 	}
-	if !isAnswered && !isExpired() || err != nil && !s.isReader && isRetryableReply(err.Error()) {
+	if !isAnswered && !hasDeadlinePassed(ctx) || err != nil && !s.isReader && isRetryableReply(err.Error()) {
 		s.retireConnection(address, c)
 	}
 	return reply, err
+}
+
+// hasDeadlinePassed checks both clocks, because the monotonic one stops while the machine is suspended.
+func hasDeadlinePassed(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && min(time.Until(deadline), time.Until(deadline.Round(0))) <= 0
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
+	"strings"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/maintnotifications"
@@ -24,25 +26,47 @@ func isGoRedisErrorReply(err error) bool {
 	return isReply
 }
 
-type goRedisNode struct{ client *redis.Client }
+// maxSocketCount bounds the sockets of a goRedisNode.
+const maxSocketCount = 4
+
+// goRedisNode pipelines the commands that wait while all its sockets are busy. Client.Do opens a socket for each
+// pending command and closes it at the deadline, so delays cause new connections, whose cost causes further delays.
+type goRedisNode struct {
+	client *redis.Client
+	dialer *nodeDialer
+	// socketPermits holds an element for each socket that is open or opening.
+	socketPermits chan struct{}
+	idleSockets   chan *redis.Conn
+	// requests is unbuffered, so that a request leaves the queue when its ctx ends.
+	requests chan goRedisRequest
+}
+
+type goRedisRequest struct {
+	ctx     context.Context
+	command *redis.Cmd
+	done    chan struct{}
+}
 
 func connectGoRedis(dialer *nodeDialer) (nodeClient, error) {
 	options := &redis.Options{
-		Addr:                  dialer.address,
-		Dialer:                func(ctx context.Context, _, _ string) (net.Conn, error) { return dialer.dialNode(ctx) },
-		Protocol:              2,
-		DisableIdentity:       true,
-		DialerRetries:         1,
-		MaxRetries:            -1,
-		ReadTimeout:           closeDelay,
-		ContextTimeoutEnabled: true,
-		OnConnect: func(ctx context.Context, connection *redis.Conn) error {
-			return dialer.prepareConnection(func(command ...string) (any, error) { return connection.Do(ctx, convertArguments(command)...).Result() })
-		},
+		Addr:             dialer.address,
+		Dialer:           func(ctx context.Context, _, _ string) (net.Conn, error) { return dialer.dialNode(ctx) },
+		Protocol:         2,
+		DisableIdentity:  true,
+		DialerRetries:    1,
+		MaxRetries:       -1,
+		ReadTimeout:      closeDelay,
+		PipelinePoolSize: -1,
 	}
 	// Otherwise NewClient waits for a lookup of its own.
 	options.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
-	return goRedisNode{redis.NewClient(options)}, nil
+	return &goRedisNode{
+		client:        redis.NewClient(options),
+		dialer:        dialer,
+		socketPermits: make(chan struct{}, maxSocketCount),
+		idleSockets:   make(chan *redis.Conn, maxSocketCount),
+		requests:      make(chan goRedisRequest),
+	}, nil
 }
 
 func convertArguments(command []string) []any {
@@ -53,8 +77,90 @@ func convertArguments(command []string) []any {
 	return arguments
 }
 
-func (n goRedisNode) executeCommand(ctx context.Context, command []string) (any, error) {
-	return n.client.Do(ctx, convertArguments(command)...).Result()
+func (n *goRedisNode) executeCommand(ctx context.Context, command []string) (any, error) {
+	request := goRedisRequest{ctx, redis.NewCmd(ctx, convertArguments(command)...), make(chan struct{})}
+	n.submitRequest(request)
+	select {
+	case <-request.done:
+		return request.command.Result()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
-func (n goRedisNode) closeClient() { n.client.Close() }
+// submitRequest prefers an idle socket to a new one.
+func (n *goRedisNode) submitRequest(request goRedisRequest) {
+	select {
+	case socket := <-n.idleSockets:
+		go n.runPipeline(socket, request)
+		return
+	default:
+	}
+	select {
+	case socket := <-n.idleSockets:
+		go n.runPipeline(socket, request)
+	case n.socketPermits <- struct{}{}:
+		go n.openSocket(request)
+	case n.requests <- request:
+	case <-request.ctx.Done():
+	}
+}
+
+func (n *goRedisNode) openSocket(first goRedisRequest) {
+	socket := n.client.Conn()
+	err := n.dialer.prepareConnection(func(command ...string) (any, error) {
+		return socket.Do(context.Background(), convertArguments(command)...).Result()
+	})
+	if err != nil {
+		n.closeSocket(socket)
+		first.command.SetErr(err)
+		close(first.done)
+		return
+	}
+	n.runPipeline(socket, first)
+}
+
+// runPipeline sends first and the waiting requests, except those whose deadline has passed, and then releases socket.
+func (n *goRedisNode) runPipeline(socket *redis.Conn, first goRedisRequest) {
+	requests, pipeline := n.collectRequests(first), socket.Pipeline()
+	for _, request := range requests {
+		if hasDeadlinePassed(request.ctx) {
+			request.command.SetErr(errCallEnded)
+		} else {
+			_ = pipeline.Process(request.ctx, request.command) // only queues the command
+		}
+	}
+	commands, _ := pipeline.Exec(context.Background()) // each command has its own error
+	if slices.ContainsFunc(commands, n.hasClosedSocket) {
+		n.closeSocket(socket)
+	} else {
+		n.idleSockets <- socket
+	}
+	for _, request := range requests {
+		close(request.done)
+	}
+}
+
+func (n *goRedisNode) collectRequests(first goRedisRequest) []goRedisRequest {
+	for requests := []goRedisRequest{first}; ; {
+		select {
+		case request := <-n.requests:
+			requests = append(requests, request)
+		default:
+			return requests
+		}
+	}
+}
+
+// hasClosedSocket reports whether go-redis has discarded the socket of command, as it also does after READONLY or a redirect to the same node.
+func (n *goRedisNode) hasClosedSocket(command redis.Cmder) bool {
+	err := command.Err()
+	return err != nil && (!isGoRedisErrorReply(err) || redis.IsReadOnlyError(err) || strings.EqualFold(parseRedirect(err), n.dialer.address))
+}
+
+func (n *goRedisNode) closeSocket(socket *redis.Conn) {
+	socket.Close()
+	<-n.socketPermits
+}
+
+func (n *goRedisNode) closeClient() { n.client.Close() }

@@ -3,13 +3,16 @@ package stockclients
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/examples/clients"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 )
 
@@ -53,4 +56,41 @@ func TestDebitsOfAStalledShardWaitInTheStore(t *testing.T) {
 		nodes[0].setResult(replyAsLeader)
 		debits.Wait()
 	})
+}
+
+// Every second key has an error reply, which must not reach the other commands of its pipeline.
+func TestPendingGoRedisReadsShareSockets(t *testing.T) {
+	t.Parallel()
+	const maxSocketCount, attemptTimeout = 4, 2 * time.Second
+	node, startTime := startMockNode(t, "127.0.0.1"), time.Now()
+	var socketCount atomic.Int64
+	delayFirstReplies := sync.OnceFunc(func() { time.Sleep(300 * time.Millisecond) })
+	node.setScript(func(command []string) string {
+		switch command[0] {
+		case "READONLY":
+			socketCount.Add(1)
+		case "GET":
+			if delayFirstReplies(); strings.HasPrefix(command[1], "invalid") {
+				return "-ERR " + command[1] + "\r\n"
+			}
+		}
+		return replyAsLeader
+	})
+	s := clients.NewGoRedisStore([]string{node.address})
+	defer s.Close()
+	var reads sync.WaitGroup
+	for index := range 100 {
+		reads.Go(func() {
+			actual, err := s.Get(testcluster.NewContext(t), fmt.Sprint(index))
+			assert.NoError(t, err)
+			assert.Equal(t, fmt.Sprint(index), actual)
+		})
+		reads.Go(func() {
+			_, err := s.Get(testcluster.NewContext(t), fmt.Sprint("invalid", index))
+			assert.EqualError(t, err, fmt.Sprint("ERR invalid", index))
+		})
+	}
+	reads.Wait()
+	// On a slow host, the store can replace its sockets after each attemptTimeout.
+	require.LessOrEqual(t, socketCount.Load(), maxSocketCount*int64(1+time.Since(startTime)/attemptTimeout))
 }
