@@ -12,16 +12,32 @@ because the oldest may all expire before a reply shows its recovery.
 
 **Cost.** A store completes at most 256 debits of a shard in one round trip. If commits take over 200 ms, a debit can wait for an earlier one.
 
-## What remains
+## go-redis with many shards
 
-At 400 payments a second, which take about half of its one CPU, the redis-py example now fails no read before the election, but does while the backlog drains: 3,491 instead of 7,684, in one run each. It then recovers.
+With 39 shards and 3,000 debits and reads a second, on four CPUs of a busy host that it shared with the nodes, the go-redis example still failed every read, even before the fault. On three CPUs, that of a048044 failed over 90%.
 
-The go-redis example still collapses with 39 shards and 3,000 debits and reads a second, on three CPUs of a busy host that it shares with the nodes (`go_redis_example_stays_overloaded` in test/knownissues).
-In most runs it did so before the fault, as did the previous code in its one run. go-redis needs a socket for each pending attempt, and closes it at the call's deadline. In a profile, new connections took 27% of the CPU time. Nothing bounds hedged reads.
+**Cause.** go-redis opens a socket for each pending attempt, and closes it at the call's deadline. The process held up to 16,408 descriptors, and the run opened 125,000 connections. Dials and handshakes took 38% of its CPU time.
 
-| Option | Result |
+**Fix.** The reads of a node share four sockets, as do its debits. A socket that becomes free sends all waiting commands as one pipeline, except the expired ones.
+
+**Tests.** `TestPendingGoRedisReadsShareSockets`. In the tester's scenario no call failed in two runs with a pause and one with a kill, with at most 579 descriptors.
+
+**Cost.** A command waits for up to one more round trip if all four sockets are busy.
+
+| Rejected option | Reason |
 |---|---|
 | Send debits only to the node that has just answered one | Still collapsed. The next two rows include it |
 | `MaxConcurrentDials: 1` | Collapsed in both runs |
-| `MaxConcurrentDials: 2` and `PoolSize: 8` | No call failed in one run. Not kept yet: it limits a node to eight calls in a round trip |
-| A budget for hedged reads, as in the Go client | Not tried |
+| `MaxConcurrentDials: 2` and `PoolSize: 8` | No call failed in one run, but it limits a node to eight calls in a round trip |
+| The `AutoPipeline` of go-redis | Not tried: it is marked as experimental |
+
+## What remains
+
+With a thread for each payment, a Python process that is short of CPU time misses the deadlines of reads around the election (`redis_py_example_overloaded_by_backlog` in test/knownissues).
+That began between 400 and 700 payments a second, depending on the host's load. Thousands of threads wait for their debits and then compete for the interpreter lock, so the application starts new payments up to 5 s late.
+Over 99% of the failed reads had expired before they reached the store, and none spent more than 0.6 s in it.
+
+| Rejected option | Reason |
+|---|---|
+| Eight active debits a shard instead of 64 | The slowest read fell from 1,887 to 257 ms in one run, but it limits a shard to eight debits in a round trip |
+| Beyond eight active debits, admit 1.25 waiters for each new debit | 318 ms with spare CPU time. Without it, the backlog lasted longer: 7,503, 4,458 and 4,244 reads failed, against 3,594, 1,906 and 3,937 in simultaneous runs |

@@ -37,5 +37,5 @@ var knownIssues = []knownIssue{
 	{script: "snapshot_exceeds_quorum_timeout", variant: "default", isRace: true},
 	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "client_refuses_retired_seeds", variant: "default"},
-	{script: "go_redis_example_stays_overloaded", variant: "pause", isRace: true},
+	{script: "redis_py_example_overloaded_by_backlog", variant: "default", isRace: true},
 }
