@@ -110,7 +110,7 @@ func (s *Store) inspectDirectory() error {
 		}
 	}
 	repairCause := s.manifest.Load().repairCause
-	s.openState, s.hasPromiseLockEnded = newest.state, m.provesLockEnded(newest.state.Promise)
+	s.openState = newest.state
 	s.openState.IsRecovering = newest.state.IsRecovering || repairCause != ""
 	s.setRecoveryCause(cmp.Or(repairCause, newest.recoveryCause))
 	return s.lockBootRecord()

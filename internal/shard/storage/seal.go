@@ -3,9 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // chmod -R moves the same change times as a restore in place. A clean stop makes them unnecessary
@@ -13,8 +10,8 @@ import (
 // next start replaces that manifest before it writes a batch. An older manifest then fails the check
 // of its inode stamp, and an older segment lacks the batch (journal/copy-detection.md).
 
-// SealDirectory records a clean stop. It blocks. No AppendWrite may start or complete afterwards,
-// and the process must answer no more reads. It does nothing if the log was not loaded or has failed.
+// SealDirectory records a clean stop. It blocks. No AppendWrite may start or complete afterwards.
+// It does nothing if the log was not loaded or has failed.
 func (s *Store) SealDirectory() error {
 	// The lock excludes LoadContents and the background jobs.
 	s.closeMutex.Lock()
@@ -24,22 +21,9 @@ func (s *Store) SealDirectory() error {
 	}
 	// A job that is still queued would replace the seal's batch with an earlier one.
 	s.isSealed = true
-	state := s.log.state
-	// The holder of any other lock may still lead, on the original of which this directory is a copy.
-	if lock := state.Promise.Lock; lock == s.GetLockID() || slices.Contains(s.ListEarlierLocks(), lock) {
-		state.Promise.Lock = raft.LockID{}
-	}
 	return s.wrapError(s.updateManifest(func(m *manifest) {
-		m.isSealed, m.syncedBatch, m.state = true, s.log.nextBatch-1, state
+		m.isSealed, m.syncedBatch, m.state = true, s.log.nextBatch-1, s.log.state
 	}))
-}
-
-// provesLockEnded reports whether m is a seal that holds promise without its Lock. SealDirectory records in
-// this way that the holder of the lock has ended, because a reboot erases the lock tokens.
-func (m *manifest) provesLockEnded(promise raft.PromiseRecord) bool {
-	withoutLock := promise
-	withoutLock.Lock = raft.LockID{}
-	return m.isSealed && promise != withoutLock && m.state.Promise == withoutLock
 }
 
 // checkSeal detects a sealed manifest beside segments that a later process has extended, as through hard

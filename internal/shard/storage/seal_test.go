@@ -57,41 +57,18 @@ func TestPowerLossWhileSealingOrUnsealingCausesNoRecovery(t *testing.T) {
 	}
 }
 
-// writeLeaderPromise stores the promise of a leader that holds the current lock, and returns that lock.
-func (n *testNode) writeLeaderPromise() raft.LockID {
-	require.NoError(n, n.runWorkload(1))
-	n.executor.runUntilIdle()
-	state := n.store.log.state
-	state.Promise = raft.PromiseRecord{Leader: 1, Term: state.Term, Duration: time.Second, Lock: n.store.GetLockID()}
-	require.NoError(n, n.appendWrite(&raft.Write{State: state}))
-	return state.Promise.Lock
-}
-
-func TestCleanStopProvesEndOfLeaderAcrossReboots(t *testing.T) {
+// After a reboot, a sealed directory may be a rolled-back volume. An earlier lock would end the node's own
+// promise, and it could lead in its old membership before the current members have contacted it.
+func TestSealYieldsNoEarlierLockAfterReboot(t *testing.T) {
 	node := newMemoryNode(t, 1)
-	lock := node.writeLeaderPromise()
-	for range 2 {
-		node.stopCleanly()
-		node.memory.Reboot()
-		require.NoError(t, node.restartIntact())
-		require.Equal(t, lock, node.store.GetHardState().Promise.Lock)
-		require.Equal(t, []raft.LockID{lock}, node.store.ListEarlierLocks())
-	}
+	require.NoError(t, node.runWorkload(1))
+	node.executor.runUntilIdle()
+	state := node.store.log.state
+	state.Promise = raft.PromiseRecord{Leader: 1, Term: state.Term, Duration: time.Second, Lock: node.store.GetLockID()}
+	require.NoError(t, node.appendWrite(&raft.Write{State: state}))
 	node.stopCleanly()
-	node.writeLeaderPromise()
 	node.memory.Reboot()
 	require.NoError(t, node.restartIntact())
+	require.Equal(t, state.Promise, node.store.GetHardState().Promise)
 	require.Empty(t, node.store.ListEarlierLocks())
-}
-
-// After the first reboot the directory could be a block-level copy, whose original still leads.
-func TestCleanStopProvesNothingAboutUnknownLeaderProcess(t *testing.T) {
-	node := newMemoryNode(t, 1)
-	lock := node.writeLeaderPromise()
-	for range 2 {
-		node.memory.Reboot()
-		require.NoError(t, node.restartIntact())
-		require.NotContains(t, node.store.ListEarlierLocks(), lock)
-		node.stopCleanly()
-	}
 }

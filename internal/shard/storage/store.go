@@ -122,8 +122,6 @@ type Store struct {
 	// isLogEndKnown is true if Open found the last synced batch named by a seal or by the boot record.
 	// Timestamps are then not needed as evidence of a copy.
 	isLogEndKnown bool
-	// hasPromiseLockEnded is true if a seal proved that the holder of openState.Promise.Lock has ended.
-	hasPromiseLockEnded bool
 
 	storedLabel         storedLabel
 	isRollbackSuspected bool
@@ -159,9 +157,6 @@ func (s *Store) ListEarlierLocks() (ids []raft.LockID) {
 	_, earlier := s.directory.GetLockTokens()
 	for _, token := range earlier {
 		ids = append(ids, raft.LockID(token))
-	}
-	if s.hasPromiseLockEnded {
-		ids = append(ids, s.openState.Promise.Lock)
 	}
 	return ids
 }
