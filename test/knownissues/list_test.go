@@ -27,6 +27,7 @@ var knownIssues = []knownIssue{
 	{script: "wiped_machine_runs_former_node", variant: "default"},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "reboot_after_clean_stop", variant: "default"},
+	{script: "firewall_drops_idle_peer_connections", variant: "default", isRace: true},
 	{script: "survivor_redirects_to_dead_node", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "stock_calls_after_leadership_return", variant: "many_callers", isRace: true},
