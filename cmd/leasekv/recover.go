@@ -49,6 +49,9 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 				client = backup.AwaitPeerLayouts(ctx, client)
 			}
 			plans, err := backup.PlanRecovery(ctx, client, shards, options)
+			if err == nil && isForced {
+				plans, err = backup.StartMissingVoters(ctx, client, plans)
+			}
 			if err != nil {
 				return err
 			}

@@ -39,6 +39,65 @@ func TestEmptyJoinedMachineFindsItsNodeThroughAnEmptyMember(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// The first cluster file gives m3 a former node, and does not list m4, which alone holds data.
+func TestWipedMachineReplacesItsFormerNodeOnlyForRecover(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"recover", "init"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			clusterFile, machines := startMachines(t, 1, false)
+			first, firstFile := loadCluster(t, clusterFile), filepath.Join(t.TempDir(), "first.toml")
+			require.NoError(t, os.WriteFile(firstFile, first.Format(), 0o600))
+			machines["m4"] = startMachine(t, clusterFile, "m4", "--join")
+			for _, move := range [][2]string{{"m3", "m4=127.0.0.1"}, {"m2", "m3"}} {
+				testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--from", move[0], move[1])
+			}
+			current, client := loadCluster(t, clusterFile), adminclient.NewClient(first)
+			expected := fmt.Sprint(current.SumRevisions())
+			testcluster.WaitForValue(t, expected, func() string {
+				layout, _ := client.FetchLayout(t.Context(), current.GetMachineNodes("m4")[0])
+				return fmt.Sprint(layout.Revision.Number)
+			})
+			for _, machine := range machines {
+				require.NoError(t, machine.Stop())
+			}
+			for _, name := range first.GetMachineNames() {
+				machines[name] = startMachine(t, firstFile, name)
+			}
+			survivor := startMachine(t, clusterFile, "m4")
+			testcluster.WaitUntil(t, func() error {
+				if client.CheckStatedMembers(client.WithPeerLayouts(t.Context())) == nil {
+					return errors.New("m4 has stated no layout")
+				}
+				return nil
+			})
+			expectRefusal(t, "start the missing nodes", "recover", "--config", clusterFile)
+			discovered, err := client.DiscoverCluster(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, first.Nodes, discovered.Nodes, "empty nodes must relay no layout before recover --force")
+
+			if command == "recover" {
+				testcluster.WaitUntil(t, func() error {
+					_, err := testcluster.RunCommand(t, "recover", "--config", clusterFile, "--force")
+					return err
+				})
+				require.NoError(t, client.WithCluster(current).WaitUntilServing(testcluster.NewContext(t)))
+				return
+			}
+			// A recover that fails without m3 must not affect the other machines.
+			require.NoError(t, machines["m3"].Stop())
+			expectRefusal(t, "start the missing nodes", "recover", "--config", clusterFile, "--force")
+			require.NoError(t, survivor.Stop())
+			testcluster.WaitUntil(t, func() error { return client.CheckStatedMembers(client.WithPeerLayouts(t.Context())) })
+			startMachine(t, firstFile, "m3")
+			testcluster.WaitUntil(t, func() error {
+				_, err := testcluster.RunCommand(t, "init", "--config", firstFile)
+				return err
+			})
+		})
+	}
+}
+
 // Only the empty nodes of shard 0 hear from the members of shard 1, none of which the first cluster file lists.
 func TestFirstClusterFileCannotReplaceAShardThatHasMoved(t *testing.T) {
 	t.Parallel()

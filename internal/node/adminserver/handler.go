@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
@@ -22,6 +23,8 @@ type handler struct {
 	// routeRoles holds the patterns that need less than security.RoleAdmin.
 	routeRoles map[string]security.Role
 	guard      *httpguard.Guard // nil unless the cluster is secured
+	// relayRequest is the last request to adminapi.RelayLayoutsPath, or nil.
+	relayRequest atomic.Pointer[adminapi.RelayLayoutsRequest]
 }
 
 // NewHandler returns the routes of an admin port, without its listener.

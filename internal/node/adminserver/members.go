@@ -37,6 +37,10 @@ func (h *handler) addMemberRoutes() {
 	h.routes.Handle("POST "+adminapi.RebalancePath, handleCommand(func(ctx context.Context, _ adminapi.EmptyBody) error { return h.Members.ReturnLeadership(ctx) }))
 	h.routes.Handle("POST "+adminapi.QuorumPath, handleCommand(h.Members.VerifyQuorum))
 	h.routes.Handle("POST "+adminapi.ReleaseStopPath, handleCommand(h.Members.ReleaseStop))
+	h.routes.Handle("POST "+adminapi.RelayLayoutsPath, handleCommand(func(_ context.Context, request adminapi.RelayLayoutsRequest) error {
+		h.relayRequest.Store(&request)
+		return nil
+	}))
 	h.routes.Handle("POST "+adminapi.StopPath, handleCommand(func(context.Context, adminapi.EmptyBody) error {
 		h.Members.StopNode()
 		return nil
@@ -44,8 +48,10 @@ func (h *handler) addMemberRoutes() {
 }
 
 func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request) {
-	cluster, query := h.Members.GetCluster(), request.URL.Query()
+	// origin is read before the relayed layouts, so that they never appear under the origin of data that arrives meanwhile.
+	cluster, origin, query := h.Members.GetCluster(), h.Members.GetOrigin(), request.URL.Query()
 	var layouts []topology.Layout
+	var relayedOrigin raft.HistoryID
 	if query.Has("shard") {
 		shard, err := strconv.Atoi(query.Get("shard"))
 		if err != nil || shard < 0 || shard >= cluster.ShardCount {
@@ -53,10 +59,10 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 			return
 		}
 		layouts = append(layouts, cluster.GetLayout(shard))
-	} else if query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
+	} else if cluster, relayedOrigin = h.mergeRelayedLayouts(request.Context(), cluster); query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
 		layouts = cluster.ListChangedLayouts()
 	}
-	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: h.Members.GetOrigin()}
+	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: origin, RelayedOrigin: relayedOrigin}
 	if query.Has("peers") {
 		var err error
 		if response.PeerReport, err = h.Members.GetPeerReport(request.Context()); err != nil {
@@ -65,4 +71,23 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 		}
 	}
 	writeJSON(writer, http.StatusOK, response)
+}
+
+// mergeRelayedLayouts returns cluster, merged with the layouts that relayRequest selects, and their origin. That is 0 if none is newer.
+func (h *handler) mergeRelayedLayouts(ctx context.Context, cluster *topology.Cluster) (*topology.Cluster, raft.HistoryID) {
+	request := h.relayRequest.Load()
+	if request == nil || h.Members.GetOrigin() != nil {
+		return cluster, 0
+	}
+	report, _ := h.Members.GetPeerReport(ctx) // After an error, report is empty.
+	var layouts []topology.Layout
+	for _, stated := range report.PeerLayouts {
+		if stated.Origin == request.Origin {
+			layouts = append(layouts, stated.Layout)
+		}
+	}
+	if merged := cluster.MergeLayouts(layouts...); merged != cluster {
+		return merged, request.Origin
+	}
+	return cluster, 0
 }

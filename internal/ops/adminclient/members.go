@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -52,6 +53,8 @@ type clusterView struct {
 	origin  *raft.HistoryID
 	// source is that node. In a merged view it is one of the nodes, or the zero value if none was merged.
 	source topology.Node
+	// relayedOrigin is LayoutResponse.RelayedOrigin.
+	relayedOrigin raft.HistoryID
 }
 
 func (c *Client) fetchNewerLayouts(ctx context.Context, node topology.Node) (clusterView, error) {
@@ -64,14 +67,20 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 		return clusterView{}, err
 	}
 	cluster, err := c.cluster.MergeSet(response.LayoutSet)
-	return clusterView{cluster, response.Origin, node}, err
+	return clusterView{cluster, response.Origin, node, response.RelayedOrigin}, err
 }
 
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
 // no node responds, it returns the client's cluster and an error.
 func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error) {
+	cluster, _, err := c.DiscoverRelayedCluster(ctx)
+	return cluster, err
+}
+
+// DiscoverRelayedCluster is DiscoverCluster, and also reports whether the result includes layouts from RelayPeerLayouts.
+func (c *Client) DiscoverRelayedCluster(ctx context.Context) (cluster *topology.Cluster, isRelayed bool, err error) {
 	view, err := c.sampleViews(ctx, c.cluster.Nodes)
-	return view.cluster, err
+	return view.cluster, view.relayedOrigin != 0, err
 }
 
 // ReplaceForeignLayouts returns the client's cluster, unless its LayoutOrigin is not the origin of the
@@ -136,12 +145,14 @@ func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterVi
 	}
 	expected, err := counts.SelectOrigin()
 	var source topology.Node
+	var relayedOrigin raft.HistoryID
 	for _, view := range views {
 		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
-			merged, source = merged.MergeLayoutsOfOrigin(expected, view.cluster.ListChangedLayouts()), view.source
+			merged, source = merged.MergeLayoutsOfOrigin(cmp.Or(expected, view.relayedOrigin), view.cluster.ListChangedLayouts()), view.source
+			relayedOrigin = cmp.Or(relayedOrigin, view.relayedOrigin)
 		}
 	}
-	return clusterView{merged, &expected, source}
+	return clusterView{merged, &expected, source, relayedOrigin}
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.

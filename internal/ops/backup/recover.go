@@ -30,6 +30,8 @@ type RecoveryPlan struct {
 	Seed    Member
 	options RecoveryOptions
 	survey  shardSurvey
+	// lacksVoters is true if Seed is chosen, but the plan needs voters that do not respond.
+	lacksVoters bool
 	// divergedIDs lists the members whose data differs from a majority's.
 	divergedIDs []raft.NodeID
 	// origin is the cluster's. It is set only if Seed has no log.
@@ -98,6 +100,7 @@ func newRecoveryPlan(survey shardSurvey, options RecoveryOptions) RecoveryPlan {
 	if plan.IsNeeded = options.isUnconditional || !survey.canElectLeader(); plan.IsNeeded {
 		if plan.Obstacle = plan.chooseSeed(); plan.Obstacle == nil && !options.RemovesUnreachable {
 			plan.Obstacle = plan.checkUnreachableVoters()
+			plan.lacksVoters = plan.Obstacle != nil
 		}
 	}
 	return plan

@@ -43,6 +43,11 @@ func (s *supervisor) selectNodes(cluster *topology.Cluster) []topology.Node {
 	return cluster.GetMachineNodes(s.machineName)
 }
 
+// hasNewNode reports whether cluster gives this supervisor a node that it does not run.
+func (s *nodeSet) hasNewNode(cluster *topology.Cluster) bool {
+	return slices.ContainsFunc(s.selectNodes(cluster), func(node topology.Node) bool { return s.stopFunctions[node.ID] == nil })
+}
+
 func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
 	nodeContext, stop := context.WithCancel(ctx)
 	s.stopFunctions[node.ID] = stop
@@ -74,7 +79,11 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		}
 		// A single node may run on a foreign directory, so its newer layouts need confirmation.
 		if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
-			next, err = client.DiscoverCluster(ctx)
+			var isRelayed bool
+			// The recover behind relayed layouts may be abandoned, so only the machines that it needs store them.
+			if next, isRelayed, err = client.DiscoverRelayedCluster(ctx); isRelayed && !s.hasNewNode(next) {
+				next = current
+			}
 		} else if err != nil {
 			next, err = current, nil // The next poll asks another node.
 		} else if len(s.stopFunctions) == 0 {

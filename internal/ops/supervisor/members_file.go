@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -84,8 +83,7 @@ func (s *supervisor) replaceForeignMembers(ctx context.Context) error {
 // sees another origin, whose lower revisions it would ignore. polledOrigin is that of one node, or 0.
 func (s *nodeSet) selectLayouts(ctx context.Context, next *topology.Cluster, polledOrigin raft.HistoryID) (*topology.Cluster, error) {
 	current := s.cluster.Load()
-	startsNode := slices.ContainsFunc(s.selectNodes(next), func(node topology.Node) bool { return s.stopFunctions[node.ID] == nil })
-	needsCheck := startsNode && current.LayoutOrigin != 0
+	needsCheck := s.hasNewNode(next) && current.LayoutOrigin != 0
 	if len(s.stopFunctions) == 0 {
 		// This includes the layouts of a cluster without an origin, to which a restore gives one.
 		needsCheck = (current.SumRevisions() > 0 || current.LayoutOrigin != 0) &&

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	// voterStartTimeout covers 20 polls of a supervisor.
+	voterStartTimeout = 10 * time.Second
+	voterPollInterval = 500 * time.Millisecond
+)
+
+// StartMissingVoters takes a result of PlanRecovery. If a plan lacks voters, it passes the layouts of the surviving data
+// to the supervisors of wiped machines, and returns new plans once the voters respond or voterStartTimeout elapses.
+// It needs the operator's consent, because those machines cannot tell a survivor from a machine of an earlier init.
+func StartMissingVoters(ctx context.Context, client *adminclient.Client, plans []RecoveryPlan) ([]RecoveryPlan, error) {
+	var shards, blockedIndexes []int
+	cluster := client.GetCluster()
+	for index := range plans {
+		plan := &plans[index]
+		shards, cluster = append(shards, plan.Shard), cluster.MergeLayouts(plan.survey.layout)
+		if plan.lacksVoters && plan.Seed.hasLog() {
+			blockedIndexes = append(blockedIndexes, index)
+		}
+	}
+	if len(blockedIndexes) == 0 {
+		return plans, nil
+	}
+	current := client.WithCluster(cluster)
+	origin, originErr := current.GetClusterStatus(ctx).FindOrigin()
+	blockedIndexes = slices.DeleteFunc(blockedIndexes, func(index int) bool { return originErr != nil || plans[index].Seed.getHistory().Origin != origin })
+	if len(blockedIndexes) == 0 || !current.RelayPeerLayouts(ctx, origin) {
+		return plans, nil
+	}
+	hasObstacle := func(index int) bool { return plans[index].Obstacle != nil }
+	var err error
+	for deadline := time.Now().Add(voterStartTimeout); err == nil && slices.ContainsFunc(blockedIndexes, hasObstacle) && time.Now().Before(deadline); {
+		clock.SleepUntilDone(ctx, voterPollInterval)
+		plans, err = PlanRecovery(ctx, client, shards, plans[0].options)
+	}
+	for index := range plans {
+		if plan := &plans[index]; plan.lacksVoters {
+			plan.Obstacle = fmt.Errorf("%w; if their machines run, repeat this command, because they can need a minute to start those nodes", plan.Obstacle)
+		}
+	}
+	return plans, err
+}
