@@ -65,13 +65,3 @@ func TestContenderOnSlowLinksDelaysNoElection(t *testing.T) {
 		c.requireSuccessor(t, slow, c.scaleTimeout(0.5))
 	})
 }
-
-// This is an expected failure (journal/bug-second-candidate-deposes-winner.md). Any change of timing can hide it.
-func TestKnownIssueSecondCandidateDeposesWinner(t *testing.T) {
-	const seed = 112272464
-	violation := Run(seed, Options{}).Violation
-	if violation == nil {
-		t.Skipf("seed %d no longer reaches the trigger", seed)
-	}
-	require.Equal(t, CheckLiveness, violation.Check, violation)
-}

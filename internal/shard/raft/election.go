@@ -96,10 +96,13 @@ func (c *Core) castVote(candidate NodeID) {
 	c.postponeCampaign()
 }
 
-// completeVoteSync leaves the election at least the shortest backoff to finish, however long the sync took.
+// completeVoteSync leaves the election time to finish, however long the sync took. The vote is sent only now, so the
+// winner's first append is a round trip away. A pre-vote granted before that would let its requester depose the winner.
 func (c *Core) completeVoteSync() {
-	state, end := &c.election, c.now.Raw.Add(c.scaleTimeout(backoffDivisor))
-	state.isSyncingVote, state.votedUntil, state.waitUntil = false, max(state.votedUntil, end), max(state.waitUntil, end)
+	state := &c.election
+	state.isSyncingVote = false
+	state.votedUntil = max(state.votedUntil, c.now.Raw.Add(c.scaleTimeout(slowRoundTripDivisor)))
+	state.waitUntil = max(state.waitUntil, c.now.Raw.Add(c.scaleTimeout(backoffDivisor)))
 }
 
 // getElectionDeadline returns the instant before which this node grants no pre-vote. A candidate waits longer than

@@ -131,6 +131,22 @@ func TestCandidateGrantsNoPreVoteWhileAReservedVoteMayArrive(t *testing.T) {
 	}
 }
 
+func TestVoterGrantsNoPreVoteForARoundTripAfterItsVoteIsSent(t *testing.T) {
+	const syncDuration = 900 * time.Millisecond
+	for elapsed, expected := range map[time.Duration]bool{1500 * time.Millisecond: false, 1700 * time.Millisecond: true} {
+		core, now := newLeaderlessCore()
+		core.HandleMessage(now, &Message{Type: MessageVote, From: 3, To: 1, Term: 2, Precedence: successorPrecedence - 1})
+		core.TakeWrite(now)
+		now.Raw = now.Raw.Add(syncDuration)
+		core.CompleteWrite()
+		core.AdvanceTimers(now)
+		core.TakeMessages()
+		now.Raw = now.Raw.Add(elapsed)
+		core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 2, Precedence: successorPrecedence})
+		require.Equal(t, expected, !core.TakeMessages()[0].IsRejected, "elapsed %v", elapsed)
+	}
+}
+
 func TestContenderIsSlowIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]bool{1600 * time.Millisecond: false, 1970 * time.Millisecond: true} {
 		core, now := newLeaderlessCore()
