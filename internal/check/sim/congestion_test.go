@@ -97,9 +97,9 @@ func TestTakeoverCompletesSnapshotOnSaturatedLinks(t *testing.T) {
 	}
 }
 
-// This is an expected failure (journal/bug-winner-on-narrow-links-delays-writes.md). Only a few seeds show it.
-func TestKnownIssueWinnerOnNarrowLinksDelaysWrites(t *testing.T) {
-	const firstSeed, seedCount, delay = 120_100_000, 2000, 170 * time.Millisecond
+// About 3% of the seeds fail if the leader repeats its electability checks with each heartbeat.
+func TestWinnerOnNarrowLinksResumesWritesInTime(t *testing.T) {
+	const firstSeed, seedCount, delay = 120_100_000, 200, 170 * time.Millisecond
 	for seed := range uint64(seedCount) {
 		c := newCluster(firstSeed+seed, settings{
 			NodeCount: 5, PreferredLeader: 5, RequestTimeout: 150 * time.Millisecond, RebalanceDelay: 500 * time.Millisecond,
@@ -128,10 +128,6 @@ func TestKnownIssueWinnerOnNarrowLinksDelaysWrites(t *testing.T) {
 			c.checkServiceResumes(map[*node]time.Duration{slow: delay})
 		})
 		c.closeNodes()
-		if violation != nil {
-			require.Equal(t, CheckLiveness, violation.Check, violation)
-			return
-		}
+		require.Nil(t, violation, "%v", violation)
 	}
-	t.Errorf("writes resumed in time in all %d seeds: remove this test and the known issue", seedCount)
 }

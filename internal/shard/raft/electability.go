@@ -94,7 +94,9 @@ func (c *Core) sendChecks() {
 		if !check.timer.isRunning {
 			check.timer.startOperation(c.now.Raw)
 		}
-		check.sendTime = c.now.Raw.Add(c.config.Timing.HeartbeatInterval / 2)
+		// Each check causes an answer from every voter. Several per round trip would keep a congested link full.
+		resendInterval := max(c.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, c.scaleTimeout(checkIntervalDivisor)))
+		check.sendTime = c.now.Raw.Add(resendInterval)
 		state.checks[follower.id] = check
 		c.sendMessage(Message{Type: MessagePing, To: follower.id, Nonce: checkNonce{kind: checkKindDirect, sendTime: c.getCheckTime()}.encodeNonce()})
 	}
