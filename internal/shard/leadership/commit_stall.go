@@ -49,11 +49,13 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 	}
 	p.core.RequestElectability()
 	isSendingSnapshot := slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsResponsive && voter.IsBehindLog })
+	// A snapshot can use up the timeout for a missing lease. Once it is installed, the commit is closer than another election.
+	isTakeoverAdvancing := !p.leader.CanServe && !isSendingSnapshot && !isRoundTripExcessive && p.now.Raw.Sub(timer.startTime) < timeout
 	best := p.findBestTarget(func(voter raft.VoterView) bool {
 		if p.isFarSlowerThan(voter, isSendingSnapshot) {
 			return voter.IsElectable || isRoundTripExcessive && voter.RoundTrip >= maxRoundTrip
 		}
-		return p.reachesOtherMajority(voter)
+		return p.reachesOtherMajority(voter) && !isTakeoverAdvancing
 	})
 	if best == raft.None {
 		best = p.findSuccessorWithoutDeliveries(maxRoundTrip)
