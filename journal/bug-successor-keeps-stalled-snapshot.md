@@ -7,9 +7,12 @@
 
 **Cause.** The exemption of such a successor also disabled the rules that do not depend on round trips. A stalled receiver reports a busy job for 30 s, which counts as progress of the takeover.
 
-**Fix.** The successor releases to a follower that reaches another majority once no chunk has been stored for E/2. Syncs of over 500 ms for 2.4 s end its exemption. No leader hands over to such a node for slowness.
+**Fix.** Once no chunk has been stored for E/2, the successor releases to a follower that reaches a further voter, unless that voter is known to need a snapshot. After 2.4 s with syncs of over 500 ms, it may hand over to a faster node.
+A first version counted the snapshot's receivers, and ended the whole exemption for a slow disk. The senders then alternated again on narrow links with slow disks.
 
-**Test.** `TestSuccessorReleasesIfDiskDelaysItsSnapshot` in the simulator. The first case now takes 0.4 s on real processes, and the second 0.6 E.
+**Cost.** A handover from a slow disk restarts the copy. At 100 KB/s that took 14 E instead of 7.5 E.
+
+**Tests.** `TestSuccessorReleasesIfDiskDelaysItsSnapshot` and `TestSuccessorKeepsSnapshotOnNarrowLinksWithSlowDisks` in the simulator. The first case now takes 0.4 s on real processes, and the second 0.6 E.
 
 **What remains.** A successor still finishes a copy that stores a chunk every E/2, even if another majority would need none, and keeps a disk whose syncs take less than 500 ms.
 A check does not show whether the other voter needs a snapshot too, so a release during progress could alternate again.

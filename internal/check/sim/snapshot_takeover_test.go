@@ -63,3 +63,20 @@ func TestSuccessorReleasesIfDiskDelaysItsSnapshot(t *testing.T) {
 		})
 	}
 }
+
+// The chunks delay the leader's rounds, so the other holder seems to reach receivers that the leader does not.
+func TestSuccessorKeepsSnapshotOnNarrowLinksWithSlowDisks(t *testing.T) {
+	const dataSize, linkRate = 6 << 20, 100e3
+	for name, slowIDs := range map[string][]raft.NodeID{"holders": {1, 2}, "receivers": {4, 5}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runSnapshotTakeover(t, raft.NewDefaultTiming(), dataSize, linkRate, func(c *cluster) {
+				require.True(t, c.pollUntil(c.scaleTimeout(2), func() bool { return c.findLeader() != nil }))
+				for _, id := range slowIDs {
+					c.nodes[id-1].diskDelay, c.nodes[id-1].slowUntil = 700*time.Millisecond, never
+				}
+				c.requireService(t, c.scaleTimeout(2)+2*computeTransferTime(dataSize, linkRate))
+			})
+		})
+	}
+}

@@ -71,11 +71,9 @@ func (p *Policy) releaseIfCommitStalled() (hasReleased bool) {
 
 // mustFinishSnapshot reports whether this node must not hand over because it seems slow. A snapshot delays its
 // sender's heartbeats and restarts in each term, so only the first sender may try another node. The core still
-// ends a takeover that makes no progress for an election timeout. A disk above maxFollowerLatency is not
-// exempt, because such a node is no successor itself.
+// ends a takeover that makes no progress for an election timeout.
 func (p *Policy) mustFinishSnapshot() bool {
-	return p.leader.IsTakeoverAfterTransfer && p.latencies.ownDiskLatencies.measureTimeAbove(maxFollowerLatency) < slowDuration &&
-		slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsBehindLog }) &&
+	return p.leader.IsTakeoverAfterTransfer && slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool { return voter.IsBehindLog }) &&
 		!p.isMajority(true, func(voter raft.VoterView) bool { return voter.IsResponsive && !voter.IsBehindLog })
 }
 
@@ -93,7 +91,9 @@ func (p *Policy) releaseIfSnapshotStalled() (hasReleased bool) {
 	if hasDeliveredWithin(timeout) {
 		return false
 	}
-	best := p.findBestTarget(p.reachesOtherMajority)
+	best := p.findBestTarget(func(voter raft.VoterView) bool {
+		return p.reachesOtherMajority(voter) && voter.ReachesOtherVoterWithinLog
+	})
 	if best != raft.None {
 		p.core.ReleaseLeadership(best, EventReleaseOnCommitStall)
 	}

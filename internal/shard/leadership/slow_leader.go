@@ -68,7 +68,9 @@ func (p *Policy) checkLatencies() {
 	p.sampleReports()
 	state.areReportsSupported = p.core.RequestLatencies(p.selectLatencyRequest())
 	p.loadGuard.checkEnd(p.now.Raw, state.own)
-	if !p.isTransferring() && !p.mustFinishSnapshot() {
+	// handOverIfSlow selects no node with such a disk, so two senders of a snapshot cannot alternate.
+	isDiskSlow := state.ownDiskLatencies.measureTimeAbove(maxFollowerLatency) >= slowDuration
+	if !p.isTransferring() && (isDiskSlow || !p.mustFinishSnapshot()) {
 		p.handOverIfSlow()
 	}
 }

@@ -181,12 +181,12 @@ func (c *Core) isElectable(follower NodeID) bool {
 }
 
 // reachesOtherVoter reports whether a voter has answered a check through follower, although it has acknowledged
-// no round that this leader sent in the E/4 before that check.
-func (c *Core) reachesOtherVoter(follower NodeID) bool {
+// no round that this leader sent in the E/4 before that check. With mustBeWithinLog, a voter that is known to need a snapshot does not count.
+func (c *Core) reachesOtherVoter(follower NodeID, mustBeWithinLog bool) bool {
 	check := c.leader.latency.checks[follower]
 	return slices.ContainsFunc(check.voters, func(answer nodeTime) bool {
 		voter := c.leader.findProgress(answer.id)
 		return voter != nil && voter.id != follower && voter.isCounted() && !c.isUpgradeRequired(voter) && answer.time >= check.timer.startTime &&
-			voter.lastResponse < answer.time.Add(voter.roundTrip-c.scaleTimeout(confirmationTimeoutDivisor))
+			voter.lastResponse < answer.time.Add(voter.roundTrip-c.scaleTimeout(confirmationTimeoutDivisor)) && (!mustBeWithinLog || !c.isBehindLog(voter))
 	})
 }

@@ -75,6 +75,8 @@ type VoterView struct {
 	CheckDuration time.Duration
 	// ReachesOtherVoter is true if that check has reached a voter that the leader does not reach in time.
 	ReachesOtherVoter bool
+	// ReachesOtherVoterWithinLog omits the receivers of a snapshot, whose chunks delay the leader's rounds.
+	ReachesOtherVoterWithinLog bool
 	// IsBehindLog is true if only a snapshot can catch the follower up.
 	IsBehindLog    bool
 	IsClockStopped bool
@@ -98,9 +100,10 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 			RoundTrip: follower.roundTrip, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
 			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
-			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id),
+			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id, false),
 			IsUpToDate: isWithinLog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 			IsClockSlow: c.isFollowerClockSlow(follower), SharesSlowClock: isOwnClockSlow && follower.rate.fastIntervalCount == 0,
+			ReachesOtherVoterWithinLog: c.reachesOtherVoter(follower.id, true),
 		})
 	}
 	return views
