@@ -18,11 +18,11 @@ With 39 shards and 3,000 debits and reads a second, on four CPUs of a busy host 
 
 **Cause.** go-redis opens a socket for each pending attempt, and closes it at the call's deadline. The process held up to 16,408 descriptors, and the run opened 125,000 connections. Dials and handshakes took 38% of its CPU time.
 
-**Fix.** The reads of a node share four sockets, as do its debits. A socket that becomes free sends all waiting commands as one pipeline, except the expired ones.
+**Fix.** The reads of a node share four sockets, and its debits [up to 32](bug-go-redis-debits-wait-for-sockets.md). A socket that becomes free sends all waiting commands as one pipeline, except the expired ones.
 
 **Tests.** `TestPendingGoRedisReadsShareSockets`. In the tester's scenario no call failed in two runs with a pause and one with a kill, with at most 579 descriptors.
 
-**Cost.** A command waits for up to one more round trip if all four sockets are busy.
+**Cost.** A command waits for up to one more round trip if all sockets are busy.
 
 | Rejected option | Reason |
 |---|---|

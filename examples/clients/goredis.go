@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/maintnotifications"
@@ -26,16 +27,22 @@ func isGoRedisErrorReply(err error) bool {
 	return isReply
 }
 
-// maxSocketCount bounds the sockets of a goRedisNode.
-const maxSocketCount = 4
+const (
+	// maxSocketCount bounds the sockets of a goRedisNode for reads, and those that one for debits begins with.
+	maxSocketCount = 4
+	// maxWriterSocketCount is higher, because a debit that waits for a socket takes up to two commits.
+	maxWriterSocketCount = 32
+)
 
 // goRedisNode pipelines the commands that wait while all its sockets are busy. Client.Do opens a socket for each
 // pending command and closes it at the deadline, so delays cause new connections, whose cost causes further delays.
 type goRedisNode struct {
 	client *redis.Client
 	dialer *nodeDialer
-	// socketPermits holds an element for each socket that is open or opening.
+	// socketPermits holds an element for each socket that may be opened. Each opened socket adds one until
+	// permitCount reaches the capacity, so that a node that is slow to accept gets few dials.
 	socketPermits chan struct{}
+	permitCount   atomic.Int64
 	idleSockets   chan *redis.Conn
 	// requests is unbuffered, so that a request leaves the queue when its ctx ends.
 	requests chan goRedisRequest
@@ -56,17 +63,32 @@ func connectGoRedis(dialer *nodeDialer) (nodeClient, error) {
 		DialerRetries:    1,
 		MaxRetries:       -1,
 		ReadTimeout:      closeDelay,
+		PoolSize:         maxWriterSocketCount,
 		PipelinePoolSize: -1,
 	}
 	// Otherwise NewClient waits for a lookup of its own.
 	options.MaintNotificationsConfig = &maintnotifications.Config{Mode: maintnotifications.ModeDisabled}
-	return &goRedisNode{
+	socketLimit := maxWriterSocketCount
+	if dialer.set.isReader {
+		socketLimit = maxSocketCount
+	}
+	n := &goRedisNode{
 		client:        redis.NewClient(options),
 		dialer:        dialer,
-		socketPermits: make(chan struct{}, maxSocketCount),
-		idleSockets:   make(chan *redis.Conn, maxSocketCount),
+		socketPermits: make(chan struct{}, socketLimit),
+		idleSockets:   make(chan *redis.Conn, socketLimit),
 		requests:      make(chan goRedisRequest),
-	}, nil
+	}
+	for range maxSocketCount {
+		n.addSocketPermit()
+	}
+	return n, nil
+}
+
+func (n *goRedisNode) addSocketPermit() {
+	if n.permitCount.Add(1) <= int64(cap(n.socketPermits)) {
+		n.socketPermits <- struct{}{}
+	}
 }
 
 func convertArguments(command []string) []any {
@@ -99,7 +121,7 @@ func (n *goRedisNode) submitRequest(request goRedisRequest) {
 	select {
 	case socket := <-n.idleSockets:
 		go n.runPipeline(socket, request)
-	case n.socketPermits <- struct{}{}:
+	case <-n.socketPermits:
 		go n.openSocket(request)
 	case n.requests <- request:
 	case <-request.ctx.Done():
@@ -117,6 +139,7 @@ func (n *goRedisNode) openSocket(first goRedisRequest) {
 		close(first.done)
 		return
 	}
+	n.addSocketPermit()
 	n.runPipeline(socket, first)
 }
 
@@ -160,7 +183,7 @@ func (n *goRedisNode) hasClosedSocket(command redis.Cmder) bool {
 
 func (n *goRedisNode) closeSocket(socket *redis.Conn) {
 	socket.Close()
-	<-n.socketPermits
+	n.socketPermits <- struct{}{}
 }
 
 func (n *goRedisNode) closeClient() { n.client.Close() }
