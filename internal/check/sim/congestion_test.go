@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -61,7 +60,7 @@ func TestLeaderReleasesIfItsOnlyLinkIsTooNarrowForALease(t *testing.T) {
 
 // The snapshot delays the heartbeats of its sender, so the other holder of the data always seems faster.
 func TestTakeoverCompletesSnapshotOnSaturatedLinks(t *testing.T) {
-	const keyCount, valueSize = 256, 32 << 10
+	const dataSize = 8 << 20
 	fastTiming := raft.Timing{
 		ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005,
 		MaxClockPause: 50 * time.Millisecond, HeartbeatInterval: 50 * time.Millisecond,
@@ -73,25 +72,9 @@ func TestTakeoverCompletesSnapshotOnSaturatedLinks(t *testing.T) {
 		for _, linkRate := range linkRates {
 			t.Run(fmt.Sprintf("E=%v,rate=%v", timing.ElectionTimeout, linkRate), func(t *testing.T) {
 				t.Parallel()
-				c := newCluster(1, settings{
-					NodeCount: 5, PreferredLeader: 1, Timing: timing, RequestTimeout: 1500 * time.Millisecond, RebalanceDelay: timing.ElectionTimeout,
-					LinkLatency: 100 * time.Microsecond, DiskLatency: 100 * time.Microsecond,
-					SegmentSize: 1 << 20, SnapshotLogSize: 2 << 20, RetainedLogSize: 64 << 10, SnapshotChunkSize: 256 << 10,
-				}, Options{})
-				defer c.closeNodes()
-				require.Nil(t, c.catchViolation(func() {
-					c.initializeShard()
-					c.checkConvergence()
-					c.partitionSide(c.nodes[3:], never)
-					c.runFor(c.scaleTimeout(2))
-					c.storeFullSnapshot(catchUpCase{keyCount: keyCount, valueSize: valueSize, writeRate: 8e6})
-					c.nodes[2].endProcess(exitPowerLoss, never)
-					c.runFor(c.scaleTimeout(2))
-					c.healLinks()
-					c.limitLinks(linkRate, time.Millisecond)
-					timeout := c.scaleTimeout(2) + 2*computeTransferTime(keyCount*valueSize, linkRate)
-					require.True(t, c.pollUntil(timeout, func() bool { return slices.ContainsFunc(c.nodes, (*node).isServing) }), c.describeNodes())
-				}))
+				runSnapshotTakeover(t, timing, dataSize, linkRate, func(c *cluster) {
+					c.requireService(t, c.scaleTimeout(2)+2*computeTransferTime(dataSize, linkRate))
+				})
 			})
 		}
 	}
