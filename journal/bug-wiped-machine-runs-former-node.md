@@ -9,7 +9,7 @@
 If a machine's file gave it nodes and listed none with data, it still never learned its current ones. Only the statements of an unlisted peer name them.
 A survivor and a leftover machine of an earlier `init` send the same statements to the same empty disks, and [the second must not stop the nodes](bug-empty-machine-never-starts-member.md). a048044 accepted both.
 
-The operator's command distinguishes them. If `recover --force` lacks voters, it tells the empty members to relay the stated layouts of the surviving origin. They do so while they are empty and that peer is connected.
+The operator's command distinguishes them. If `recover --force` lacks voters and [its file lists the members](bug-recover-continues-earlier-init.md), it tells the empty members to relay the stated layouts of the surviving origin. They do so while they are empty and that peer is connected.
 A supervisor stores relayed layouts, with their origin, only if they give it a new node. A dry run, `init` and `restore` cause no relay.
 
 **Limits.** The machine's file must list one running current member, as the manual requires. A supervisor finds it by random polls, which took up to about 25 s in our runs, so `recover` may have to be repeated, and says so.
@@ -18,3 +18,4 @@ A supervisor stores relayed layouts, with their origin, only if they give it a n
 
 **Cost.** Up to two new connections a second for each supervisor while nodes are empty, and one more admin route. The `recover --force` that starts a relay waits up to 10 s longer, also for its other shards.
 A machine that has changed its nodes keeps those layouts even if that `recover` is abandoned. Before an `init` or `restore` with the earlier file, its directory must be emptied again.
+That also holds for a supervisor of a048044, which stores relayed layouts even if they give it no node.

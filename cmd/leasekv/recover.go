@@ -50,7 +50,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			}
 			plans, err := backup.PlanRecovery(ctx, client, shards, options)
 			if err == nil && isForced {
-				plans, err = backup.StartMissingVoters(ctx, client, plans)
+				plans, err = backup.StartMissingVoters(ctx, client, cluster, plans)
 			}
 			if err != nil {
 				return err

@@ -24,6 +24,8 @@ var knownIssues = []knownIssue{
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
 	{script: "unreadable_file_ends_every_start", variant: "default"},
 	{script: "read_only_history_suspends_shard", variant: "read-only"},
+	{script: "recover_continues_earlier_init", variant: "default", isRace: true},
+	{script: "wiped_machine_runs_former_node", variant: "default"},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "reboot_after_clean_stop", variant: "default"},
 	{script: "firewall_drops_idle_peer_connections", variant: "default", isRace: true},

@@ -72,9 +72,11 @@ func TestWipedMachineReplacesItsFormerNodeOnlyForRecover(t *testing.T) {
 				return nil
 			})
 			expectRefusal(t, "start the missing nodes", "recover", "--config", clusterFile)
+			// With firstFile, m4 may be from an earlier init.
+			expectRefusal(t, "start the missing nodes", "recover", "--config", firstFile, "--force")
 			discovered, err := client.DiscoverCluster(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, first.Nodes, discovered.Nodes, "empty nodes must relay no layout before recover --force")
+			require.Equal(t, first.Nodes, discovered.Nodes, "empty nodes must relay no layout before recover --force with a file that lists its members")
 
 			if command == "recover" {
 				testcluster.WaitUntil(t, func() error {

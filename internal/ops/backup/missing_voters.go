@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -19,13 +20,14 @@ const (
 // StartMissingVoters takes a result of PlanRecovery. If a plan lacks voters, it passes the layouts of the surviving data
 // to the supervisors of wiped machines, and returns new plans once the voters respond or voterStartTimeout elapses.
 // It needs the operator's consent, because those machines cannot tell a survivor from a machine of an earlier init.
-func StartMissingVoters(ctx context.Context, client *adminclient.Client, plans []RecoveryPlan) ([]RecoveryPlan, error) {
+// That consent covers only the members of configured, which is the operator's cluster file without discovered layouts.
+func StartMissingVoters(ctx context.Context, client *adminclient.Client, configured *topology.Cluster, plans []RecoveryPlan) ([]RecoveryPlan, error) {
 	var shards, blockedIndexes []int
 	cluster := client.GetCluster()
 	for index := range plans {
 		plan := &plans[index]
 		shards, cluster = append(shards, plan.Shard), cluster.MergeLayouts(plan.survey.layout)
-		if plan.lacksVoters && plan.Seed.hasLog() {
+		if plan.lacksVoters && plan.Seed.hasLog() && listsShardMembers(configured, cluster, plan.Shard) {
 			blockedIndexes = append(blockedIndexes, index)
 		}
 	}
@@ -50,4 +52,15 @@ func StartMissingVoters(ctx context.Context, client *adminclient.Client, plans [
 		}
 	}
 	return plans, err
+}
+
+// listsShardMembers reports whether configured has each node that shard has in discovered, at the same address.
+func listsShardMembers(configured, discovered *topology.Cluster, shard int) bool {
+	return !slices.ContainsFunc(discovered.Nodes, func(member topology.Node) bool {
+		if member.Shard != shard {
+			return false
+		}
+		listed, found := configured.FindNode(member.ID)
+		return !found || listed.GetAdminAddress() != member.GetAdminAddress()
+	})
 }
