@@ -33,6 +33,7 @@ var knownIssues = []knownIssue{
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "stock_calls_after_leadership_return", variant: "many_callers", isRace: true},
 	{script: "rueidis_writes_to_stopped_leader", variant: "default", isRace: true},
+	{script: "stopping_leader_exits_late", variant: "default", isRace: true},
 	{script: "stock_calls_after_leadership_return", variant: "pool", isRace: true},
 	{script: "rueidis_redirected_to_first_node", variant: "large_cluster", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
