@@ -6,10 +6,13 @@
 **Cause.** If no listed node holds data, `recover` uses the layouts that peers have stated. Those lacked the voter that was down. The relay then made a wiped machine start the only missing node of the earlier `init`.
 
 **Fix.** `recover` starts a relay only if its cluster file lists each member of the stated layout, at the same address.
+If the file lacks the seed, one of the shard's listed nodes must hold a log of the seed's origin. Otherwise every listed voter must respond, unless `--remove-unreachable` is given,
+and no listed node may be loading or hold a log of another origin. A removal in the seed's log proves nothing, because each `init` reuses the node IDs.
 
-**What remains.** If every member of the stated layout responds without a relay, `recover` still continues its data. The dry run shows the unlisted node.
-The responses are those of an outdated cluster file with a retired machine, which [`recover` accepts](bug-recover-replaces-moved-shard.md). It could demand `--remove-unreachable` in both cases. That was not tried.
+**What remains.** If every listed voter is empty or given up, `recover` continues the earlier data. Run 1: m4 replaces m3, and m1 to m3 lose their disks. Run 2: the same, followed by an `init` of m1 to m3 while m4 is down, and another loss of their disks.
+The first cluster file, all disks and all messages are equal, and run 1 must be recoverable.
 
-**Tests.** `TestWipedMachineReplacesItsFormerNodeOnlyForRecover`. The remainder is the expected failure `recover_continues_earlier_init`.
+**Tests.** `TestRecoverFromAnUnlistedNodeRequiresTheListedVoters`, `TestUnlistedSeedIsCheckedAgainstConfiguredMembers` and `TestWipedMachineReplacesItsFormerNodeOnlyForRecover`. The remainder is the expected failure `recover_continues_earlier_init`.
 
 **Cost.** If the operator's file is outdated too, a wiped machine keeps its former nodes and `recover` refuses. That is the expected failure `wiped_machine_runs_former_node`.
+With an outdated file that lists no survivor of the shard, a retired voter that is down requires `--remove-unreachable`. An unlisted seed costs one more query of the listed nodes.

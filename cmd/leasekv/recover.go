@@ -48,7 +48,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			if options.StartsEmpty {
 				client = backup.AwaitPeerLayouts(ctx, client)
 			}
-			plans, err := backup.PlanRecovery(ctx, client, shards, options)
+			plans, err := backup.PlanRecovery(ctx, client, cluster, shards, options)
 			if err == nil && isForced {
 				plans, err = backup.StartMissingVoters(ctx, client, cluster, plans)
 			}

@@ -26,6 +26,7 @@ var knownIssues = []knownIssue{
 	{script: "read_only_history_suspends_shard", variant: "read-only"},
 	{script: "recover_continues_earlier_init", variant: "default", isRace: true},
 	{script: "wiped_machine_runs_former_node", variant: "default"},
+	{script: "abandoned_recover_blocks_init", variant: "default", isRace: true},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "reboot_after_clean_stop", variant: "default"},
 	{script: "firewall_drops_idle_peer_connections", variant: "default", isRace: true},

@@ -100,6 +100,49 @@ func TestWipedMachineReplacesItsFormerNodeOnlyForRecover(t *testing.T) {
 	}
 }
 
+// The responses are the same if m4 is from an earlier init, and m3, which is down, holds the current data.
+func TestRecoverFromAnUnlistedNodeRequiresTheListedVoters(t *testing.T) {
+	t.Parallel()
+	clusterFile, machines := startMachines(t, 1, false)
+	first, firstFile := loadCluster(t, clusterFile), filepath.Join(t.TempDir(), "first.toml")
+	require.NoError(t, os.WriteFile(firstFile, first.Format(), 0o600))
+	machines["m4"] = startMachine(t, clusterFile, "m4", "--join")
+	testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--from=m3", "m4=127.0.0.1")
+	current, client := loadCluster(t, clusterFile), adminclient.NewClient(first)
+	// The stored commit index lags by one batch, so m4 stores that of the removal only with later writes.
+	for keyCount := 1; keyCount <= 3; keyCount++ {
+		waitUntil(t, func(ctx context.Context) error {
+			leader, err := client.WithCluster(current).FindLeader(ctx, 0)
+			if err == nil {
+				_, err = sendCommand(ctx, leader, "SET", fmt.Sprint("key", keyCount), "value")
+			}
+			return err
+		})
+		testcluster.WaitForValue(t, fmt.Sprint(keyCount), func() string {
+			inventory, _ := client.GetInventory(t.Context(), current.GetMachineNodes("m4")[0])
+			return fmt.Sprint(inventory.Status.KeyCount)
+		})
+	}
+	for _, machine := range machines {
+		require.NoError(t, machine.Stop())
+	}
+	startMachine(t, firstFile, "m1")
+	startMachine(t, firstFile, "m2")
+	startMachine(t, clusterFile, "m4")
+
+	const expected = "voters of that file (3) do not respond"
+	testcluster.WaitUntil(t, func() error {
+		if actual := fmt.Sprint(testcluster.RunCommand(t, "recover", "--config", firstFile)); !strings.Contains(actual, expected) {
+			return fmt.Errorf("expected %q in %q", expected, actual)
+		}
+		return nil
+	})
+	expectRefusal(t, expected, "recover", "--config", firstFile, "--force")
+	output := testcluster.RequireSuccess(t, "recover", "--config", firstFile, "--force", "--remove-unreachable")
+	require.Contains(t, output, "from the log of node 4")
+	require.NotContains(t, output, "will have only")
+}
+
 // Only the empty nodes of shard 0 hear from the members of shard 1, none of which the first cluster file lists.
 func TestFirstClusterFileCannotReplaceAShardThatHasMoved(t *testing.T) {
 	t.Parallel()

@@ -44,7 +44,7 @@ func StartMissingVoters(ctx context.Context, client *adminclient.Client, configu
 	var err error
 	for deadline := time.Now().Add(voterStartTimeout); err == nil && slices.ContainsFunc(blockedIndexes, hasObstacle) && time.Now().Before(deadline); {
 		clock.SleepUntilDone(ctx, voterPollInterval)
-		plans, err = PlanRecovery(ctx, client, shards, plans[0].options)
+		plans, err = PlanRecovery(ctx, client, configured, shards, plans[0].options)
 	}
 	for index := range plans {
 		if plan := &plans[index]; plan.lacksVoters {
@@ -57,10 +57,6 @@ func StartMissingVoters(ctx context.Context, client *adminclient.Client, configu
 // listsShardMembers reports whether configured has each node that shard has in discovered, at the same address.
 func listsShardMembers(configured, discovered *topology.Cluster, shard int) bool {
 	return !slices.ContainsFunc(discovered.Nodes, func(member topology.Node) bool {
-		if member.Shard != shard {
-			return false
-		}
-		listed, found := configured.FindNode(member.ID)
-		return !found || listed.GetAdminAddress() != member.GetAdminAddress()
+		return member.Shard == shard && !listsNode(configured, member)
 	})
 }

@@ -56,11 +56,15 @@ type RecoveryOptions struct {
 }
 
 // PlanRecovery queries the members of shards, or of all shards if that is empty. It modifies nothing.
-func PlanRecovery(ctx context.Context, client *adminclient.Client, shards []int, options RecoveryOptions) ([]RecoveryPlan, error) {
+// configured is the operator's cluster file without discovered layouts.
+func PlanRecovery(ctx context.Context, client *adminclient.Client, configured *topology.Cluster, shards []int, options RecoveryOptions) ([]RecoveryPlan, error) {
 	shards = selectShards(client.GetCluster(), shards)
 	plans := make([]RecoveryPlan, len(shards))
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		plan := planShardRecovery(ctx, client, shard, options)
+		if plan.IsNeeded && plan.Obstacle == nil {
+			plan.Obstacle = plan.checkUnlistedSeed(ctx, client, configured)
+		}
 		plans[slices.Index(shards, shard)] = plan
 		denied := filterMembers(plan.Members, func(member *Member) bool { return errors.Is(member.Err, adminclient.ErrAccessDenied) })
 		return cmp.Or(findFailure(denied), context.Cause(ctx))

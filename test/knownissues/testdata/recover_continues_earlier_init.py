@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""recover must not continue the data of an earlier init while a voter of its cluster file is down.
+"""recover must not continue the data of an earlier init if every voter of its cluster file is empty.
 
-Trigger: m4, which replaced m3 before the second init, runs on its earlier directory. Control: m3 runs instead.
+Trigger: m4, which replaced m3 before the second init, runs on its earlier directory. Control: m3 keeps its data instead.
 """
 
 import shutil
@@ -31,8 +31,8 @@ def run_scenario(trial: Trial) -> str:
     cluster.config_path.write_text(first_config)
     cluster.run_command("init")
     cluster.require_reply("OK", "SET", "card", "40")
-    wipe_machines("m1", "m2")
     survivor = "m3" if trial.is_control else "m4"
+    wipe_machines(*(name for name in ("m1", "m2", "m3") if name != survivor))
     cluster.start_machine(survivor)
     cluster.require_ready(survivor)
     time.sleep(3)  # The survivor connects to the empty nodes.
@@ -41,7 +41,7 @@ def run_scenario(trial: Trial) -> str:
         return trial.accept_refusal(get_last_line(result.stdout))
     reply = cluster.execute_on_leader("GET", "card")
     if reply == "100":
-        raise ViolationError("after recover --force, GET card returned 100 from the earlier init, expected 40")
+        raise ViolationError("after recover --force, GET card returned 100 from the earlier init, expected a refusal or 40")
     cluster.require_reply("40", "GET", "card")
     return "recover has continued the current data"
 

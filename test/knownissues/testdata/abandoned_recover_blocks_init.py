@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""init with the first cluster file must succeed on wiped machines after a recover was abandoned.
+
+Trigger: recover --force fails while m2 runs LEASEKV_RELEASED_BINARY, a build of a048044. Control: recover does not run.
+"""
+
+import os
+import shutil
+import time
+
+from harness import HOST, SetupError, Trial, ViolationError, run_check, wait_until
+from maintenance_support import MachineCluster, get_last_line
+
+
+def run_scenario(trial: Trial) -> str:
+    if not (released_binary := os.environ.get("LEASEKV_RELEASED_BINARY")):
+        raise SetupError("LEASEKV_RELEASED_BINARY is not set")
+    cluster = MachineCluster(trial, "--profile=fast")
+    first_config = cluster.config_path.read_text()
+    cluster.initialize_machines()
+    cluster.join_machine("m4")
+    cluster.run_command("member", "move", "--from=m3", f"--base-port={trial.base_port + 20}", f"m4={HOST}")
+    cluster.run_command("member", "move", "--from=m2", f"--base-port={trial.base_port + 27}", "m3")
+    cluster.require_reply("OK", "SET", "card", "40")
+    time.sleep(1)  # The followers receive the last write.
+    cluster.stop_machines(*cluster.processes)
+    for name in ("m1", "m2", "m3"):
+        shutil.rmtree(cluster.directory / name)
+        cluster.start_machine(name, binary=released_binary if name == "m2" else None)
+    cluster.start_machine("m4")
+    cluster.require_ready("m1", "m2", "m3", "m4")
+    time.sleep(3)  # m4 connects to the empty nodes.
+    cluster.stop_machines("m3")
+    if not trial.is_control:
+        cluster.run_command("recover", "--force", must_succeed=False)
+    cluster.stop_machines("m4")
+    cluster.start_machine("m3")
+    cluster.require_ready("m3")
+    cluster.config_path.write_text(first_config)
+    outputs: list[str] = []
+
+    def try_init() -> bool:
+        result = cluster.run_command("init", "--timeout=10s", must_succeed=False)
+        outputs.append(get_last_line(result.stdout))
+        return result.returncode == 0
+
+    if not wait_until(try_init, 10):
+        raise ViolationError(f"init fails although no running node holds data: {outputs[-1]}")
+    return "init has succeeded"
+
+
+if __name__ == "__main__":
+    run_check(__doc__, {"default": run_scenario})
