@@ -35,6 +35,10 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 		Example: "  leasekv recover --config cluster.toml\n  leasekv recover --config cluster.toml --shard 7 --force",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			configured, err := location.loadClusterFile()
+			if err != nil {
+				return err
+			}
 			cluster, err := location.loadCluster()
 			if err != nil {
 				return err
@@ -48,9 +52,9 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			if options.StartsEmpty {
 				client = backup.AwaitPeerLayouts(ctx, client)
 			}
-			plans, err := backup.PlanRecovery(ctx, client, cluster, shards, options)
+			plans, err := backup.PlanRecovery(ctx, client, configured, shards, options)
 			if err == nil && isForced {
-				plans, err = backup.StartMissingVoters(ctx, client, cluster, plans)
+				plans, err = backup.StartMissingVoters(ctx, client, configured, cluster, plans)
 			}
 			if err != nil {
 				return err

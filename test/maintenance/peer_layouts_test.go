@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
@@ -58,6 +59,9 @@ func TestWipedMachineReplacesItsFormerNodeOnlyForRecover(t *testing.T) {
 				layout, _ := client.FetchLayout(t.Context(), current.GetMachineNodes("m4")[0])
 				return fmt.Sprint(layout.Revision.Number)
 			})
+			require.NoError(t, machines["m3"].Stop())
+			delete(machines, "m3")
+			syncSurvivorLog(t, current, "m4")
 			for _, machine := range machines {
 				require.NoError(t, machine.Stop())
 			}
@@ -100,6 +104,27 @@ func TestWipedMachineReplacesItsFormerNodeOnlyForRecover(t *testing.T) {
 	}
 }
 
+// syncSurvivorLog makes the node of machineName store the committed members. One of the other two voters must be
+// stopped, so that each write needs that node's sync.
+func syncSurvivorLog(t *testing.T, current *topology.Cluster, machineName string) {
+	t.Helper()
+	client := adminclient.NewClient(current)
+	// The stored commit index lags by one batch, so the node stores that of a removal only with later writes.
+	for keyCount := 1; keyCount <= 3; keyCount++ {
+		waitUntil(t, func(ctx context.Context) error {
+			leader, err := client.FindLeader(ctx, 0)
+			if err == nil {
+				_, err = sendCommand(ctx, leader, "SET", fmt.Sprint("key", keyCount), "value")
+			}
+			return err
+		})
+		testcluster.WaitForValue(t, fmt.Sprint(keyCount), func() string {
+			inventory, _ := client.GetInventory(t.Context(), current.GetMachineNodes(machineName)[0])
+			return fmt.Sprint(inventory.Status.KeyCount)
+		})
+	}
+}
+
 // The responses are the same if m4 is from an earlier init, and m3, which is down, holds the current data.
 func TestRecoverFromAnUnlistedNodeRequiresTheListedVoters(t *testing.T) {
 	t.Parallel()
@@ -109,20 +134,9 @@ func TestRecoverFromAnUnlistedNodeRequiresTheListedVoters(t *testing.T) {
 	machines["m4"] = startMachine(t, clusterFile, "m4", "--join")
 	testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--from=m3", "m4=127.0.0.1")
 	current, client := loadCluster(t, clusterFile), adminclient.NewClient(first)
-	// The stored commit index lags by one batch, so m4 stores that of the removal only with later writes.
-	for keyCount := 1; keyCount <= 3; keyCount++ {
-		waitUntil(t, func(ctx context.Context) error {
-			leader, err := client.WithCluster(current).FindLeader(ctx, 0)
-			if err == nil {
-				_, err = sendCommand(ctx, leader, "SET", fmt.Sprint("key", keyCount), "value")
-			}
-			return err
-		})
-		testcluster.WaitForValue(t, fmt.Sprint(keyCount), func() string {
-			inventory, _ := client.GetInventory(t.Context(), current.GetMachineNodes("m4")[0])
-			return fmt.Sprint(inventory.Status.KeyCount)
-		})
-	}
+	require.NoError(t, machines["m2"].Stop())
+	delete(machines, "m2")
+	syncSurvivorLog(t, current, "m4")
 	for _, machine := range machines {
 		require.NoError(t, machine.Stop())
 	}
@@ -137,6 +151,11 @@ func TestRecoverFromAnUnlistedNodeRequiresTheListedVoters(t *testing.T) {
 		}
 		return nil
 	})
+	expectRefusal(t, expected, "recover", "--config", firstFile, "--force")
+	// A layout that the empty nodes report is not part of firstFile.
+	inventory, err := client.GetInventory(t.Context(), current.GetMachineNodes("m4")[0])
+	require.NoError(t, err)
+	require.True(t, client.RelayPeerLayouts(t.Context(), inventory.Status.GetHistory().Origin))
 	expectRefusal(t, expected, "recover", "--config", firstFile, "--force")
 	output := testcluster.RequireSuccess(t, "recover", "--config", firstFile, "--force", "--remove-unreachable")
 	require.Contains(t, output, "from the log of node 4")

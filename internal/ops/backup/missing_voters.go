@@ -20,14 +20,14 @@ const (
 // StartMissingVoters takes a result of PlanRecovery. If a plan lacks voters, it passes the layouts of the surviving data
 // to the supervisors of wiped machines, and returns new plans once the voters respond or voterStartTimeout elapses.
 // It needs the operator's consent, because those machines cannot tell a survivor from a machine of an earlier init.
-// That consent covers only the members of configured, which is the operator's cluster file without discovered layouts.
-func StartMissingVoters(ctx context.Context, client *adminclient.Client, configured *topology.Cluster, plans []RecoveryPlan) ([]RecoveryPlan, error) {
+// That consent covers only the members of reported, which is configured with its nodes' own layouts, but not their peers' statements.
+func StartMissingVoters(ctx context.Context, client *adminclient.Client, configured, reported *topology.Cluster, plans []RecoveryPlan) ([]RecoveryPlan, error) {
 	var shards, blockedIndexes []int
 	cluster := client.GetCluster()
 	for index := range plans {
 		plan := &plans[index]
 		shards, cluster = append(shards, plan.Shard), cluster.MergeLayouts(plan.survey.layout)
-		if plan.lacksVoters && plan.Seed.hasLog() && listsShardMembers(configured, cluster, plan.Shard) {
+		if plan.lacksVoters && plan.Seed.hasLog() && listsShardMembers(reported, cluster, plan.Shard) {
 			blockedIndexes = append(blockedIndexes, index)
 		}
 	}
