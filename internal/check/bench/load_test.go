@@ -226,6 +226,15 @@ func TestFailuresCountInPercentiles(t *testing.T) {
 	}
 }
 
+// The router fails such a request while the driver is still submitting the others of its iteration.
+func TestRequestsThatExpireBeforeTheirSubmissionFail(t *testing.T) {
+	options := newTestOptions(startMockCluster(t, 1, true, nil), DriverLoop)
+	options.WriteRate, options.BurstSize, options.BurstInterval, options.WriteTimeout = 0, 100, 300*time.Millisecond, time.Nanosecond
+	result := runTestLoad(t, options)
+	require.EqualValues(t, options.BurstSize, result.FailureCounts[FailureTimeout])
+	require.NoError(t, result.Check(true))
+}
+
 func TestStopCompletesChecksAndCancelAbandonsThem(t *testing.T) {
 	for name, isStop := range map[string]bool{"stop": true, "cancel": false} {
 		runWithEachDriver(t, name, func(t *testing.T, driver Driver) {

@@ -61,6 +61,7 @@ func (r *route) NewTimer(expire func()) routing.Timer { return r.driver.loop.New
 
 func (r *route) IsCancelled(*request) bool { return false }
 
+// FailRequest can run inside submitRequest, so it must not call readClock, which empties loopDriver.issued.
 func (r *route) FailRequest(routed routedRequest, err error) {
 	cause := FailureNotResent
 	if errors.Is(err, routing.ErrRetryTimeout) {
@@ -68,7 +69,7 @@ func (r *route) FailRequest(routed routedRequest, err error) {
 	}
 	routed.Payload.isUncertain = routed.IsUncertain
 	r.driver.pendingCount--
-	r.driver.failRequest(&routed.Payload, cause, r.driver.readClock())
+	r.driver.failRequest(&routed.Payload, cause, r.driver.load.getTime())
 }
 
 func (r *route) RecordRetry(routedRequest) { r.driver.retryCount++ }
