@@ -25,7 +25,6 @@ var knownIssues = []knownIssue{
 	{script: "unreadable_file_ends_every_start", variant: "default"},
 	{script: "read_only_history_suspends_shard", variant: "read-only"},
 	{script: "recover_continues_earlier_init", variant: "default", isRace: true},
-	{script: "recover_continues_earlier_init", variant: "listed-directory", isRace: true},
 	{script: "wiped_machine_runs_former_node", variant: "default"},
 	{script: "abandoned_recover_blocks_init", variant: "default", isRace: true},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},

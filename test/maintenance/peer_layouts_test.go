@@ -162,6 +162,30 @@ func TestRecoverFromAnUnlistedNodeRequiresTheListedVoters(t *testing.T) {
 	require.NotContains(t, output, "will have only")
 }
 
+// The responses are the same if m1 runs on its directory of an earlier init, and m3, which is down, holds the current data.
+func TestRecoverFromAListedNodeRequiresTheVotersThatItsLogHasRemoved(t *testing.T) {
+	t.Parallel()
+	clusterFile, machines := startMachines(t, 1, false)
+	firstFile := filepath.Join(t.TempDir(), "first.toml")
+	require.NoError(t, os.WriteFile(firstFile, loadCluster(t, clusterFile).Format(), 0o600))
+	machines["m4"] = startMachine(t, clusterFile, "m4", "--join")
+	testcluster.RequireSuccess(t, "member", "move", "--config", clusterFile, fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--from=m3", "m4=127.0.0.1")
+	current := loadCluster(t, clusterFile)
+	require.NoError(t, machines["m2"].Stop())
+	require.NoError(t, machines["m3"].Stop())
+	syncSurvivorLog(t, current, "m1")
+	require.NoError(t, machines["m4"].Stop())
+	require.NoError(t, machines["m1"].Stop())
+	currentFile := filepath.Join(t.TempDir(), "current.toml")
+	require.NoError(t, os.WriteFile(currentFile, current.Format(), 0o600))
+	startMachine(t, clusterFile, "m1")
+	startMachine(t, currentFile, "m2")
+	startMachine(t, currentFile, "m4")
+
+	expectRefusal(t, "voters of that file (3) do not respond", "recover", "--config", firstFile, "--force")
+	require.Contains(t, testcluster.RequireSuccess(t, "recover", "--config", clusterFile, "--force"), "from the log of node 1")
+}
+
 // Only the empty nodes of shard 0 hear from the members of shard 1, none of which the first cluster file lists.
 func TestFirstClusterFileCannotReplaceAShardThatHasMoved(t *testing.T) {
 	t.Parallel()

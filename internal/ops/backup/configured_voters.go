@@ -9,25 +9,31 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
-// checkUnlistedSeed applies checkConfiguredMembers if configured, the operator's cluster file, lacks the seed.
+// checkClusterFile applies checkConfiguredMembers unless the plan matches configured, the operator's cluster file.
 // It queries those nodes itself, because the survey omits the ones that a stated layout has removed.
-func (p *RecoveryPlan) checkUnlistedSeed(ctx context.Context, client *adminclient.Client, configured *topology.Cluster) error {
-	if listsNode(configured, p.Seed.Node) {
+func (p *RecoveryPlan) checkClusterFile(ctx context.Context, client *adminclient.Client, configured *topology.Cluster) error {
+	if p.matchesClusterFile(configured) {
 		return nil
 	}
 	return p.checkConfiguredMembers(queryMembers(ctx, client, configured.GetShardNodes(p.Shard)))
 }
 
+// matchesClusterFile reports whether configured lists the seed, and Members includes each voter that configured gives the shard.
+func (p *RecoveryPlan) matchesClusterFile(configured *topology.Cluster) bool {
+	return listsNode(configured, p.Seed.Node) && !slices.ContainsFunc(configured.GetShardNodes(p.Shard), func(node topology.Node) bool {
+		return !node.IsLearner && !slices.ContainsFunc(p.Members, func(member Member) bool {
+			return member.Node.ID == node.ID && listsNode(configured, member.Node)
+		})
+	})
+}
+
 // checkConfiguredMembers returns an error if the seed may be from an earlier init than the data of one of members.
-// Each init reuses the node IDs, so a removal in the seed's log counts only if one of members holds a log of its origin.
+// Each init reuses the node IDs, and any node may run on an earlier directory, so a removal in the seed's log proves nothing.
 func (p *RecoveryPlan) checkConfiguredMembers(members []Member) error {
-	holders := filterMembers(members, (*Member).hasLog)
-	if slices.ContainsFunc(holders, func(holder Member) bool { return !p.Seed.hasLog() || haveSameOrigin(&holder, &p.Seed) }) {
-		return nil
-	}
-	cause := fmt.Sprintf("node %d is not in the cluster file and may be from an earlier init", p.Seed.Node.ID)
-	if len(holders) > 0 {
-		return fmt.Errorf("%s, and nodes of that file (%s) hold logs of another origin: stop the nodes whose data you give up", cause, formatIDs(holders))
+	cause := fmt.Sprintf("node %d has other members than the cluster file and may be from an earlier init", p.Seed.Node.ID)
+	foreign := filterMembers(members, func(member *Member) bool { return member.hasLog() && !haveSameOrigin(member, &p.Seed) })
+	if len(foreign) > 0 && p.Seed.hasLog() {
+		return fmt.Errorf("%s, and nodes of that file (%s) hold logs of another origin: stop the nodes whose data you give up", cause, formatIDs(foreign))
 	}
 	if loading := filterMembers(members, (*Member).isLoading); len(loading) > 0 {
 		return fmt.Errorf("%s, and nodes of that file (%s) are still loading their data: wait for them", cause, formatIDs(loading))

@@ -10,7 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
-func TestUnlistedSeedIsCheckedAgainstConfiguredMembers(t *testing.T) {
+func TestSeedIsCheckedAgainstConfiguredMembers(t *testing.T) {
 	holder, foreign, empty := newMember(2, 10, false), newMember(2, 10, false), newMember(0, 0, true)
 	holder.Inventory.Status.History, foreign.Inventory.Status.History = &raft.History{Origin: 7}, &raft.History{Origin: 8}
 	unreachable := Member{Err: errors.New("connection refused")}
@@ -21,12 +21,14 @@ func TestUnlistedSeedIsCheckedAgainstConfiguredMembers(t *testing.T) {
 		removesUnreachable bool
 		expectedError      string
 	}{
-		"all voters empty":    {[]Member{empty, empty, learner}, false, ""},
-		"same origin":         {[]Member{holder, foreign, unreachable}, false, ""},
-		"unreachable voter":   {[]Member{empty, empty, unreachable}, false, "do not respond"},
-		"removes unreachable": {[]Member{empty, empty, unreachable}, true, ""},
-		"loading voter":       {[]Member{empty, empty, {Err: replica.ErrLoading}}, true, "still loading"},
-		"another origin":      {[]Member{empty, empty, foreign}, true, "another origin"},
+		"all voters empty":                  {[]Member{empty, empty, learner}, false, ""},
+		"same origin":                       {[]Member{holder, empty, empty}, false, ""},
+		"same origin and unreachable voter": {[]Member{holder, empty, unreachable}, false, "do not respond"},
+		"both origins":                      {[]Member{holder, empty, foreign}, true, "another origin"},
+		"unreachable voter":                 {[]Member{empty, empty, unreachable}, false, "do not respond"},
+		"removes unreachable":               {[]Member{empty, empty, unreachable}, true, ""},
+		"loading voter":                     {[]Member{empty, empty, {Err: replica.ErrLoading}}, true, "still loading"},
+		"another origin":                    {[]Member{empty, empty, foreign}, true, "another origin"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			plan := RecoveryPlan{Seed: holder, options: RecoveryOptions{RemovesUnreachable: test.removesUnreachable}}

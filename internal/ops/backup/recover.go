@@ -63,7 +63,7 @@ func PlanRecovery(ctx context.Context, client *adminclient.Client, configured *t
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		plan := planShardRecovery(ctx, client, shard, options)
 		if plan.IsNeeded && plan.Obstacle == nil {
-			plan.Obstacle = plan.checkUnlistedSeed(ctx, client, configured)
+			plan.Obstacle = plan.checkClusterFile(ctx, client, configured)
 		}
 		plans[slices.Index(shards, shard)] = plan
 		denied := filterMembers(plan.Members, func(member *Member) bool { return errors.Is(member.Err, adminclient.ErrAccessDenied) })

@@ -2,18 +2,16 @@
 """recover must not continue the data of an earlier init if every voter of its cluster file is empty.
 
 Trigger: m4, which replaced m3 before the second init, runs on its earlier directory. Control: m3 keeps its data instead.
-In the variant listed-directory, m3 is down with its data, and the trigger also returns m1 to its earlier directory.
 """
 
 import shutil
 import time
-from functools import partial
 
 from harness import HOST, Trial, ViolationError, run_check
 from maintenance_support import MachineCluster, get_last_line
 
 
-def run_scenario(trial: Trial, keeps_listed_directory: bool = False) -> str:
+def run_scenario(trial: Trial) -> str:
     cluster = MachineCluster(trial, "--profile=fast")
     first_config = cluster.config_path.read_text()
 
@@ -26,8 +24,6 @@ def run_scenario(trial: Trial, keeps_listed_directory: bool = False) -> str:
                 directory.rename(earlier_directory)
             else:
                 shutil.rmtree(directory)
-                if name == "m1" and keeps_listed_directory and not trial.is_control:
-                    earlier_directory.rename(directory)
             cluster.start_machine(name)
         cluster.require_ready(*names)
 
@@ -40,7 +36,7 @@ def run_scenario(trial: Trial, keeps_listed_directory: bool = False) -> str:
     cluster.run_command("init")
     cluster.require_reply("OK", "SET", "card", "40")
     survivor = "m3" if trial.is_control else "m4"
-    wipe_machines("m1", "m2", *([] if trial.is_control or keeps_listed_directory else ["m3"]))
+    wipe_machines("m1", "m2", *([] if trial.is_control else ["m3"]))
     cluster.start_machine(survivor)
     cluster.require_ready(survivor)
     time.sleep(3)  # The survivor connects to the empty nodes.
@@ -55,4 +51,4 @@ def run_scenario(trial: Trial, keeps_listed_directory: bool = False) -> str:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"default": run_scenario, "listed-directory": partial(run_scenario, keeps_listed_directory=True)})
+    run_check(__doc__, {"default": run_scenario})
