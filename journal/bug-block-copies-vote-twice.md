@@ -24,3 +24,5 @@ The proof holds as long as node 3 has heard nothing that the original did after 
 The simulator's fault `reported-copy` begins such a recovery at any moment. With a copied loop device, a node that had heard the original served the old balance with the copy before the fix, and refuses with it. No memory clone was run.
 
 **Cost.** One file descriptor for each node, peer protocol version 5, and one frame a second to each member under writes. A rolled-back majority beside a running peer needs `recover`, as it does within one boot.
+
+The expected failure `block_copies_vote_twice` in test/knownissues shows what remains.

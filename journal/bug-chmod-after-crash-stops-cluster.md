@@ -18,3 +18,5 @@ A new inode for each batch would survive `cp -a`, but would put a journal commit
 **Tests.** `TestAttributeChangesAfterKillCauseNoRecovery` and `TestBootRecordDoesNotCoverRunOnAnotherMachine`. The tester's script passes, and fails if the boot records are deleted.
 
 **Cost.** None.
+
+The expected failure `chmod_after_crash_stops_cluster` in test/knownissues shows what remains.

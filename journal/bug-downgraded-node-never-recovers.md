@@ -16,3 +16,5 @@ The log position in an answer to a probe does not help, because a founding direc
 **Tests.** `TestStatusAdvisesADowngradedNodeToUpgrade`. The tester's script still fails.
 
 **Cost.** None.
+
+The expected failure `downgraded_node_never_recovers` in test/knownissues shows what remains.

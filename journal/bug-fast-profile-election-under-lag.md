@@ -11,3 +11,5 @@ A full restart adds no needless wait: the promise runs from the start of the pro
 **Tests.** The simulator checks that this lag only delays the reads of an established leader.
 
 **Cost.** With the default profile, the same four round trips and the start of the campaign take up to about 5.5 s after the promise, which is within 2 E.
+
+The expected failure `fast_profile_election_under_lag` in test/knownissues shows what remains.

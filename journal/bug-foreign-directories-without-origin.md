@@ -24,3 +24,5 @@ Clients cannot tell two such clusters apart.
 **Tests.** internal/node/shard_witness_test.go and history_guard_test.go. On real processes with one complete start after the upgrade and no machine record, the foreign majority served before the fix, and refuses with it.
 
 **Cost.** Peer protocol version 5, and one more file. If all nodes of such a cluster first run this release together, the elections wait up to half an election timeout.
+
+The expected failure `foreign_directories_without_origin` in test/knownissues shows what remains.

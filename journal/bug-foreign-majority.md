@@ -26,3 +26,5 @@ On real processes, a shard that heard no current node refused in 5 of 5 trials. 
 
 **Cost.** The wait of half an election timeout, if no other shard is reachable. Two small files, written in the background at each start and new epoch.
 A deliberate return to earlier directories needs `recover --force`, also after a mistaken `init` on unmounted volumes.
+
+The expected failure `foreign_whole_shard` in test/knownissues shows what remains.

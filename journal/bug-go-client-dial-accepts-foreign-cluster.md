@@ -15,3 +15,5 @@ With aliases, no member list names A, so run 1 may as well have a member at A th
 **Tests.** `TestDialComparesSlowAddresses`, `TestDialRefusesAClusterThatLacksASilentMajorityOfTheAddresses` and test/stockclients/seeds_test.go. On real processes, `Dial` fails with `ErrWrongNode` in both cases.
 
 **Cost.** A silent address delays `Dial` by 1 s, and a silent majority by 5 s. A program whose addresses are mostly retired machines does not start. An example that cannot decide waits 2 s.
+
+The expected failure `dial_takes_foreign_cluster_in_outage` in test/knownissues shows what remains.

@@ -23,3 +23,5 @@ ioredis reorders a stream of `INCR`s within a few transfers, as it does against 
 Only a final error such as `ERR` stops it. Independent callers of a busy key send the same bytes as a pipeline, so they would get that error in every handover, where they now get none, and the runs above would remain.
 
 The Node examples use neither cluster client, and offer no pipeline: each call is complete when it returns.
+
+The expected failure `node_client_reorders_pipeline` in test/knownissues shows what remains.

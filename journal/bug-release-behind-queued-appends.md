@@ -14,3 +14,5 @@ if its round trip is mostly long and a follower reports a low latency.
 On real processes a successor served after 5.3 to 9.7 s in eight runs. Without the last rule, two of 13 runs took over 20 s. The reset after 1.5 s was not measured by itself.
 
 **Cost.** A reconnection. Neither limit shrinks with `fast`, where this fault can therefore last more than 2 E.
+
+The expected failure `release_behind_queued_appends` in test/knownissues shows what remains.

@@ -32,3 +32,5 @@ A restore passes both only if the label is lost or restored too, and the copy ha
 **Tests.** `TestBlockLevelRollbackWithinOneBootIsDetected` and `TestOverwrittenSegmentIsDetectedAfterReboot`. `TestLabelProvesOverwrittenSegmentAfterReboot` and `TestSuspicionEndsOnlyIfEveryMajorityHasAnIntactVoter` cover the two rules, and each turns the stale read into a refusal on real processes. The simulator's `rollback-within-boot` and `overwritten-segments` cut off every holder, and end no other fault. All four variants of the tester's script pass. A restored loop device is detected within a boot, and not after the record is deleted.
 
 **Cost.** Two clock reads and one store for each batch, and 4 KiB of `/dev/shm` for each directory. A node waits needlessly if a power loss keeps the timestamp of its last write but neither its sectors nor its announcement in the label, or falls between a write that started 250 ms late and its manifest. If that happens to a majority, or to a shard of one node, the shard needs `leasekv recover`. The label takes up to eight jobs a second.
+
+The expected failure `block_rollback_across_reboot` in test/knownissues shows what remains.

@@ -50,3 +50,5 @@ The application can issue a command after the node has sent that map and before 
 What is left is a map that lists the former leader as a second master. It was not tried, because it is false, and node-redis sends keyless commands to all masters.
 
 A long pipeline of go-redis on a slow link can still be closed: go-redis has four attempts, too few for an additional `ASK` on each node.
+
+The expected failure `stock_client_errors_in_handover` in test/knownissues shows what remains.

@@ -32,3 +32,5 @@ Another attempt needs a simulated fault that exposes that rule first, and fits a
 `spec/leaderless.pml` verifies the rule, and both it and the simulator detect a follower that skips the test of the keys. Reads continued on real processes in both variants.
 
 **Cost.** A follower that answers reads decodes the keys of pending entries.
+
+The expected failure `unconfirmed_commit_blocks_written_key` in test/knownissues shows what remains.
