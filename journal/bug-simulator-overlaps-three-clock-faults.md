@@ -6,6 +6,7 @@
 responses were held for 80 ms. Three of five clocks thus agreed on an interval that had not passed. Log time gained about 70 ms once, and then advanced at the true rate.
 
 **Fix.** The nodes need none, and none is possible: the readings of these three clocks would be the same if that time had passed. The promise covers faulty clocks on a minority, and request IDs are kept at least 1.5 s longer anyway.
-The simulator is unchanged, so a sweep can rarely report this again. `canAccelerateFollower` would have to count a stepped clock as faulty until the leader has received a reading from after the step.
+The fault generator now counts a stepped or accelerated raw clock as faulty until the leader has received a later reading. It accelerates a leader's clocks, and a follower's with them,
+only if the leader is the only faulty voter or a majority stays correct. With three voters, one stepped follower and the leader had the same gap. The check is unchanged.
 
-**Test.** None. `leasekv-sim trace 124018589` shows it at that commit.
+**Test.** `TestSteppedClockIsFaultyUntilLeaderReceivesItsReading`, which also requires the faults that a minority permits. With this change applied to 41f0634, the seed passes.

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -41,6 +42,10 @@ type nodeClock struct {
 	freezes []interval
 	// Until observableUntil, both clocks stand still while the process and its timers run.
 	observableUntil time.Duration
+	// The leader of gainTerm may have a raw reading from before a step or an acceleration, and has none from
+	// gainEnd on. Its next interval of this clock is then faulty. gainTerm is 0 without such a leader.
+	gainTerm raft.Term
+	gainEnd  clock.Instant
 }
 
 func (c *nodeClock) Now() clock.Reading {
@@ -50,7 +55,7 @@ func (c *nodeClock) Now() clock.Reading {
 // resetOrigin gives the clocks the unrelated readings of a new boot.
 func (c *nodeClock) resetOrigin(random generator) {
 	origin := clock.Instant(random.drawLogUniform(time.Second, 1000*time.Hour))
-	c.observableUntil = 0
+	c.observableUntil, c.gainTerm = 0, 0
 	c.raw = oscillator{baseTime: *c.now, baseReading: origin, rate: c.raw.rate}
 	c.boot = oscillator{baseTime: *c.now, baseReading: origin.Add(random.drawUniform(0, time.Hour)), rate: c.boot.rate}
 }
@@ -61,6 +66,13 @@ func (c *nodeClock) setRate(rate float64) {
 }
 
 func (c *nodeClock) isStopped() bool { return max(c.raw.baseTime, c.boot.baseTime) > *c.now }
+
+// recordDelivery is called when a message of the clock's node is received.
+func (c *nodeClock) recordDelivery(message *raft.Message) {
+	if message.Type == raft.MessageAppendResponse && message.Term >= c.gainTerm && message.SenderTime >= c.gainEnd {
+		c.gainTerm = 0
+	}
+}
 
 // isRunning is replica.Options.IsClockRunning.
 func (c *nodeClock) isRunning() bool { return *c.now >= c.observableUntil }

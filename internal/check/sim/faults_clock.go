@@ -45,6 +45,7 @@ func (i *faultGenerator) stepClocks(target *node, duration time.Duration) bool {
 	for _, source := range sources {
 		source.stepForward(step)
 	}
+	target.recordClockGain(sources...)
 	target.isolateClockFault()
 	i.scheduleWrites(2, 0)
 	return true
@@ -58,6 +59,9 @@ func (i *faultGenerator) accelerateClocks(target *node, duration time.Duration) 
 	}
 	normalRate, rate, wasLeader := target.clock.raw.rate, drawElement(i.random, 1.1, 2, 10, 100), target.isLeader()
 	sources := i.drawForwardSources(target)
+	if wasLeader && len(sources) > 1 && !i.isClockFaultTolerated(target, nil) {
+		return false
+	}
 	for _, source := range sources {
 		source.setRate(i.now, rate)
 	}
@@ -69,6 +73,7 @@ func (i *faultGenerator) accelerateClocks(target *node, duration time.Duration) 
 	if other := drawElement(i.random, i.nodes...); wasLeader && other != target && i.canAccelerateFollower(target, other) {
 		defer func(normalRate float64) {
 			other.setClockRate(normalRate)
+			other.recordClockGain(&other.clock.raw)
 			other.isolateClockFault()
 		}(other.clock.raw.rate)
 		other.setClockRate(rate)
@@ -83,17 +88,43 @@ func (i *faultGenerator) accelerateClocks(target *node, duration time.Duration) 
 	i.scheduleWrites(6, duration)
 	i.runUntil(duration, func() bool { return target.isLeader() != wasLeader })
 	target.setClockRate(normalRate)
+	target.recordClockGain(sources...)
 	target.isolateClockFault()
 	return true
 }
 
-// canAccelerateFollower reports whether leader and follower would be the only faulty clocks and a minority, and no read depends on the follower's promise.
+// recordClockGain is called at the end of a fault that has moved sources forward.
+func (n *node) recordClockGain(sources ...*oscillator) {
+	if slices.Contains(sources, &n.clock.raw) {
+		n.clock.gainTerm, n.clock.gainEnd = n.maxSentTerm, n.clock.Now().Raw
+	}
+}
+
+// isClockFaultTolerated reports whether the faulty clocks would be only the leader's, or leave a correct majority, if leader and
+// follower ran fast. follower may be nil. An earlier gain counts until leader has received a reading from after it.
+func (i *faultGenerator) isClockFaultTolerated(leader, follower *node) bool {
+	members, _ := leader.process.replica.GetMembership()
+	correctCount, faultyCount := 0, 0
+	for _, n := range i.nodes {
+		switch {
+		case n == leader || !members.IsVoter(n.id):
+		case n == follower || n.clock.gainTerm >= leader.process.wonTerm:
+			faultyCount++
+		default:
+			correctCount++
+		}
+	}
+	return faultyCount == 0 || correctCount >= members.CountQuorum()
+}
+
+// canAccelerateFollower reports whether the faulty clocks, with those of leader and follower, would be a minority, and no read depends on the follower's promise.
 func (i *faultGenerator) canAccelerateFollower(leader, follower *node) bool {
 	members, _ := leader.process.replica.GetMembership()
 	if slices.ContainsFunc(i.nodes, func(n *node) bool { return n.clock.isStopped() }) {
 		return false
 	}
-	return i.settings.IsQuorumRead && len(members) >= 5 && members.CountQuorum() > 2 && !follower.isLeader() && follower.isolateClockFault()
+	return i.settings.IsQuorumRead && len(members) >= 5 && members.CountQuorum() > 2 && !follower.isLeader() &&
+		i.isClockFaultTolerated(leader, follower) && follower.isolateClockFault()
 }
 
 // freezeWhileRunning stops both clocks of a running process, beyond max_clock_pause. It may be cut off meanwhile.

@@ -297,6 +297,7 @@ func (p *process) handleInputs() {
 		if c.options.Trace != nil {
 			c.writeTrace("%v", &p.decoded)
 		}
+		c.nodes[p.decoded.From-1].clock.recordDelivery(&p.decoded)
 		p.replica.ReceiveMessage(&p.decoded)
 	}
 }
