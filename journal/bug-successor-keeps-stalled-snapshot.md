@@ -16,4 +16,4 @@ A first version counted the snapshot's receivers, and ended the whole exemption 
 
 **What remains.** A successor still finishes a copy that stores a chunk every E/2, even if another majority would need none, and keeps a disk whose syncs take less than 500 ms.
 A check does not show whether the other voter needs a snapshot too, so a release during progress could alternate again.
-At 100 KB/s, with receivers whose disk jobs take 3.5 s, the simulator did not serve within 30 E, with or without this fix. That is not traced.
+At 100 KB/s, with receivers whose disk jobs take 3.5 s, the simulator did not serve within 30 E, with or without this fix. [Resent chunks](bug-resent-chunks-delay-heartbeats.md) cause that.
