@@ -101,6 +101,11 @@ func (c *connection) waitForBatch(emptyBuffer []byte) (batch []byte) {
 		c.isFilling = true
 		c.route.ResumeSending()
 		c.isFilling = false
+		if len(c.shard.failures) > 0 {
+			// Another goroutine runs the handlers of expired requests, so that they do not delay the batch.
+			failures := c.shard.takeFailures()
+			c.shard.client.goroutines.Go(func() { deliverResults(failures) })
+		}
 		if len(c.batch) > 0 {
 			batch, c.batch = c.batch, emptyBuffer
 			return batch

@@ -76,3 +76,20 @@ func TestTimeoutMatchesTheCauseOfFailedHandshakes(t *testing.T) {
 		waitForReadError(t, defaultClient, 50*time.Millisecond, expected, context.DeadlineExceeded, ErrNotExecuted)
 	}
 }
+
+// The client has no monitor goroutine here, whose next tick would also deliver the failure.
+func TestRequestThatExpiresInTheWriterFailsWithoutAnotherEvent(t *testing.T) {
+	dialed := dialMock(t, startMockCluster(t, 1, 1)[0][0], Options{})
+	client := &Client{options: dialed.options, clock: dialed.clock, verifier: dialed.verifier, dialShard: dialed.dialShard, debitRetryTimeout: time.Nanosecond}
+	client.layout.Store(client.newLayout(dialed.layout.Load().table))
+	defer client.goroutines.Wait()
+	defer client.layout.Load().close(ErrClosed)
+	_, err := client.Execute(t.Context(), "INCR", "card")
+	require.NoError(t, err)
+	for range 10 {
+		results := make(chan error, 1)
+		require.NoError(t, client.Submit(HandlerFunc(func(_ Reply, err error) { results <- err }), []byte("DEBIT"), []byte("card"), []byte("1"), []byte("id")))
+		waitUntil(t, "the handler has run", func() bool { return len(results) == 1 })
+		require.ErrorIs(t, <-results, ErrRetryTimeout)
+	}
+}

@@ -20,7 +20,7 @@ type shard struct {
 	mutex         sync.Mutex // guards the following fields, and all connections
 	router        *routing.Router[*request]
 	reads, writes pendingTotals
-	failures      []completion // delivered by unlockAndDeliver
+	failures      []completion // delivered outside the mutex
 	closeCause    error
 	// handshakeFailure is why the last connection was refused, unless one has opened since.
 	handshakeFailure error
@@ -88,11 +88,20 @@ func (s *shard) runLocked(task func()) {
 
 // unlockAndDeliver releases the mutex and runs the handlers of the requests that failed under it.
 func (s *shard) unlockAndDeliver() {
-	failures := s.failures
-	s.failures = nil
+	failures := s.takeFailures()
 	s.mutex.Unlock()
-	for index := range failures {
-		failures[index].deliverResult()
+	deliverResults(failures)
+}
+
+// takeFailures requires the mutex.
+func (s *shard) takeFailures() (failures []completion) {
+	failures, s.failures = s.failures, nil
+	return failures
+}
+
+func deliverResults(completions []completion) {
+	for index := range completions {
+		completions[index].deliverResult()
 	}
 }
 

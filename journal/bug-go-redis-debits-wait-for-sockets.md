@@ -11,4 +11,4 @@ At 40 debits a second, 245 to 266 of 1,000 missed a deadline of 0.4 s in three r
 
 **Cost.** With 39 shards, 3,000 payments a second and a paused machine, the process took 0 to 12% more CPU time in four pairs of simultaneous runs, and no call failed.
 In an unpaired run that shared its CPUs with a restarting cluster of 320 nodes, 21% of the reads missed their deadline.
-A read can still wait for one more round trip if four are pending on its node.
+A read can still wait for one more round trip if four are pending on its node. That breaks no promise: the read keeps its deadline, and docs/clients.md states the limit of four sockets.
