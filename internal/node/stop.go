@@ -9,14 +9,16 @@ import (
 )
 
 const (
-	// stopTimeout bounds the handover and the redirects of a node that is asked to stop.
+	// stopTimeout bounds the time from the request to stop until the exit of the process.
 	stopTimeout = 2 * time.Second
 	// A slow leader has stopRoundTripCount round trips more, up to maxStopTimeout, which ends before
 	// the supervisor sends SIGKILL.
 	stopRoundTripCount = 4
 	maxStopTimeout     = 4500 * time.Millisecond
 	stopCheckInterval  = 5 * time.Millisecond
-	// releaseDuration is the last part of the timeout, in which a leader without a successor sends its release and votes.
+	// exitDuration is the last part of the timeout, in which the node seals its directory and the kernel frees its resources.
+	exitDuration = 250 * time.Millisecond
+	// releaseDuration is the part before it, in which a leader without a successor sends its release and votes.
 	releaseDuration = 250 * time.Millisecond
 	// clientIdleTimeout is the time without a redirect after which the clients are taken to have left.
 	// Closing a connection earlier would leave the outcome of the writes in its socket unknown.
@@ -55,7 +57,7 @@ func (n *node) beginStop() {
 func (s *stopper) advanceStop() {
 	timeout := min(stopTimeout+stopRoundTripCount*s.node.replica.GetRoundTrip(), maxStopTimeout)
 	now := time.Now()
-	if s.deadline.IsZero() && now.Sub(s.startTime) > timeout-releaseDuration {
+	if s.deadline.IsZero() && now.Sub(s.startTime) > timeout-exitDuration-releaseDuration {
 		s.node.replica.ResignLeadership()
 		s.deadline = now.Add(releaseDuration)
 	}
