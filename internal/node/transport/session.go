@@ -15,9 +15,6 @@ const (
 	// with each step of TLS, up to maxHandshakeDuration. The kernel detects a silent link.
 	handshakeStepTimeout = 5 * time.Second
 	maxHandshakeDuration = 4 * handshakeStepTimeout
-	// keepAliveTimeout only frees the idle connections of a lost host. Recovery does not depend on
-	// it: an idle connection is in no back-off, and the first frame on a dead one resets it.
-	keepAliveTimeout = 15 * time.Second
 )
 
 // session is one TCP connection to a peer. It implements eventloop.Handler.
@@ -32,6 +29,7 @@ type session struct {
 	version           raft.ProtocolVersion // the negotiated version, or 0 during the handshake
 	isClosed          bool
 	handshakeTimer    *eventloop.Timer
+	idleTimer         *eventloop.Timer
 	startTime         time.Time
 	liveness          liveness
 	// helloSequence is that of this node's hello, and hasFrame is true after the first frame that follows the handshake.
@@ -42,12 +40,13 @@ type session struct {
 func newSession(transport *Transport, conn *eventloop.Conn, link *link) *session {
 	s := &session{transport: transport, conn: conn, link: link, startTime: time.Now()}
 	s.liveness.timer = transport.options.Loop.NewTimer(s.handleTick)
+	s.idleTimer = transport.options.Loop.NewTimer(s.checkIdleState)
 	s.handshakeTimer = transport.options.Loop.NewTimer(func() {
 		transport.reportRefusal(s.getPeerID(), conn, fmt.Errorf("no hello within %v", time.Since(s.startTime).Truncate(time.Second)))
 		s.close()
 	})
 	s.handshakeTimer.Reset(handshakeStepTimeout)
-	if err := conn.SetFailureTimeouts(transport.getAckTimeout(), keepAliveTimeout); err != nil {
+	if err := conn.SetFailureTimeouts(transport.getAckTimeout(), keepAliveInterval); err != nil {
 		transport.reportRefusal(s.getPeerID(), conn, err)
 		conn.Close()
 	}
@@ -72,6 +71,7 @@ func (s *session) getPeerID() raft.NodeID {
 }
 
 func (s *session) sendFrame(channel Channel, payload []byte) {
+	s.leaveIdleState()
 	s.conn.Output = AppendFrame(s.conn.Output, channel, payload, s.version)
 	s.conn.MarkDirty()
 }
@@ -221,6 +221,7 @@ func (s *session) detachFromLink() {
 	}
 	s.isClosed = true
 	s.liveness.timer.Stop()
+	s.idleTimer.Stop()
 	s.handshakeTimer.Stop()
 	if s.link != nil {
 		s.link.detachSession(s)

@@ -31,11 +31,11 @@ func (c *Conn) checkReachability() {
 	switch {
 	case err != nil:
 	case info.Unacked == 0 && info.Notsent_bytes == 0:
-		err = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unreachableTimeout.Milliseconds()))
+		err = setAckTimeout(c.fd, unreachableTimeout)
 	case isUnreachable(info):
 		c.Abort()
 	default:
-		err = errors.Join(unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0), limitProbeInterval(c.fd))
+		err = errors.Join(setAckTimeout(c.fd, 0), limitProbeInterval(c.fd))
 		c.watchReachability()
 	}
 	if err != nil {

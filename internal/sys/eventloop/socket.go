@@ -65,11 +65,34 @@ func (c *Conn) SetFailureTimeouts(ackTimeout, idleTimeout time.Duration) error {
 
 func setFailureTimeouts(fd int, ackTimeout, idleTimeout time.Duration) error {
 	if err := errors.Join(
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds())),
+		setAckTimeout(fd, ackTimeout),
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, max(1, int(idleTimeout/time.Second))),
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)); err != nil {
 		return fmt.Errorf("set ackTimeout %v and idleTimeout %v: %w", ackTimeout, idleTimeout, err)
 	}
 	return nil
+}
+
+// SetAckTimeout changes the ackTimeout of SetFailureTimeouts. An error closes the connection.
+func (c *Conn) SetAckTimeout(ackTimeout time.Duration) {
+	if c.state == stateClosed {
+		return
+	}
+	if err := setAckTimeout(c.fd, ackTimeout); err != nil {
+		c.closeWithCause(fmt.Errorf("set ackTimeout %v: %w", ackTimeout, err))
+	}
+}
+
+func setAckTimeout(fd int, ackTimeout time.Duration) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds()))
+}
+
+// HasUnacknowledgedOutput reports whether the remote kernel may lack a part of the output.
+func (c *Conn) HasUnacknowledgedOutput() bool {
+	if c.state == stateClosed || c.CountUnsent() > 0 {
+		return true
+	}
+	size, err := unix.IoctlGetUint32(c.fd, unix.SIOCOUTQ)
+	return err != nil || size > 0
 }

@@ -1,0 +1,30 @@
+package transport
+
+import "time"
+
+// The kernel probes an idle connection, so that firewalls keep it. Linux applies TCP_USER_TIMEOUT to the probes too,
+// and one lost probe could exceed getAckTimeout. So that timeout is set only while data may be unacknowledged.
+
+const (
+	// keepAliveInterval is the kernel's minimum.
+	keepAliveInterval = time.Second
+	// idleAckTimeout only frees the idle connections of a lost host. Recovery does not depend on
+	// it: an idle connection is in no back-off, and the first frame on a dead one resets it.
+	idleAckTimeout = 15 * time.Second
+)
+
+// leaveIdleState must precede all output. A session is idle while its idleTimer is not scheduled.
+func (s *session) leaveIdleState() {
+	if !s.isClosed && !s.idleTimer.IsScheduled() {
+		s.conn.SetAckTimeout(s.transport.getAckTimeout())
+		s.idleTimer.Reset(keepAliveInterval)
+	}
+}
+
+func (s *session) checkIdleState() {
+	if s.version == 0 || s.conn.HasUnacknowledgedOutput() {
+		s.idleTimer.Reset(keepAliveInterval)
+	} else {
+		s.conn.SetAckTimeout(idleAckTimeout)
+	}
+}
