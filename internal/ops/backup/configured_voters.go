@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -34,6 +35,15 @@ func (p *RecoveryPlan) checkConfiguredMembers(members []Member) error {
 	foreign := filterMembers(members, func(member *Member) bool { return member.hasLog() && !haveSameOrigin(member, &p.Seed) })
 	if len(foreign) > 0 && p.Seed.hasLog() {
 		return fmt.Errorf("%s, and nodes of that file (%s) hold logs of another origin: stop the nodes whose data you give up", cause, formatIDs(foreign))
+	}
+	// The survey omits a member if a layout from another init has a higher revision.
+	later := filterMembers(members, func(member *Member) bool {
+		return errors.Is(p.survey.getMember(member.Node.ID).Err, errNotQueried) && p.Seed.Inventory.GetLastPosition().IsBefore(member.Inventory.GetLastPosition())
+	})
+	if len(later) > 0 {
+		return fmt.Errorf("nodes of the cluster file (%s) hold later logs than node %d, but are not members at revision %d, which may be from another init: "+
+			"restart the machines with the current cluster file and without members.json, or stop those nodes to continue without their logs",
+			formatIDs(later), p.Seed.Node.ID, p.survey.layout.Revision.Number)
 	}
 	if loading := filterMembers(members, (*Member).isLoading); len(loading) > 0 {
 		return fmt.Errorf("%s, and nodes of that file (%s) are still loading their data: wait for them", cause, formatIDs(loading))

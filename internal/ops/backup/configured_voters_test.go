@@ -40,3 +40,13 @@ func TestSeedIsCheckedAgainstConfiguredMembers(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterLogOfAnOmittedMemberIsAnObstacle(t *testing.T) {
+	plan := RecoveryPlan{Seed: newMember(2, 10, false), options: RecoveryOptions{RemovesUnreachable: true}}
+	require.NoError(t, plan.checkConfiguredMembers([]Member{newMember(2, 9, false), newMember(2, 10, false)}))
+	later := []Member{newMember(2, 11, false)}
+	require.ErrorContains(t, plan.checkConfiguredMembers(later), "hold later logs")
+	// chooseSeed has rejected a surveyed member with a later log only if its data has diverged.
+	plan.survey.queried = later
+	require.NoError(t, plan.checkConfiguredMembers(later))
+}
