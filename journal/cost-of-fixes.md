@@ -6,8 +6,9 @@ Found by the benchmark of docs/results.md, in three alternating runs against a04
 |---|---|---|---|---|
 | Shortly before 199cdc2 | Median 1.09, worst 2.69 | Median 0.66, worst 3.65 | 17.9 | 6.08 |
 | 785d9ea | 2.02, 3.14, 2.27 | 0.74, 0.62, 0.83 | 19.2 | 14, 11, 17 |
+| b33963f | 2.40, 2.50, 2.03 | 0.66, 0.68, 0.63 | 19.0 | 13, 9.09, 11 |
 
-In the second series the host withheld at most 0.2 vCPUs. In a warm-up run of the first it withheld 4.5, and 316,363 reads failed at ten times peak.
+In the second series the host withheld at most 0.2 vCPUs, and in the third 0.3. In a warm-up run of the first it withheld 4.5, and 316,363 reads failed at ten times peak.
 A series of c3d29d5 was discarded because the host withheld up to 26: both builds then failed reads at that load.
 
 The first guesses were two new costs of a log write: the directory's label, and the wait for a thaw. These runs at peak, on another machine, did not separate them from the noise.
