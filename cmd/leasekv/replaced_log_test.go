@@ -5,12 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
@@ -58,6 +60,24 @@ func TestReplacedLogCanBeBroughtBack(t *testing.T) {
 
 // TestWritesOfRemovedNodesCanBeBroughtBack follows "Undoing a removal by recover" in docs/backup.md.
 func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
+	t.Run("removed nodes have restarted", func(t *testing.T) {
+		checkUndoneRemoval(t, func(d *deployment, machines map[string]*supervisor.Process) {
+			for _, name := range []string{"b", "c"} {
+				machines[name] = d.startMachine(name)
+				testcluster.WaitForOutput(t, machines[name], "stopping a removed node")
+			}
+		})
+	})
+	t.Run("survivor was replaced", func(t *testing.T) {
+		checkUndoneRemoval(t, func(d *deployment, machines map[string]*supervisor.Process) {
+			machines["d"] = d.startMachine("d", "--join")
+			d.runCommand("member", "move", "--from=a", "d=127.0.0.1", d.formatSparePortFlag())
+		})
+	})
+}
+
+// checkUndoneRemoval removes the machines b and c, calls afterRemoval, undoes the removal, and adds a node on machine d.
+func checkUndoneRemoval(t *testing.T, afterRemoval func(*deployment, map[string]*supervisor.Process)) {
 	const keyCount = 8
 	d := newDeployment(t)
 	machines := d.startMachinesByName()
@@ -71,8 +91,10 @@ func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
 	waitUntilHealthy(t, d.client)
 	require.NoError(t, machines["a"].Stop())
 	forEachKey(writeKey, "on the removed nodes")
-	machines["b"].Kill()
-	machines["c"].Kill()
+	for _, name := range []string{"b", "c"} {
+		machines[name].Kill()
+		delete(machines, name)
+	}
 	machines["a"] = d.startMachine("a")
 	testcluster.WaitUntil(t, func() error {
 		if output, _ := testcluster.RunCommand(t, "recover", "--config", d.clusterFile); strings.Count(output, "unreachable (") != 4 {
@@ -82,21 +104,55 @@ func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
 	})
 	d.runCommand("recover", "--force", "--remove-unreachable")
 	forEachKey(writeKey, "after the removal")
-	for _, name := range []string{"b", "c"} {
-		machines[name] = d.startMachine(name)
-		testcluster.WaitForOutput(t, machines[name], "stopping a removed node")
-	}
+	afterRemoval(d, machines)
 
-	for name, machine := range machines {
-		require.NoError(t, machine.Stop())
-		require.NoError(t, os.RemoveAll(supervisor.Directory(filepath.Join(d.directory, name)).GetMembersFile()))
-	}
-	for _, member := range d.client.GetCluster().GetMachineNodes("a") {
-		directory := supervisor.Directory(filepath.Join(d.directory, "a")).GetNodeDirectory(member.ID)
-		require.NoError(t, os.Rename(directory, directory+".saved"))
-	}
-	d.startMachinesByName()
-	d.runCommand("recover", "--force")
+	abandoned := d.undoRemoval(machines, "a")
 	forEachKey(requireKey, "on the removed nodes")
 	waitUntilHealthy(t, d.client)
+	for shard, revision := range abandoned.Revisions {
+		actual, err := d.client.FetchLayout(t.Context(), d.client.GetCluster().GetShardNodes(shard)[0])
+		require.NoError(t, err)
+		require.Greater(t, actual.Revision.Number, revision.Number)
+		require.GreaterOrEqual(t, actual.GetLastNodeID(), revision.LastNodeID)
+	}
+	forEachKey(writeKey, "after the undo")
+	d.startMachine("d", "--join")
+	d.runCommand("member", "add", "--shard=0", "d=127.0.0.1")
+	forEachKey(requireKey, "after the undo")
+}
+
+// formatSparePortFlag returns a flag that keeps new nodes off the ports of the original ones.
+func (d *deployment) formatSparePortFlag() string {
+	lastPort := 0
+	for _, node := range d.client.GetCluster().Nodes {
+		lastPort = max(lastPort, slices.Max(node.ListPorts()))
+	}
+	return fmt.Sprintf("--base-port=%d", lastPort+1)
+}
+
+// undoRemoval returns every shard to its original members, and returns the cluster from before that.
+// A machine that joined later stays down and keeps its files.
+func (d *deployment) undoRemoval(machines map[string]*supervisor.Process, survivorName string) (abandoned *topology.Cluster) {
+	d.runCommand("member", "list")
+	for _, machine := range machines {
+		require.NoError(d.t, machine.Stop())
+	}
+	abandoned, err := topology.LoadCluster(d.clusterFile)
+	require.NoError(d.t, err)
+	edited, original := *abandoned, d.client.GetCluster()
+	edited.PreferredLeaders, edited.Nodes = original.PreferredLeaders, original.Nodes
+	require.NoError(d.t, os.WriteFile(d.clusterFile, edited.Format(), 0o600))
+	for _, node := range edited.Nodes {
+		machineDirectory := supervisor.Directory(filepath.Join(d.directory, node.Machine))
+		directory := machineDirectory.GetNodeDirectory(node.ID)
+		require.NoError(d.t, os.Rename(directory, directory+".saved"))
+		if node.Machine != survivorName {
+			output, err := exec.Command("cp", "-r", directory+".saved", directory).CombinedOutput()
+			require.NoError(d.t, err, "%s", output)
+		}
+		require.NoError(d.t, os.RemoveAll(machineDirectory.GetMembersFile()))
+	}
+	d.startMachinesByName()
+	testcluster.RequireSubstrings(d.t, d.runCommand("recover", "--force"), "shard 0 serves in epoch", "shard 1 serves in epoch")
+	return abandoned
 }
