@@ -9,3 +9,5 @@
 **Test.** `TestLeaderStopsWithinTwoSecondsWhileAClientIgnoresRedirects`. In the tester's script the leader exited after 1.82 to 1.87 s in eight runs. A reserve of 200 ms gave up to 1.97 s on busy CPUs.
 
 **Cost.** A handover and the redirects have 250 ms less. With link delays of 150 to 800 ms or a lag of 300 or 500 ms, a successor led by the time of the exit in 14 of 14 runs, as before.
+
+**Open.** On a frozen file system the leader still ran 6 s after SIGTERM, while the other nodes answered reads. No fix was tried. `stalled_disk_delays_exit` in test/knownissues shows it.
