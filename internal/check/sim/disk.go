@@ -60,12 +60,14 @@ func (p *process) runJob(transferDuration time.Duration, work func() error, done
 			p.stalledJobs = append(p.stalledJobs, job)
 			return
 		}
+		previousReadSize := n.disk.CountReadBytes()
 		err := work()
 		if n.disk.IsStopped() {
 			n.exitOnDiskFault(err)
 			return
 		}
-		c.scheduleTask(c.drawLatency(c.settings.DiskLatency/2), func() {
+		readDuration := time.Duration(n.disk.CountReadBytes()-previousReadSize) * c.settings.ReadByteDuration
+		c.scheduleTask(readDuration+c.drawLatency(c.settings.DiskLatency/2), func() {
 			if n.process == p {
 				n.postTask(func() { done(err) })
 			}

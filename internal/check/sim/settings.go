@@ -25,6 +25,8 @@ type settings struct {
 	Jitter                   float64
 	// LogByteDuration is the additional time of a log write for each of its bytes.
 	LogByteDuration time.Duration
+	// ReadByteDuration is the additional time of a disk job for each byte that it reads.
+	ReadByteDuration time.Duration
 
 	// These sizes are small, so that compaction and snapshot transfer happen constantly.
 	SegmentSize, SnapshotLogSize       int64

@@ -25,6 +25,7 @@ type Memory struct {
 	// logicalTime is the source of timestamps and inode numbers.
 	logicalTime int64
 	capacity    int64
+	readSize    int64
 	// volatileBlocks lasts until a reboot.
 	volatileBlocks map[string][]byte
 

@@ -67,6 +67,9 @@ func (m *Memory) Crash() {
 // CountOperations returns the number of creates, writes, syncs, renames and removals so far.
 func (m *Memory) CountOperations() int { return m.operationCount }
 
+// CountReadBytes returns the total size of all reads from files.
+func (m *Memory) CountReadBytes() int64 { return m.readSize }
+
 // StopAtOperation stops the process just before its ordinal-th next operation, counted from 1.
 // That call and all later ones return ErrProcessEnded. The caller then chooses Kill or Crash.
 func (m *Memory) StopAtOperation(ordinal int) { m.stopOperation = m.operationCount + ordinal }

@@ -105,7 +105,9 @@ func (h *fileHandle) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := h.checkOpen(); err != nil {
 		return 0, err
 	}
-	return copy(buffer, h.file.data[min(int(offset), len(h.file.data)):]), nil
+	size := copy(buffer, h.file.data[min(int(offset), len(h.file.data)):])
+	h.memory.readSize += int64(size)
+	return size, nil
 }
 
 func (h *fileHandle) WriteAt(data []byte, offset int64) error {
