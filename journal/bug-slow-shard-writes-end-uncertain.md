@@ -24,3 +24,7 @@ A single disk operation that outlasts the timeout on a majority looks like a sta
 
 The second row is that case, and breaks no promise. The leader answered all 475 reads, each request ID was charged once, and a write succeeded 0.25 s after the fault ended.
 Only a longer timeout acknowledges such writes, and it delays the replies of a stalled shard equally. So it remains a [setting](../docs/commands.md#overload).
+
+**Open: large values on such disks.** With 0.1, 0.4 and 1 s for each disk operation, all 48 writes of 1 MiB succeeded. With 3 s, one ended `UNCERTAIN` after 7.5 s and was applied whole, while reads continued
+(`large_write_uncertain_on_slow_disks`). Its extension of 6 s counts from its admission, and after that each operation has one `request_timeout`. Counting the extension from each
+progress should cover operations of up to 7.5 s, but was not tried. The README lists this as a known issue.

@@ -10,3 +10,7 @@ That is worse than the wrong error from a shard that is down. Without the probes
 
 **Why no reply suits both.** Stopped processes and that firewall both reset the node's connections and refuse new ones. The node sees the same in both runs, and behind the firewall its clients need the redirect.
 Alternating the two replies would still redirect to dead nodes, and would fail half of the `redis-cli` calls behind the firewall.
+
+**A lead that was not reproduced.** A draft test twice saw no loss of the leader in a lone survivor's status for 60 s. In seven runs with three or five nodes, `/v1/status` showed leader 0
+one election timeout after `SIGKILL` or `SIGSTOP` with either timing, and within 0.1 s of `SIGTERM`. `INFO` and `leasekv status` agreed. `GetLeader` names a leader only while the promise to it lasts.
+A query of the role or of `cluster_state` would have that symptom: they stay `follower` and `ok`.

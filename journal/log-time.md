@@ -45,3 +45,20 @@ followers look silent or frozen.
 With two followers of 84f4b83 and the leader at twice the rate, the key expired after 10.08 s. Without a fault, `PTTL`
 after 9 s predicted 10.10-10.12 s in four runs. An earlier run took 16.16 s, minutes before a load average of 300 was
 seen on the host. Pauses of the leader have that effect: with ten of 600 ms, the key expired after 17.2 s, and without them after 10.1 s.
+
+## A TTL of 10 s that took 16 s
+
+`filterInterval` counts nothing of an interval above 500 ms between two readings of the leader, because a pause looks like a step of both clocks. `computeElapsedLimit` stops log time
+while no majority confirms it. Neither loss is made up. Three real nodes with the default timing, `SIGSTOP`, one run each:
+
+| Fault | Seconds until expiry |
+|---|---|
+| None | 10.07 |
+| The leader pauses for 6 s, without an election | 16.06 |
+| Both followers pause three times for 2 s | 15.16 |
+| One follower pauses for 6 s | 10.06 |
+| The first leader pauses ten times for 600 ms, and is replaced | 13.03 |
+| The same with twenty pauses of 200 ms | 11.27 |
+
+So about 6 s of pauses explain the run of 16.16 s, although that run itself cannot be traced any more. Late expiry breaks no promise, and counting such intervals would let a clock step expire
+request IDs early. [Clocks](../docs/guarantees.md#clocks) describes both causes.

@@ -36,3 +36,6 @@ No option avoids the timeouts, so nothing was changed. On one machine, 64 shards
 
 The growing queue is in the clients and sockets, because a node stops reading at its limits. With 64 connections that sent `GET`s without waiting to a leader on one CPU for 18 s,
 the leader stayed at 36 MiB (quorum reads: 71 to 73 MiB), and answered a new connection within 13 ms.
+
+With 5 ms of lag on the leader for 20 s, the unanswered reads stayed between 8.3 and 9.2 million and the leader at 35 MiB (quorum reads: 81 to 84 MiB). No read failed, and a new connection got its
+reply within 0.11 s. So the overload breaks no promise: only a sender that ignores backpressure has an unbounded queue.

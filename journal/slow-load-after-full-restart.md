@@ -57,3 +57,6 @@ of a steady load did not converge, and `TestSteadyStateRecyclesSegments` found z
 
 The margin is 0.25 to 0.5 s, and other work on the machine removes it. Loading is proportional to the data, request IDs included, so 320
 nodes on one disk exceed 2 s from somewhat more than 10 million keys. The first start after an upgrade still reads the old, long log.
+
+This is an open known issue: no node can answer before it has read its data. `TestKnownIssueFullRestartExceedsTwoElectionTimeouts` shows it in the simulator, with disks that read 250 KB/s.
+With 6 MiB of values a majority has loaded after 5.40 election timeouts, and a lease begins after 5.46. With 64 KiB it begins after 0.16.

@@ -103,3 +103,6 @@ shorten them, at the cost of refusing bursts that the shard can apply, so nothin
 - On a saturated disk a bulk load can almost stop, as it could before. One of 2 million keys ended only when the 8 writers did, after 50 s. Admission explains that: once a commit takes longer than its target, the window stays near 64 KiB.
   With 1, 100 and 400 ms added to each disk operation, one shard took about 290,000, 5,800 and 740 values of 100 bytes a second, without an error. A larger window would let writes end `UNCERTAIN`, so it was not changed.
 - The load of 100 million keys, which once had 3 elections, was not repeated.
+
+The slow bulk load breaks no promise: [a slow shard answers late](../docs/commands.md#overload), and debits continue. Four connections sent pipelines of 2,000 values of 100 bytes to three nodes for 12 s.
+With 100 and 400 ms added to each disk operation, all 94,000 and 18,000 succeeded. Every read and debit beside them succeeded, the debits within 0.25 and 0.8 s, and the pipelines ended within 0.4 s of the fault's end.

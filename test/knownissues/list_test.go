@@ -32,6 +32,7 @@ var knownIssues = []knownIssue{
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "reboot_after_clean_stop", variant: "default"},
 	{script: "stalled_disk_delays_exit", variant: "default"},
+	{script: "large_write_uncertain_on_slow_disks", variant: "default", isRace: true},
 	{script: "survivor_redirects_to_dead_node", variant: "default"},
 	{script: "stock_client_errors_in_handover", variant: "short", isRace: true},
 	{script: "stock_calls_after_leadership_return", variant: "many_callers", isRace: true},
