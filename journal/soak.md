@@ -60,3 +60,9 @@ without faults, the read p99 rose from 2.24 to 3.81 ms between the last two thir
 The p99 did not rise steadily. Its highest minutes, 37 to 197 ms, were in the first quarter of an hour, and its lowest, 1.1 ms, was the 36th. The generator's own lag p99
 was 10 ms over the run, and the host withheld 1.7 vCPUs on average over the two hours that include it. That points to the host, but the steal was not recorded for each minute,
 so it is not proof. The next run should record it (`mpstat 60`).
+
+## 24 minutes at 87df253
+
+Seed 1435665977, 64 x 5 at 396,232 reads/s and 24,718 writes/s: P1 to P7 held over 3,378 faults and 634 million answers, and all 19 series were level. 5.96 million requests failed under those faults.
+The shards without faults had a read p99 of about 12 ms and a write p99 of about 61 ms. The CPUs were about 80% busy, and the cause is not traced.
+An hour at b33963f was healthy at its 46th round, but its machine was shut down before the end, so it has no verdict.
