@@ -12,12 +12,13 @@ const WRITER_LIFETIME_MS = 20_000;
  * One connection of a Redis library, which must neither reconnect nor queue commands while it is not open.
  * @typedef {object} NodeClient
  * @property {Promise<unknown>} opening settles once the connection is open
- * @property {(command: string[]) => Promise<any>} executeCommand returns integers as strings, which are exact
+ * @property {(command: (string | Buffer)[]) => Promise<any>} executeCommand returns integers as strings, which are exact
  * @property {() => void} closeClient
  *
  * @typedef {object} Library
  * @property {(host: string, port: number, isReader: boolean, lookup: import("node:net").LookupFunction) => NodeClient} connectNode sends READONLY if isReader
  * @property {(error: unknown) => boolean} isErrorReply
+ * @property {(value: unknown) => unknown} [convertArgument] returns the string that the library sends for value, or else value
  */
 
 /**
@@ -68,7 +69,7 @@ class Connection {
   }
 
   /**
-   * @param {string[]} command
+   * @param {(string | Buffer)[]} command
    * @param {() => void} checkDeadline
    */
   async executeCommand(command, checkDeadline) {
@@ -129,7 +130,7 @@ export class ConnectionSet {
    * Retires the connection if it fails, leaves command unanswered for ATTEMPT_TIMEOUT_MS, or refuses a write,
    * after which the node executes no other write on it.
    * @param {string} address
-   * @param {string[]} command
+   * @param {(string | Buffer)[]} command
    * @param {() => void} checkDeadline runs once the connection is open, and throws if command must not be sent
    */
   async executeCommand(address, command, checkDeadline = () => {}) {

@@ -27,6 +27,13 @@ class LookupConnector extends AbstractConnector {
 const library = {
   isErrorReply: (error) => error instanceof ReplyError,
 
+  convertArgument(value) {
+    if (value === null || value === undefined || Buffer.isBuffer(value)) return value;
+    const text = String(Number.isInteger(value) ? BigInt(Number(value)) : value);
+    // Different objects share a text such as "[object Promise]", so as request IDs they would identify one debit.
+    return text.startsWith("[object ") ? value : text;
+  },
+
   connectNode(host, port, isReader, lookup) {
     const client = new Redis({
       host,
@@ -46,7 +53,7 @@ const library = {
     const connecting = new Promise((resolve, reject) => client.on("error", reject).connect().then(resolve, reject));
     return {
       opening: connecting.then(() => isReader && client.readonly()),
-      executeCommand: ([name, ...rest]) => client.call(name, rest),
+      executeCommand: ([name, ...rest]) => client.call(String(name), rest),
       closeClient() {
         resetSocket(client.stream);
         if (client.status !== "end") client.disconnect();

@@ -81,13 +81,13 @@ export class SlotMap {
     this.#connections = connections;
   }
 
-  /** @param {string} key */
+  /** @param {string | Buffer} key */
   findShard(key) {
     const slot = calculateSlot(key);
     return this.#shards.find((shard) => shard.firstSlot <= slot && slot <= shard.lastSlot);
   }
 
-  /** @param {string} key */
+  /** @param {string | Buffer} key */
   findNodes(key) {
     return this.findShard(key)?.addresses ?? [];
   }

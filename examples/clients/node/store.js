@@ -40,7 +40,18 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
   /** @type {Map<number | undefined, DebitQueue>} by the firstSlot of a shard */
   const debitQueues = new Map();
 
-  /** @param {string} key */
+  /**
+   * Runs before routing and queueing. In an attempt, the library's TypeError would be retried like a failover.
+   * @param {string} name
+   * @param {unknown} value
+   */
+  function encodeArgument(name, value) {
+    const converted = library.convertArgument?.(value) ?? value;
+    if (typeof converted === "string" || Buffer.isBuffer(converted)) return converted;
+    throw new TypeError(`${name} has the type ${value === null ? "null" : typeof value}, expected a string or a Buffer`);
+  }
+
+  /** @param {string | Buffer} key */
   function getDebitQueue(key) {
     const firstSlot = slotMap.findShard(key)?.firstSlot;
     const queue = debitQueues.get(firstSlot) ?? new DebitQueue();
@@ -64,12 +75,16 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
   const isFinal = (error) => isClosed || error instanceof DebitExpiredError || (library.isErrorReply(error) && !isRetryableReply(error.message));
 
   /** @type {(signal: AbortSignal, key: string) => Promise<string | null>} */
-  const get = (signal, key) => retryCall(signal, () => slotMap.findNodes(key), isFinal, (address) => readers.executeCommand(address, ["GET", key]));
+  async function get(signal, key) {
+    const encodedKey = encodeArgument("key", key);
+    return retryCall(signal, () => slotMap.findNodes(encodedKey), isFinal, (address) => readers.executeCommand(address, ["GET", encodedKey]));
+  }
 
   /** @type {(signal: AbortSignal, key: string, amount: number | bigint, requestId: string) => Promise<Decision>} */
   async function debit(signal, key, amount, requestId) {
     if (typeof amount === "number" && !Number.isSafeInteger(amount)) throw new RangeError(`amount is ${amount}, expected a safe integer or a bigint`);
-    const command = ["DEBIT", key, String(amount), requestId];
+    const encodedKey = encodeArgument("key", key);
+    const command = ["DEBIT", encodedKey, String(amount), encodeArgument("requestId", requestId)];
     const [startTime, wallStartTime] = [performance.now(), Date.now()];
     function checkDeadline() {
       signal.throwIfAborted();
@@ -79,16 +94,16 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
     }
     function listNodes() {
       checkDeadline(); // also ends a call for which no connection opens
-      return slotMap.findNodes(key);
+      return slotMap.findNodes(encodedKey);
     }
     try {
-      if (!slotMap.findShard(key)) {
+      if (!slotMap.findShard(encodedKey)) {
         // All keys share this queue until the first slot map has loaded, so a debit leaves it before it sends anything.
-        const startupQueue = getDebitQueue(key);
+        const startupQueue = getDebitQueue(encodedKey);
         await startupQueue.beginDebit(signal, MAX_DEBIT_DURATION_MS);
         await retryCall(signal, listNodes, isFinal, async () => {}).finally(() => startupQueue.endDebit(false));
       }
-      const queue = getDebitQueue(key);
+      const queue = getDebitQueue(encodedKey);
       await queue.beginDebit(signal, Math.max(startTime + MAX_DEBIT_DURATION_MS - performance.now(), 0));
       const call = retryCall(signal, listNodes, isFinal, (address) => writers.executeCommand(address, command, checkDeadline));
       call.then(() => queue.endDebit(true), (error) => queue.endDebit(library.isErrorReply(error)));

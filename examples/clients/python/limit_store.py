@@ -21,6 +21,7 @@ from queue import SimpleQueue
 from typing import Any, NamedTuple
 
 import redis
+from redis.connection import Encoder
 from redis.crc import key_slot
 from redis.exceptions import ClusterDownError, ClusterError, MovedError, RedisError, ResponseError, TryAgainError
 
@@ -71,6 +72,11 @@ class Attempt(NamedTuple):
     start_time: float
     is_redirected: bool
     future: Future[Any]
+
+
+def encode_argument(value: str | bytes | int) -> bytes:
+    """Raises redis.DataError for a type that redis-py cannot send. In an attempt, that error would be retried like a failover."""
+    return bytes(Encoder("utf-8", "strict", decode_responses=False).encode(value))
 
 
 def is_final_error(error: Exception) -> bool:
@@ -305,7 +311,7 @@ class NodeClient:
             decode_responses=True,
         )
 
-    def execute_command(self, call: Call, *command: str | int) -> Any:
+    def execute_command(self, call: Call, *command: str | bytes | int) -> Any:
         connection = self._pool.get_connection()
         is_reusable = True
         try:
@@ -477,14 +483,15 @@ class LimitStore:
         os.register_at_fork(after_in_child=self._restart_threads)
 
     def get(self, timeout_seconds: float, key: str) -> str | None:
-        return self._execute_command(Call(timeout_seconds), "GET", key)
+        return self._execute_command(Call(timeout_seconds), "GET", encode_argument(key))
 
     def debit(self, timeout_seconds: float, key: str, amount: int, request_id: str) -> Decision:
         """Subtracts amount at most once for each request_id. See UnknownOutcomeError."""
+        arguments = [encode_argument(value) for value in (key, amount, request_id)]
         try:
             timeout_seconds = min(timeout_seconds, MAX_DEBIT_DURATION_SECONDS)
-            call, queue = Call(timeout_seconds), self._debit_queues.setdefault(self._slot_map.find_shard(key_slot(key.encode())).slots, DebitQueue())
-            approved, remaining = queue.run_debit(timeout_seconds, lambda: self._execute_command(call, "DEBIT", key, amount, request_id))
+            call, queue = Call(timeout_seconds), self._debit_queues.setdefault(self._slot_map.find_shard(key_slot(arguments[0])).slots, DebitQueue())
+            approved, remaining = queue.run_debit(timeout_seconds, lambda: self._execute_command(call, "DEBIT", *arguments))
         except Exception as error:
             # Any other error, such as OOM, describes the last attempt alone, and an earlier one may have succeeded.
             if str(error).startswith(("NOKEY ", "BADVALUE ", "IDCONFLICT ")):
@@ -498,8 +505,8 @@ class LimitStore:
             for node in self._nodes.values():
                 node.retire_connections()
 
-    def _execute_command(self, call: Call, name: str, key: str, *arguments: str | int) -> Any:
-        slot = key_slot(key.encode())
+    def _execute_command(self, call: Call, name: str, key: bytes, *arguments: bytes) -> Any:
+        slot = key_slot(key)
         return call.run_attempts(
             lambda: self._slot_map.find_shard(slot).addresses,
             lambda address: self._start_attempt(address, name == "GET", lambda node: node.execute_command(call, name, key, *arguments)),
