@@ -30,7 +30,9 @@ func (b adminBackend) FenceEpoch(ctx context.Context, request replica.FenceReque
 }
 
 func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart) error {
-	return b.runOperation(ctx, func(done func(error)) { done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced)) })
+	return b.runOperation(ctx, func(done func(error)) {
+		done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced, start.Dropped))
+	})
 }
 
 // ExportSnapshot reads only a file, so the pace of the client affects nothing on the event loop.

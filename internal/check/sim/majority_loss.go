@@ -275,7 +275,7 @@ func (d *majorityLoss) loadSeed(seed *node, epoch raft.Epoch) error {
 	}
 	if d.backup == nil {
 		d.countPath(pathLogRecovered)
-		return target.StartEpoch(epoch, d.members, fenced)
+		return target.StartEpoch(epoch, d.members, fenced, nil)
 	}
 	source, err := target.BeginImport(epoch, d.members, fenced, d.backup.logTime)
 	if err != nil {

@@ -13,6 +13,8 @@ type EpochStart struct {
 	Members raft.Membership `json:"members"`
 	// Fenced lists the nodes whose other directories the epoch supersedes.
 	Fenced []raft.NodeID `json:"fenced,omitempty"`
+	// Dropped lists the nodes that a recover removes, which the seed's log may lack. It requires Inventory.AcceptsDroppedMembers.
+	Dropped raft.Membership `json:"dropped,omitempty"`
 }
 
 // All but InventoryPath take POST requests, because they modify the node or return its data.

@@ -292,6 +292,18 @@ func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Clien
 		return epoch, fmt.Errorf("the log of node %d has lost entries, or has been overtaken, since it was queried", p.Seed.Node.ID)
 	}
 	p.Seed = seed
-	start := adminapi.EpochStart{Epoch: epoch.number, Members: p.computeNextLayout(epoch.number).GetMembership(), Fenced: listFencedIDs(fenced)}
+	next := p.computeNextLayout(epoch.number)
+	start := adminapi.EpochStart{Epoch: epoch.number, Members: next.GetMembership(), Fenced: listFencedIDs(fenced), Dropped: p.listDroppedMembers(next)}
 	return epoch, adminclient.AnnotateError(seed.Node, client.StartEpoch(ctx, seed.Node, start))
+}
+
+// listDroppedMembers returns adminapi.EpochStart.Dropped for the epoch of next.
+func (p *RecoveryPlan) listDroppedMembers(next topology.Layout) raft.Membership {
+	if !p.Seed.Inventory.AcceptsDroppedMembers {
+		return nil
+	}
+	dropped := p.survey.layout
+	dropped.Nodes = listNodes(filterMembers(p.Members, func(member *Member) bool { return next.FindNode(member.Node.ID) == nil }))
+	dropped.Nodes = dropped.Nodes[:min(len(dropped.Nodes), raft.MaxMemberCount)]
+	return dropped.GetMembership()
 }

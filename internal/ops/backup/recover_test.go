@@ -103,3 +103,18 @@ func TestEpochExceedsThoseOfTheMembersAndFollowsTheClock(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASeedThatAcceptsDroppedMembersReceivesThem(t *testing.T) {
+	seed, unreachable := newMember(2, 10, false), Member{Err: errors.New("connection refused")}
+	for isAccepted, expected := range map[bool][]raft.NodeID{true: {2, 3}, false: nil} {
+		seed.Inventory.AcceptsDroppedMembers = isAccepted
+		plan := planMembers([]Member{seed, unreachable, unreachable}, 3, RecoveryOptions{RemovesUnreachable: true})
+		var actual []raft.NodeID
+		for _, member := range plan.listDroppedMembers(plan.computeNextLayout(1)) {
+			actual = append(actual, member.ID)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("AcceptsDroppedMembers=%t: expected nodes %v, actual %v", isAccepted, expected, actual)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (c *Core) FenceEpoch(epoch Epoch, history History, promiseDuration time.Dur
 }
 
 // DescribeEpochStart returns the metadata of the snapshot with which this node can seed epoch.
-// It supersedes all other directories of the fenced nodes. The caller sets its Time.
+// It supersedes all other directories of the fenced nodes. The caller sets its Time, and then calls RecordDroppedMembers.
 func (c *Core) DescribeEpochStart(epoch Epoch, members Membership, fenced []NodeID) (SnapshotMetadata, error) {
 	if c.state.Term.GetEpoch() != epoch || c.state.Promise.Term != epoch.getFirstTerm() || !c.IsLogObsolete() {
 		return SnapshotMetadata{}, fmt.Errorf("%w: the node is not fenced for epoch %d, or that epoch has started; its term is %d", ErrWrongEpoch, epoch, c.state.Term)

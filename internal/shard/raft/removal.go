@@ -15,7 +15,7 @@ const (
 	formerVoterRetention = 30 * 24 * time.Hour
 )
 
-// FormerVoter is a voter whose removal a leader appended at RemovalTime. The removal may never have been committed.
+// FormerVoter is a voter whose removal a leader appended, or that a new epoch dropped, at RemovalTime. The removal may never have been committed.
 type FormerVoter struct {
 	Member
 	RemovalTime LogTime
@@ -59,6 +59,23 @@ func (c *Core) recordFormerVoter(next Membership) {
 			c.appendRegistry(registry)
 		}
 	}
+}
+
+// RecordDroppedMembers adds the nodes that the epoch of snapshot lacks to its former voters, and converts their times to
+// snapshot.Time, which must be set. They are those of the log and of reported, which entries that this log lacks may have added.
+// Learners count, because such an entry may have promoted them.
+func (c *Core) RecordDroppedMembers(snapshot *SnapshotMetadata, reported Membership) {
+	voters, offset := c.ListFormerVoters(), snapshot.Time-c.log.getEntry(c.log.getLastIndex()).Time
+	for index := range voters {
+		voters[index].RemovalTime = max(0, voters[index].RemovalTime+offset)
+	}
+	for _, member := range slices.Concat(c.log.getMembership(), reported) {
+		if _, isKept := snapshot.Membership.FindMember(member.ID); !isKept && member.Location != "" {
+			voters = slices.DeleteFunc(voters, func(voter FormerVoter) bool { return voter.ID == member.ID })
+			voters = append(voters, FormerVoter{Member{ID: member.ID, Location: member.Location}, snapshot.Time})
+		}
+	}
+	snapshot.Registry.FormerVoters = append([]FormerVoter(nil), voters[max(0, len(voters)-maxFormerVoterCount):]...)
 }
 
 // IsRemoved reports whether MarkRemoved was called.

@@ -67,3 +67,39 @@ func TestFormerVotersAreReplicatedAndExpire(t *testing.T) {
 		require.Len(t, follower.core.ListFormerVoters(), expectedCount)
 	}
 }
+
+func TestEpochRecordsDroppedMembers(t *testing.T) {
+	network := &testNetwork{t: t}
+	network.runScript("create 3", "upgrade")
+	newMember := func(id NodeID) Member { return Member{ID: id, Location: fmt.Sprint("host-", id)} }
+	seed, members := network.nodes[0], Membership{newMember(1), newMember(2), newMember(3)}
+	for _, next := range []Membership{members, members[:2]} {
+		require.NoError(t, seed.core.ChangeMembership(network.readClock(seed), next))
+		network.runScript("advance 1s", "propose 1", "advance 1s")
+	}
+	age := seed.core.DescribeApplied().Time - seed.core.ListFormerVoters()[0].RemovalTime
+	require.Positive(t, age)
+	require.NoError(t, seed.core.FenceEpoch(1, History{}, 0))
+	listFormerVoters := func(logTime LogTime, reported ...Member) []FormerVoter {
+		snapshot, err := seed.core.DescribeEpochStart(1, members[:1], nil)
+		require.NoError(t, err)
+		snapshot.Time = logTime
+		seed.core.RecordDroppedMembers(&snapshot, reported)
+		decoded, err := decodeRegistry(EncodeRegistry(snapshot.Registry))
+		require.NoError(t, err)
+		require.Equal(t, snapshot.Registry.FormerVoters, decoded.FormerVoters)
+		return decoded.FormerVoters
+	}
+
+	const lateTime = 2 * LogTime(formerVoterRetention)
+	learner := Member{ID: 4, IsLearner: true, Location: newMember(4).Location}
+	require.Equal(t, []FormerVoter{{members[2], lateTime - age}, {members[1], lateTime}, {newMember(4), lateTime}}, listFormerVoters(lateTime, members[0], members[1], learner))
+	require.Equal(t, []FormerVoter{{members[2], 0}, {members[1], 0}}, listFormerVoters(0))
+	var reported Membership
+	for id := range NodeID(maxFormerVoterCount - 1) {
+		reported = append(reported, newMember(4+id))
+	}
+	voters := listFormerVoters(0, reported...)
+	require.Len(t, voters, maxFormerVoterCount)
+	require.Equal(t, members[1], voters[0].Member, "the oldest removal must be discarded first")
+}

@@ -72,8 +72,8 @@ func (r *Replica) canReplaceOrigin(request FenceRequest) bool {
 }
 
 // StartEpoch seeds epoch with this node's whole log. A majority must be fenced. It returns once
-// the work has begun; Status.IsLogObsolete is false when it has ended.
-func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID) error {
+// the work has begun; Status.IsLogObsolete is false when it has ended. dropped lists former members that the log may lack.
+func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced []raft.NodeID, dropped raft.Membership) error {
 	metadata, err := r.core.DescribeEpochStart(epoch, members, fenced)
 	if err != nil {
 		return err
@@ -85,6 +85,7 @@ func (r *Replica) StartEpoch(epoch raft.Epoch, members raft.Membership, fenced [
 		r.applyCommitted()
 	}
 	metadata.Time = r.core.DescribeApplied().Time
+	r.core.RecordDroppedMembers(&metadata, dropped)
 	r.endSnapshot()
 	r.beginSnapshot(metadata, func() {
 		if err := r.installEpoch(metadata); err != nil {

@@ -34,7 +34,7 @@ func TestSeedWaitsForTheLongestPromise(t *testing.T) {
 				observed = Leadership{}
 			}
 			require.NoError(t, seed.requestFence(observed))
-			require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil))
+			require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil, nil))
 			elapsed := seed.runUntil(2*promiseDuration, seed.IsLeader)
 			require.True(t, seed.IsLeader())
 			require.GreaterOrEqual(t, elapsed, promiseDuration)
@@ -55,4 +55,22 @@ func TestInventoryHasTheHashesOfReplayedEntries(t *testing.T) {
 	n.startProcess()
 	n.runUntil(time.Second, n.IsLoaded)
 	require.Equal(t, expected[:len(expected)-1], n.listDigests()[:len(expected)-1])
+}
+
+func TestSeedRecordsDroppedMembers(t *testing.T) {
+	shard := startTestNodes(t, 2)
+	seed, dropped := shard[1], raft.Member{ID: 3, Location: "host-3"}
+	runShard(shard, 3*time.Second)
+	require.NoError(t, seed.requestFence(Leadership{}))
+	require.NoError(t, seed.StartEpoch(1, raft.Membership{{ID: 2}}, nil, raft.Membership{dropped}))
+	seed.runUntil(3*raft.NewDefaultTiming().ElectionTimeout, seed.IsLeader)
+	expected := seed.ListFormerVoters()
+	require.Len(t, expected, 1)
+	require.Equal(t, dropped, expected[0].Member)
+
+	seed.Close()
+	require.NoError(t, seed.options.Store.Close())
+	seed.startProcess()
+	seed.runUntil(time.Second, seed.IsLoaded)
+	require.Equal(t, expected, seed.ListFormerVoters())
 }

@@ -29,6 +29,7 @@ func (r *Replica) BeginImport(epoch raft.Epoch, members raft.Membership, fenced 
 		return nil, ErrHasData
 	}
 	metadata.Time = logTime
+	r.core.RecordDroppedMembers(&metadata, nil)
 	return &Import{store: r.options.Store, metadata: metadata, state: r.newState()}, nil
 }
 

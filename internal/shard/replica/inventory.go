@@ -32,6 +32,8 @@ type Inventory struct {
 	// the epoch of the leader hint unless that is 0.
 	PeerMemberships []PeerMembership   `json:"peer_memberships,omitempty"`
 	LeaderEpochs    map[int]raft.Epoch `json:"leader_epochs,omitempty"`
+	// AcceptsDroppedMembers is false from a release that rejects adminapi.EpochStart.Dropped.
+	AcceptsDroppedMembers bool `json:"accepts_dropped_members,omitempty"`
 }
 
 // Leadership is what one node, or any of several, knows about the leaders of a shard.
@@ -87,6 +89,7 @@ func (r *Replica) GetInventory() (Inventory, error) {
 		Status: r.GetStatus(), LastTerm: r.core.GetLastPosition().Term, LogTime: r.core.DescribeApplied().Time,
 		Members: members, HasData: r.hasData(), KnownCommit: r.core.GetStatus().KnownCommit,
 		Leadership: r.getLeadership(), CommittedMembers: r.core.GetCommittedMembership(), Generations: generations, Digests: r.listDigests(),
+		AcceptsDroppedMembers: true,
 	}, nil
 }
 
