@@ -61,23 +61,26 @@ func TestReplacedLogCanBeBroughtBack(t *testing.T) {
 // TestWritesOfRemovedNodesCanBeBroughtBack follows "Undoing a removal by recover" in docs/backup.md.
 func TestWritesOfRemovedNodesCanBeBroughtBack(t *testing.T) {
 	t.Run("removed nodes have restarted", func(t *testing.T) {
-		checkUndoneRemoval(t, func(d *deployment, machines map[string]*supervisor.Process) {
+		checkUndoneRemoval(t, false, func(d *deployment, machines map[string]*supervisor.Process) {
 			for _, name := range []string{"b", "c"} {
 				machines[name] = d.startMachine(name)
 				testcluster.WaitForOutput(t, machines[name], "stopping a removed node")
 			}
 		})
 	})
-	t.Run("survivor was replaced", func(t *testing.T) {
-		checkUndoneRemoval(t, func(d *deployment, machines map[string]*supervisor.Process) {
-			machines["d"] = d.startMachine("d", "--join")
-			d.runCommand("member", "move", "--from=a", "d=127.0.0.1", d.formatSparePortFlag())
+	for name, isReplacementDown := range map[string]bool{"survivor was replaced": false, "replacement of the survivor is down": true} {
+		t.Run(name, func(t *testing.T) {
+			checkUndoneRemoval(t, isReplacementDown, func(d *deployment, machines map[string]*supervisor.Process) {
+				machines["d"] = d.startMachine("d", "--join")
+				d.runCommand("member", "move", "--from=a", "d=127.0.0.1", d.formatSparePortFlag())
+			})
 		})
-	})
+	}
 }
 
 // checkUndoneRemoval removes the machines b and c, calls afterRemoval, undoes the removal, and adds a node on machine d.
-func checkUndoneRemoval(t *testing.T, afterRemoval func(*deployment, map[string]*supervisor.Process)) {
+// If isReplacementDown is true, machine d misses the undo.
+func checkUndoneRemoval(t *testing.T, isReplacementDown bool, afterRemoval func(*deployment, map[string]*supervisor.Process)) {
 	const keyCount = 8
 	d := newDeployment(t)
 	machines := d.startMachinesByName()
@@ -106,8 +109,14 @@ func checkUndoneRemoval(t *testing.T, afterRemoval func(*deployment, map[string]
 	forEachKey(writeKey, "after the removal")
 	afterRemoval(d, machines)
 
-	abandoned := d.undoRemoval(machines, "a")
+	abandoned := d.undoRemoval(machines, isReplacementDown)
 	forEachKey(requireKey, "on the removed nodes")
+	if machines["d"] != nil && !isReplacementDown {
+		for _, node := range abandoned.Nodes {
+			d.runCommand("member", "remove", fmt.Sprint("--node=", node.ID))
+		}
+		require.NoError(t, machines["d"].Stop())
+	}
 	waitUntilHealthy(t, d.client)
 	for shard, revision := range abandoned.Revisions {
 		actual, err := d.client.FetchLayout(t.Context(), d.client.GetCluster().GetShardNodes(shard)[0])
@@ -130,9 +139,8 @@ func (d *deployment) formatSparePortFlag() string {
 	return fmt.Sprintf("--base-port=%d", lastPort+1)
 }
 
-// undoRemoval returns every shard to its original members, and returns the cluster from before that.
-// A machine that joined later stays down and keeps its files.
-func (d *deployment) undoRemoval(machines map[string]*supervisor.Process, survivorName string) (abandoned *topology.Cluster) {
+// undoRemoval gives every shard its original members again, and returns the cluster from before that. Machine a is the survivor.
+func (d *deployment) undoRemoval(machines map[string]*supervisor.Process, isReplacementDown bool) (abandoned *topology.Cluster) {
 	d.runCommand("member", "list")
 	for _, machine := range machines {
 		require.NoError(d.t, machine.Stop())
@@ -140,19 +148,37 @@ func (d *deployment) undoRemoval(machines map[string]*supervisor.Process, surviv
 	abandoned, err := topology.LoadCluster(d.clusterFile)
 	require.NoError(d.t, err)
 	edited, original := *abandoned, d.client.GetCluster()
-	edited.PreferredLeaders, edited.Nodes = original.PreferredLeaders, original.Nodes
+	edited.PreferredLeaders, edited.Nodes = original.PreferredLeaders, nil
+	for shard := range edited.ShardCount {
+		edited.Nodes = append(edited.Nodes, original.GetShardNodes(shard)...)
+		for _, node := range abandoned.GetShardNodes(shard) {
+			if node.Machine == "d" {
+				edited.Nodes = append(edited.Nodes, node)
+			}
+		}
+	}
 	require.NoError(d.t, os.WriteFile(d.clusterFile, edited.Format(), 0o600))
 	for _, node := range edited.Nodes {
+		if node.Machine == "d" && isReplacementDown {
+			continue
+		}
 		machineDirectory := supervisor.Directory(filepath.Join(d.directory, node.Machine))
 		directory := machineDirectory.GetNodeDirectory(node.ID)
 		require.NoError(d.t, os.Rename(directory, directory+".saved"))
-		if node.Machine != survivorName {
+		if node.Machine == "b" || node.Machine == "c" {
 			output, err := exec.Command("cp", "-r", directory+".saved", directory).CombinedOutput()
 			require.NoError(d.t, err, "%s", output)
 		}
 		require.NoError(d.t, os.RemoveAll(machineDirectory.GetMembersFile()))
 	}
 	d.startMachinesByName()
-	testcluster.RequireSubstrings(d.t, d.runCommand("recover", "--force"), "shard 0 serves in epoch", "shard 1 serves in epoch")
+	arguments := []string{"recover", "--force"}
+	if isReplacementDown {
+		testcluster.RequireSubstrings(d.t, testcluster.RequireFailure(d.t, "recover", "--config", d.clusterFile), "the voters that do not respond")
+		arguments = append(arguments, "--remove-unreachable")
+	} else if machines["d"] != nil {
+		machines["d"] = d.startMachine("d")
+	}
+	testcluster.RequireSubstrings(d.t, d.runCommand(arguments...), "shard 0 serves in epoch", "shard 1 serves in epoch")
 	return abandoned
 }

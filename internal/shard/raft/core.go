@@ -79,6 +79,8 @@ type Core struct {
 	query     queryState
 	ping      pingState
 	reports   []peerReport
+	// formerVoterDeadline, unless nil, ends the wait of awaitFormerVoters.
+	formerVoterDeadline *clock.Instant
 	// restart is nil once this node is known to hold everything that it ever acknowledged.
 	restart *restartCheck
 	// leader is nil unless this node leads state.Term.
@@ -124,6 +126,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 	c.log.confirmed, c.log.applied = c.log.commit, c.log.commit
 	c.isLoaded, c.restart.start = true, now.Raw
 	c.contact.leaderlessSince, c.contact.probingSince = now.Raw, now.Raw
+	c.awaitFormerVoters()
 	if state.IsRecovering {
 		// Recovery is stricter than the restart check.
 		c.restart = nil

@@ -211,7 +211,7 @@ func (c *Core) getCampaignTime() clock.Instant {
 			start = start.Add(c.scaleTimeout(avoidedDelayDivisor))
 		}
 	}
-	return max(start, c.election.waitUntil, c.getOriginDeadline())
+	return max(start, c.election.waitUntil, c.getOriginDeadline(), c.getFormerVoterDeadline())
 }
 
 // advanceElection moves a node that does not lead through pre-vote and vote to leadership.

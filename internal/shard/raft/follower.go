@@ -50,6 +50,7 @@ func (c *Core) handleAppend(message *Message) {
 		return
 	}
 	c.election.cancelCampaign()
+	c.formerVoterDeadline = nil
 	c.acceptLatencyRequest(message)
 	c.renewPromise(message.From, message.Duration)
 	c.recordLeaderContact(message.From)

@@ -3,6 +3,8 @@ package raft
 import (
 	"slices"
 	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // A voter that missed its removal, and one whose volume is rolled back, can be a majority of an old membership. So the
@@ -76,6 +78,21 @@ func (c *Core) RecordDroppedMembers(snapshot *SnapshotMetadata, reported Members
 		}
 	}
 	snapshot.Registry.FormerVoters = append([]FormerVoter(nil), voters[max(0, len(voters)-maxFormerVoterCount):]...)
+}
+
+// awaitFormerVoters delays the campaign of a node that has just loaded its log, by half an election timeout or until it hears a leader.
+// The operator may have undone its epoch's removals, and the former voters are then the only nodes it knows that can report that.
+func (c *Core) awaitFormerVoters() {
+	if c.log.getLastPosition().Term.GetEpoch() > 0 && len(c.ListFormerVoters()) > 0 {
+		c.formerVoterDeadline = new(c.now.Raw.Add(c.scaleTimeout(2)))
+	}
+}
+
+func (c *Core) getFormerVoterDeadline() clock.Instant {
+	if c.formerVoterDeadline == nil {
+		return beginning
+	}
+	return *c.formerVoterDeadline
 }
 
 // IsRemoved reports whether MarkRemoved was called.

@@ -103,3 +103,34 @@ func TestEpochRecordsDroppedMembers(t *testing.T) {
 	require.Len(t, voters, maxFormerVoterCount)
 	require.Equal(t, members[1], voters[0].Member, "the oldest removal must be discarded first")
 }
+
+func TestRestartedNodeAwaitsFormerVotersOnlyAfterANewEpoch(t *testing.T) {
+	formerVoters := []FormerVoter{{Member: Member{ID: 3, Location: "host-3"}}}
+	for name, test := range map[string]struct {
+		epoch                  Epoch
+		formerVoters           []FormerVoter
+		hearsLeader, isDelayed bool
+	}{
+		"former voters":   {epoch: 1, formerVoters: formerVoters, isDelayed: true},
+		"leader":          {epoch: 1, formerVoters: formerVoters, hearsLeader: true},
+		"first epoch":     {formerVoters: formerVoters},
+		"no former voter": {epoch: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := &testNetwork{t: t}
+			network.runScript("create 1")
+			node, position := network.nodes[0], Position{Index: test.epoch.GetMinIndex() + 1, Term: test.epoch.GetMinTerm() + 1}
+			node.state = HardState{Term: position.Term}
+			network.startNode(node)
+			core, now := node.core, network.readClock(node)
+			core.RestoreState(now, node.state, SnapshotMetadata{Position: position, Membership: network.members, Registry: Registry{FormerVoters: test.formerVoters}}, nil, position.Index)
+			if test.hearsLeader {
+				core.HandleMessage(now, &Message{Type: MessageAppend, From: 2, To: 1, Term: position.Term, Position: position})
+				core.HandleMessage(now, &Message{Type: MessageRelease, From: 2, To: 1, Term: position.Term, Release: Release{Leader: 2, Term: position.Term}})
+				core.restart = nil // The restart check would wait for an answer of node 2.
+			}
+			require.Equal(t, test.isDelayed, core.getCampaignTime() > now.Raw)
+			require.LessOrEqual(t, core.getCampaignTime(), now.Raw.Add(core.config.Timing.ElectionTimeout/2))
+		})
+	}
+}
