@@ -4,10 +4,32 @@
 
 **Cause.** `stopTimeout` gave the whole 2 s to the handover and the redirects. Closing and sealing the directory followed, and took 45 to 80 ms.
 
-**Fix.** The last 250 ms of the limit are reserved for the exit, also on slow links. The exit still waits for the disk: the kernel ends no process during a sync.
+**Fix.** The last 250 ms of the limit are reserved for the exit, also on slow links.
 
 **Test.** `TestLeaderStopsWithinTwoSecondsWhileAClientIgnoresRedirects`. In the tester's script the leader exited after 1.82 to 1.87 s in eight runs. A reserve of 200 ms gave up to 1.97 s on busy CPUs.
 
 **Cost.** A handover and the redirects have 250 ms less. With link delays of 150 to 800 ms or a lag of 300 or 500 ms, a successor led by the time of the exit in 14 of 14 runs, as before.
 
-**Open.** On a frozen file system the leader still ran 6 s after SIGTERM, while the other nodes answered reads. No fix was tried. `stalled_disk_delays_exit` in test/knownissues shows it.
+## A stalled disk
+
+**Symptom.** On a frozen file system the leader still ran 6 s after SIGTERM, while the other nodes answered reads. With `fault disk --delay=8s` it exited after 8.1 s.
+
+**Cause.** After its loop, the node waited without a limit for the write in flight, its history files and the seal.
+
+**Fix.** The node closes its ports, and ends the process with status 1 when the last 250 ms of the limit begin. The seal follows the write in flight, so the next start sees a crash unless the seal is complete.
+The abort also requires that the disk counts as stalled: a write, or the closing as a whole, has taken 1.5 s. A busy disk therefore keeps its seal after a long handover. A node that has not led has the limit of 4.5 s.
+
+**Tests.** `TestStopDoesNotWaitForAStalledWrite`, on real processes, and `TestStallDelayCountsFromTheWriteInFlight`. With the delay of 8 s, the leader exited after 1.82 to 1.84 s in six runs, with an unchanged manifest.
+
+**Cost.** A stop during a stall that ends later is not clean. Before, it was clean if no SIGKILL came first. A disk that stalls only after a long handover can delay the abort until 3.25 s.
+
+**What remains.** Linux ends a process only when all its threads have ended, and no signal interrupts a thread that waits for a local disk. On Linux 6.18 with ext4, the process still existed 3 s after SIGKILL in each of these cases, and ended within 0.1 s of the disk's return:
+
+| Stall | Signals | Wait of the remaining threads, in state D |
+|---|---|---|
+| Frozen file system | SIGTERM, SIGKILL | `percpu_rwsem_wait` in `pwrite` |
+| Frozen file system | SIGKILL alone | `percpu_rwsem_wait` in `openat` |
+| Block device that completes no write | SIGTERM, SIGKILL | `io_destroy`, for the write in flight |
+
+A write can be in flight before the signal arrives, so no handling of SIGTERM avoids that wait. After SIGTERM, the process refuses connections on all three ports meanwhile.
+It keeps the directory lock, as it must while its write can still complete, and its supervisor waits for it. `stalled_disk_delays_exit` in test/knownissues shows it.
