@@ -17,12 +17,9 @@ Supervisors of a048044 send the same poll whether or not they need a node, and i
 **Cause.** An empty node has the origin ID 0, which matched that of the survivor. It adopted the layouts as its own, and the supervisors took them from there.
 A relay of such layouts was not marked either, because the origin ID served as the mark.
 
-**Fix.** An empty node only reports these layouts, like those of any other origin, and a relay has a mark of its own.
-The stored layouts had also kept `restore` and `recover --start-empty` from replacing members that had become unreachable. So the node keeps layouts without an origin after their peer disconnects, until it connects again.
-`init` and the relay ignore those. `init` erases no data, and its new origin ID keeps the survivor apart.
+**Open: tried and undone.** In 462aa53 an empty node only reported these layouts, like those of any other origin, and a relay had a mark of its own. On real processes with data of 84f4b83, `init` then succeeded once the survivor had stopped.
 
-**Tests.** `TestEmptyNodeReportsButDoesNotAdoptLayoutsWithoutOrigin`. On real processes with data of 84f4b83, `init` succeeds after the survivor has stopped, also after an abandoned `recover --force`, and is refused while it runs.
-`recover --force` with the current file keeps the last write. With the first file, `restore` is refused while the survivor runs and after it has stopped, and so is `recover --start-empty` afterwards.
+But the stored layouts are also what keeps `restore` and `recover --start-empty` from replacing members that have become unreachable. The attempt kept them in memory only, so by the code a restart of the empty nodes let
+[`restore` with an outdated file lose the later writes](bug-recover-replaces-moved-shard.md). That is worse than a refused `init` of an empty cluster. A fix must store the layouts as evidence that changes no members, which is a change of the members file.
 
-**Cost.** Wiped machines of such a cluster change their nodes only for `recover --force`, as in other clusters. The evidence is in memory, so after a restart of the empty nodes,
-[`restore` with an outdated file can replace unreachable members](bug-recover-replaces-moved-shard.md), again as in other clusters. Empty nodes of a048044 still adopt these layouts.
+The variant `without-origin` of the expected failure shows it.

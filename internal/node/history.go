@@ -60,11 +60,12 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 	if !found || sender.Shard != n.node.self.Shard {
 		remote.InitRecordHash, remote.Settings.FounderHash = 0, 0
 	}
-	// A sender without an origin would match an empty node. Its epochs would then suspend
-	// the shards of a later init, and its layouts would stop the nodes that such an init needs.
-	isEmpty := local.Origin == 0 && n.node.replica.GetRoute().Term == 0
+	if channel == transport.ChannelHints && local.Origin == 0 && n.node.replica.GetRoute().Term == 0 {
+		// A sender without an origin would match, and its epochs would suspend the shards of a later init.
+		return nil
+	}
 	err := cmp.Or(remote.CheckOrigin(local), remote.Settings.CheckMatch(local.Settings))
-	if err == nil && (!isEmpty || channel == transport.ChannelWitness) {
+	if err == nil {
 		err = receive(peer, payload)
 		n.node.replica.ReportLeaderEpoch(n.gossip.GetTable().GetHint(n.node.self.Shard).GetTerm().GetEpoch())
 		return err

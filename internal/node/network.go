@@ -23,7 +23,7 @@ type network struct {
 	connectionTimes map[raft.NodeID]time.Time
 	// connectionOrigins holds the origins of the connected peers, including those that the view lacks.
 	connectionOrigins map[raft.NodeID]raft.HistoryID
-	// peerMemberships holds, by peer and shard, what the peers have stated on their last connection while this node was empty.
+	// peerMemberships holds, by peer and shard, what the connected peers have stated while this node was empty.
 	peerMemberships map[raft.NodeID]map[int]replica.PeerMembership
 	peerOrigins     peerOrigins
 	batchWitness    *batchWitness
@@ -100,7 +100,7 @@ func (n *network) handleDisconnected(id raft.NodeID) {
 	n.node.members.fallbacks.RequestCheck()
 	delete(n.connectionTimes, id)
 	delete(n.connectionOrigins, id)
-	n.dropPeerLayouts(id)
+	delete(n.peerMemberships, id)
 	n.node.replica.ReportDisconnected(id)
 }
 

@@ -76,17 +76,15 @@ func (c *testCluster) getOptions(member topology.Node) node.Options {
 	}
 }
 
-func (c *testCluster) startNode(member topology.Node) { c.startNodeWithOptions(c.getOptions(member)) }
-
-func (c *testCluster) startNodeWithOptions(options node.Options) {
+func (c *testCluster) startNode(member topology.Node) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() { result <- node.Run(ctx, options) }()
+	go func() { result <- node.Run(ctx, c.getOptions(member)) }()
 	stop := sync.OnceValue(func() error {
 		cancel()
 		return <-result
 	})
-	c.stopFunctions[options.ID] = stop
+	c.stopFunctions[member.ID] = stop
 	c.t.Cleanup(func() { _ = stop() }) // Tests that depend on the result call stop themselves.
 }
 

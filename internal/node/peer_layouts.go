@@ -32,15 +32,6 @@ func (n *network) recordPeerLayout(peer raft.NodeID, origin raft.HistoryID, payl
 	return err
 }
 
-// dropPeerLayouts is called when peer disconnects. Layouts without an origin remain until it connects again, so that
-// restore and recover do not replace the members of such a cluster during a partition (journal/bug-abandoned-recover-blocks-init.md).
-func (n *network) dropPeerLayouts(peer raft.NodeID) {
-	maps.DeleteFunc(n.peerMemberships[peer], func(_ int, stated replica.PeerMembership) bool { return stated.Origin != 0 })
-	if len(n.peerMemberships[peer]) == 0 {
-		delete(n.peerMemberships, peer)
-	}
-}
-
 func (b adminBackend) GetPeerReport(ctx context.Context) (adminapi.PeerReport, error) {
 	return fetchResult(ctx, b, func(done func(adminapi.PeerReport, error)) { done(b.node.network.getPeerReport(), nil) })
 }
@@ -57,20 +48,18 @@ func (n *network) getPeerReport() (report adminapi.PeerReport) {
 	return report
 }
 
-// listPeerLayouts returns the newest layout of each origin and shard, separately for connected and disconnected peers.
+// listPeerLayouts returns the newest layout of each origin and shard.
 func (n *network) listPeerLayouts() []adminapi.PeerLayout {
 	type key struct {
-		origin         raft.HistoryID
-		shard          int
-		isDisconnected bool
+		origin raft.HistoryID
+		shard  int
 	}
 	newest := map[key]adminapi.PeerLayout{}
-	for peer, memberships := range n.peerMemberships {
-		isDisconnected := n.getConnectionAge(peer) == 0
+	for _, memberships := range n.peerMemberships {
 		for shard, stated := range memberships {
 			layout, err := topology.DecodeLayout(shard, stated.Members)
-			if current := (key{stated.Origin, shard, isDisconnected}); err == nil && layout.Revision.Number > newest[current].Layout.Revision.Number {
-				newest[current] = adminapi.PeerLayout{Origin: stated.Origin, Layout: layout, IsDisconnected: isDisconnected}
+			if current := (key{stated.Origin, shard}); err == nil && layout.Revision.Number > newest[current].Layout.Revision.Number {
+				newest[current] = adminapi.PeerLayout{Origin: stated.Origin, Layout: layout}
 			}
 		}
 	}

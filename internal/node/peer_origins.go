@@ -100,7 +100,6 @@ func (n *network) recordPeerOrigin(peer topology.Node, history raft.History) {
 // forgetPeerHistory is called for a new connection. The peer may have restarted on an empty directory, and then states nothing.
 func (n *network) forgetPeerHistory(id raft.NodeID) {
 	delete(n.peerOrigins, id)
-	delete(n.peerMemberships, id)
 	delete(n.node.historyGuard.witness.reported, id)
 	n.node.historyGuard.updateSuspension()
 }

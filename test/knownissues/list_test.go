@@ -28,6 +28,7 @@ var knownIssues = []knownIssue{
 	{script: "recover_continues_earlier_init", variant: "default", isRace: true},
 	{script: "wiped_machine_runs_former_node", variant: "default"},
 	{script: "abandoned_recover_blocks_init", variant: "default", isRace: true},
+	{script: "abandoned_recover_blocks_init", variant: "without-origin", isRace: true},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "reboot_after_clean_stop", variant: "default"},
 	{script: "stalled_disk_delays_exit", variant: "default"},

@@ -25,8 +25,7 @@ type LayoutResponse struct {
 	topology.LayoutSet
 	// Origin is nil from an empty node, and from a node of a release without histories.
 	Origin *raft.HistoryID `json:"origin_id,omitempty"`
-	// IsRelayed is true if an empty node has added layouts after a RelayLayoutsRequest. RelayedOrigin is their origin, or 0.
-	IsRelayed     bool           `json:"relayed,omitempty"`
+	// RelayedOrigin is the origin of the layouts that an empty node has added after a RelayLayoutsRequest, or 0.
 	RelayedOrigin raft.HistoryID `json:"relayed_origin_id,omitzero"`
 	PeerReport
 }
@@ -45,12 +44,10 @@ type ConnectedPeer struct {
 	Origin raft.HistoryID `json:"origin_id"`
 }
 
-// PeerLayout is a committed layout that a peer has stated to an empty node, which cannot adopt it.
+// PeerLayout is a committed layout that a connected peer has stated to an empty node, which cannot adopt it.
 type PeerLayout struct {
 	Origin raft.HistoryID  `json:"origin_id"`
 	Layout topology.Layout `json:"layout"`
-	// IsDisconnected is true if that peer is no longer connected. Only layouts without an origin are kept then.
-	IsDisconnected bool `json:"disconnected,omitempty"`
 }
 
 // RelayLayoutsRequest makes a node list the PeerLayouts of Origin among the changed layouts, while it is empty

@@ -51,7 +51,7 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 	// origin is read before the relayed layouts, so that they never appear under the origin of data that arrives meanwhile.
 	cluster, origin, query := h.Members.GetCluster(), h.Members.GetOrigin(), request.URL.Query()
 	var layouts []topology.Layout
-	var relay *adminapi.RelayLayoutsRequest
+	var relayedOrigin raft.HistoryID
 	if query.Has("shard") {
 		shard, err := strconv.Atoi(query.Get("shard"))
 		if err != nil || shard < 0 || shard >= cluster.ShardCount {
@@ -59,13 +59,10 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 			return
 		}
 		layouts = append(layouts, cluster.GetLayout(shard))
-	} else if cluster, relay = h.mergeRelayedLayouts(request.Context(), cluster); query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
+	} else if cluster, relayedOrigin = h.mergeRelayedLayouts(request.Context(), cluster); query.Get("known") != strconv.FormatUint(cluster.SumRevisions(), 10) {
 		layouts = cluster.ListChangedLayouts()
 	}
-	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: origin}
-	if relay != nil {
-		response.IsRelayed, response.RelayedOrigin = true, relay.Origin
-	}
+	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: origin, RelayedOrigin: relayedOrigin}
 	if query.Has("peers") {
 		var err error
 		if response.PeerReport, err = h.Members.GetPeerReport(request.Context()); err != nil {
@@ -76,21 +73,21 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 	writeJSON(writer, http.StatusOK, response)
 }
 
-// mergeRelayedLayouts returns cluster, merged with the layouts that relayRequest selects, and that request, or nil if none is newer.
-func (h *handler) mergeRelayedLayouts(ctx context.Context, cluster *topology.Cluster) (*topology.Cluster, *adminapi.RelayLayoutsRequest) {
+// mergeRelayedLayouts returns cluster, merged with the layouts that relayRequest selects, and their origin. That is 0 if none is newer.
+func (h *handler) mergeRelayedLayouts(ctx context.Context, cluster *topology.Cluster) (*topology.Cluster, raft.HistoryID) {
 	request := h.relayRequest.Load()
 	if request == nil || h.Members.GetOrigin() != nil {
-		return cluster, nil
+		return cluster, 0
 	}
 	report, _ := h.Members.GetPeerReport(ctx) // After an error, report is empty.
 	var layouts []topology.Layout
 	for _, stated := range report.PeerLayouts {
-		if stated.Origin == request.Origin && !stated.IsDisconnected {
+		if stated.Origin == request.Origin {
 			layouts = append(layouts, stated.Layout)
 		}
 	}
 	if merged := cluster.MergeLayouts(layouts...); merged != cluster {
-		return merged, request
+		return merged, request.Origin
 	}
-	return cluster, nil
+	return cluster, 0
 }

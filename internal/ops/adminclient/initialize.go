@@ -94,8 +94,7 @@ func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error
 // checkNoUnlistedMembers returns an error if the empty nodes have heard of further members, which may hold the cluster's data.
 func (c *Client) checkNoUnlistedMembers(ctx context.Context) error {
 	return RetryUntilSuccess(ctx, func() error {
-		// A stopped member must not block init, whose new origin keeps that member's data apart.
-		stated, err := c.mergePeerLayouts(ctx, c.cluster.Nodes, func(stated adminapi.PeerLayout) bool { return stated.IsDisconnected })
+		stated, err := c.DiscoverPeerLayouts(ctx, c.cluster.Nodes)
 		if err := c.CheckStatedMembers(stated); err != nil {
 			return MarkPermanent(fmt.Errorf("%w, but %w", ErrNotEmpty, err))
 		}

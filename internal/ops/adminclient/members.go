@@ -53,8 +53,7 @@ type clusterView struct {
 	origin  *raft.HistoryID
 	// source is that node. In a merged view it is one of the nodes, or the zero value if none was merged.
 	source topology.Node
-	// isRelayed and relayedOrigin are those of LayoutResponse.
-	isRelayed     bool
+	// relayedOrigin is LayoutResponse.RelayedOrigin.
 	relayedOrigin raft.HistoryID
 }
 
@@ -68,7 +67,7 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 		return clusterView{}, err
 	}
 	cluster, err := c.cluster.MergeSet(response.LayoutSet)
-	return clusterView{cluster, response.Origin, node, response.IsRelayed, response.RelayedOrigin}, err
+	return clusterView{cluster, response.Origin, node, response.RelayedOrigin}, err
 }
 
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
@@ -81,7 +80,7 @@ func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error)
 // DiscoverRelayedCluster is DiscoverCluster, and also reports whether the result includes layouts from RelayPeerLayouts.
 func (c *Client) DiscoverRelayedCluster(ctx context.Context) (cluster *topology.Cluster, isRelayed bool, err error) {
 	view, err := c.sampleViews(ctx, c.cluster.Nodes)
-	return view.cluster, view.isRelayed, err
+	return view.cluster, view.relayedOrigin != 0, err
 }
 
 // ReplaceForeignLayouts returns the client's cluster, unless its LayoutOrigin is not the origin of the
@@ -146,15 +145,14 @@ func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterVi
 	}
 	expected, err := counts.SelectOrigin()
 	var source topology.Node
-	var isRelayed bool
 	var relayedOrigin raft.HistoryID
 	for _, view := range views {
 		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
 			merged, source = merged.MergeLayoutsOfOrigin(cmp.Or(expected, view.relayedOrigin), view.cluster.ListChangedLayouts()), view.source
-			isRelayed, relayedOrigin = isRelayed || view.isRelayed, cmp.Or(relayedOrigin, view.relayedOrigin)
+			relayedOrigin = cmp.Or(relayedOrigin, view.relayedOrigin)
 		}
 	}
-	return clusterView{merged, &expected, source, isRelayed, relayedOrigin}
+	return clusterView{merged, &expected, source, relayedOrigin}
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.

@@ -16,11 +16,6 @@ import (
 // among nodes. The client's cluster may list none of the nodes that still hold data. Those that it lists decide which
 // origin counts, or else the statements do. The error names the nodes that have not answered, and the result is still valid.
 func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node) (*Client, error) {
-	return c.mergePeerLayouts(ctx, nodes, func(adminapi.PeerLayout) bool { return false })
-}
-
-// mergePeerLayouts is DiscoverPeerLayouts without the layouts for which isIgnored returns true.
-func (c *Client) mergePeerLayouts(ctx context.Context, nodes []topology.Node, isIgnored func(adminapi.PeerLayout) bool) (*Client, error) {
 	var mutex sync.Mutex
 	var peers []adminapi.ConnectedPeer
 	heldOrigins, statedOrigins, layouts := OriginCounts{}, OriginCounts{}, map[raft.HistoryID][]topology.Layout{}
@@ -35,7 +30,7 @@ func (c *Client) mergePeerLayouts(ctx context.Context, nodes []topology.Node, is
 		if response.Origin != nil {
 			heldOrigins[*response.Origin]++
 		}
-		for _, stated := range slices.DeleteFunc(response.PeerLayouts, isIgnored) {
+		for _, stated := range response.PeerLayouts {
 			if err := c.cluster.CheckLayout(stated.Layout); err != nil {
 				return err
 			}
@@ -78,7 +73,7 @@ func (c *Client) RelayPeerLayouts(ctx context.Context, origin raft.HistoryID) bo
 			revisions[layout.Shard] = layout.Revision.Number
 		}
 		if !slices.ContainsFunc(response.PeerLayouts, func(stated adminapi.PeerLayout) bool {
-			return stated.Origin == origin && !stated.IsDisconnected && stated.Layout.Revision.Number > revisions[stated.Layout.Shard]
+			return stated.Origin == origin && stated.Layout.Revision.Number > revisions[stated.Layout.Shard]
 		}) {
 			return nil
 		}

@@ -2,22 +2,39 @@
 """init with the first cluster file must succeed on wiped machines after a recover was abandoned.
 
 Trigger: recover --force fails while m2 runs LEASEKV_RELEASED_BINARY, a build of a048044. Control: recover does not run.
+In the variant without-origin, recover does not run, and the trigger is an init by LEASEKV_FIRST_RELEASE_BINARY, a build of 84f4b83.
 """
 
 import os
 import shutil
+import subprocess
 import time
+from functools import partial
 
-from harness import HOST, SetupError, Trial, ViolationError, run_check, wait_until
+from harness import HOST, SetupError, Trial, ViolationError, replace_setting, run_check, wait_until
 from maintenance_support import MachineCluster, get_last_line
 
 
-def run_scenario(trial: Trial) -> str:
-    if not (released_binary := os.environ.get("LEASEKV_RELEASED_BINARY")):
-        raise SetupError("LEASEKV_RELEASED_BINARY is not set")
+def run_scenario(trial: Trial, lacks_origin: bool = False) -> str:
+    variable = "LEASEKV_FIRST_RELEASE_BINARY" if lacks_origin else "LEASEKV_RELEASED_BINARY"
+    if not (released_binary := os.environ.get(variable)):
+        raise SetupError(f"{variable} is not set")
     cluster = MachineCluster(trial, "--profile=fast")
     first_config = cluster.config_path.read_text()
-    cluster.initialize_machines()
+    if lacks_origin and not trial.is_control:
+        cluster.config_path.write_text(first_config := replace_setting(first_config, "read_mode", '"quorum"'))
+        for name in cluster.hosts:
+            cluster.start_machine(name, binary=released_binary)
+        cluster.require_ready(*cluster.hosts)
+        subprocess.run([released_binary, "init", f"--config={cluster.config_path}"], check=True, capture_output=True, timeout=60)
+        cluster.stop_machines(*cluster.hosts)
+        for name in cluster.hosts:
+            cluster.start_machine(name)
+        cluster.require_ready(*cluster.hosts)
+        cluster.require_reply("OK", "SET", "card", "100")
+        time.sleep(3)  # The shard raises its feature version.
+    else:
+        cluster.initialize_machines()
     cluster.join_machine("m4")
     cluster.run_command("member", "move", "--from=m3", f"--base-port={trial.base_port + 20}", f"m4={HOST}")
     cluster.run_command("member", "move", "--from=m2", f"--base-port={trial.base_port + 27}", "m3")
@@ -26,12 +43,12 @@ def run_scenario(trial: Trial) -> str:
     cluster.stop_machines(*cluster.processes)
     for name in ("m1", "m2", "m3"):
         shutil.rmtree(cluster.directory / name)
-        cluster.start_machine(name, binary=released_binary if name == "m2" else None)
+        cluster.start_machine(name, binary=released_binary if name == "m2" and not lacks_origin else None)
     cluster.start_machine("m4")
     cluster.require_ready("m1", "m2", "m3", "m4")
     time.sleep(3)  # m4 connects to the empty nodes.
     cluster.stop_machines("m3")
-    if not trial.is_control:
+    if not trial.is_control and not lacks_origin:
         cluster.run_command("recover", "--force", must_succeed=False)
     cluster.stop_machines("m4")
     cluster.start_machine("m3")
@@ -50,4 +67,4 @@ def run_scenario(trial: Trial) -> str:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"default": run_scenario})
+    run_check(__doc__, {"default": run_scenario, "without-origin": partial(run_scenario, lacks_origin=True)})
