@@ -12,17 +12,6 @@
 
 ## What remains
 
-go-redis does the same after its own read timeout of 5 s, also against a048044 (`stalled_pipeline_reordered`). If the network stalls the second half of the redirects, the node has sent the same bytes as in a run without a stall, and can send nothing that arrives in time.
-The leader then receives two pipelines on two connections, as it would from two independent callers.
-That is no proof that a fix is impossible, because a node need not redirect the whole pipeline. Sending the malformed line directly after the first `MOVED` was tried:
-
-| Line after the first `MOVED` | `stalled_pipeline_reordered` | Failed calls in 19 planned transfers (`stock_calls_after_leadership_return`, variant `pool`) |
-|---|---|---|
-| Never, as today | 47,432 of 50,000 reads wrong | 2 of 10,385 |
-| In pipelines of at least 16 KiB, or that are still arriving | No wrong read in three trials | 43 of 12,391 |
-| In every pipeline | No wrong read in three trials | 224 of 12,679 |
-
-Neither was kept. Each such pipeline that meets a redirect, without any fault, executes its first request and fails the rest, although a handover must show only a short delay.
-That includes long pipelines of reads, because a write may follow. The first rule leaves shorter pipelines exposed.
+go-redis does the same after its own read timeout of 5 s. That is [partly fixed](bug-stalled-pipeline-reordered.md).
 
 With go-redis or rueidis, requests that stall for over 250 ms exactly between two commands can also get a second target, if the leader changes again meanwhile. The rest looks like a new pipeline, which must get the present leader.

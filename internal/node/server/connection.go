@@ -104,14 +104,26 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 
 // ensureQueueCapacity reports whether the connection may accept another request, and pauses its input if not.
 func (c *connection) ensureQueueCapacity() bool {
-	if c.isFull() {
-		c.session.RunQueue()
+	if c.isFull() && !c.runQueue() {
+		return false
 	}
 	if c.isFull() || c.SuspendIfOverQuota() {
 		c.pauseInput()
 		return false
 	}
 	return true
+}
+
+// runQueue reports whether the session is still open. It closes the connection after a truncation, which
+// AdmitThrottledWrites can cause too.
+func (c *connection) runQueue() bool {
+	if !c.session.IsClosed() {
+		c.session.RunQueue()
+	}
+	if c.session.IsTruncated() {
+		c.closeAfterReplies()
+	}
+	return !c.session.IsClosed()
 }
 
 func (c *connection) pauseInput() {
@@ -151,14 +163,13 @@ func (c *connection) addError(err error) {
 // advanceQueue does all work that is possible now. It may call into the replica, so the replica's callbacks
 // use schedule instead.
 func (c *connection) advanceQueue() {
-	if !c.session.IsClosed() {
-		c.session.RunQueue()
+	if c.runQueue() {
 		switch {
 		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()) && !c.waitForTransmission():
 			if !c.isEnding && c.session.MayCloseReorder() {
-				c.session.AddReply([]byte(malformedReply))
+				c.session.AddReply([]byte(session.MalformedReply))
 				// With TLS, a pool does not notice the close. The reset fails its next write, which it retries, before
-				// it reads malformedReply. A client that is still writing would resend executed requests after a reset.
+				// it reads MalformedReply. A client that is still writing would resend executed requests after a reset.
 				if c.session.IsInputIdle() {
 					c.socket.AbortAfterDelivery()
 				}

@@ -6,9 +6,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
-// malformedReply begins with no RESP type. See session.Library.SplitsAtClose.
-const malformedReply = "closed after a redirect: the unanswered requests were not executed\r\n"
-
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
 	"node-redis": {ResendsSeparately: true},

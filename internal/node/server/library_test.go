@@ -2,6 +2,7 @@ package server
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
 func TestRefusalOfRueidisLastsUntilTheClose(t *testing.T) {
@@ -33,8 +35,20 @@ func TestCloseAfterARedirectedPipelineOfGoRedisIsNotRetryable(t *testing.T) {
 			client.sendCommands(strings.Split("CLIENT SETINFO LIB-NAME "+requests, ",")...)
 			output, err := io.ReadAll(client.socket)
 			require.NoError(t, err)
-			require.Equal(t, expected, strings.HasSuffix(string(output), malformedReply), "%q", output)
+			require.Equal(t, expected, strings.HasSuffix(string(output), session.MalformedReply), "%q", output)
 		})
+	}
+}
+
+func TestCutOffNodeTruncatesAPipelineOfGoRedis(t *testing.T) {
+	h := startHarness(t)
+	h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 2, IsCutOff: true}) })
+	for _, requestCount := range []int{2, 2 * session.MaxQueuedRequests} {
+		client := h.connectClient()
+		client.sendCommands(append([]string{"CLIENT SETINFO LIB-NAME go-redis"}, slices.Repeat([]string{"INCR b"}, requestCount)...)...)
+		output, err := io.ReadAll(client.socket)
+		require.NoError(t, err)
+		require.Regexp(t, `^\+OK\r\n-MOVED .*\r\n`+session.MalformedReply+`$`, string(output))
 	}
 }
 
@@ -94,7 +108,7 @@ func TestGoRedisIsRecognizedWithoutItsLibraryName(t *testing.T) {
 			client.sendCommands("hello 3", request, "INCR b", "INCR b")
 			output, err := io.ReadAll(client.socket)
 			require.NoError(t, err)
-			require.Equal(t, expected, strings.HasSuffix(string(output), malformedReply), "%q", output)
+			require.Equal(t, expected, strings.HasSuffix(string(output), session.MalformedReply), "%q", output)
 		})
 	}
 }

@@ -45,7 +45,7 @@ func runRandomCalls(t *testing.T, library Library, seed uint64) (exchanges []exc
 	h, random := newHarness(t), rand.New(rand.NewPCG(seed, 0))
 	defer h.state.Close()
 	h.session.SetLibrary(library)
-	isOpen := func() bool { return !h.session.IsEmpty() || !h.session.IsCloseDue() }
+	isOpen := func() bool { return !h.session.IsClosed() && (!h.session.IsEmpty() || !h.session.IsCloseDue()) }
 	for callIndex := 0; callIndex < 20 && isOpen(); callIndex++ {
 		for inputCount := 1 + random.IntN(4); inputCount > 0 && isOpen(); inputCount-- {
 			pipeline := []string{"W", "R", "WW", "RW", "WRW"}[random.IntN(5)]
@@ -64,6 +64,12 @@ func runRandomCalls(t *testing.T, library Library, seed uint64) (exchanges []exc
 		h.runRandomStep(random)
 	}
 	replies := slices.Collect(strings.Lines(string(h.output)))
+	if library.SplitsAtClose && h.session.IsTruncated() { // MalformedReply refuses all unanswered requests.
+		answeredCount := len(replies) - 1
+		require.Equal(t, MalformedReply, replies[answeredCount], "seed %d", seed)
+		require.Empty(t, h.proposals, "seed %d", seed)
+		replies, exchanges = replies[:answeredCount], exchanges[:answeredCount]
+	}
 	require.Len(t, replies, len(exchanges), "seed %d", seed)
 	for index, reply := range replies {
 		exchanges[index].reply = reply

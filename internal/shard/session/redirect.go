@@ -65,7 +65,7 @@ func (s *Session) isPeerBetter(route replica.Route) bool {
 }
 
 func (s *Session) redirectHead(address string) {
-	r := s.queue.head
+	r, mustTruncate := s.queue.head, s.mustTruncate(address)
 	if s.isHeadOrdered() {
 		// The writes behind a read must keep the error of the requests before it.
 		if !r.isWrite() && s.refusal.isActive && s.refusal.address == "" && s.isInRefusedPipeline(r) {
@@ -83,6 +83,9 @@ func (s *Session) redirectHead(address string) {
 		s.appendRefusal(dependentRequestMessage)
 	}
 	s.popRequest()
+	if mustTruncate {
+		s.truncatePipeline()
+	}
 }
 
 // chooseGuess keeps one guess for GuessDelay, so that a client resends a pipeline to one node, in order.
@@ -91,6 +94,11 @@ func (s *Session) chooseGuess(now clock.Instant) string {
 		s.guessedAddress, s.guessTime = s.group.Host.GuessLeader(), now
 	}
 	return s.guessedAddress
+}
+
+// isGuess reports whether address came from chooseGuess, and is still not known to lead.
+func (s *Session) isGuess(address string) bool {
+	return address != "" && address == s.guessedAddress && address != s.group.Host.FindOtherLeader(s.group.Replica.GetRoute())
 }
 
 // refuseHead answers the head request, which was not executed, with a retryable error.

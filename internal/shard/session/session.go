@@ -65,6 +65,8 @@ type Session struct {
 	output     *[]byte
 	queue      requestQueue
 	isClosed   bool
+	// isTruncated implies isClosed.
+	isTruncated bool
 
 	// arrivalTime is when the input being parsed arrived. It is measured when first needed, which sets hasArrivalTime.
 	hasArrivalTime bool
