@@ -10,24 +10,4 @@ A model tester of the clients reported them. Each was reproduced on 87df253 with
 
 A resent `INCR` has the same bytes as a new one, so a node must execute it. Only a request ID tells them apart.
 
-## The shared asyncio client hangs
-
-Two of 13 runs of the shared asyncio client did not end. The cause is in asyncio of Python 3.12.15, and redis-py triggers it. The nodes were not changed.
-
-1. One task closes a connection, as the library does with all of them at every fifth `MOVED`. Another task then calls `writelines` on it.
-2. `writelines` registers the descriptor for writing although the transport is closing. The socket closes, so epoll drops the descriptor, but Python's selector keeps its entry.
-3. A new socket gets the same descriptor. The selector finds the entry and does not register it with epoll, so `sock_connect` never returns, although the connection is established.
-   If that task is refreshing the slot map, it holds the lock that all other calls wait for.
-
-In a trace of the selector, all 35 hung sockets had that history. It needs no node: on any listening socket, `close`, `writelines` and a second `open_connection` hang, and they connect without the `writelines`.
-
-In each run, 16 to 48 tasks shared a client and sent `INCR` for 20 s, while the leadership of three nodes was transferred with pauses of 0.4 s. A task counts as hung if it had not ended 8 s later.
-
-| Client | Runs with a hung task |
-|---|---|
-| Default options | 21 of 21 |
-| Default options, with nodes of a048044 | 3 of 3 |
-| `writelines` patched to ignore a closed transport | 0 of 4 |
-| `socket_connect_timeout=2` | 0 of 6 |
-
-Other versions of Python, and a killed leader, were not tested.
+In handovers, the shared asyncio client [can also hang](bug-redis-py-asyncio-hangs-in-handover.md).

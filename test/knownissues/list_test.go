@@ -40,6 +40,7 @@ var knownIssues = []knownIssue{
 	{script: "rueidis_writes_to_stopped_leader", variant: "default", isRace: true},
 	{script: "stock_calls_after_leadership_return", variant: "pool", isRace: true},
 	{script: "rueidis_redirected_to_first_node", variant: "large_cluster", isRace: true},
+	{script: "redis_py_asyncio_hangs_in_handover", variant: "default", isRace: true},
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "snapshot_exceeds_quorum_timeout", variant: "default", isRace: true},
