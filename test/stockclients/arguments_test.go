@@ -32,6 +32,7 @@ debit, number key: %s
 debit, null key: TypeError
 debit, undefined ID: TypeError
 debit, Promise ID: TypeError
+debit, function ID: TypeError
 debit, ID without toString: TypeError
 get, Buffer key: a
 get, number key: %s

@@ -28,7 +28,7 @@ const library = {
   isErrorReply: (error) => error instanceof ReplyError,
 
   convertArgument(value) {
-    if (value === null || value === undefined || Buffer.isBuffer(value)) return value;
+    if (value === null || value === undefined || typeof value === "function" || Buffer.isBuffer(value)) return value;
     const text = String(Number.isInteger(value) ? BigInt(Number(value)) : value);
     // Different objects share a text such as "[object Promise]", so as request IDs they would identify one debit.
     return text.startsWith("[object ") ? value : text;

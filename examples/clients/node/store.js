@@ -47,7 +47,9 @@ export async function openStore(library, addresses, { isLazy = false } = {}) {
    */
   function encodeArgument(name, value) {
     const converted = library.convertArgument?.(value) ?? value;
-    if (typeof converted === "string" || Buffer.isBuffer(converted)) return converted;
+    if (typeof converted === "string") return converted;
+    // An attempt can outlast its call, after which the caller may overwrite the Buffer.
+    if (Buffer.isBuffer(converted)) return Buffer.from(converted);
     throw new TypeError(`${name} has the type ${value === null ? "null" : typeof value}, expected a string or a Buffer`);
   }
 

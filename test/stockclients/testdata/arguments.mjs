@@ -14,13 +14,22 @@ const runDebit = async (key, requestId) => (await store.debit(AbortSignal.timeou
 /** @type {(key: unknown) => Promise<string>} */
 const getValue = (key) => store.get(AbortSignal.timeout(TIMEOUT_MS), key);
 
-await printResult("debit, Buffer", runDebit(Buffer.from("a"), Buffer.from("bytes")));
+/** Overwrites the arguments before any attempt can send them. @type {(runCall: (...buffers: Buffer[]) => Promise<unknown>, ...texts: string[]) => Promise<unknown>} */
+function runWithReusedBuffers(runCall, ...texts) {
+  const buffers = texts.map((text) => Buffer.from(text));
+  const call = runCall(...buffers);
+  for (const buffer of buffers) buffer.fill("x");
+  return call;
+}
+
+await printResult("debit, Buffer", runWithReusedBuffers(runDebit, "a", "bytes"));
 await printResult("debit, number key", runDebit(1, 7));
 await printResult("debit, null key", runDebit(null, "id"));
 await printResult("debit, undefined ID", runDebit("a", undefined));
 await printResult("debit, Promise ID", runDebit("a", Promise.resolve("id")));
+await printResult("debit, function ID", runDebit("a", () => "id"));
 await printResult("debit, ID without toString", runDebit("a", Object.create(null)));
-await printResult("get, Buffer key", getValue(Buffer.from("a")));
+await printResult("get, Buffer key", runWithReusedBuffers(getValue, "a"));
 await printResult("get, number key", getValue(1));
 await printResult("get, undefined key", getValue(undefined));
 store.close();
