@@ -31,6 +31,8 @@ type connection struct {
 	isPaused, isScheduled, isPolled, isSuspended, isTracked bool
 	// isEnding is set when no more requests are accepted. The connection closes when its queue is empty.
 	isEnding bool
+	// earliestCloseTime, unless zero, delays that close.
+	earliestCloseTime time.Time
 	// isEvicted is set when the loop is about to free the connection's buffers.
 	isEvicted bool
 	// hasKnownLibraryName is true once CLIENT SETINFO has named a key of libraries.
@@ -165,7 +167,7 @@ func (c *connection) addError(err error) {
 func (c *connection) advanceQueue() {
 	if c.runQueue() {
 		switch {
-		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()) && !c.waitForTransmission():
+		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()) && !c.waitForTransmission() && !c.waitForCloseTime():
 			if !c.isEnding && c.session.MayCloseReorder() {
 				c.session.AddReply([]byte(session.MalformedReply))
 				// With TLS, a pool does not notice the close. The reset fails its next write, which it retries, before
@@ -229,6 +231,15 @@ func (c *connection) dropRequests() {
 // that reads them later.
 func (c *connection) waitForTransmission() bool {
 	if c.role == roleConnect || c.socket.CountUntransmitted() < eventloop.BulkSize {
+		return false
+	}
+	c.SchedulePoll()
+	return true
+}
+
+// waitForCloseTime reports whether the close must wait for earliestCloseTime.
+func (c *connection) waitForCloseTime() bool {
+	if !time.Now().Before(c.earliestCloseTime) {
 		return false
 	}
 	c.SchedulePoll()

@@ -3,11 +3,16 @@ package server
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
+
+// mapReloadDelay lets the hint of a new leader reach the other shards, from whose nodes redis-py may reload its
+// slot map. The library makes its four attempts without a pause.
+const mapReloadDelay = 500 * time.Millisecond
 
 // dispatchRequest answers or queues one request. arguments is valid only during the call.
 func (c *connection) dispatchRequest(arguments [][]byte) {
@@ -103,8 +108,20 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 	if command.parseWrite != nil {
 		return c.session.QueueWrite(&command.execution, c.version, keySlot, write)
 	}
+	if command.isSummedOverShards && c.session.MayCountFormerMaster() && s.hasOtherLeader() {
+		// A close makes redis-py reload its slot map and ask the masters again. So does CLUSTERDOWN, but at that
+		// error its asyncio client aborts the commands of all tasks, and resends their writes.
+		c.isEnding, c.earliestCloseTime = true, time.Now().Add(mapReloadDelay)
+		return nil
+	}
 	c.session.QueueRead(&command.execution, c.version, keySlot, arguments[1:])
 	return nil
+}
+
+// hasOtherLeader reports whether another node leads this shard and is not silent.
+func (s *Server) hasOtherLeader() bool {
+	route := s.replica.GetRoute()
+	return !route.IsLeaderSilent && s.findOtherLeader(route) != nil
 }
 
 func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {

@@ -1,6 +1,14 @@
 package server
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
+)
 
 func TestKeylessReadIsNeverRedirected(t *testing.T) {
 	h, redirect := startFollowerHarness(t)
@@ -14,4 +22,21 @@ func TestKeylessReadIsNeverRedirected(t *testing.T) {
 	h.waitForHeldConnection()
 	h.callOnLoop(func() { h.advanceTime(h.server.options.Cluster.RequestTimeout) })
 	client.expectReplies("-CLUSTERDOWN node 1 cannot read shard 0: send the command to 127.0.0.1:7001")
+}
+
+func TestFollowerClosesRedisPyConnectionAtKeyCount(t *testing.T) {
+	h, _ := startFollowerHarness(t)
+	client := h.connectClient()
+	sendTime := time.Now()
+	client.sendCommands("CLIENT SETINFO LIB-NAME redis-py", "SCAN 0", "READONLY", "DBSIZE", "READWRITE", "DBSIZE", "PING")
+	client.expectReplies("+OK", "*[0 *[]]", "+OK", ":0", "+OK")
+	require.Equal(t, "EOF", client.readReply())
+	require.GreaterOrEqual(t, time.Since(sendTime), mapReloadDelay)
+
+	client = h.connectClient()
+	client.runScript("CLIENT SETINFO LIB-NAME redis-py => +OK")
+	for _, route := range []replica.Route{{Leader: 2, Term: 2, Outage: raft.Outage{IsLeaderSilent: true}}, {Leader: 1, Term: 3}} {
+		h.callOnLoop(func() { h.changeRoute(route) })
+		client.runScript("DBSIZE => :0")
+	}
 }

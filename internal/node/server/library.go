@@ -11,11 +11,11 @@ var libraries = map[string]session.Library{
 	"node-redis": {ResendsSeparately: true},
 	"go-redis":   {SplitsAtClose: true},
 	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true},
+	"redis-py":   {KeepsFormerMasters: true},
 	// These can send the same HELLO as go-redis or rueidis, and need none of their rules.
-	"ioredis":  {},
-	"redis-py": {},
-	"jedis":    {},
-	"lettuce":  {},
+	"ioredis": {},
+	"jedis":   {},
+	"lettuce": {},
 }
 
 // libraryNamesByHello is indexed by the spelling of HELLO. A program can change or omit the name of these

@@ -50,6 +50,8 @@ type command struct {
 	read func(output []byte, state *kv.State, r *session.Request) []byte
 	// readsOnlyValues is session.Command.ReadsOnlyValues.
 	readsOnlyValues bool
+	// isSummedOverShards is true if clients add up the replies of all masters.
+	isSummedOverShards bool
 	// parseWrite fills in write, whose Keys are set already.
 	parseWrite  func(write *kv.Command, arguments [][]byte) error
 	subcommands []command
@@ -99,7 +101,7 @@ func init() {
 		{name: "ttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(seconds)},
 		{name: "pttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(milliseconds)},
 		{name: "scan", arity: -2, role: roleRead, cost: scanCost, read: readScan},
-		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount},
+		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount, isSummedOverShards: true},
 
 		{name: "set", arity: -3, role: roleWrite, keys: singleKey, parseWrite: parseSet},
 		{name: "setnx", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseSetNX, repliesWithInteger: true},

@@ -14,6 +14,8 @@ type Library struct {
 	// RefreshesMapLate is true if the library keeps sending to a node for up to 1 s after its MOVED, and fails
 	// those writes if the node has exited.
 	RefreshesMapLate bool
+	// KeepsFormerMasters is true if the library can list a former master beside its successor, and add up their key counts.
+	KeepsFormerMasters bool
 }
 
 // SetLibrary has no effect after a refusal, because that must end by the rule under which it began.
@@ -35,6 +37,12 @@ func (s *Session) setLateRefresh(isLate bool) {
 
 // HasLateRefreshClient reports whether an open session has Library.RefreshesMapLate.
 func (g *Group) HasLateRefreshClient() bool { return g.lateRefreshCount > 0 }
+
+// MayCountFormerMaster reports whether the client could take a follower's key count for that of another shard.
+// After READONLY, it may be asking a follower on purpose.
+func (s *Session) MayCountFormerMaster() bool {
+	return s.library.KeepsFormerMasters && !s.acceptsFollower
+}
 
 // MarkReadsIndependent declares that no write will depend on earlier reads, so that refused reads alone close no connection.
 func (s *Session) MarkReadsIndependent() { s.hasIndependentReads = true }
