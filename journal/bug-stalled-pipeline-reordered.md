@@ -25,10 +25,12 @@ Its debits that missed a deadline of 5 s numbered 219 before and 239 after in th
 
 ## What remains
 
-A known leader can fail or hand over during the stall, which has the same effect (`stalled_pipeline_reordered`). That also affects rueidis while it pipelines calls, because it resends the unanswered reads. Two rules were tried and rejected:
+A known leader can fail or hand over during the stall, which has the same effect (`stalled_pipeline_reordered`). That also affects rueidis while it pipelines calls, because it resends the unanswered reads.
+A model tester of the fix found three more triggers, each of which a048044 has too: with rueidis, a partition that heals during the stall (3 of 3 runs) or a guess that is cut off as well (3 of 4),
+and with go-redis, a cut-off follower that names a former leader until its promise ends (2 of 2). Two rules were tried and rejected:
 
 - **Truncating at every target**, if the pipeline has a write and its redirects exceed one TCP segment. The pipeline of go-redis then gets only one `MOVED` in that script. But every pipeline of about 40 writes or more fails at each handover and with a stale map, without any fault, although a048044 promises only a short delay.
   Shorter pipelines behind a proxy, and rueidis, stay exposed. With thresholds of 16 KiB and of zero, 43 of 12,391 and 224 of 12,679 calls failed in 19 transfers, instead of 2 of 10,385.
-- **Refusing a pipeline of rueidis instead of guessing.** All of 40 calls with retryable debits failed at a cut-off node, instead of none. The rule had no measured benefit: without it, rueidis reordered nothing at a guess in 12 trials.
+- **Refusing a pipeline of rueidis instead of guessing.** All of 40 calls with retryable debits failed at a cut-off node, instead of none. Without the rule, rueidis reordered nothing at a guess in 12 trials with only the leader cut off. It was not measured against the two triggers above.
 
 That is no proof that a fix is impossible. Forwarding a pipeline to the leader was not tried, nor was making go-redis reload its map without a `MOVED`.

@@ -12,7 +12,8 @@ A survivor and a leftover machine of an earlier `init` send the same statements 
 The operator's command distinguishes them. If `recover --force` lacks voters and [its file lists the members](bug-recover-continues-earlier-init.md), it tells the empty members to relay the stated layouts of the surviving origin. They do so while they are empty and that peer is connected.
 A supervisor stores relayed layouts, with their origin, only if they give it a new node. A dry run, `init` and `restore` cause no relay.
 
-**Limits.** The machine's file must list one running current member, as the manual requires. A supervisor finds it by random polls, which took up to about 25 s in our runs, so `recover` may have to be repeated, and says so.
+**Limits.** The machine's file must list one running current member, as the manual requires. A model tester confirmed that `recover` refuses otherwise: the command reaches only current nodes, and the supervisor only those of its file, so no node can relay. a048044 did not wait for every voter.
+A supervisor finds it by random polls, which took up to about 25 s in our runs, so `recover` may have to be repeated, and says so.
 
 **Tests.** `TestPollsDoNotStayWithAnEmptyNode`, and `TestWipedMachineReplacesItsFormerNodeOnlyForRecover` on real processes.
 
