@@ -23,6 +23,9 @@ If the target leads, the order holds. Otherwise the first part needs another red
 A pipeline of 10,000 reads also fails once at a cut-off node, and one of 100 reads does not. No `Get` of the go-redis example failed, and no debit in a handover.
 Its debits that missed a deadline of 5 s numbered 219 before and 239 after in three kills, and 873 and 958 of about 17,400 in nine partitions.
 
+**A regression.** A model tester of the fix found that an ioredis `Cluster` with `disableClientInfo` sends the same `hello` as go-redis, so 19 of its 20 concurrent commands failed at a cut-off node.
+The rule now requires the name of go-redis or its `client maint_notifications` (`TestTruncationRequiresMoreThanTheHelloOfGoRedis`). By its source, go-redis stops sending the latter once a node has refused it, so with `DisableIdentity` its later connections stay exposed.
+
 ## What remains
 
 A known leader can fail or hand over during the stall, which has the same effect (`stalled_pipeline_reordered`). That also affects rueidis while it pipelines calls, because it resends the unanswered reads.

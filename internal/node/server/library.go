@@ -9,7 +9,7 @@ import (
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
 	"node-redis": {ResendsSeparately: true},
-	"go-redis":   {SplitsAtClose: true},
+	"go-redis":   {SplitsAtClose: true, SplitsAtTimeout: true},
 	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true},
 	"redis-py":   {KeepsFormerMasters: true},
 	// These can send the same HELLO as go-redis or rueidis, and need none of their rules.
@@ -24,7 +24,9 @@ var libraryNamesByHello = map[string]string{"hello": "go-redis", "HELLO": "rueid
 
 func (c *connection) inferLibrary(helloSpelling []byte) {
 	if !c.hasKnownLibraryName {
-		c.session.SetLibrary(libraries[libraryNamesByHello[string(helloSpelling)]])
+		library := libraries[libraryNamesByHello[string(helloSpelling)]]
+		library.SplitsAtTimeout = false // The cluster client of ioredis can send the same hello alone, and that rule would fail its requests.
+		c.session.SetLibrary(library)
 	}
 }
 
@@ -32,11 +34,17 @@ func (c *connection) inferLibrary(helloSpelling []byte) {
 var libraryNamesByClient = map[string]string{"client": "ioredis", "CLIENT": "node-redis"}
 
 // reviseLibrary takes an unsupported request. It corrects inferLibrary at CLIENT MAINT_NOTIFICATIONS in upper case,
-// which is part of the handshake of ioredis and node-redis, but not of go-redis or rueidis.
+// which is part of the handshake of ioredis and node-redis, but not of go-redis or rueidis. In lower case it confirms go-redis.
 func (c *connection) reviseLibrary(arguments [][]byte) {
-	if !c.hasKnownLibraryName && len(arguments) > 1 && string(arguments[1]) == "MAINT_NOTIFICATIONS" {
+	if c.hasKnownLibraryName || len(arguments) < 2 {
+		return
+	}
+	switch string(arguments[1]) {
+	case "MAINT_NOTIFICATIONS":
 		c.hasRevisedLibrary = true
 		c.session.SetLibrary(libraries[libraryNamesByClient[string(arguments[0])]])
+	case "maint_notifications":
+		c.session.SetLibrary(libraries["go-redis"])
 	}
 }
 

@@ -52,6 +52,21 @@ func TestCutOffNodeTruncatesAPipelineOfGoRedis(t *testing.T) {
 	}
 }
 
+func TestTruncationRequiresMoreThanTheHelloOfGoRedis(t *testing.T) {
+	for handshake, expectedRedirectCount := range map[string]int{"hello 3": 2, "hello 3,client maint_notifications on": 1} {
+		t.Run(handshake, func(t *testing.T) {
+			t.Parallel()
+			h := startHarness(t)
+			h.callOnLoop(func() { h.changeRoute(replica.Route{Term: 2, IsCutOff: true}) })
+			client := h.connectClient()
+			client.sendCommands(append(strings.Split(handshake, ","), "INCR b", "INCR b")...)
+			output, err := io.ReadAll(client.socket)
+			require.NoError(t, err)
+			require.Equal(t, expectedRedirectCount, strings.Count(string(output), "-MOVED"), "%q", output)
+		})
+	}
+}
+
 func TestIdleConnectionIsResetAfterTheMalformedReply(t *testing.T) {
 	h := startHarness(t)
 	h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })

@@ -4,9 +4,11 @@ package session
 type Library struct {
 	// ResendsSeparately is true if the library routes each request anew after MOVED, and resends none after TRYAGAIN.
 	ResendsSeparately bool
-	// SplitsAtClose is true if, after a close or timeout inside a pipeline, the library resends its redirected and its
+	// SplitsAtClose is true if, after a close inside a pipeline, the library resends its redirected and its
 	// unanswered requests concurrently. After a malformed reply it resends only the redirected ones.
 	SplitsAtClose bool
+	// SplitsAtTimeout is true if it does the same after its read timeout. It requires SplitsAtClose.
+	SplitsAtTimeout bool
 	// SplitsAtSelfRedirect is true if a MOVED that names the replying node, or the node that first got the request, makes
 	// the library replace that connection, even while it assigns the redirected requests of another pipeline to it.
 	// After TRYAGAIN it resends reads, and the writes that the program has marked as retryable.

@@ -64,7 +64,7 @@ func runRandomCalls(t *testing.T, library Library, seed uint64) (exchanges []exc
 		h.runRandomStep(random)
 	}
 	replies := slices.Collect(strings.Lines(string(h.output)))
-	if library.SplitsAtClose && h.session.IsTruncated() { // MalformedReply refuses all unanswered requests.
+	if library.SplitsAtTimeout && h.session.IsTruncated() { // MalformedReply refuses all unanswered requests.
 		answeredCount := len(replies) - 1
 		require.Equal(t, MalformedReply, replies[answeredCount], "seed %d", seed)
 		require.Empty(t, h.proposals, "seed %d", seed)
@@ -78,7 +78,7 @@ func runRandomCalls(t *testing.T, library Library, seed uint64) (exchanges []exc
 }
 
 func TestNoWriteOvertakesARefusedWriteWithAnyLibrary(t *testing.T) {
-	for _, library := range []Library{{}, {ResendsSeparately: true}, {SplitsAtClose: true}, {SplitsAtSelfRedirect: true}} {
+	for _, library := range []Library{{}, {ResendsSeparately: true}, {SplitsAtClose: true}, {SplitsAtClose: true, SplitsAtTimeout: true}, {SplitsAtSelfRedirect: true}} {
 		laterWriteCount := 0
 		for seed := range uint64(librarySeedCount) {
 			hasRefusedWrite, exchanges := false, runRandomCalls(t, library, seed)

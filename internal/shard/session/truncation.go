@@ -1,6 +1,6 @@
 package session
 
-// If the redirects of a pipeline stall in the network, a library with SplitsAtClose times out. It then sends the
+// If the redirects of a pipeline stall in the network, a library with SplitsAtTimeout times out. It then sends the
 // redirected requests to their target and the unanswered ones to the leader, concurrently. The unanswered ones execute
 // first unless the target leads, and the node cannot detect the stall in time. It therefore redirects only the first
 // request of a pipeline to a guessed target, which makes the library reload its slot map, and fails the others.
@@ -10,7 +10,7 @@ const MalformedReply = "closed after a redirect: the unanswered requests were no
 
 // mustTruncate reports whether truncatePipeline must follow a redirect of the head request to address.
 func (s *Session) mustTruncate(address string) bool {
-	if !s.library.SplitsAtClose || !s.isGuess(address) {
+	if !s.library.SplitsAtTimeout || !s.isGuess(address) {
 		return false
 	}
 	// The part of a pipeline that is not parsed yet may hold a write.

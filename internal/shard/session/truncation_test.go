@@ -24,7 +24,7 @@ func (h *harness) expectRedirects(count int) {
 
 func TestPipelineThatMayWriteIsTruncatedAtAGuess(t *testing.T) {
 	for _, pipeline := range []string{"WW", "WR", "RW", strings.Repeat("R", MaxQueuedRequests)} {
-		h := startCutOffNode(t, Library{SplitsAtClose: true})
+		h := startCutOffNode(t, Library{SplitsAtClose: true, SplitsAtTimeout: true})
 		h.sendPipeline(pipeline)
 		h.advanceTime(GuessDelay)
 		h.expectReplies("-MOVED 0 peer:1", MalformedReply)
@@ -39,7 +39,7 @@ func TestPipelineThatMayWriteIsTruncatedAtAGuess(t *testing.T) {
 }
 
 func TestIncompletePipelineIsTruncatedAtAGuess(t *testing.T) {
-	h := startCutOffNode(t, Library{SplitsAtClose: true})
+	h := startCutOffNode(t, Library{SplitsAtClose: true, SplitsAtTimeout: true})
 	h.sendPipeline("RR")
 	h.session.FinishInput(1, 1, false)
 	h.advanceTime(GuessDelay)
@@ -48,7 +48,7 @@ func TestIncompletePipelineIsTruncatedAtAGuess(t *testing.T) {
 
 func TestSingleWriteAndReadOnlyPipelineAreRedirectedToAGuess(t *testing.T) {
 	for _, pipeline := range []string{"W", strings.Repeat("R", 100)} {
-		h := startCutOffNode(t, Library{SplitsAtClose: true})
+		h := startCutOffNode(t, Library{SplitsAtClose: true, SplitsAtTimeout: true})
 		h.sendPipeline(pipeline)
 		h.advanceTime(GuessDelay)
 		h.expectRedirects(len(pipeline))
@@ -56,7 +56,7 @@ func TestSingleWriteAndReadOnlyPipelineAreRedirectedToAGuess(t *testing.T) {
 }
 
 func TestPipelineIsRedirectedToAKnownLeaderCompletely(t *testing.T) {
-	h := startFollower(t, Library{SplitsAtClose: true})
+	h := startFollower(t, Library{SplitsAtClose: true, SplitsAtTimeout: true})
 	h.session.guessedAddress = "node:2" // An earlier guess was correct.
 	h.sendPipeline(strings.Repeat("WR", MaxQueuedRequests/2))
 	h.expectRedirects(MaxQueuedRequests)
