@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
-	"github.com/bellhaven-pay/leasekv/internal/sys/logqueue"
 )
 
 const confirmShardCountUsage = "accept data of the first release whose keys suggest that shard_count was lowered"
@@ -45,7 +43,6 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			}
 			options.Cluster, options.ID, options.Logger = cluster.RestoreListenHost(base, self.Machine), self.ID, newLogger(command)
 			options.NewMetricsHandler, options.HistoryFile = monitor.NewNodeMetricsHandler, os.Getenv(supervisor.HistoryFileVariable)
-			options.OnStopTimeout = func() { abortStop(command) }
 			return node.Run(command.Context(), options)
 		},
 	}
@@ -65,14 +62,4 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.BoolVar(&options.LoadsOnAllCPUs, "load-on-all-cpus", false, "with --place-by-role, load the data on all CPUs of the host while the shard has no leader")
 	markFlagsRequired(command, "config", "id", "data-dir")
 	return command
-}
-
-// abortStop ends the process of a node that still waits for its disk.
-func abortStop(command *cobra.Command) {
-	const logFlushTimeout = 20 * time.Millisecond
-	command.PrintErrln(supervisor.ErrorPrefix + "the disk is stalled, so the node exits without recording a clean stop")
-	if output, isQueued := command.ErrOrStderr().(*logqueue.Writer); isQueued {
-		output.WaitUntilEmpty(logFlushTimeout)
-	}
-	os.Exit(1)
 }

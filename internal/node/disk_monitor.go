@@ -84,18 +84,6 @@ func (m *diskMonitor) isStalled(now time.Time) bool {
 	return m.hasTestFailed(now) || !m.meter.syncStartTime.IsZero() && now.Sub(m.meter.syncStartTime) >= maxSyncDuration
 }
 
-// computeStallDelay returns the time after which the disk counts as stalled, if it completes neither
-// the write in flight nor one that starts at now.
-func (m *diskMonitor) computeStallDelay(now time.Time) time.Duration {
-	switch {
-	case m.isStalled(now):
-		return 0
-	case m.meter.syncStartTime.IsZero():
-		return maxSyncDuration
-	}
-	return maxSyncDuration - now.Sub(m.meter.syncStartTime)
-}
-
 // newBlockWriter returns a function that durably overwrites one block of a file in directory. The file has no
 // name, so copies of the directory and older builds never see it. The garbage collector closes it.
 func newBlockWriter(directory string) func() error {

@@ -48,15 +48,6 @@ func TestDiskIsTestedOnlyWhileTheLogIsIdle(t *testing.T) {
 	require.True(t, monitor.isStalled(now.Add(maxSyncDuration)))
 }
 
-func TestStallDelayCountsFromTheWriteInFlight(t *testing.T) {
-	now := time.Now()
-	monitor, _ := newManualDiskMonitor(now)
-	require.Equal(t, maxSyncDuration, monitor.computeStallDelay(now))
-	monitor.meter.syncStartTime = now
-	require.Equal(t, maxSyncDuration-time.Second, monitor.computeStallDelay(now.Add(time.Second)))
-	require.Zero(t, monitor.computeStallDelay(now.Add(time.Minute)))
-}
-
 func TestOnlyErrorsOfTheDiskFailItsTest(t *testing.T) {
 	for errno, expected := range map[unix.Errno]bool{unix.EIO: true, unix.EROFS: true, unix.EMFILE: false, unix.ENOSPC: false, unix.EOPNOTSUPP: false} {
 		now := time.Now()

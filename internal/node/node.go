@@ -65,9 +65,6 @@ type Options struct {
 	AreFilesUnchanged func() bool
 	// NewMetricsHandler, unless nil, adds /metrics to the admin port.
 	NewMetricsHandler adminserver.MetricsHandlerFactory
-	// OnStopTimeout, unless nil, is called on another goroutine if a stop still waits for a stalled disk at its time limit.
-	// It must end the process, which the next start then treats as a crash (journal/bug-stopping-leader-exits-late.md).
-	OnStopTimeout func()
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -97,8 +94,7 @@ type node struct {
 	diskMonitor     *diskMonitor
 	historyGuard    *historyGuard
 	stopReservation stopReservation
-	stopper         *stopper    // nil until the node is asked to stop
-	abortTimer      *time.Timer // nil until a stop has closed the ports
+	stopper         *stopper // nil until the node is asked to stop
 
 	fatalErr error
 	// closeFunctions run in reverse order, after the loop has stopped.
@@ -125,7 +121,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.registerAbortTimer, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -330,9 +326,6 @@ func (n *node) close() error {
 	var errs []error
 	for _, closeFunction := range slices.Backward(n.closeFunctions) {
 		errs = append(errs, closeFunction())
-	}
-	if n.abortTimer != nil {
-		n.abortTimer.Stop()
 	}
 	return errors.Join(errs...)
 }

@@ -41,8 +41,6 @@ type stopper struct {
 	// activityTime is when the node last had no successor or redirected a request.
 	activityTime  time.Time
 	redirectCount uint64
-	// abortTime is when Options.OnStopTimeout is due. It is zero until the stopper ends the loop.
-	abortTime time.Time
 }
 
 func (n *node) beginStop() {
@@ -64,32 +62,10 @@ func (s *stopper) advanceStop() {
 		s.deadline = now.Add(releaseDuration)
 	}
 	if !s.deadline.IsZero() && now.After(s.deadline) || !s.isNeeded(now) {
-		s.setAbortTime(now, timeout)
 		s.node.loop.Stop()
 	} else {
 		s.timer.Reset(stopCheckInterval)
 	}
-}
-
-// setAbortTime bounds the wait for the disk after the loop. An abort forfeits the seal, so it requires
-// a disk that counts as stalled, and a node that has not led gets maxStopTimeout instead of timeout.
-func (s *stopper) setAbortTime(now time.Time, timeout time.Duration) {
-	if !s.hasLed {
-		timeout = maxStopTimeout
-	}
-	s.abortTime = now.Add(max(timeout-exitDuration-now.Sub(s.startTime), s.node.diskMonitor.computeStallDelay(now)))
-}
-
-// registerAbortTimer must directly precede startAdminServer, so that the timer starts once all ports are closed.
-// A process whose exit the kernel delays keeps its open sockets, and clients would wait on them.
-func (n *node) registerAbortTimer() error {
-	n.closeFunctions = append(n.closeFunctions, func() error {
-		if n.options.OnStopTimeout != nil && n.stopper != nil && !n.stopper.abortTime.IsZero() {
-			n.abortTimer = time.AfterFunc(time.Until(n.stopper.abortTime), n.options.OnStopTimeout)
-		}
-		return nil
-	})
-	return nil
 }
 
 func (s *stopper) isNeeded(now time.Time) bool {
