@@ -21,6 +21,8 @@ type network struct {
 
 	// connectionTimes holds the start of each present connection.
 	connectionTimes map[raft.NodeID]time.Time
+	// resetTimes holds when this node last reset each connection to deliver a release.
+	resetTimes map[raft.NodeID]time.Time
 	// connectionOrigins holds the origins of the connected peers, including those that the view lacks.
 	connectionOrigins map[raft.NodeID]raft.HistoryID
 	// peerMemberships holds, by peer and shard, what the connected peers have stated while this node was empty.
@@ -43,6 +45,7 @@ func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
 	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]map[int]replica.PeerMembership{}, peerOrigins: peerOrigins{}}
 	n.connectionOrigins = map[raft.NodeID]raft.HistoryID{}
+	n.resetTimes = map[raft.NodeID]time.Time{}
 	n.batchWitness = newBatchWitness(node)
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:           cluster.ShardCount,

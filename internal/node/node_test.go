@@ -190,6 +190,36 @@ func TestStoppedLeaderHandsOverAndRejoins(t *testing.T) {
 	})
 }
 
+// The election timeout exceeds the test's timeout, so only the delayed release can produce a new leader.
+func TestStopDeliversTheReleaseOfAnEarlierHandover(t *testing.T) {
+	t.Parallel()
+	timing := raft.NewDefaultTiming()
+	timing.ElectionTimeout = 10 * testcluster.Timeout
+	c := startCluster(t, 1, timing, true)
+	leader := c.findServingNode(c.topology.Nodes, "OK", "SET", "card", "100")
+	others := c.listOtherNodes(leader)
+	c.waitUntil("both followers have synced the log", func() bool {
+		status, err := c.admin.GetStatus(c.ctx, leader)
+		return err == nil && status.Replica.Role == raft.RoleLeader && !slices.ContainsFunc(status.Replica.Peers, func(peer raft.PeerStatus) bool {
+			return peer.IsRecovering || peer.MatchIndex != status.Replica.LastIndex
+		})
+	})
+	rule := faultapi.LinkRule{Direction: faultapi.DirectionOut, Delay: 500 * time.Millisecond}
+	require.NoError(t, c.admin.SetFaults(c.ctx, leader, faultapi.Settings{Links: []faultapi.LinkRule{rule}}))
+
+	transferContext, cancelTransfer := context.WithCancel(c.ctx)
+	defer cancelTransfer()
+	// The result does not matter, because the stop interrupts the request.
+	go func() { _, _ = c.admin.TransferLeadership(transferContext, leader.Shard, others[0].ID) }()
+	c.waitUntil("the leader has stepped down", func() bool {
+		status, err := c.admin.GetStatus(c.ctx, leader)
+		return err == nil && status.Replica.Role != raft.RoleLeader
+	})
+	cancelTransfer()
+	require.NoError(t, c.stopFunctions[leader.ID]())
+	c.findServingNode(others, "OK", "SET", "other", "1")
+}
+
 // A busy host can delay any single stop, so the test repeats it until one meets the limit.
 func TestLeaderStopsWithinTwoSecondsWhileAClientIgnoresRedirects(t *testing.T) {
 	t.Parallel()

@@ -41,7 +41,7 @@ func (n *node) discardBacklogs() {
 		return
 	}
 	for _, member := range n.members.getLayout().Nodes {
-		n.network.transport.DiscardBacklog(member.ID)
+		n.resetPeer(member.ID, n.network.transport.DiscardBacklog)
 	}
 }
 
@@ -49,7 +49,28 @@ func (n *node) discardBacklogs() {
 func (n *node) resetUnreleasedPeers(releasedTerm raft.Term) {
 	for _, member := range n.members.getLayout().Nodes {
 		if n.replica.GetRoute().Term == releasedTerm && n.replica.IsReleasePending(member.ID) {
-			n.network.transport.ResetConnection(member.ID)
+			n.resetPeer(member.ID, n.network.transport.ResetConnection)
 		}
 	}
+}
+
+// resetPeer calls resetConnection, and records the time if that ends the connection to peer.
+func (n *node) resetPeer(peer raft.NodeID, resetConnection func(raft.NodeID)) {
+	wasConnected := n.network.getConnectionAge(peer) > 0
+	resetConnection(peer)
+	if wasConnected && n.network.getConnectionAge(peer) == 0 {
+		n.network.resetTimes[peer] = time.Now()
+	}
+}
+
+// isReleaseInTransit reports whether a voter has not acknowledged this node's release and can still receive it,
+// because it is connected or this node has reset its connection within releaseAckTimeout.
+func (n *node) isReleaseInTransit(now time.Time) bool {
+	for _, member := range n.members.getLayout().Nodes {
+		isReachable := n.network.getConnectionAge(member.ID) > 0 || now.Sub(n.network.resetTimes[member.ID]) < releaseAckTimeout
+		if !member.IsLearner && isReachable && n.replica.IsReleasePending(member.ID) {
+			return true
+		}
+	}
+	return false
 }

@@ -58,6 +58,10 @@ func (s *stopper) advanceStop() {
 	timeout := min(stopTimeout+stopRoundTripCount*s.node.replica.GetRoundTrip(), maxStopTimeout)
 	now := time.Now()
 	if s.deadline.IsZero() && now.Sub(s.startTime) > timeout-exitDuration-releaseDuration {
+		if s.node.isReleaseInTransit(now) {
+			// The timers of an earlier release may expire only after the exit.
+			s.node.discardBacklogs()
+		}
 		s.node.replica.ResignLeadership()
 		s.deadline = now.Add(releaseDuration)
 	}
@@ -76,6 +80,11 @@ func (s *stopper) isNeeded(now time.Time) bool {
 		_ = n.replica.HandOver(s.successor)
 		s.hasLed, s.activityTime = true, now
 		return hasPeers
+	}
+	// The exit would drop a queued release, also one from before the stop.
+	if n.isReleaseInTransit(now) {
+		s.activityTime = now
+		return true
 	}
 	// A follower has no clients that matter, and must not stay available as a successor.
 	if !s.hasLed && !n.replica.HasLedWithin(stopTimeout) {
