@@ -14,16 +14,15 @@
 
 **Symptom.** On a frozen file system the leader still ran 6 s after SIGTERM, while the other nodes answered reads. With `fault disk --delay=8s` it exited after 8.1 s.
 
-**Cause.** After its loop, the node waited without a limit for the write in flight, its history files and the seal.
+**Cause.** After its loop, the node waits without a limit for the write in flight, its history files and the seal.
 
-**Fix.** The node closes its ports, and ends the process with status 1 when the last 250 ms of the limit begin. The seal follows the write in flight, so the next start sees a crash unless the seal is complete.
-The abort also requires that the disk counts as stalled: a write, or the closing as a whole, has taken 1.5 s. A busy disk therefore keeps its seal after a long handover. A node that has not led has the limit of 4.5 s.
+**Attempt, undone.** The node closed its ports, and exited with status 1 and without the seal at the limit, once a write or the closing as a whole had taken 1.5 s. With the injected delay of 8 s, the leader exited after 1.82 to 1.84 s in six runs.
 
-**Tests.** `TestStopDoesNotWaitForAStalledWrite`, on real processes, and `TestStallDelayCountsFromTheWriteInFlight`. With the delay of 8 s, the leader exited after 1.82 to 1.84 s in six runs, with an unchanged manifest.
+A model tester of that change found that a slow disk sufficed. With cache flushes of 0.3 to 0.5 s, the write in flight, a running job and the two syncs of the seal together exceeded the limit.
+The leaders exited without the seal, and after a reboot and `chmod -R` the shard was down until `leasekv recover`. Without the change, the tester's script passes with sequential and concurrent stops, in one run each.
+A timer that each completed operation resets was not tried, because no timer ends the process on a real stall.
 
-**Cost.** A stop during a stall that ends later is not clean. Before, it was clean if no SIGKILL came first. A disk that stalls only after a long handover can delay the abort until 3.25 s.
-
-**What remains.** Linux ends a process only when all its threads have ended, and no signal interrupts a thread that waits for a local disk. On Linux 6.18 with ext4, the process still existed 3 s after SIGKILL in each of these cases, and ended within 0.1 s of the disk's return:
+**Open: the kernel delays the exit.** Linux ends a process only when all its threads have ended, and no signal interrupts a thread that waits for a local disk. On Linux 6.18 with ext4, the process still existed 3 s after SIGKILL in each of these cases, and ended within 0.1 s of the disk's return:
 
 | Stall | Signals | Wait of the remaining threads, in state D |
 |---|---|---|
@@ -31,5 +30,5 @@ The abort also requires that the disk counts as stalled: a write, or the closing
 | Frozen file system | SIGKILL alone | `percpu_rwsem_wait` in `openat` |
 | Block device that completes no write | SIGTERM, SIGKILL | `io_destroy`, for the write in flight |
 
-A write can be in flight before the signal arrives, so no handling of SIGTERM avoids that wait. After SIGTERM, the process refuses connections on all three ports meanwhile.
-It keeps the directory lock, as it must while its write can still complete, and its supervisor waits for it. `stalled_disk_delays_exit` in test/knownissues shows it.
+A write can be in flight before the signal arrives, so no handling of SIGTERM avoids that wait.
+The process keeps the directory lock, as it must while its write can still complete, and its supervisor waits for it. `stalled_disk_delays_exit` in test/knownissues shows it.
