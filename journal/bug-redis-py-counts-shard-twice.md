@@ -16,6 +16,8 @@ So does a single-node client at a follower.
 
 **What remains.** A client that reads from replicas sends `READONLY` on every connection, and still counts twice: the variant `replica_reads`, which a048044 passes.
 From the code, so can a client without its library name, and any client while the leader is silent.
+A model tester of the fix saw 3 double counts in 1,896 asyncio calls under repeated transfers, of unknown cause, against 3,762 in 7,875 before. 404 calls raised, and the synchronous client was right in all 42,242.
+The close also makes an asyncio pipeline with a raw `DBSIZE` [repeat its commands](bug-redis-py-asyncio-repeats-answered-commands.md), which raises but can leave a key deleted. The library refuses `pipeline.dbsize()`.
 
 | Alternative | Why it was not kept |
 |---|---|
