@@ -97,3 +97,12 @@ Seeds, of the first 2,000, in which a safety check detected each planted defect:
 
 A forgotten promise is rare because the restart check also waits E unless every peer answers. The leader
 must answer the probe while its appends are lost.
+
+## Two exemptions that remain
+
+| Check | Exemption | Reason |
+|---|---|---|
+| `transferDuringDiskStall` | A leader that finds itself slow within 1 s of the stall may release | It decides on its followers' latest reports of their syncs. A run whose disks stall just after those reports gives it the same input as a run without a stall. The window of 1 s is not derived from that argument, and may be wider than it needs |
+| `checkLeaderlessReads` | A read has `request_timeout` instead of four round trips once a new term has begun | The handover began before the silence, and its reads wait for the takeover. The read must still be answered |
+
+Neither exempts an answer from the safety checks.
