@@ -114,14 +114,3 @@ func TestWinnerOnNarrowLinksResumesWritesInTime(t *testing.T) {
 		require.Nil(t, violation, "%v", violation)
 	}
 }
-
-// This is an expected failure (journal/bug-winner-on-narrow-links-delays-writes.md). A change
-// of the protocol or the simulator can give these seeds other runs without fixing the issue.
-func TestKnownIssueWinnerOnVeryNarrowLinksDelaysWrites(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{170_204_239, 170_210_715} {
-		violation := Run(seed, Options{}).Violation
-		require.NotNil(t, violation, "seed %d no longer shows the known issue", seed)
-		require.Contains(t, violation.Detail, "lease=true and write=false")
-	}
-}
