@@ -25,3 +25,16 @@ The close also makes an asyncio pipeline with a raw `DBSIZE` [repeat its command
 | Close at once | The library used up its four attempts before the other shards knew the new leader, and `TestKeylessCommandsSurviveATransfer` failed 9 of 15 runs |
 | Close after `READONLY` too | The same request serves `target_nodes=REPLICAS`, and a048044 documents that a follower answers it |
 | List failed followers for redis-py | The clients that are still affected read from replicas, so they would choose the dead node again. The asyncio client [fails every call](bug-redis-py-asyncio-keeps-old-roles.md#what-was-tried) while the map lists a dead former leader |
+
+## What was tried for reads from replicas
+
+Two rules for connections of redis-py that have sent `READONLY` were built as prototypes, run on real processes, and undone. Each passes `replica_reads`. With each, the asyncio client still counts 200, where a048044 counts 100.
+
+| Rule | Why it was not kept |
+|---|---|
+| A follower names itself in five `MOVED`s before it names the leader, because the library reloads its map at every fifth | The asyncio client then closes all connections and resends the commands of other tasks. Beside one redirected `SET`, 800 `INCR` calls on another shard added 808, in 12 of 12 transfers. Without the rule they added 800 in all 12, and in all 8 on a048044 |
+| After a follower has redirected such a connection, it closes at the next `DBSIZE`, once | `dbsize(target_nodes=node)` at that follower raises `ConnectionError`, because the library does not retry on a given node. a048044 documents that a follower answers it, and does. Of two affected clients, the second still counted 200 |
+
+Those figures for the first rule are with a count of `MOVED`s for each node. With a count for each connection, the asyncio client reconnected and raised `TTL exhausted` in 10 of 12 transfers.
+The rule cannot be limited to the synchronous client, which sends the same library name. Limiting it to leaders that a map has omitted was not built: it would repeat writes in the transfers in which it corrects a count.
+The bug is not proved unfixable.

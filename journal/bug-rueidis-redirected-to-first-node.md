@@ -37,8 +37,26 @@ The first rule also [reordered retryable writes](bug-rueidis-splits-retryable-wr
 The second rule depends on time. It misses a command that is delayed by over 250 ms, a client whose map is older because it was idle, and reads that A keeps redirecting behind a large pipeline. Nor does it cover the guesses of a cut-off leader.
 `rueidis_redirected_to_first_node` delays one `GET`, and shows both effects, as it does on a048044. This is not proved unfixable.
 
-| Option, judged from the library's source and not built | Drawback |
-|---|---|
-| No time limits | A redirected command has the same bytes as a new one, so each handover to a former leader would fail writes |
-| List each node under a second spelling of its host, and redirect only to that | A map without that spelling, as from an older node, would split calls in ordinary handovers |
-| List at most 224 nodes | A map that omits the new leader drops its connection, which can split a call too |
+## What was tried
+
+Two options were built as prototypes, run on real processes, and undone.
+
+- **No time limits.** `TRYAGAIN` replaces every redirect to a leader that has led before.
+- **Aliases.** `CLUSTER SLOTS` also lists each node under a second spelling of its host, `::ffff:127.0.0.1`, with an empty slot range, and redirects within a shard name only that spelling.
+  A command's first connection is then never the target of its redirect, so the 250 ms rule was off.
+
+The load was one client with eight callers: four of single `INCR`s, two of 50 `INCR`s and two of `GET`s. It ran once for each cell, and no call was out of order.
+
+| Build | Variant `order` | Failed calls in 10 transfers, 5 s apart | In three runs of `restart --all`, 4 × 3 nodes | `DBSIZE` summed over the masters of `Nodes()`, 100 keys |
+|---|---|---|---|---|
+| Unchanged | Fails in the first trial | 0 of 22,855 | 0 of 21,131 | 100 |
+| No time limits | Passes 5 trials | 2,060 of 23,179 | 1,180 of 21,300 | 100 |
+| Aliases | Passes 5 trials, as does `large_cluster` | 0 of 23,044 | 0 of 21,276 | **200** |
+
+Without time limits, ordinary handovers fail writes, because a redirected command has the same bytes as a new one. a048044 documents that a handover shows only as a delay and a `MOVED`, and failed none of 27,436 calls in those transfers.
+
+Aliases cause another wrong answer, which needs no fault. `Nodes()` returns every address of the map, so a program that visits the masters visits each twice. a048044 counts 100.
+A node cannot answer differently under its alias, because both spellings reach the same socket address. From the library's source, an alias that the map omits is no better:
+rueidis routes only the redirected slot to it and drops it at the next refresh, and either can split a call.
+
+A third option, to list at most 224 nodes, was not built. It concerns only `large_cluster`, and a map that omits the new leader drops its connection, which can split a call too.
