@@ -18,8 +18,8 @@ const (
 	stopCheckInterval  = 5 * time.Millisecond
 	// exitDuration is the last part of the timeout, in which the node seals its directory and the kernel frees its resources.
 	exitDuration = 250 * time.Millisecond
-	// releaseDuration is the part before it, in which a leader without a successor sends its release and votes.
-	releaseDuration = 250 * time.Millisecond
+	// minReleaseDuration is the least part before it, in which a leader without a successor sends its release and votes.
+	minReleaseDuration = 250 * time.Millisecond
 	// clientIdleTimeout is the time without a redirect after which the clients are taken to have left.
 	// Closing a connection earlier would leave the outcome of the writes in its socket unknown.
 	clientIdleTimeout = 100 * time.Millisecond
@@ -54,10 +54,18 @@ func (n *node) beginStop() {
 	n.stopper.advanceStop()
 }
 
+// divideStopTimeout returns the time for a handover, and the time for a release after it. The release gets a third
+// of the extension for slow links, because it needs a new connection if the old one has a backlog.
+func divideStopTimeout(roundTrip time.Duration) (handoverDuration, releaseDuration time.Duration) {
+	timeout := min(stopTimeout+stopRoundTripCount*roundTrip, maxStopTimeout)
+	releaseDuration = minReleaseDuration + (timeout-stopTimeout)/3
+	return timeout - exitDuration - releaseDuration, releaseDuration
+}
+
 func (s *stopper) advanceStop() {
-	timeout := min(stopTimeout+stopRoundTripCount*s.node.replica.GetRoundTrip(), maxStopTimeout)
+	handoverDuration, releaseDuration := divideStopTimeout(s.node.replica.GetRoundTrip())
 	now := time.Now()
-	if s.deadline.IsZero() && now.Sub(s.startTime) > timeout-exitDuration-releaseDuration {
+	if s.deadline.IsZero() && now.Sub(s.startTime) > handoverDuration {
 		if s.node.isReleaseInTransit(now) {
 			// The timers of an earlier release may expire only after the exit.
 			s.node.discardBacklogs()
