@@ -12,7 +12,7 @@
   `--recover` marks the path of the directory there, so a second restore of the same snapshot is caught without the flag. Any other change of ID leaves the old record alone: an operator whose copies all recover can still go back to the originals.
 - *The write time* is in the padding of each batch, where earlier releases ignore it. After a reboot, a segment that was modified over 250 ms after both that time and the birth of the manifest was written by another program.
   copy-detection.md rejected this for its false alarms. They are limited as follows. The rule is off if a seal or the boot record applies, or if a batch is torn. The crash tests then still failed on a start that
-  lost power after erasing a torn batch, so a temporary manifest marks the erasure. A write that starts late is followed by a manifest (bug-late-write-power-loss-stops-shard.md).
+  lost power after erasing a torn batch, so a [file of its own](bug-temporary-manifest-hides-restore.md) marks the erasure. A write that starts late is followed by a manifest (bug-late-write-power-loss-stops-shard.md).
 
 **What remains, and why.** A block-level rollback together with a reboot. Compare two runs of three nodes, in both of which node 1 is cut off at the end and node 3 has seen nothing since the snapshot.
 In the first, node 2 loses power at the instant of the snapshot. In the second it runs on, commits a write with node 1, and is rolled back. It boots at the same time in both. Its volume, with every timestamp, is identical,

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -192,10 +193,14 @@ func (s *Store) finishLoad(contents *Contents) error {
 		m.isSealed, m.stampChangeTime, m.recoveryID = false, stampChangeTime, s.options.RecoveryID
 		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
 	})
-	if err == nil {
-		s.log.startWriter(s, contents)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := s.directory.Remove(erasureName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.log.startWriter(s, contents)
+	return nil
 }
 
 func (s *Store) disposeUnlistedFiles(snapshotIndex raft.Index) error {
@@ -212,7 +217,7 @@ func (s *Store) disposeUnlistedFiles(snapshotIndex raft.Index) error {
 			newName := damagedPrefix + m.directoryID.String()[:8] + "-" + name
 			s.options.Logger.Warn("setting a file aside", "file", name, "new_name", newName)
 			err = s.renameDurably(name, newName)
-		case isDataName(name) || isTemporaryName(name) && name != temporaryPrefix+manifestName:
+		case isDataName(name) || isTemporaryName(name) && name != erasureName:
 			err = s.directory.Remove(name)
 		}
 		if err != nil {

@@ -18,6 +18,9 @@ const (
 	replacedPrefix  = "replaced-"
 )
 
+// erasureName is the file of announceErasure. No snapshot has its number, and earlier releases remove it like one.
+var erasureName = formatNumberedName(temporaryPrefix, 0)
+
 // LeaderEpochsName is the name of a file that the node keeps beside the store's, and the prefix of its temporary files.
 const LeaderEpochsName = "leader-epochs"
 

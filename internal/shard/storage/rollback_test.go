@@ -61,6 +61,34 @@ func TestOverwrittenSegmentIsDetectedAfterReboot(t *testing.T) {
 	}
 }
 
+func TestInterruptedManifestUpdateHidesNoOverwrittenSegment(t *testing.T) {
+	for seed := range uint64(30) {
+		for _, isBeforeRestore := range []bool{true, false} {
+			node, image := newOutdatedImage(t, seed)
+			interruptUpdate := func() {
+				node.memory.Kill()
+				directory, err := node.memory.LockDirectory(testDirectory)
+				require.NoError(t, err)
+				file, err := directory.Create(temporaryPrefix + manifestName)
+				require.NoError(t, err)
+				require.NoError(t, directory.Sync(file))
+			}
+			if isBeforeRestore {
+				interruptUpdate()
+			}
+			node.memory.Crash()
+			node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+			if !isBeforeRestore {
+				interruptUpdate() // That of a start which records its suspicion.
+				node.memory.Crash()
+			}
+			contents, err := node.openAndLoad()
+			require.NoError(t, err)
+			require.True(t, contents.State.IsRecovering || node.store.IsRollbackSuspected(), "seed %d, isBeforeRestore %t", seed, isBeforeRestore)
+		}
+	}
+}
+
 func TestLabelProvesOverwrittenSegmentAfterReboot(t *testing.T) {
 	for batchCount := range 3 * maxLabelWriteCount {
 		node := newMemoryNode(t, uint64(batchCount))
