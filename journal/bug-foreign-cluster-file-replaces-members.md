@@ -9,31 +9,28 @@
 **Fix.** Partial. A serving leader knows every committed layout, so a higher revision in a file is from another history. A supervisor checks that before it runs its first nodes: at a start without their directories, and when `member` gives it one.
 It then starts no node, and names the file. No node reports less than before, so `recover` sees the same members.
 
-A machine with data needs a narrower rule. After `recover --remove-unreachable`, the removed majority can return and serve under a lower revision, and that machine may be the only one that can tell them.
-No voter of the new layout follows such a leader. So the supervisor refuses only if a voter of the file's layout is the serving leader, or follows it in its term, and only for revisions above those of its `members.json`.
-It checks at its start, and before it starts or restarts a node after the file has changed. It then waits for another file, because a process manager would repeat a failed start until the check passed in an election.
-The script that restarts such a machine failed before, and passes in 4 of 4 runs.
-
 `recover --force` then followed the foreign layout, and continued a log without the writes of the stopped voters, in 2 of 2 runs. It now [requires each voter of its own cluster file](bug-recover-continues-earlier-init.md).
 It also refuses if a listed node that the layout omits holds a later log than the seed. `--start-empty --remove-unreachable` had ignored such a node.
 
-**Tests.** `TestLaterLogOfAnOmittedMemberIsAnObstacle`, `TestEmptyMachineRefusesTheClusterFileOfAnotherInit`, `TestMachineWithDataStartsNoNodeWithTheClusterFileOfAnotherInit`, the last two on real processes, `TestOnlyAServingLeaderRefutesARevision` and `TestOnlyALeaderThatAListedVoterFollowsRefutesARevision`.
+**Tests.** `TestLaterLogOfAnOmittedMemberIsAnObstacle`, `TestEmptyMachineRefusesTheClusterFileOfAnotherInit`, on real processes, and `TestOnlyAServingLeaderRefutesARevision`.
 
-**Cost.** One more query of up to 16 nodes at those two moments, if any layout has changed. On a machine with data, the same at a start, and at the first node restart after a change of the file, if the file is ahead of `members.json`.
-Nodes that do not respond delay each by at most 3 s. A node that exits stays down while the file is refused.
+**Cost.** One more query of up to 16 nodes at those two moments, if any layout has changed. Nodes that do not respond delay them by at most 3 s.
 
-**Open.** `foreign_cluster_file_replaces_members` in `test/knownissues` starts the machine while the shard is down. By the code, the layout also spreads if no voter of the file follows the leader, from a node without a supervisor,
-and if the shard has no reachable leader during the check, which the exit and restart of a machine without data repeats.
+**Open.** `foreign_cluster_file_replaces_members` in `test/knownissues` gives the file to a machine that has data. By the code, it also spreads from a node without a supervisor, and if the shard has no reachable leader during the check.
 So does a foreign `members.json`, if its machine starts with empty nodes while no other node responds. `recover` still loses writes if its own file has the foreign layout, or if `--remove-unreachable` gives up the stopped voters.
 
-**Failed attempt.** A running supervisor adopted no layout while a serving leader of that shard had a lower revision. Each cell counts runs on real processes:
+Two fixes for machines with data were built and undone.
 
-| Scenario | Before | With the attempt | With the fix above |
-|---|---|---|---|
-| The shard is down, and a voter is stopped for the foreign layout | not run | 3 of 3 | 2 of 3 |
-| A removed majority returns, and is stopped within 90 s of the start of the only running machine that has the current file | 3 of 3 | 0 of 3 | 3 of 3 |
+**A running supervisor adopts no layout while a serving leader has a lower revision.** After `recover --remove-unreachable`, the removed majority can return and serve under a lower revision. With this rule it was stopped in 0 of 3 runs
+instead of 3 of 3, and served stale reads. The rule did not help while the shard was down either.
 
-In the second scenario, the attempt left the removed nodes serving stale reads, so it was undone. In the first, the supervisor polls random nodes, so a run of 20 s can miss the trigger.
+**A supervisor refuses its file if a voter of that file follows a leader with a lower revision** (56a7c6c). The script then passed 4 of 4 runs, but a model tester found three regressions, each in every run:
+
+- A wiped survivor followed a removed majority. The machine with the current file then started no node, and the removed nodes served stale reads.
+- With one machine silent, the check delayed a full restart to 3 s, against a limit of 2 s with `fast`.
+- A machine refused the file with which it had run a second `init`.
+
+Exempting files of a later epoch and shortening the check might remove the first two. That was not tried.
 
 **No rule is right while the file's voters are unreachable.** Shard 0 has nodes 1 to 3. Machine m5 has a node of shard 1, and is down with the machines of nodes 2 and 3.
 

@@ -1,7 +1,6 @@
 package main_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func TestDrainRefusesClusterFileOfAnotherHistory(t *testing.T) {
@@ -35,45 +33,4 @@ func TestDrainRefusesClusterFileOfAnotherHistory(t *testing.T) {
 	}
 	output, err := undoDrain(0)
 	require.NoError(t, err, "an outdated file: %s", output)
-}
-func TestMachineWithDataStartsNoNodeWithTheClusterFileOfAnotherInit(t *testing.T) {
-	const refusal = "are from another init or restore"
-	d := newDeployment(t)
-	original, separate := d.client.GetCluster(), *d
-	// The check needs a lease, which a short pause ends under the fast profile.
-	defaults, err := topology.GenerateCluster(topology.Plan{ShardCount: 1})
-	require.NoError(t, err)
-	original.Timing = defaults.Timing
-	require.NoError(t, os.WriteFile(d.clusterFile, original.Format(), 0o600))
-	separate.clusterFile = filepath.Join(d.directory, "spare.toml")
-	require.NoError(t, os.WriteFile(separate.clusterFile, original.Format(), 0o600))
-	d.startMachinesByName()
-	d.runCommand("init")
-	spare := separate.startMachine("spare", "--join")
-	d.runCommand("member", "add", "--shard=1", fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--keep-leaders", "spare=127.0.0.1")
-	current, err := topology.LoadCluster(d.clusterFile)
-	require.NoError(t, err)
-	client, spareNode := d.client.WithCluster(current), current.GetMachineNodes("spare")[0]
-	foreignLayout := original.GetLayout(0).GetNextRevision()
-	foreignLayout.Revision.Number = 10
-
-	requireRefusal := func(startNode func()) {
-		waitUntilHealthy(t, client)
-		require.NoError(t, os.WriteFile(separate.clusterFile, original.MergeLayouts(foreignLayout).Format(), 0o600))
-		startNode()
-		testcluster.WaitForOutput(t, spare, refusal)
-		_, err := client.GetStatus(t.Context(), spareNode)
-		require.Error(t, err)
-
-		require.NoError(t, os.WriteFile(separate.clusterFile, current.Format(), 0o600))
-		waitUntilHealthy(t, client)
-		actual, err := client.FetchCluster(t.Context(), spareNode)
-		require.NoError(t, err)
-		require.Equal(t, original.GetLayout(0), actual.GetLayout(0))
-	}
-	requireRefusal(func() { _ = client.StopNode(t.Context(), spareNode) }) // The node may exit before it responds.
-	requireRefusal(func() {
-		require.NoError(t, spare.Stop())
-		spare = testcluster.StartCommand(t, "machine", "--config", separate.clusterFile, "--name", "spare", "--data-dir", filepath.Join(d.directory, "spare"))
-	})
 }

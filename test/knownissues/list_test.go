@@ -20,7 +20,7 @@ var knownIssues = []knownIssue{
 	{script: "foreign_directories_without_origin", variant: "majority"},
 	{script: "restore_replaces_unreachable_moved_shard", variant: "default"},
 	{script: "survivor_returns_after_undo", variant: "default"},
-	{script: "foreign_cluster_file_replaces_members", variant: "outage", isRace: true},
+	{script: "foreign_cluster_file_replaces_members", variant: "default", isRace: true},
 	{script: "dial_takes_foreign_cluster_in_outage", variant: "default"},
 	{script: "reply_buffer_bit_flip", variant: "default"},
 

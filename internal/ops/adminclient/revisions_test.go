@@ -1,7 +1,6 @@
 package adminclient
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -23,8 +22,6 @@ type revisionTransport struct {
 	cluster   *topology.Cluster
 	revisions map[raft.NodeID]uint64
 	leader    raft.NodeID
-	// terms holds the terms other than 1.
-	terms map[raft.NodeID]raft.Term
 }
 
 func newRevisedCluster(cluster *topology.Cluster, revision uint64) *topology.Cluster {
@@ -43,7 +40,6 @@ func (r revisionTransport) RoundTrip(request *http.Request) (*http.Response, err
 	var response any = adminapi.LayoutResponse{LayoutSet: r.cluster.NewLayoutSet([]topology.Layout{layout}), Origin: new(raft.HistoryID(1))}
 	if request.URL.Path == adminapi.StatusPath {
 		status := adminapi.NodeStatus{}
-		status.Replica.Leader, status.Replica.Term = r.leader, cmp.Or(r.terms[node.ID], 1)
 		if status.Replica.ID = node.ID; node.ID == r.leader {
 			status.Replica.LeaseRemaining = time.Second
 		}
@@ -73,36 +69,8 @@ func TestOnlyAServingLeaderRefutesARevision(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := NewClient(newRevisedCluster(cluster, 5))
-			client.pooled.Transport = revisionTransport{cluster, test.revisions, test.leader, nil}
+			client.pooled.Transport = revisionTransport{cluster, test.revisions, test.leader}
 			err := client.CheckRevisions(t.Context())
-			require.Equal(t, test.isRefuted, err != nil, "%s: %v", name, err)
-		})
-	}
-}
-
-func TestOnlyALeaderThatAListedVoterFollowsRefutesARevision(t *testing.T) {
-	type revisions = map[raft.NodeID]uint64
-	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 2, ReplicaCount: 3})
-	require.NoError(t, err)
-	// Node 1 is the only voter, as after a recover that has removed the others.
-	layout := cluster.GetLayout(0)
-	layout.Revision.Number, layout.Nodes = 5, slices.Clone(layout.Nodes[:2])
-	layout.Nodes[1].IsLearner = true
-	for name, test := range map[string]struct {
-		transport revisionTransport
-		isRefuted bool
-	}{
-		"voter leads":           {revisionTransport{revisions: revisions{1: 4, 2: 4}, leader: 1}, true},
-		"voter follows":         {revisionTransport{revisions: revisions{1: 4, 2: 4, 3: 4}, leader: 3}, true},
-		"only learner follows":  {revisionTransport{revisions: revisions{2: 4, 3: 4}, leader: 3}, false},
-		"voter in a later term": {revisionTransport{revisions: revisions{1: 4, 2: 4, 3: 4}, leader: 3, terms: map[raft.NodeID]raft.Term{1: 2}}, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			client := NewClient(cluster.MergeLayouts(layout))
-			test.transport.cluster = cluster
-			client.pooled.Transport = test.transport
-			require.Error(t, client.CheckRevisions(t.Context()), name)
-			err := client.CheckRevisionsOfFollowedLeaders(t.Context())
 			require.Equal(t, test.isRefuted, err != nil, "%s: %v", name, err)
 		})
 	}

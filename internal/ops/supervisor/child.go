@@ -50,10 +50,6 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 			clock.SleepUntilDone(ctx, holdPollInterval)
 			continue
 		}
-		if s.isClusterFileRefused(ctx) {
-			clock.SleepUntilDone(ctx, memberPollInterval)
-			continue
-		}
 		exit := s.runNode(ctx, node, isRestart)
 		isRestart = true
 		if ctx.Err() != nil {

@@ -17,7 +17,7 @@ import (
 const (
 	// membersCheckTimeout bounds the delay of a start while other machines do not respond.
 	membersCheckTimeout = 500 * time.Millisecond
-	// layoutCheckTimeout does the same for checkForeignLayouts and refutesClusterFile.
+	// layoutCheckTimeout does the same for checkForeignLayouts, which delays only empty nodes.
 	layoutCheckTimeout = 3 * time.Second
 )
 
@@ -110,7 +110,7 @@ func (s *nodeSet) selectLayouts(ctx context.Context, next *topology.Cluster, pol
 }
 
 // checkForeignLayouts keeps the first nodes of a machine from spreading the layouts of a cluster file from another init or
-// restore. Nodes with data may hold the only copy of a recover that has removed a serving leader, so they get the narrower refutesClusterFile.
+// restore. Nodes with data are exempt: they may hold the only copy of a recover that has removed a serving leader.
 func (s *supervisor) checkForeignLayouts(ctx context.Context, cluster *topology.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, layoutCheckTimeout)
 	defer cancel()

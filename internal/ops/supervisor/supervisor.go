@@ -4,7 +4,6 @@ package supervisor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
-	"github.com/bellhaven-pay/leasekv/internal/sys/textfile"
 )
 
 // Options are common to RunLocal and RunMachine.
@@ -52,7 +50,6 @@ type supervisor struct {
 	lock        *os.File
 	monitors    monitorSet
 	idleMonitor idleMonitor
-	fileVerdict clusterFileVerdict
 	// counterFile holds the affinity.SharedCounters of the nodes. It is nil if it could not be created.
 	counterFile *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
@@ -65,16 +62,6 @@ type supervisor struct {
 // RunMachine runs the nodes of the named machine until ctx is done. It is ready once each of
 // them has loaded its data. It never initializes a shard.
 func RunMachine(ctx context.Context, options Options, clusterFile, machineName string) error {
-	for ctx.Err() == nil {
-		if err := runMachineOnce(ctx, options, clusterFile, machineName); !errors.Is(err, errClusterFileRefused) {
-			return err
-		}
-	}
-	return nil
-}
-
-func runMachineOnce(ctx context.Context, options Options, clusterFile, machineName string) error {
-	content, _ := textfile.ReadFile(clusterFile, topology.MaxFileSize) // LoadCluster reports an error.
 	base, err := topology.LoadCluster(clusterFile)
 	if err != nil {
 		return err
@@ -104,9 +91,6 @@ func runMachineOnce(ctx context.Context, options Options, clusterFile, machineNa
 		return err
 	}
 	if err := s.client.CheckCredentials(); err != nil {
-		return err
-	}
-	if err := s.checkInitialClusterFile(ctx, base, content); err != nil {
 		return err
 	}
 	if isDamaged {

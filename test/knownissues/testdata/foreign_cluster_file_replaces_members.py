@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """The restart of a machine must not change the members of another shard.
 
-Trigger: it starts while that shard is down, with a cluster file from an earlier init that has a higher revision
-of that shard. Control: it keeps its file.
+Trigger: it has data, and gets a cluster file from an earlier init with a higher revision of that shard. Control: it keeps its file.
 """
 
 import shutil
@@ -25,16 +24,14 @@ def run_scenario(trial: Trial) -> str:
     cluster.initialize_machines()
     cluster.join_machine("m5")
     cluster.run_command("member", "add", "--shard=1", "--keep-leaders", f"--base-port={trial.base_port + 30}", f"m5={HOST}")
-    cluster.stop_machines("m5", *cluster.hosts)
+    cluster.stop_machines("m5")
     if not trial.is_control:
         cluster.get_machine_config_path("m5").write_text(foreign_text)
     cluster.start_machine("m5")
-    cluster.require_ready("m5")
-    cluster.start_machine("m3")
     if wait_until(lambda: "stopping a removed node" in cluster.read_output("m3"), 20):
         raise ViolationError("after the restart of m5, the supervisor of m3 stopped node 3, which is a voter of shard 0")
     return "m3 runs its nodes"
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"outage": run_scenario})
+    run_check(__doc__, {"default": run_scenario})
