@@ -106,3 +106,12 @@ must answer the probe while its appends are lost.
 | `checkLeaderlessReads` | A read has `request_timeout` instead of four round trips once a new term has begun | The handover began before the silence, and its reads wait for the takeover. The read must still be answered |
 
 Neither exempts an answer from the safety checks.
+
+## False alarms that a sweep can repeat
+
+The checks are unchanged. A temporary print confirmed each cause.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 171966233 | A node has not replaced its diverged state | It had, within 61 ms. The check also waits until no node holds a request, and clients kept sending to removed nodes, which hold each for `request_timeout`. That moment came 68 ms after the limit |
+| 172000845 | A leader gave up its lease although no majority had a working disk | It had no lease. A pause of its clock had made three followers seem too fast, and the check read the lease one step earlier |
