@@ -6,8 +6,15 @@ It started as intact, and won an election with two nodes that lacked the write, 
 **Cause.** The late modification time of the segments was the [only evidence](bug-rollback-without-holders.md). A temporary manifest marked the erasure of a torn batch, and turned that rule off.
 But every interrupted update leaves one, also the update with which a start records its suspicion.
 
-**Fix.** The erasure has a file of its own, which explains only modifications up to 250 ms after its creation. A temporary manifest explains none. Earlier releases remove the new file as a temporary snapshot.
+**Fix.** The erasure has a file of its own, whose name holds the creation time of the manifest. It counts only while that manifest is current. Earlier releases remove it as a temporary snapshot.
+On real processes, a debit was lost in 9 of 9 runs before, and in none after.
 
-**Test.** `TestInterruptedManifestUpdateHidesNoOverwrittenSegment`. The seed passes.
+A first version had a fixed name, and explained modifications up to 250 ms after its creation. A model tester of it found two faults. A kill after a slow erasure stopped the shard,
+and a backup that had kept the file hid a restore, because the restore created it anew.
 
-**Cost.** A node suspects a rollback needlessly if a power loss interrupts the manifest that follows a late write, or a start whose erasure took over 250 ms. It then waits for every voter or a leader.
+**Tests.** `TestInterruptedManifestUpdateHidesNoOverwrittenSegment` and `TestErasureFileExplainsLateModificationOnlyUnderItsManifest`. The seed and the tester's scripts pass.
+
+**Cost.** A node suspects a rollback needlessly if a power loss interrupts the manifest that follows a late write, or if a start of a048044 is killed after it has erased a torn batch of this release.
+A majority in that state needs `leasekv recover --force`.
+
+**Limit.** If a start erased a torn batch and did not finish, a restore before the next start leaves the same files as a slow erasure. Only the label then exposes it.

@@ -84,9 +84,12 @@ func (r bootRecord) checkPath(path string) error {
 // hashPath never returns 0.
 func hashPath(path string) uint32 { return crc32.Checksum([]byte(path), checksumTable) | 1 }
 
-// setManifestStamps precedes the rename that replaces the manifest.
+// setManifestStamps precedes the rename that replaces the manifest. It does not add a manifest of an earlier boot,
+// because the next start would then skip the checks that the new manifest was to record.
 func (r bootRecord) setManifestStamps(previous, newest inodeStamp) {
-	r.setStamp(previousStampOffset, previous)
+	if r.hasManifestStamp(previous) {
+		r.setStamp(previousStampOffset, previous)
+	}
 	r.setStamp(newestStampOffset, newest)
 }
 

@@ -188,6 +188,7 @@ func (s *Store) finishLoad(contents *Contents) error {
 	if err != nil {
 		return err
 	}
+	erasureName := s.manifest.Load().getErasureName()
 	err = s.updateManifest(func(m *manifest) {
 		m.isRestoredCopy = m.isRestoredCopy && contents.State.IsRecovering
 		m.isSealed, m.stampChangeTime, m.recoveryID = false, stampChangeTime, s.options.RecoveryID
@@ -217,7 +218,7 @@ func (s *Store) disposeUnlistedFiles(snapshotIndex raft.Index) error {
 			newName := damagedPrefix + m.directoryID.String()[:8] + "-" + name
 			s.options.Logger.Warn("setting a file aside", "file", name, "new_name", newName)
 			err = s.renameDurably(name, newName)
-		case isDataName(name) || isTemporaryName(name) && name != erasureName:
+		case isDataName(name) || isTemporaryName(name) && name != m.getErasureName():
 			err = s.directory.Remove(name)
 		}
 		if err != nil {

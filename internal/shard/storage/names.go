@@ -18,9 +18,6 @@ const (
 	replacedPrefix  = "replaced-"
 )
 
-// erasureName is the file of announceErasure. No snapshot has its number, and earlier releases remove it like one.
-var erasureName = formatNumberedName(temporaryPrefix, 0)
-
 // LeaderEpochsName is the name of a file that the node keeps beside the store's, and the prefix of its temporary files.
 const LeaderEpochsName = "leader-epochs"
 
@@ -39,6 +36,13 @@ func formatSegmentName(sequence uint64) string { return formatNumberedName(segme
 
 func formatSnapshotName(index raft.Index) string {
 	return formatNumberedName(snapshotPrefix, uint64(index))
+}
+
+// getErasureName names the file of announceErasure under m, so that a file of an earlier start has no effect.
+// No temporary snapshot has such a number, and earlier releases remove the file like one.
+func (m *manifest) getErasureName() string {
+	const minNumber = 1 << 62
+	return formatNumberedName(temporaryPrefix, minNumber+uint64(m.creationTime)%minNumber)
 }
 
 func parseNumberedName(name, prefix string) (uint64, bool) {

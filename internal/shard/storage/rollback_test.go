@@ -89,6 +89,47 @@ func TestInterruptedManifestUpdateHidesNoOverwrittenSegment(t *testing.T) {
 	}
 }
 
+func TestKilledStartHidesNoOverwrittenSegment(t *testing.T) {
+	for ordinal, isInterrupted := 1, true; isInterrupted; ordinal++ {
+		node, image := newOutdatedImage(t, 0)
+		node.memory.Crash()
+		node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+		node.memory.StopAtOperation(ordinal)
+		_, err := node.openAndLoad()
+		isInterrupted = err != nil
+		node.memory.Kill()
+		contents, err := node.openAndLoad()
+		require.NoError(t, err)
+		require.True(t, contents.State.IsRecovering || node.store.IsRollbackSuspected(), "ordinal %d", ordinal)
+	}
+}
+
+func TestErasureFileExplainsLateModificationOnlyUnderItsManifest(t *testing.T) {
+	for _, isManifestReplaced := range []bool{false, true} {
+		node := newMemoryNode(t, 0)
+		require.NoError(t, node.runWorkload(1))
+		require.NoError(t, node.store.announceErasure())
+		if isManifestReplaced {
+			require.NoError(t, node.store.updateManifest(func(*manifest) {}))
+		}
+		image := node.memory.CaptureImage(testDirectory)
+		require.NoError(t, node.appendEntries())
+		node.memory.Crash()
+		// The late modification is that of a slow erasure. With another manifest, the restore also creates the file again.
+		if isManifestReplaced {
+			for _, name := range node.listFiles(temporaryPrefix) {
+				node.memory.RemoveFile(testDirectory, name)
+			}
+		}
+		node.memory.RestoreCopy(testDirectory, image, vfs.CopyOptions{IsInPlace: true, SkipsEqualFiles: true})
+		contents, err := node.openAndLoad()
+		require.NoError(t, err)
+		require.False(t, contents.State.IsRecovering)
+		require.Equal(t, isManifestReplaced, node.store.IsRollbackSuspected())
+		require.Empty(t, node.listFiles(temporaryPrefix))
+	}
+}
+
 func TestLabelProvesOverwrittenSegmentAfterReboot(t *testing.T) {
 	for batchCount := range 3 * maxLabelWriteCount {
 		node := newMemoryNode(t, uint64(batchCount))

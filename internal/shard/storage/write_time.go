@@ -72,9 +72,9 @@ func isLateModification(modifyTime, batchWriteTime int64, m *manifest) bool {
 	return batchWriteTime != 0 && modifyTime > max(batchWriteTime, m.creationTime)+writeTimeTolerance
 }
 
-// announceErasure creates a file whose time explains the erasure of a torn batch until the next manifest exists.
+// announceErasure creates a file that stands for the torn batch until the next manifest exists.
 func (s *Store) announceErasure() error {
-	file, err := s.directory.Create(erasureName)
+	file, err := s.directory.Create(s.manifest.Load().getErasureName())
 	if err != nil {
 		return err
 	}
@@ -83,26 +83,19 @@ func (s *Store) announceErasure() error {
 
 // checkWriteTimes suspects a rollback if a segment that can hold the end of the log has a late modification.
 // That is no proof: without a label, an interrupted write can leave the same timestamp.
-// A torn batch explains any time.
+// A torn batch explains any time, and so does its erasure by an interrupted start.
 func (s *Store) checkWriteTimes(replay *logReplay, names []string) error {
 	m := s.manifest.Load()
-	if s.isLogEndKnown || m.repairCause != "" || replay.damage != nil || replay.tailSegment == nil || replay.tornSegment != nil {
+	wasTorn := replay.tornSegment != nil || slices.Contains(names, m.getErasureName())
+	if s.isLogEndKnown || m.repairCause != "" || replay.damage != nil || replay.tailSegment == nil || wasTorn {
 		return nil //nolint:nilerr // Damage causes a repair by itself.
-	}
-	announcedTime := s.storedLabel.announcedTime
-	if slices.Contains(names, erasureName) {
-		attributes, err := s.statFile(erasureName)
-		if err != nil {
-			return err
-		}
-		announcedTime = max(announcedTime, getCreationTime(attributes))
 	}
 	for _, writable := range replay.segments[slices.Index(replay.segments, replay.tailSegment):] {
 		attributes, err := s.statFile(writable.getName())
 		if err != nil {
 			return err
 		}
-		if isLateModification(attributes.ModifyTime, replay.writeTime, m) && attributes.ModifyTime > announcedTime+writeTimeTolerance {
+		if isLateModification(attributes.ModifyTime, replay.writeTime, m) && attributes.ModifyTime > s.storedLabel.announcedTime+writeTimeTolerance {
 			s.options.Logger.Warn("a segment was modified after its last batch", "file", writable.getName(), "delay", time.Duration(attributes.ModifyTime-replay.writeTime))
 			s.isRollbackSuspected = true
 			return s.updateManifest(func(m *manifest) { m.suspectedBatch = replay.newestNumber })
