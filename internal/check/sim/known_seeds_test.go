@@ -13,6 +13,7 @@ func TestKnownIssueSeedsResumeLate(t *testing.T) {
 		// journal/bug-winner-on-narrow-links-delays-writes.md
 		170_204_239: "lease=true and write=false",
 		170_210_715: "lease=true and write=false",
+		172_409_797: "lease=false and write=true",
 		// journal/bug-fast-clock-verdict-delays-lease.md
 		171_144_460: "lease reads have not resumed",
 	} {
