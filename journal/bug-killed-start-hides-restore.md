@@ -9,4 +9,4 @@ The first start was killed just before it renamed its manifest, or that rename f
 
 **Test.** `TestKilledStartHidesNoOverwrittenSegment` kills the start at each operation. The tester's script passes 4 of 4 runs.
 
-**Cost.** None: the second start repeats the checks of the first.
+**Cost.** The second start repeats the checks of the first. `chmod -R` on a majority after a power loss therefore stops the shard even if an unfinished start lies between them.

@@ -15,6 +15,7 @@ and a backup that had kept the file hid a restore, because the restore created i
 **Tests.** `TestInterruptedManifestUpdateHidesNoOverwrittenSegment` and `TestErasureFileExplainsLateModificationOnlyUnderItsManifest`. The seed and the tester's scripts pass.
 
 **Cost.** A node suspects a rollback needlessly if a power loss interrupts the manifest that follows a late write, or if a start of a048044 is killed after it has erased a torn batch of this release.
+The same holds if `chmod` changes the segments after a kill, and the power fails during the next start. A model tester of the fix showed both power losses.
 A majority in that state needs `leasekv recover --force`.
 
 **Limit.** If a start erased a torn batch and did not finish, a restore before the next start leaves the same files as a slow erasure. Only the label then exposes it.
