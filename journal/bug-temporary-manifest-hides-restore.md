@@ -13,6 +13,8 @@ A first version had a fixed name, and explained modifications up to 250 ms after
 and a backup that had kept the file hid a restore, because the restore created it anew.
 
 **Tests.** `TestInterruptedManifestUpdateHidesNoOverwrittenSegment` and `TestErasureFileExplainsLateModificationOnlyUnderItsManifest`. The seed and the tester's scripts pass.
+`captureSegments`, which imitates a block-level rollback for two other tests, had relied on the bug. One of them then failed whenever the rollback came over 250 ms after the copy.
+The helper now always waits that long, and creates the erasure file.
 
 **Cost.** A node suspects a rollback needlessly if a power loss interrupts the manifest that follows a late write, or if a start of a048044 is killed after it has erased a torn batch of this release.
 The same holds if `chmod` changes the segments after a kill, and the power fails during the next start. A model tester of the fix showed both power losses.

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -17,7 +18,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// captureSegments returns a function that writes the present log and label of a node back in place. A temporary manifest
+// captureSegments returns a function that writes the present log and label of a node back in place. An erasure file
 // explains the new modification times. So after removeBootRecords this looks like a power loss, as a rollback
 // at block level does, provided that the node has not restarted since.
 func captureSegments(t *testing.T, directory string) (rollBack func()) {
@@ -33,14 +34,29 @@ func captureSegments(t *testing.T, directory string) (rollBack func()) {
 		require.NoError(t, err)
 	}
 	return func() {
+		// A modification within 250 ms of the last batch needs no explanation, and would leave the erasure file untested.
+		time.Sleep(300 * time.Millisecond)
 		if labelErr == nil {
 			require.NoError(t, unix.Setxattr(directory, labelAttribute, label[:labelSize], 0))
 		}
 		for index, path := range paths {
 			require.NoError(t, os.WriteFile(path, contents[index], 0o600))
 		}
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "temporary-manifest"), nil, 0o600))
+		createErasureFile(t, directory)
 	}
+}
+
+// createErasureFile creates the file that a start leaves if it is interrupted after it has erased a torn batch.
+func createErasureFile(t *testing.T, directory string) {
+	t.Helper()
+	var manifest unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, filepath.Join(directory, "manifest"), 0, unix.STATX_BTIME|unix.STATX_MTIME, &manifest))
+	creationTime := manifest.Mtime
+	if manifest.Mask&unix.STATX_BTIME != 0 {
+		creationTime = manifest.Btime
+	}
+	name := fmt.Sprintf("temporary-%020d", 1<<62+time.Unix(creationTime.Sec, int64(creationTime.Nsec)).UnixNano())
+	require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 }
 
 // removeBootRecords makes the next start of each of nodes, which are running, the first after a reboot.
