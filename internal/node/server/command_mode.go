@@ -38,9 +38,11 @@ func (c *connection) checkMode(command *command) error {
 	return errTransaction
 }
 
-func answerMulti(c *connection, _ []byte, _ [][]byte) ([]byte, error) {
+// answerMulti leaves the refusal to the later commands. After an error, go-redis 9.18 reuses the connection
+// without reading their replies, and returns them for other requests.
+func answerMulti(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.mode = modeTransaction
-	return nil, errTransaction
+	return resp.AppendSimpleString(output, "OK"), nil
 }
 
 func answerExec(c *connection, _ []byte, _ [][]byte) ([]byte, error) {
@@ -48,7 +50,7 @@ func answerExec(c *connection, _ []byte, _ [][]byte) ([]byte, error) {
 		return nil, errors.New("EXEC without MULTI")
 	}
 	c.mode = modeNormal
-	return nil, codedError("EXECABORT transactions are not supported: no command was executed")
+	return nil, codedError("EXECABORT MULTI is not supported: no command was executed")
 }
 
 func answerDiscard(c *connection, output []byte, _ [][]byte) ([]byte, error) {
