@@ -30,6 +30,7 @@ var knownIssues = []knownIssue{
 	{script: "chmod_after_crash_stops_cluster", variant: "reboot"},
 	{script: "unreadable_file_ends_every_start", variant: "default"},
 	{script: "read_only_history_suspends_shard", variant: "read-only"},
+	{script: "second_upgrade_suspends_shard", variant: "default"},
 	{script: "wiped_machine_runs_former_node", variant: "default"},
 	{script: "abandoned_recover_blocks_init", variant: "default", isRace: true},
 	{script: "abandoned_recover_blocks_init", variant: "without-origin", isRace: true},
