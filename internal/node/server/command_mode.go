@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
@@ -34,14 +35,20 @@ func (c *connection) checkMode(command *command) error {
 	case c.mode == modeCaching:
 		c.mode = modeNormal
 		return errCaching
+	case command == nil:
+		return errTransaction
 	}
-	return errTransaction
+	// rueidis panics unless the refusal of PING contains 'ping'.
+	return fmt.Errorf("%w, including '%s'", errTransaction, command.name)
 }
 
-// answerMulti leaves the refusal to the later commands. After an error, go-redis 9.18 reuses the connection
+// answerMulti leaves the refusal to the later commands. After an error, go-redis 9.21 reuses the connection
 // without reading their replies, and returns them for other requests.
 func answerMulti(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.mode = modeTransaction
+	if c.session.MayBypassTransaction() {
+		return nil, errTransaction
+	}
 	return resp.AppendSimpleString(output, "OK"), nil
 }
 

@@ -89,6 +89,22 @@ func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 	h.connectClient().runScript("DBSIZE => :0")
 }
 
+func TestRefusalOfATransactionSuitsEachLibrary(t *testing.T) {
+	h := startCommittingHarness(t)
+	h.connectClient().runScript(`
+		CLIENT SETINFO LIB-NAME ioredis => +OK
+		MULTI => -ERR MULTI is not supported...
+		SET b 1 => -ERR MULTI is not supported...
+		EXEC => -EXECABORT ...`)
+	// With this sequence rueidis cleans up an abandoned transaction.
+	h.connectClient().runScript(`
+		CLIENT SETINFO LIB-NAME rueidis => +OK
+		MULTI => +OK
+		UNSUBSCRIBE => -ERR MULTI is not supported: commands are refused until EXEC or DISCARD
+		PING => -ERR MULTI is not supported: commands are refused until EXEC or DISCARD, including 'ping'
+		DISCARD => +OK`)
+}
+
 func TestSlotMapFollowsHintsAndRoute(t *testing.T) {
 	h := startHarness(t)
 	client := h.connectClient()

@@ -12,8 +12,8 @@ var libraries = map[string]session.Library{
 	"go-redis":   {SplitsAtClose: true, SplitsAtTimeout: true},
 	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true},
 	"redis-py":   {KeepsFormerMasters: true},
+	"ioredis":    {RoutesMultiSeparately: true},
 	// These can send the same HELLO as go-redis or rueidis, and need none of their rules.
-	"ioredis": {},
 	"jedis":   {},
 	"lettuce": {},
 }

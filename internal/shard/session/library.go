@@ -18,6 +18,8 @@ type Library struct {
 	RefreshesMapLate bool
 	// KeepsFormerMasters is true if the library can list a former master beside its successor, and add up their key counts.
 	KeepsFormerMasters bool
+	// RoutesMultiSeparately is true if the library can send MULTI to another node than the commands of that transaction.
+	RoutesMultiSeparately bool
 }
 
 // SetLibrary has no effect after a refusal, because that must end by the rule under which it began.
@@ -45,6 +47,9 @@ func (g *Group) HasLateRefreshClient() bool { return g.lateRefreshCount > 0 }
 func (s *Session) MayCountFormerMaster() bool {
 	return s.library.KeepsFormerMasters && !s.acceptsFollower
 }
+
+// MayBypassTransaction reports whether the client could have another node execute the commands behind an accepted MULTI.
+func (s *Session) MayBypassTransaction() bool { return s.library.RoutesMultiSeparately }
 
 // MarkReadsIndependent declares that no write will depend on earlier reads, so that refused reads alone close no connection.
 func (s *Session) MarkReadsIndependent() { s.hasIndependentReads = true }
