@@ -14,6 +14,8 @@ import (
 // slot map. The library makes its four attempts without a pause.
 const mapReloadDelay = 500 * time.Millisecond
 
+var errFormerMaster = codedError("TRYAGAIN this node is no longer the master of its shard: reload the slot map and count again")
+
 // dispatchRequest answers or queues one request. arguments is valid only during the call.
 func (c *connection) dispatchRequest(arguments [][]byte) {
 	if err := c.runCommand(arguments); err != nil {
@@ -113,6 +115,9 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 		// error its asyncio client aborts the commands of all tasks, and resends their writes.
 		c.isEnding, c.earliestCloseTime = true, time.Now().Add(mapReloadDelay)
 		return nil
+	}
+	if command.isSummedOverShards && c.session.IsDemotionPending() && s.hasOtherLeader() {
+		return errFormerMaster // After a close, ioredis would drop this node without reloading its slot map.
 	}
 	c.session.QueueRead(&command.execution, c.version, keySlot, arguments[1:])
 	return nil

@@ -40,3 +40,31 @@ func TestFollowerClosesRedisPyConnectionAtKeyCount(t *testing.T) {
 		client.runScript("DBSIZE => :0")
 	}
 }
+
+func TestFollowerRefusesIoredisKeyCountAfterRedirect(t *testing.T) {
+	const refusal = "-TRYAGAIN this node is no longer the master ..."
+	for _, command := range []string{"GET b", "SET b 1"} {
+		t.Run(command, func(t *testing.T) {
+			h, redirect := startFollowerHarness(t)
+			client := h.connectClient()
+			client.runScript("CLIENT SETINFO LIB-NAME jedis => +OK")
+			client.runScript(command + " => " + redirect)
+			client.runScript("DBSIZE => :0")
+
+			client = h.connectClient()
+			client.sendCommands("CLIENT SETINFO LIB-NAME ioredis", "DBSIZE", command)
+			client.expectReplies("+OK", ":0", redirect)
+			client.sendCommands("DBSIZE", "SCAN 0", "DBSIZE", "READONLY", "DBSIZE", "READWRITE", "DBSIZE")
+			client.expectReplies(refusal, "*[0 *[]]", refusal, "+OK", ":0", "+OK", ":0")
+		})
+	}
+
+	h, redirect := startFollowerHarness(t)
+	client := h.connectClient()
+	client.sendCommands("CLIENT SETINFO LIB-NAME ioredis", "GET b")
+	client.expectReplies("+OK", redirect)
+	for _, route := range []replica.Route{{Leader: 2, Term: 2, Outage: raft.Outage{IsLeaderSilent: true}}, {Leader: 1, Term: 3}} {
+		h.callOnLoop(func() { h.changeRoute(route) })
+		client.runScript("DBSIZE => :0")
+	}
+}

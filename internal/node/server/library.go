@@ -12,7 +12,7 @@ var libraries = map[string]session.Library{
 	"go-redis":   {SplitsAtClose: true, SplitsAtTimeout: true},
 	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true},
 	"redis-py":   {KeepsFormerMasters: true},
-	"ioredis":    {RoutesMultiSeparately: true},
+	"ioredis":    {DemotesMasterLate: true, RoutesMultiSeparately: true},
 	// These can send the same HELLO as go-redis or rueidis, and need none of their rules.
 	"jedis":   {},
 	"lettuce": {},

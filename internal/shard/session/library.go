@@ -18,6 +18,8 @@ type Library struct {
 	RefreshesMapLate bool
 	// KeepsFormerMasters is true if the library can list a former master beside its successor, and add up their key counts.
 	KeepsFormerMasters bool
+	// DemotesMasterLate is true if it does so only from a MOVED until it has reloaded its slot map, and then sends READONLY.
+	DemotesMasterLate bool
 	// RoutesMultiSeparately is true if the library can send MULTI to another node than the commands of that transaction.
 	RoutesMultiSeparately bool
 }
@@ -46,6 +48,11 @@ func (g *Group) HasLateRefreshClient() bool { return g.lateRefreshCount > 0 }
 // After READONLY, it may be asking a follower on purpose.
 func (s *Session) MayCountFormerMaster() bool {
 	return s.library.KeepsFormerMasters && !s.acceptsFollower
+}
+
+// IsDemotionPending reports whether the client may still list this node as a master beside the target of its MOVED.
+func (s *Session) IsDemotionPending() bool {
+	return s.library.DemotesMasterLate && s.isRedirectedSinceRoleChange && !s.acceptsFollower
 }
 
 // MayBypassTransaction reports whether the client could have another node execute the commands behind an accepted MULTI.

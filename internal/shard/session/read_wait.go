@@ -37,7 +37,9 @@ type affectedWait struct {
 }
 
 // SetFollowerReads sets whether a follower answers the reads that are queued from now on.
-func (s *Session) SetFollowerReads(isAccepted bool) { s.acceptsFollower = isAccepted }
+func (s *Session) SetFollowerReads(isAccepted bool) {
+	s.acceptsFollower, s.isRedirectedSinceRoleChange = isAccepted, false
+}
 
 // waitOrRedirect handles a head read that the lease does not cover, and reports whether it was answered.
 // If the replica refuses a wait, polling repeats it.

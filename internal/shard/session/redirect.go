@@ -78,6 +78,7 @@ func (s *Session) redirectHead(address string) {
 	}
 	if s.admitRedirect() {
 		*s.output = s.group.AppendRedirect(*s.output, r.slot, address)
+		s.isRedirectedSinceRoleChange = true
 	} else {
 		s.setCloseTimeout(maxCloseDelay) // Only a new connection can redirect this key again.
 		s.appendRefusal(dependentRequestMessage)

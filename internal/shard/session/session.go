@@ -105,9 +105,11 @@ type Session struct {
 	leaseMode       leaseMode
 	// redirectedSequence is the last request that was queued when a write was redirected.
 	redirectedSequence uint64
-	lastReadSequence   uint64
-	guessedAddress     string
-	guessTime          clock.Instant
+	// isRedirectedSinceRoleChange is true if a request of this shard got MOVED after the last SetFollowerReads.
+	isRedirectedSinceRoleChange bool
+	lastReadSequence            uint64
+	guessedAddress              string
+	guessTime                   clock.Instant
 }
 
 // Init prepares a session that appends its replies to *output. The session must not be copied afterwards.
