@@ -5,11 +5,13 @@ A debit was charged, but returned `ERR`.
 
 **Cause.** The node answered `MULTI` with an error. The library then reads no further reply, and reuses the connection if the others have not arrived yet, as after a request of several TCP segments.
 
-**Fix.** `MULTI` returns `OK`. The commands behind it get errors and `EXEC` gets `EXECABORT`, as before. That is how Redis aborts a transaction, so libraries read every reply.
+**Fix.** `MULTI` returns `OK` if more input has arrived behind it. Its commands get errors and `EXEC` gets `EXECABORT`, as before. That is how Redis aborts a transaction, so libraries read every reply.
 
-A model tester of the fix found a regression. After `await multi({pipeline: false})`, the cluster client of ioredis sent `INCR` to another node than `MULTI`, which executed it in 17 to 23 of 30 transactions.
-Redis does the same, but the error had stopped such a program. ioredis reads every reply in any case, so it still gets the error.
+A first version always returned `OK`, and two model testers found a regression. A program that awaits `MULTI` on a cluster client can send the next command to another node, which executes it: 15 to 24 of 30 transactions with ioredis and node-redis.
+Redis does the same, but the error had stopped such a program. ioredis offers that form in its interface and reads every reply, so it gets the error in any case.
 
-**Tests.** `TestRefusedFeaturesExecuteNothing` and `TestRefusalOfATransactionSuitsEachLibrary`. On real processes, the tester's script failed 3 of 3 runs before and none of 3 after. With the fix it also passes with go-redis 9.7.3.
+**Tests.** `TestRefusalOfATransactionSuitsEachLibrary` and `TestRefusedFeaturesExecuteNothing`. On real processes, the tester's script failed 3 of 3 runs before and none of 3 after.
 
-**Cost.** A program learns of the refusal at its first command instead of at `MULTI`. An ioredis that does not send its name behaves as it does with Redis.
+**Cost.** An awaited `MULTI` gets `OK` if another caller's request arrives directly behind it on a shared connection.
+
+**Limit.** go-redis sends `MULTI` and the start of the next command in one write. A proxy that splits it exactly after those 15 bytes brings the error back.

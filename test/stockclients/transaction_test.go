@@ -22,8 +22,7 @@ func TestRueidisSurvivesAnAbandonedTransaction(t *testing.T) {
 			value, err := connection.Do(ctx, connection.B().Get().Key("limit").Build()).ToString()
 			require.NoError(t, err)
 			require.Equal(t, "100", value)
-			require.NoError(t, connection.Do(ctx, connection.B().Multi().Build()).Error())
-			return connection.Do(ctx, connection.B().Incr().Key("limit").Build()).Error()
+			return connection.Do(ctx, connection.B().Multi().Build()).Error()
 		})
 		require.ErrorContains(t, err, "MULTI is not supported")
 	}

@@ -35,7 +35,7 @@ func BenchmarkSmallSessionCommands(b *testing.B) {
 		return connection.Connect(b.Context())
 	}
 	login := current.User + " " + current.Secret
-	authenticate, beginTransaction := newCall("AUTH "+login, "OK"), newCall("MULTI", "OK")
+	authenticate, beginTransaction := newCall("AUTH "+login, "OK"), newCall("MULTI", "not supported")
 	for _, c := range []struct {
 		name          string
 		prepare, call func() error

@@ -42,11 +42,11 @@ func (c *connection) checkMode(command *command) error {
 	return fmt.Errorf("%w, including '%s'", errTransaction, command.name)
 }
 
-// answerMulti leaves the refusal to the later commands. After an error, go-redis 9.21 reuses the connection
-// without reading their replies, and returns them for other requests.
+// answerMulti leaves the refusal to the commands that are pipelined behind it. After an error, go-redis 9.21 reuses the
+// connection without reading their replies. A client that awaits MULTI needs the error, because it can send them to another node.
 func answerMulti(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.mode = modeTransaction
-	if c.session.MayBypassTransaction() {
+	if !c.hasInputAfterRequest || c.session.MayBypassTransaction() {
 		return nil, errTransaction
 	}
 	return resp.AppendSimpleString(output, "OK"), nil

@@ -91,11 +91,16 @@ func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 
 func TestRefusalOfATransactionSuitsEachLibrary(t *testing.T) {
 	h := startCommittingHarness(t)
-	h.connectClient().runScript(`
-		CLIENT SETINFO LIB-NAME ioredis => +OK
-		MULTI => -ERR MULTI is not supported...
-		SET b 1 => -ERR MULTI is not supported...
-		EXEC => -EXECABORT ...`)
+	const refusal = "-ERR MULTI is not supported..."
+	for library, expected := range map[string]string{"go-redis": "+OK", "unknown": "+OK", "ioredis": refusal} {
+		client := h.connectClient()
+		client.runScript("CLIENT SETINFO LIB-NAME " + library + " => +OK")
+		// The command behind MULTI is incomplete, as if it had a large value.
+		client.sendBytes([]byte("MULTI\r\nSET b"))
+		client.expectReplies(expected)
+		client.sendBytes([]byte(" 1\r\nEXEC\r\nGET b\r\nMULTI\r\n"))
+		client.expectReplies(refusal, "-EXECABORT ...", "nil", refusal)
+	}
 	// With this sequence rueidis cleans up an abandoned transaction.
 	h.connectClient().runScript(`
 		CLIENT SETINFO LIB-NAME rueidis => +OK

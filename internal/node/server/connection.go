@@ -39,6 +39,8 @@ type connection struct {
 	hasKnownLibraryName bool
 	// hasRevisedLibrary is true once reviseLibrary has set the library.
 	hasRevisedLibrary bool
+	// hasInputAfterRequest is true if more input had arrived behind the request that is being dispatched.
+	hasInputAfterRequest bool
 
 	// quota is the cost that the connection may still incur in the iteration quotaIteration.
 	quota          int
@@ -98,7 +100,7 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 		c.addError(err)
 		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
 	} else if len(arguments) > 0 {
-		c.server.arguments = arguments
+		c.server.arguments, c.hasInputAfterRequest = arguments, consumed < len(input)
 		c.dispatchRequest(arguments)
 	}
 	return consumed
