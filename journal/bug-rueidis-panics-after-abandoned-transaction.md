@@ -9,3 +9,5 @@
 **Tests.** `TestRueidisSurvivesAnAbandonedTransaction` and `TestRefusalOfATransactionSuitsEachLibrary`.
 
 **Cost.** None.
+
+**Limit.** With `context.Background()` the library does not clean up. The next `Dedicated` call is then still inside the transaction, and is refused until it sends `DISCARD`.
