@@ -23,6 +23,8 @@ The ioredis example does not use `Cluster`. `dbSize` and `scanIterator` of node-
 ## What remains
 
 - **The omitted shard** (variant `restart`). No node can prevent it: an exit ends the connection, and the shard's nodes get no request afterwards. The other shards get the same requests as in a complete scan, and with one shard none is sent.
+- **An omitted shard after a transfer**, found by a model tester of the fix, with or without it. A client that reloads its map from a cut-off node keeps the former master, which closes the idle connection 2 s after a redirected write.
+  7 to 10 of 30 clients then counted 64 of 100 keys, where a048044 answered `MOVED`. Keeping that connection open has not been tried.
 - **A list that is taken before the reload and used after it** (variant `redirect`). Its `DBSIZE` follows `READONLY`, like one for `nodes("slave")`, which a follower must answer.
   From the code, a count can also be doubled while the leader is silent, or if another node sent the `MOVED`.
 

@@ -8,10 +8,12 @@ A debit was charged, but returned `ERR`.
 **Fix.** `MULTI` returns `OK` if more input has arrived behind it. Its commands get errors and `EXEC` gets `EXECABORT`, as before. That is how Redis aborts a transaction, so libraries read every reply.
 
 A first version always returned `OK`, and two model testers found a regression. A program that awaits `MULTI` on a cluster client can send the next command to another node, which executes it: 15 to 24 of 30 transactions with ioredis and node-redis.
-Redis does the same, but the error had stopped such a program. ioredis offers that form in its interface and reads every reply, so it gets the error in any case.
+Redis does the same, but the error had stopped such a program. A third tester showed that on a shared connection, another caller's request can follow an awaited `MULTI`.
+ioredis, node-redis and rueidis share connections and read every reply, so they get the error in any case.
 
 **Tests.** `TestRefusalOfATransactionSuitsEachLibrary` and `TestRefusedFeaturesExecuteNothing`. On real processes, the tester's script failed 3 of 3 runs before and none of 3 after.
 
-**Cost.** An awaited `MULTI` gets `OK` if another caller's request arrives directly behind it on a shared connection.
+**Cost.** An ioredis that sends no name, such as 5.4.1, can still get `OK` for an awaited `MULTI`. Beside concurrent reads, 1 to 8 of 30 transactions were [executed](bug-cluster-client-bypasses-transaction.md), and none by a048044.
 
-**Limit.** go-redis sends `MULTI` and the start of the next command in one write. A proxy that splits it exactly after those 15 bytes brings the error back.
+**Limit.** go-redis sends `MULTI` and the start of the next command in one write. A proxy or a `WriteBufferSize` that splits it exactly after those 15 bytes brings the error back (`go_redis_split_multi_shifts_replies` in test/knownissues).
+The node then has the same input as for an awaited `MULTI`, which needs the error.

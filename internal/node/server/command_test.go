@@ -92,7 +92,7 @@ func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 func TestRefusalOfATransactionSuitsEachLibrary(t *testing.T) {
 	h := startCommittingHarness(t)
 	const refusal = "-ERR MULTI is not supported..."
-	for library, expected := range map[string]string{"go-redis": "+OK", "unknown": "+OK", "ioredis": refusal} {
+	for library, expected := range map[string]string{"go-redis": "+OK", "unknown": "+OK", "ioredis": refusal, "node-redis": refusal, "rueidis": refusal} {
 		client := h.connectClient()
 		client.runScript("CLIENT SETINFO LIB-NAME " + library + " => +OK")
 		// The command behind MULTI is incomplete, as if it had a large value.
@@ -100,11 +100,12 @@ func TestRefusalOfATransactionSuitsEachLibrary(t *testing.T) {
 		client.expectReplies(expected)
 		client.sendBytes([]byte(" 1\r\nEXEC\r\nGET b\r\nMULTI\r\n"))
 		client.expectReplies(refusal, "-EXECABORT ...", "nil", refusal)
+		client.runScript("SET b 1 => " + refusal)
 	}
 	// With this sequence rueidis cleans up an abandoned transaction.
 	h.connectClient().runScript(`
 		CLIENT SETINFO LIB-NAME rueidis => +OK
-		MULTI => +OK
+		MULTI => -ERR MULTI is not supported...
 		UNSUBSCRIBE => -ERR MULTI is not supported: commands are refused until EXEC or DISCARD
 		PING => -ERR MULTI is not supported: commands are refused until EXEC or DISCARD, including 'ping'
 		DISCARD => +OK`)

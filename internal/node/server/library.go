@@ -8,9 +8,9 @@ import (
 
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
-	"node-redis": {ResendsSeparately: true},
+	"node-redis": {ResendsSeparately: true, RoutesMultiSeparately: true},
 	"go-redis":   {SplitsAtClose: true, SplitsAtTimeout: true},
-	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true},
+	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
 	"redis-py":   {KeepsFormerMasters: true},
 	"ioredis":    {DemotesMasterLate: true, RoutesMultiSeparately: true},
 	// These can send the same HELLO as go-redis or rueidis, and need none of their rules.
