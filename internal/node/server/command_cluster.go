@@ -3,6 +3,8 @@ package server
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -32,7 +34,7 @@ type slotMapCache struct {
 
 // shardView is one shard of the slot map.
 type shardView struct {
-	slots slot.Range
+	slots slot.Set
 	term  raft.Term
 	// nodes starts with the master. Those after the first onlineCount are unreachable.
 	nodes       []*endpoint
@@ -59,7 +61,7 @@ func (s *Server) getSlotMap(key slotMapKey) []byte {
 	if !isCached {
 		switch shards := s.listShards(key.format); key.format {
 		case formatSlots:
-			encoding = encodeSlots(shards)
+			encoding = encodeSlots(s.slotMap, shards, key.version)
 		case formatShards:
 			encoding = encodeShards(shards, key.version)
 		case formatNodes:
@@ -87,7 +89,7 @@ func (s *Server) listShards(format slotMapFormat) []shardView {
 			}
 		}
 		views[shard] = shardView{
-			slots: slot.GetRange(shard, len(views)), term: s.options.Hints.GetTable().GetHint(shard).GetTerm(),
+			slots: s.slotMap.GetSlots(shard), term: s.options.Hints.GetTable().GetHint(shard).GetTerm(),
 			nodes: append(nodes, failed...), onlineCount: len(nodes),
 		}
 	}
@@ -98,23 +100,39 @@ func appendSlotRange(output []byte, slots slot.Range) []byte {
 	return resp.AppendInteger(resp.AppendInteger(output, int64(slots.First)), int64(slots.Last))
 }
 
-func encodeSlots(shards []shardView) []byte {
-	output := resp.AppendArrayHeader(nil, len(shards))
-	for _, shard := range shards {
-		output = appendSlotRange(resp.AppendArrayHeader(output, 2+shard.onlineCount), shard.slots)
-		for _, node := range shard.nodes[:shard.onlineCount] {
-			output = resp.AppendBulk(resp.AppendArrayHeader(output, 3), node.host)
-			output = resp.AppendBulk(resp.AppendInteger(output, int64(node.clientPort)), node.name)
+// encodeSlots lists the ranges in slot order. Unless a range's index is the number of its shard, its master
+// states that number in the metadata map that Redis 7 added to the format.
+func encodeSlots(slotMap *slot.Map, shards []shardView, version resp.Version) []byte {
+	var entries []byte
+	rangeCount := 0
+	for slots, shard := range slotMap.IterateRanges() {
+		nodes := shards[shard].nodes[:shards[shard].onlineCount]
+		entries = appendSlotRange(resp.AppendArrayHeader(entries, 2+len(nodes)), slots)
+		for index, node := range nodes {
+			if index > 0 || shard == rangeCount {
+				entries = appendSlotNode(resp.AppendArrayHeader(entries, 3), node)
+				continue
+			}
+			entries = appendSlotNode(resp.AppendArrayHeader(entries, 4), node)
+			entries = appendTextField(resp.AppendMapHeader(entries, version, 1), "shard", strconv.Itoa(shard))
 		}
+		rangeCount++
 	}
-	return output
+	return append(resp.AppendArrayHeader(nil, rangeCount), entries...)
+}
+
+func appendSlotNode(output []byte, node *endpoint) []byte {
+	return resp.AppendBulk(resp.AppendInteger(resp.AppendBulk(output, node.host), int64(node.clientPort)), node.name)
 }
 
 func encodeShards(shards []shardView, version resp.Version) []byte {
 	output := resp.AppendArrayHeader(nil, len(shards))
 	for _, shard := range shards {
 		output = resp.AppendBulk(resp.AppendMapHeader(output, version, 2), "slots")
-		output = appendSlotRange(resp.AppendArrayHeader(output, 2), shard.slots)
+		output = resp.AppendArrayHeader(output, 2*len(shard.slots))
+		for _, slots := range shard.slots {
+			output = appendSlotRange(output, slots)
+		}
 		output = resp.AppendArrayHeader(resp.AppendBulk(output, "nodes"), len(shard.nodes))
 		nodeRole, health := "master", "online"
 		for index, node := range shard.nodes {
@@ -144,7 +162,7 @@ func encodeNodes(shards []shardView, self *endpoint) []byte {
 			}
 			switch {
 			case index == 0:
-				text = fmt.Appendf(text, "master - 0 0 %d connected %d-%d\n", shard.term, shard.slots.First, shard.slots.Last)
+				text = fmt.Appendf(text, "master - 0 0 %d %s\n", shard.term, strings.TrimSpace("connected "+shard.slots.String()))
 			case index >= shard.onlineCount:
 				text = fmt.Appendf(text, "slave,fail %s 0 0 %d disconnected\n", shard.nodes[0].name, shard.term)
 			default:
@@ -163,8 +181,7 @@ func (s *Server) countSuspectedSlots() (slotCount int) {
 	table := s.options.Hints.GetTable()
 	for shard := range s.directory.shards {
 		if !table.GetHint(shard).HasLeader() || table.GetSubstitution(shard).Substitute != raft.None {
-			slots := slot.GetRange(shard, len(s.directory.shards))
-			slotCount += slots.Last - slots.First + 1
+			slotCount += s.slotMap.GetSlots(shard).CountSlots()
 		}
 	}
 	return slotCount

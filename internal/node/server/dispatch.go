@@ -101,8 +101,8 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 	if err := c.checkDeadline(write); err != nil {
 		return err
 	}
-	if !s.slots.Contains(keySlot) {
-		target := s.chooseMaster(slot.FindShard(keySlot, s.options.Cluster.ShardCount))
+	if len(write.Keys) > 0 && !s.slots.Contains(keySlot) {
+		target := s.chooseMaster(s.slotMap.FindShard(keySlot))
 		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)
 		c.addReply(s.reply)
 		return nil
@@ -142,7 +142,10 @@ func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {
 
 // findSlot returns the slot that all keys share. A command without keys addresses this node's shard.
 func (s *Server) findSlot(keys [][]byte) (int, error) {
-	sharedSlot := s.slots.First
+	sharedSlot := 0
+	if len(s.slots) > 0 {
+		sharedSlot = s.slots[0].First
+	}
 	for index, key := range keys {
 		if len(key) > kv.MaxKeySize {
 			return 0, fmt.Errorf("%w: key has %d bytes, the maximum key size is %d", resp.ErrLimit, len(key), kv.MaxKeySize)

@@ -53,9 +53,8 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 			state.PrefetchKeys(batch.keys[:requestCount])
 		}
 		for index, key := range batch.keys[:requestCount] {
-			// The state holds only valid keys of this shard, so only a miss needs the slot.
 			value, found := state.GetValue(key)
-			if len(output) >= maxOutputSize || !found && !s.ownsKey(key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
+			if len(output) >= maxOutputSize || !s.ownsKey(key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
 				return output, consumed, readCount
 			}
 			output = appendValue(output, c.version, value, found)

@@ -74,7 +74,8 @@ type Server struct {
 	replica   Replica
 	directory *directory
 	self      *endpoint
-	slots     slot.Range
+	slotMap   *slot.Map
+	slots     slot.Set // those of this node's shard
 	startTime time.Time
 	counters  Counters
 
@@ -127,7 +128,7 @@ func New(options Options) *Server {
 	if s.self = s.directory.findNode(options.ID); s.self == nil {
 		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
 	}
-	s.slots = slot.GetRange(s.self.shard, options.Cluster.ShardCount)
+	s.setSlotMap(options.Cluster.BuildSlotMap())
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
 		RequiresClientLease: options.Cluster.RequiresClientLease, Address: s.self.address, NodeCount: len(s.directory.nodes),
@@ -138,6 +139,10 @@ func New(options Options) *Server {
 	}
 	s.HandleRouteChange()
 	return s
+}
+
+func (s *Server) setSlotMap(slotMap *slot.Map) {
+	s.slotMap, s.slots, s.slotMaps = slotMap, slotMap.GetSlots(s.self.shard), slotMapCache{}
 }
 
 // AcceptConnection is the accept function of the client listener.

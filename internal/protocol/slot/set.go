@@ -1,0 +1,65 @@
+package slot
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Set is a set of slots, as ascending ranges that neither overlap nor adjoin.
+type Set []Range
+
+// appendSlot requires a slot above all of s.
+func (s Set) appendSlot(slot int) Set {
+	if last := len(s) - 1; last >= 0 && s[last].Last == slot-1 {
+		s[last].Last = slot
+		return s
+	}
+	return append(s, Range{First: slot, Last: slot})
+}
+
+// findRange returns the index of the first range that ends at or after slot, or len(s). It is on the path
+// of every GET, and unlike slices.BinarySearchFunc it is inlined.
+func (s Set) findRange(slot int) int {
+	low, high := 0, len(s)
+	for low < high {
+		if middle := (low + high) >> 1; s[middle].Last < slot {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// Contains reports whether slot is in the set.
+func (s Set) Contains(slot int) bool {
+	index := s.findRange(slot)
+	return index < len(s) && s[index].First <= slot
+}
+
+// Intersects reports whether both sets have a slot in common.
+func (s Set) Intersects(other Set) bool {
+	for _, slots := range other {
+		if index := s.findRange(slots.First); index < len(s) && s[index].First <= slots.Last {
+			return true
+		}
+	}
+	return false
+}
+
+// CountSlots returns the size of the set.
+func (s Set) CountSlots() (slotCount int) {
+	for _, slots := range s {
+		slotCount += slots.Last - slots.First + 1
+	}
+	return slotCount
+}
+
+// String returns the ranges as CLUSTER NODES lists them, for example "0-99 200-299".
+func (s Set) String() string {
+	texts := make([]string, len(s))
+	for index, slots := range s {
+		texts[index] = fmt.Sprintf("%d-%d", slots.First, slots.Last)
+	}
+	return strings.Join(texts, " ")
+}
