@@ -17,7 +17,7 @@ func (c *cluster) drawFounderVersions() {
 
 func (n *node) getBuildVersion() raft.FeatureVersion {
 	if n.hasOlderBuild {
-		return raft.NewestFeatureVersion - 1
+		return raft.PreviousReleaseFeatureVersion
 	}
 	return raft.NewestFeatureVersion
 }

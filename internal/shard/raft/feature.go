@@ -21,8 +21,22 @@ const (
 	FeatureVersionRegistry
 	// FeatureVersionConfirmedCommits means that no member applies an entry before it is confirmed.
 	FeatureVersionConfirmedCommits
+	// Version 3 is reserved, because an unreleased build gave it another meaning.
+	_
+	// FeatureVersionTransactions means that every member keeps key revisions and applies transactions.
+	FeatureVersionTransactions
 	// NewestFeatureVersion is the version that this build supports.
 	NewestFeatureVersion FeatureVersion = iota - 1
+)
+
+// Features of one release share a version.
+const (
+	// FeatureVersionPayments means that every member applies authorizations, and keeps limits and holds.
+	FeatureVersionPayments = FeatureVersionTransactions
+	// FeatureVersionAdaptivePromise means that every member accepts promises shorter than the election timeout.
+	FeatureVersionAdaptivePromise = FeatureVersionTransactions
+	// PreviousReleaseFeatureVersion is the newest version of the release from which a rolling upgrade is supported.
+	PreviousReleaseFeatureVersion = FeatureVersionConfirmedCommits
 )
 
 // ErrFeatureVersion is the class of the refusals that an upgrade resolves.
