@@ -46,4 +46,4 @@ stopped a writing process, copied the image of its mounted loop device, and moun
 images on journalled ext4 and 12 of 12 on XFS started normally with every acknowledged entry. So did 59 restarts after
 `SIGKILL`, half of them with delayed and torn writes injected.
 
-The time in each batch was adopted later, with a record outside the volume: see bug-rollback-without-holders.md.
+The time in each batch was adopted later, with a record outside the volume: see bugs/rollback-without-holders.md.

@@ -38,4 +38,4 @@ the chunks while they are written, off the event loop: 36-44 ms for a million ke
 An entry that does not decode invalidates the log only from its index. If every node has that entry, the shard stops
 with all earlier data in place.
 
-Records in memory have [their own checksums](bug-memory-bit-flip-served.md). Consensus variables have none.
+Records in memory have [their own checksums](bugs/memory-bit-flip-served.md). Consensus variables have none.

@@ -26,10 +26,10 @@ The figures are percentages of all samples, so 3 is about one core.
 
 | Work | a048044 | 199cdc2 | bf1060f | Fix |
 |---|---|---|---|---|
-| Go's scheduler (`schedule`) and `sysmon` | 2.8 | 6.5 | 6.8 | Presumably the goroutine that [submits each log write](bug-stalled-device-blocks-event-loop.md) |
-| `readLatePeerInput` | 0 | 2.7 | 2.7 | [A frozen leader](bug-frozen-leader-stale-read.md) |
-| `probeClock` | under 0.5 | 0.7 | 0.7 | [Stopped clocks](bug-stopped-clock-confirms-log-time.md) |
-| `statx` | under 0.5 | 0.7 | 0.5 | [Deleted files](bug-deleted-directory-acknowledges-writes.md) |
+| Go's scheduler (`schedule`) and `sysmon` | 2.8 | 6.5 | 6.8 | Presumably the goroutine that [submits each log write](bugs/stalled-device-blocks-event-loop.md) |
+| `readLatePeerInput` | 0 | 2.7 | 2.7 | [A frozen leader](bugs/frozen-leader-stale-read.md) |
+| `probeClock` | under 0.5 | 0.7 | 0.7 | [Stopped clocks](bugs/stopped-clock-confirms-log-time.md) |
+| `statx` | under 0.5 | 0.7 | 0.5 | [Deleted files](bugs/deleted-directory-acknowledges-writes.md) |
 
 199cdc2 and bf1060f hardly differ, so the two series above probably differ by their hosts. The submitting goroutine alone raised the median p99 from 1.42 to 2.18 ms when it was added.
 

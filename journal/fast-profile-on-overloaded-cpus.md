@@ -18,7 +18,7 @@ The seven runs had nine gaps, of 2.2 to 3.2 s:
 - Three included the loss of the leader. The first campaign won, 1.2 to 1.4 s after the kill, and the rest was the takeover and the client's lease.
 
 Event loops were up to 1.0 s late. In all 1,575 samples of `/proc` during a delay above 200 ms, the node had a runnable thread, and it got 0.8% of a CPU on average. So it neither slept nor computed.
-No change of members caused an election. This is the [known issue of lag with `fast`](bug-fast-profile-election-under-lag.md).
+No change of members caused an election. This is the [known issue of lag with `fast`](bugs/fast-profile-election-under-lag.md).
 
 ## `f1-restart`: a slow load uses up the margin
 

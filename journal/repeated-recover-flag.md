@@ -28,4 +28,4 @@ Two limits remain. A full restart with a voter missing waits for it if the nodes
 after a real rollback. And if every holder of a write is rolled back to a snapshot from a run with the flag, the shard
 continues from the newest remaining log without asking for `recover --force`.
 
-Both limits proved to be bugs, and the flag got a value after all: see bug-recover-flag-repeated.md.
+Both limits proved to be bugs, and the flag got a value after all: see bugs/recover-flag-repeated.md.

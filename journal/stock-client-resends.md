@@ -10,4 +10,4 @@ A model tester of the clients reported them. Each was reproduced on 87df253 with
 
 A resent `INCR` has the same bytes as a new one, so a node must execute it. Only a request ID tells them apart.
 
-In handovers, the shared asyncio client [can also hang](bug-redis-py-asyncio-hangs-in-handover.md).
+In handovers, the shared asyncio client [can also hang](bugs/redis-py-asyncio-hangs-in-handover.md).

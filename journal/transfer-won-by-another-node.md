@@ -12,4 +12,4 @@ that long, by the scheduler or by the sync of its vote. This was not traced.
 At first the chaos scenarios repeated such a transfer, which left `leasekv transfer` waiting. The admin client now
 repeats the request itself, up to three in all, and chaos fails if those do not suffice.
 
-After [two causes were fixed](bug-transfer-won-by-wrong-node.md), the target won each of 1,000 transfers with `fast` on five nodes, under writes and at a load average of about 100.
+After [two causes were fixed](bugs/transfer-won-by-wrong-node.md), the target won each of 1,000 transfers with `fast` on five nodes, under writes and at a load average of about 100.

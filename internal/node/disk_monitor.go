@@ -20,7 +20,7 @@ const (
 	maxSyncDuration = 1500 * time.Millisecond
 )
 
-// diskMonitor detects a stalled disk while the log is idle (journal/bug-idle-shard-hides-stalled-disks.md).
+// diskMonitor detects a stalled disk while the log is idle (journal/bugs/idle-shard-hides-stalled-disks.md).
 type diskMonitor struct {
 	executor storage.Executor
 	meter    *meter

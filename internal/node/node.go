@@ -47,12 +47,12 @@ type Options struct {
 	EnableFaults bool
 	// A new RecoveryID makes the node catch up before it votes, whatever its directory holds. It is empty
 	// because a majority that recovers at once stops its shard. Set it after a rollback of the volume at
-	// block level, which the node cannot distinguish from a power loss (journal/bug-rollback-without-holders.md).
+	// block level, which the node cannot distinguish from a power loss (journal/bugs/rollback-without-holders.md).
 	RecoveryID string
 	// AllowsEmptyRecovery is that of storage.Options.
 	AllowsEmptyRecovery bool
 	// IsShardCountConfirmed is that of replica.Options. It is off because a lowered shard_count hides keys. Turn it on
-	// if an upgrade is refused although the cluster file is unchanged (journal/bug-upgrade-refuses-valid-keys.md).
+	// if an upgrade is refused although the cluster file is unchanged (journal/bugs/upgrade-refuses-valid-keys.md).
 	IsShardCountConfirmed bool
 	// PlacesByRole separates leaders from followers on the CPUs of a shared host. It is off for a
 	// node that has its CPUs to itself, and the supervisor turns it on (journal/cpu-placement.md).

@@ -10,11 +10,11 @@ import (
 func TestKnownIssueSeedsResumeLate(t *testing.T) {
 	t.Parallel()
 	for seed, expectedDetail := range map[uint64]string{
-		// journal/bug-winner-on-narrow-links-delays-writes.md
+		// journal/bugs/winner-on-narrow-links-delays-writes.md
 		170_204_239: "lease=true and write=false",
 		170_210_715: "lease=true and write=false",
 		172_409_797: "lease=false and write=true",
-		// journal/bug-fast-clock-verdict-delays-lease.md
+		// journal/bugs/fast-clock-verdict-delays-lease.md
 		171_144_460: "lease reads have not resumed",
 	} {
 		violation := Run(seed, Options{}).Violation

@@ -81,7 +81,7 @@ func TestSuccessorKeepsSnapshotOnNarrowLinksWithSlowDisks(t *testing.T) {
 	}
 }
 
-// This is an expected failure (journal/bug-resent-chunks-delay-heartbeats.md). Once the shard serves, require
+// This is an expected failure (journal/bugs/resent-chunks-delay-heartbeats.md). Once the shard serves, require
 // that instead, and remove the slow disks from the README's known issue on narrow links.
 func TestKnownIssueResentChunksExceedQuorumTimeout(t *testing.T) {
 	t.Parallel()

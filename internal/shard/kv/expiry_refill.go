@@ -3,7 +3,7 @@ package kv
 import "math"
 
 // The schedule has groups only up to its horizon. Before log time gets there, a pass over the cells, the refill,
-// adds the next groups (journal/bug-expire-exceeds-memory-limit.md).
+// adds the next groups (journal/bugs/expire-exceeds-memory-limit.md).
 
 // computeMaxGroupCount limits the schedule to 1/16 of the cells, and a refill to 2 KiB of cells for each group that it adds.
 func (t *keyTable) computeMaxGroupCount() int {

@@ -6,7 +6,7 @@ import (
 )
 
 // A record's checksum cannot show that a lookup should have found the record. So every word that leads a lookup to
-// a record, or decides whether it has expired, has a parity bit, a copy or a checksum (journal/bug-memory-bit-flip-served.md).
+// a record, or decides whether it has expired, has a parity bit, a copy or a checksum (journal/bugs/memory-bit-flip-served.md).
 
 // mirrored is a variable with a copy. The zero value is intact.
 type mirrored[T ~int | ~int64 | ~uint32 | ~uint64] struct{ value, mirror T }

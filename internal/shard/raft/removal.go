@@ -9,7 +9,7 @@ import (
 
 // A voter that missed its removal, and one whose volume is rolled back, can be a majority of an old membership. So the
 // members keep contacting former voters, and a node that learns of its removal durably stops voting
-// (journal/bug-rollback-across-promotion.md).
+// (journal/bugs/rollback-across-promotion.md).
 
 // These bound the connection attempts to machines that no longer exist.
 const (

@@ -3,7 +3,7 @@ package raft
 // Storage can have evidence of a rollback that a power loss, rarely, leaves too. Recovery would then stop
 // the shard after a power loss of all nodes. So the node runs the restart check without timeouts: it neither
 // votes nor acknowledges until every voter has answered, and never votes for a log older than the best answer
-// (journal/bug-late-write-power-loss-stops-shard.md). If a majority is suspected or recovering, no answer
+// (journal/bugs/late-write-power-loss-stops-shard.md). If a majority is suspected or recovering, no answer
 // may hold its writes, so the suspicion lasts until an operator starts a new epoch.
 
 // SuspectRollback follows RestoreState if storage has such evidence.

@@ -9,7 +9,7 @@ import (
 
 // The label of the directory holds the DirectoryID and the number of a synced batch. It outlasts a reboot, and a
 // program that overwrites files leaves it alone, so a log that ends earlier is proved to be rolled back.
-// It is written after the batch and is not synced: it may lag, but is never ahead (journal/bug-rollback-without-holders.md).
+// It is written after the batch and is not synced: it may lag, but is never ahead (journal/bugs/rollback-without-holders.md).
 
 // maxLabelWriteCount bounds the writes of the label between two calls of VerifyFiles.
 const maxLabelWriteCount = 8

@@ -10,7 +10,7 @@ import (
 
 // A program that overwrites only segments, in place, and sets no timestamps changes no stamp. But it leaves a
 // modification time that is later than every write of this package. Each batch therefore records when it is
-// written, and a new manifest follows every other write to a segment (journal/bug-rollback-without-holders.md).
+// written, and a new manifest follows every other write to a segment (journal/bugs/rollback-without-holders.md).
 
 // writeTimeTolerance covers the time from reading the clock until the kernel starts the write.
 const writeTimeTolerance = int64(250 * time.Millisecond)
