@@ -1,22 +1,30 @@
 package adminapi
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
 )
 
+// sourceVersion is the number of the release that this source belongs to.
+const sourceVersion = "v0.4.0"
+
 // releaseVersion is set by packaging/build.sh through the linker's -X flag.
 var releaseVersion string
 
-// GetVersion returns the release version, or else the module version that the go command recorded.
+// GetVersion returns releaseVersion, or else sourceVersion with the commit that the go command recorded.
 func GetVersion() string {
-	info, found := debug.ReadBuildInfo()
-	if !found {
-		return cmp.Or(releaseVersion, "(devel)")
+	if releaseVersion != "" {
+		return releaseVersion
 	}
-	return cmp.Or(releaseVersion, info.Main.Version)
+	if info, found := debug.ReadBuildInfo(); found {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.7s", sourceVersion, setting.Value)
+			}
+		}
+	}
+	return sourceVersion
 }
 
 // DescribeBuild returns the version, the toolchain and the platform on one line.
