@@ -82,7 +82,7 @@ type node struct {
 	security *security.Store    // nil unless the cluster is secured
 	network  *network
 	replica  *replica.Replica
-	server   *server.Server
+	server   *server.NodeServer
 
 	// These are nil without PlacesByRole, and the last two also without a supervisor.
 	placer       *placer

@@ -67,7 +67,7 @@ func (s *Server) SetSecurity(state *security.State) {
 	if s.admission == nil {
 		s.admission = &admissionState{pending: admission.NewHandshakeScheduler[*connection](s.pendingLimit), authenticated: map[*connection]struct{}{}}
 	}
-	s.options.Security, s.users = state, state.Users
+	s.certificates, s.users = state.Certificates, state.Users
 	s.admission.unverified = slices.Collect(maps.Keys(s.admission.authenticated))
 }
 
@@ -119,7 +119,7 @@ func (c *connection) endAuthentication() {
 func (c *connection) closePending(cause string) {
 	s := c.server
 	s.counters.RefusedConnections++
-	s.admission.handshakeLog.LogRefusal(s.options.Logger, "closing an unauthenticated connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
+	s.admission.handshakeLog.LogRefusal(s.settings.Logger, "closing an unauthenticated connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
 	c.dropRequests()
 	c.socket.Close()
 }
@@ -127,7 +127,7 @@ func (c *connection) closePending(cause string) {
 func (c *connection) logHandshakeFailure(err error) {
 	if s := c.server; errors.Is(err, eventloop.ErrTLS) {
 		s.counters.RefusedConnections++
-		s.admission.handshakeLog.LogRefusal(s.options.Logger, "refused a client connection", "address", c.socket.GetRemoteAddress(), "cause", err)
+		s.admission.handshakeLog.LogRefusal(s.settings.Logger, "refused a client connection", "address", c.socket.GetRemoteAddress(), "cause", err)
 	}
 }
 
@@ -207,7 +207,7 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 		s.counters.FailedAuthentications++
 		s.admission.throttle.RecordFailure(address.Addr(), time.Now())
 		// Without the user name, which may be a misplaced secret.
-		s.admission.authenticationLog.LogRefusal(s.options.Logger, "client authentication failed", "address", address)
+		s.admission.authenticationLog.LogRefusal(s.settings.Logger, "client authentication failed", "address", address)
 		c.isEnding = c.pending == nil // An authenticated connection is not throttled, so it gets one guess.
 		return errWrongSecret
 	}

@@ -132,7 +132,7 @@ func TestLaggingLoopGrantsFullQuotasBesideSuspendedConnections(t *testing.T) {
 	h.callOnLoop(func() {
 		time.Sleep(100 * time.Millisecond)
 		h.loop.Post(func() {
-			closed := &connection{socket: handler.socket}
+			closed := &connection{socket: handler.socket, session: &nodeSession{}}
 			closed.session.Close()
 			h.server.suspended.Push(closed)
 			handler.GetQuota()

@@ -12,17 +12,20 @@ func answerClientLease(c *connection, output []byte, arguments [][]byte) ([]byte
 	if !acceptsLease && !isKeyword(arguments[2], "off") {
 		return nil, fmt.Errorf("mode %s of CLIENT LEASE must be ON or OFF", quoteArgument(arguments[2]))
 	}
-	c.session.MarkReadsIndependent() // The Go client sends its writes on another connection.
 	c.session.SetLeaseReads(acceptsLease)
-	return clientlease.AppendReport(output, c.server.replica.ReportClientLease()), nil
+	if c.node == nil { // A gateway has no lease that its client could time.
+		return clientlease.AppendReport(output, clientlease.Report{}), nil
+	}
+	c.node.MarkReadsIndependent() // The Go client sends its writes on another connection.
+	return clientlease.AppendReport(output, c.node.server.replica.ReportClientLease()), nil
 }
 
 // refreshClientLease lets the report that was just queued include the rounds that the reads before it wait for.
 // Otherwise a client would need one more quorum read to acquire its lease.
 func refreshClientLease(c *connection) {
-	report := c.server.replica.ReportClientLease()
-	c.session.RefreshLastReply(func(output []byte) []byte {
-		if current := c.server.replica.ReportClientLease(); current.Term == report.Term {
+	report := c.node.server.replica.ReportClientLease()
+	c.node.RefreshLastReply(func(output []byte) []byte {
+		if current := c.node.server.replica.ReportClientLease(); current.Term == report.Term {
 			report.ConfirmedRound = current.ConfirmedRound
 		} else if report.Term == 0 {
 			report = current

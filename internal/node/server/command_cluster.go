@@ -43,7 +43,10 @@ type shardView struct {
 
 func newSlotMapAnswer(format slotMapFormat) answerFunc {
 	return func(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-		s := c.server
+		if c.node == nil {
+			return append(output, c.encodeGatewayMap(format)...), nil
+		}
+		s := c.node.server
 		// Only an error makes every client ask another node for the map. Some ignore the address in a redirect.
 		if route := s.replica.GetRoute(); route.IsCutOff || s.hasGuessed && s.findOtherLeader(route) == nil {
 			return nil, codedError(fmt.Sprintf("CLUSTERDOWN node %d is cut off from shard %d: ask another node for the slot map", s.self.id, s.self.shard))
@@ -52,28 +55,32 @@ func newSlotMapAnswer(format slotMapFormat) answerFunc {
 	}
 }
 
-func (s *Server) getSlotMap(key slotMapKey) []byte {
+func (s *NodeServer) getSlotMap(key slotMapKey) []byte {
 	hintVersion, master := s.options.Hints.GetTable().GetVersion(), s.chooseMaster(s.self.shard)
 	if s.slotMaps.hintVersion != hintVersion || s.slotMaps.master != master {
 		s.slotMaps = slotMapCache{hintVersion: hintVersion, master: master, encodings: map[slotMapKey][]byte{}}
 	}
 	encoding, isCached := s.slotMaps.encodings[key]
 	if !isCached {
-		switch shards := s.listShards(key.format); key.format {
-		case formatSlots:
-			encoding = encodeSlots(s.slotMap, shards, key.version)
-		case formatShards:
-			encoding = encodeShards(shards, key.version)
-		case formatNodes:
-			encoding = encodeNodes(shards, s.self)
-		}
+		encoding = encodeSlotMap(key, s.slotMap, s.listShards(key.format), s.self)
 		s.slotMaps.encodings[key] = encoding
 	}
 	return encoding
 }
 
+func encodeSlotMap(key slotMapKey, slotMap *slot.Map, shards []shardView, self *endpoint) []byte {
+	switch key.format {
+	case formatSlots:
+		return encodeSlots(slotMap, shards, key.version)
+	case formatShards:
+		return encodeShards(shards, key.version)
+	default:
+		return encodeNodes(shards, self)
+	}
+}
+
 // listShards omits no member from formatNodes, in which a starting client looks up its addresses.
-func (s *Server) listShards(format slotMapFormat) []shardView {
+func (s *NodeServer) listShards(format slotMapFormat) []shardView {
 	views := make([]shardView, len(s.directory.shards))
 	for shard, members := range s.directory.shards {
 		nodes := []*endpoint{s.chooseMaster(shard)}
@@ -173,11 +180,11 @@ func encodeNodes(shards []shardView, self *endpoint) []byte {
 	return resp.AppendBulk(nil, text)
 }
 
-// isMaster reports whether this node's slot map names the node itself for its shard.
-func (s *Server) isMaster() bool { return s.chooseMaster(s.self.shard) == s.self }
+// IsMaster reports whether this node's slot map names the node itself for its shard.
+func (s *NodeServer) IsMaster() bool { return s.chooseMaster(s.self.shard) == s.self }
 
 // countSuspectedSlots counts the slots of the shards whose leader is unknown or silent, according to the hints.
-func (s *Server) countSuspectedSlots() (slotCount int) {
+func (s *NodeServer) countSuspectedSlots() (slotCount int) {
 	table := s.options.Hints.GetTable()
 	for shard := range s.directory.shards {
 		if !table.GetHint(shard).HasLeader() || table.GetSubstitution(shard).Substitute != raft.None {
@@ -189,15 +196,19 @@ func (s *Server) countSuspectedSlots() (slotCount int) {
 
 // answerClusterInfo always reports ok: some clients use no shard at all while the state is fail.
 func answerClusterInfo(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	nodes, suspectedSlotCount := c.server.directory, c.server.countSuspectedSlots()
-	return resp.AppendBulk(output, appendInfoFields(nil, []infoField{
+	nodeCount, shardCount, suspectedSlotCount := 1, 1, 0
+	if c.node != nil {
+		s := c.node.server
+		nodeCount, shardCount, suspectedSlotCount = len(s.directory.nodes), len(s.directory.shards), s.countSuspectedSlots()
+	}
+	return resp.AppendBulk(output, appendInfoFields(nil, []InfoField{
 		{"cluster_state", "ok"},
 		{"cluster_slots_assigned", slot.Count},
 		{"cluster_slots_ok", slot.Count - suspectedSlotCount},
 		{"cluster_slots_pfail", suspectedSlotCount},
 		{"cluster_slots_fail", 0},
-		{"cluster_known_nodes", len(nodes.nodes)},
-		{"cluster_size", len(nodes.shards)},
+		{"cluster_known_nodes", nodeCount},
+		{"cluster_size", shardCount},
 	})), nil
 }
 
@@ -206,13 +217,19 @@ func answerKeySlot(_ *connection, output []byte, arguments [][]byte) ([]byte, er
 }
 
 func answerNodeName(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	return resp.AppendBulk(output, c.server.self.name), nil
+	return resp.AppendBulk(output, c.getOwnEndpoint().name), nil
 }
 
 // newFollowerReadsAnswer answers READONLY or READWRITE. Unlike in Redis, a follower's reads are linearizable.
 func newFollowerReadsAnswer(isAccepted bool) answerFunc {
 	return func(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-		c.session.SetFollowerReads(isAccepted)
+		c.setFollowerReads(isAccepted)
 		return resp.AppendSimpleString(output, "OK"), nil
+	}
+}
+
+func (c *connection) setFollowerReads(isAccepted bool) {
+	if c.node != nil {
+		c.node.SetFollowerReads(isAccepted)
 	}
 }

@@ -39,7 +39,7 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.version, c.mode, c.name = resp.Version2, modeNormal, ""
 	c.deadlineMilliseconds = 0
-	c.session.SetFollowerReads(false)
+	c.setFollowerReads(false)
 	c.session.ResetLeaseReads()
 	if c.server.admission != nil {
 		c.beginAuthentication()
@@ -65,7 +65,7 @@ func answerHello(c *connection, output []byte, arguments [][]byte) ([]byte, erro
 		return nil, errNotAuthenticated
 	}
 	nodeRole := "replica"
-	if c.server.isMaster() {
+	if c.server.backend.IsMaster() {
 		nodeRole = "master"
 	}
 	output = resp.AppendMapHeader(output, c.version, 7)
@@ -73,7 +73,7 @@ func answerHello(c *connection, output []byte, arguments [][]byte) ([]byte, erro
 	output = appendTextField(output, "version", redisVersion)
 	output = appendIntegerField(output, "proto", int64(c.version))
 	output = appendIntegerField(output, "id", int64(c.id))
-	output = appendTextField(output, "mode", "cluster")
+	output = appendTextField(output, "mode", c.getServerMode())
 	output = appendTextField(output, "role", nodeRole)
 	return resp.AppendArrayHeader(resp.AppendBulk(output, "modules"), 0), nil
 }

@@ -11,21 +11,20 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
 
-type infoField struct {
-	name  string
-	value any
-}
+// InfoField is a name and a value, which is formatted with fmt.Sprint.
+type InfoField = [2]any
 
-type infoSection struct {
-	title  string
-	fields []infoField
+// InfoSection is a section of INFO.
+type InfoSection struct {
+	Title  string
+	Fields []InfoField
 }
 
 var lineBreakEscaper = strings.NewReplacer("\r", `\r`, "\n", `\n`)
 
-func appendInfoFields(text []byte, fields []infoField) []byte {
+func appendInfoFields(text []byte, fields []InfoField) []byte {
 	for _, field := range fields {
-		text = fmt.Appendf(text, "%s:%s\r\n", field.name, lineBreakEscaper.Replace(fmt.Sprint(field.value)))
+		text = fmt.Appendf(text, "%s:%s\r\n", field[0], lineBreakEscaper.Replace(fmt.Sprint(field[1])))
 	}
 	return text
 }
@@ -36,68 +35,55 @@ func answerInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error
 	}
 	includesAll := len(arguments) == 1 || isRequested("default") || isRequested("all") || isRequested("everything")
 	var sections [][]byte
-	for _, section := range c.server.listInfoSections() {
-		if includesAll || isRequested(strings.ToLower(section.title)) {
-			sections = append(sections, appendInfoFields([]byte("# "+section.title+"\r\n"), section.fields))
+	for _, section := range c.listInfoSections() {
+		if includesAll || isRequested(strings.ToLower(section.Title)) {
+			sections = append(sections, appendInfoFields([]byte("# "+section.Title+"\r\n"), section.Fields))
 		}
 	}
 	return resp.AppendBulk(output, bytes.Join(sections, []byte("\r\n"))), nil
 }
 
-func (s *Server) listInfoSections() []infoSection {
-	status, counters, hintCounters := s.replica.GetStatus(), s.counters, s.options.Hints.GetCounters()
-	keys := s.replica.GetState().GetKeyStatistics()
-	nodeRole := "slave"
-	if s.isMaster() {
-		nodeRole = "master"
+func (c *connection) listInfoSections() []InfoSection {
+	s, counters, role := c.server, c.server.counters, "slave"
+	if s.backend.IsMaster() {
+		role = "master"
 	}
-	return []infoSection{
-		{"Server", []infoField{
-			{"server_name", serverName}, {"redis_version", redisVersion}, {"redis_mode", "cluster"},
-			{"process_id", os.Getpid()}, {"data_dir", s.options.DataDirectory}, {"tcp_port", s.self.clientPort},
+	sections := []InfoSection{
+		{"Server", []InfoField{
+			{"server_name", serverName}, {"redis_version", redisVersion}, {"redis_mode", c.getServerMode()},
+			{"process_id", os.Getpid()}, {"tcp_port", c.getOwnEndpoint().clientPort},
 			{"uptime_in_seconds", int64(time.Since(s.startTime).Seconds())},
 		}},
-		{"Clients", []infoField{
-			{"connected_clients", counters.ConnectedClients}, {"maxclients", s.options.MaxConnections},
+		{"Clients", []InfoField{
+			{"connected_clients", counters.ConnectedClients}, {"maxclients", s.settings.MaxConnections},
 			{"client_buffer_bytes", counters.BufferBytes},
 		}},
-		{"Memory", []infoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
+		{"Memory", nil},
 		// A node that is loading holds or redirects requests, so clients need not wait for it.
-		{"Persistence", []infoField{{"loading", 0}}},
-		{"Stats", []infoField{
+		{"Persistence", []InfoField{{"loading", 0}}},
+		{"Stats", []InfoField{
 			{"total_connections_received", counters.AcceptedConnections}, {"rejected_connections", counters.RefusedConnections},
-			{"evicted_clients", counters.EvictedConnections}, {"lease_reads", counters.LeaseReads},
-			{"quorum_reads", counters.QuorumReads}, {"refused_reads", counters.RefusedReads},
-			{"applied_writes", counters.AppliedWrites}, {"refused_writes", counters.RefusedWrites},
-			{"uncertain_writes", counters.UncertainWrites}, {"redirects", counters.Redirects},
-			{"invalid_requests", counters.InvalidRequests},
-			{"hint_messages_sent", hintCounters.SentMessages}, {"hint_bytes_sent", hintCounters.SentBytes},
-			{"hint_messages_received", hintCounters.ReceivedMessages}, {"hint_messages_retried", hintCounters.RetriedMessages},
+			{"evicted_clients", counters.EvictedConnections}, {"invalid_requests", counters.InvalidRequests},
 		}},
-		{"Replication", []infoField{
-			{"role", nodeRole}, {"raft_role", status.Role}, {"term", status.Term}, {"leader_id", status.Leader},
-			{"commit_index", status.CommitIndex}, {"applied_index", status.AppliedIndex},
-			{"lease_remaining_ms", status.LeaseRemaining.Milliseconds()}, {"read_mode", s.options.Cluster.GetReadMode()},
-		}},
-		{"Cluster", []infoField{
-			{"cluster_enabled", 1}, {"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
-			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
-			{"clock_ms", readDeadlineClock()},
-			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()},
-		}},
-		{"Keyspace", []infoField{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())}}},
+		{"Replication", []InfoField{{"role", role}}},
+		{"Cluster", []InfoField{{"cluster_enabled", 1}, {"clock_ms", readDeadlineClock()}}},
 	}
+	for _, added := range s.backend.ListInfoSections() {
+		if index := slices.IndexFunc(sections, func(section InfoSection) bool { return section.Title == added.Title }); index >= 0 {
+			sections[index].Fields = append(sections[index].Fields, added.Fields...)
+		} else {
+			sections = append(sections, added)
+		}
+	}
+	return sections
 }
 
-func (s *Server) listSettings() []infoField {
-	cluster := s.options.Cluster
-	return []infoField{
+func (s *Server) listSettings() []InfoField {
+	return append([]InfoField{
 		// The first three describe the log in the terms that Redis tools ask for.
 		{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"},
-		{"cluster-enabled", "yes"}, {"databases", 1}, {"maxclients", s.options.MaxConnections},
-		{"maxmemory", cluster.MemoryLimit}, {"maxmemory-policy", "noeviction"}, {"read_mode", cluster.GetReadMode()},
-		{"request_timeout", cluster.RequestTimeout}, {"request_id_retention", cluster.ComputeEffectiveRetention()},
-	}
+		{"cluster-enabled", "yes"}, {"databases", 1}, {"maxclients", s.settings.MaxConnections},
+	}, s.backend.ListSettings()...)
 }
 
 func answerConfigGet(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
@@ -107,12 +93,12 @@ func answerConfigGet(c *connection, output []byte, arguments [][]byte) ([]byte, 
 			return nil, err
 		}
 	}
-	settings := slices.DeleteFunc(c.server.listSettings(), func(setting infoField) bool {
-		return !slices.ContainsFunc(patterns, func(pattern []byte) bool { return matchGlob(bytes.ToLower(pattern), []byte(setting.name)) })
+	settings := slices.DeleteFunc(c.server.listSettings(), func(setting InfoField) bool {
+		return !slices.ContainsFunc(patterns, func(pattern []byte) bool { return matchGlob(bytes.ToLower(pattern), fmt.Append(nil, setting[0])) })
 	})
 	output = resp.AppendMapHeader(output, c.version, len(settings))
 	for _, setting := range settings {
-		output = appendTextField(output, setting.name, fmt.Sprint(setting.value))
+		output = appendTextField(output, fmt.Sprint(setting[0]), fmt.Sprint(setting[1]))
 	}
 	return output, nil
 }

@@ -46,7 +46,7 @@ func (c *connection) checkMode(command *command) error {
 // connection without reading their replies. A client that awaits MULTI needs the error, because it can send them to another node.
 func answerMulti(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.mode = modeTransaction
-	if !c.hasInputAfterRequest || c.session.MayBypassTransaction() {
+	if !c.hasInputAfterRequest || c.node != nil && c.node.MayBypassTransaction() {
 		return nil, errTransaction
 	}
 	return resp.AppendSimpleString(output, "OK"), nil

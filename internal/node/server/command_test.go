@@ -198,7 +198,7 @@ func BenchmarkGet(b *testing.B) {
 				h.callOnLoop(func() {
 					for index := range b.N/depth + 1 {
 						if usesQueue {
-							c.session.QueueRead(&commandsByName["dbsize"].execution, c.version, 0, nil)
+							c.node.QueueRead(&commandsByName["dbsize"].execution, c.version, 0, nil)
 						}
 						c.HandleInput(pipelines[index%len(pipelines)])
 						c.socket.Output = c.socket.Output[:0]

@@ -10,13 +10,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
-// connection is one client connection. A GET that has nothing ahead of it is served from the input
+// connection is one client connection. On a node, a GET that has nothing ahead of it is served from the input
 // buffer. Every other read, and every write, passes through the session, which orders execution and replies.
 type connection struct {
 	server  *Server
 	socket  *eventloop.Conn
 	parser  resp.RequestParser
-	session session.Session
+	session Session
+	// node is the same session on a node, and nil on a gateway.
+	node    *nodeSession
 	version resp.Version
 	mode    connectionMode
 	// deadlineMilliseconds is the argument of the last CLIENT DEADLINE, or 0.
@@ -72,7 +74,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 			}
 			continue
 		}
-		if c.session.IsEmpty() && c.mode == modeNormal && c.session.MayUseLease() && !c.session.HasRefusedWrite() {
+		if c.mode == modeNormal && c.node.mayServeGets() {
 			if consumed += c.serveGets(input[consumed:]); consumed == len(input) {
 				break
 			}
@@ -87,7 +89,9 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 		consumed = len(input)
 	}
 	c.keptInputSize = len(input) - consumed
-	c.session.FinishInput(len(input), c.keptInputSize, c.isPaused)
+	if c.node != nil {
+		c.node.FinishInput(len(input), c.keptInputSize, c.isPaused)
+	}
 	c.limitPartialInput(consumed)
 	c.advanceQueue()
 	return consumed
@@ -124,7 +128,7 @@ func (c *connection) runQueue() bool {
 	if !c.session.IsClosed() {
 		c.session.RunQueue()
 	}
-	if c.session.IsTruncated() {
+	if c.node != nil && c.node.IsTruncated() {
 		c.closeAfterReplies()
 	}
 	return !c.session.IsClosed()
@@ -139,7 +143,9 @@ func (c *connection) pauseInput() {
 
 func (c *connection) resumeInput() {
 	c.isPaused = false
-	c.session.RestartIdleTime()
+	if c.node != nil {
+		c.node.RestartIdleTime()
+	}
 	c.socket.ResumeInput()
 }
 
@@ -169,12 +175,12 @@ func (c *connection) addError(err error) {
 func (c *connection) advanceQueue() {
 	if c.runQueue() {
 		switch {
-		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.session.IsCloseDue()) && !c.waitForTransmission() && !c.waitForCloseTime():
-			if !c.isEnding && c.session.MayCloseReorder() {
+		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue()) && !c.waitForTransmission() && !c.waitForCloseTime():
+			if !c.isEnding && c.node.MayCloseReorder() {
 				c.session.AddReply([]byte(session.MalformedReply))
 				// With TLS, a pool does not notice the close. The reset fails its next write, which it retries, before
 				// it reads MalformedReply. A client that is still writing would resend executed requests after a reset.
-				if c.session.IsInputIdle() {
+				if c.node.IsInputIdle() {
 					c.socket.AbortAfterDelivery()
 				}
 			}
@@ -203,7 +209,7 @@ func (c *connection) commitOutput() {
 		c.socket.MarkDirty()
 	}
 	c.trackMemory()
-	if c.server.counters.BufferBytes > c.server.options.MaxBufferMemory {
+	if c.server.counters.BufferBytes > c.server.settings.MaxBufferMemory {
 		c.server.evictConnections()
 	}
 }

@@ -14,10 +14,10 @@ const reservedDescriptorCount = 1024
 
 // computeConnectionLimits divides the descriptor limit of a process between the admitted connections and
 // the pending ones, which have not authenticated or are receiving their refusal.
-func computeConnectionLimits(descriptorLimit int) (admittedLimit, pendingLimit int) {
+func computeConnectionLimits(descriptorLimit, maxConnections int) (admittedLimit, pendingLimit int) {
 	socketLimit := descriptorLimit - min(descriptorLimit/2, reservedDescriptorCount)
 	pendingLimit = min(socketLimit/2, MaxPendingConnections)
-	return min(socketLimit-pendingLimit, DefaultMaxConnections), pendingLimit
+	return min(socketLimit-pendingLimit, maxConnections), pendingLimit
 }
 
 func readDescriptorLimit() int {
@@ -29,11 +29,11 @@ func readDescriptorLimit() int {
 }
 
 func (s *Server) checkConnectionLimit(otherCount int) error {
-	if otherCount < s.options.MaxConnections {
+	if otherCount < s.settings.MaxConnections {
 		return nil
 	}
 	s.counters.RefusedConnections++
-	return fmt.Errorf("max number of clients reached: the connection limit is %d", s.options.MaxConnections)
+	return fmt.Errorf("max number of clients reached: the connection limit is %d", s.settings.MaxConnections)
 }
 
 // refusedConnection holds a descriptor until its client has read the refusal and closed.

@@ -24,6 +24,11 @@ type endpoint struct {
 	address string
 }
 
+func computeEndpointName(scope string, number int) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", scope, number))
+	return hex.EncodeToString(digest[:20])
+}
+
 // getAddress returns "" for a nil endpoint.
 func (e *endpoint) getAddress() string {
 	if e == nil {
@@ -67,10 +72,9 @@ func (d *directory) setCluster(cluster *topology.Cluster) {
 func (d *directory) addShard(shard int) {
 	var voters []*endpoint
 	for _, node := range d.cluster.GetShardNodes(shard) {
-		digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d", d.cluster.ID, node.ID))
 		added := &endpoint{
 			id: node.ID, shard: shard, host: node.Host, clientPort: node.ClientPort, peerPort: node.PeerPort,
-			name: hex.EncodeToString(digest[:20]), address: node.Host + ":" + strconv.Itoa(node.ClientPort),
+			name: computeEndpointName(d.cluster.ID, int(node.ID)), address: node.Host + ":" + strconv.Itoa(node.ClientPort),
 		}
 		d.nodes[node.ID] = added
 		if node.ID == d.cluster.GetPreferredLeader(shard) {
@@ -95,7 +99,7 @@ func (d *directory) findMember(shard int, id raft.NodeID) *endpoint {
 
 // SetCluster replaces the node addresses after a change of members. If this node has been removed,
 // it redirects every request from then on.
-func (s *Server) SetCluster(cluster *topology.Cluster) {
+func (s *NodeServer) SetCluster(cluster *topology.Cluster) {
 	s.directory.setCluster(cluster)
 	s.slotMaps = slotMapCache{}
 	self := s.directory.findNode(s.self.id)

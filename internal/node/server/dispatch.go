@@ -1,20 +1,17 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// mapReloadDelay lets the hint of a new leader reach the other shards, from whose nodes redis-py may reload its
-// slot map. The library makes its four attempts without a pause.
-const mapReloadDelay = 500 * time.Millisecond
-
-var errFormerMaster = codedError("TRYAGAIN this node is no longer the master of its shard: reload the slot map and count again")
+// unknownRetention lets a gateway validate a write, whose Retention only the node sets.
+const unknownRetention = 1
 
 // dispatchRequest answers or queues one request. arguments is valid only during the call.
 func (c *connection) dispatchRequest(arguments [][]byte) {
@@ -52,10 +49,10 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	if err == nil {
 		c.server.reply = reply
 		c.addReply(reply)
-		if command.describesNode && !c.session.IsEmpty() {
+		if command.describesNode && c.node != nil && !c.session.IsEmpty() {
 			c.answerAgainInOrder(command, arguments)
 		}
-		if command.onQueued != nil && !c.session.IsEmpty() {
+		if command.onQueued != nil && c.node != nil && !c.session.IsEmpty() {
 			command.onQueued(c)
 		}
 	}
@@ -68,8 +65,8 @@ func (c *connection) answerAgainInOrder(command *command, arguments [][]byte) {
 	for index := range arguments {
 		arguments[index] = slices.Clone(arguments[index])
 	}
-	c.session.RefreshLastReply(func(output []byte) []byte {
-		extended, err := command.answer(&connection{server: c.server, version: version}, output, arguments)
+	c.node.RefreshLastReply(func(output []byte) []byte {
+		extended, err := command.answer(&connection{server: c.server, node: c.node, version: version}, output, arguments)
 		if err != nil {
 			return appendError(output, err)
 		}
@@ -77,56 +74,30 @@ func (c *connection) answerAgainInOrder(command *command, arguments [][]byte) {
 	})
 }
 
-// queueDataCommand validates a read or write, and queues it unless it belongs to another shard.
-func (c *connection) queueDataCommand(command *command, arguments [][]byte) error {
-	s := c.server
-	write := &s.write
-	*write = kv.Command{
-		Keys: command.keys.appendKeys(write.Keys[:0], arguments), Values: write.Values[:0],
-		Retention:         s.options.GetRetention() + s.options.Cluster.ComputeRequestIDGrace() + s.options.Cluster.Timing.ComputeMaxLogTimeGain(),
-		HasExactRetention: s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion,
-	}
-	keySlot, err := s.findSlot(write.Keys)
-	if err != nil {
+// queueDataCommand validates a read or write, and passes it to the session.
+func (c *connection) queueDataCommand(command *command, arguments [][]byte) (err error) {
+	write, request := &c.server.write, &c.server.request
+	write.Keys = command.keys.appendKeys(write.Keys[:0], arguments)
+	*request = DataRequest{Arguments: arguments, Keys: write.Keys, Version: c.version, command: command}
+	if request.Slot, err = findSlot(write.Keys); err != nil && (c.node != nil || command.parseWrite != nil || !errors.Is(err, ErrCrossSlot)) {
 		return err
 	}
 	if command.parseWrite != nil {
+		*write, request.write = kv.Command{Keys: write.Keys, Values: write.Values[:0], Retention: unknownRetention}, write
+		if c.node != nil {
+			c.node.server.setRetention(write)
+		}
 		if err := command.parseWrite(write, arguments); err != nil {
 			return err
 		}
 		if err := write.Validate(); err != nil {
 			return err
 		}
+		if err := c.checkDeadline(write); err != nil {
+			return err
+		}
 	}
-	if err := c.checkDeadline(write); err != nil {
-		return err
-	}
-	if len(write.Keys) > 0 && !s.slots.Contains(keySlot) {
-		target := s.chooseMaster(s.slotMap.FindShard(keySlot))
-		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)
-		c.addReply(s.reply)
-		return nil
-	}
-	if command.parseWrite != nil {
-		return c.session.QueueWrite(&command.execution, c.version, keySlot, write)
-	}
-	if command.isSummedOverShards && c.session.MayCountFormerMaster() && s.hasOtherLeader() {
-		// A close makes redis-py reload its slot map and ask the masters again. So does CLUSTERDOWN, but at that
-		// error its asyncio client aborts the commands of all tasks, and resends their writes.
-		c.isEnding, c.earliestCloseTime = true, time.Now().Add(mapReloadDelay)
-		return nil
-	}
-	if command.isSummedOverShards && c.session.IsDemotionPending() && s.hasOtherLeader() {
-		return errFormerMaster // After a close, ioredis would drop this node without reloading its slot map.
-	}
-	c.session.QueueRead(&command.execution, c.version, keySlot, arguments[1:])
-	return nil
-}
-
-// hasOtherLeader reports whether another node leads this shard and is not silent.
-func (s *Server) hasOtherLeader() bool {
-	route := s.replica.GetRoute()
-	return !route.IsLeaderSilent && s.findOtherLeader(route) != nil
+	return c.session.QueueRequest(request)
 }
 
 func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {
@@ -140,21 +111,18 @@ func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {
 	return keys
 }
 
-// findSlot returns the slot that all keys share. A command without keys addresses this node's shard.
-func (s *Server) findSlot(keys [][]byte) (int, error) {
-	sharedSlot := 0
-	if len(s.slots) > 0 {
-		sharedSlot = s.slots[0].First
-	}
+// findSlot returns the slot that all keys share. Otherwise it returns NoSlot, with ErrCrossSlot unless keys is empty.
+func findSlot(keys [][]byte) (sharedSlot int, err error) {
+	sharedSlot = NoSlot
 	for index, key := range keys {
 		if len(key) > kv.MaxKeySize {
-			return 0, fmt.Errorf("%w: key has %d bytes, the maximum key size is %d", resp.ErrLimit, len(key), kv.MaxKeySize)
+			return NoSlot, fmt.Errorf("%w: key has %d bytes, the maximum key size is %d", resp.ErrLimit, len(key), kv.MaxKeySize)
 		}
-		keySlot := slot.ComputeSlot(key)
-		if index > 0 && keySlot != sharedSlot {
-			return 0, errCrossSlot
+		if keySlot := slot.ComputeSlot(key); index == 0 {
+			sharedSlot = keySlot
+		} else if keySlot != sharedSlot {
+			sharedSlot, err = NoSlot, ErrCrossSlot
 		}
-		sharedSlot = keySlot
 	}
-	return sharedSlot, nil
+	return sharedSlot, err
 }

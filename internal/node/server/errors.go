@@ -17,8 +17,10 @@ var (
 	errSyntax     = errors.New("syntax error")
 	errNotInteger = errors.New("value is not an integer or out of range")
 	errOverflow   = errors.New("increment or decrement would overflow")
-	errCrossSlot  = codedError("CROSSSLOT Keys in request don't hash to the same slot")
 )
+
+// ErrCrossSlot refuses a request whose keys must share a slot.
+var ErrCrossSlot error = codedError("CROSSSLOT Keys in request don't hash to the same slot")
 
 func appendError(output []byte, err error) []byte {
 	if coded, isCoded := errors.AsType[codedError](err); isCoded {

@@ -33,7 +33,7 @@ func (b *getBatch) parseRequests(parser *resp.RequestParser, input []byte) (requ
 // returns their size. If the check fails, it leaves the output as it was and returns 0.
 func (c *connection) serveGets(input []byte) (consumed int) {
 	output, consumed, readCount := c.appendGetReplies(input)
-	if readCount == 0 || !c.server.sessions.CheckLease(readCount) {
+	if readCount == 0 || !c.node.server.sessions.CheckLease(readCount) {
 		return 0
 	}
 	c.SpendQuota(len(output) - len(c.socket.Output))
@@ -43,7 +43,7 @@ func (c *connection) serveGets(input []byte) (consumed int) {
 
 // appendGetReplies returns the connection's output extended by the replies, without storing it.
 func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, readCount int) {
-	s, batch := c.server, &c.server.getBatch
+	s, batch := c.node.server, &c.node.server.getBatch
 	state, hasPendingEntries := s.replica.GetState(), s.replica.HasPendingEntries()
 	output = c.socket.Output
 	maxOutputSize := len(output) + min(s.getUnreadReplyLimit()-c.socket.CountUnsent(), c.GetQuota())
@@ -65,7 +65,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 	return output, consumed, readCount
 }
 
-func (s *Server) ownsKey(key []byte) bool {
+func (s *NodeServer) ownsKey(key []byte) bool {
 	return len(key) <= kv.MaxKeySize && s.slots.Contains(slot.ComputeSlot(key))
 }
 

@@ -12,12 +12,12 @@ func (c *connection) beginHandshake() {
 	if s.admission.handshakeTimer == nil {
 		s.admission.handshakeTimer = c.socket.GetLoop().NewTimer(s.startHandshakes)
 	}
-	c.socket.AcceptTLS(s.options.Security.Certificates.ClientPort, plaintextRefusal)
+	c.socket.AcceptTLS(s.certificates.ClientPort, plaintextRefusal)
 	c.requireAuthentication()
 	s.admission.pending.AddIdleConnection(c, c.socket.GetRemoteAddress().Addr())
 	// One connection may always wait, or a full server would never evict a stalled handshake for a new one.
 	hasExcessPending := s.admission.pending.CountConnections() > s.pendingLimit+1
-	if limit := s.options.MaxConnections + s.pendingLimit; s.counters.ConnectedClients > limit && hasExcessPending {
+	if limit := s.settings.MaxConnections + s.pendingLimit; s.counters.ConnectedClients > limit && hasExcessPending {
 		if evicted, hasEvicted := s.admission.pending.EvictUnstarted(); hasEvicted {
 			evicted.closePending(fmt.Sprintf("more than %d connections are open", limit))
 		}

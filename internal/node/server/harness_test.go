@@ -131,7 +131,7 @@ type harness struct {
 	t       testing.TB
 	loop    *eventloop.Loop
 	address string
-	server  *Server
+	server  *NodeServer
 	replica *fakeReplica
 	// lastHandler belongs to the newest connection.
 	lastHandler eventloop.Handler

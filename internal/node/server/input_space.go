@@ -39,7 +39,7 @@ func (c *connection) releaseInputSpace() {
 }
 
 func (s *Server) hasFreeMemory() bool {
-	return s.counters.BufferBytes+s.reservedInputSize < s.options.MaxBufferMemory/4*3
+	return s.counters.BufferBytes+s.reservedInputSize < s.settings.MaxBufferMemory/4*3
 }
 
 // admitLargeBuffer reports whether one more large request or reply may take memory now.
@@ -55,7 +55,7 @@ func (s *Server) admitLargeBuffer() bool {
 func (s *Server) grantInputSpace() {
 	for s.inputWaiters.GetLength() > 0 {
 		if c := *s.inputWaiters.Peek(); !c.session.IsClosed() {
-			if !s.hasFreeMemory() && s.sessions.CountThrottled() > 0 || !s.admitLargeBuffer() {
+			if !s.hasFreeMemory() && s.backend.CountThrottled() > 0 || !s.admitLargeBuffer() {
 				return
 			}
 			s.reservedInputSize += kv.MaxCommandSize

@@ -26,7 +26,7 @@ func (c *connection) inferLibrary(helloSpelling []byte) {
 	if !c.hasKnownLibraryName {
 		library := libraries[libraryNamesByHello[string(helloSpelling)]]
 		library.SplitsAtTimeout = false // The cluster client of ioredis can send the same hello alone, and that rule would fail its requests.
-		c.session.SetLibrary(library)
+		c.setLibrary(library)
 	}
 }
 
@@ -42,22 +42,29 @@ func (c *connection) reviseLibrary(arguments [][]byte) {
 	switch string(arguments[1]) {
 	case "MAINT_NOTIFICATIONS":
 		c.hasRevisedLibrary = true
-		c.session.SetLibrary(libraries[libraryNamesByClient[string(arguments[0])]])
+		c.setLibrary(libraries[libraryNamesByClient[string(arguments[0])]])
 	case "maint_notifications":
-		c.session.SetLibrary(libraries["go-redis"])
+		c.setLibrary(libraries["go-redis"])
 	}
 }
 
 func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
 	if c.hasRevisedLibrary && !c.hasKnownLibraryName {
-		c.session.SetLibrary(session.Library{}) // redis-py sends SETINFO after MAINT_NOTIFICATIONS, and node-redis never does.
+		c.setLibrary(session.Library{}) // redis-py sends SETINFO after MAINT_NOTIFICATIONS, and node-redis never does.
 	}
 	if isKeyword(arguments[2], "lib-name") {
 		name, _, _ := strings.Cut(string(arguments[3][:min(len(arguments[3]), maxClientNameSize)]), "(")
 		if library, isKnown := libraries[strings.ToLower(name)]; isKnown {
 			c.hasKnownLibraryName = true
-			c.session.SetLibrary(library)
+			c.setLibrary(library)
 		}
 	}
 	return answerOK(c, output, arguments)
+}
+
+// setLibrary has no effect on a gateway, whose replies need no rules.
+func (c *connection) setLibrary(library session.Library) {
+	if c.node != nil {
+		c.node.SetLibrary(library)
+	}
 }

@@ -135,7 +135,7 @@ func TestRepliesInTheKernelCountAsBufferMemory(t *testing.T) {
 
 func TestConnectionLimitsLeaveDescriptorsForTheNode(t *testing.T) {
 	for descriptorLimit, expected := range map[int][2]int{1024: {256, 256}, 20_000: {17_952, 1024}, 22_048: {20_000, 1024}, 1 << 20: {20_000, 1024}} {
-		admittedLimit, pendingLimit := computeConnectionLimits(descriptorLimit)
+		admittedLimit, pendingLimit := computeConnectionLimits(descriptorLimit, DefaultMaxConnections)
 		require.Equal(t, expected, [2]int{admittedLimit, pendingLimit}, "descriptorLimit %d", descriptorLimit)
 	}
 }

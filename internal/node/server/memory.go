@@ -12,7 +12,7 @@ import (
 // requestOverhead approximates the memory of a queued request apart from its bytes.
 const requestOverhead = 256
 
-func (s *Server) isMemoryScarce() bool { return s.counters.BufferBytes > s.options.MaxBufferMemory/2 }
+func (s *Server) isMemoryScarce() bool { return s.counters.BufferBytes > s.settings.MaxBufferMemory/2 }
 
 func (s *Server) getUnreadReplyLimit() int {
 	if s.isMemoryScarce() {
@@ -57,7 +57,7 @@ func (c *connection) closeWithLimitError(cause string) {
 
 func (c *connection) logEviction(cause string) {
 	c.server.counters.EvictedConnections++
-	c.server.evictionLog.LogRefusal(c.server.options.Logger, "closing a client connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
+	c.server.evictionLog.LogRefusal(c.server.settings.Logger, "closing a client connection", "address", c.socket.GetRemoteAddress(), "cause", cause)
 }
 
 // trackMemory updates the connection's share of Counters.BufferBytes. The share can shrink without
@@ -97,13 +97,13 @@ func (s *Server) evictConnections() {
 		candidates[index] = s.refreshNextShare()
 	}
 	slices.SortFunc(candidates, func(left, right *connection) int { return cmp.Compare(right.trackedSize, left.trackedSize) })
-	limit := s.options.MaxBufferMemory
+	limit := s.settings.MaxBufferMemory
 	for _, c := range candidates {
 		if s.counters.BufferBytes <= limit-limit/8 {
 			return
 		}
 		if c.trackedSize > 0 {
-			c.evictConnection(fmt.Sprintf("client buffer memory exceeds %d bytes on this node", limit))
+			c.evictConnection(fmt.Sprintf("client buffer memory exceeds %d bytes on this server", limit))
 		}
 	}
 }

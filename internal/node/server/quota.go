@@ -121,8 +121,12 @@ func (s *Server) resumeConnections() {
 
 // resumeWithFullQuota suspends the connection again if its output buffer is not ready, or a large reply has no memory.
 func (c *connection) resumeWithFullQuota() {
-	outputSize := max(quotaSize+kv.MaxValueSize, c.session.GetDeferredReplySize())
-	if !c.IsOutputFull() && (c.session.GetDeferredReplySize() > 0 && !c.server.admitLargeBuffer() || !c.socket.ReserveOutput(outputSize)) {
+	replySize := 0
+	if c.node != nil {
+		replySize = c.node.GetDeferredReplySize()
+	}
+	outputSize := max(quotaSize+kv.MaxValueSize, replySize)
+	if !c.IsOutputFull() && (replySize > 0 && !c.server.admitLargeBuffer() || !c.socket.ReserveOutput(outputSize)) {
 		c.server.suspended.Push(c)
 		return
 	}

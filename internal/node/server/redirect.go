@@ -8,7 +8,7 @@ import (
 )
 
 // findOtherLeader returns the leader of this node's shard, or its substitute, if it is known and is another node.
-func (s *Server) findOtherLeader(route replica.Route) *endpoint {
+func (s *NodeServer) findOtherLeader(route replica.Route) *endpoint {
 	if s.sessions.IsRemoved() {
 		return s.chooseFromHint(s.self.shard)
 	}
@@ -27,21 +27,21 @@ func (s *Server) findOtherLeader(route replica.Route) *endpoint {
 
 // chooseMaster returns the node that the slot map and redirects name for shard. If no leader is known, it
 // is a member that will hold or redirect the request.
-func (s *Server) chooseMaster(shard int) *endpoint {
+func (s *NodeServer) chooseMaster(shard int) *endpoint {
 	if shard == s.self.shard {
 		return cmp.Or(s.findOtherLeader(s.replica.GetRoute()), s.self)
 	}
 	return s.chooseFromHint(shard)
 }
 
-func (s *Server) chooseFromHint(shard int) *endpoint {
+func (s *NodeServer) chooseFromHint(shard int) *endpoint {
 	table := s.options.Hints.GetTable()
 	masterID := cmp.Or(table.GetSubstitution(shard).Substitute, table.GetHint(shard).Leader)
 	return cmp.Or(s.directory.findMember(shard, masterID), s.directory.shards[shard][0])
 }
 
 // guessLeader returns the other nodes of this shard in rotation, or nil if there is none.
-func (s *Server) guessLeader() *endpoint {
+func (s *NodeServer) guessLeader() *endpoint {
 	members := s.directory.shards[s.self.shard]
 	if len(members) == 1 {
 		return nil

@@ -56,11 +56,11 @@ func TestNewRequestsLeaveBudgetToSuspendedConnectionsOfALaggingLoop(t *testing.T
 	h.callOnLoop(func() {
 		time.Sleep(100 * time.Millisecond)
 		h.loop.Post(func() {
-			closed := &connection{socket: handler.socket}
+			closed := &connection{socket: handler.socket, session: &nodeSession{}}
 			closed.session.Close()
 			h.server.suspended.Push(closed)
 			for range 1000 {
-				(&connection{server: h.server, socket: handler.socket}).SpendQuota(eventloop.BudgetSize)
+				(&connection{server: h.server.Server, socket: handler.socket}).SpendQuota(eventloop.BudgetSize)
 			}
 			h.loop.RestartHandlerDeadline()
 			hasBudget <- h.loop.HasHandlerBudget()

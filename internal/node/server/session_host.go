@@ -9,7 +9,7 @@ import (
 )
 
 // sessionHost implements session.Host.
-type sessionHost struct{ *Server }
+type sessionHost struct{ *NodeServer }
 
 func (h sessionHost) Now() clock.Instant { return clock.Instant(time.Since(h.startTime)) }
 

@@ -21,7 +21,7 @@ type substitutionPublisher struct {
 
 // publishSubstitution corrects the hints about this shard, if this node is its substitute or a leader that
 // a majority hears. It needs no timer, because both send several messages a second.
-func (s *Server) publishSubstitution() {
+func (s *NodeServer) publishSubstitution() {
 	state, gossip := &s.publisher, s.options.Hints
 	isUnchanged := state.isSettled && state.checkedVersion == gossip.GetTable().GetVersion()
 	if isUnchanged && (!state.isPublisher || time.Since(state.checkTime) < minPublishInterval) || time.Since(state.publishTime) < minPublishInterval {

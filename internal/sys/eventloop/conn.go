@@ -115,6 +115,18 @@ func (c *Conn) GetLoop() *Loop { return c.loop }
 // GetRemoteAddress returns the address of the remote side.
 func (c *Conn) GetRemoteAddress() netip.AddrPort { return c.remoteAddress }
 
+// GetLocalAddress returns the address of this side, which is invalid once the connection is closed.
+func (c *Conn) GetLocalAddress() netip.AddrPort {
+	if c.state == stateClosed {
+		return netip.AddrPort{}
+	}
+	address, _ := unix.Getsockname(c.fd) // It fails only for an invalid descriptor.
+	return convertSocketAddress(address)
+}
+
+// HasEndedInput reports whether the remote side has closed the connection, or its sending half.
+func (c *Conn) HasEndedInput() bool { return c.hasEndedInput }
+
 // MarkDirty schedules a write of Output. It starts at the end of the iteration, unless it is bulk work.
 func (c *Conn) MarkDirty() {
 	if !c.isDirty && !c.isWriteBlocked && c.state <= stateFlushing {

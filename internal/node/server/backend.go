@@ -1,0 +1,94 @@
+package server
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// Backend executes the reads and writes that a Server has parsed, validated and authorized. That of a node
+// runs them on its replica, and that of a gateway forwards them to the nodes.
+type Backend interface {
+	// OpenSession returns the session of a new connection, which appends its replies to socket.Output.
+	OpenSession(client Client, socket *eventloop.Conn) Session
+	// CountThrottled returns the number of sessions that wait for AdmitThrottledWrites.
+	CountThrottled() int
+	// AdmitThrottledWrites runs in Server.Process, before any Session.RunQueue.
+	AdmitThrottledWrites()
+	// IsMaster reports whether HELLO and INFO state the role master.
+	IsMaster() bool
+	// ListInfoSections returns the fields of INFO that the server does not know itself.
+	ListInfoSections() []InfoSection
+	// ListSettings does the same for CONFIG GET.
+	ListSettings() []InfoField
+}
+
+// Client is what a Session needs of its connection.
+type Client interface {
+	// IsOutputFull reports whether no request may start until the client has read more.
+	IsOutputFull() bool
+	// FinishCallback ends an event outside the server, which may have added output. Unless the session
+	// is empty, the next Server.Process calls Session.RunQueue. It may close the session.
+	FinishCallback()
+}
+
+// Session holds the unanswered requests of one connection, and answers them in the order of their arrival.
+type Session interface {
+	// QueueRequest adds a read or write. After an error, it has added nothing.
+	QueueRequest(request *DataRequest) error
+	// AddReply answers a request that needs no data, after the requests before it.
+	AddReply(reply []byte)
+	// RunQueue starts and answers the requests that need not wait any longer.
+	RunQueue()
+	// SetLeaseReads sets whether a lease may cover the reads that are queued from now on.
+	SetLeaseReads(isAccepted bool)
+	ResetLeaseReads()
+	// RestartTimeout follows a wait that the client has caused.
+	RestartTimeout()
+
+	IsEmpty() bool
+	// IsFull reports whether the caller must stop adding requests.
+	IsFull() bool
+	HasWritesInFlight() bool
+	CountRequests() int
+	// CountBehindNextWrite returns the number of requests behind the first write that has not started.
+	CountBehindNextWrite() int
+	// GetQueuedSize returns the size of the unanswered requests and of their waiting replies.
+	GetQueuedSize() int
+
+	// Close abandons the queue. Writes in flight may still take effect.
+	Close()
+	IsClosed() bool
+}
+
+// DataRequest is a valid read or write. It and its slices are valid only during Session.QueueRequest.
+type DataRequest struct {
+	// Arguments begins with the command name.
+	Arguments [][]byte
+	// Keys is empty for a read of the whole keyspace.
+	Keys [][]byte
+	// Slot is that of all Keys, or NoSlot if there are none, or if a gateway's read has keys of several slots.
+	Slot    int
+	Version resp.Version
+	// FilterReply, unless nil, appends the reply in place of append(output, reply...). It runs once, after the
+	// replies before it, unless QueueRequest returns an error or the session closes.
+	FilterReply func(output, reply []byte) []byte
+
+	command *command
+	// write is nil for a read.
+	write *kv.Command
+}
+
+// NoSlot is a value of DataRequest.Slot.
+const NoSlot = -1
+
+// GetName returns the name of the command in lower case.
+func (r *DataRequest) GetName() string { return r.command.name }
+
+// IsWrite reports whether the request may change data.
+func (r *DataRequest) IsWrite() bool { return r.write != nil }
+
+// IsDeduplicated reports whether the request is a write that takes effect once, however often it is sent.
+func (r *DataRequest) IsDeduplicated() bool {
+	return r.write != nil && (r.command.hasRequestID || len(r.write.RequestID) > 0)
+}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"fmt"
+)
+
+// ListInfoSections implements Backend.
+func (s *NodeServer) ListInfoSections() []InfoSection {
+	status, counters, hintCounters := s.replica.GetStatus(), s.counters, s.options.Hints.GetCounters()
+	keys := s.replica.GetState().GetKeyStatistics()
+	return []InfoSection{
+		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}}},
+		{"Memory", []InfoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
+		{"Stats", []InfoField{
+			{"lease_reads", counters.LeaseReads}, {"quorum_reads", counters.QuorumReads}, {"refused_reads", counters.RefusedReads},
+			{"applied_writes", counters.AppliedWrites}, {"refused_writes", counters.RefusedWrites},
+			{"uncertain_writes", counters.UncertainWrites}, {"redirects", counters.Redirects},
+			{"hint_messages_sent", hintCounters.SentMessages}, {"hint_bytes_sent", hintCounters.SentBytes},
+			{"hint_messages_received", hintCounters.ReceivedMessages}, {"hint_messages_retried", hintCounters.RetriedMessages},
+		}},
+		{"Replication", []InfoField{
+			{"raft_role", status.Role}, {"term", status.Term}, {"leader_id", status.Leader},
+			{"commit_index", status.CommitIndex}, {"applied_index", status.AppliedIndex},
+			{"lease_remaining_ms", status.LeaseRemaining.Milliseconds()}, {"read_mode", s.options.Cluster.GetReadMode()},
+		}},
+		{"Cluster", []InfoField{
+			{"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
+			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
+			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()},
+		}},
+		{"Keyspace", []InfoField{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())}}},
+	}
+}
+
+// ListSettings implements Backend.
+func (s *NodeServer) ListSettings() []InfoField {
+	cluster := s.options.Cluster
+	return []InfoField{
+		{"maxmemory", cluster.MemoryLimit}, {"maxmemory-policy", "noeviction"}, {"read_mode", cluster.GetReadMode()},
+		{"request_timeout", cluster.RequestTimeout}, {"request_id_retention", cluster.ComputeEffectiveRetention()},
+	}
+}

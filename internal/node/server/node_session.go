@@ -1,0 +1,73 @@
+package server
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// mapReloadDelay lets the hint of a new leader reach the other shards, from whose nodes redis-py may reload its
+// slot map. The library makes its four attempts without a pause.
+const mapReloadDelay = 500 * time.Millisecond
+
+var errFormerMaster = codedError("TRYAGAIN this node is no longer the master of its shard: reload the slot map and count again")
+
+// nodeSession is the Session of a connection to a node.
+type nodeSession struct {
+	session.Session
+	server     *NodeServer
+	connection *connection
+}
+
+// OpenSession implements Backend.
+func (s *NodeServer) OpenSession(client Client, socket *eventloop.Conn) Session {
+	n := &nodeSession{server: s, connection: client.(*connection)}
+	n.Init(&s.sessions, n.connection, &socket.Output)
+	return n
+}
+
+// mayServeGets reports whether the next request may take the fast path. It is false for a nil session.
+func (n *nodeSession) mayServeGets() bool {
+	return n != nil && n.IsEmpty() && n.MayUseLease() && !n.HasRefusedWrite()
+}
+
+// setRetention sets for how long the shard remembers the request ID of write.
+func (s *NodeServer) setRetention(write *kv.Command) {
+	write.Retention = s.options.GetRetention() + s.options.Cluster.ComputeRequestIDGrace() + s.options.Cluster.Timing.ComputeMaxLogTimeGain()
+	write.HasExactRetention = s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion
+}
+
+// QueueRequest implements Session. It redirects a request that belongs to another shard.
+func (n *nodeSession) QueueRequest(request *DataRequest) error {
+	s, c, command, keySlot := n.server, n.connection, request.command, request.Slot
+	if keySlot == NoSlot {
+		keySlot = 0
+	} else if !s.slots.Contains(keySlot) {
+		target := s.chooseMaster(s.slotMap.FindShard(keySlot))
+		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)
+		c.addReply(s.reply)
+		return nil
+	}
+	if request.write != nil {
+		return n.QueueWrite(&command.execution, request.Version, keySlot, request.write)
+	}
+	if command.isSummedOverShards && n.MayCountFormerMaster() && s.hasOtherLeader() {
+		// A close makes redis-py reload its slot map and ask the masters again. So does CLUSTERDOWN, but at that
+		// error its asyncio client aborts the commands of all tasks, and resends their writes.
+		c.isEnding, c.earliestCloseTime = true, time.Now().Add(mapReloadDelay)
+		return nil
+	}
+	if command.isSummedOverShards && n.IsDemotionPending() && s.hasOtherLeader() {
+		return errFormerMaster // After a close, ioredis would drop this node without reloading its slot map.
+	}
+	n.QueueRead(&command.execution, request.Version, keySlot, request.Arguments[1:])
+	return nil
+}
+
+// hasOtherLeader reports whether another node leads this shard and is not silent.
+func (s *NodeServer) hasOtherLeader() bool {
+	route := s.replica.GetRoute()
+	return !route.IsLeaderSilent && s.findOtherLeader(route) != nil
+}
