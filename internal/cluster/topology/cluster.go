@@ -48,7 +48,11 @@ type Cluster struct {
 	BaseDirectory string
 	// MonitorPort is the first port for metrics on each host, or 0 for none.
 	MonitorPort int
-	Machines    []Machine
+	// GatewayPort is the first port for gateways on each host, or 0 for none.
+	GatewayPort int
+	// LeaderZone is the zone in which commands place the preferred leaders. Empty means all zones.
+	LeaderZone string
+	Machines   []Machine
 	// Nodes is ordered by shard, then by replica.
 	Nodes []Node
 	// PreferredLeaders and Revisions are indexed by shard.
@@ -65,6 +69,8 @@ type Machine struct {
 	Host string
 	// ListenHost is the address that listeners bind to. Empty means Host.
 	ListenHost string
+	// Zone names the machines that can fail together, such as a datacenter. It is empty in a cluster without zones.
+	Zone string `json:",omitempty"`
 }
 
 // Node is one replica of one shard.
@@ -75,6 +81,8 @@ type Node struct {
 	// Machine, Host and ListenHost are those of the node's machine.
 	Machine, Host, ListenHost       string
 	ClientPort, PeerPort, AdminPort int
+	// Zone is that of the node's machine. 0.3.0 refuses a request that has the field.
+	Zone string `json:",omitempty"`
 	// A learner receives the log and does not vote. A drained node leads only if no other node can.
 	IsLearner, IsDrained bool
 	// Replaces is the member that is removed once this node votes, or raft.None.
@@ -154,6 +162,15 @@ func (c *Cluster) FindMachineNodes(name string) ([]Node, error) {
 		return nil, fmt.Errorf("machine %q has no nodes; the machines are %s", name, strings.Join(c.GetMachineNames(), ", "))
 	}
 	return nodes, nil
+}
+
+// FindMachine returns the machine with the given name.
+func (c *Cluster) FindMachine(name string) (Machine, bool) {
+	index := slices.IndexFunc(c.Machines, func(machine Machine) bool { return machine.Name == name })
+	if index < 0 {
+		return Machine{}, false
+	}
+	return c.Machines[index], true
 }
 
 // GetMachineNames returns the names of the machines in file order.

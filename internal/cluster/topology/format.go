@@ -48,6 +48,15 @@ monitor_port = %d
 
 `
 
+const gatewayComment = `# Each machine runs a gateway on gateway_port, which any Redis client can use as a single server.
+# Machines that share a host take consecutive ports. Without the key, no gateway runs.
+`
+
+const leaderZoneTemplate = `# leasekv member and leasekv drain keep the preferred leaders in this zone.
+leader_zone = %q
+
+`
+
 const timingTemplate = `# A leader uses this lease:
 #   min(lease_duration, (election_timeout / (1 + max_clock_drift) - max_clock_pause) * (1 - max_clock_drift))
 [timing]
@@ -71,10 +80,22 @@ func (c *Cluster) Format() []byte {
 		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.RebalanceDelay,
 		MaxMemoryLimitMiB, c.MemoryLimit/mebibyte, c.SecurityDirectory, c.AllowInsecure)
 	data = fmt.Appendf(data, monitorTemplate, c.MonitorPort)
+	// Keys that 0.3.0 refuses are omitted while unset, because commands rewrite this file during an upgrade.
+	data = append(data, gatewayComment...)
+	if c.GatewayPort != 0 {
+		data = fmt.Appendf(data, "gateway_port = %d\n", c.GatewayPort)
+	}
+	data = append(data, '\n')
+	if c.LeaderZone != "" {
+		data = fmt.Appendf(data, leaderZoneTemplate, c.LeaderZone)
+	}
 	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, c.Timing.LeaseDuration,
 		strconv.FormatFloat(c.Timing.MaxClockDrift, 'f', -1, 64), c.Timing.MaxClockPause, c.Timing.HeartbeatInterval)
 	for _, machine := range c.Machines {
 		data = fmt.Appendf(data, "[[machine]]\nname = %q\nhost = %q\n", machine.Name, machine.Host)
+		if machine.Zone != "" {
+			data = fmt.Appendf(data, "zone = %q\n", machine.Zone)
+		}
 		if machine.ListenHost != "" {
 			data = fmt.Appendf(data, "listen_host = %q\n", machine.ListenHost)
 		}

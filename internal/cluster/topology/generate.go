@@ -109,7 +109,7 @@ func NewLocalMachines(count int) []Machine {
 
 // GenerateCluster returns a cluster with a random ID. The node at index i has ID i+1 and the ports
 // BasePort+i (client), BasePort+nodeCount+i (peer) and BasePort+2*nodeCount+i (admin).
-// The monitor ports follow.
+// The monitor ports and the gateway ports follow.
 func GenerateCluster(plan Plan) (*Cluster, error) {
 	plan.ShardCount = cmp.Or(plan.ShardCount, DefaultShardCount)
 	plan.ReplicaCount = cmp.Or(plan.ReplicaCount, DefaultReplicaCount)
@@ -139,13 +139,22 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 	for _, machine := range plan.Machines {
 		file.Machines = append(file.Machines, machineTable(machine))
 	}
-	file.MonitorPort = plan.BasePort + (PortsPerNode-1)*plan.ShardCount*plan.ReplicaCount
+	file.MonitorPort = plan.getMonitorPort()
+	file.GatewayPort = plan.getGatewayPort()
 	file.Shards = plan.placeNodes()
 	return file.buildCluster()
 }
 
+func (p Plan) getNodeCount() int { return p.ShardCount * p.ReplicaCount }
+
+func (p Plan) getMonitorPort() int { return p.BasePort + (PortsPerNode-1)*p.getNodeCount() }
+
+func (p Plan) getGatewayPort() int {
+	return p.getMonitorPort() + max(p.getNodeCount(), len(p.Machines)+minMonitorPortGap)
+}
+
 func (p Plan) validatePlan() error {
-	lastPort := p.BasePort + PortsPerNode*p.ShardCount*p.ReplicaCount - 1
+	lastPort := p.getGatewayPort() + len(p.Machines) - 1
 	switch {
 	case p.ShardCount < 1 || p.ShardCount > slot.Count:
 		return fmt.Errorf("shard count %d must be between 1 and %d", p.ShardCount, slot.Count)

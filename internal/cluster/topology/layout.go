@@ -11,8 +11,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// locationVersion is the format version of raft.Member.Location.
-const locationVersion = 1
+// Format versions of raft.Member.Location. A node without a zone has the first, which 0.3.0 can decode.
+const (
+	locationVersion      = 1
+	zonedLocationVersion = 2
+)
 
 // Revision identifies one layout of a shard. The zero value stands for the generated layout.
 type Revision struct {
@@ -90,7 +93,18 @@ func (c *Cluster) MergeLayouts(layouts ...Layout) *Cluster {
 	for _, node := range changedNodes {
 		merged.recordMachine(node)
 	}
+	merged.copyZonesToNodes()
 	return &merged
+}
+
+func (c *Cluster) copyZonesToNodes() {
+	zones := make(map[string]string, len(c.Machines))
+	for _, machine := range c.Machines {
+		zones[machine.Name] = machine.Zone
+	}
+	for index := range c.Nodes {
+		c.Nodes[index].Zone = zones[c.Nodes[index].Machine]
+	}
 }
 
 func (c *Cluster) recordMachine(node Node) {
@@ -99,6 +113,7 @@ func (c *Cluster) recordMachine(node Node) {
 		index, c.Machines = len(c.Machines), append(c.Machines, Machine{Name: node.Machine})
 	}
 	c.Machines[index].Host, c.Machines[index].ListenHost = node.Host, node.ListenHost
+	c.Machines[index].Zone = cmp.Or(node.Zone, c.Machines[index].Zone)
 }
 
 // CheckLayout returns an error unless layout describes a shard of c, and its preferred leader is a voter.
@@ -143,7 +158,7 @@ func (c *Cluster) ValidateChange(next Layout) error {
 			}
 		}
 	}
-	return c.checkAlone(next)
+	return cmp.Or(c.checkAlone(next), c.checkJoinedMachinePorts(next))
 }
 
 // CheckAddresses returns an error if l gives a member of current another machine, host or port.
@@ -242,6 +257,9 @@ func (l Layout) GetMembership() raft.Membership {
 	var membership raft.Membership
 	for _, node := range l.Nodes {
 		location := wire.AppendUint(nil, locationVersion)
+		if node.Zone != "" {
+			location = wire.AppendBytes(wire.AppendUint(nil, zonedLocationVersion), node.Zone)
+		}
 		location = wire.AppendUint(wire.AppendUint(location, l.Revision.Number), l.Revision.LastNodeID)
 		location = wire.AppendUint(wire.AppendUint(location, l.PreferredLeader), node.Replaces)
 		location = wire.AppendBool(location, node.IsDrained)
@@ -278,13 +296,16 @@ func decodeLocations(shard int, membership raft.Membership) (Layout, error) {
 	layout := Layout{Shard: shard}
 	for replica, member := range membership {
 		reader := wire.NewReader([]byte(member.Location))
-		if version := reader.ReadUint(); version != locationVersion {
-			reader.Fail("format version is %d, expected %d", version, locationVersion)
+		var zone string
+		if version := reader.ReadUint(); version == zonedLocationVersion {
+			zone = string(reader.ReadBytes())
+		} else if version != locationVersion {
+			reader.Fail("format version is %d, expected %d or %d", version, locationVersion, zonedLocationVersion)
 		}
 		layout.Revision, layout.PreferredLeader = Revision{Number: reader.ReadUint(), LastNodeID: raft.ReadNodeID(&reader)}, raft.ReadNodeID(&reader)
 		layout.Nodes = append(layout.Nodes, Node{
 			ID: member.ID, Shard: shard, Replica: replica, IsLearner: member.IsLearner, Replaces: raft.ReadNodeID(&reader), IsDrained: reader.ReadBool(),
-			Machine: string(reader.ReadBytes()), Host: string(reader.ReadBytes()), ListenHost: string(reader.ReadBytes()),
+			Machine: string(reader.ReadBytes()), Host: string(reader.ReadBytes()), ListenHost: string(reader.ReadBytes()), Zone: zone,
 			ClientPort: int(reader.ReadBounded(maxPort)), PeerPort: int(reader.ReadBounded(maxPort)), AdminPort: int(reader.ReadBounded(maxPort)),
 		})
 		if err := reader.Finish(); err != nil {

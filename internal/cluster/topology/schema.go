@@ -29,6 +29,8 @@ type clusterFile struct {
 	MemoryLimitMiB     int64          `toml:"memory_limit_mib"`
 	AllowInsecure      bool           `toml:"allow_insecure"`
 	MonitorPort        int            `toml:"monitor_port"`
+	GatewayPort        int            `toml:"gateway_port"`
+	LeaderZone         string         `toml:"leader_zone"`
 	SecurityDirectory  string         `toml:"security_directory"`
 	Timing             timingTable    `toml:"timing"`
 	Machines           []machineTable `toml:"machine"`
@@ -47,6 +49,7 @@ type machineTable struct {
 	Name       string `toml:"name"`
 	Host       string `toml:"host"`
 	ListenHost string `toml:"listen_host"`
+	Zone       string `toml:"zone"`
 }
 
 type shardTable struct {
@@ -131,7 +134,7 @@ func (f *clusterFile) buildCluster() (*Cluster, error) {
 	for index := 0; index < len(f.Shards) && b.err == nil; index++ {
 		b.addShard(index, f.Shards[index])
 	}
-	b.checkMonitorPorts()
+	b.checkMachinePorts()
 	if b.err != nil {
 		return nil, b.err
 	}
@@ -194,6 +197,11 @@ func (b *builder) addSettings(f *clusterFile) {
 		SecurityDirectory:   f.SecurityDirectory,
 		AllowInsecure:       f.AllowInsecure,
 		MonitorPort:         f.MonitorPort,
+		GatewayPort:         f.GatewayPort,
+		LeaderZone:          f.LeaderZone,
+	}
+	if f.LeaderZone != "" {
+		b.checkName("leader_zone", f.LeaderZone)
 	}
 }
 
@@ -236,6 +244,9 @@ func (b *builder) addMachine(prefix string, machine Machine) {
 	b.checkHost(prefix+"host", machine.Host)
 	if machine.ListenHost != "" {
 		b.checkHost(prefix+"listen_host", machine.ListenHost)
+	}
+	if machine.Zone != "" {
+		b.checkName(prefix+"zone", machine.Zone)
 	}
 	b.machines[machine.Name] = machine
 	b.cluster.Machines = append(b.cluster.Machines, machine)
@@ -297,7 +308,7 @@ func (b *builder) addNode(prefix string, shard, replica int, node nodeTable) {
 	b.addPort(prefix+"admin_port", endpoint{machine.Host, node.AdminPort}, node.ID)
 	b.cluster.Nodes = append(b.cluster.Nodes, Node{
 		ID: raft.NodeID(node.ID), Shard: shard, Replica: replica,
-		Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost,
+		Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost, Zone: machine.Zone,
 		ClientPort: node.ClientPort, PeerPort: node.PeerPort, AdminPort: node.AdminPort,
 		IsLearner: node.IsLearner, IsDrained: node.IsDrained, Replaces: raft.NodeID(node.Replaces),
 	})

@@ -293,7 +293,7 @@ func (p *Plan) placeNode(shard int, machine topology.Machine, replaced raft.Node
 		replaced = node.Replaces
 	}
 	target.Nodes = append(target.Nodes, topology.Node{
-		ID: id, Shard: shard, Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost, Replaces: replaced,
+		ID: id, Shard: shard, Machine: machine.Name, Host: machine.Host, ListenHost: machine.ListenHost, Zone: machine.Zone, Replaces: replaced,
 		ClientPort: p.allocatePort(machine.Host), PeerPort: p.allocatePort(machine.Host), AdminPort: p.allocatePort(machine.Host),
 		IsDrained: slices.ContainsFunc(p.cluster.GetMachineNodes(machine.Name), func(node topology.Node) bool { return node.IsDrained }),
 	})
@@ -302,17 +302,11 @@ func (p *Plan) placeNode(shard int, machine topology.Machine, replaced raft.Node
 
 func (p *Plan) allocatePort(host string) int {
 	host, port := topology.NormalizeHost(host), p.BasePort
-	for p.usedPorts[endpoint{host, port}] || p.isMonitorPort(port) {
+	for p.usedPorts[endpoint{host, port}] || p.cluster.IsMachinePort(port) {
 		port++
 	}
 	p.usedPorts[endpoint{host, port}] = true
 	return port
-}
-
-// isMonitorPort also covers the machines that may join on the same host later.
-func (p *Plan) isMonitorPort(port int) bool {
-	first := p.cluster.MonitorPort
-	return first != 0 && port >= first && port < first+len(p.cluster.Machines)+topology.SpareMonitorPortCount
 }
 
 // listSteps chooses the preferred leaders, validates the targets, and returns the steps of each shard.

@@ -25,3 +25,23 @@ func TestMachinesOnOneHostTakeConsecutiveMonitorPorts(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayPortsAreStableWhenMachinesJoin(t *testing.T) {
+	cluster := generateCluster(t, Plan{})
+	next := cluster.GetLayout(0).GetNextRevision()
+	next.Nodes = append(next.Nodes, Node{ID: 21, Machine: "near", Host: "localhost"}, Node{ID: 25, Machine: "far", Host: "192.0.2.1"})
+	cluster = cluster.MergeLayouts(next)
+	for name, expected := range map[string]int{"m1": 7100, "m5": 7104, "near": 7105, "far": 7100, "unknown": 0} {
+		actual, _ := cluster.FindGatewayPort(name)
+		require.Equal(t, expected, actual, name)
+	}
+}
+
+func TestGatewayPortMustBeUnused(t *testing.T) {
+	cluster := generateCluster(t, Plan{})
+	for port, expected := range map[int]string{6999: "node 1 already uses", 7064: "monitor_port of machine m5", 65535: "exceeds 65535", -1: "must be between", 0: "<nil>"} {
+		cluster.GatewayPort = port
+		_, err := ParseCluster(cluster.Format())
+		require.Contains(t, fmt.Sprint(err), expected)
+	}
+}
