@@ -24,9 +24,3 @@ func TestRecoverFlagNeedsAnIDAndData(t *testing.T) {
 	output := testcluster.RequireFailure(t, "machine", "--name=a", "--recover=first", "--config="+d.clusterFile, "--data-dir="+string(directory))
 	testcluster.RequireSubstrings(t, output, directory.GetNodeDirectory(nodes[1].ID), "mount the volume")
 }
-
-func TestNodeAcceptsFlagOfEarlierSupervisor(t *testing.T) {
-	d := newDeployment(t)
-	process := testcluster.StartCommand(t, "node", "--id=1", "--after-recover", "--config="+d.clusterFile, "--data-dir="+t.TempDir())
-	testcluster.WaitForOutput(t, process, "node started")
-}

@@ -94,7 +94,7 @@ func (w *batchWitness) getSyncedBatch() syncedBatch {
 // sendReport must precede the Raft messages of a new connection, so that an outdated copy answers none as a voter.
 func (w *batchWitness) sendReport(id raft.NodeID) {
 	n := w.node
-	if peer, found := n.members.view.Load().FindNode(id); found && peer.Shard == n.self.Shard && n.network.transport.GetVersion(id) >= transport.WitnessProtocolVersion {
+	if peer, found := n.members.view.Load().FindNode(id); found && peer.Shard == n.self.Shard {
 		n.network.sendFrame(id, transport.ChannelBatches, appendSyncedBatch(appendSyncedBatch(nil, w.getSyncedBatch()), w.peers[id]))
 	}
 }

@@ -33,25 +33,20 @@ func (m *members) storeConfirmedSettings() {
 
 // sendGossip sends hints or layouts, preceded by this node's history.
 func (n *network) sendGossip(peer raft.NodeID, channel transport.Channel, payload []byte) {
-	if n.transport.GetVersion(peer).HasHistory() {
-		n.payload = append(raft.AppendHistory(n.payload[:0], n.node.replica.GetHistory()), payload...)
-		payload = n.payload
-	}
-	n.sendFrame(peer, channel, payload)
+	n.payload = append(raft.AppendHistory(n.payload[:0], n.node.replica.GetHistory()), payload...)
+	n.sendFrame(peer, channel, n.payload)
 }
 
 // receiveGossip passes a payload of sendGossip to receive, unless it is from another origin. Such a node's
 // higher terms would hide the current leaders, and its higher revisions would remove members. An empty
 // node has no origin yet, and gets the payload again because it does not echo it.
 func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, payload []byte, receive func(raft.NodeID, []byte) error) error {
-	local, remote := n.node.replica.GetHistory(), raft.History{}
-	if n.transport.GetVersion(peer).HasHistory() {
-		reader := wire.NewReader(payload)
-		if remote = raft.ReadHistory(&reader); reader.Err() != nil {
-			return reader.Err()
-		}
-		payload = payload[len(payload)-reader.Len():]
+	reader := wire.NewReader(payload)
+	local, remote := n.node.replica.GetHistory(), raft.ReadHistory(&reader)
+	if reader.Err() != nil {
+		return reader.Err()
 	}
+	payload = payload[len(payload)-reader.Len():]
 	n.connectionOrigins[peer] = remote.Origin
 	sender, found := n.node.members.view.Load().FindNode(peer)
 	if found {

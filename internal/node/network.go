@@ -48,10 +48,9 @@ func newNetwork(node *node) *network {
 	n.resetTimes = map[raft.NodeID]time.Time{}
 	n.batchWitness = newBatchWitness(node)
 	n.gossip = hints.NewGossip(hints.Options{
-		ShardCount:           cluster.ShardCount,
-		AcceptsSubstitutions: func(peer raft.NodeID) bool { return n.transport.GetVersion(peer) >= hints.SubstitutionProtocolVersion },
-		DelaysPublish:        node.options.PlacesByRole,
-		Send:                 func(peer raft.NodeID, payload []byte) { n.sendGossip(peer, transport.ChannelHints, payload) },
+		ShardCount:    cluster.ShardCount,
+		DelaysPublish: node.options.PlacesByRole,
+		Send:          func(peer raft.NodeID, payload []byte) { n.sendGossip(peer, transport.ChannelHints, payload) },
 	})
 	receiveFrame := n.receiveFrame
 	if node.faults != nil {

@@ -77,7 +77,7 @@ func (h shardHistory) contradicts(own shardHistory) bool {
 func (w *shardWitness) sendReport(id raft.NodeID) {
 	n, guard := w.node, w.node.historyGuard
 	peer, found := n.members.view.Load().FindNode(id)
-	if !found || peer.Shard == n.self.Shard || !guard.own.isKnown || guard.own.origin != 0 || n.network.transport.GetVersion(id) < transport.WitnessProtocolVersion {
+	if !found || peer.Shard == n.self.Shard || !guard.own.isKnown || guard.own.origin != 0 {
 		return
 	}
 	report := witnessReport{receiver: w.stored[peer.Shard]}

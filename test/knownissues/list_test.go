@@ -39,7 +39,6 @@ var knownIssues = []knownIssue{
 	{script: "read_only_history_suspends_shard", variant: "read-only"},
 	{script: "second_upgrade_suspends_shard", variant: "default"},
 	{script: "wiped_machine_runs_former_node", variant: "default"},
-	{script: "abandoned_recover_blocks_init", variant: "default", isRace: true},
 	{script: "abandoned_recover_blocks_init", variant: "without-origin", isRace: true},
 	{script: "vanished_slow_reader_on_old_kernel", variant: "default"},
 	{script: "reboot_after_clean_stop", variant: "default"},
@@ -56,7 +55,6 @@ var knownIssues = []knownIssue{
 	{script: "fast_profile_election_under_lag", variant: "lease"},
 	{script: "release_behind_queued_appends", variant: "default", isRace: true},
 	{script: "snapshot_exceeds_quorum_timeout", variant: "default", isRace: true},
-	{script: "downgraded_node_never_recovers", variant: "default"},
 	{script: "client_refuses_retired_seeds", variant: "default"},
 	{script: "redis_py_example_overloaded_by_backlog", variant: "default", isRace: true},
 }

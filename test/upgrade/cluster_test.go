@@ -28,13 +28,24 @@ var machineNames = []string{"m1", "m2", "m3", "m4", "m5"}
 // binaryPath is the absolute path of one build of leasekv.
 type binaryPath string
 
-func getBinaries(t *testing.T) (released, current binaryPath) {
-	path := os.Getenv(releasedBinaryVariable)
+// getBinaries returns the build that the environment variable names, and that of this checkout.
+func getBinaries(t *testing.T, variable string) (released, current binaryPath) {
+	path := os.Getenv(variable)
 	if path == "" {
-		t.Skipf("set %s to the absolute path of the previous release's binary", releasedBinaryVariable)
+		t.Skipf("set %s to the absolute path of that release's binary", variable)
 	}
-	require.True(t, filepath.IsAbs(path), "%s: expected an absolute path, actual %q", releasedBinaryVariable, path)
+	require.True(t, filepath.IsAbs(path), "%s: expected an absolute path, actual %q", variable, path)
 	return binaryPath(path), binaryPath(testcluster.GetBinary(t))
+}
+
+// runForEachRelease runs test with the builds of 0.1.0, 0.2.0 and the previous release.
+func runForEachRelease(t *testing.T, test func(t *testing.T, released, current binaryPath)) {
+	for _, variable := range []string{"LEASEKV_FIRST_RELEASE_BINARY", "LEASEKV_SECOND_RELEASE_BINARY", releasedBinaryVariable} {
+		t.Run(variable, func(t *testing.T) {
+			released, current := getBinaries(t, variable)
+			test(t, released, current)
+		})
+	}
 }
 
 // memberStatus is a subset of the output of leasekv status --json.

@@ -69,7 +69,7 @@ func upgradeMachine(c *cluster, machine string, binary binaryPath) {
 }
 
 func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
-	released, current := getBinaries(t)
+	released, current := getBinaries(t, releasedBinaryVariable)
 	c := startCluster(t, released)
 	c.requireSuccess(released, "init")
 	releasedFeatureVersion := c.waitForSupportedFeatureVersion()
@@ -100,7 +100,7 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 
 // The supervisors keep running the released build, and start nodes from the installed binary.
 func TestUpgradeByRestartCommand(t *testing.T) {
-	released, current := getBinaries(t)
+	released, current := getBinaries(t, releasedBinaryVariable)
 	for name, operatorBinary := range map[string]binaryPath{"released CLI": released, "current CLI": current} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, released)
@@ -117,8 +117,28 @@ func TestUpgradeByRestartCommand(t *testing.T) {
 	}
 }
 
-func TestRestoreOfReleasedBackup(t *testing.T) {
-	released, current := getBinaries(t)
+func TestUpgradeOfStoppedCluster(t *testing.T) { runForEachRelease(t, upgradeStoppedCluster) }
+
+func upgradeStoppedCluster(t *testing.T, released, current binaryPath) {
+	c := startCluster(t, released)
+	c.requireSuccess(released, "init")
+	load := startLoad(c)
+	compactLogs(c, load)
+	load.stopWorkers()
+	for _, machine := range machineNames {
+		c.stopMachine(machine)
+	}
+	for _, machine := range machineNames {
+		c.installBinary(machine, current)
+		c.startMachine(machine)
+	}
+	c.waitForNewestFeatureVersion()
+	load.requireAccounts(c)
+}
+
+func TestRestoreOfReleasedBackup(t *testing.T) { runForEachRelease(t, restoreReleasedBackup) }
+
+func restoreReleasedBackup(t *testing.T, released, current binaryPath) {
 	source := startCluster(t, released)
 	source.requireSuccess(released, "init")
 	releasedFeatureVersion := source.waitForSupportedFeatureVersion()

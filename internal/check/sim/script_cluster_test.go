@@ -150,7 +150,7 @@ type messageRule struct {
 	// typeName is empty for every message, or "Entries" for an append that is not a heartbeat.
 	typeName          string
 	isDropped, isHeld bool
-	// omitsEntries delivers a message without its entries, like a ProbeResponse of protocol version 2.
+	// omitsEntries delivers a message without its entries.
 	omitsEntries bool
 }
 

@@ -24,8 +24,6 @@ type Options struct {
 	ShardCount int
 	// Send transmits payload to a peer. It copies payload before it returns, and may drop it.
 	Send func(peer raft.NodeID, payload []byte)
-	// AcceptsSubstitutions reports whether peer can decode them. If it is nil, none is sent.
-	AcceptsSubstitutions func(peer raft.NodeID) bool
 	// DelaysPublish holds a hint from PublishLeader for one sendInterval. A flood wakes every node, so on
 	// a host with many nodes it would delay the elections that other shards hold at the same time.
 	// It is off elsewhere, where it would only delay the hint (journal/failover-time.md).
@@ -178,11 +176,7 @@ func (g *Gossip) updateLink(target *link, now time.Time) {
 	isRetryDue := !target.retryTime.IsZero() && !now.Before(target.retryTime)
 	isEchoMissing, dataSize := false, 0
 	g.message = message{entries: g.message.entries[:0]}
-	shared := g.table.hints
-	if g.options.AcceptsSubstitutions == nil || !g.options.AcceptsSubstitutions(target.peer) {
-		shared = shared[:g.options.ShardCount]
-	}
-	for index, hint := range shared {
+	for index, hint := range g.table.hints {
 		isEchoed := target.receivedVersions[index] >= hint.Version
 		isSent := target.sentVersions[index] >= hint.Version
 		isRetry := isRetryDue && isSent && !isEchoed

@@ -56,9 +56,8 @@ func newNetwork(t *testing.T, shardCount, replicaCount int) *network {
 
 func (n *network) startNode(id raft.NodeID) {
 	n.nodes[id] = NewGossip(Options{
-		ShardCount:           n.cluster.ShardCount,
-		Now:                  func() time.Time { return n.now },
-		AcceptsSubstitutions: func(raft.NodeID) bool { return true },
+		ShardCount: n.cluster.ShardCount,
+		Now:        func() time.Time { return n.now },
 		Send: func(peer raft.NodeID, payload []byte) {
 			n.sentCount++
 			if n.random.Float64() >= n.lossRate {

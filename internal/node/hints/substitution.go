@@ -7,11 +7,8 @@ import (
 
 // Each shard has a second hint, at the index shard count + shard, which can change within a term. Its Data
 // is the term and the unreachable nodes as varints, or empty once the leader has withdrawn it. A leader lists its
-// failed followers in the same form, followed by leaderMarker. A build that does not expect that byte reads a withdrawal.
+// failed followers in the same form, followed by leaderMarker.
 const leaderMarker = 1
-
-// SubstitutionProtocolVersion is the first version whose nodes accept that hint.
-const SubstitutionProtocolVersion raft.ProtocolVersion = 3
 
 // publisherBits is the part of a version that holds the ID of its publisher, so that no two hints share one.
 const publisherBits = 32

@@ -32,17 +32,3 @@ func TestSubstitutionSpreadsAndEnds(t *testing.T) {
 		expectOnAllNodes(Substitution{})
 	}
 }
-
-func TestOlderPeerReceivesOnlyLeaders(t *testing.T) {
-	const shardCount = 2
-	var received message
-	gossip := NewGossip(Options{
-		ShardCount: shardCount, AcceptsSubstitutions: func(raft.NodeID) bool { return false },
-		Send: func(_ raft.NodeID, payload []byte) { require.NoError(t, decodeMessage(payload, shardCount, &received)) },
-	})
-	gossip.HandleConnected(9)
-	gossip.PublishLeader(0, 1, 1)
-	gossip.PublishSubstitution(0, Substitution{Substitute: 2})
-	gossip.Process()
-	require.Len(t, received.entries, 1)
-}

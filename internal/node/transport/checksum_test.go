@@ -7,16 +7,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const capturedPayload = "DEBIT card 60"
 
-// captureStream returns the hello and the first frame that node 2 sends to a node 1 that speaks versions.
-func captureStream(t *testing.T, versions versionRange) []byte {
+// captureStream returns the hello and the first frame that node 2 sends to node 1.
+func captureStream(t *testing.T) []byte {
 	sender := startNode(t, newIdentity(2))
-	conn := dialRaw(t, sender, hello{versions: versions, sender: newIdentity(1), receiver: 2})
+	conn := dialRaw(t, sender, hello{versions: supportedVersions, sender: newIdentity(1), receiver: 2})
 	sender.loop.WaitUntil("the connection is established", func() bool { return sender.connections == 1 })
 	sender.loop.Execute(func() {
 		sender.transport.SendFrame(1, ChannelRaft, []byte(capturedPayload))
@@ -42,7 +40,7 @@ func replayStream(t *testing.T, receiver *testNode, stream []byte) (frames []str
 }
 
 func TestEveryFlippedBitOfAStreamIsDetected(t *testing.T) {
-	stream, receiver := captureStream(t, supportedVersions), startNode(t, newIdentity(1))
+	stream, receiver := captureStream(t), startNode(t, newIdentity(1))
 	frames, _ := replayStream(t, receiver, stream)
 	require.Equal(t, []string{formatFrame(2, ChannelRaft, []byte(capturedPayload))}, frames)
 	helloSize := frameHeaderSize + int(stream[1])
@@ -56,12 +54,9 @@ func TestEveryFlippedBitOfAStreamIsDetected(t *testing.T) {
 	}
 }
 
-func TestPeerOfVersion2ExchangesFramesWithoutChecksums(t *testing.T) {
-	versions := versionRange{raft.OldestProtocolVersion, 2}
-	frame := append([]byte{byte(ChannelRaft), byte(len(capturedPayload)), 0, 0, 0}, capturedPayload...)
-	require.True(t, bytes.HasSuffix(captureStream(t, versions), frame))
-
-	stream := appendFrame(nil, channelHello, []byte("leasekv\x01\x02\x04blue\x00\x02\x01\x07\x01"))
-	frames, _ := replayStream(t, startNode(t, newIdentity(1)), append(stream, frame...))
-	require.Equal(t, []string{formatFrame(2, ChannelRaft, []byte(capturedPayload))}, frames)
+func TestPeerOfVersion2IsRefusedWithTheCause(t *testing.T) {
+	node := startNode(t, newIdentity(1))
+	_, isAccepted := replayStream(t, node, appendFrame(nil, channelHello, []byte("leasekv\x01\x02\x04blue\x00\x02\x01\x07\x01")))
+	require.False(t, isAccepted)
+	node.waitForLog("protocol versions 1 to 2 do not overlap")
 }

@@ -43,13 +43,13 @@ func FuzzParseFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(appendHello(nil, hello{versions: versionRange{1, 2}, sender: Identity{"blue", 3, 5}, receiver: 6, rank: rank{1 << 63, 8}}))
+	f.Add(appendHello(nil, hello{versions: supportedVersions, sender: Identity{"blue", 3, 5}, receiver: 6, rank: rank{1 << 63, 8}}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		expected, err := decodeHello(input)
+		expected, err := decodeVerifiedHello(input)
 		if err != nil {
 			return
 		}
-		if actual, err := decodeHello(appendHello(nil, expected)); err != nil || actual != expected {
+		if actual, err := decodeVerifiedHello(appendHello(nil, expected)); err != nil || actual != expected {
 			t.Errorf("expected %+v, actual %+v, error %v", expected, actual, err)
 		}
 	})

@@ -27,13 +27,9 @@ const (
 	ChannelLayouts
 	// channelAck has no payload (liveness.go).
 	channelAck
-	// ChannelWitness and ChannelBatches need WitnessProtocolVersion.
 	ChannelWitness
 	ChannelBatches
 )
-
-// WitnessProtocolVersion is the first protocol version with ChannelWitness and ChannelBatches.
-const WitnessProtocolVersion raft.ProtocolVersion = 5
 
 const (
 	// MaxPayloadSize bounds the payload of a frame.
@@ -52,7 +48,7 @@ const (
 
 // AppendFrame appends a frame of a connection that has negotiated version, or 0 during the handshake.
 func AppendFrame(buffer []byte, channel Channel, payload []byte, version raft.ProtocolVersion) []byte {
-	if version < raft.ChecksumProtocolVersion {
+	if version == 0 {
 		return appendFrame(buffer, channel, payload)
 	}
 	buffer = appendFrameHeader(buffer, channel|checksumFlag, len(payload))
@@ -80,14 +76,14 @@ func ParseFrame(input []byte, version raft.ProtocolVersion) (channel Channel, pa
 		maxPayloadSize = maxHandshakeSize
 	}
 	// The sender of a refusal has negotiated no version.
-	hasChecksums := version >= raft.ChecksumProtocolVersion && channel != channelRefusal
+	hasChecksums := version != 0 && channel != channelRefusal
 	if hasChecksums {
 		channel, checksumSize = channel&^checksumFlag, wire.ChecksumSize
 	}
 	start := frameHeaderSize + checksumSize
 	end := start + int(payloadSize)
 	switch size = end + checksumSize; {
-	case channel < channelHello || channel > ChannelBatches || channel == channelAck && version < ackProtocolVersion:
+	case channel < channelHello || channel > ChannelBatches:
 		return 0, nil, 0, fmt.Errorf("%w: unknown channel %d, so this is not the leasekv peer protocol", wire.ErrMalformed, channel)
 	case payloadSize > maxPayloadSize:
 		return 0, nil, 0, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", wire.ErrMalformed, payloadSize, maxPayloadSize)
@@ -116,14 +112,15 @@ func appendHelloChecksum(payload []byte) []byte {
 	return wire.AppendChecksum(payload, wire.ComputeChecksum(0, payload))
 }
 
-// decodeVerifiedHello verifies the checksum of a hello, unless it is from a version that has none.
+// decodeVerifiedHello verifies the checksum of a hello. One of an unsupported version may have none, and is
+// decoded so that the refusal names the versions.
 func decodeVerifiedHello(payload []byte) (hello, error) {
 	fields, hasChecksum := bytes.CutSuffix(payload[:max(0, len(payload)-wire.ChecksumSize)], []byte(helloChecksumMarker))
 	if hasChecksum && hasValidChecksum(payload) {
 		return decodeHello(fields)
 	}
 	decoded, err := decodeHello(payload)
-	if hasChecksum || decoded.versions.highest >= raft.ChecksumProtocolVersion {
+	if hasChecksum || decoded.versions.highest >= raft.OldestProtocolVersion {
 		return hello{}, fmt.Errorf("%w: the hello", errChecksum)
 	}
 	return decoded, err

@@ -38,13 +38,16 @@ type hello struct {
 	sender   Identity
 	receiver raft.NodeID
 	rank     rank
-	// generation is that of the sender's directory. Versions before 3 lack it.
+	// generation is that of the sender's directory.
 	generation raft.Generation
-	// retention is the sender's Options.RequestIDRetention. It is optional, and 0 if absent.
+	// retention is the sender's Options.RequestIDRetention.
 	retention time.Duration
-	// directoryID follows retention from WitnessProtocolVersion, and is empty if absent.
+	// directoryID identifies the sender's data directory.
 	directoryID string
 }
+
+// taggedHelloFields end a hello. A peer of protocol version 5 sends none, and ignores them.
+var taggedHelloFields = wire.TaggedFields[hello]{}
 
 func appendHello(buffer []byte, h hello) []byte {
 	buffer = append(buffer, helloMagic...)
@@ -57,16 +60,12 @@ func appendHello(buffer []byte, h hello) []byte {
 	buffer = wire.AppendUint(buffer, h.rank.incarnation)
 	buffer = wire.AppendUint(buffer, h.rank.sequence)
 	buffer = raft.AppendGeneration(buffer, h.generation)
-	if h.retention > 0 || h.directoryID != "" {
-		buffer = wire.AppendUint(buffer, h.retention)
-	}
-	if h.directoryID != "" {
-		buffer = wire.AppendBytes(buffer, h.directoryID)
-	}
-	return appendHelloChecksum(buffer)
+	buffer = wire.AppendUint(buffer, h.retention)
+	buffer = wire.AppendBytes(buffer, h.directoryID)
+	return appendHelloChecksum(taggedHelloFields.AppendFields(buffer, &h))
 }
 
-// decodeHello ignores trailing bytes, so that a later version can append fields.
+// decodeHello reads only the fields that all releases share if the sender has no supported version.
 func decodeHello(data []byte) (hello, error) {
 	reader := wire.NewReader(data)
 	if string(reader.ReadFixed(len(helloMagic))) != helloMagic {
@@ -79,15 +78,18 @@ func decodeHello(data []byte) (hello, error) {
 	h.sender.ID = raft.ReadNodeID(&reader)
 	h.receiver = raft.ReadNodeID(&reader)
 	h.rank = rank{incarnation: reader.ReadUint(), sequence: reader.ReadUint()}
-	if h.versions.highest >= raft.RegistryProtocolVersion {
-		h.generation = raft.ReadGeneration(&reader)
-		if reader.Len() > 0 {
-			h.retention = time.Duration(reader.ReadBounded(math.MaxInt64))
-		}
-		if h.versions.highest >= WitnessProtocolVersion && reader.Len() > 0 {
-			h.directoryID = string(reader.ReadBytes())
-		}
+	if h.versions.highest < raft.OldestProtocolVersion {
+		return h, reader.Err()
 	}
+	h.generation = raft.ReadGeneration(&reader)
+	// Version 5 omits the next two fields if they are zero.
+	if reader.Len() > 0 {
+		h.retention = time.Duration(reader.ReadBounded(math.MaxInt64))
+	}
+	if reader.Len() > 0 {
+		h.directoryID = string(reader.ReadBytes())
+	}
+	taggedHelloFields.ReadFields(&reader, &h)
 	return h, reader.Err()
 }
 
@@ -95,7 +97,8 @@ func decodeHello(data []byte) (hello, error) {
 func negotiateVersion(local, remote versionRange) (raft.ProtocolVersion, error) {
 	version := min(local.highest, remote.highest)
 	if version < max(local.lowest, remote.lowest) {
-		return 0, fmt.Errorf("protocol versions %d to %d do not overlap the supported %d to %d", remote.lowest, remote.highest, local.lowest, local.highest)
+		return 0, fmt.Errorf("protocol versions %d to %d do not overlap the supported %d to %d: a rolling upgrade must pass through each release",
+			remote.lowest, remote.highest, local.lowest, local.highest)
 	}
 	return version, nil
 }

@@ -12,10 +12,9 @@ import (
 )
 
 // startIdleConnection returns a node, and the remote end of its idle connection to node 2.
-// Protocol version 3 has no ack frame, so the node sends only its hello.
 func startIdleConnection(t *testing.T) (*testNode, *net.TCPConn) {
 	node := startNode(t, newIdentity(1))
-	conn := dialRaw(t, node, hello{versions: versionRange{1, 3}, sender: newIdentity(2), receiver: 1}).(*net.TCPConn)
+	conn := dialRaw(t, node, hello{versions: supportedVersions, sender: newIdentity(2), receiver: 1}).(*net.TCPConn)
 	require.NoError(t, conn.SetKeepAlive(false))
 	node.loop.WaitUntil("the connection is idle", func() bool {
 		return node.connections == 1 && !node.transport.links[2].current.idleTimer.IsScheduled()

@@ -3,7 +3,6 @@ package transport
 import (
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -11,12 +10,8 @@ import (
 // ack frame if it has nothing else to send. A sender without an answer dials again, and keeps the connection
 // until the new one is established, because the peer may only be paused. Idle connections have no traffic.
 
-const (
-	// ackProtocolVersion is the first version with channelAck.
-	ackProtocolVersion raft.ProtocolVersion = 4
-	// maxSilentTickCount is a count and not a duration, so that a pause of this node adds only one tick.
-	maxSilentTickCount = 6
-)
+// maxSilentTickCount is a count and not a duration, so that a pause of this node adds only one tick.
+const maxSilentTickCount = 6
 
 // liveness tracks the unanswered bytes of a session, in both directions.
 type liveness struct {
@@ -45,7 +40,7 @@ func (s *session) scheduleAck() {
 }
 
 func (s *session) scheduleTick() {
-	if s.version >= ackProtocolVersion && !s.isClosed && !s.liveness.timer.IsScheduled() {
+	if s.version != 0 && !s.isClosed && !s.liveness.timer.IsScheduled() {
 		s.liveness.timer.Reset(s.transport.getTickInterval())
 	}
 }

@@ -35,20 +35,6 @@ func TestAckAnswersFrameAndIsNotAnswered(t *testing.T) {
 	}
 }
 
-func TestPeerOfVersion3IsSentNoAckAndOwesNone(t *testing.T) {
-	node := startNode(t, newIdentity(1))
-	conn := dialRaw(t, node, hello{versions: versionRange{1, 3}, sender: newIdentity(2), receiver: 1})
-	_, err := conn.Write(AppendFrame(nil, ChannelHints, nil, 3))
-	require.NoError(t, err)
-	node.loop.WaitUntil("the frame arrives", func() bool { return len(node.frames) == 1 })
-	var isScheduled bool
-	node.loop.Execute(func() {
-		node.transport.SendFrame(2, ChannelHints, nil)
-		isScheduled = node.transport.links[2].current.liveness.timer.IsScheduled()
-	})
-	require.False(t, isScheduled)
-}
-
 func TestHandshakeThatAdvancesOutlastsStepTimeout(t *testing.T) {
 	t.Parallel()
 	directory := securitytest.CreateDirectory(t, "blue", "m1", "m2")

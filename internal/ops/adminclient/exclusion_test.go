@@ -48,9 +48,3 @@ func TestStatusFailsIfAMemberHoldsALaterEpochThanTheLeader(t *testing.T) {
 		require.Equal(t, hasStarted, ClusterStatus{Shards: []ShardStatus{shard}}.CheckServing() != nil)
 	}
 }
-
-func TestStatusAdvisesADowngradedNodeToUpgrade(t *testing.T) {
-	status := newStatusOfReplicas(replica.Status{Peers: []raft.PeerStatus{{ID: 2, Generation: raft.Generation{Index: 9, Term: 2}}}}, replica.Status{IsRecovering: true})
-	status.Leader = 1
-	require.Contains(t, status.DescribeProblems(), "run that release on it")
-}

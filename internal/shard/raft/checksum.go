@@ -11,11 +11,7 @@ import (
 
 // The leader computes an entry's checksum when it appends the entry. The checksum then accompanies the
 // entry through every message and log file, so it also covers the copies between their own checksums.
-// An entry from a peer or a file of version 2 gets its checksum when it enters this node's log.
-
-// ChecksumProtocolVersion is the first version with checksums of frames and entries, and with the
-// majority's state hash in appends.
-const ChecksumProtocolVersion ProtocolVersion = 3
+// An entry from a file of version 2 gets its checksum when it enters this node's log.
 
 // ErrEntryChecksum means that an entry has changed since its checksum was computed.
 var ErrEntryChecksum = errors.New("checksum mismatch")

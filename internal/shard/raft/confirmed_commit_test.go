@@ -13,12 +13,10 @@ import (
 func TestCommitAckRequiresDurableTermOfCommit(t *testing.T) {
 	for name, test := range map[string]struct {
 		commitTerm  Term
-		version     ProtocolVersion
 		expectedAck Index
 	}{
-		"committed in the durable term": {2, commitTermProtocolVersion, 1},
-		"committed in a later term":     {3, commitTermProtocolVersion, 0},
-		"sender without CommitTerm":     {2, commitTermProtocolVersion - 1, 0},
+		"committed in the durable term": {2, 1},
+		"committed in a later term":     {3, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state, now := HardState{Term: 2}, clock.Reading{}
@@ -26,7 +24,7 @@ func TestCommitAckRequiresDurableTermOfCommit(t *testing.T) {
 			core.RestoreState(now, state, SnapshotMetadata{}, []Entry{{Index: 1, Term: 1}}, 0)
 			sent := Message{Type: MessageQuery, From: 2, To: 1, Term: 4, Committed: Position{Index: 1, Term: 1}, CommitTerm: test.commitTerm}
 			var received Message
-			require.NoError(t, DecodeMessage(AppendMessage(nil, &sent, test.version), &received, test.version))
+			require.NoError(t, DecodeMessage(AppendMessage(nil, &sent, NewestProtocolVersion), &received, NewestProtocolVersion))
 			core.HandleMessage(now, &received)
 			require.Equal(t, Index(1), core.log.commit)
 			require.Equal(t, test.expectedAck, core.getCommitAck())

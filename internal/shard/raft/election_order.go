@@ -28,7 +28,7 @@ const (
 type Precedence uint8
 
 const (
-	// unknownPrecedence is that of a sender that predates protocol version 3.
+	// unknownPrecedence is that of the zero contender, which blocks no node.
 	unknownPrecedence Precedence = 0
 	// unelectablePrecedence is refused, so a node states its precedence for a round trip before it campaigns.
 	unelectablePrecedence Precedence = 1

@@ -31,7 +31,7 @@ func TestOnlyAnElectableContenderBlocksThoseAfterIt(t *testing.T) {
 		"equal rank, lower ID":  {contender{id: 1, position: older, precedence: requester.precedence}, true},
 		"equal rank, higher ID": {contender{id: 3, position: older, precedence: requester.precedence}, false},
 		"unelectable":           {contender{id: 3, position: newer, precedence: unelectablePrecedence}, false},
-		"protocol version 2":    {contender{id: 3, position: newer, precedence: unknownPrecedence}, false},
+		"no precedence":         {contender{id: 3, position: newer, precedence: unknownPrecedence}, false},
 	} {
 		require.Equal(t, test.expected, test.peer.isBlocking(requester), name)
 	}

@@ -107,9 +107,6 @@ func (h History) CheckSender(epoch Epoch, isLeader bool, local History, localEpo
 	return nil
 }
 
-// HasHistory reports whether messages, hints and layouts carry a History in version v.
-func (v ProtocolVersion) HasHistory() bool { return v >= 3 }
-
 // AppendHistory appends the encoding of history.
 func AppendHistory(buffer []byte, history History) []byte {
 	for _, id := range [...]HistoryID{history.Origin, history.InitRecordHash, history.BackupSource, history.EpochID} {

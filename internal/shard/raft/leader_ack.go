@@ -2,9 +2,6 @@ package raft
 
 import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 
-// leaderAckProtocolVersion is the first version with Message.LeaderAck.
-const leaderAckProtocolVersion ProtocolVersion = 4
-
 // LeaderAck says that Leader had synced the log up to Index, and knew of its commit. After the failure of that
 // leader, the rest of the majority that synced an entry can thus confirm it, without a follower that lags or cannot sync.
 type LeaderAck struct {
@@ -28,20 +25,14 @@ func (c *Core) recordLeaderAck(ack LeaderAck, match Index) {
 	}
 }
 
-func appendLeaderAck(buffer []byte, ack LeaderAck, version ProtocolVersion) []byte {
-	if version < leaderAckProtocolVersion {
-		return buffer
-	}
+func appendLeaderAck(buffer []byte, ack LeaderAck) []byte {
 	if buffer = wire.AppendUint(buffer, ack.Index); ack.Index == 0 {
 		return buffer
 	}
 	return AppendGeneration(wire.AppendUint(buffer, ack.Leader), ack.Generation)
 }
 
-func readLeaderAck(reader *wire.Reader, version ProtocolVersion) (ack LeaderAck) {
-	if version < leaderAckProtocolVersion {
-		return ack
-	}
+func readLeaderAck(reader *wire.Reader) (ack LeaderAck) {
 	if ack.Index = readIndex(reader); ack.Index != 0 {
 		ack.Leader, ack.Generation = ReadNodeID(reader), ReadGeneration(reader)
 	}

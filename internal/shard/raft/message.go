@@ -13,10 +13,12 @@ import (
 // ProtocolVersion selects the encoding of messages. Nodes of different releases share a shard during an upgrade.
 type ProtocolVersion uint64
 
-// The versions that this build speaks. Version 1 lacks Message.Committed.
+// The versions that this build speaks. The oldest is that of release 0.3.0.
 const (
-	OldestProtocolVersion ProtocolVersion = 1
-	NewestProtocolVersion ProtocolVersion = 5
+	OldestProtocolVersion ProtocolVersion = 5
+	// TaggedProtocolVersion is the first version whose hellos and messages end with tagged fields.
+	TaggedProtocolVersion ProtocolVersion = 6
+	NewestProtocolVersion                 = TaggedProtocolVersion
 )
 
 // MessageType says which fields of a Message are set.
@@ -80,7 +82,7 @@ type Message struct {
 	From, To NodeID
 	// Term is the sender's current term.
 	Term Term
-	// History is that of Term. It is zero from a peer with a protocol version below 3.
+	// History is that of Term.
 	History History
 	// Generation is that of the sender's directory.
 	// ReceiverGeneration is, in an Append, the one that the leader's log records for the receiver.
@@ -119,7 +121,7 @@ type Message struct {
 	Entries  []Entry
 	// RecoveryIndex, unless 0, is a committed entry that readmits the follower with Nonce.
 	RecoveryIndex Index
-	// IsLagging is the receiver's PeerStatus.IsLagging. Versions before 3 lack it.
+	// IsLagging is the receiver's PeerStatus.IsLagging.
 	IsLagging bool
 
 	// Received is the highest index, durable or not, at which the follower matches the leader.
@@ -170,27 +172,28 @@ type Message struct {
 	Sequence uint64
 	Chunk    []byte
 	IsLast   bool
-	// QueuesChunks says, in a SnapshotResponse, that the follower accepts a chunk before it has stored
-	// the previous one. It is not encoded: every follower does so from version 3.
-	QueuesChunks bool
 }
 
 // AppendMessage appends the encoding of message.
 func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []byte {
+	buffer = appendPositionalFields(buffer, message)
+	if version < TaggedProtocolVersion {
+		return buffer
+	}
+	return taggedMessageFields.AppendFields(buffer, message)
+}
+
+func appendPositionalFields(buffer []byte, message *Message) []byte {
 	buffer = wire.AppendUint(buffer, message.Type)
 	buffer = wire.AppendUint(buffer, message.From)
 	buffer = wire.AppendUint(buffer, message.To)
 	buffer = wire.AppendUint(buffer, message.Term)
-	if version >= RegistryProtocolVersion {
-		buffer = wire.AppendUint(buffer, message.FeatureVersion)
-		buffer = AppendGeneration(AppendGeneration(buffer, message.Generation), message.ReceiverGeneration)
-	}
+	buffer = wire.AppendUint(buffer, message.FeatureVersion)
+	buffer = AppendGeneration(AppendGeneration(buffer, message.Generation), message.ReceiverGeneration)
 	buffer = wire.AppendBool(buffer, message.IsRejected)
 	buffer = appendPosition(buffer, message.Position)
 	buffer = wire.AppendUint(buffer, message.Nonce)
-	if version.HasHistory() {
-		buffer = AppendHistory(buffer, message.History)
-	}
+	buffer = AppendHistory(buffer, message.History)
 	switch message.Type {
 	case MessageAppend:
 		buffer = wire.AppendUint(buffer, message.Round)
@@ -198,34 +201,25 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.Duration)
 		buffer = wire.AppendUint(buffer, message.Commit)
 		buffer = wire.AppendUint(buffer, message.RecoveryIndex)
-		if version >= 3 {
-			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsLagging), message.Confirmed)
-			buffer = wire.AppendUint(buffer, message.Latency)
-		}
-		buffer = AppendEntries(appendLeaderAck(buffer, message.LeaderAck, version), message.Entries)
-		if version >= ChecksumProtocolVersion {
-			buffer = wire.AppendUint(wire.AppendUint(AppendChecksums(buffer, message.Entries), message.Applied), message.StateHash)
-		}
-		return buffer
+		buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsLagging), message.Confirmed)
+		buffer = wire.AppendUint(buffer, message.Latency)
+		buffer = AppendEntries(appendLeaderAck(buffer, message.LeaderAck), message.Entries)
+		return wire.AppendUint(wire.AppendUint(AppendChecksums(buffer, message.Entries), message.Applied), message.StateHash)
 	case MessageAppendResponse:
 		buffer = wire.AppendUint(buffer, message.Round)
 		buffer = wire.AppendUint(buffer, message.Match)
 		buffer = wire.AppendUint(buffer, message.Received)
 		buffer = wire.AppendBool(buffer, message.IsRecovering)
 		buffer = wire.AppendUint(buffer, message.SenderTime)
-		if version >= RegistryProtocolVersion {
-			buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsOutOfMemory), message.CommitAck)
-			buffer = wire.AppendUint(wire.AppendUint(buffer, message.Latency), message.RoundTrip)
-			buffer = wire.AppendUint(buffer, message.DiskProgressAge)
-		}
+		buffer = wire.AppendUint(wire.AppendBool(buffer, message.IsOutOfMemory), message.CommitAck)
+		buffer = wire.AppendUint(wire.AppendUint(buffer, message.Latency), message.RoundTrip)
+		buffer = wire.AppendUint(buffer, message.DiskProgressAge)
 		return wire.AppendUint(wire.AppendUint(buffer, message.Applied), message.StateHash)
 	case MessageQuery, MessageQueryResponse:
-		return appendReport(buffer, message, version)
+		return appendReport(buffer, message)
 	case MessageSnapshot, MessageSnapshotResponse:
 		buffer = AppendSnapshotMetadata(buffer, message.Snapshot)
-		if version >= RegistryProtocolVersion {
-			buffer = wire.AppendBytes(buffer, EncodeRegistry(message.Snapshot.Registry))
-		}
+		buffer = wire.AppendBytes(buffer, EncodeRegistry(message.Snapshot.Registry))
 		buffer = wire.AppendUint(buffer, message.Sequence)
 		buffer = wire.AppendBool(buffer, message.IsLast)
 		return wire.AppendBytes(buffer, message.Chunk)
@@ -236,23 +230,17 @@ func AppendMessage(buffer []byte, message *Message, version ProtocolVersion) []b
 		buffer = wire.AppendUint(buffer, message.RequestTerm)
 		buffer = wire.AppendBool(buffer, message.IsStalled)
 		buffer = appendPromise(buffer, message.Promise)
-		if message.hasCommitted(version) {
+		if message.Type == MessageProbeResponse {
 			buffer = appendPosition(buffer, message.Committed)
 		}
-		if message.hasPrecedence(version) {
+		if message.hasPrecedence() {
 			buffer = wire.AppendUint(buffer, message.Precedence)
 		}
-		return appendLogCopy(buffer, message, version)
+		return appendLogCopy(buffer, message)
 	}
 }
 
-func (m *Message) hasCommitted(version ProtocolVersion) bool {
-	return m.Type == MessageProbeResponse && version > 1
-}
-
-func (m *Message) hasPrecedence(version ProtocolVersion) bool {
-	return (m.Type == MessagePreVote || m.Type == MessageVote) && version > 2
-}
+func (m *Message) hasPrecedence() bool { return m.Type == MessagePreVote || m.Type == MessageVote }
 
 // DecodeMessage decodes data into message, whose Entries slice it reuses. The result does not
 // alias data.
@@ -265,61 +253,51 @@ func DecodeMessage(data []byte, message *Message, version ProtocolVersion) error
 		Term:    readTerm(&reader),
 		Entries: message.Entries[:0],
 	}
-	if version >= RegistryProtocolVersion {
-		message.FeatureVersion = readFeatureVersion(&reader)
-		message.Generation, message.ReceiverGeneration = ReadGeneration(&reader), ReadGeneration(&reader)
-	}
+	message.FeatureVersion = readFeatureVersion(&reader)
+	message.Generation, message.ReceiverGeneration = ReadGeneration(&reader), ReadGeneration(&reader)
 	message.IsRejected, message.Position, message.Nonce = reader.ReadBool(), readPosition(&reader), reader.ReadUint()
-	if version.HasHistory() {
-		message.History = ReadHistory(&reader)
-	}
+	message.History = ReadHistory(&reader)
 	switch message.Type {
 	case MessageAppend:
 		message.Round, message.Match = Round(reader.ReadUint()), readIndex(&reader)
 		message.Duration = readPromiseDuration(&reader)
 		message.Commit, message.RecoveryIndex = readIndex(&reader), readIndex(&reader)
-		if message.Confirmed = message.Commit; version >= 3 {
-			message.IsLagging, message.Confirmed = reader.ReadBool(), readIndex(&reader)
-			message.Latency = readLatency(&reader)
-		}
-		message.LeaderAck = readLeaderAck(&reader, version)
+		message.IsLagging, message.Confirmed = reader.ReadBool(), readIndex(&reader)
+		message.Latency = readLatency(&reader)
+		message.LeaderAck = readLeaderAck(&reader)
 		message.Entries = ReadEntries(&reader, message.Entries)
-		if version >= ChecksumProtocolVersion {
-			ReadChecksums(&reader, message.Entries)
-			message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
-		}
+		ReadChecksums(&reader, message.Entries)
+		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 		if len(message.Entries) > 0 && message.Entries[0].Index != message.Position.Index+1 {
 			reader.Fail("entry %d does not follow index %d", message.Entries[0].Index, message.Position.Index)
 		}
 	case MessageAppendResponse:
 		message.Round, message.Match, message.Received = Round(reader.ReadUint()), readIndex(&reader), readIndex(&reader)
 		message.IsRecovering, message.SenderTime = reader.ReadBool(), clock.Instant(reader.ReadUint())
-		if version >= RegistryProtocolVersion {
-			message.IsOutOfMemory, message.CommitAck = reader.ReadBool(), readIndex(&reader)
-			message.Latency, message.RoundTrip = readLatency(&reader), readLatency(&reader)
-			message.DiskProgressAge = time.Duration(reader.ReadBounded(math.MaxInt64))
-		}
+		message.IsOutOfMemory, message.CommitAck = reader.ReadBool(), readIndex(&reader)
+		message.Latency, message.RoundTrip = readLatency(&reader), readLatency(&reader)
+		message.DiskProgressAge = time.Duration(reader.ReadBounded(math.MaxInt64))
 		message.Applied, message.StateHash = readIndex(&reader), reader.ReadUint()
 	case MessageQuery, MessageQueryResponse:
-		readReport(&reader, message, version)
+		readReport(&reader, message)
 	case MessageSnapshot, MessageSnapshotResponse:
 		message.Snapshot = ReadSnapshotMetadata(&reader)
-		if version >= RegistryProtocolVersion {
-			message.Snapshot.Registry = ReadRegistry(&reader)
-		}
+		message.Snapshot.Registry = ReadRegistry(&reader)
 		message.Sequence, message.IsLast = reader.ReadBounded(math.MaxInt64), reader.ReadBool()
 		message.Chunk = bytes.Clone(reader.ReadBytes())
-		message.QueuesChunks = message.Type == MessageSnapshotResponse && version >= 3
 	default:
 		message.Release = Release{Leader: ReadNodeID(&reader), Term: readTerm(&reader), Successor: ReadNodeID(&reader)}
 		message.RequestTerm, message.IsStalled, message.Promise = readTerm(&reader), reader.ReadBool(), readPromise(&reader)
-		if message.hasCommitted(version) {
+		if message.Type == MessageProbeResponse {
 			message.Committed = readPosition(&reader)
 		}
-		if message.hasPrecedence(version) {
+		if message.hasPrecedence() {
 			message.Precedence = Precedence(reader.ReadBounded(math.MaxUint8))
 		}
-		readLogCopy(&reader, message, version)
+		readLogCopy(&reader, message)
+	}
+	if version >= TaggedProtocolVersion {
+		taggedMessageFields.ReadFields(&reader, message)
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("peer message: %w", err)

@@ -51,24 +51,19 @@ func TestMessageRoundTrip(t *testing.T) {
 }
 
 // Nodes of different releases share a shard during an upgrade, so these encodings never change.
-func TestMessagesOfProtocolVersion1KeepTheirEncoding(t *testing.T) {
+func TestMessagesOfProtocolVersion5KeepTheirEncoding(t *testing.T) {
 	for index, expected := range []string{
-		"000102030004028080808080808080800105038094ebdc03040202050309010464617461030902080201000161070100",
-		"010201030100000005030401f8ffffffffffffffff010000",
-		"09020103000000000102030201010203",
-		"0a0102000000000009030702010001610701000201056368756e6b",
+		"000102030000000203000402808080808080808080010000000000000005038094ebdc030402000007040105060205030901046461746103090208020100016107010000000000000000000000",
+		"0102010304ffffffffffffffff7fffffffffffffffff7f0000010000000000000000000005030401f8ffffffffffffffff0100000908060000",
+		"09020103000000000000000000000000000000000102030201010203050200000000",
+		"0a0102000000000000000000000000000000000009030702010001610701000504010708020201056368756e6b",
+		"02020103000000000000040200000000000000000000000000000000ff01",
+		"0802010300000000000004020000000000000000000000000000000001030200",
+		"09010203000000000000050300000000000000000000000000000000000000040201050300000000000000",
+		"0c020303000000000000000000000000000000000005010506070503040000",
 	} {
-		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index], 1)))
+		require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, &sampleMessages[index], 5)))
 	}
-}
-
-func TestProtocolVersion2AddsTheCommittedEntry(t *testing.T) {
-	expected := sampleMessages[2]
-	require.Equal(t, "090201030000000001020302010102030502", hex.EncodeToString(AppendMessage(nil, &expected, 2)))
-	var actual Message
-	require.NoError(t, DecodeMessage(AppendMessage(nil, &expected, 1), &actual, 1))
-	expected.Committed = Position{}
-	require.Equal(t, expected, actual)
 }
 
 func FuzzDecodeMessage(f *testing.F) {

@@ -6,9 +6,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 )
 
-// RegistryProtocolVersion is the first protocol version whose snapshots carry the Registry.
-const RegistryProtocolVersion ProtocolVersion = 3
-
 // maxTermBoundaryCount bounds Registry.TermBoundaries.
 const maxTermBoundaryCount = 64
 

@@ -153,24 +153,17 @@ func (c *Core) confirmByReports(index Index) {
 	}
 }
 
-// commitTermProtocolVersion is the first version with Message.CommitTerm.
-const commitTermProtocolVersion ProtocolVersion = 4
-
-func appendReport(buffer []byte, message *Message, version ProtocolVersion) []byte {
-	if version >= commitTermProtocolVersion {
-		buffer = wire.AppendUint(buffer, message.CommitTerm)
-	}
-	buffer = appendLeaderAck(buffer, message.LeaderAck, version)
+func appendReport(buffer []byte, message *Message) []byte {
+	buffer = wire.AppendUint(buffer, message.CommitTerm)
+	buffer = appendLeaderAck(buffer, message.LeaderAck)
 	buffer = appendPosition(wire.AppendUint(buffer, message.Query), message.Committed)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, message.CommitAck), message.Confirmed)
 	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
 }
 
-func readReport(reader *wire.Reader, message *Message, version ProtocolVersion) {
-	if version >= commitTermProtocolVersion {
-		message.CommitTerm = readTerm(reader)
-	}
-	message.LeaderAck = readLeaderAck(reader, version)
+func readReport(reader *wire.Reader, message *Message) {
+	message.CommitTerm = readTerm(reader)
+	message.LeaderAck = readLeaderAck(reader)
 	message.Query, message.Committed = QueryNumber(reader.ReadUint()), readPosition(reader)
 	message.CommitAck, message.Confirmed = readIndex(reader), readIndex(reader)
 	message.Entries = ReadEntries(reader, message.Entries)

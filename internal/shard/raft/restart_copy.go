@@ -165,21 +165,18 @@ func (c *Core) checkCopiedEntries(match Index) {
 	check.firstCopiedIndex = 0
 }
 
-// hasLogCopy is false before protocol version 3. The restart check waits for the log of such a peer instead.
-func (m *Message) hasLogCopy(version ProtocolVersion) bool {
-	return (m.Type == MessageProbe || m.Type == MessageProbeResponse) && version >= 3
-}
+func (m *Message) hasLogCopy() bool { return m.Type == MessageProbe || m.Type == MessageProbeResponse }
 
-func appendLogCopy(buffer []byte, message *Message, version ProtocolVersion) []byte {
-	if !message.hasLogCopy(version) {
+func appendLogCopy(buffer []byte, message *Message) []byte {
+	if !message.hasLogCopy() {
 		return buffer
 	}
 	buffer = appendPosition(wire.AppendBool(buffer, message.RequestsEntries), message.Previous)
 	return AppendChecksums(AppendEntries(buffer, message.Entries), message.Entries)
 }
 
-func readLogCopy(reader *wire.Reader, message *Message, version ProtocolVersion) {
-	if !message.hasLogCopy(version) {
+func readLogCopy(reader *wire.Reader, message *Message) {
+	if !message.hasLogCopy() {
 		return
 	}
 	message.RequestsEntries, message.Previous = reader.ReadBool(), readPosition(reader)

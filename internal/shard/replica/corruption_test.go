@@ -60,8 +60,8 @@ func (s *supervisedShard) requireRepaired(failed *testNode, keyCount int) {
 	}
 }
 
-// receiveVersion2Entry delivers the leader's next entry as a peer without checksums would, after a call of damage.
-func (s *supervisedShard) receiveVersion2Entry(follower *testNode, damage func(*raft.Message)) {
+// receiveUnverifiedEntry delivers the leader's next entry without its checksum, after a call of damage.
+func (s *supervisedShard) receiveUnverifiedEntry(follower *testNode, damage func(*raft.Message)) {
 	follower.iterationDuration = time.Hour
 	require.NoError(follower.t, s.nodes[0].proposeValue())
 	s.runFor(200 * time.Millisecond)
@@ -69,18 +69,20 @@ func (s *supervisedShard) receiveVersion2Entry(follower *testNode, damage func(*
 		var message raft.Message
 		require.NoError(follower.t, raft.DecodeMessage(encoded, &message, raft.NewestProtocolVersion))
 		damage(&message)
-		require.NoError(follower.t, raft.DecodeMessage(raft.AppendMessage(nil, &message, 2), &message, 2))
+		for index := range message.Entries {
+			message.Entries[index].Checksum = 0
+		}
 		follower.ReceiveMessage(&message)
 	}
 	follower.inbox, follower.iterationDuration = nil, 0
 }
 
-func TestFollowerWithADamagedEntryOfVersion2RebuildsItself(t *testing.T) {
+func TestFollowerWithAnUndetectedDamagedEntryRebuildsItself(t *testing.T) {
 	// The command follows its size, which takes 3 bytes.
 	for name, offset := range map[string]int{"undecodable": 2, "wrong value": testValueSize / 2} {
 		t.Run(name, func(t *testing.T) {
 			s := startSupervisedShard(t, 3)
-			s.receiveVersion2Entry(s.nodes[2], func(message *raft.Message) {
+			s.receiveUnverifiedEntry(s.nodes[2], func(message *raft.Message) {
 				// The follower stores the entry before it learns of the commit.
 				if message.Commit = 0; len(message.Entries) > 0 {
 					message.Entries[0].Data[offset] ^= 0x40
@@ -98,7 +100,7 @@ func TestEntryDamagedBeforeApplyIsReloadedFromDisk(t *testing.T) {
 	follower.iterationDuration = time.Hour
 	require.NoError(t, s.nodes[0].proposeValue())
 	s.runFor(time.Second)
-	s.receiveVersion2Entry(follower, func(*raft.Message) {})
+	s.receiveUnverifiedEntry(follower, func(*raft.Message) {})
 	follower.core.GetCommitted().Data[testValueSize/2] ^= 1
 	s.requireRepaired(follower, 3)
 	require.Equal(t, directoryID, follower.GetStatus().DirectoryID)

@@ -80,7 +80,7 @@ func (r *Replica) receiveSnapshotChunk(message *raft.Message) {
 	}
 	response := raft.Message{
 		Type: raft.MessageSnapshotResponse, From: r.options.ID, To: message.From, Term: message.Term,
-		Nonce: message.Nonce, Sequence: message.Sequence, QueuesChunks: true,
+		Nonce: message.Nonce, Sequence: message.Sequence,
 	}
 	receiver := &r.receiver
 	if r.reportBusyJob(response); receiver.current != nil && receiver.current.isComplete {

@@ -24,7 +24,7 @@ type snapshotSender struct {
 	// chunks are read and not acknowledged. The first sentCount of them are in flight.
 	chunks    []snapshotChunk
 	sentCount int
-	// isPipelined is false, and only one chunk is in flight, until the follower has said that it queues chunks.
+	// isPipelined is false, and only one chunk is in flight, until the follower has accepted the transfer.
 	isPipelined bool
 	// round follows the last chunk that was sent. Until the follower acknowledges it, the link is only slow.
 	round raft.Round
@@ -215,7 +215,7 @@ func (r *Replica) receiveSnapshotResponse(response *raft.Message) {
 	}
 	r.core.ReportSnapshotProgress(response.From, sender.message.Snapshot.Index, measureChunks(sender.chunks[:count]))
 	sender.chunks, sender.sentCount = slices.Delete(sender.chunks, 0, count), max(sender.sentCount-count, 0)
-	sender.message.Sequence, sender.isPipelined = response.Sequence+1, response.QueuesChunks
+	sender.message.Sequence, sender.isPipelined = response.Sequence+1, true
 	r.postponeResend(sender)
 }
 

@@ -15,36 +15,33 @@ type sendFunction func(message *raft.Message)
 
 func (f sendFunction) Send(message *raft.Message) { f(message) }
 
-// A follower of protocol version 2 rejects a chunk that arrives before it has stored the previous one.
-func TestChunksArePipelinedOnlyForFollowerThatQueuesThem(t *testing.T) {
-	for _, queuesChunks := range []bool{false, true} {
-		shard, leader := startShardWithLeader(t)
-		follower, isCut := shard[2], true
-		var storedCount, maxInFlightCount uint64
-		leader.options.Network = sendFunction(func(message *raft.Message) {
-			if isCut && message.To == follower.id {
-				return
-			}
-			if message.Type == raft.MessageSnapshot {
-				maxInFlightCount = max(maxInFlightCount, message.Sequence+1-storedCount)
-			}
-			leader.Send(message)
-		})
-		follower.options.Network = sendFunction(func(message *raft.Message) {
-			if message.Type != raft.MessageSnapshotResponse {
-				follower.Send(message)
-				return
-			}
-			message.QueuesChunks, storedCount = queuesChunks, message.Sequence+1
-			leader.ReceiveMessage(message)
-		})
-		offerWrites(leader, leader, 12*time.Second)
-		isCut = false
-		runShard(shard, 5*time.Second)
-		require.Equal(t, leader.GetStatus().StateHash, follower.GetStatus().StateHash)
-		require.NotZero(t, storedCount)
-		require.Equal(t, queuesChunks, maxInFlightCount > 1, "%d chunks in flight", maxInFlightCount)
-	}
+func TestChunksArePipelined(t *testing.T) {
+	shard, leader := startShardWithLeader(t)
+	follower, isCut := shard[2], true
+	var storedCount, maxInFlightCount uint64
+	leader.options.Network = sendFunction(func(message *raft.Message) {
+		if isCut && message.To == follower.id {
+			return
+		}
+		if message.Type == raft.MessageSnapshot {
+			maxInFlightCount = max(maxInFlightCount, message.Sequence+1-storedCount)
+		}
+		leader.Send(message)
+	})
+	follower.options.Network = sendFunction(func(message *raft.Message) {
+		if message.Type != raft.MessageSnapshotResponse {
+			follower.Send(message)
+			return
+		}
+		storedCount = message.Sequence + 1
+		leader.ReceiveMessage(message)
+	})
+	offerWrites(leader, leader, 12*time.Second)
+	isCut = false
+	runShard(shard, 5*time.Second)
+	require.Equal(t, leader.GetStatus().StateHash, follower.GetStatus().StateHash)
+	require.NotZero(t, storedCount)
+	require.Greater(t, maxInFlightCount, uint64(1))
 }
 
 func TestLogForStalledFollowerIsBoundedAndThenDropped(t *testing.T) {

@@ -1,27 +1,25 @@
 #!/usr/bin/env python3
-"""init with the first cluster file must succeed on wiped machines after a recover was abandoned.
+"""init with the first cluster file must succeed on wiped machines that have heard a survivor.
 
-Trigger: recover --force fails while m2 runs LEASEKV_RELEASED_BINARY, a build of a048044. Control: recover does not run.
-In the variant without-origin, recover does not run, and the trigger is an init by LEASEKV_FIRST_RELEASE_BINARY, a build of 84f4b83.
+Trigger: an init by LEASEKV_FIRST_RELEASE_BINARY, a build of 0.1.0. Control: an init by this build.
 """
 
 import os
 import shutil
 import subprocess
 import time
-from functools import partial
 
 from harness import HOST, SetupError, Trial, ViolationError, replace_setting, run_check, wait_until
 from maintenance_support import MachineCluster, get_last_line
 
 
-def run_scenario(trial: Trial, lacks_origin: bool = False) -> str:
-    variable = "LEASEKV_FIRST_RELEASE_BINARY" if lacks_origin else "LEASEKV_RELEASED_BINARY"
+def run_scenario(trial: Trial) -> str:
+    variable = "LEASEKV_FIRST_RELEASE_BINARY"
     if not (released_binary := os.environ.get(variable)):
         raise SetupError(f"{variable} is not set")
     cluster = MachineCluster(trial, "--profile=fast")
     first_config = cluster.config_path.read_text()
-    if lacks_origin and not trial.is_control:
+    if not trial.is_control:
         cluster.config_path.write_text(first_config := replace_setting(first_config, "read_mode", '"quorum"'))
         for name in cluster.hosts:
             cluster.start_machine(name, binary=released_binary)
@@ -43,13 +41,11 @@ def run_scenario(trial: Trial, lacks_origin: bool = False) -> str:
     cluster.stop_machines(*cluster.processes)
     for name in ("m1", "m2", "m3"):
         shutil.rmtree(cluster.directory / name)
-        cluster.start_machine(name, binary=released_binary if name == "m2" and not lacks_origin else None)
+        cluster.start_machine(name)
     cluster.start_machine("m4")
     cluster.require_ready("m1", "m2", "m3", "m4")
     time.sleep(3)  # m4 connects to the empty nodes.
     cluster.stop_machines("m3")
-    if not trial.is_control and not lacks_origin:
-        cluster.run_command("recover", "--force", must_succeed=False)
     cluster.stop_machines("m4")
     cluster.start_machine("m3")
     cluster.require_ready("m3")
@@ -67,4 +63,4 @@ def run_scenario(trial: Trial, lacks_origin: bool = False) -> str:
 
 
 if __name__ == "__main__":
-    run_check(__doc__, {"default": run_scenario, "without-origin": partial(run_scenario, lacks_origin=True)})
+    run_check(__doc__, {"without-origin": run_scenario})

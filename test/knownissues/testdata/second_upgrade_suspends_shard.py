@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P5: a cluster that went back to a048044 through `restore` must serve after it is upgraded again.
 
-The cluster is upgraded, and its backup is restored on empty directories under LEASEKV_RELEASED_BINARY. All nodes then
+The cluster is upgraded, and its backup is restored on empty directories under LEASEKV_SECOND_RELEASE_BINARY. All nodes then
 stop together, and start under this build without a reboot.
 Control: the first upgrade is omitted.
 """
@@ -16,8 +16,8 @@ OUTAGE_TIMEOUT_S = 15.0
 
 
 def run_scenario(trial: Trial) -> str:
-    if not (released_binary := os.environ.get("LEASEKV_RELEASED_BINARY")):
-        raise SetupError("LEASEKV_RELEASED_BINARY is not set")
+    if not (released_binary := os.environ.get("LEASEKV_SECOND_RELEASE_BINARY")):
+        raise SetupError("LEASEKV_SECOND_RELEASE_BINARY is not set")
     released_trial = dataclasses.replace(trial, binary=released_binary)
     cluster = Cluster(released_trial, "--profile=fast")
     cluster.initialize_nodes()
