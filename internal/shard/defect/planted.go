@@ -89,6 +89,16 @@ var (
 	ReadAfterFirstWrite bool
 	// NoDeduplication applies a repeated request ID again.
 	NoDeduplication bool
+	// WatchComparesValues lets a WATCH pass if its key was written and has its former value again.
+	WatchComparesValues bool
+	// WatchIgnoresExpiry lets a WATCH pass if its key has expired.
+	WatchIgnoresExpiry bool
+	// WatchOutlivesTerm checks a revision against the change log of another term.
+	WatchOutlivesTerm bool
+	// SnapshotOmitsChanges leaves the change log out of snapshots.
+	SnapshotOmitsChanges bool
+	// TransactionReadsLate evaluates a read of a transaction after the next write.
+	TransactionReadsLate bool
 	// NoFrameChecksum accepts a peer frame whatever its checksums.
 	NoFrameChecksum bool
 	// NoEntryChecksum sends, stores and applies a log entry whatever its checksum.
@@ -120,6 +130,11 @@ var Switches = map[string]*bool{
 	"wait-covers-later-reads":   &WaitCoversLaterReads,
 	"read-after-first-write":    &ReadAfterFirstWrite,
 	"no-deduplication":          &NoDeduplication,
+	"watch-compares-values":     &WatchComparesValues,
+	"watch-ignores-expiry":      &WatchIgnoresExpiry,
+	"watch-outlives-term":       &WatchOutlivesTerm,
+	"snapshot-omits-changes":    &SnapshotOmitsChanges,
+	"transaction-reads-late":    &TransactionReadsLate,
 	"no-frame-checksum":         &NoFrameChecksum,
 	"no-entry-checksum":         &NoEntryChecksum,
 	"unconfirmed-state":         &UnconfirmedState,

@@ -27,6 +27,11 @@ const (
 	RefusalOvertaken        = false
 	WaitCoversLaterReads    = false
 	ReadAfterFirstWrite     = false
+	WatchComparesValues     = false
+	WatchIgnoresExpiry      = false
+	WatchOutlivesTerm       = false
+	SnapshotOmitsChanges    = false
+	TransactionReadsLate    = false
 	NoDeduplication         = false
 	NoFrameChecksum         = false
 	NoEntryChecksum         = false

@@ -22,6 +22,7 @@ const (
 	fieldRetention
 	fieldAmount
 	fieldRequestID
+	fieldTransaction
 )
 
 // AppendCommand appends the encoding of command, without the fields that its Op does not use.
@@ -81,6 +82,8 @@ func appendFields(buffer []byte, fields []field, command *Command) []byte {
 			buffer = binary.AppendVarint(buffer, command.Amount)
 		case fieldRequestID:
 			buffer = wire.AppendBytes(buffer, command.RequestID)
+		case fieldTransaction:
+			buffer = appendTransaction(buffer, command.Transaction)
 		default:
 			panic(fmt.Sprintf("kv: field %d has no encoder", current))
 		}
@@ -109,6 +112,8 @@ func readFields(reader *wire.Reader, fields []field, command *Command) {
 			command.Amount = reader.ReadInt()
 		case fieldRequestID:
 			command.RequestID = reader.ReadBytes()
+		case fieldTransaction:
+			readTransaction(reader, command)
 		default:
 			panic(fmt.Sprintf("kv: field %d has no decoder", current))
 		}

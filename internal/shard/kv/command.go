@@ -92,6 +92,7 @@ type Command struct {
 	// HasExactRetention lets the request ID expire before earlier ones with a longer Retention. Without it, the
 	// ID is kept as long as all of those. It needs ExactRetentionVersion.
 	HasExactRetention bool
+	Transaction       *Transaction
 }
 
 // Validate returns an error if the operation is unknown, or a field that it uses is out of range. ApplyCommand

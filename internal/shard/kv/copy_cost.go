@@ -41,12 +41,21 @@ func (e *CopyEstimator) AddCommand(encoded []byte, pendingCount int) {
 	if len(encoded) < minTrackedSize || DecodeCommand(encoded, &e.command) != nil {
 		return
 	}
-	for index := range min(len(e.command.Keys), len(e.command.Values)) {
-		bucket := &e.buckets[xxhash.Sum64(e.command.Keys[index])%estimateBucketCount]
+	e.addValues(&e.command, appliedCount)
+	if transaction := e.command.Transaction; transaction != nil {
+		for step := range transaction.decodeSteps() {
+			e.addValues(step, appliedCount)
+		}
+	}
+}
+
+func (e *CopyEstimator) addValues(command *Command, appliedCount int) {
+	for index := range min(len(command.Keys), len(command.Values)) {
+		bucket := &e.buckets[xxhash.Sum64(command.Keys[index])%estimateBucketCount]
 		if bucket.lastNumber <= appliedCount {
 			bucket.maxSize = 0
 		}
-		if size := len(e.command.Values[index]); size >= minTrackedSize {
+		if size := len(command.Values[index]); size >= minTrackedSize {
 			bucket.lastNumber, bucket.maxSize = e.addedCount, max(bucket.maxSize, size)
 		}
 	}
@@ -54,10 +63,18 @@ func (e *CopyEstimator) AddCommand(encoded []byte, pendingCount int) {
 
 // EstimateCopySize returns the bytes that encoded would copy after the last pendingCount commands are applied to state.
 func (e *CopyEstimator) EstimateCopySize(encoded []byte, state *State, pendingCount int) int {
-	if DecodeCommand(encoded, &e.command) != nil || !e.command.CopiesValue() || len(e.command.Keys) == 0 {
+	switch {
+	case DecodeCommand(encoded, &e.command) != nil || len(e.command.Keys) == 0:
 		return 0
+	case e.command.Transaction != nil:
+		return e.estimateTransaction(e.command.Transaction, state, pendingCount)
+	case e.command.CopiesValue():
+		return e.estimateValueSize(e.command.Keys[0], state, pendingCount)
 	}
-	key := e.command.Keys[0]
+	return 0
+}
+
+func (e *CopyEstimator) estimateValueSize(key []byte, state *State, pendingCount int) int {
 	size, _ := state.GetValueSize(key)
 	if bucket := e.buckets[xxhash.Sum64(key)%estimateBucketCount]; bucket.lastNumber > e.addedCount-pendingCount {
 		return max(size, bucket.maxSize)

@@ -13,6 +13,9 @@ const ExactRetentionVersion = raft.FeatureVersionRegistry
 func GetRequiredVersion(command []byte) raft.FeatureVersion {
 	reader := wire.NewReader(command)
 	encodedOp := readOp(&reader)
+	if encodedOp == OpTransaction {
+		return getTransactionVersion(command)
+	}
 	if baseOp := baseOps[encodedOp]; baseOp != 0 {
 		return max(getOperation(baseOp).version, ExactRetentionVersion)
 	}

@@ -25,6 +25,7 @@ type keyTable struct {
 
 	// snapshot, if not nil, must see every cell before it changes.
 	snapshot *keySnapshot
+	changes  changeLog
 	scratch  []byte
 	// isCorrupt is set by the first checksum mismatch.
 	isCorrupt bool
@@ -79,6 +80,7 @@ func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
 
 // putRecord stores a record. lookup is the result of find for key. value may alias the old record.
 func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
+	t.changes.recordChange(key)
 	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry)
 	record := keyRecord{value: t.scratch[len(t.scratch)-len(value):], expiry: expiry, encoded: t.scratch}
 	class := record.findCellClass()
@@ -87,7 +89,7 @@ func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.L
 		t.retireRecord(lookup)
 	} else {
 		if lookup.isStored {
-			t.removeRecord(lookup)
+			t.releaseRecord(lookup)
 		}
 		cell = t.addCell(lookup.hash, class)
 	}
@@ -108,8 +110,16 @@ func (t *keyTable) storeRecord(cell reference, record *keyRecord) {
 	t.updateTotals(cell, record, summary)
 }
 
-// removeRecord deletes a stored record, and moves the last record of its size class into the gap.
+// removeRecord deletes a stored record. Replicas sweep expired records at different times, so that is no change.
 func (t *keyTable) removeRecord(lookup *keyLookup) {
+	if lookup.isLive {
+		t.changes.recordChange(lookup.record.key)
+	}
+	t.releaseRecord(lookup)
+}
+
+// releaseRecord frees the cell of a stored record, and moves the last record of its size class into the gap.
+func (t *keyTable) releaseRecord(lookup *keyLookup) {
 	t.retireRecord(lookup)
 	t.index.removeEntry(newIndexEntry(lookup.hash, lookup.cell))
 	class := lookup.cell.getClass()

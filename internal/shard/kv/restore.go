@@ -14,7 +14,7 @@ import (
 
 const snapshotVersion = 1
 
-// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, the keys in
+// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any change log, the keys in
 // any order, the requests in order of expiry, and a trailer. A chunk holds whole elements.
 type RecordKind uint8
 
@@ -44,6 +44,7 @@ type Record struct {
 	// encoded is the keyRecord or the request, and aliases the chunk.
 	encoded []byte
 	hash    uint64
+	changes *changeLog
 }
 
 // GetSlot returns the hash slot of the key that a RecordKey or RecordRequest belongs to.
@@ -57,7 +58,12 @@ func (r *Record) GetSlot() int {
 // DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error.
 // A chunk can be decoded without the chunks before it.
 func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
-	return decodeChunk(chunk, func(record *Record) error { return visit(*record) })
+	return decodeChunk(chunk, func(record *Record) error {
+		if record.Kind == recordChangeLog {
+			return nil
+		}
+		return visit(*record)
+	})
 }
 
 // decodeChunk reuses one Record for all calls of visit.
@@ -110,6 +116,8 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 		if field := reader.ReadFixed(8); field != nil {
 			record.hash = binary.LittleEndian.Uint64(field)
 		}
+	case recordChangeLog:
+		record.changes = readChangeLog(reader)
 	default:
 		reader.Fail("snapshot record kind %d is unknown", record.Kind)
 	}
@@ -138,6 +146,8 @@ func (s *State) restoreRecord(record *Record) error {
 			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
 		}
 		return s.buildIndexes()
+	case recordChangeLog:
+		s.keys.changes = *record.changes
 	case RecordKey:
 		stored := keyRecord{value: record.Value, expiry: record.Time, encoded: record.encoded}
 		s.keys.storeRecord(s.keys.addCell(s.keys.seed.computeHash(record.Key), stored.findCellClass()), &stored)

@@ -20,7 +20,7 @@ type Snapshot struct {
 	state    *State
 	keys     keySnapshot
 	requests requestSnapshot
-	// header is nil once it has been written.
+	// header includes the change log, and is nil once it has been written.
 	header, trailer []byte
 }
 
@@ -36,6 +36,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 		header:   wire.AppendUint([]byte{byte(RecordHeader), snapshotVersion}, s.keys.now.value),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
+	snapshot.header = s.keys.changes.appendElement(snapshot.header)
 	for class, array := range s.keys.cells.arrays {
 		snapshot.keys.ranges[class].end = array.cellCount
 	}
@@ -50,7 +51,10 @@ func (s *Snapshot) AppendChunk(buffer []byte) (extended []byte, isLast bool) {
 	if !s.isOpen() {
 		panic("kv: AppendChunk was called on a closed Snapshot")
 	}
-	buffer, s.header = append(buffer, s.header...), nil
+	isHeaderLarge := len(s.header) > snapshotStepSize/2
+	if buffer, s.header = append(buffer, s.header...), nil; isHeaderLarge {
+		return buffer, false
+	}
 	if !s.keys.isComplete() {
 		buffer = s.keys.appendRecords(buffer, &s.state.keys)
 	} else {

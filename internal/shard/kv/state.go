@@ -36,6 +36,7 @@ type State struct {
 	lastRestored   RecordKind
 	maxIndexGrowth int64
 	copiedSize     int
+	observer       TransactionObserver
 
 	// These are reused by each ApplyCommand.
 	command       Command

@@ -36,7 +36,7 @@ func (r *Replica) applyCommitted() {
 			onResult = r.completeOldestWrite
 			r.prepareOldestWrite()
 		}
-		if r.checkDataFailure(applyEntry(r.state, &entry, &r.result, onResult)) {
+		if r.checkDataFailure(applyEntry(r.state, &entry, r.core.GetFeatureVersionAt(entry.Index), &r.result, onResult)) {
 			return
 		}
 		if !r.checkMemoryFailure(r.state.CheckIntegrity()) {
@@ -95,8 +95,9 @@ func (r *Replica) matchBatch(entry *raft.Entry) bool {
 	return false
 }
 
-// applyEntry applies entry to state. If onResult is not nil, it runs after each command.
-func applyEntry(state *kv.State, entry *raft.Entry, result *kv.Result, onResult func()) error {
+// applyEntry applies entry, at which the shard has the given feature version, to state. If onResult is not nil, it runs after each command.
+func applyEntry(state *kv.State, entry *raft.Entry, version raft.FeatureVersion, result *kv.Result, onResult func()) error {
+	state.TrackChanges(raft.Position{Index: entry.Index, Term: entry.Term}, version)
 	state.AdvanceTime(entry.Time)
 	if entry.Type != raft.EntryCommands {
 		return nil

@@ -28,13 +28,15 @@ func (r *Replica) loadState() {
 			return classifyDecodeError(err, firstLogIndex)
 		}
 		var result kv.Result
+		version := contents.Snapshot.Registry.FeatureVersion
 		err = r.options.Store.VisitCommitted(&contents, func(entry *raft.Entry) error {
 			hashes.addHash(indexedHash{entry.Index - 1, state.GetHash()})
 			if r.options.OnApply != nil {
 				// finishLoad reports the complete entries.
 				contents.Entries[entry.Index-contents.Snapshot.Index-1] = *entry
 			}
-			if err := applyEntry(state, entry, &result, nil); err != nil {
+			version = max(version, entry.GetFeatureVersion())
+			if err := applyEntry(state, entry, version, &result, nil); err != nil {
 				return err
 			}
 			state.RunMaintenance()
