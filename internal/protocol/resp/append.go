@@ -61,6 +61,14 @@ func AppendNull(buffer []byte, version Version) []byte {
 	return append(buffer, "$-1\r\n"...)
 }
 
+// AppendNullArray appends the reply of a transaction whose watched keys have changed.
+func AppendNullArray(buffer []byte, version Version) []byte {
+	if version == Version3 {
+		return AppendNull(buffer, version)
+	}
+	return append(buffer, "*-1\r\n"...)
+}
+
 // AppendArrayHeader starts an array reply or a request. The caller appends elementCount elements.
 func AppendArrayHeader(buffer []byte, elementCount int) []byte {
 	return appendHeader(buffer, '*', int64(elementCount))

@@ -63,9 +63,9 @@ func SumValueSizes(state *kv.State, keys [][]byte) (totalSize int) {
 }
 
 // DeferForBuffer reports whether the read waits until the output has space for replySize bytes, and if so ends
-// the quota. A read waits at most once, and not between two writes in flight.
+// the quota. A read waits at most once, and neither in a transaction nor between two writes in flight.
 func (r *Request) DeferForBuffer(replySize int) bool {
-	if r.replySize > 0 || r.session.proposedCount > 0 {
+	if r.replySize > 0 || r.session == nil || r.session.proposedCount > 0 {
 		return false
 	}
 	r.replySize = replySize

@@ -13,6 +13,10 @@ type Library struct {
 	// the library replace that connection, even while it assigns the redirected requests of another pipeline to it.
 	// After TRYAGAIN it resends reads, and the writes that the program has marked as retryable.
 	SplitsAtSelfRedirect bool
+	// SharesConnectionAtRetry is true if the library can give one connection to two threads when it resends a request
+	// to the same node, as it does after TRYAGAIN. It gets UNCERTAIN, which only the application retries, because
+	// after CLUSTERDOWN it repeats other writes (journal/bugs/redis-py-threads-swap-replies.md).
+	SharesConnectionAtRetry bool
 	// RefreshesMapLate is true if the library keeps sending to a node for up to 1 s after its MOVED, and fails
 	// those writes if the node has exited.
 	RefreshesMapLate bool
@@ -22,6 +26,10 @@ type Library struct {
 	DemotesMasterLate bool
 	// RoutesMultiSeparately is true if the library can send MULTI to another node than the commands of that transaction.
 	RoutesMultiSeparately bool
+}
+
+func (l Library) acceptsSelfRedirect() bool {
+	return !l.SplitsAtSelfRedirect && !l.SharesConnectionAtRetry
 }
 
 // SetLibrary has no effect after a refusal, because that must end by the rule under which it began.

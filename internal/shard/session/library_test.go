@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
@@ -48,5 +49,19 @@ func TestLeaderRefusesAndClosesInsteadOfASelfRedirect(t *testing.T) {
 	h.sendPipeline("WRW")
 	h.advanceTime(closeIdleTime)
 	h.expectReplies("-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN")
+	require.True(t, h.session.IsCloseDue())
+}
+
+func TestLibraryThatSharesAConnectionIsNeverSentToTheSameNode(t *testing.T) {
+	h := startFollower(t, Library{SharesConnectionAtRetry: true})
+	h.changeRoute(replica.Route{Term: 2, Outage: raft.Outage{Substitute: selfID}})
+	h.sendPipeline("WW")
+	h.advanceTime(testRequestTimeout)
+	h.expectReplies("-UNCERTAIN", "-UNCERTAIN")
+	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+	h.sendPipeline("WW")
+	h.advanceTime(closeIdleTime)
+	h.expectReplies("-UNCERTAIN", "-UNCERTAIN")
+	require.Empty(t, h.proposals)
 	require.True(t, h.session.IsCloseDue())
 }

@@ -49,6 +49,12 @@ type Request struct {
 	ExtraCost int
 	// replySize is 0 unless the read has been deferred for an output buffer of that size.
 	replySize int
+	// filter may be nil. replyStart and replyEnd locate the reply in the result of appendQueuedReads.
+	filter               ReplyFilter
+	replyStart, replyEnd int
+	// transaction is set if the request is a kv.OpTransaction. retainedSize is the memory of any transaction's steps.
+	transaction  *Transaction
+	retainedSize int
 }
 
 const (
@@ -61,7 +67,7 @@ var requestPool = sync.Pool{New: func() any { return new(Request) }}
 func (r *Request) isWrite() bool { return r.command != nil && r.command.AppendResult != nil }
 
 func (r *Request) getSize() int {
-	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize
+	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize + r.retainedSize
 }
 
 func (r *Request) appendReply(output []byte) []byte {

@@ -86,6 +86,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 	maxOutputSize := len(output) - s.connection.CountUnsent() + limits.maxUnsentSize
 	requestCost := 0
 	for end = s.queue.head; end != nil; end = end.next {
+		end.replyStart = len(output)
 		switch {
 		case end.state == stateAnswered || defect.ReadAfterFirstWrite && len(end.reply) > 0:
 			output = end.appendReply(output)
@@ -103,6 +104,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 			requestCost += end.getCost()
 			readCount++
 		}
+		end.replyEnd = len(output)
 	}
 	return output, nil, readCount
 }
@@ -111,7 +113,11 @@ func (s *Session) acceptReads(output []byte, end *Request) {
 	cost := len(output) - len(*s.output)
 	*s.output = output
 	for s.queue.head != end {
-		cost += s.queue.head.getCost()
+		r := s.queue.head
+		if cost += r.getCost(); r.filter != nil {
+			shift := len(*s.output) - len(output)
+			*s.output = r.filterReply(*s.output, r.replyStart+shift, r.replyEnd+shift)
+		}
 		s.popRequest()
 	}
 	s.connection.SpendQuota(cost)
@@ -125,6 +131,9 @@ func (s *Session) acceptReads(output []byte, end *Request) {
 // They need no lease. r was proposed after they arrived, so its entry follows every entry that any node
 // had revealed by then, and the state now holds all entries before it.
 func (r *Request) PrepareApply() {
+	if r.transaction != nil && !r.isAbandoned && !r.session.isClosed {
+		r.session.group.Replica.GetState().ObserveTransaction(r.transaction)
+	}
 	if r.isAbandoned || r.previous == nil || r.session.isClosed || defect.ReadOvertaken {
 		return
 	}

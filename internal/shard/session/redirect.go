@@ -77,13 +77,12 @@ func (s *Session) redirectHead(address string) {
 		s.redirectedSequence = s.queue.lastSequence
 	}
 	if s.admitRedirect() {
-		*s.output = s.group.AppendRedirect(*s.output, r.slot, address)
+		s.answerHead(s.group.AppendRedirect(*s.output, r.slot, address))
 		s.isRedirectedSinceRoleChange = true
 	} else {
 		s.setCloseTimeout(maxCloseDelay) // Only a new connection can redirect this key again.
-		s.appendRefusal(dependentRequestMessage)
+		s.failHead(dependentRequestMessage)
 	}
-	s.popRequest()
 	if mustTruncate {
 		s.truncatePipeline()
 	}
@@ -108,15 +107,5 @@ func (s *Session) refuseHead(message string) {
 		s.recordRefusal("")
 		s.refusal.code, _, _ = strings.Cut(message, " ")
 	}
-	s.appendRefusal(message)
-	s.popRequest()
-}
-
-func (s *Session) appendRefusal(message string) {
-	if s.queue.head.isWrite() {
-		s.group.Counters.RefusedWrites++
-	} else {
-		s.group.Counters.RefusedReads++
-	}
-	*s.output = resp.AppendError(*s.output, message)
+	s.failHead(message)
 }

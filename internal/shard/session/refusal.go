@@ -165,14 +165,13 @@ func (s *Session) repeatRefusal() bool {
 		switch {
 		case s.library.SplitsAtSelfRedirect && r.isWrite() && s.redirectsOnlyReads():
 			s.recordRefusal(s.refusal.address)
-			s.appendRefusal(splitPipelineMessage)
-			s.popRequest()
+			s.failHead(splitPipelineMessage)
 		case s.refusal.address == "":
 			s.refuseHead(cmp.Or(s.refusal.code, "TRYAGAIN") + pipelinedRefusalCause)
 		default:
 			s.redirectHead(s.refusal.address)
 		}
-	case g.isLeader() && s.library.SplitsAtSelfRedirect:
+	case g.isLeader() && !s.library.acceptsSelfRedirect():
 		s.refuseHead("TRYAGAIN" + pipelinedRefusalCause)
 	case g.isLeader():
 		s.redirectHead(g.Address) // Every client resends after MOVED, and several reconnect if it names the same node.
@@ -234,7 +233,7 @@ func (s *Session) IsCloseDue() bool {
 		return false // The close would fail reads that this node answers.
 	}
 	return s.getReadTime().Sub(s.lastRequestTime) >= unusedTimeout || s.getObsoleteDuration() >= maxCloseDelay ||
-		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address || s.library.SplitsAtSelfRedirect && s.refusal.address == "")
+		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address || !s.library.acceptsSelfRedirect() && s.refusal.address == "")
 }
 
 func (s *Session) getObsoleteDuration() time.Duration {

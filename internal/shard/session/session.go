@@ -237,8 +237,7 @@ func (s *Session) runHead() bool {
 
 func (s *Session) popAnswered() {
 	for r := s.queue.head; r != nil && r.state == stateAnswered; r = s.queue.head {
-		*s.output = r.appendReply(*s.output)
-		s.popRequest()
+		s.answerHead(r.appendReply(*s.output))
 	}
 }
 

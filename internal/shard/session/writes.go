@@ -46,22 +46,17 @@ func (s *Session) runHeadWrite() bool {
 		return s.holdThrottledWrite()
 	case errors.Is(err, errOutOfMemory):
 		// Clients do not resend after OOM, so the writes behind this one, such as deletes, can proceed.
-		s.failHeadWrite(err.Error())
+		s.failHead(err.Error())
 	case errors.Is(err, replica.ErrFeatureVersion):
-		s.failHeadWrite("ERR " + err.Error())
+		s.failHead("ERR " + err.Error())
+	case errors.Is(err, errTransactionCost):
+		s.failHead("EXECABORT " + err.Error())
 	case errors.Is(err, errHeldTooLong):
 		s.refuseHead(fmt.Sprintf("TRYAGAIN %v %v", err, g.RequestTimeout))
 	default:
 		s.refuseHead(overloadedMessage)
 	}
 	return true
-}
-
-// failHeadWrite answers the head write, which was not executed, without affecting the writes behind it.
-func (s *Session) failHeadWrite(message string) {
-	s.group.Counters.RefusedWrites++
-	*s.output = resp.AppendError(*s.output, message)
-	s.popRequest()
 }
 
 // proposePipelinedWrites proposes the writes behind those in flight, until proposedSize reaches maxProposedSize.
@@ -87,6 +82,11 @@ func (s *Session) proposeNextWrite() error {
 	copySize := 0
 	if r.copiesValue {
 		copySize = g.Replica.EstimateCopySize(r.data)
+	}
+	if r.transaction != nil {
+		if copySize += r.transaction.measureReads(g.Replica.GetState()); copySize > MaxTransactionCost {
+			return errTransactionCost
+		}
 	}
 	replySize, hasSpace := s.findReplySpace(r, copySize)
 	if !hasSpace {
@@ -166,7 +166,7 @@ func (s *Session) refuseReadsBefore(write *Request) {
 	for r := write.previous; r != nil && !r.isWrite(); r = r.previous {
 		if r.state == stateQueued {
 			s.group.Counters.RefusedReads++
-			s.queue.setReply(r, resp.AppendError(r.reply[:0], overtakenReadMessage))
+			s.queue.setReply(r, s.appendRefusal(r.reply[:0], overtakenReadMessage))
 		}
 	}
 }
