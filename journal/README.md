@@ -1,0 +1,136 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their measurements, and what failed. An entry describes the code of its time; [docs/](../docs) describes today's.
+[bugs/](bugs) has one record for each bug, named after its effect.
+
+## Leases, reads and clocks
+
+- [The client times the lease too](client-timed-lease.md)
+- [Frozen clocks](frozen-clocks.md)
+- [What proves that a leader's process has ended](crash-release.md)
+- [Reads without a leader, and what they cost](leaderless-reads.md)
+- [Log time that one node's clock cannot advance](log-time.md)
+- [Repeated votes and late acknowledgements](repeated-responses.md)
+
+## Elections and handovers
+
+- [The Raft core](raft-core.md)
+- [A total order of pre-vote requests](pre-vote-order.md)
+- [Failover time](failover-time.md)
+- [Round trips before a new leader's first read](takeover-round-trips.md)
+- [An election under lag can exceed E + 5 s](election-limit-under-lag.md)
+- [A split vote after a long wait](split-vote-after-a-long-wait.md)
+- [With `fast`, two chaos scenarios miss P5 on overloaded CPUs](fast-profile-on-overloaded-cpus.md)
+- [Planned handovers, and leaders that spread out again](leader-balance.md)
+- [Handover from a slow leader](slow-leaders.md)
+- [Proof of working disks before a handover](disk-probe.md)
+- [A transfer can be won by another node](transfer-won-by-another-node.md)
+
+## Identity, rollbacks and recovery
+
+- [Initialization that resumes but never repeats](initialization.md)
+- [History IDs](history-ids.md)
+- [Shard epochs](shard-epochs.md)
+- [Detecting a restored copy of a data directory](copy-detection.md)
+- [Superseded directories](superseded-directories.md)
+- [A restarted node remembers commits that it lacks](known-commit.md)
+- [The restart check copies a newer log](restart-check-copies-logs.md)
+- [A `--recover` that nobody removed](repeated-recover-flag.md)
+- [Retired machines that start again](retired-machines.md)
+- [Checksums between nodes, and what a node does with corrupt data](corruption.md)
+- [Comparing replicas](state-comparison.md)
+
+## Log and snapshots
+
+- [Telling a torn batch from damage with one sync](log-format.md)
+- [Submitting log writes: Linux AIO against a goroutine](log-write-submission.md)
+- [Listing the next segment in time](segment-listing.md)
+- [Pacing snapshots](snapshot-pacing.md)
+- [Catch-up under continuous writes](catch-up.md)
+- [Restart time with many request IDs](restart-time.md)
+- [Reads resume late after all nodes restart](slow-load-after-full-restart.md)
+
+## State machine and commands
+
+- [The key table](key-table.md)
+- [The key table against Pebble](table-against-pebble.md)
+- [Remembering request IDs](request-ids.md)
+- [Freeing request IDs](request-id-expiry.md)
+- [One descriptor for each command](command-descriptors.md)
+- [The replicated feature version](feature-version.md)
+
+## Connections and overload
+
+- [A session without a socket](session.md)
+- [Ordering the requests of a client connection](client-request-ordering.md)
+- [One connection for each pair of nodes](peer-connections.md)
+- [Admitting writes by their commit time](write-admission.md)
+- [Write overload](write-overload.md)
+- [Bulk work beside small reads](bulk-work.md)
+- [Memory limits of a machine](memory-limits.md)
+- [Reconnect storms](reconnect-storms.md)
+
+## Clients and routing
+
+- [One router for the client and the load generator](router.md)
+- [Spreading leader hints](leader-hints.md)
+- [Client: finding a new leader, and batching](client-failover.md)
+- [The Go client verifies each node](client-identity.md)
+- [Client: reading from a replica, and timeouts that tolerate a slow node](hedged-reads.md)
+- [Stock clients, the memory limit and Valkey's suite](stock-clients.md)
+- [Reads of stock clients during an outage](stock-client-reads.md)
+- [Three leads with stock libraries](stock-client-resends.md)
+- [Routing stock clients during an outage](substitute-routing.md)
+- [The examples route by themselves](example-routing.md)
+
+## Speed
+
+- [Roofline](roofline.md)
+- [The first run of the main job](first-run.md)
+- [How the event loop waits](event-loop-wait.md)
+- [io_uring against epoll](io-uring.md)
+- [Write batching](write-batching.md)
+- [Sharing a leader's wake-ups](wake-up-coalescing.md)
+- [CPU placement](cpu-placement.md)
+- [TLS on the event loop](tls-on-the-event-loop.md)
+- [Ten times peak on 256 shards](shard-count.md)
+- [Timing every command](command-times.md)
+- [The fixes since a048044 cost the read target at peak](cost-of-fixes.md)
+- [Performance of the first release](first-release-performance.md)
+- [Earlier figures](earlier-figures.md)
+
+## Operations
+
+- [The cluster file lists every node](cluster-file.md)
+- [Where membership lives, and how a change reaches everyone](membership.md)
+- [Supervising up to 1,280 processes](supervisor.md)
+- [Authentication](authentication.md)
+- [Backup and restore](backup.md)
+- [Metrics and the status page](monitoring.md)
+- [The Debian package](packaging.md)
+
+## Testing
+
+- [A generator that is not the bottleneck](bench-driver.md)
+- [Checking every answer at four million requests a second](bench-checker.md)
+- [Checking histories from outside](history-checker.md)
+- [Checking reads that need no leader](checking-availability.md)
+- [Checking confirmed commits and leaderless reads](checking-confirmed-commits.md)
+- [The size of the lease model](lease-model.md)
+- [Models of the rollback rules and of leaderless reads](rollback-and-leaderless-models.md)
+- [Bugs found by the simulator](bugs-found-by-the-simulator.md)
+- [Bugs found by review](bugs-found-by-review.md)
+- [Fuzzing, and clients beyond the limits](fuzzing-and-limits.md)
+- [Finding the process of a node](fault-signals.md)
+- [One launcher, and the race detector](launcher-and-race-detector.md)
+- [An audit that shares no code](audit.md)
+- [Finding leaks under random faults](soak.md)
+- [Tests on separate machines](separate-machines.md)
+- [Fault tests of the first release](first-release-checks.md)
+
+## Structure
+
+- [Directories as layers](package-layout.md)
+- [A review of the structure](code-review.md)
+- [Switches that are off by default](switches.md)
+- [Unreleased work after a048044](unreleased-work.md)
