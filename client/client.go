@@ -155,18 +155,24 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// CountShards returns the number of shards.
+// CountShards returns the number of shards that own slots.
 func (c *Client) CountShards() int { return len(c.layout.Load().shards) }
 
 // FindShard returns the number of the shard that holds key.
-func (c *Client) FindShard(key string) int { return c.layout.Load().table.FindShard([]byte(key)) }
+func (c *Client) FindShard(key string) int { return c.selectShard([]byte(key)).number }
 
 func (c *Client) newLayout(table *routing.Table) *layout {
-	result := &layout{table: table}
+	return c.completeLayout(table, make([]*shard, len(table.Shards)))
+}
+
+// completeLayout creates the shards that are nil in shards, which has an element for each of table.Shards.
+func (c *Client) completeLayout(table *routing.Table, shards []*shard) *layout {
 	for index, description := range table.Shards {
-		result.shards = append(result.shards, newShard(c, index, description))
+		if shards[index] == nil {
+			shards[index] = newShard(c, description)
+		}
 	}
-	return result
+	return &layout{table: table, shards: shards}
 }
 
 func (c *Client) monitorShards() {
@@ -227,17 +233,20 @@ func (c *Client) requestRefresh() {
 
 func pickRandom[T any](values []T) T { return values[rand.IntN(len(values))] }
 
+// adoptTable keeps the connections and the requests of each shard that has lost no slot.
 func (c *Client) adoptTable(table *routing.Table) {
-	previous := c.layout.Load()
-	if !previous.table.HasSameRanges(table) {
-		c.layout.Store(c.newLayout(table))
-		previous.close(errors.New("the cluster's slot ranges changed"))
-		return
+	previous, kept := c.layout.Load(), make([]*shard, len(table.Shards))
+	var obsolete layout
+	for previousIndex, shard := range previous.shards {
+		if index, isFound := table.FindSuccessor(previous.table.Shards[previousIndex]); isFound {
+			kept[index] = shard
+			shard.runLocked(func() { shard.router.SetMembers(table.Shards[index].Addresses) })
+		} else {
+			obsolete.shards = append(obsolete.shards, shard)
+		}
 	}
-	c.layout.Store(&layout{table: table, shards: previous.shards})
-	for index, shard := range previous.shards {
-		shard.runLocked(func() { shard.router.SetMembers(table.Shards[index].Addresses) })
-	}
+	c.layout.Store(c.completeLayout(table, kept))
+	obsolete.close(errors.New("the slots of the shard changed"))
 }
 
 func (l *layout) close(cause error) {

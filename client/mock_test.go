@@ -108,7 +108,7 @@ func (n *mockNode) setIdentity(clusterID string, shard int) {
 func (n *mockNode) setSlotMap(shards [][]*mockNode) {
 	data := resp.AppendArrayHeader(nil, len(shards))
 	for shard, nodes := range shards {
-		slots := slot.GetRange(shard, len(shards))
+		slots := slot.NewEvenMap(len(shards)).GetSlots(shard)[0]
 		data = fmt.Appendf(data, "*%d\r\n:%d\r\n:%d\r\n", 2+len(nodes), slots.First, slots.Last)
 		for _, node := range nodes {
 			data = fmt.Appendf(data, "*2\r\n+127.0.0.1\r\n:%d\r\n", node.listener.Addr().(*net.TCPAddr).Port)

@@ -15,7 +15,7 @@ import (
 // so the outage of one does not delay another.
 type shard struct {
 	client *Client
-	index  int
+	number int
 
 	mutex         sync.Mutex // guards the following fields, and all connections
 	router        *routing.Router[*request]
@@ -31,8 +31,8 @@ type pendingTotals struct{ count, size int }
 
 type routedRequest = routing.Request[*request]
 
-func newShard(client *Client, index int, description routing.Shard) *shard {
-	s := &shard{client: client, index: index}
+func newShard(client *Client, description routing.Shard) *shard {
+	s := &shard{client: client, number: description.Number}
 	pipeline := routing.PipelineOptions{
 		ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout, DeduplicatedRetryTimeout: client.debitRetryTimeout,
 	}

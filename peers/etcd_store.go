@@ -22,6 +22,7 @@ import (
 // such Puts, which etcd counts as its version.
 type etcdStore struct {
 	hasCounters      bool
+	slotMap          *slot.Map
 	readers, writers []*clientv3.Client // by shard
 }
 
@@ -29,7 +30,10 @@ func connectEtcd(ctx context.Context, shape layout, hasCounters bool) (*etcdStor
 	if err := shape.validateLayout(); err != nil {
 		return nil, err
 	}
-	s := &etcdStore{hasCounters: hasCounters, readers: make([]*clientv3.Client, shape.shardCount), writers: make([]*clientv3.Client, shape.shardCount)}
+	s := &etcdStore{
+		hasCounters: hasCounters, slotMap: slot.NewEvenMap(shape.shardCount),
+		readers: make([]*clientv3.Client, shape.shardCount), writers: make([]*clientv3.Client, shape.shardCount),
+	}
 	var mutex sync.Mutex
 	err := shape.visitNodes(ctx, func(ctx context.Context, node int) error {
 		status, err := getEtcdStatus(ctx, shape, node)
@@ -63,7 +67,7 @@ func (s *etcdStore) closeClients() {
 	}
 }
 
-func (s *etcdStore) FindShard(slotIndex int) int { return slot.FindShard(slotIndex, len(s.readers)) }
+func (s *etcdStore) FindShard(slotIndex int) int { return s.slotMap.FindShard(slotIndex) }
 
 func (s *etcdStore) selectClient(clients []*clientv3.Client, key []byte) *clientv3.Client {
 	return clients[s.FindShard(slot.ComputeSlot(key))]

@@ -38,7 +38,7 @@ func (v *valkey) formCluster(ctx context.Context, shape layout) error {
 			if ids[node], err = waitForReply(ctx, connection, "", "CLUSTER", "MYID"); err != nil || node != shape.getFirstNode(node) {
 				return err
 			}
-			slots := slot.GetRange(node/shape.replicaCount, shape.shardCount)
+			slots := slot.NewEvenMap(shape.shardCount).GetSlots(node / shape.replicaCount)[0]
 			if _, err := executeCommand(ctx, connection, "CLUSTER", "SET-CONFIG-EPOCH", strconv.Itoa(node+1)); err != nil {
 				return err
 			}

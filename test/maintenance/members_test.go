@@ -72,7 +72,7 @@ func TestEveryMachineIsReplaced(t *testing.T) {
 // its own log, and must learn the rest from those members.
 func expectRemovedNodeRedirects(t *testing.T, first *topology.Cluster, firstFile string, client *adminclient.Client, key string) {
 	keySlot := slot.ComputeSlot([]byte(key))
-	removed := first.GetMachineNodes("m3")[slot.FindShard(keySlot, first.ShardCount)]
+	removed := first.GetMachineNodes("m3")[first.BuildSlotMap().FindShard(keySlot)]
 	leader, err := client.WaitForLeader(testcluster.NewContext(t), removed.Shard)
 	require.NoError(t, err)
 	directory := supervisor.Directory(filepath.Join(filepath.Dir(firstFile), "m3")).GetNodeDirectory(removed.ID)

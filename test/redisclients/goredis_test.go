@@ -74,7 +74,7 @@ func TestInvalidRequestsLoseNothing(t *testing.T) {
 			t.Errorf("expected an error with %q, actual %q", expected, actual)
 		}
 	}
-	leader := cluster.WaitForLeader(slot.FindShard(slot.ComputeSlot([]byte("key")), shardCount))
+	leader := cluster.WaitForLeader(slot.NewEvenMap(shardCount).FindKeyShard([]byte("key")))
 	for input, expected := range map[string]string{
 		"*1\r\n$9223372036854775807\r\nx\r\n": "invalid bulk length",
 		"*2\r\n$3\r\nDEL\r\n$2\r\nkey\r\n":    "expected CRLF",

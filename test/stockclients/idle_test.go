@@ -19,7 +19,7 @@ import (
 func startMockCluster(t *testing.T, shardCount int) []*mockNode {
 	nodes, encoded := startMockShard(t, shardCount), fmt.Sprintf("*%d\r\n", shardCount)
 	for index, node := range nodes {
-		slots := slot.GetRange(index, shardCount)
+		slots := slot.NewEvenMap(shardCount).GetSlots(index)[0]
 		encoded += fmt.Sprintf("*3\r\n:%d\r\n:%d\r\n*3\r\n%s:%d\r\n%s", slots.First, slots.Last, encodeBulk("127.0.0.1"), node.port, encodeBulk(node.address))
 	}
 	for _, node := range nodes {
@@ -71,9 +71,9 @@ func TestRedisPyStoreLimitsItsIdleSockets(t *testing.T) {
 		if entry.name != "redis-py" {
 			continue
 		}
-		nodes, keys := startMockCluster(t, shardCount), map[int]string{}
+		nodes, keys, slotMap := startMockCluster(t, shardCount), map[int]string{}, slot.NewEvenMap(shardCount)
 		for number := 0; len(keys) < shardCount; number++ {
-			keys[slot.FindShard(slot.ComputeSlot(fmt.Append(nil, number)), shardCount)] = fmt.Sprint(number)
+			keys[slotMap.FindKeyShard(fmt.Append(nil, number))] = fmt.Sprint(number)
 		}
 		s := entry.open(t, []string{nodes[0].address})
 		t.Cleanup(func() { s.Close() })

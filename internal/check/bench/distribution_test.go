@@ -13,7 +13,7 @@ import (
 )
 
 func newTestKeyspace(t testing.TB, options *Options, shardCount int) *keyspace {
-	keys, err := newKeyspace(options, func(slotIndex int) int { return slot.FindShard(slotIndex, shardCount) })
+	keys, err := newKeyspace(options, slot.NewEvenMap(shardCount).FindShard)
 	require.NoError(t, err)
 	return keys
 }

@@ -144,9 +144,10 @@ func TestOneShardWithoutPipelining(t *testing.T) {
 	options := newTestOptions(mock, DriverLoop)
 	options.Shard, options.ConnectionCount = 2, 100
 	runCleanLoad(t, options)
+	slotMap := slot.NewEvenMap(4)
 	mock.inspectState(func() {
 		for key := range mock.values {
-			if actual := slot.FindShard(slot.ComputeSlot([]byte(key)), 4); actual != options.Shard {
+			if actual := slotMap.FindKeyShard([]byte(key)); actual != options.Shard {
 				t.Fatalf("key %q: expected shard %d, actual %d", key, options.Shard, actual)
 			}
 		}

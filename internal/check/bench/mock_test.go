@@ -42,6 +42,7 @@ type mockCluster struct {
 	intercept  interceptor
 	random     *rand.Rand
 	leaders    []int // node by shard
+	slotMap    *slot.Map
 	values     map[string]string
 	previous   map[string]string // the value before the last write
 	decisions  map[string][]byte // by key and request ID
@@ -52,7 +53,7 @@ type mockCluster struct {
 }
 
 func startMockCluster(t testing.TB, shardCount int, hasDebit bool, intercept interceptor) *mockCluster {
-	m := &mockCluster{
+	m := &mockCluster{slotMap: slot.NewEvenMap(shardCount),
 		hasDebit: hasDebit, intercept: intercept, random: rand.New(rand.NewPCG(1, 2)),
 		values: map[string]string{}, previous: map[string]string{}, decisions: map[string][]byte{},
 	}
@@ -133,7 +134,7 @@ func (m *mockCluster) routeRequest(request mockRequest) []byte {
 		return []byte("*1\r\n*-1\r\n")
 	}
 	keySlot := slot.ComputeSlot([]byte(request.arguments[1]))
-	if leader := m.leaders[slot.FindShard(keySlot, len(m.leaders))]; leader != request.node {
+	if leader := m.leaders[m.slotMap.FindShard(keySlot)]; leader != request.node {
 		return fmt.Appendf(nil, "-MOVED %d %s\r\n", keySlot, m.addresses[leader])
 	}
 	if m.intercept != nil {
@@ -147,7 +148,7 @@ func (m *mockCluster) routeRequest(request mockRequest) []byte {
 func (m *mockCluster) formatSlots() []byte {
 	reply := resp.AppendArrayHeader(nil, len(m.leaders))
 	for shard, leader := range m.leaders {
-		slots := slot.GetRange(shard, len(m.leaders))
+		slots := m.slotMap.GetSlots(shard)[0]
 		reply = fmt.Appendf(reply, "*4\r\n:%d\r\n:%d\r\n", slots.First, slots.Last)
 		for _, node := range []int{leader, leader ^ 1} {
 			host, port, _ := net.SplitHostPort(m.addresses[node])

@@ -21,7 +21,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-var allSlots = slot.GetRange(0, 1)
+var allSlots = slot.NewEvenMap(1).GetSlots(0)
 
 func formatKey(index int) []byte { return fmt.Appendf(nil, "key-%d", index) }
 
@@ -29,7 +29,7 @@ func formatKey(index int) []byte { return fmt.Appendf(nil, "key-%d", index) }
 func getLifetime(index int) time.Duration { return time.Duration(index+1) * time.Minute }
 
 // encodeShard returns a shard file with those of keyCount keys that belong to slots.
-func encodeShard(t testing.TB, keyCount int, slots slot.Range, logTime raft.LogTime) []byte {
+func encodeShard(t testing.TB, keyCount int, slots slot.Set, logTime raft.LogTime) []byte {
 	state := kv.NewSeededState(1)
 	defer state.Close()
 	state.AdvanceTime(logTime)
@@ -53,7 +53,7 @@ func writeBackup(t testing.TB, keyCount, shardCount int) (directory string) {
 	directory = t.TempDir()
 	manifest := &Manifest{FormatVersion: formatVersion, ClusterID: "blue"}
 	for shard := range shardCount {
-		slots := slot.GetRange(shard, shardCount)
+		slots := slot.NewEvenMap(shardCount).GetSlots(shard)
 		data := encodeShard(t, keyCount, slots, raft.LogTime(shard*7%5)*raft.LogTime(time.Hour+123))
 		summary, err := summarizeShard(t.Context(), bytes.NewReader(data), slots)
 		require.NoError(t, errors.Join(err, os.WriteFile(getShardPath(directory, shard), data, fileMode)))
@@ -78,7 +78,7 @@ func TestReshardingKeepsEveryKeyRequestIDAndLifetime(t *testing.T) {
 	require.NoError(t, err)
 	for _, shardCount := range []int{1, 2, 5, 7, 64} {
 		for shard := range shardCount {
-			slots, state := slot.GetRange(shard, shardCount), kv.NewSeededState(2)
+			slots, state := slot.NewEvenMap(shardCount).GetSlots(shard), kv.NewSeededState(2)
 			var header shardfile.Header
 			require.NoError(t, source.readSlots(t.Context(), slots, func(input io.Reader) (err error) {
 				header, err = loadState(input, state)
@@ -136,7 +136,7 @@ func TestInvalidBackupsNameTheCause(t *testing.T) {
 		"is not a complete backup": func(directory string) error { return os.Remove(filepath.Join(directory, manifestName)) },
 		"shard-00001.lkv: no such": func(directory string) error { return os.Remove(getShardPath(directory, 1)) },
 		"outside the shard's slots": func(directory string) error {
-			return os.WriteFile(getShardPath(directory, 0), encodeShard(t, 20, slot.GetRange(1, 2), 0), fileMode)
+			return os.WriteFile(getShardPath(directory, 0), encodeShard(t, 20, slot.NewEvenMap(2).GetSlots(1), 0), fileMode)
 		},
 		"but manifest.json lists": func(directory string) error {
 			return os.Rename(getShardPath(writeBackup(t, 10, 2), 1), getShardPath(directory, 1))

@@ -13,7 +13,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -137,7 +136,7 @@ func (d *shardDownload) copyFromSource(ctx context.Context, source topology.Node
 	}
 	defer file.Close()
 	err = d.Client.ExportSnapshot(ctx, source, index, func(input io.Reader) (err error) {
-		summary, err = summarizeShard(ctx, io.TeeReader(input, file), slot.GetRange(d.shard, d.Client.GetCluster().ShardCount))
+		summary, err = summarizeShard(ctx, io.TeeReader(input, file), d.Client.GetCluster().BuildSlotMap().GetSlots(d.shard))
 		return err
 	})
 	if err != nil {

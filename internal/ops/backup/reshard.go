@@ -19,9 +19,9 @@ import (
 const chunkSize = 256 << 10
 
 // readSlots passes a shard file with the data of slots to consume.
-func (b *Backup) readSlots(ctx context.Context, slots slot.Range, consume func(io.Reader) error) error {
-	if first, _ := b.findShards(slots); b.getSlots(first) == slots {
-		file, err := os.Open(getShardPath(b.Directory, first))
+func (b *Backup) readSlots(ctx context.Context, slots slot.Set, consume func(io.Reader) error) error {
+	if shards := b.findShards(slots); len(shards) == 1 && slices.Equal(b.slotMap.GetSlots(shards[0]), slots) {
+		file, err := os.Open(getShardPath(b.Directory, shards[0]))
 		if err != nil {
 			return err
 		}
@@ -31,18 +31,19 @@ func (b *Backup) readSlots(ctx context.Context, slots slot.Range, consume func(i
 	return b.mergeSlots(ctx, slots, func(state *kv.State, logTime raft.LogTime) error { return streamState(state, logTime, consume) })
 }
 
-// findShards returns the range of the backup's shards that hold slots.
-func (b *Backup) findShards(slots slot.Range) (first, last int) {
-	return slot.FindShard(slots.First, len(b.Manifest.Shards)), slot.FindShard(slots.Last, len(b.Manifest.Shards))
+// findShards returns the backup's shards that hold slots.
+func (b *Backup) findShards(slots slot.Set) []int {
+	return slices.DeleteFunc(slot.ListShards(b.slotMap.CountShards()), func(shard int) bool { return !b.slotMap.GetSlots(shard).Intersects(slots) })
 }
 
 // checkMemoryLimit returns an error if one of shards combines several shards of the backup, and would then refuse
 // writes. A shard that was already full at the backup remains restorable.
 func (b *Backup) checkMemoryLimit(ctx context.Context, options Options, shards []int) error {
 	cluster := options.Client.GetCluster()
+	slotMap := cluster.BuildSlotMap()
 	return runForShards(ctx, shards, options.Concurrency, func(ctx context.Context, shard int) error {
-		slots := slot.GetRange(shard, cluster.ShardCount)
-		if first, last := b.findShards(slots); first == last {
+		slots := slotMap.GetSlots(shard)
+		if len(b.findShards(slots)) <= 1 {
 			return nil
 		}
 		return b.mergeSlots(ctx, slots, func(state *kv.State, _ raft.LogTime) error {
@@ -55,12 +56,14 @@ func (b *Backup) checkMemoryLimit(ctx context.Context, options Options, shards [
 }
 
 // mergeSlots passes a state with the data of slots to consume.
-func (b *Backup) mergeSlots(ctx context.Context, slots slot.Range, consume func(*kv.State, raft.LogTime) error) error {
-	first, last := b.findShards(slots)
+func (b *Backup) mergeSlots(ctx context.Context, slots slot.Set, consume func(*kv.State, raft.LogTime) error) error {
 	// Each shard has its own log clock. The merged shard continues the one that is furthest ahead.
-	logTime := slices.MaxFunc(b.Manifest.Shards[first:last+1], func(a, b ShardSummary) int { return cmp.Compare(a.LogTime, b.LogTime) }).LogTime
+	shards, logTime := b.findShards(slots), raft.LogTime(0)
+	for _, shard := range shards {
+		logTime = max(logTime, b.Manifest.Shards[shard].LogTime)
+	}
 	var cursors []*recordCursor
-	for shard := first; shard <= last; shard++ {
+	for _, shard := range shards {
 		file, err := os.Open(getShardPath(b.Directory, shard))
 		if err != nil {
 			return err
@@ -90,7 +93,7 @@ func computeTimeShift(from, to raft.LogTime) raft.LogTime {
 // recordCursor yields the records of one shard file that belong to slots, on the merged log clock.
 type recordCursor struct {
 	reader    *shardfile.Reader
-	slots     slot.Range
+	slots     slot.Set
 	timeShift raft.LogTime
 	// records are those of the current chunk. The last of the file is its trailer.
 	records []kv.Record

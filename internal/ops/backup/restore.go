@@ -12,7 +12,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
@@ -189,7 +188,7 @@ func checkNoData(targets []restoreTarget, shards []int) (err error) {
 // seedShard sends the data to the preferred leader, which passes it on to the other members.
 func (b *Backup) seedShard(ctx context.Context, options Options, target restoreTarget) error {
 	seed := *target.layout.FindNode(target.layout.PreferredLeader)
-	err := b.readSlots(ctx, slot.GetRange(target.layout.Shard, options.Client.GetCluster().ShardCount), func(input io.Reader) error {
+	err := b.readSlots(ctx, options.Client.GetCluster().BuildSlotMap().GetSlots(target.layout.Shard), func(input io.Reader) error {
 		start := adminapi.EpochStart{Epoch: target.epoch.number, Members: target.layout.GetMembership(), Fenced: listFencedIDs(target.members)}
 		return adminclient.AnnotateError(seed, options.Client.ImportSnapshot(ctx, seed, start, input))
 	})

@@ -19,6 +19,7 @@ import (
 type Backup struct {
 	Directory string
 	Manifest  *Manifest
+	slotMap   *slot.Map
 }
 
 // OpenBackup verifies every byte of the backup in directory, and decodes every record.
@@ -27,7 +28,7 @@ func OpenBackup(ctx context.Context, directory string) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{Directory: directory, Manifest: manifest}
+	b := &Backup{Directory: directory, Manifest: manifest, slotMap: slot.NewEvenMap(len(manifest.Shards))}
 	if err := runForShards(ctx, slot.ListShards(len(manifest.Shards)), runtime.GOMAXPROCS(0), b.verifyShard); err != nil {
 		return nil, err
 	}
@@ -40,7 +41,7 @@ func (b *Backup) verifyShard(ctx context.Context, shard int) error {
 		return err
 	}
 	defer file.Close()
-	actual, err := summarizeShard(ctx, file, b.getSlots(shard))
+	actual, err := summarizeShard(ctx, file, b.slotMap.GetSlots(shard))
 	if err != nil {
 		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
@@ -49,8 +50,6 @@ func (b *Backup) verifyShard(ctx context.Context, shard int) error {
 	}
 	return nil
 }
-
-func (b *Backup) getSlots(shard int) slot.Range { return slot.GetRange(shard, len(b.Manifest.Shards)) }
 
 // digestWriter hashes and counts bytes.
 type digestWriter struct {
@@ -64,7 +63,7 @@ func (w *digestWriter) Write(data []byte) (int, error) {
 }
 
 // summarizeShard reads a whole shard file, whose records must belong to slots.
-func summarizeShard(ctx context.Context, input io.Reader, slots slot.Range) (ShardSummary, error) {
+func summarizeShard(ctx context.Context, input io.Reader, slots slot.Set) (ShardSummary, error) {
 	digest := &digestWriter{hash: sha256.New()}
 	reader, err := shardfile.NewReader(io.TeeReader(input, digest))
 	if err != nil {
@@ -86,7 +85,7 @@ func summarizeShard(ctx context.Context, input io.Reader, slots slot.Range) (Sha
 
 // recordChecker counts the records of a snapshot, and verifies their order and slots.
 type recordChecker struct {
-	slots    slot.Range
+	slots    slot.Set
 	lastKind kv.RecordKind
 	summary  ShardSummary
 }
@@ -109,7 +108,7 @@ func (c *recordChecker) checkRecord(record kv.Record) error {
 		c.summary.RequestIDCount++
 	}
 	if actual := record.GetSlot(); !c.slots.Contains(actual) {
-		return fmt.Errorf("%w: slot %d is outside the shard's slots %d to %d", shardfile.ErrInvalid, actual, c.slots.First, c.slots.Last)
+		return fmt.Errorf("%w: slot %d is outside the shard's slots %v", shardfile.ErrInvalid, actual, c.slots)
 	}
 	return nil
 }

@@ -58,6 +58,9 @@ func (r *Router[P]) openConnection(address string) *Connection[P] {
 // GetAddress returns the host and port of the node.
 func (c *Connection[P]) GetAddress() string { return c.address }
 
+// IsActive reports whether c leads to the presumed leader and takes new requests.
+func (c *Connection[P]) IsActive() bool { return c.isActive }
+
 // HandleOpen reports that the socket is ready for requests.
 func (c *Connection[P]) HandleOpen() {
 	if c.isClosed {

@@ -17,9 +17,13 @@ const (
 
 // connectionLease is the client-timed lease of a connection. One to a follower needs it too, because that node may be elected.
 type connectionLease struct {
-	timer   clientlease.Timer
-	support leaseSupport
+	timer      clientlease.Timer
+	support    leaseSupport
+	isDisabled bool
 }
+
+// DisableLease makes all reads of c quorum reads, which rely on no clock. Call it before HandleOpen.
+func (c *Connection[P]) DisableLease() { c.lease.isDisabled = true }
 
 // prepareReads tells the node whether it may use its lease for the reads that were submitted before this call.
 // isAcquiring is true if it has sent probe without a lease.
@@ -41,7 +45,9 @@ func (c *Connection[P]) sendLeaseProbe(probe clientlease.Probe) {
 func (l *connectionLease) handleReply(probe clientlease.Probe, reply resp.Reply) {
 	if report, isValid := clientlease.ParseReport(reply); isValid {
 		l.support = leaseSupported
-		l.timer.HandleReport(probe, report)
+		if !l.isDisabled {
+			l.timer.HandleReport(probe, report)
+		}
 	} else if l.support == leaseSupportUnknown {
 		l.support = leaseUnsupported
 	}

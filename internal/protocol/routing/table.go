@@ -3,6 +3,7 @@ package routing
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -13,71 +14,113 @@ import (
 // ErrInvalidSlotMap is the class of the errors of ParseTable.
 var ErrInvalidSlotMap = errors.New("invalid slot map")
 
-// Shard is one slot range and the nodes that hold it.
+// Shard is a shard that owns slots, and the nodes that hold it.
 type Shard struct {
-	FirstSlot, LastSlot int
+	// Number is the cluster's number of the shard. It identifies the shard across tables, unlike an index in Table.Shards.
+	Number int
+	Slots  slot.Set
 	// Addresses lists the presumed leader first.
 	Addresses []string
-	// ProbeKey is a key in the slot range.
+	// ProbeKey is a key in Slots.
 	ProbeKey string
 }
 
 // Table is an immutable map from keys to shards.
 type Table struct {
-	// Shards is ordered by slot, so its indexes are a leasekv cluster's shard numbers.
-	Shards       []Shard
-	shardIndexes [slot.Count]uint16
+	// Shards is ordered by Number. It omits the shards without slots.
+	Shards []Shard
+	// indexes assigns each slot to an index in Shards.
+	indexes *slot.Map
 }
+
+// slotRange is one entry of CLUSTER SLOTS.
+type slotRange struct {
+	slot.Range
+	addresses []string
+	// shard is unstatedShard if it equals the index of the range in slot order.
+	shard int
+}
+
+const unstatedShard = -1
 
 // ParseTable decodes the reply of senderAddress to CLUSTER SLOTS, which must cover each slot once.
 func ParseTable(reply resp.Reply, senderAddress string) (*Table, error) {
 	if reply.Kind == resp.KindError {
 		return nil, fmt.Errorf("%w: the server replied %q", ErrInvalidSlotMap, reply.Bytes)
 	}
-	table := &Table{}
+	var ranges []slotRange
 	for reply.Count > 0 {
-		shard, err := parseShard(reply.PopElement(), senderAddress)
+		entry, err := parseRange(reply.PopElement(), senderAddress)
 		if err != nil {
 			return nil, err
 		}
-		table.Shards = append(table.Shards, shard)
+		ranges = append(ranges, entry)
 	}
-	slices.SortFunc(table.Shards, func(left, right Shard) int { return left.FirstSlot - right.FirstSlot })
-	nextSlot := 0
-	for index, shard := range table.Shards {
-		if shard.FirstSlot != nextSlot {
-			return nil, fmt.Errorf("%w: a range starts at slot %d, expected %d", ErrInvalidSlotMap, shard.FirstSlot, nextSlot)
+	slices.SortFunc(ranges, func(left, right slotRange) int { return left.First - right.First })
+	owners, addresses := make([]uint16, 0, slot.Count), map[int][]string{}
+	for index, entry := range ranges {
+		if entry.First != len(owners) {
+			return nil, fmt.Errorf("%w: a range starts at slot %d, expected %d", ErrInvalidSlotMap, entry.First, len(owners))
 		}
-		for ; nextSlot <= shard.LastSlot; nextSlot++ {
-			table.shardIndexes[nextSlot] = uint16(index)
+		if entry.shard == unstatedShard {
+			entry.shard = index
+		}
+		for addresses[entry.shard] = entry.addresses; len(owners) <= entry.Last; {
+			owners = append(owners, uint16(entry.shard))
 		}
 	}
-	if nextSlot != slot.Count {
-		return nil, fmt.Errorf("%w: no range covers slot %d", ErrInvalidSlotMap, nextSlot)
+	if len(owners) != slot.Count {
+		return nil, fmt.Errorf("%w: no range covers slot %d", ErrInvalidSlotMap, len(owners))
 	}
-	table.assignProbeKeys()
+	numbers := slices.Sorted(maps.Keys(addresses))
+	table := newTable(slot.NewMap(len(numbers), func(slotNumber int) int {
+		index, _ := slices.BinarySearch(numbers, int(owners[slotNumber]))
+		return index
+	}))
+	for index, number := range numbers {
+		table.Shards[index].Number, table.Shards[index].Addresses = number, addresses[number]
+	}
 	return table, nil
 }
 
-func parseShard(entry resp.Reply, senderAddress string) (Shard, error) {
+// newTable returns a table without addresses. Every shard of indexes must own a slot.
+func newTable(indexes *slot.Map) *Table {
+	table := &Table{Shards: make([]Shard, indexes.CountShards()), indexes: indexes}
+	for index := range table.Shards {
+		table.Shards[index] = Shard{Number: index, Slots: indexes.GetSlots(index)}
+	}
+	table.assignProbeKeys()
+	return table
+}
+
+func parseRange(entry resp.Reply, senderAddress string) (slotRange, error) {
 	first, last := entry.PopElement(), entry.PopElement()
 	if first.Kind != resp.KindInteger || last.Kind != resp.KindInteger || entry.Count == 0 {
-		return Shard{}, fmt.Errorf("%w: expected two slot numbers and at least one node in each entry", ErrInvalidSlotMap)
+		return slotRange{}, fmt.Errorf("%w: expected two slot numbers and at least one node in each entry", ErrInvalidSlotMap)
 	}
 	if first.Integer < 0 || first.Integer > last.Integer || last.Integer >= slot.Count {
-		return Shard{}, fmt.Errorf("%w: range %d-%d is not within 0-%d", ErrInvalidSlotMap, first.Integer, last.Integer, slot.Count-1)
+		return slotRange{}, fmt.Errorf("%w: range %d-%d is not within 0-%d", ErrInvalidSlotMap, first.Integer, last.Integer, slot.Count-1)
 	}
-	shard := Shard{FirstSlot: int(first.Integer), LastSlot: int(last.Integer)}
-	for entry.Count > 0 && len(shard.Addresses) < maxMemberCount {
+	result := slotRange{Range: slot.Range{First: int(first.Integer), Last: int(last.Integer)}, shard: unstatedShard}
+	for entry.Count > 0 && len(result.addresses) < maxMemberCount {
 		node := entry.PopElement()
-		host, port := node.PopElement(), node.PopElement()
+		host, port, _, metadata := node.PopElement(), node.PopElement(), node.PopElement(), node.PopElement()
 		address, isValid := joinAddress(string(host.Bytes), port.Integer, senderAddress)
 		if !isValid {
-			return Shard{}, fmt.Errorf("%w: range %d-%d has the invalid host %q or port %d", ErrInvalidSlotMap, first.Integer, last.Integer, host.Bytes, port.Integer)
+			return slotRange{}, fmt.Errorf("%w: range %d-%d has the invalid host %q or port %d", ErrInvalidSlotMap, first.Integer, last.Integer, host.Bytes, port.Integer)
 		}
-		shard.Addresses = append(shard.Addresses, address)
+		result.addresses = append(result.addresses, address)
+		for metadata.Count > 0 {
+			if name, value := metadata.PopElement(), metadata.PopElement(); string(name.Bytes) == "shard" {
+				number, err := strconv.Atoi(string(value.Bytes))
+				if err != nil || number < 0 || number >= slot.Count {
+					return slotRange{}, fmt.Errorf("%w: range %d-%d has the invalid shard %.32q", ErrInvalidSlotMap, first.Integer, last.Integer, value.Bytes)
+				}
+				result.shard = number
+			}
+		}
 	}
-	return shard, nil
+	return result, nil
 }
 
 // assignProbeKeys ends because the generated keys reach every slot.
@@ -94,27 +137,34 @@ func (t *Table) assignProbeKeys() {
 }
 
 // FindShard returns the index in Shards of the shard that holds key.
-func (t *Table) FindShard(key []byte) int { return t.FindShardBySlot(slot.ComputeSlot(key)) }
+func (t *Table) FindShard(key []byte) int { return t.indexes.FindKeyShard(key) }
 
 // FindShardBySlot returns the index in Shards of the shard that holds slotNumber.
-func (t *Table) FindShardBySlot(slotNumber int) int { return int(t.shardIndexes[slotNumber]) }
+func (t *Table) FindShardBySlot(slotNumber int) int { return t.indexes.FindShard(slotNumber) }
 
-// HasSameRanges reports whether both tables divide the slots alike.
-func (t *Table) HasSameRanges(other *Table) bool { return t.shardIndexes == other.shardIndexes }
+// HasSameRanges reports whether both tables give each slot to the same shard.
+func (t *Table) HasSameRanges(other *Table) bool {
+	return slices.EqualFunc(t.Shards, other.Shards, func(left, right Shard) bool {
+		return left.Number == right.Number && slices.Equal(left.Slots, right.Slots)
+	})
+}
 
-// ListKeysOfOtherShards returns a key of each shard that node does not hold. clusterInfo is its reply to CLUSTER INFO.
+// FindSuccessor returns the index in Shards of previous, a shard of an earlier table, if it has lost no slot.
+// Its Router then stays valid, with all pending requests.
+func (t *Table) FindSuccessor(previous Shard) (index int, isFound bool) {
+	index = t.FindShardBySlot(previous.Slots[0].First)
+	return index, t.Shards[index].Number == previous.Number && t.Shards[index].Slots.ContainsAll(previous.Slots)
+}
+
+// ListKeysOfOtherShards returns a key of each shard that node does not hold, if the slots are divided evenly. Otherwise
+// some keys share a shard. clusterInfo is the node's reply to CLUSTER INFO.
 func ListKeysOfOtherShards(node Identity, clusterInfo resp.Reply) (keys []string) {
 	shardCount, err := strconv.Atoi(parseInfoFields(clusterInfo.Bytes)["cluster_size"])
 	if err != nil || shardCount < 1 || shardCount > slot.Count {
 		return nil
 	}
-	table := Table{Shards: make([]Shard, shardCount)}
-	for slotNumber := range table.shardIndexes {
-		table.shardIndexes[slotNumber] = uint16(slot.FindShard(slotNumber, shardCount))
-	}
-	table.assignProbeKeys()
-	for index, shard := range table.Shards {
-		if strconv.Itoa(index) != node.shard {
+	for _, shard := range newTable(slot.NewEvenMap(shardCount)).Shards {
+		if strconv.Itoa(shard.Number) != node.shard {
 			keys = append(keys, shard.ProbeKey)
 		}
 	}

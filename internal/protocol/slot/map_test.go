@@ -2,6 +2,7 @@ package slot
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,7 @@ func TestMapRepresentsAnyAssignment(t *testing.T) {
 		for shard, expected := range slotCounts {
 			require.Equal(t, expected, slotMap.GetSlots(shard).CountSlots())
 			require.Equal(t, isInFirstQuarter[shard], slotMap.GetSlots(shard).Intersects(firstQuarter))
+			require.Equal(t, !slices.Contains(owners[Count/4:], shard), firstQuarter.ContainsAll(slotMap.GetSlots(shard)))
 			require.Equal(t, isInFirstQuarter[shard], firstQuarter.Intersects(slotMap.GetSlots(shard)))
 		}
 		nextSlot, previousShard := 0, -1

@@ -37,6 +37,16 @@ func (s Set) Contains(slot int) bool {
 	return index < len(s) && s[index].First <= slot
 }
 
+// ContainsAll reports whether every slot of other is in the set.
+func (s Set) ContainsAll(other Set) bool {
+	for _, slots := range other {
+		if index := s.findRange(slots.Last); index == len(s) || s[index].First > slots.First {
+			return false
+		}
+	}
+	return true
+}
+
 // Intersects reports whether both sets have a slot in common.
 func (s Set) Intersects(other Set) bool {
 	for _, slots := range other {

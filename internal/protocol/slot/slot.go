@@ -36,18 +36,6 @@ func ComputeSlot(key []byte) int {
 // Range holds the slots from First to Last inclusive.
 type Range struct{ First, Last int }
 
-// Contains reports whether slot is in the range.
-func (r Range) Contains(slot int) bool { return r.First <= slot && slot <= r.Last }
-
-// GetRange returns the slots of shard. Range sizes differ by at most one.
-// shardCount must be between 1 and Count.
-func GetRange(shard, shardCount int) Range {
-	return Range{First: shard * Count / shardCount, Last: (shard+1)*Count/shardCount - 1}
-}
-
-// FindShard returns the shard whose range contains slot.
-func FindShard(slot, shardCount int) int { return ((slot+1)*shardCount - 1) / Count }
-
 // ListShards returns the shard numbers from 0 to shardCount-1.
 func ListShards(shardCount int) []int {
 	shards := make([]int, shardCount)

@@ -22,11 +22,15 @@ func TestComputeIgnoresIncompleteHashTags(t *testing.T) {
 
 func TestRangesPartitionTheSlots(t *testing.T) {
 	for _, shardCount := range []int{1, 3, 7, 64, 1000, Count} {
-		next := 0
+		next, slotMap := 0, NewEvenMap(shardCount)
 		for expected := range shardCount {
-			slots := GetRange(expected, shardCount)
+			slots := slotMap.GetSlots(expected)
+			// Existing clusters store their keys by these boundaries.
+			if first := expected * Count / shardCount; len(slots) != 1 || slots[0].First != first {
+				t.Fatalf("shard %d of %d: expected one range from slot %d, actual %v", expected, shardCount, first, slots)
+			}
 			for ; slots.Contains(next); next++ {
-				if actual := FindShard(next, shardCount); actual != expected {
+				if actual := slotMap.FindShard(next); actual != expected {
 					t.Fatalf("slot %d of %d shards: expected shard %d, actual %d", next, shardCount, expected, actual)
 				}
 			}

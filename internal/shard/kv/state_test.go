@@ -313,16 +313,17 @@ func TestRecordsCanBeRedistributedBySlot(t *testing.T) {
 	for number := range keyCount {
 		applyCommand(t, source, newDebit(formatKey(number), 3, "id"))
 	}
+	slotMap := slot.NewEvenMap(shardCount)
 	shards := [shardCount]*State{newTestState(t, 2), newTestState(t, 3), newTestState(t, 4)}
 	for _, chunk := range takeSnapshot(source) {
 		checkNoError(t, DecodeSnapshotChunk(chunk, func(record Record) error {
 			record.Time -= start
-			return shards[slot.FindShard(record.GetSlot(), shardCount)].AddRecord(&record)
+			return shards[slotMap.FindShard(record.GetSlot())].AddRecord(&record)
 		}))
 	}
 	for number := range keyCount {
 		key := formatKey(number)
-		shard := shards[slot.FindShard(slot.ComputeSlot([]byte(key)), shardCount)]
+		shard := shards[slotMap.FindKeyShard([]byte(key))]
 		checkResult(t, newApproval(7), applyCommand(t, shard, newDebit(key, 3, "id")))
 		checkValue(t, shard, key, "7")
 		actual, _ := shard.GetTTL([]byte(key))

@@ -70,7 +70,7 @@ func checkKeySlots(state *kv.State, shard, shardCount int) error {
 	usedSlots, keyCount := map[int]bool{}, 0
 	used := slot.Range{First: slot.Count, Last: -1}
 	// A lower shard count moves the range of every shard but the first, whose range only grows.
-	narrowLimit := slot.GetRange(0, shardCount+1).Last
+	narrowLimit := slot.Count/(shardCount+1) - 1
 	previousKeys, evidenceCount := map[int][]byte{}, 0
 	visit := func(key []byte) {
 		keySlot := slot.ComputeSlot(key)
@@ -86,7 +86,7 @@ func checkKeySlots(state *kv.State, shard, shardCount int) error {
 	for cursor := state.ScanKeys(0, sampledKeyCount, visit); cursor != 0 && keyCount < sampledKeyCount; {
 		cursor = state.ScanKeys(cursor, sampledKeyCount, visit)
 	}
-	expected := slot.GetRange(shard, shardCount)
+	expected := slot.NewEvenMap(shardCount).GetSlots(shard)[0] // A directory without settings has no other map.
 	usedShare := float64(used.Last+1) / float64(expected.Last+1)
 	isTooNarrow := shard == 0 && used.Last <= narrowLimit && math.Pow(usedShare, float64(evidenceCount)) < maxFalseRefusalProbability
 	err := fmt.Errorf("with shard_count %d, shard %d has the slots %d to %d, but its keys have the slots %d to %d",

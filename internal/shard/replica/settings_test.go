@@ -12,11 +12,12 @@ import (
 
 func TestKeySlotsRevealOtherShardCounts(t *testing.T) {
 	const originalCount, shardKeyCount = 4, 500
+	slotMap := slot.NewEvenMap(originalCount)
 	for shard := range originalCount {
 		state := kv.NewSeededState(1)
 		defer state.Close()
 		for number := 0; state.CountKeys() < shardKeyCount; number++ {
-			if key := fmt.Appendf(nil, "card:%d", number); slot.FindShard(slot.ComputeSlot(key), originalCount) == shard {
+			if key := fmt.Appendf(nil, "card:%d", number); slotMap.FindKeyShard(key) == shard {
 				require.NoError(t, checkKeySlots(state, shard, originalCount))
 				command := kv.Command{Op: kv.OpSet, Keys: [][]byte{key}, Values: [][]byte{key}}
 				require.NoError(t, state.ApplyCommand(kv.AppendCommand(nil, &command), new(kv.Result)))
