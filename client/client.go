@@ -18,13 +18,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -33,13 +33,6 @@ import (
 const (
 	defaultMaxPendingCount = 1 << 17
 	defaultMaxPendingSize  = 64 << 20
-	// slotMapRefreshInterval is the least time between refreshes. One follows each loss or change of a leader,
-	// and they repeat while a shard has been without a leader for that long.
-	slotMapRefreshInterval = time.Second
-	// idleRefreshInterval keeps an idle client's addresses current while machines are replaced.
-	idleRefreshInterval = 10 * time.Second
-	// minNodeQueryTimeout limits the first attempt of a refresh. It doubles after each failure, up to RetryTimeout.
-	minNodeQueryTimeout = 5 * time.Second
 )
 
 // Options configures a Client. Only Addresses is required.
@@ -94,14 +87,12 @@ type Client struct {
 	// debitRetryTimeout, if not 0, replaces options.RetryTimeout for DEBIT and CREDIT.
 	debitRetryTimeout time.Duration
 
-	options  Options
-	clock    *suspendClock
-	verifier *routing.IdentityVerifier
-	layout   atomic.Pointer[layout]
+	options Options
+	clock   *clock.SuspendClock
+	tracker *discovery.Tracker
+	layout  atomic.Pointer[layout]
 	// dialShard opens the connections that carry requests.
 	dialShard respconn.DialFunc
-	// refreshRequests asks the refresh goroutine for a new slot map.
-	refreshRequests chan struct{}
 
 	ctx        context.Context // ends on Close
 	cancel     context.CancelFunc
@@ -129,22 +120,28 @@ func dialWithResolver(ctx context.Context, options Options, resolver *net.Resolv
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, clock: newSuspendClock(clock.System{}.ReadBoot), refreshRequests: make(chan struct{}, 1)}
+	c := &Client{options: options, clock: clock.NewSuspendClock(clock.System{}.ReadBoot)}
 	c.dialShard = options.wrapDialer(dialShard)
-	table, err := c.discoverCluster(ctx)
+	tracker, table, err := discovery.DiscoverCluster(ctx, discovery.Options{
+		Addresses: options.Addresses, ClusterID: options.ClusterID, RetryTimeout: options.RetryTimeout, DialConnection: options.DialConnection,
+	})
 	if errors.Is(err, ErrWrongNode) {
 		return nil, fmt.Errorf("leasekv: check Options.Addresses and Options.ClusterID: %w", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("leasekv: fetch the slot map from Options.Addresses: %w", err)
 	}
+	c.tracker = tracker
 	if err := c.limitRetryTimeout(ctx); err != nil {
 		return nil, err
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.layout.Store(c.newLayout(table))
 	c.goroutines.Go(c.monitorShards)
-	c.goroutines.Go(c.refreshSlotMap)
+	c.goroutines.Go(func() {
+		tracker.TrackCluster(c.ctx, table, layoutObserver{c})
+		c.layout.Load().close(ErrClosed) // No other goroutine replaces the layout.
+	})
 	return c, nil
 }
 
@@ -190,51 +187,21 @@ func (c *Client) monitorShards() {
 	}
 }
 
-// refreshSlotMap is the only goroutine that replaces the layout, so it also closes the last one.
-func (c *Client) refreshSlotMap() {
-	defer func() { c.layout.Load().close(ErrClosed) }()
-	timeout := minNodeQueryTimeout
-	for {
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-c.refreshRequests:
-		case <-time.After(idleRefreshInterval):
-		}
-		current := c.layout.Load()
-		candidates := []string{pickRandom(current.shards).getLeader(), pickRandom(pickRandom(current.table.Shards).Addresses)}
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
-		table, err := queryFirstNode(ctx, c, append(candidates, pickRandom(c.options.Addresses)), fetchTable)
-		cancel()
-		if err == nil {
-			timeout = minNodeQueryTimeout
-			c.adoptTable(table)
-		} else {
-			if errors.Is(err, routing.ErrWrongOrigin) {
-				c.followRestore(current, timeout)
-			}
-			timeout = min(2*timeout, c.getMaxQueryTimeout())
-			c.requestRefresh()
-		}
-		clock.SleepUntilDone(c.ctx, slotMapRefreshInterval)
+// layoutObserver implements discovery.Observer.
+type layoutObserver struct{ *Client }
+
+func (c layoutObserver) GetLeader(shardIndex int) string {
+	return c.layout.Load().shards[shardIndex].getLeader()
+}
+
+func (c layoutObserver) CloseConnections(cause error) {
+	for _, shard := range c.layout.Load().shards {
+		shard.runLocked(func() { shard.router.CloseConnections(cause) })
 	}
 }
 
-func (c *Client) getMaxQueryTimeout() time.Duration {
-	return max(c.options.RetryTimeout, minNodeQueryTimeout)
-}
-
-func (c *Client) requestRefresh() {
-	select {
-	case c.refreshRequests <- struct{}{}:
-	default:
-	}
-}
-
-func pickRandom[T any](values []T) T { return values[rand.IntN(len(values))] }
-
-// adoptTable keeps the connections and the requests of each shard that has lost no slot.
-func (c *Client) adoptTable(table *routing.Table) {
+// AdoptTable keeps the connections and the requests of each shard that has lost no slot.
+func (c layoutObserver) AdoptTable(table *routing.Table) {
 	previous, kept := c.layout.Load(), make([]*shard, len(table.Shards))
 	var obsolete layout
 	for previousIndex, shard := range previous.shards {

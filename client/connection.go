@@ -73,7 +73,7 @@ func (c *connection) dialVerified(ctx context.Context) (net.Conn, error) {
 		defer c.shard.runLocked(c.route.HandleProgress)
 		return client.dialShard(ctx, address)
 	}}
-	identity, err := client.connectVerified(ctx, &verified, c.shard.number)
+	identity, err := client.tracker.ConnectVerified(ctx, &verified, c.shard.number)
 	c.shard.runLocked(func() { c.route.RecordIdentity(identity) })
 	return verified.DetachSocket(), err
 }

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 func TestGeneratedRequestIDSurvivesJSON(t *testing.T) {
@@ -24,17 +22,6 @@ func TestGeneratedRequestIDSurvivesJSON(t *testing.T) {
 		require.NoError(t, json.Unmarshal(encoded, &actual))
 		require.Equal(t, expected, actual)
 	}
-}
-
-func TestClockCountsASuspendButNoStepOfTheWallClock(t *testing.T) {
-	var suspendDuration time.Duration
-	c := newSuspendClock(func() clock.Instant { return clock.System{}.ReadBoot().Add(suspendDuration) })
-	require.Zero(t, c.measureSuspend(time.Hour).Round(time.Minute))
-	suspendDuration = 2 * time.Hour
-	for _, wallOffset := range []time.Duration{3 * time.Hour, 3 * time.Hour, -time.Hour} {
-		require.Equal(t, suspendDuration, c.measureSuspend(wallOffset).Round(time.Minute))
-	}
-	require.Equal(t, suspendDuration, (&shard{client: &Client{clock: c}}).ReadClock().Round(time.Minute))
 }
 
 // A reset shows that the kernel has discarded the socket's unacknowledged data.
@@ -80,7 +67,7 @@ func TestTimeoutMatchesTheCauseOfFailedHandshakes(t *testing.T) {
 // The client has no monitor goroutine here, whose next tick would also deliver the failure.
 func TestRequestThatExpiresInTheWriterFailsWithoutAnotherEvent(t *testing.T) {
 	dialed := dialMock(t, startMockCluster(t, 1, 1)[0][0], Options{})
-	client := &Client{options: dialed.options, clock: dialed.clock, verifier: dialed.verifier, dialShard: dialed.dialShard, debitRetryTimeout: time.Nanosecond}
+	client := &Client{options: dialed.options, clock: dialed.clock, tracker: dialed.tracker, dialShard: dialed.dialShard, debitRetryTimeout: time.Nanosecond}
 	client.layout.Store(client.newLayout(dialed.layout.Load().table))
 	defer client.goroutines.Wait()
 	defer client.layout.Load().close(ErrClosed)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
@@ -36,7 +37,7 @@ func TestClientDoesNotFollowARestoredCopyAtASeedAddress(t *testing.T) {
 	assignOrigin(originalOrigin, member)
 	assignOrigin(originalOrigin, seed)
 	seed.setSlotMap([][]*mockNode{{member}})
-	client := dialMock(t, seed, Options{RetryTimeout: 3 * slotMapRefreshInterval})
+	client := dialMock(t, seed, Options{RetryTimeout: 3 * discovery.RefreshInterval})
 	assignOrigin(restoredOrigin, seed)
 	member.stopNode()
 	value, _, err := client.Get(t.Context(), "key")
@@ -53,7 +54,7 @@ func TestClientDoesNotReturnToTheOriginBeforeARestore(t *testing.T) {
 	checkGet(t, client, restoredOrigin)
 
 	assignOrigin(originalOrigin, nodes...)
-	waitForReadError(t, client, 3*slotMapRefreshInterval, ErrWrongNode)
+	waitForReadError(t, client, 3*discovery.RefreshInterval, ErrWrongNode)
 }
 
 func TestDialRefusesAClusterBesideItsRestoredCopy(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
@@ -25,7 +26,7 @@ func (c *Client) limitRetryTimeout(ctx context.Context) error {
 	if timeout <= routing.DefaultRetryTimeout {
 		return nil
 	}
-	retention, err := queryFirstNode(ctx, c, c.options.Addresses, fetchRetention)
+	retention, err := discovery.QueryFirstNode(ctx, c.tracker, c.options.Addresses, fetchRetention)
 	if err != nil {
 		return fmt.Errorf("leasekv: no address returned request_id_retention: %w", err)
 	}

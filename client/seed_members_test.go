@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
 
@@ -97,7 +98,7 @@ func checkDialWithSilentAddresses(t *testing.T, members string, silent [2]string
 func TestDialStopsWaitingForSilentAddressesBeforeItsDeadline(t *testing.T) {
 	t.Parallel()
 	nodes := startMockCluster(t, 1, 3)[0]
-	ctx, cancel := context.WithTimeout(t.Context(), seedComparisonTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), discovery.SeedComparisonTimeout)
 	defer cancel()
 	client, err := Dial(ctx, Options{
 		Addresses:    []string{nodes[0].address, nodes[1].address, nodes[2].address},

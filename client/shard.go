@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
@@ -112,7 +113,7 @@ func (s *shard) selectTotals(request *request) *pendingTotals {
 	return &s.writes
 }
 
-func (s *shard) ReadClock() time.Duration { return s.client.clock.readElapsed() }
+func (s *shard) ReadClock() time.Duration { return s.client.clock.ReadElapsed() }
 
 func (s *shard) NewTimer(expire func()) routing.Timer {
 	return &timer{expire: func() { s.runLocked(expire) }}
@@ -176,11 +177,11 @@ func (s *shard) FailRequest(routed routedRequest, cause error) {
 func (s *shard) RecordRetry(routed routedRequest) { routed.Payload.mayBeExecuted = routed.IsUncertain }
 
 // RecordLeaderChange refreshes the slot map also for an idle shard, whose members may be leaving one by one.
-func (s *shard) RecordLeaderChange(error) { s.client.requestRefresh() }
+func (s *shard) RecordLeaderChange(error) { s.client.tracker.RequestRefresh() }
 
 func (s *shard) checkTimeouts() {
 	s.router.CheckTimeouts()
-	if s.router.GetSearchDuration() > slotMapRefreshInterval {
-		s.client.requestRefresh() // the shard may have new members
+	if s.router.GetSearchDuration() > discovery.RefreshInterval {
+		s.client.tracker.RequestRefresh() // the shard may have new members
 	}
 }

@@ -34,7 +34,7 @@ func TestClientRoutesByShardNumberInAnySlotMap(t *testing.T) {
 	previous := client.layout.Load().shards
 
 	owners := []int{3, 0, 2, 3} // Shard 0 exchanges its slots, 1 has none, 2 keeps its own, and 3 gains a second range.
-	client.adoptTable(buildTable(t, shards, owners))
+	layoutObserver{client}.AdoptTable(buildTable(t, shards, owners))
 	require.Equal(t, 3, client.CountShards())
 	for index := range 40 {
 		key := fmt.Sprint("key", index)

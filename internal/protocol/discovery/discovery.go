@@ -1,4 +1,4 @@
-package client
+package discovery
 
 import (
 	"context"
@@ -12,14 +12,14 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// Dial waits for the remaining addresses for seedComparisonTimeout after the first slot map, but only
+// DiscoverCluster waits for the remaining addresses for SeedComparisonTimeout after the first slot map, but only
 // for majorityComparisonTimeout once a majority has returned one.
 const (
-	seedComparisonTimeout     = 5 * time.Second
+	SeedComparisonTimeout     = 5 * time.Second
 	majorityComparisonTimeout = time.Second
 )
 
-// limitComparisonTimeout shortens timeout, so that Dial's remaining queries can end before the deadline of ctx.
+// limitComparisonTimeout shortens timeout, so that the remaining queries can end before the deadline of ctx.
 func limitComparisonTimeout(ctx context.Context, timeout time.Duration) time.Duration {
 	const maxQueryReserve = time.Second
 	deadline, hasDeadline := ctx.Deadline()
@@ -39,15 +39,15 @@ type queryResult[T any] struct {
 }
 
 // startQueries runs query on a new, verified connection to each of addresses. The channel receives one result for each.
-func startQueries[T any](ctx context.Context, c *Client, addresses []string, query nodeQuery[T]) (<-chan queryResult[T], context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, c.getMaxQueryTimeout())
+func startQueries[T any](ctx context.Context, t *Tracker, addresses []string, query nodeQuery[T]) (<-chan queryResult[T], context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, t.getMaxQueryTimeout())
 	results := make(chan queryResult[T], len(addresses))
 	for _, address := range addresses {
 		go func() {
-			connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
+			connection := respconn.Conn{Address: address, Dial: t.options.DialConnection}
 			defer connection.Close()
 			var value T
-			_, err := c.connectVerified(ctx, &connection, routing.AnyShard)
+			_, err := t.ConnectVerified(ctx, &connection, routing.AnyShard)
 			if err == nil {
 				value, err = query(ctx, &connection)
 			}
@@ -60,9 +60,9 @@ func startQueries[T any](ctx context.Context, c *Client, addresses []string, que
 	return results, cancel
 }
 
-// queryFirstNode returns the first success of query at one of addresses.
-func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, query nodeQuery[T]) (value T, err error) {
-	results, cancel := startQueries(ctx, c, addresses, query)
+// QueryFirstNode returns the first success of query at one of addresses.
+func QueryFirstNode[T any](ctx context.Context, t *Tracker, addresses []string, query nodeQuery[T]) (value T, err error) {
+	results, cancel := startQueries(ctx, t, addresses, query)
 	defer cancel()
 	for range addresses {
 		result := <-results
@@ -74,28 +74,22 @@ func queryFirstNode[T any](ctx context.Context, c *Client, addresses []string, q
 	return value, err
 }
 
-// newDiscoveryClient returns a client that only runs queries, with a verifier that has seen no node.
-func newDiscoveryClient(options Options) *Client {
-	return &Client{options: options, verifier: routing.NewIdentityVerifier(options.ClusterID)}
-}
-
-// discoverCluster returns the initial slot map, and sets c.verifier to accept its cluster.
+// DiscoverCluster returns a Tracker of the cluster at options.Addresses, and its slot map.
 //
 // A member on a data directory of another origin is cut off, so it is no second cluster. With ClusterID, it is
 // ignored if a majority of Options.Addresses returns a slot map and lists it as a member.
-func (c *Client) discoverCluster(ctx context.Context) (*routing.Table, error) {
-	discovery := newDiscoveryClient(c.options)
-	c.verifier = discovery.verifier
-	table, err := discovery.fetchInitialTable(ctx)
-	if c.options.ClusterID == "" || !errors.Is(err, routing.ErrWrongOrigin) {
-		return table, err
+func DiscoverCluster(ctx context.Context, options Options) (*Tracker, *routing.Table, error) {
+	t := newTracker(options)
+	table, err := t.fetchInitialTable(ctx)
+	if t.options.ClusterID == "" || !errors.Is(err, routing.ErrWrongOrigin) {
+		return t, table, err
 	}
-	serving, cutOff := classifySeeds(ctx, c.options)
-	if len(serving) <= len(c.options.Addresses)/2 {
-		return nil, err
+	serving, cutOff := classifySeeds(ctx, t.options)
+	if len(serving) <= len(t.options.Addresses)/2 {
+		return nil, nil, err
 	}
-	discovery = newDiscoveryClient(c.options)
-	results, cancel := startQueries(ctx, discovery, serving, func(ctx context.Context, seed *respconn.Conn) (*routing.Table, error) {
+	t = newTracker(options)
+	results, cancel := startQueries(ctx, t, serving, func(ctx context.Context, seed *respconn.Conn) (*routing.Table, error) {
 		if err := verifyMembers(ctx, seed, cutOff); err != nil {
 			return nil, err
 		}
@@ -105,23 +99,22 @@ func (c *Client) discoverCluster(ctx context.Context) (*routing.Table, error) {
 	for range serving {
 		result := <-results
 		if result.err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		table = result.value
 	}
-	c.verifier = discovery.verifier
-	return table, nil
+	return t, table, nil
 }
 
-// classifySeeds returns those of options.Addresses that return a slot map within seedComparisonTimeout, and those that refuse it.
+// classifySeeds returns those of options.Addresses that return a slot map within SeedComparisonTimeout, and those that refuse it.
 func classifySeeds(ctx context.Context, options Options) (serving, cutOff []string) {
-	ctx, cancel := context.WithTimeout(ctx, limitComparisonTimeout(ctx, seedComparisonTimeout))
+	ctx, cancel := context.WithTimeout(ctx, limitComparisonTimeout(ctx, SeedComparisonTimeout))
 	defer cancel()
 	failures := make([]error, len(options.Addresses))
 	var queries sync.WaitGroup
 	for index, address := range options.Addresses {
 		queries.Go(func() {
-			_, failures[index] = queryFirstNode(ctx, newDiscoveryClient(options), []string{address}, fetchTable)
+			_, failures[index] = QueryFirstNode(ctx, newTracker(options), []string{address}, fetchTable)
 		})
 	}
 	queries.Wait()
@@ -136,12 +129,12 @@ func classifySeeds(ctx context.Context, options Options) (serving, cutOff []stri
 }
 
 // fetchInitialTable returns the first slot map from Options.Addresses, and fails if they belong to several clusters.
-func (c *Client) fetchInitialTable(ctx context.Context) (*routing.Table, error) {
-	addresses := c.options.Addresses
-	results, cancel := startQueries(ctx, c, addresses, c.fetchTableThroughSeed)
+func (t *Tracker) fetchInitialTable(ctx context.Context) (*routing.Table, error) {
+	addresses := t.options.Addresses
+	results, cancel := startQueries(ctx, t, addresses, t.fetchTableThroughSeed)
 	defer cancel()
-	conflict := ErrWrongNode
-	if c.options.ClusterID != "" {
+	conflict := routing.ErrWrongNode
+	if t.options.ClusterID != "" {
 		conflict = routing.ErrWrongOrigin
 	}
 	var tables []*routing.Table
@@ -152,13 +145,13 @@ func (c *Client) fetchInitialTable(ctx context.Context) (*routing.Table, error) 
 		var result queryResult[*routing.Table]
 		select {
 		case <-comparisonEnd:
-			return tables[0], c.checkSilentSeeds(ctx, tables[0], silent)
+			return tables[0], t.checkSilentSeeds(ctx, tables[0], silent)
 		case result = <-results:
 		}
 		if errors.Is(result.err, conflict) {
 			return nil, result.err
 		}
-		if result.err == nil || errors.Is(result.err, ErrWrongNode) || errors.Is(result.err, routing.ErrInvalidSlotMap) {
+		if result.err == nil || errors.Is(result.err, routing.ErrWrongNode) || errors.Is(result.err, routing.ErrInvalidSlotMap) {
 			silent = slices.DeleteFunc(silent, func(address string) bool { return address == result.address })
 		}
 		if result.err != nil {
@@ -166,13 +159,13 @@ func (c *Client) fetchInitialTable(ctx context.Context) (*routing.Table, error) 
 		} else if tables = append(tables, result.value); len(tables) == len(addresses)/2+1 {
 			comparisonEnd = time.After(limitComparisonTimeout(ctx, majorityComparisonTimeout))
 		} else if len(tables) == 1 {
-			comparisonEnd = time.After(limitComparisonTimeout(ctx, seedComparisonTimeout))
+			comparisonEnd = time.After(limitComparisonTimeout(ctx, SeedComparisonTimeout))
 		}
 	}
 	if len(tables) == 0 {
 		return nil, errors.Join(failures...)
 	}
-	return tables[0], c.checkSilentSeeds(ctx, tables[0], silent)
+	return tables[0], t.checkSilentSeeds(ctx, tables[0], silent)
 }
 
 func fetchTable(ctx context.Context, connection *respconn.Conn) (*routing.Table, error) {
@@ -185,14 +178,14 @@ func fetchTable(ctx context.Context, connection *respconn.Conn) (*routing.Table,
 
 // fetchTableThroughSeed asks the other shards if seed is cut off from its own. It then refuses the
 // slot map, but still redirects their keys.
-func (c *Client) fetchTableThroughSeed(ctx context.Context, seed *respconn.Conn) (*routing.Table, error) {
+func (t *Tracker) fetchTableThroughSeed(ctx context.Context, seed *respconn.Conn) (*routing.Table, error) {
 	table, err := fetchTable(ctx, seed)
 	if !errors.Is(err, routing.ErrInvalidSlotMap) {
 		return table, err
 	}
 	addresses, redirectErr := fetchRedirects(ctx, seed)
 	if len(addresses) > 0 {
-		if table, redirectErr = queryFirstNode(ctx, c, addresses, fetchTable); redirectErr == nil {
+		if table, redirectErr = QueryFirstNode(ctx, t, addresses, fetchTable); redirectErr == nil {
 			return table, nil
 		}
 	}

@@ -1,8 +1,7 @@
-package client
+package discovery
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 	"time"
@@ -11,12 +10,12 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
-// connectVerified opens connection, and verifies that the node belongs to the client's
+// ConnectVerified opens connection, and verifies that the node belongs to the tracker's
 // cluster and to shardIndex. An address proves neither, since hosts and ports are reused.
-func (c *Client) connectVerified(ctx context.Context, connection *respconn.Conn, shardIndex int) (routing.Identity, error) {
+func (t *Tracker) ConnectVerified(ctx context.Context, connection *respconn.Conn, shardIndex int) (routing.Identity, error) {
 	identity, err := fetchIdentity(ctx, connection)
 	if err == nil {
-		err = c.verifier.VerifyIdentity(identity, shardIndex)
+		err = t.verifier.VerifyIdentity(identity, shardIndex)
 	}
 	if err == nil && !connection.IsOpen() {
 		// The next Execute would dial again, without verification.
@@ -36,26 +35,23 @@ func fetchIdentity(ctx context.Context, connection *respconn.Conn) (routing.Iden
 	return routing.ParseIdentity(reply)
 }
 
-// followRestore asks every member of current for its identity, and moves the client to a restored cluster that has replaced them.
-func (c *Client) followRestore(current *layout, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+// followRestore asks every member of table for its identity, and reports whether the tracker has moved to a restored
+// cluster that has replaced them.
+func (t *Tracker) followRestore(ctx context.Context, table *routing.Table, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	identities := make([][]routing.Identity, len(current.shards))
+	identities := make([][]routing.Identity, len(table.Shards))
 	var queries sync.WaitGroup
-	for shardIndex, shard := range current.table.Shards {
+	for shardIndex, shard := range table.Shards {
 		identities[shardIndex] = make([]routing.Identity, len(shard.Addresses))
 		for index, address := range shard.Addresses {
 			queries.Go(func() {
-				connection := respconn.Conn{Address: address, Dial: c.options.DialConnection}
+				connection := respconn.Conn{Address: address, Dial: t.options.DialConnection}
 				defer connection.Close()
 				identities[shardIndex][index], _ = fetchIdentity(ctx, &connection) // zero after an error
 			})
 		}
 	}
-	if queries.Wait(); !c.verifier.FollowRestore(identities) {
-		return
-	}
-	for _, shard := range current.shards {
-		shard.runLocked(func() { shard.router.CloseConnections(errors.New("the cluster was restored from a backup")) })
-	}
+	queries.Wait()
+	return t.verifier.FollowRestore(identities)
 }

@@ -1,4 +1,4 @@
-package client
+package discovery
 
 import (
 	"context"
@@ -68,14 +68,14 @@ func verifyMembers(ctx context.Context, seed *respconn.Conn, addresses []string)
 
 // checkSilentSeeds fails if a majority of Options.Addresses has not answered, and is not in the cluster of table. They may
 // be the intended cluster in an outage. With ClusterID, only a restored copy could be mistaken for it.
-func (c *Client) checkSilentSeeds(ctx context.Context, table *routing.Table, silent []string) error {
-	seeds := c.options.Addresses
+func (t *Tracker) checkSilentSeeds(ctx context.Context, table *routing.Table, silent []string) error {
+	seeds := t.options.Addresses
 	if 2*len(silent) <= len(seeds) {
 		return nil
 	}
 	responding := slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool { return slices.Contains(silent, seed) })
-	members, err := queryFirstNode(ctx, c, append(responding, table.Shards[0].Addresses...), func(ctx context.Context, node *respconn.Conn) (memberList, error) {
-		if identity, err := fetchIdentity(ctx, node); err != nil || c.options.ClusterID != "" && !identity.HoldsBackup() {
+	members, err := QueryFirstNode(ctx, t, append(responding, table.Shards[0].Addresses...), func(ctx context.Context, node *respconn.Conn) (memberList, error) {
+		if identity, err := fetchIdentity(ctx, node); err != nil || t.options.ClusterID != "" && !identity.HoldsBackup() {
 			return "", err
 		}
 		return fetchMemberList(ctx, node)
@@ -94,7 +94,7 @@ func (c *Client) checkSilentSeeds(ctx context.Context, table *routing.Table, sil
 		return nil
 	}
 	return fmt.Errorf("%w: %s do not answer and are not members of the cluster at %s: remove them if they are retired",
-		ErrWrongNode, strings.Join(unknown, ", "), strings.Join(responding, ", "))
+		routing.ErrWrongNode, strings.Join(unknown, ", "), strings.Join(responding, ", "))
 }
 
 // parseHost returns "" for an invalid address.
