@@ -59,8 +59,8 @@ func TestTypedCalls(t *testing.T) {
 			pipeline.Incr(ctx, key)
 			return pipeline.Incr(ctx, key).Err()
 		})
-		checkEqual(t, fmt.Sprint("refusal of MULTI in ", err), true, strings.Contains(fmt.Sprint(err), "MULTI is not supported"))
-		checkEqual(t, "GET after the transaction", "70", client.Get(ctx, key).Val())
+		checkEqual(t, "error of the transaction", nil, err)
+		checkEqual(t, "GET after the transaction", "72", client.Get(ctx, key).Val())
 	}
 }
 

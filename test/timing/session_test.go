@@ -35,7 +35,7 @@ func BenchmarkSmallSessionCommands(b *testing.B) {
 		return connection.Connect(b.Context())
 	}
 	login := current.User + " " + current.Secret
-	authenticate, beginTransaction := newCall("AUTH "+login, "OK"), newCall("MULTI", "not supported")
+	authenticate, beginTransaction := newCall("AUTH "+login, "OK"), newCall("MULTI", "OK")
 	for _, c := range []struct {
 		name          string
 		prepare, call func() error
@@ -45,8 +45,8 @@ func BenchmarkSmallSessionCommands(b *testing.B) {
 		{"HELLO 3 AUTH", nil, newCall("HELLO 3 AUTH "+login, "leasekv")},
 		{"RESET", authenticate, newCall("RESET", "RESET")},
 		{"QUIT", reconnect, newCall("QUIT", "OK")},
-		{"MULTI", nil, beginTransaction},
-		{"EXEC", beginTransaction, newCall("EXEC", "EXECABORT")},
+		{"MULTI", newCall("DISCARD", ""), beginTransaction},
+		{"EXEC", beginTransaction, newCall("EXEC", "")},
 		{"DISCARD", beginTransaction, newCall("DISCARD", "OK")},
 		{"CLIENT CACHING YES", nil, newCall("CLIENT CACHING YES", "not supported")},
 	} {

@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -77,6 +78,8 @@ type DataRequest struct {
 	command *command
 	// write is nil for a read.
 	write *kv.Command
+	// transaction is set for EXECBATCH.
+	transaction *session.Transaction
 }
 
 // NoSlot is a value of DataRequest.Slot.

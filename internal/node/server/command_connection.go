@@ -37,7 +37,8 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 }
 
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	c.version, c.mode, c.name = resp.Version2, modeNormal, ""
+	c.endTransaction()
+	c.version, c.name = resp.Version2, ""
 	c.deadlineMilliseconds = 0
 	c.setFollowerReads(false)
 	c.session.ResetLeaseReads()

@@ -65,11 +65,6 @@ func TestNullUsesTheVersionAtItsRequest(t *testing.T) {
 func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 	h := startCommittingHarness(t)
 	h.connectClient().runScript(`
-		MULTI => +OK
-		GET b => -ERR MULTI is not supported...
-		SET b 1 => -ERR MULTI is not supported...
-		EXEC => -EXECABORT MULTI is not supported...
-		EXEC => -ERR EXEC without MULTI
 		CLIENT TRACKING ON OPTIN => +OK
 		CLIENT TRACKING ON => -ERR client-side caching ...
 		CLIENT TRACKING ON OPTOUT => -ERR client-side caching ...
@@ -78,8 +73,9 @@ func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 		GET b => nil
 		CLIENT CACHING YES => -ERR client-side caching ...
 		MULTI => +OK
-		PTTL b => -ERR MULTI is not supported...
-		DISCARD => +OK
+		PTTL b => -ERR client-side caching ...
+		SET b 1 => -ERR client-side caching ...
+		EXEC => -EXECABORT ...
 		GET b => nil`)
 	for _, method := range []string{"POST", "GET", "SET"} {
 		client := h.connectClient()
@@ -87,28 +83,6 @@ func TestRefusedFeaturesExecuteNothing(t *testing.T) {
 		client.expectReplies("-ERR Protocol error: received an HTTP request...", "EOF")
 	}
 	h.connectClient().runScript("DBSIZE => :0")
-}
-
-func TestRefusalOfATransactionSuitsEachLibrary(t *testing.T) {
-	h := startCommittingHarness(t)
-	const refusal = "-ERR MULTI is not supported..."
-	for library, expected := range map[string]string{"go-redis": "+OK", "unknown": "+OK", "ioredis": refusal, "node-redis": refusal, "rueidis": refusal} {
-		client := h.connectClient()
-		client.runScript("CLIENT SETINFO LIB-NAME " + library + " => +OK")
-		// The command behind MULTI is incomplete, as if it had a large value.
-		client.sendBytes([]byte("MULTI\r\nSET b"))
-		client.expectReplies(expected)
-		client.sendBytes([]byte(" 1\r\nEXEC\r\nGET b\r\nMULTI\r\n"))
-		client.expectReplies(refusal, "-EXECABORT ...", "nil", refusal)
-		client.runScript("SET b 1 => " + refusal)
-	}
-	// With this sequence rueidis cleans up an abandoned transaction.
-	h.connectClient().runScript(`
-		CLIENT SETINFO LIB-NAME rueidis => +OK
-		MULTI => -ERR MULTI is not supported...
-		UNSUBSCRIBE => -ERR MULTI is not supported: commands are refused until EXEC or DISCARD
-		PING => -ERR MULTI is not supported: commands are refused until EXEC or DISCARD, including 'ping'
-		DISCARD => +OK`)
 }
 
 func TestSlotMapFollowsHintsAndRoute(t *testing.T) {

@@ -37,12 +37,19 @@ type connection struct {
 	earliestCloseTime time.Time
 	// isEvicted is set when the loop is about to free the connection's buffers.
 	isEvicted bool
-	// hasKnownLibraryName is true once CLIENT SETINFO has named a key of libraries.
-	hasKnownLibraryName bool
-	// hasRevisedLibrary is true once reviseLibrary has set the library.
-	hasRevisedLibrary bool
-	// hasInputAfterRequest is true if more input had arrived behind the request that is being dispatched.
+	// libraryEvidence is the strength of the evidence for the present library.
+	libraryEvidence libraryEvidence
+	// hasInputAfterRequest is true if more input had arrived behind the last dispatched request.
 	hasInputAfterRequest bool
+	// followingInput is that input, during the dispatch. checkTransactionRouting has examined lookaheadSize bytes of it.
+	followingInput []byte
+	lookaheadSize  int
+	// requestCount is the number of dispatched requests.
+	requestCount uint64
+
+	// transaction is not nil in modeTransaction. awaitsLocalCommands is true while an EXEC with local commands is unanswered.
+	transaction         *transaction
+	awaitsLocalCommands bool
 
 	// quota is the cost that the connection may still incur in the iteration quotaIteration.
 	quota          int
@@ -105,7 +112,14 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
 	} else if len(arguments) > 0 {
 		c.server.arguments, c.hasInputAfterRequest = arguments, consumed < len(input)
-		c.dispatchRequest(arguments)
+		c.requestCount++
+		c.followingInput = input[consumed:]
+		err := c.runCommand(arguments)
+		if c.followingInput = nil; errors.Is(err, errNeedsMoreInput) {
+			return 0
+		} else if err != nil {
+			c.addError(err)
+		}
 	}
 	return consumed
 }
@@ -150,7 +164,7 @@ func (c *connection) resumeInput() {
 }
 
 func (c *connection) isFull() bool {
-	return c.session.IsFull() || c.IsOutputFull() || c.hasWriteBacklog()
+	return c.session.IsFull() || c.IsOutputFull() || c.hasWriteBacklog() || c.isAwaitingTransaction()
 }
 
 // GetInputDelay implements session.Connection.
@@ -167,6 +181,7 @@ func (c *connection) addReply(reply []byte) {
 func (c *connection) addError(err error) {
 	c.server.counters.InvalidRequests++
 	c.SpendQuota(errorCost)
+	c.abortTransaction()
 	c.addReply(appendError(nil, err))
 }
 
@@ -232,6 +247,7 @@ func (c *connection) SchedulePoll() {
 // dropRequests abandons the queue. Proposed writes still take their course.
 func (c *connection) dropRequests() {
 	c.isEnding = true
+	c.endTransaction()
 	c.session.Close()
 }
 

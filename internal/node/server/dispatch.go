@@ -13,13 +13,7 @@ import (
 // unknownRetention lets a gateway validate a write, whose Retention only the node sets.
 const unknownRetention = 1
 
-// dispatchRequest answers or queues one request. arguments is valid only during the call.
-func (c *connection) dispatchRequest(arguments [][]byte) {
-	if err := c.runCommand(arguments); err != nil {
-		c.addError(err)
-	}
-}
-
+// runCommand answers or queues one request. arguments is valid only during the call.
 func (c *connection) runCommand(arguments [][]byte) error {
 	found := findCommand(arguments[0])
 	if err := c.checkAuthenticated(found); err != nil {
@@ -28,23 +22,19 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	if err := c.checkMode(found); err != nil {
 		return err
 	}
-	command, err := resolveCommand(found, arguments)
-	if err != nil {
-		c.reviseLibrary(arguments)
+	command, arguments, err := c.authorizeCommand(found, arguments)
+	switch {
+	case err != nil:
 		return err
-	}
-	if err := c.checkRole(command, arguments[0]); err != nil {
-		return err
-	}
-	if command.callsFunction {
-		if command, arguments, err = resolveFunction(arguments); err != nil {
-			return err
-		}
-	}
-	if command.answer == nil {
+	case c.mode == modeTransaction && command.allowedModes&modeTransaction == 0:
+		return c.queueInTransaction(command, arguments)
+	case command.run != nil:
+		return command.run(c, arguments)
+	case command.answer == nil:
 		return c.queueDataCommand(command, arguments)
 	}
 	c.SpendQuota(command.cost)
+	c.inferFromReadyCheck(arguments)
 	reply, err := command.answer(c, c.server.reply[:0], arguments)
 	if err == nil {
 		c.server.reply = reply
@@ -61,10 +51,7 @@ func (c *connection) runCommand(arguments [][]byte) error {
 
 // answerAgainInOrder makes the reply that was just queued reflect the requests before it.
 func (c *connection) answerAgainInOrder(command *command, arguments [][]byte) {
-	version, arguments := c.version, slices.Clone(arguments)
-	for index := range arguments {
-		arguments[index] = slices.Clone(arguments[index])
-	}
+	version, arguments := c.version, cloneArguments(arguments)
 	c.node.RefreshLastReply(func(output []byte) []byte {
 		extended, err := command.answer(&connection{server: c.server, node: c.node, version: version}, output, arguments)
 		if err != nil {
@@ -74,30 +61,71 @@ func (c *connection) answerAgainInOrder(command *command, arguments [][]byte) {
 	})
 }
 
+// authorizeCommand returns the command that a request executes, and its arguments. found is a result of findCommand.
+func (c *connection) authorizeCommand(found *command, arguments [][]byte) (*command, [][]byte, error) {
+	command, err := resolveCommand(found, arguments)
+	if err != nil {
+		c.reviseLibrary(arguments)
+		return nil, nil, err
+	}
+	if command.isInternal && c.node == nil {
+		return nil, nil, fmt.Errorf("only a node accepts the command '%s'", command.name)
+	}
+	if err := c.checkRole(command, arguments[0]); err != nil {
+		return nil, nil, err
+	}
+	if command.callsFunction {
+		return resolveFunction(arguments)
+	}
+	return command, arguments, nil
+}
+
+// cloneArguments returns a copy whose elements share one allocation.
+func cloneArguments(arguments [][]byte) [][]byte {
+	data, clones := slices.Concat(arguments...), make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		clones[index], data = data[:len(argument):len(argument)], data[len(argument):]
+	}
+	return clones
+}
+
 // queueDataCommand validates a read or write, and passes it to the session.
-func (c *connection) queueDataCommand(command *command, arguments [][]byte) (err error) {
-	write, request := &c.server.write, &c.server.request
-	write.Keys = command.keys.appendKeys(write.Keys[:0], arguments)
-	*request = DataRequest{Arguments: arguments, Keys: write.Keys, Version: c.version, command: command}
-	if request.Slot, err = findSlot(write.Keys); err != nil && (c.node != nil || command.parseWrite != nil || !errors.Is(err, ErrCrossSlot)) {
+func (c *connection) queueDataCommand(command *command, arguments [][]byte) error {
+	request := &c.server.request
+	if err := c.locateKeys(command, arguments); err != nil && (c.node != nil || command.parseWrite != nil || !errors.Is(err, ErrCrossSlot)) {
 		return err
 	}
 	if command.parseWrite != nil {
-		*write, request.write = kv.Command{Keys: write.Keys, Values: write.Values[:0], Retention: unknownRetention}, write
-		if c.node != nil {
-			c.node.server.setRetention(write)
-		}
-		if err := command.parseWrite(write, arguments); err != nil {
+		if err := c.parseWrite(request); err != nil {
 			return err
 		}
-		if err := write.Validate(); err != nil {
-			return err
-		}
-		if err := c.checkDeadline(write); err != nil {
+		if err := c.checkDeadline(request.write); err != nil {
 			return err
 		}
 	}
 	return c.session.QueueRequest(request)
+}
+
+// locateKeys sets Server.request, apart from its write.
+func (c *connection) locateKeys(command *command, arguments [][]byte) (err error) {
+	write, request := &c.server.write, &c.server.request
+	write.Keys = command.keys.appendKeys(write.Keys[:0], arguments)
+	*request = DataRequest{Arguments: arguments, Keys: write.Keys, Version: c.version, command: command}
+	request.Slot, err = findSlot(write.Keys)
+	return err
+}
+
+// parseWrite sets and validates the write of a request that locateKeys has set.
+func (c *connection) parseWrite(request *DataRequest) error {
+	write := &c.server.write
+	*write, request.write = kv.Command{Keys: write.Keys, Values: write.Values[:0], Retention: unknownRetention}, write
+	if c.node != nil {
+		c.node.server.setRetention(write)
+	}
+	if err := request.command.parseWrite(write, request.Arguments); err != nil {
+		return err
+	}
+	return write.Validate()
 }
 
 func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {

@@ -11,22 +11,58 @@ var libraries = map[string]session.Library{
 	"node-redis": {ResendsSeparately: true, RoutesMultiSeparately: true},
 	"go-redis":   {SplitsAtClose: true, SplitsAtTimeout: true},
 	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
-	"redis-py":   {KeepsFormerMasters: true},
+	"redis-py":   {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
 	"ioredis":    {DemotesMasterLate: true, RoutesMultiSeparately: true},
-	// These can send the same HELLO as go-redis or rueidis, and need none of their rules.
-	"jedis":   {},
-	"lettuce": {},
+	"jedis":      {ResumesWrites: true},
+	"se.redis":   {ResumesWrites: true},
 }
 
-// libraryNamesByHello is indexed by the spelling of HELLO. A program can change or omit the name of these
-// libraries, but not that command.
+// libraryEvidence ranks the signs of a library. None replaces a stronger one.
+type libraryEvidence uint8
+
+const (
+	// evidenceSpelling is the letter case of a command that several libraries send.
+	evidenceSpelling libraryEvidence = iota + 1
+	// evidenceOtherName is a CLIENT SETINFO that names no key of libraries.
+	evidenceOtherName
+	// evidenceHandshake is CLIENT TRACKING ON OPTIN, with which rueidis connects under whatever name a program gives it.
+	evidenceHandshake
+	evidenceKnownName
+)
+
+// setLibrary has no effect on a gateway, whose replies need no rules.
+func (c *connection) setLibrary(library session.Library, evidence libraryEvidence) {
+	if c.node != nil && evidence >= c.libraryEvidence {
+		c.libraryEvidence = evidence
+		c.node.SetLibrary(library)
+	}
+}
+
+func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
+	name, _, _ := strings.Cut(string(arguments[3][:min(len(arguments[3]), maxClientNameSize)]), "(")
+	if library, isKnown := libraries[strings.ToLower(name)]; isKnown && isKeyword(arguments[2], "lib-name") {
+		c.setLibrary(library, evidenceKnownName)
+	} else {
+		c.setLibrary(session.Library{}, evidenceOtherName)
+	}
+	return answerOK(c, output, arguments)
+}
+
+// libraryNamesByHello is indexed by the spelling of HELLO. A program can omit the name of these libraries, but not that command.
 var libraryNamesByHello = map[string]string{"hello": "go-redis", "HELLO": "rueidis"}
 
+// inferLibrary omits the rules that would fail requests of other clients with the same HELLO, such as ioredis and redis-cli.
 func (c *connection) inferLibrary(helloSpelling []byte) {
-	if !c.hasKnownLibraryName {
-		library := libraries[libraryNamesByHello[string(helloSpelling)]]
-		library.SplitsAtTimeout = false // The cluster client of ioredis can send the same hello alone, and that rule would fail its requests.
-		c.setLibrary(library)
+	library := libraries[libraryNamesByHello[string(helloSpelling)]]
+	library.SplitsAtTimeout, library.RoutesMultiSeparately = false, false
+	c.setLibrary(library, evidenceSpelling)
+}
+
+// inferFromReadyCheck takes an INFO. An ioredis that sends no name begins with that command in lower case, after any AUTH.
+func (c *connection) inferFromReadyCheck(arguments [][]byte) {
+	isFirst := c.requestCount == 1 || c.requestCount == 2 && c.users != nil
+	if isFirst && c.libraryEvidence == 0 && len(arguments) == 1 && string(arguments[0]) == "info" {
+		c.setLibrary(session.Library{RoutesMultiSeparately: true}, evidenceSpelling)
 	}
 }
 
@@ -36,35 +72,13 @@ var libraryNamesByClient = map[string]string{"client": "ioredis", "CLIENT": "nod
 // reviseLibrary takes an unsupported request. It corrects inferLibrary at CLIENT MAINT_NOTIFICATIONS in upper case,
 // which is part of the handshake of ioredis and node-redis, but not of go-redis or rueidis. In lower case it confirms go-redis.
 func (c *connection) reviseLibrary(arguments [][]byte) {
-	if c.hasKnownLibraryName || len(arguments) < 2 {
+	if len(arguments) < 2 {
 		return
 	}
 	switch string(arguments[1]) {
 	case "MAINT_NOTIFICATIONS":
-		c.hasRevisedLibrary = true
-		c.setLibrary(libraries[libraryNamesByClient[string(arguments[0])]])
+		c.setLibrary(libraries[libraryNamesByClient[string(arguments[0])]], evidenceSpelling)
 	case "maint_notifications":
-		c.setLibrary(libraries["go-redis"])
-	}
-}
-
-func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
-	if c.hasRevisedLibrary && !c.hasKnownLibraryName {
-		c.setLibrary(session.Library{}) // redis-py sends SETINFO after MAINT_NOTIFICATIONS, and node-redis never does.
-	}
-	if isKeyword(arguments[2], "lib-name") {
-		name, _, _ := strings.Cut(string(arguments[3][:min(len(arguments[3]), maxClientNameSize)]), "(")
-		if library, isKnown := libraries[strings.ToLower(name)]; isKnown {
-			c.hasKnownLibraryName = true
-			c.setLibrary(library)
-		}
-	}
-	return answerOK(c, output, arguments)
-}
-
-// setLibrary has no effect on a gateway, whose replies need no rules.
-func (c *connection) setLibrary(library session.Library) {
-	if c.node != nil {
-		c.node.SetLibrary(library)
+		c.setLibrary(libraries["go-redis"], evidenceSpelling)
 	}
 }

@@ -134,6 +134,7 @@ func TestOtherLibrariesAreNotTreatedAsRueidis(t *testing.T) {
 	for _, handshake := range [][]string{
 		{}, {"hello 3"}, {"HELLO 3", "CLIENT SETINFO lib-name Lettuce(spring)"}, {"CLIENT SETINFO LIB-NAME jedis", "HELLO 3"},
 		{"HELLO 3", "CLIENT SETINFO LIB-NAME redis-py"}, {"HELLO 3", "CLIENT SETINFO LIB-NAME node-redis"}, {"HELLO 3", "CLIENT MAINT_NOTIFICATIONS ON"},
+		{"HELLO 3", "CLIENT SETINFO lib-name SE.Redis"}, {"HELLO 3", "CLIENT SETINFO LIB-NAME unknown"}, {"CLIENT SETINFO LIB-NAME unknown", "HELLO 3"},
 	} {
 		client := h.connectClient()
 		client.sendCommands(append(handshake, "INCR b")...)

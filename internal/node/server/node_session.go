@@ -41,14 +41,29 @@ func (s *NodeServer) setRetention(write *kv.Command) {
 
 // QueueRequest implements Session. It redirects a request that belongs to another shard.
 func (n *nodeSession) QueueRequest(request *DataRequest) error {
-	s, c, command, keySlot := n.server, n.connection, request.command, request.Slot
+	s, keySlot := n.server, request.Slot
 	if keySlot == NoSlot {
 		keySlot = 0
 	} else if !s.slots.Contains(keySlot) {
 		target := s.chooseMaster(s.slotMap.FindShard(keySlot))
 		s.reply = s.sessions.AppendRedirect(s.reply[:0], keySlot, target.address)
-		c.addReply(s.reply)
+		if request.FilterReply != nil {
+			s.reply = request.FilterReply(nil, s.reply)
+		}
+		n.connection.addReply(s.reply)
 		return nil
+	}
+	err := n.queueInShard(request, keySlot)
+	if err == nil && request.FilterReply != nil {
+		n.FilterLastReply(request.FilterReply)
+	}
+	return err
+}
+
+func (n *nodeSession) queueInShard(request *DataRequest, keySlot int) error {
+	s, c, command := n.server, n.connection, request.command
+	if request.transaction != nil {
+		return n.QueueTransaction(request.transaction, request.Version, keySlot)
 	}
 	if request.write != nil {
 		return n.QueueWrite(&command.execution, request.Version, keySlot, request.write)

@@ -29,7 +29,7 @@ var (
 	keyValuePairs = keyPositions{1, -1, 2}
 )
 
-// command is a row of the command table. Exactly one of answer, read, parseWrite, subcommands and callsFunction is set;
+// command is a row of the command table. Exactly one of answer, run, read, parseWrite, subcommands and callsFunction is set;
 // answer may also accompany subcommands, for a request that names none.
 type command struct {
 	name string
@@ -42,6 +42,8 @@ type command struct {
 
 	// answer appends the reply to a command that does not use the state machine.
 	answer func(c *connection, output []byte, arguments [][]byte) ([]byte, error)
+	// run replies to a command, or passes it to the session, unless it returns an error.
+	run func(c *connection, arguments [][]byte) error
 	// describesNode is true if earlier requests can change the answer. It uses only the connection's server and version.
 	describesNode bool
 	// onQueued, unless nil, runs if the answer has to wait for earlier requests.
@@ -60,7 +62,9 @@ type command struct {
 
 	isAllowedUnauthenticated bool
 	isAllowedAtMemoryLimit   bool
-	// allowedModes are the modes that do not refuse the command, besides modeNormal.
+	// isInternal marks a command that gateways send to nodes.
+	isInternal bool
+	// allowedModes are the modes that neither refuse nor queue the command, besides modeNormal.
 	allowedModes connectionMode
 	// hasRequestID is true if every outcome is remembered.
 	hasRequestID bool
@@ -131,9 +135,13 @@ func init() {
 		{name: "select", arity: 2, answer: answerSelect},
 		{name: "readonly", arity: 1, answer: newFollowerReadsAnswer(true)},
 		{name: "readwrite", arity: 1, answer: newFollowerReadsAnswer(false)},
-		{name: "multi", arity: 1, answer: answerMulti, allowedModes: allModes},
-		{name: "exec", arity: 1, answer: answerExec, allowedModes: modeTransaction},
+		{name: "multi", arity: 1, run: runMulti, allowedModes: modeCaching},
+		{name: "exec", arity: 1, run: runExec, allowedModes: modeTransaction},
 		{name: "discard", arity: 1, answer: answerDiscard, allowedModes: modeTransaction},
+		{name: "watch", arity: -2, role: roleRead, keys: allKeys, run: runWatch},
+		{name: "unwatch", arity: 1, answer: answerUnwatch},
+		{name: "revision", arity: -2, role: roleRead, keys: allKeys, read: readRevisions, readsOnlyValues: true, isInternal: true},
+		{name: "execbatch", arity: -2, role: roleRead, run: runBatch, isInternal: true},
 		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo, describesNode: true},
 		{name: "client", arity: -2, subcommands: []command{
 			{name: "id", arity: 2, answer: answerClientID},

@@ -12,7 +12,7 @@ func TestEveryCommandHasOneHandlerAndItsRole(t *testing.T) {
 		row := &commands[index]
 		require.Same(t, row, findCommand([]byte(row.name)))
 		handlerCount := 0
-		for _, isSet := range []bool{row.answer != nil || row.subcommands != nil, row.read != nil, row.parseWrite != nil, row.callsFunction} {
+		for _, isSet := range []bool{row.answer != nil || row.subcommands != nil, row.run != nil, row.read != nil, row.parseWrite != nil, row.callsFunction} {
 			if isSet {
 				handlerCount++
 			}

@@ -17,6 +17,9 @@ type Library struct {
 	// to the same node, as it does after TRYAGAIN. It gets UNCERTAIN, which only the application retries, because
 	// after CLUSTERDOWN it repeats other writes (journal/bugs/redis-py-threads-swap-replies.md).
 	SharesConnectionAtRetry bool
+	// ResumesWrites is true if the library spends an attempt on each connection that is closed or refuses writes, and
+	// never resends a pipeline as a whole, so that a lasting refusal would preserve no order.
+	ResumesWrites bool
 	// RefreshesMapLate is true if the library keeps sending to a node for up to 1 s after its MOVED, and fails
 	// those writes if the node has exited.
 	RefreshesMapLate bool

@@ -65,3 +65,18 @@ func TestLibraryThatSharesAConnectionIsNeverSentToTheSameNode(t *testing.T) {
 	require.Empty(t, h.proposals)
 	require.True(t, h.session.IsCloseDue())
 }
+
+func TestWritesResumeOnAPooledConnectionAfterTheRefusedPipeline(t *testing.T) {
+	h := startFollower(t, Library{ResumesWrites: true})
+	require.NoError(t, h.session.QueueWrite(&incrementCommand, resp.Version2, 0, &kv.Command{Op: kv.OpIncrBy, Keys: [][]byte{testKey}}))
+	h.session.FinishInput(2, 1, false) // The next request has arrived in part.
+	h.advanceTime(0)
+	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+	h.advanceTime(time.Hour)
+	h.sendPipeline("W")
+	h.expectReplies("-MOVED 0 node:2", "-MOVED 0 node:2")
+	h.advanceTime(time.Hour)
+	require.False(t, h.session.IsCloseDue())
+	h.sendPipeline("W")
+	require.Len(t, h.proposals, 1)
+}

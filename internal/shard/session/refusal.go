@@ -16,7 +16,7 @@ import (
 // before the client read the refusal, and the retry of the first would then execute after it.
 //
 // The client therefore needs a new connection, and the node closes this one. The durations below only choose the
-// error, and a moment for the close at which no request is likely to be in transit.
+// error, and a moment for the close at which no request is likely to be in transit. Library.ResumesWrites is the exception.
 const (
 	// closeIdleTime without input precedes a close.
 	closeIdleTime = 10 * time.Millisecond
@@ -119,6 +119,17 @@ func (s *Session) pollRefusal() {
 	s.connection.SchedulePoll()
 }
 
+// mayResumeWrites reports whether the refusal ends without a close. That requires the end of the refused pipeline.
+func (s *Session) mayResumeWrites() bool {
+	switch r := s.queue.head; {
+	case !s.library.ResumesWrites || s.proposedCount > 0:
+		return false
+	case r != nil:
+		return !s.isInRefusedPipeline(r)
+	}
+	return !s.isPipelineArriving() && s.getReadTime().Sub(s.lastInputTime) >= pipelineGap
+}
+
 // isInRefusedPipeline reports whether r appears to have been sent together with the last refused write. All such
 // writes get one kind of reply, because clients resend those of each kind and each MOVED target concurrently.
 func (s *Session) isInRefusedPipeline(r *Request) bool {
@@ -203,7 +214,7 @@ func (s *Session) isRetry(mustBeComplete bool) bool {
 // Some clients resend each write as its refusal arrives. A close in between would let their later writes pass the others.
 func (s *Session) waitsForGap(r *Request) bool {
 	isFirst := !s.isInRefusedPipeline(r) || r.isWrite() && r.sequence > s.refusal.lastSequence && s.refusal.hasHashOf(r.data)
-	return isFirst && !s.IsFull() && !s.hasInputGap()
+	return isFirst && !s.library.ResumesWrites && !s.IsFull() && !s.hasInputGap()
 }
 
 func (s *Session) repeatsFirstWrite(r *Request) bool {
@@ -227,7 +238,7 @@ func (s *Session) IsCloseDue() bool {
 	switch {
 	case s.refusal.closeTime != 0 && s.getReadTime() >= s.refusal.closeTime:
 		return true
-	case !s.refusal.isActive || !s.hasInputGap():
+	case !s.refusal.isActive || s.library.ResumesWrites || !s.hasInputGap():
 		return false
 	case s.library.SplitsAtClose && s.hasRefusedOnlyReads() && s.group.isLeader() && s.isPipelineArriving():
 		return false // The close would fail reads that this node answers.

@@ -208,6 +208,9 @@ func (s *Session) newRequest(command *Command, version resp.Version, keySlot int
 // RunQueue answers requests from the head until one has to wait, and proposes the writes behind it. It calls
 // into the replica, so it must not run inside a callback of the replica.
 func (s *Session) RunQueue() {
+	if s.refusal.isActive && s.mayResumeWrites() {
+		s.refusal = writeRefusal{}
+	}
 	for s.queue.head != nil && s.runHead() {
 	}
 	s.proposePipelinedWrites(math.MaxInt)

@@ -19,6 +19,9 @@ var errTransactionCost = fmt.Errorf("%w: a transaction may read or copy at most 
 type Transaction struct {
 	logged kv.Transaction
 	steps  []transactionStep
+	// writtenSizes holds the size of each large value that a step sets. Later steps read rereadSize bytes of them.
+	writtenSizes                  map[string]int
+	rereadSize, readArgumentCount int
 	// command describes the transaction as one request.
 	command Command
 	version resp.Version
@@ -40,12 +43,26 @@ func (t *Transaction) AddWatch(watch kv.Watch) { t.logged.Watches = append(t.log
 // AddRead adds a read. arguments excludes the command name.
 func (t *Transaction) AddRead(command *Command, arguments [][]byte) {
 	t.steps = append(t.steps, transactionStep{command: command, arguments: arguments})
+	t.readArgumentCount += len(arguments)
+	for _, argument := range arguments {
+		t.rereadSize += t.writtenSizes[string(argument)]
+	}
 }
 
 // AddWrite adds a copy of a valid write.
 func (t *Transaction) AddWrite(command *Command, write *kv.Command) {
 	t.steps = append(t.steps, transactionStep{command: command})
 	t.logged.Steps = append(t.logged.Steps, kv.AppendCommand(nil, write))
+	const minTrackedSize = 64
+	for index, value := range write.Values {
+		if len(value) >= minTrackedSize && index < len(write.Keys) {
+			if t.writtenSizes == nil {
+				t.writtenSizes = map[string]int{}
+			}
+			key := string(write.Keys[index])
+			t.writtenSizes[key] = max(t.writtenSizes[key], len(value))
+		}
+	}
 }
 
 // AddReply adds a command whose reply is known, such as an error about its arguments.
@@ -113,7 +130,7 @@ func (t *Transaction) measureReads(state *kv.State) (cost int) {
 			cost += step.command.Cost + SumValueSizes(state, step.arguments)
 		}
 	}
-	return cost
+	return cost + t.rereadSize
 }
 
 func (t *Transaction) appendRead(output []byte, state *kv.State, _ *Request) []byte {
@@ -146,8 +163,8 @@ func (t *Transaction) CompleteStep(state *kv.State, result *kv.Result) {
 	t.answerUntilWrite(state)
 }
 
-// answerUntilWrite answers the steps before the next write. Values can have grown since measureReads, and the writes
-// are committed by now, so only the reads beyond the limit fail.
+// answerUntilWrite answers the steps before the next write. Other connections can have enlarged values since measureReads, and the
+// writes are committed by now, so only the reads beyond the limit fail.
 func (t *Transaction) answerUntilWrite(state *kv.State) {
 	for ; t.answeredCount < len(t.steps) && !t.steps[t.answeredCount].isWrite(); t.answeredCount++ {
 		switch step := &t.steps[t.answeredCount]; {

@@ -84,6 +84,9 @@ func (s *Session) proposeNextWrite() error {
 		copySize = g.Replica.EstimateCopySize(r.data)
 	}
 	if r.transaction != nil {
+		if r.transaction.readArgumentCount*s.largestProposalSize >= MaxTransactionCost/16 {
+			return errNoReplySpace // The writes in flight could change the cost of its reads considerably.
+		}
 		if copySize += r.transaction.measureReads(g.Replica.GetState()); copySize > MaxTransactionCost {
 			return errTransactionCost
 		}
