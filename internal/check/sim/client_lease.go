@@ -21,11 +21,11 @@ type timedConnection struct {
 // isServingInBounds is isServing, unless an unbounded freeze may have prolonged the lease of n. Only the
 // replies of such a node are checked.
 func (n *node) isServingInBounds() bool {
-	return n.isServing() && (!n.cluster.settings.RequiresClientLease || len(n.clock.freezes) == 0)
+	return n.isServing() && (!n.cluster.settings.RequiresClientLease || len(n.clock.freezes) == 0) && (!n.timing.IsAdaptive() || !n.hasShortLeaseFrozen())
 }
 
 func (w *workload) scheduleTimedRead(span time.Duration) {
-	if w.settings.RequiresClientLease {
+	if w.settings.RequiresClientLease || w.settings.Timing.IsAdaptive() {
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendTimedRead(w.pickServer(), 0) })
 	}
 }
@@ -46,6 +46,10 @@ func (w *workload) sendTimedRead(n *node, reportDelay time.Duration) {
 		w.writeTrace("%v %v", k, probe.ListArguments())
 		n.postTask(func() {
 			k.session.SetLeaseReads(probe.AcceptsLease)
+			k.session.SetLeaseWindow(probe.Window)
+			if probe.Window != 0 && n.isServing() {
+				w.countWindow(p, probe.Window)
+			}
 			report := p.replica.ReportClientLease()
 			w.scheduleTask(reportDelay, func() { k.timer.HandleReport(probe, report) })
 		})

@@ -10,6 +10,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
+// adaptiveDefects have no effect without min_election_timeout.
+var adaptiveDefects = []*bool{
+	&defect.WindowUnchecked, &defect.DelayedAppendShortens, &defect.NonceUnchecked, &defect.RoundKeepsOwnPromise, &defect.ShortPromiseStored,
+}
+
 // TestEveryDefectIsDetected requires a random seed to violate a safety check for each planted
 // defect, and the same seed to pass without it. The switches are global, so nothing runs in parallel.
 func TestEveryDefectIsDetected(t *testing.T) {
@@ -18,7 +23,11 @@ func TestEveryDefectIsDetected(t *testing.T) {
 			isPlanted := defect.Switches[name]
 			defer func() { *isPlanted = false }()
 			*isPlanted = true
-			violation := findViolation(t, Options{}, 20_000, Check.IsSafety)
+			firstSeed := uint64(1)
+			if slices.Contains(adaptiveDefects, isPlanted) {
+				firstSeed = FirstAdaptiveSeed
+			}
+			violation := findViolation(t, Options{}, firstSeed, 20_000, Check.IsSafety)
 			t.Log(violation)
 			*isPlanted = false
 			if actual := Run(violation.Seed, Options{}).Violation; actual != nil {

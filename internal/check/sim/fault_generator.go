@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -98,8 +99,12 @@ type faultGenerator struct {
 func newFaultGenerator(c *cluster) *faultGenerator {
 	i := &faultGenerator{workload: workload{cluster: c}, writeProbability: drawElement(c.random, 0, 0.3, 0.7, 1), images: map[*node]vfs.Image{}}
 	enabledShare := drawElement(c.random, 0.15, 0.4, 1)
+	candidates := faults
+	if c.settings.Timing.IsAdaptive() {
+		candidates = slices.Concat(faults, adaptiveFaults)
+	}
 	for len(i.enabled) == 0 {
-		for _, candidate := range faults {
+		for _, candidate := range candidates {
 			if c.random.drawBool(enabledShare) {
 				for range candidate.weight {
 					i.enabled = append(i.enabled, candidate)

@@ -41,7 +41,7 @@ func drawSettings(seed uint64) settings {
 	random := newGenerator(seed, 0)
 	timing := drawTiming(random)
 	nodeCount := drawElement(random, 3, 5)
-	return settings{
+	drawn := settings{
 		NodeCount:         nodeCount,
 		PreferredLeader:   raft.NodeID(random.IntN(nodeCount + 1)),
 		Timing:            timing,
@@ -60,9 +60,13 @@ func drawSettings(seed uint64) settings {
 
 		RequiresClientLease: random.drawBool(0.15),
 	}
+	if seed >= FirstAdaptiveSeed {
+		drawn.enableAdaptivePromise()
+	}
+	return drawn
 }
 
-// drawTiming returns the default or the fast profile, with or without a pause allowance. Some
+// drawTiming returns the default timing or a tenth of it, with or without a pause allowance. Some
 // runs raise lease_duration to election_timeout, so that only the computed margins remain.
 func drawTiming(random generator) raft.Timing {
 	timing := raft.NewDefaultTiming()

@@ -16,19 +16,19 @@ func runSweep(t *testing.T, firstSeed, seedCount uint64) *Report {
 	return Sweep{FirstSeed: firstSeed, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0)}.Run(t.Context())
 }
 
-// findViolation returns the violation of the lowest seed up to maxSeed that isExpected accepts.
-func findViolation(t *testing.T, options Options, maxSeed uint64, isExpected func(Check) bool) *Violation {
+// findViolation returns the violation of the lowest of seedCount seeds that isExpected accepts.
+func findViolation(t *testing.T, options Options, firstSeed, seedCount uint64, isExpected func(Check) bool) *Violation {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var lowest *Violation
-	Sweep{FirstSeed: 1, SeedCount: maxSeed, WorkerCount: runtime.GOMAXPROCS(0), Options: options, OnResult: func(result Result) {
+	Sweep{FirstSeed: firstSeed, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0), Options: options, OnResult: func(result Result) {
 		if violation := result.Violation; violation != nil && isExpected(violation.Check) && (lowest == nil || violation.Seed < lowest.Seed) {
 			lowest = violation
 			cancel()
 		}
 	}}.Run(ctx)
-	require.NotNil(t, lowest, "no seed up to %d violates the expected check", maxSeed)
+	require.NotNil(t, lowest, "no seed up to %d violates the expected check", firstSeed+seedCount-1)
 	return lowest
 }
 
@@ -66,7 +66,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func TestFreezeBeyondMaxClockPauseIsDetected(t *testing.T) {
-	t.Log(findViolation(t, Options{ExceedsClockPause: true}, 500, func(check Check) bool { return check == CheckLeaseOverlap }))
+	t.Log(findViolation(t, Options{ExceedsClockPause: true}, 1, 500, func(check Check) bool { return check == CheckLeaseOverlap }))
 }
 
 func TestMergedReportsEqualOneSweep(t *testing.T) {

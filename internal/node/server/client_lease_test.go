@@ -85,3 +85,5 @@ func TestClientLeaseDoesNotCoverAnEarlierRead(t *testing.T) {
 	})
 	client.expectReplies("nil", leaseReport, "nil")
 }
+
+func (*fakeReplica) IsWindowCovered(window time.Duration) bool { return window <= time.Millisecond }

@@ -6,7 +6,10 @@
 // the promises can have ended, the client accepts lease reads. At any other time it asks for quorum reads.
 package clientlease
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// probesPerLease lets a lease outlast about five intervals without a confirmed round.
@@ -19,14 +22,19 @@ const (
 type Probe struct {
 	// AcceptsLease applies to the reads that follow on the connection. If it is false, they are quorum reads.
 	AcceptsLease bool
-	sendTime     time.Duration
+	// Window, unless 0, bounds the time from the confirmed probe to the start of those reads.
+	Window   time.Duration
+	sendTime time.Duration
 }
 
 // Timer is the client's lease on one connection. The zero value is that of a new connection.
 type Timer struct {
-	expiry, renewalInterval time.Duration
-	lastProbe               Probe
-	hasSentProbe            bool
+	// confirmedTime is the send time of the newest confirmed probe. The windows are those of its report.
+	confirmedTime, window, minWindow time.Duration
+	// declinedUntil ends the quorum reads that follow a late reply.
+	declinedUntil time.Duration
+	lastProbe     Probe
+	hasSentProbe  bool
 	// pendingReport answered the oldest probe whose round is not known to be confirmed.
 	pendingReport    Report
 	pendingSendTime  time.Duration
@@ -36,15 +44,37 @@ type Timer struct {
 // PrepareRead returns the probe that must precede the next reads on the connection, if there is one.
 // The caller must read now from a monotonic clock after the calls that requested those reads began.
 func (t *Timer) PrepareRead(now time.Duration) (probe Probe, isDue bool) {
-	probe, interval := Probe{AcceptsLease: now < t.expiry, sendTime: now}, acquisitionInterval
+	probe, interval := Probe{AcceptsLease: t.declinedUntil <= now && now < t.confirmedTime+t.window, sendTime: now}, acquisitionInterval
 	if probe.AcceptsLease {
-		interval = t.renewalInterval
+		interval, probe.Window = cmp.Or(t.minWindow, t.window)/probesPerLease, t.selectWindow(now)
 	}
-	if t.hasSentProbe && probe.AcceptsLease == t.lastProbe.AcceptsLease && now-t.lastProbe.sendTime < interval {
+	if t.hasSentProbe && probe.AcceptsLease == t.lastProbe.AcceptsLease && probe.Window == t.lastProbe.Window && now-t.lastProbe.sendTime < interval {
 		return Probe{}, false
 	}
 	t.lastProbe, t.hasSentProbe = probe, true
 	return probe, true
+}
+
+// selectWindow prefers the shortest window, which every lease covers, while half of it remains for the replies.
+func (t *Timer) selectWindow(now time.Duration) time.Duration {
+	if t.minWindow == 0 || now < t.confirmedTime+t.minWindow/2 {
+		return t.minWindow
+	}
+	return t.window
+}
+
+// GetWindow returns the Window that applies to the reads of the last PrepareRead.
+func (t *Timer) GetWindow() time.Duration { return t.lastProbe.Window }
+
+// AcceptReply reports whether a reply that has arrived by now is within the window of its read, which is not 0.
+// A later one is linearizable too, but a frozen leader may have produced it while a successor served. The caller
+// repeats that read, and gets quorum reads for one shortest window, so that the repetition cannot be late too.
+func (t *Timer) AcceptReply(window, now time.Duration) bool {
+	if now < t.confirmedTime+window {
+		return true
+	}
+	t.declinedUntil = now + t.minWindow
+	return false
 }
 
 // HandleReport takes the reply to probe.
@@ -63,7 +93,7 @@ func (t *Timer) confirmPendingProbe(report Report) (isConfirmed bool) {
 	pending := t.pendingReport
 	isConfirmed = t.hasPendingReport && (pending.Term == 0 || pending.Term == report.Term) && report.ConfirmedRound >= max(pending.NextRound, 1)
 	if isConfirmed {
-		t.expiry, t.renewalInterval = t.pendingSendTime+report.Duration, report.Duration/probesPerLease
+		t.confirmedTime, t.window, t.minWindow = t.pendingSendTime, report.Duration, report.MinWindow
 	}
 	return isConfirmed
 }

@@ -35,7 +35,7 @@ func TestTimer(t *testing.T) {
 			actual := ""
 			if probe, isDue := timer.PrepareRead(time.Duration(step.milliseconds) * time.Millisecond); isDue {
 				actual = probe.ListArguments()[2]
-				timer.HandleReport(probe, Report{step.term, step.nextRound, step.confirmedRound, 800 * time.Millisecond})
+				timer.HandleReport(probe, Report{step.term, step.nextRound, step.confirmedRound, 800 * time.Millisecond, 0})
 			}
 			require.Equal(t, step.expected, actual, "%s, at %d ms", name, step.milliseconds)
 		}

@@ -23,6 +23,16 @@ var (
 	NoClientDriftMargin bool
 	// LeaseOffIgnored keeps serving lease reads to a client whose own lease has ended.
 	LeaseOffIgnored bool
+	// WindowUnchecked lets a lease on short promises cover every read.
+	WindowUnchecked bool
+	// DelayedAppendShortens lets an append of an earlier round replace a longer promise.
+	DelayedAppendShortens bool
+	// NonceUnchecked lets an append to an earlier process replace the promise that a restart assumed.
+	NonceUnchecked bool
+	// RoundKeepsOwnPromise keeps a long lease after a later round has requested a shorter promise.
+	RoundKeepsOwnPromise bool
+	// ShortPromiseStored stores the first promise of a term instead of the longest possible one.
+	ShortPromiseStored bool
 	// ClockStopIgnored treats clocks that stand still as running.
 	ClockStopIgnored bool
 	// LogTimeUnconfirmed advances log time by the leader's clocks alone.
@@ -115,6 +125,11 @@ var Switches = map[string]*bool{
 	"earlier-round-counts":      &EarlierRoundCounts,
 	"no-client-drift-margin":    &NoClientDriftMargin,
 	"lease-off-ignored":         &LeaseOffIgnored,
+	"window-unchecked":          &WindowUnchecked,
+	"delayed-append-shortens":   &DelayedAppendShortens,
+	"nonce-unchecked":           &NonceUnchecked,
+	"round-keeps-own-promise":   &RoundKeepsOwnPromise,
+	"short-promise-stored":      &ShortPromiseStored,
 	"clock-stop-ignored":        &ClockStopIgnored,
 	"log-time-unconfirmed":      &LogTimeUnconfirmed,
 	"promise-forgotten":         &PromiseForgotten,

@@ -13,6 +13,11 @@ const (
 	EarlierRoundCounts      = false
 	NoClientDriftMargin     = false
 	LeaseOffIgnored         = false
+	WindowUnchecked         = false
+	DelayedAppendShortens   = false
+	NonceUnchecked          = false
+	RoundKeepsOwnPromise    = false
+	ShortPromiseStored      = false
 	ClockStopIgnored        = false
 	LogTimeUnconfirmed      = false
 	PromiseForgotten        = false

@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/sys/clock"
+import (
+	"cmp"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
 
 // contactWindowDivisor gives, from the election timeout, the silence after which a peer counts
 // as unreachable.
@@ -44,7 +48,7 @@ func (c *Core) advanceContact() clock.Instant {
 	state := &c.contact
 	if c.GetLeader() != None {
 		state.leaderlessSince, state.isCutOff = clock.Never, false
-		startTime := c.promise.until.Add(-c.state.Promise.Duration / earlyProbeDivisor)
+		startTime := c.promise.until.Add(-cmp.Or(c.promise.request, c.state.Promise.Duration) / earlyProbeDivisor)
 		if c.now.Raw < startTime && !c.isRestartCheckRunning() {
 			state.probingSince = clock.Never
 			return startTime
@@ -68,7 +72,7 @@ func (c *Core) probePeers() clock.Instant {
 	state := &c.contact
 	state.probingSince = min(state.probingSince, c.now.Raw)
 	if c.now.Raw >= state.probeTime {
-		state.probeTime = c.now.Raw.Add(c.scaleTimeout(4 * contactWindowDivisor))
+		state.probeTime = c.now.Raw.Add(c.scaleCurrentTimeout(4 * contactWindowDivisor))
 		for _, peer := range c.listProbedPeers() {
 			probe := c.newProbe(peer)
 			probe.setProbeTime(c.now.Raw)

@@ -8,7 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// Election intervals, as divisors of the election timeout (L7).
+// Election intervals, as divisors of the current election timeout (L7).
 const (
 	// rankDelayDivisor gives the delay between the campaigns of consecutive ranks.
 	rankDelayDivisor = 400
@@ -36,6 +36,8 @@ type election struct {
 	isCandidate bool
 	votes       nodeTimes
 	resendTime  clock.Instant
+	// candidacyStart is when this node last became a candidate.
+	candidacyStart clock.Instant
 	// precedence is that with which a candidate won its pre-vote.
 	precedence Precedence
 	// termGap is the longest that a granted pre-vote has required. isUnverified is true if the candidacy follows a gap.
@@ -81,18 +83,18 @@ func (e *election) cancelCampaign() {
 // DisableCampaigns keeps this node from becoming the leader again. It still votes.
 func (c *Core) DisableCampaigns() { c.election.isDisabled, c.election.isCandidate = true, false }
 
-func (c *Core) getResendInterval() time.Duration { return c.scaleTimeout(resendDivisor) }
+func (c *Core) getResendInterval() time.Duration { return c.scaleCurrentTimeout(resendDivisor) }
 
 // postponeCampaign abandons the pre-vote in progress and delays the next by a random backoff.
 func (c *Core) postponeCampaign() {
-	backoff := c.scaleTimeout(backoffDivisor)
+	backoff := c.scaleCurrentTimeout(backoffDivisor)
 	c.election.isPreVoting, c.election.isSuccessor = false, false
 	c.election.waitUntil = c.now.Raw.Add(backoff + time.Duration(c.random.Int64N(int64(backoff)+1)))
 }
 
 func (c *Core) castVote(candidate NodeID) {
 	c.state.Vote, c.election.isSyncingVote = candidate, true
-	c.election.votedUntil = c.now.Raw.Add(2 * c.scaleTimeout(backoffDivisor))
+	c.election.votedUntil = c.now.Raw.Add(2 * c.scaleCurrentTimeout(backoffDivisor))
 	c.postponeCampaign()
 }
 
@@ -101,15 +103,15 @@ func (c *Core) castVote(candidate NodeID) {
 func (c *Core) completeVoteSync() {
 	state := &c.election
 	state.isSyncingVote = false
-	state.votedUntil = max(state.votedUntil, c.now.Raw.Add(c.scaleTimeout(slowRoundTripDivisor)))
-	state.waitUntil = max(state.waitUntil, c.now.Raw.Add(c.scaleTimeout(backoffDivisor)))
+	state.votedUntil = max(state.votedUntil, c.now.Raw.Add(c.scaleCurrentTimeout(slowRoundTripDivisor)))
+	state.waitUntil = max(state.waitUntil, c.now.Raw.Add(c.scaleCurrentTimeout(backoffDivisor)))
 }
 
 // getElectionDeadline returns the instant before which this node grants no pre-vote. A candidate waits longer than
 // its voters, because isVoteReserved delays a vote by up to a round trip. It would win just as the requester raises the term.
 func (c *Core) getElectionDeadline() clock.Instant {
 	if c.election.isCandidate {
-		return c.election.votedUntil.Add(c.scaleTimeout(backoffDivisor))
+		return c.election.votedUntil.Add(c.scaleCurrentTimeout(backoffDivisor))
 	}
 	return c.election.votedUntil
 }
@@ -171,7 +173,9 @@ func (c *Core) hasQuorum(peers nodeTimes, since clock.Instant) bool {
 
 // canSyncVote is false while the disk is stalled. Such a node would collect votes and be unable to
 // use them, and its pre-vote would let a candidate that cannot win disrupt every election.
-func (c *Core) canSyncVote() bool { return c.getWriteDuration() <= c.scaleTimeout(backoffDivisor) }
+func (c *Core) canSyncVote() bool {
+	return c.getWriteDuration() <= c.scaleCurrentTimeout(backoffDivisor)
+}
 
 // getDiskTestTime returns when this node writes an empty batch. A stall shows only in an outstanding
 // write, so the node would otherwise discover it by blocking an election. The tests begin in the second
@@ -184,8 +188,8 @@ func (c *Core) getDiskTestTime() clock.Instant {
 	if c.isWriting || c.leader != nil {
 		return clock.Never
 	}
-	interval := c.scaleTimeout(diskTestDivisor)
-	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval+c.scaleTimeout(backoffDivisor)))
+	interval := c.scaleCurrentTimeout(diskTestDivisor)
+	testTime := max(c.promise.until.Add(-interval), c.writeStart.Add(interval+c.scaleCurrentTimeout(backoffDivisor)))
 	if c.now.Raw < testTime {
 		return testTime
 	}
@@ -206,9 +210,9 @@ func (c *Core) getCampaignTime() clock.Instant {
 		return clock.Never
 	}
 	if !c.election.isSuccessor {
-		start = start.Add(time.Duration(c.computeRank()) * c.scaleTimeout(rankDelayDivisor))
+		start = start.Add(time.Duration(c.computeRank()) * c.scaleCurrentTimeout(rankDelayDivisor))
 		if c.IsAvoided(c.config.ID) {
-			start = start.Add(c.scaleTimeout(avoidedDelayDivisor))
+			start = start.Add(c.scaleCurrentTimeout(avoidedDelayDivisor))
 		}
 	}
 	return max(start, c.election.waitUntil, c.getOriginDeadline(), c.getFormerVoterDeadline())
@@ -225,7 +229,7 @@ func (c *Core) advanceElection() clock.Instant {
 		c.sendMessage(state.pendingGrant)
 		state.pendingGrant.To = None
 	}
-	since := c.now.Raw.Add(-c.scaleTimeout(preVoteLifetimeDivisor))
+	since := c.now.Raw.Add(-c.scaleCurrentTimeout(preVoteLifetimeDivisor))
 	// Votes never expire, but a winner that no longer reaches a majority would hold the promises
 	// of the remaining voters until it steps down, and delay the next election by that time. So would one that has turned slow.
 	isConnected := c.hasQuorum(c.contact.responders, since)
@@ -260,7 +264,7 @@ func (c *Core) becomeCandidate() {
 	term, isUnverified := c.chooseCampaignTerm()
 	c.adoptTerm(term)
 	c.castVote(c.config.ID)
-	c.election.isCandidate, c.election.isUnverified = true, isUnverified
+	c.election.isCandidate, c.election.isUnverified, c.election.candidacyStart = true, isUnverified, c.now.Raw
 	c.emitEvent(EventCampaignStarted, None)
 }
 
@@ -295,7 +299,7 @@ func (c *Core) handlePreVote(message *Message) {
 	c.recordContender(requester)
 	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), c.getElectionDeadline())
 	canVote = canVote && !state.isSyncingVote && c.isFirstContender(requester)
-	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleTimeout(1) {
+	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleCurrentTimeout(1) {
 		// The periodic tests have stopped, because this node cannot be elected itself.
 		state.awaitsDiskTest = true
 	}

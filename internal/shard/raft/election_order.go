@@ -12,7 +12,7 @@ import (
 // ask for pre-votes are totally ordered, and a node grants no pre-vote, not even to itself, while one that
 // precedes the requester is asking. Only a node that a majority is able to elect blocks the others.
 
-// Intervals, as divisors of the election timeout.
+// Intervals, as divisors of the current election timeout.
 const (
 	// contenderTimeoutDivisor gives the time after its last request for which a node counts as asking.
 	contenderTimeoutDivisor = 20
@@ -89,7 +89,7 @@ func (c *Core) recordSupport(answer *Message) {
 		return
 	}
 	c.election.supporters.addNode(answer.From, c.now.Raw)
-	if c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw)) <= c.scaleTimeout(slowRoundTripDivisor) {
+	if c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw)) <= c.scaleCurrentTimeout(slowRoundTripDivisor) {
 		c.contact.promptSupporters.addNode(answer.From, c.now.Raw)
 	} else {
 		c.contact.promptSupporters.removeNode(answer.From)
@@ -99,7 +99,7 @@ func (c *Core) recordSupport(answer *Message) {
 // checkSupport reports whether a majority could vote for this node, and whether that is known, which
 // requires that the first probes have had time to be answered.
 func (c *Core) checkSupport() (hasSupport, isKnown bool) {
-	since := c.now.Raw.Add(-c.scaleTimeout(supportTimeoutDivisor))
+	since := c.now.Raw.Add(-c.scaleCurrentTimeout(supportTimeoutDivisor))
 	return c.hasQuorum(c.election.supporters, since), c.contact.probingSince < since
 }
 
@@ -114,7 +114,7 @@ func (c *Core) describeOwnContender() contender {
 	default:
 		own.precedence = successorPrecedence - 1 - Precedence(c.computeRank())
 	}
-	if hasSupport && !c.hasQuorum(c.contact.promptSupporters, c.now.Raw.Add(-c.scaleTimeout(supportTimeoutDivisor))) {
+	if hasSupport && !c.hasQuorum(c.contact.promptSupporters, c.now.Raw.Add(-c.scaleCurrentTimeout(supportTimeoutDivisor))) {
 		own.precedence -= slowPrecedenceOffset
 	}
 	return own
@@ -130,7 +130,7 @@ func (c *Core) recordContender(requester contender) {
 // isBlockedByPeer is false while the clocks stand still, because no request would ever expire.
 func (c *Core) isBlockedByPeer(requester contender) bool {
 	first := c.election.firstContender
-	return first.isBlocking(requester) && !c.clockStop.isActive && c.now.Raw.Sub(first.requestTime) < c.scaleTimeout(contenderTimeoutDivisor)
+	return first.isBlocking(requester) && !c.clockStop.isActive && c.now.Raw.Sub(first.requestTime) < c.scaleCurrentTimeout(contenderTimeoutDivisor)
 }
 
 // isBlockedByFasterPeer reports whether this node's round trips are slow or fail, while an electable peer with fast ones is asking.

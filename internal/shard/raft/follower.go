@@ -52,7 +52,7 @@ func (c *Core) handleAppend(message *Message) {
 	c.election.cancelCampaign()
 	c.formerVoterDeadline = nil
 	c.acceptLatencyRequest(message)
-	c.renewPromise(message.From, message.Duration)
+	c.renewPromise(message)
 	c.recordLeaderContact(message.From)
 	state := &c.follower
 	state.leader, state.round = message.From, max(state.round, message.Round)

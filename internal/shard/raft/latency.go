@@ -101,6 +101,7 @@ type leaderLatency struct {
 
 // timeHeartbeat counts from the time at which the heartbeat was due, which includes a wait for the CPU.
 func (c *Core) timeHeartbeat() {
+	c.leader.request.recordHeartbeat(c.now.Raw.Sub(c.leader.heartbeatTime), &c.config.Timing)
 	if state := &c.leader.latency; !state.roundTrip.isRunning {
 		state.round = c.leader.round
 		state.roundTrip.startOperation(min(c.leader.heartbeatTime, c.now.Raw))
@@ -108,8 +109,9 @@ func (c *Core) timeHeartbeat() {
 }
 
 func (c *Core) recordConfirmedRound() {
-	if state := &c.leader.latency; c.leader.confirmedRound >= state.round {
+	if state := &c.leader.latency; state.roundTrip.isRunning && c.leader.confirmedRound >= state.round {
 		state.roundTrip.completeOperation(c.now.Raw)
+		c.leader.request.measured.addSample(state.roundTrip.last)
 	}
 }
 

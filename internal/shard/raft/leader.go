@@ -29,6 +29,7 @@ type leaderState struct {
 	confirmedRound Round
 	lease          lease
 	quorum         quorumCheck
+	request        promiseRequest
 	// Rounds before firstLeaseRound yield no lease, because the clocks have stood still since.
 	firstLeaseRound Round
 	// progressTime is when a voter last came closer to an entry that reads wait for. A majority may
@@ -69,6 +70,7 @@ func (c *Core) becomeLeader() {
 		firstIndex:      c.log.getLastIndex() + 1,
 		followsTransfer: cause == CauseTransfer,
 		quorum:          quorumCheck{time: c.now.Raw},
+		request:         newPromiseRequest(c.now.Raw.Sub(c.election.candidacyStart)),
 		progressTime:    c.now.Raw,
 		heartbeatTime:   c.now.Raw.Add(timing.HeartbeatInterval),
 		logClock:        logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
@@ -121,6 +123,7 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
+	c.updatePromiseRequest()
 	isTakeoverStalled := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.scaleTimeout(1) && state.round >= minUnconfirmedRoundCount
 	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStalled || c.isConfirmationStalled()) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)

@@ -15,6 +15,8 @@ const retainedRoundCount = 64
 type lease struct {
 	isGranted bool
 	expiry    clock.Reading
+	// promise is the shortest duration of the promises behind the lease, and clientWindow the longest window that it covers.
+	promise, clientWindow time.Duration
 }
 
 func (l lease) computeRemaining(now clock.Reading) time.Duration {
@@ -35,6 +37,14 @@ func (c *Core) GetLeaseRemaining(now clock.Reading) time.Duration {
 		return 0
 	}
 	return c.leader.lease.computeRemaining(now)
+}
+
+// GetLeasePromise returns the duration of the promises behind the last lease, or 0 if this node does not lead.
+func (c *Core) GetLeasePromise() time.Duration {
+	if c.leader == nil {
+		return 0
+	}
+	return c.leader.lease.promise
 }
 
 // isStateCurrent reports whether this node leads, has applied every write that an earlier
@@ -66,12 +76,14 @@ func (c *Core) GetConfirmedRound() Round {
 type sendTime struct {
 	clock.Reading
 	logElapsed time.Duration
+	// promise is the shortest that this round or a later one has requested.
+	promise time.Duration
 }
 
 // beginRound numbers the messages that the call in progress sends, and records its clock reading.
 func (c *Core) beginRound() {
 	c.leader.round++
-	c.leader.sendTimes = append(c.leader.sendTimes, sendTime{Reading: c.now, logElapsed: c.leader.logClock.elapsed})
+	c.leader.sendTimes = append(c.leader.sendTimes, sendTime{Reading: c.now, logElapsed: c.leader.logClock.elapsed, promise: c.leader.request.duration})
 }
 
 func (l *leaderState) findSendTime(round Round) (sendTime, bool) {
@@ -114,7 +126,11 @@ func (c *Core) renewLease() {
 	if defect.LeaseFromAck {
 		start.Reading = c.now
 	}
-	duration := c.config.Timing.ComputeEffectiveLease()
+	timing := &c.config.Timing
+	duration := timing.scaleToPromise(timing.ComputeEffectiveLease(), start.promise)
 	isGranted := round >= state.firstLeaseRound && !c.clockStop.isActive
-	state.lease = lease{isGranted: isGranted, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)}}
+	state.lease = lease{
+		isGranted: isGranted, expiry: clock.Reading{Raw: start.Raw.Add(duration), Boot: start.Boot.Add(duration)},
+		promise: start.promise, clientWindow: timing.computeClientWindow(start.promise),
+	}
 }

@@ -97,7 +97,7 @@ type Message struct {
 	//   - Probe and ProbeResponse: the sender's last entry.
 	Position Position
 	// Nonce is the follower's nonce in Probe, ProbeResponse and AppendResponse, and in an Append
-	// that has a RecoveryIndex. In Snapshot and its response it numbers the transfer, and in Ping the ping,
+	// that has a RecoveryIndex or a RequestedPromise. In Snapshot and its response it numbers the transfer, and in Ping the ping,
 	// unless it is a checkNonce.
 	// In a PreVoteResponse it is the number of terms that the candidate must skip (unverified_term.go).
 	Nonce uint64
@@ -115,10 +115,11 @@ type Message struct {
 	// AppendResponse, 0 means unknown, and RoundTrip is the latency without that of the disk.
 	Latency, RoundTrip time.Duration
 
-	// Duration is the promise that an Append requests.
-	Duration time.Duration
-	Commit   Index
-	Entries  []Entry
+	// Duration is the longest promise that the sender of an Append requests in its term. RequestedPromise, unless 0, is the one
+	// that it requests now. A receiver that ignores it keeps the longest, which is safe.
+	Duration, RequestedPromise time.Duration
+	Commit                     Index
+	Entries                    []Entry
 	// RecoveryIndex, unless 0, is a committed entry that readmits the follower with Nonce.
 	RecoveryIndex Index
 	// IsLagging is the receiver's PeerStatus.IsLagging.

@@ -1,7 +1,13 @@
 package raft
 
-import "github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+)
 
 // taggedMessageFields follow the positional fields of every message from TaggedProtocolVersion on.
 // They are zero in a message from or to a peer of an earlier version.
-var taggedMessageFields = wire.TaggedFields[Message]{}
+var taggedMessageFields = wire.TaggedFields[Message]{
+	wire.NewUintField(1, maxPromiseDuration, func(m *Message) *time.Duration { return &m.RequestedPromise }),
+}

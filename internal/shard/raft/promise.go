@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -15,20 +16,37 @@ type promise struct {
 	term   Term
 	// until is on the raw clock.
 	until clock.Instant
+	// request is the duration that has set until, or 0 if the promise is assumed. round is the newest that this process has received.
+	request time.Duration
+	round   Round
 }
 
 func (c *Core) isPromised() bool { return c.now.Raw < c.promise.until }
 
-// renewPromise promises the leader of the current term for duration from now. The leader of a
-// later term exists only after the lease of an earlier one has ended, so it replaces that promise.
-func (c *Core) renewPromise(leader NodeID, duration time.Duration) {
+// renewPromise promises the sender of an append of the current term. The leader of a later
+// term exists only after the lease of an earlier one has ended, so it replaces that promise.
+func (c *Core) renewPromise(message *Message) {
 	if c.promise.term != c.state.Term {
-		c.promise = promise{leader: leader, term: c.state.Term}
+		c.promise = promise{leader: message.From, term: c.state.Term}
 	}
-	c.promise.until = max(c.promise.until, c.now.Raw.Add(duration))
-	if record := c.state.Promise; record.Term != c.state.Term || record.Duration < duration {
-		c.state.Promise = PromiseRecord{Leader: leader, Term: c.state.Term, Duration: duration}
+	request := cmp.Or(message.RequestedPromise, message.Duration)
+	if until := c.now.Raw.Add(request); until > c.promise.until || message.RequestedPromise != 0 && c.isNewestAppend(message) {
+		c.promise.until, c.promise.request = until, request
 	}
+	c.promise.round = max(c.promise.round, message.Round)
+	// The longest duration is stored, so that a longer request waits for no sync, and no rollback can forget it.
+	if record := c.state.Promise; record.Term != c.state.Term || record.Duration < message.Duration && !defect.ShortPromiseStored {
+		c.state.Promise = PromiseRecord{Leader: message.From, Term: c.state.Term, Duration: message.Duration}
+		if defect.ShortPromiseStored {
+			c.state.Promise.Duration = request
+		}
+	}
+}
+
+// isNewestAppend reports whether message was sent after every append that this node has acknowledged, so that the
+// leader has shortened the lease of those rounds. The nonce proves that for the appends to earlier processes.
+func (c *Core) isNewestAppend(message *Message) bool {
+	return (message.Round > c.promise.round || defect.DelayedAppendShortens) && (message.Nonce == c.nonce || defect.NonceUnchecked)
 }
 
 // isPromiseDurable reports whether a restart would assume the promise of the current term (L5).

@@ -39,7 +39,7 @@ func (c *Core) recordQuorum(sendTime clock.Instant) {
 // short election timeout, a lagging leader can reach the quorum timeout within one round trip. Having sent
 // few rounds, it then waits for as long as a read does.
 func (c *Core) getQuorumDeadline() clock.Instant {
-	check, timeout := c.leader.quorum, c.config.Timing.ComputeQuorumTimeout()
+	check, timeout := c.leader.quorum, min(c.config.Timing.ComputeQuorumTimeout(), c.leader.request.duration)
 	if c.leader.round-check.round < minUnconfirmedRoundCount {
 		timeout = max(timeout, c.config.RequestTimeout)
 	}

@@ -58,7 +58,7 @@ func (c *Core) learnRelease(release Release) {
 	}
 	// If the successor cannot win, every other node campaigns before the one that wanted to leave.
 	if c.postponeCampaign(); release.Leader == c.config.ID {
-		c.election.waitUntil = c.election.waitUntil.Add(c.scaleTimeout(backoffDivisor))
+		c.election.waitUntil = c.election.waitUntil.Add(c.scaleCurrentTimeout(backoffDivisor))
 	}
 }
 

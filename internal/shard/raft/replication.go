@@ -188,6 +188,9 @@ func (c *Core) sendAppend(follower *progress, entries []Entry) {
 		IsLagging:      c.isLagReported(follower),
 		FeatureVersion: c.log.getRegistry().FeatureVersion, ReceiverGeneration: c.GetGeneration(follower.id),
 	}
+	if c.config.Timing.IsAdaptive() {
+		message.RequestedPromise, message.Nonce = c.leader.request.duration, follower.clock.nonce
+	}
 	if c.canReadmit(follower) {
 		message.Nonce, message.RecoveryIndex = follower.recoveryNonce, follower.recoveryIndex
 		follower.isRecoveryAnnounced = true

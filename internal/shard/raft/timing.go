@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -13,8 +14,11 @@ var ErrInvalidTiming = errors.New("invalid timing")
 
 // Timing holds the clock settings of the lease protocol.
 type Timing struct {
-	// ElectionTimeout is also the duration of a promise.
+	// ElectionTimeout is also the duration of the longest promise.
 	ElectionTimeout time.Duration
+	// MinElectionTimeout, unless 0, is the duration of the shortest promise (promise_request.go).
+	// LeaseDuration and MaxClockPause shrink in proportion to the promise.
+	MinElectionTimeout time.Duration
 	// LeaseDuration is the upper limit of a lease.
 	LeaseDuration time.Duration
 	// MaxClockDrift bounds the difference between a clock's rate and real time, as a fraction.
@@ -50,6 +54,23 @@ func (t Timing) ComputeEffectiveLease() time.Duration {
 	return min(t.LeaseDuration, time.Duration(bound))
 }
 
+// IsAdaptive reports whether the promises follow the leader's round trip.
+func (t Timing) IsAdaptive() bool { return t.MinElectionTimeout != 0 }
+
+// GetMinElectionTimeout returns the election timeout of a shard with short round trips.
+func (t Timing) GetMinElectionTimeout() time.Duration {
+	return cmp.Or(t.MinElectionTimeout, t.ElectionTimeout)
+}
+
+func (t Timing) clampTimeout(timeout time.Duration) time.Duration {
+	return min(max(timeout, t.GetMinElectionTimeout()), t.ElectionTimeout)
+}
+
+// scaleToPromise converts a duration that holds for the longest promise into the one that holds for promise.
+func (t Timing) scaleToPromise(duration, promise time.Duration) time.Duration {
+	return time.Duration(float64(duration) * (float64(promise) / float64(t.ElectionTimeout)))
+}
+
 // ComputeQuorumTimeout returns for how long a leader keeps its term without a majority (L6): most of
 // ElectionTimeout, so that a short lease causes no election, and never less than the lease.
 func (t Timing) ComputeQuorumTimeout() time.Duration {
@@ -72,6 +93,12 @@ func (t Timing) Validate() error {
 		return fmt.Errorf("%w: election_timeout %v, lease_duration %v, max_clock_drift %v and max_clock_pause %v leave an effective lease of %v, "+
 			"which must be at least %d times heartbeat_interval %v", ErrInvalidTiming, t.ElectionTimeout, t.LeaseDuration,
 			t.MaxClockDrift, t.MaxClockPause, t.ComputeEffectiveLease(), minHeartbeatsPerLease, t.HeartbeatInterval)
+	case t.MinElectionTimeout < 0 || t.MinElectionTimeout > t.ElectionTimeout:
+		return fmt.Errorf("%w: min_election_timeout %v must be positive and at most election_timeout %v", ErrInvalidTiming, t.MinElectionTimeout, t.ElectionTimeout)
+	}
+	if shortest := t.scaleToPromise(t.ComputeEffectiveLease(), t.GetMinElectionTimeout()); shortest/minHeartbeatsPerLease < t.HeartbeatInterval {
+		return fmt.Errorf("%w: min_election_timeout %v leaves a lease of %v, so heartbeat_interval %v must be at most %v",
+			ErrInvalidTiming, t.MinElectionTimeout, shortest, t.HeartbeatInterval, shortest/minHeartbeatsPerLease)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ type Replica interface {
 	GetState() *kv.State
 	GetRoute() replica.Route
 	CheckLease() bool
+	IsWindowCovered(window time.Duration) bool
 	IsStateReadable() bool
 	EstimateCopySize(command []byte) int
 	HasPendingEntries() bool

@@ -1,0 +1,5 @@
+package session
+
+import "time"
+
+func (h *harness) IsWindowCovered(time.Duration) bool { return true }
