@@ -96,7 +96,7 @@ func TestWriteFixture(t *testing.T) {
 	writeSample(t, dialCluster(t, cluster.Topology))
 	testcluster.RequireSuccess(t, "backup", "--data-dir", string(cluster.Directory), "--output", filepath.Join(fixture, "backup"))
 
-	// The recovery ID gives the manifest version 4.
+	// The manifest stores the recovery ID.
 	clusterFile, adminClient, stop := startFixtureNode(t, filepath.Join(fixture, "node"), "--recover=fixture-recovery", "--allow-empty-recovery")
 	testcluster.RequireSuccess(t, "init", "--config", clusterFile)
 	writeSample(t, dialCluster(t, adminClient.GetCluster()))

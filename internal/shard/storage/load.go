@@ -48,7 +48,7 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err != nil {
 		return Contents{}, err
 	}
-	if err := replay.absorbDamage(s.checkUnlistedSegments(names, m)); err != nil {
+	if err := replay.recordIfDamage(s.checkUnlistedSegments(names, m)); err != nil {
 		return Contents{}, err
 	}
 	snapshot, err := s.restoreSnapshot(replay, &buffer, restoreChunk)
@@ -119,7 +119,7 @@ func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreCh
 	name := formatSnapshotName(position.Index)
 	reader, err := s.openSnapshotFile(name)
 	if err != nil {
-		return raft.SnapshotMetadata{}, replay.absorbDamage(err)
+		return raft.SnapshotMetadata{}, replay.recordIfDamage(err)
 	}
 	defer reader.Close()
 	if reader.metadata.Position != position {
@@ -136,7 +136,7 @@ func (s *Store) restoreSnapshot(replay *logReplay, buffer *loadBuffer, restoreCh
 			return reader.metadata, nil
 		}
 		if err != nil {
-			return raft.SnapshotMetadata{}, replay.absorbDamage(err)
+			return raft.SnapshotMetadata{}, replay.recordIfDamage(err)
 		}
 		if err := restoreChunk(chunk); err != nil {
 			return raft.SnapshotMetadata{}, err

@@ -68,20 +68,10 @@ func (m *manifest) listsSegment(name string) bool {
 	return isSegment && slices.ContainsFunc(m.segments, func(record segmentRecord) bool { return record.sequence == sequence })
 }
 
-// encodeHeader returns the header record in the lowest version that can represent m.
-func (m *manifest) encodeHeader(identity Identity) []byte {
-	if len(m.pendingRenames) == 0 && m.recoveryID == "" {
-		return m.appendFields(appendFileHeader(nil, manifestMagic, identity))
-	}
-	buffer := m.appendFields(appendVersionedHeader(nil, manifestMagic, formatVersion, identity))
-	buffer = wire.AppendUint(buffer, len(m.pendingRenames))
-	for _, rename := range m.pendingRenames {
-		buffer = wire.AppendBytes(wire.AppendBytes(buffer, rename.oldName), rename.newName)
-	}
-	return wire.AppendBytes(buffer, m.recoveryID)
-}
+// taggedManifestFields end a manifest from version 5 on. A build skips those that it does not know, so a
+// field that it must not ignore needs a new formatVersion.
+var taggedManifestFields = wire.TaggedFields[manifest]{}
 
-// appendFields appends the fields of version 3.
 func (m *manifest) appendFields(buffer []byte) []byte {
 	buffer = appendInodeStamp(buffer, m.ownStamp)
 	buffer = wire.AppendUint(append(buffer, m.directoryID[:]...), len(m.initRecord))
@@ -98,11 +88,16 @@ func (m *manifest) appendFields(buffer []byte) []byte {
 	}
 	buffer = wire.AppendUint(wire.AppendUint(buffer, m.invalidIndex), m.suspectedBatch)
 	buffer = wire.AppendBool(buffer, m.isRestoredCopy)
-	// The last field is unused.
-	return wire.AppendBool(wire.AppendBool(buffer, m.isSealed), false)
+	// The field after isSealed is unused.
+	buffer = wire.AppendUint(wire.AppendBool(wire.AppendBool(buffer, m.isSealed), false), len(m.pendingRenames))
+	for _, rename := range m.pendingRenames {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, rename.oldName), rename.newName)
+	}
+	return taggedManifestFields.AppendFields(wire.AppendBytes(buffer, m.recoveryID), m)
 }
 
-func (m *manifest) readFields(fields *wire.Reader) {
+// readFields reports whether the manifest has the fields of version 4.
+func (m *manifest) readFields(fields *wire.Reader) (hasRecoveryID bool) {
 	m.ownStamp, m.directoryID = readInodeStamp(fields), readDirectoryID(fields)
 	for range fields.ReadBounded(raft.MaxMemberCount) {
 		m.initRecord = append(m.initRecord, readDirectoryID(fields))
@@ -126,13 +121,15 @@ func (m *manifest) readFields(fields *wire.Reader) {
 		m.isRestoredCopy, m.isSealed, _ = fields.ReadBool(), fields.ReadBool(), fields.ReadBool()
 	}
 	// A manifest of version 3 ends here.
-	if fields.Len() > 0 {
+	if hasRecoveryID = fields.Len() > 0; hasRecoveryID {
 		const minRenameSize = 2
 		for range fields.ReadCount(minRenameSize) {
 			m.pendingRenames = append(m.pendingRenames, pendingRename{string(fields.ReadBytes()), string(fields.ReadBytes())})
 		}
 		m.recoveryID = string(fields.ReadBytes())
 	}
+	taggedManifestFields.ReadFields(fields, m)
+	return hasRecoveryID
 }
 
 func readDirectoryID(fields *wire.Reader) (id DirectoryID) {
@@ -141,10 +138,18 @@ func readDirectoryID(fields *wire.Reader) (id DirectoryID) {
 }
 
 func (s *Store) readManifest() (*manifest, vfs.Attributes, error) {
-	m := &manifest{}
-	attributes, err := s.readHeaderStream(manifestName, manifestMagic, math.MaxInt64, m.readFields)
-	m.creationTime = getCreationTime(attributes)
-	return m, attributes, err
+	reader, err := openRecordReader(s.directory, manifestName, math.MaxInt64)
+	if err != nil {
+		return nil, vfs.Attributes{}, err
+	}
+	defer reader.file.Close()
+	m, hasRecoveryID := &manifest{creationTime: getCreationTime(reader.attributes)}, false
+	err = reader.decodeHeaderStream(manifestMagic, s.options.Identity, func(fields *wire.Reader) { hasRecoveryID = m.readFields(fields) })
+	// An unreleased build wrote version 4 with the manifest of version 3, and with batches that would look damaged.
+	if err == nil && reader.version == 4 && !hasRecoveryID {
+		err = errUnreleasedFormat
+	}
+	return m, reader.attributes, err
 }
 
 // updateManifest applies modify to a copy of the manifest and replaces the file atomically.
@@ -169,7 +174,7 @@ func (s *Store) replaceManifest(modify func(*manifest), syncFile func(temporary 
 	attributes, err := file.Stat()
 	if err == nil {
 		updated.ownStamp, updated.creationTime = getInodeStamp(attributes), getCreationTime(attributes)
-		err = s.endStep(writeHeaderStream(file, updated.encodeHeader(s.options.Identity)))
+		err = s.endStep(writeHeaderStream(file, updated.appendFields(appendFileHeader(nil, manifestMagic, s.options.Identity))))
 	}
 	if err == nil {
 		err = s.endStep(syncFile(file))

@@ -27,9 +27,7 @@ const (
 	// MaxChunkSize bounds a snapshot chunk, as it does any record.
 	MaxChunkSize = 16 << 20
 	// Files of version 1 are read alike: they only lack the known commit of the hard state.
-	oldestFormatVersion, formatVersion = 1, 4
-	// baseFormatVersion is that of every file without a field of version 4, so that an upgrade can be undone.
-	baseFormatVersion = 3
+	oldestFormatVersion, formatVersion = 1, 5
 	// transferSize bounds one read or write, so that a log write never queues behind a long one.
 	transferSize = 256 << 10
 )
@@ -46,11 +44,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // appendFileHeader appends the fields with which every header record starts.
 func appendFileHeader(buffer []byte, magic string, identity Identity) []byte {
-	return appendVersionedHeader(buffer, magic, baseFormatVersion, identity)
-}
-
-func appendVersionedHeader(buffer []byte, magic string, version int, identity Identity) []byte {
-	buffer = wire.AppendUint(wire.AppendBytes(buffer, magic), version)
+	buffer = wire.AppendUint(wire.AppendBytes(buffer, magic), formatVersion)
 	buffer = wire.AppendBytes(buffer, identity.ClusterID)
 	return wire.AppendUint(wire.AppendUint(buffer, identity.Shard), identity.Node)
 }
@@ -130,6 +124,8 @@ type recordReader struct {
 	buffer       []byte
 	unread       []byte
 	checksum     uint32
+	// version is set by readHeader.
+	version uint64
 }
 
 // openRecordReader opens a file whose stream ends with the file, or after sizeLimit bytes.
@@ -230,8 +226,8 @@ func (r *recordReader) readHeader(magic string, expected Identity) (*wire.Reader
 	if string(fields.ReadBytes()) != magic {
 		return nil, formatDamage("%s does not start with %q", r.name, magic)
 	}
-	if version := fields.ReadUint(); version < oldestFormatVersion || version > formatVersion {
-		return nil, fmt.Errorf("%w: %s has version %d, and this build reads versions %d to %d", ErrUnknownVersion, r.name, version, oldestFormatVersion, formatVersion)
+	if r.version = fields.ReadUint(); r.version < oldestFormatVersion || r.version > formatVersion {
+		return nil, fmt.Errorf("%w: %s has version %d, and this build reads versions %d to %d", ErrUnknownVersion, r.name, r.version, oldestFormatVersion, formatVersion)
 	}
 	actual := Identity{
 		ClusterID: string(fields.ReadBytes()),
@@ -254,17 +250,22 @@ func (s *Store) readHeaderStream(name, magic string, sizeLimit int64, decode fun
 		return vfs.Attributes{}, err
 	}
 	defer reader.file.Close()
-	fields, err := reader.readHeader(magic, s.options.Identity)
+	return reader.attributes, reader.decodeHeaderStream(magic, s.options.Identity, decode)
+}
+
+// decodeHeaderStream reads a stream whose only record is the header.
+func (r *recordReader) decodeHeaderStream(magic string, expected Identity, decode func(*wire.Reader)) error {
+	fields, err := r.readHeader(magic, expected)
 	if err != nil {
-		return reader.attributes, err
+		return err
 	}
 	decode(fields)
 	if err := fields.Finish(); err != nil {
-		return reader.attributes, formatDamage("%s: %v", name, err)
+		return formatDamage("%s: %v", r.name, err)
 	}
-	_, isEnd, err := reader.readRecord(nil)
+	_, isEnd, err := r.readRecord(nil)
 	if err == nil && !isEnd {
-		err = formatDamage("%s has an unexpected record", name)
+		err = formatDamage("%s has an unexpected record", r.name)
 	}
-	return reader.attributes, err
+	return err
 }

@@ -50,11 +50,11 @@ func (s *Store) replayLog(m *manifest, buffer *loadBuffer) (*logReplay, error) {
 		if err == nil && header.id != record.id {
 			err = formatDamage("%s is not the segment that the manifest lists", record.getName())
 		}
-		if err := replay.absorbDamage(cmp.Or(err, checkSegmentSize(record, header.size))); err != nil {
+		if err := replay.recordIfDamage(cmp.Or(err, checkSegmentSize(record, header.size))); err != nil {
 			return nil, err
 		}
 		replay.reader.buffer = buffer.selectBuffer(record.size, replay.reader.buffer)
-		if err := replay.absorbDamage(replay.replaySegment(s.directory, record)); err != nil {
+		if err := replay.recordIfDamage(replay.replaySegment(s.directory, record)); err != nil {
 			return nil, err
 		}
 	}
@@ -67,8 +67,8 @@ func (s *Store) replayLog(m *manifest, buffer *loadBuffer) (*logReplay, error) {
 
 func (r *logReplay) recordDamage(damage error) { r.damage = cmp.Or(r.damage, damage) }
 
-// absorbDamage records err if it is damage, and otherwise returns it.
-func (r *logReplay) absorbDamage(err error) error {
+// recordIfDamage records err if it is damage, and otherwise returns it.
+func (r *logReplay) recordIfDamage(err error) error {
 	if !isDamage(err) {
 		return err
 	}

@@ -34,6 +34,8 @@ var (
 	ErrCorrupt = errors.New("damaged data")
 )
 
+var errUnreleasedFormat = fmt.Errorf("%w: it was written by an unreleased build, whose format 4 differs from that of release 0.3.0", ErrForeignDirectory)
+
 // isDamage reports whether err describes the stored data rather than a failed operation.
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
 

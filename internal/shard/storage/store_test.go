@@ -2,9 +2,11 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -69,6 +71,16 @@ func TestOpenRefusesUnknownVersion(t *testing.T) {
 	node := newMemoryNode(t, 1).populateStore()
 	node.writeHeaderFile(manifestName, wire.AppendUint(wire.AppendBytes(nil, manifestMagic), formatVersion+1))
 	node.requireRefusal(ErrUnknownVersion)
+}
+
+func TestOpenRefusesUnreleasedFormat(t *testing.T) {
+	// The unreleased commit 8973abf wrote this manifest.
+	data, err := os.ReadFile("testdata/unreleased-manifest")
+	require.NoError(t, err)
+	node := newMemoryNode(t, 1)
+	node.options.Identity = Identity{ClusterID: "fixture", Node: 1}
+	node.writeHeaderFile(manifestName, data[recordHeaderSize:][:binary.LittleEndian.Uint32(data)])
+	node.requireRefusal(errUnreleasedFormat)
 }
 
 func TestForceRecoveryKeepsDataAndDropsInitRecord(t *testing.T) {
