@@ -17,13 +17,14 @@ func newConfigCommand() *cobra.Command {
 		listenHost string
 	)
 	command := &cobra.Command{
-		Use:   "config [NAME=]HOST...",
+		Use:   "config [NAME=]HOST[@ZONE]...",
 		Short: "Print a new cluster file for a list of machines",
 		Long: `Print a commented cluster file with a random cluster ID.
 
-Each argument is one machine: a host name or an IP address, optionally with a name.
-The default names are m1, m2, ... Generate the file once and copy it to every machine.`,
-		Example: "  leasekv config --shards 64 --replicas 3 --tls a=10.0.0.1 b=10.0.0.2 c=db3.internal > cluster.toml",
+Each argument is one machine: a host name or an IP address, optionally with a name and a zone.
+The default names are m1, m2, ... With zones, each shard is placed so that it can lose any one.
+Generate the file once and copy it to every machine.`,
+		Example: "  leasekv config --shards 64 --replicas 3 --tls a=10.0.0.1@east b=10.0.1.1@west c=db3.internal@north > cluster.toml",
 		PreRunE: rejectExplicitZeros,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
@@ -31,11 +32,15 @@ The default names are m1, m2, ... Generate the file once and copy it to every ma
 			}
 			plan.Machines = topology.NewLocalMachines(len(arguments))
 			for index, argument := range arguments {
-				name, host, hasName := strings.Cut(argument, "=")
-				if !hasName {
-					name, host = "", argument
+				machine, err := parseMachine(argument)
+				if err != nil {
+					return err
 				}
-				plan.Machines[index] = topology.Machine{Name: cmp.Or(name, plan.Machines[index].Name), Host: host, ListenHost: listenHost}
+				if !strings.Contains(argument, "=") {
+					machine.Name, machine.Host = "", machine.Name
+				}
+				machine.Name, machine.ListenHost = cmp.Or(machine.Name, plan.Machines[index].Name), listenHost
+				plan.Machines[index] = machine
 			}
 			cluster, err := topology.GenerateCluster(plan)
 			if err != nil {

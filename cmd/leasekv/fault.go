@@ -45,6 +45,7 @@ Faults last until heal and accumulate, except that a disk fault replaces the pre
 isolate --clients, clients can still reach an isolated leader. Signals reach only nodes on this host.`,
 		Example: `  leasekv fault isolate --data-dir DIR --leader 0 --for 15s
   leasekv fault cut --data-dir DIR --machine m1 --peer-machine m2,m3 --direction out
+  leasekv fault kill --data-dir DIR --zone z1 --hold --for 30s
   leasekv fault heal --data-dir DIR`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
@@ -90,7 +91,7 @@ func (f *faultFlags) newInjectionCommand(name, summary string, inject faultActio
 func (f *faultFlags) newMaintenanceCommand(name, summary string, action faultAction) *cobra.Command {
 	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
 		flags := command.Flags()
-		f.isAll = f.isAll || !flags.Changed("node") && !flags.Changed("leader") && !flags.Changed("machine")
+		f.isAll = f.isAll || !flags.Changed("node") && !flags.Changed("leader") && !flags.Changed("machine") && !flags.Changed("zone")
 		target, err := f.resolveTarget(command.Context())
 		if err != nil {
 			return err
@@ -110,7 +111,7 @@ func (f *faultFlags) resolveTarget(ctx context.Context) (faultTarget, error) {
 	case err != nil:
 		return faultTarget{}, err
 	case f.isAll == (len(nodes) > 0):
-		return faultTarget{}, errors.New("select nodes either with --node, --leader and --machine, or with --all")
+		return faultTarget{}, errors.New("select nodes either with --node, --leader, --machine and --zone, or with --all")
 	case f.isAll:
 		nodes = cluster.Nodes
 	}

@@ -55,7 +55,7 @@ func (f *faultFlags) newLinkRuleCommand(name, summary string, rule *faultapi.Lin
 
 func (f *faultFlags) newCutCommand() *cobra.Command {
 	command := f.newLinkRuleCommand("cut", "Cut the links to some peers", &faultapi.LinkRule{IsCut: true})
-	command.MarkFlagsOneRequired("peer-node", "peer-leader", "peer-machine")
+	command.MarkFlagsOneRequired("peer-node", "peer-leader", "peer-machine", "peer-zone")
 	return command
 }
 

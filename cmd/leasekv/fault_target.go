@@ -17,12 +17,14 @@ type nodeSelector struct {
 	ids          []uint
 	leaderShards []int
 	machines     []string
+	zones        []string
 }
 
 func (s *nodeSelector) registerFlags(flags *pflag.FlagSet, prefix, subject string) {
 	flags.UintSliceVar(&s.ids, prefix+"node", nil, subject+" the nodes with these `IDS`")
 	flags.IntSliceVar(&s.leaderShards, prefix+"leader", nil, subject+" the current leaders of these `SHARDS`")
 	flags.StringSliceVar(&s.machines, prefix+"machine", nil, subject+" all nodes of the machines with these `NAMES`")
+	flags.StringSliceVar(&s.zones, prefix+"zone", nil, subject+" all nodes of these `ZONES`")
 }
 
 // selectNodes returns the nodes in order of ID, or none if no flag was given.
@@ -37,6 +39,10 @@ func (s *nodeSelector) selectNodes(ctx context.Context, client *adminclient.Clie
 	for _, name := range s.machines {
 		machineNodes, err := cluster.FindMachineNodes(name)
 		nodes, failures = append(nodes, machineNodes...), append(failures, err)
+	}
+	for _, zone := range s.zones {
+		zoneNodes, err := cluster.FindZoneNodes(zone)
+		nodes, failures = append(nodes, zoneNodes...), append(failures, err)
 	}
 	for _, shard := range s.leaderShards {
 		if err := cluster.CheckShards(shard); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,6 +67,19 @@ func registerPlanFlags(flags *pflag.FlagSet, plan *topology.Plan) {
 	flags.Int64Var(&plan.MemoryLimitMiB, "memory-limit-mib", 0, fmt.Sprintf("data of a shard from which writes that add data are refused (default and maximum %d)", topology.MaxMemoryLimitMiB))
 	flags.BoolVar(&plan.UsesTLS, "tls", false, "require TLS and authentication on every port; health checks need only TLS")
 	flags.StringVar(&plan.LeaderMachine, "leader-machine", "", "prefer this machine as the leader of all its shards (default: spread evenly)")
+	flags.IntVar(&plan.ZoneCount, "zones", 0, "assign the machines to the zones z1, z2, ... in turn, and place each shard so that it can lose any zone")
+	flags.StringVar(&plan.LeaderZone, "leader-zone", "", "prefer leaders in this `ZONE`, which should be that of the applications")
+	flags.BoolVar(&plan.AcceptsZoneRisk, "accept-zone-risk", false, "permit shards that the loss of one zone would stop")
+}
+
+// parseMachine splits NAME=HOST@ZONE. An argument without "=" has only a name.
+func parseMachine(argument string) (topology.Machine, error) {
+	address, zone, hasZone := strings.Cut(argument, "@")
+	name, host, _ := strings.Cut(address, "=")
+	if hasZone && zone == "" {
+		return topology.Machine{}, fmt.Errorf("machine %q has no zone after the @", argument)
+	}
+	return topology.Machine{Name: name, Host: host, Zone: zone}, nil
 }
 
 // rejectExplicitZeros returns an error for a number, duration or string flag set to its zero

@@ -81,6 +81,9 @@ func printMachineRow(table *tabwriter.Writer, cluster *topology.Cluster, status 
 	if count := countNodes(func(node topology.Node) bool { return status.Shards[node.Shard].Members[node.Replica].Status == nil }); count > 0 {
 		state += fmt.Sprintf(", %d unreachable", count)
 	}
+	if machine.Zone != "" {
+		machine.Host += "@" + machine.Zone
+	}
 	fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%d\t%s\n", machine.Name, machine.Host, len(nodes),
 		countNodes(func(node topology.Node) bool { return node.IsLearner }),
 		countNodes(func(node topology.Node) bool { return status.Shards[node.Shard].Leader == node.ID }),

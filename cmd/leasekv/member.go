@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +14,13 @@ import (
 
 type memberFlags struct {
 	operatorFlags
-	basePort     uint16
-	listenHost   string
-	keepsLeaders bool
-	shard        int
-	node         uint32
-	source       string
+	basePort        uint16
+	listenHost      string
+	keepsLeaders    bool
+	acceptsZoneRisk bool
+	shard           int
+	node            uint32
+	source          string
 }
 
 // planFunc fills in plan. machines holds the command's arguments.
@@ -33,10 +33,11 @@ func newMemberCommand() *cobra.Command {
 		Short: "Add, remove and move nodes while the cluster serves",
 		Long: `Add, remove and move nodes while the cluster serves.
 
-A MACHINE is the name of a known machine, or NAME=HOST for a new one, on which
+A MACHINE is the name of a known machine, or NAME=HOST[@ZONE] for a new one, on which
 "leasekv machine --join" must run. Each new node catches up as a learner before it votes.
 Running an interrupted command again resumes it. The cluster file given here is updated;
-the copies on the machines need no update.`,
+the copies on the machines need no update. With zones, a change is refused if after any
+of its steps the loss of one zone would leave a shard without a majority.`,
 		Example: `  leasekv member grow --config cluster.toml m6=10.0.0.6 m7=10.0.0.7
   leasekv member move --config cluster.toml --from m2 m8=10.0.0.8
   leasekv member replace --config cluster.toml --node 17 m6`,
@@ -47,6 +48,8 @@ the copies on the machines need no update.`,
 	command.PersistentFlags().Uint16Var(&f.basePort, "base-port", 0, "lowest port of new nodes (default: the lowest port in the cluster)")
 	command.PersistentFlags().StringVar(&f.listenHost, "listen-host", "", "address that the nodes of a new machine bind (default: its HOST)")
 	command.PersistentFlags().BoolVar(&f.keepsLeaders, "keep-leaders", false, "do not spread the preferred leaders evenly afterwards")
+	command.PersistentFlags().BoolVar(&f.acceptsZoneRisk, "accept-zone-risk", false, "permit steps after which the loss of one zone would stop a shard")
+	command.AddCommand(f.newZoneCommands()...)
 	command.AddCommand(f.newNodeCommands()...)
 	command.AddCommand(f.newClusterCommands()...)
 	return command
@@ -112,34 +115,65 @@ func (f *memberFlags) newClusterCommands() []*cobra.Command {
 	return []*cobra.Command{move, grow, resume, cancel, list}
 }
 
+func (f *memberFlags) newZoneCommands() []*cobra.Command {
+	zone := &cobra.Command{
+		Use: "zone NAME@ZONE...", Short: "Set the zones of machines, without moving a node", Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return f.applyChange(command, func(plan *member.Plan, _ *topology.Cluster) error {
+				_, err := parseMachines(arguments, func(machine topology.Machine) (topology.Machine, error) {
+					if machine.Zone == "" || machine.Host != "" {
+						return machine, fmt.Errorf("machine %q must be given as NAME@ZONE", machine.Name)
+					}
+					return machine, plan.SetZone(machine.Name, machine.Zone)
+				})
+				return err
+			})
+		},
+	}
+	spread := f.newPlanCommand("spread", "Move nodes until every shard can lose any zone, and leaders into leader_zone", cobra.NoArgs,
+		func(plan *member.Plan, _ *topology.Cluster, _ []topology.Machine) error { return plan.SpreadZones() })
+	return []*cobra.Command{zone, spread}
+}
+
 func (f *memberFlags) newPlanCommand(usage, description string, checkArguments cobra.PositionalArgs, fillPlan planFunc) *cobra.Command {
 	return &cobra.Command{Use: usage, Short: description, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
-		return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
-			return operator.ApplyChange(ctx, func(plan *member.Plan) error {
-				plan.BasePort, plan.KeepsLeaders = cmp.Or(int(f.basePort), plan.BasePort), f.keepsLeaders
-				machines, err := f.resolveMachines(plan, arguments)
-				if err != nil {
-					return err
-				}
-				return fillPlan(plan, operator.GetCluster(), machines)
+		return f.applyChange(command, func(plan *member.Plan, cluster *topology.Cluster) error {
+			machines, err := parseMachines(arguments, func(machine topology.Machine) (topology.Machine, error) {
+				machine.ListenHost = f.listenHost
+				return plan.ResolveMachine(machine)
 			})
+			if err != nil {
+				return err
+			}
+			return fillPlan(plan, cluster, machines)
 		})
 	}}
 }
 
-func (f *memberFlags) resolveMachines(plan *member.Plan, arguments []string) ([]topology.Machine, error) {
+func (f *memberFlags) applyChange(command *cobra.Command, fillPlan func(*member.Plan, *topology.Cluster) error) error {
+	return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
+		return operator.ApplyChange(ctx, func(plan *member.Plan) error {
+			plan.BasePort, plan.KeepsLeaders, plan.AcceptsZoneRisk = cmp.Or(int(f.basePort), plan.BasePort), f.keepsLeaders, f.acceptsZoneRisk
+			return fillPlan(plan, operator.GetCluster())
+		})
+	})
+}
+
+func parseMachines(arguments []string, resolve func(topology.Machine) (topology.Machine, error)) ([]topology.Machine, error) {
 	var machines []topology.Machine
 	isNamed := map[string]bool{}
 	for _, argument := range arguments {
-		name, host, _ := strings.Cut(argument, "=")
-		machine, err := plan.ResolveMachine(topology.Machine{Name: name, Host: host, ListenHost: f.listenHost})
+		machine, err := parseMachine(argument)
+		if err == nil {
+			machine, err = resolve(machine)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if isNamed[name] {
-			return nil, fmt.Errorf("machine %q is given twice", name)
+		if isNamed[machine.Name] {
+			return nil, fmt.Errorf("machine %q is given twice", machine.Name)
 		}
-		machines, isNamed[name] = append(machines, machine), true
+		machines, isNamed[machine.Name] = append(machines, machine), true
 	}
 	return machines, nil
 }

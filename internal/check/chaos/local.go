@@ -31,7 +31,7 @@ type localCluster struct {
 	timeOrigin  time.Time
 }
 
-func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay time.Duration) (c *localCluster, err error) {
+func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay time.Duration, extraArguments ...string) (c *localCluster, err error) {
 	c = &localCluster{outputDirectory: options.OutputDirectory, clockOrigin: clock.System{}.Now().Raw, timeOrigin: time.Now()}
 	if c.rootDirectory, err = os.MkdirTemp(options.DataDirectory, "leasekv-chaos-"); err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay tim
 	c.Cluster, err = launcher.LaunchCluster(ctx, launcher.Options{
 		Executable: options.Executable, Directory: supervisor.Directory(filepath.Join(c.rootDirectory, "cluster")),
 		ShardCount: options.ShardCount, ReplicaCount: options.ReplicaCount, Profile: options.Profile, UsesTLS: options.UsesTLS, SeparatesCPUs: true,
-		Arguments: arguments,
+		Arguments: append(arguments, extraArguments...),
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(c.rootDirectory))

@@ -108,7 +108,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	if scenario.isSoak && options.RequestIDRetention == 0 {
 		options.RequestIDRetention = max(options.Duration/soakRetentionCount, minRequestIDRetention)
 	}
-	local, err := startLocalCluster(ctx, &options, scenario.rebalanceDelay)
+	local, err := startLocalCluster(ctx, &options, scenario.rebalanceDelay, scenario.localArguments...)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}

@@ -27,6 +27,8 @@ type Scenario struct {
 	// isPlanned means that no request may fail. rebalanceDelay 0 keeps leaders where they are.
 	isPlanned      bool
 	rebalanceDelay time.Duration
+	// localArguments are further arguments of leasekv local.
+	localArguments []string
 }
 
 func (c Scenario) runSteps(ctx context.Context, s *session) error {
@@ -41,7 +43,7 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios())
+	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listZoneScenarios())
 	for index := range scenarios {
 		scenarios[index].IsStandard = true
 	}

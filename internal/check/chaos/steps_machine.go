@@ -21,13 +21,15 @@ func loseMachines(machineCount int, kind faultKind) func(*script) {
 	return func(s *script) {
 		s.shard = pickRandom(s.random, s.targetNodes).Shard
 		s.findRoles()
-		nodes := s.selectMachineNodes(s.leader.Machine, machineCount)
-		shards := listNodeShards(nodes)
-		s.waitForFollowerReads(shards...)
-		s.beginFault(kind, nodes...)
-		s.expectFollowerReads(s.scaleTimeout(0.8), nodes)
-		s.sleepTimeouts(1.4)
+		s.loseNodes(kind, s.selectMachineNodes(s.leader.Machine, machineCount))
 	}
+}
+
+func (s *script) loseNodes(kind faultKind, nodes []topology.Node) {
+	s.waitForFollowerReads(listNodeShards(nodes)...)
+	s.beginFault(kind, nodes...)
+	s.expectFollowerReads(s.scaleTimeout(0.8), nodes)
+	s.sleepTimeouts(1.4)
 }
 
 // selectMachineNodes returns the target nodes of firstMachine and of the machines that follow it, up

@@ -96,6 +96,12 @@ type Plan struct {
 	UsesTLS bool
 	// LeaderMachine, if set, is the preferred leader of every shard that it holds.
 	LeaderMachine string
+	// ZoneCount assigns the machines to the zones z1, z2, ... in turn.
+	ZoneCount  int
+	LeaderZone string
+	// AcceptsZoneRisk permits shards that cannot survive the loss of every zone, as with two zones. It is off
+	// because the zones would promise what they do not give (journal/zones.md).
+	AcceptsZoneRisk bool
 }
 
 // NewLocalMachines returns count simulated machines on the loopback address, named m1, m2, ...
@@ -116,6 +122,9 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 	plan.BasePort = cmp.Or(plan.BasePort, DefaultBasePort)
 	if plan.Machines == nil {
 		plan.Machines = NewLocalMachines(min(plan.ReplicaCount, MaxReplicaCount))
+	}
+	if err := assignZones(&plan); err != nil {
+		return nil, err
 	}
 	if err := plan.validatePlan(); err != nil {
 		return nil, err
@@ -141,8 +150,43 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 	}
 	file.MonitorPort = plan.getMonitorPort()
 	file.GatewayPort = plan.getGatewayPort()
-	file.Shards = plan.placeNodes()
+	file.LeaderZone = plan.LeaderZone
+	if file.Shards, err = plan.placeNodes(); err != nil {
+		return nil, err
+	}
 	return file.buildCluster()
+}
+
+func assignZones(p *Plan) error {
+	switch {
+	case p.ZoneCount == 0:
+		return nil
+	case HasZones(p.Machines):
+		return errors.New("give either --zones or the zone of each machine, not both")
+	case p.ZoneCount < 0 || p.ZoneCount > len(p.Machines):
+		return fmt.Errorf("zone count %d must be between 1 and the machine count %d", p.ZoneCount, len(p.Machines))
+	}
+	p.Machines = slices.Clone(p.Machines)
+	for index := range p.Machines {
+		p.Machines[index].Zone = fmt.Sprintf("z%d", 1+index%p.ZoneCount)
+	}
+	return nil
+}
+
+func (p Plan) validateZones() error {
+	hasZones := HasZones(p.Machines)
+	for _, machine := range p.Machines {
+		if hasZones && machine.Zone == "" {
+			return fmt.Errorf("machine %s has no zone, but other machines have one", machine.Name)
+		}
+		if p.LeaderZone != "" && machine.Name == p.LeaderMachine && machine.Zone != p.LeaderZone {
+			return fmt.Errorf("leader machine %s is not in leader zone %q", machine.Name, p.LeaderZone)
+		}
+	}
+	if p.LeaderZone != "" && !slices.ContainsFunc(p.Machines, func(machine Machine) bool { return machine.Zone == p.LeaderZone }) {
+		return fmt.Errorf("leader zone %q is not the zone of a machine", p.LeaderZone)
+	}
+	return nil
 }
 
 func (p Plan) getNodeCount() int { return p.ShardCount * p.ReplicaCount }
@@ -168,42 +212,63 @@ func (p Plan) validatePlan() error {
 	case p.LeaderMachine != "" && !slices.ContainsFunc(p.Machines, func(m Machine) bool { return m.Name == p.LeaderMachine }):
 		return fmt.Errorf("leader machine %q is not the name of a machine", p.LeaderMachine)
 	}
-	return nil
+	return p.validateZones()
 }
 
-// placeNodes assigns the nodes to the machines round-robin, which balances the node counts and
-// separates the replicas of a shard. Each shard prefers its machine with the fewest leaders.
-func (p Plan) placeNodes() []shardTable {
-	nodeCount := p.ShardCount * p.ReplicaCount
-	leaderCounts := map[string]int{p.LeaderMachine: -p.ShardCount}
-	shards := make([]shardTable, p.ShardCount)
-	for shard := range shards {
-		nodes := make([]nodeTable, p.ReplicaCount)
-		for replica := range nodes {
+// placeNodes lets the Allocator choose each node's machine, which without zones is round-robin.
+func (p Plan) placeNodes() ([]shardTable, error) {
+	allocator := Allocator{LeaderZone: p.LeaderZone, NodeCounts: map[string]int{}}
+	layouts, shards := make([]Layout, p.ShardCount), make([]shardTable, p.ShardCount)
+	for shard := range layouts {
+		layout := &layouts[shard]
+		for replica, machine := range p.chooseMachines(allocator, shard) {
 			index := shard*p.ReplicaCount + replica
-			port := p.BasePort + index
-			nodes[replica] = nodeTable{
-				ID: int64(index + 1), Machine: p.Machines[index%len(p.Machines)].Name,
-				ClientPort: port, PeerPort: port + nodeCount, AdminPort: port + 2*nodeCount,
+			id, port := raft.NodeID(index+1), p.BasePort+index
+			layout.Nodes = append(layout.Nodes, Node{ID: id, Shard: shard, Machine: machine.Name, Zone: machine.Zone})
+			shards[shard].Nodes = append(shards[shard].Nodes, nodeTable{
+				ID: int64(id), Machine: machine.Name, ClientPort: port, PeerPort: port + p.getNodeCount(), AdminPort: port + 2*p.getNodeCount(),
+			})
+			if machine.Name == p.LeaderMachine {
+				layout.PreferredLeader = id
 			}
 		}
-		leader := slices.MinFunc(nodes, func(a, b nodeTable) int { return leaderCounts[a.Machine] - leaderCounts[b.Machine] })
-		leaderCounts[leader.Machine]++
-		shards[shard] = shardTable{Index: shard, PreferredLeader: leader.ID, Nodes: nodes}
+		if err := CountZoneVoters(layout.Nodes).CheckZoneLoss(); err != nil && !p.AcceptsZoneRisk {
+			return nil, fmt.Errorf("%w; use 3 zones with 3 replicas, or 3 zones of at least 2, 2 and 1 machines with 5 replicas, or give --accept-zone-risk", err)
+		}
 	}
-	return shards
+	err := SpreadLeaders(layouts, p.LeaderZone, p.LeaderMachine != "")
+	for shard, layout := range layouts {
+		shards[shard].Index, shards[shard].PreferredLeader = shard, int64(layout.PreferredLeader)
+	}
+	return shards, err
+}
+
+func (p Plan) chooseMachines(allocator Allocator, shard int) (machines []Machine) {
+	if len(p.Machines) == p.ReplicaCount {
+		return p.Machines
+	}
+	var nodes []Node
+	for range p.ReplicaCount {
+		// With duplicate names it may find none. buildCluster reports those.
+		machine, _ := allocator.ChooseMachine(p.Machines, shard, nodes, p.ReplicaCount)
+		allocator.NodeCounts[machine.Name]++
+		machines, nodes = append(machines, machine), append(nodes, Node{Machine: machine.Name, Zone: machine.Zone})
+	}
+	return machines
 }
 
 // CheckMatch returns an error for each non-zero field of the plan that differs from cluster. Once
 // the members have changed, it ignores the fields that only describe the first placement.
 func (p Plan) CheckMatch(cluster *Cluster) error {
 	if cluster.SumRevisions() > 0 {
-		p.Machines, p.BasePort, p.LeaderMachine = nil, 0, ""
+		p.Machines, p.BasePort, p.LeaderMachine, p.ZoneCount = nil, 0, "", 0
 	}
 	failures := []error{
 		compareSetting("shard count", p.ShardCount, cluster.ShardCount),
 		compareSetting("replica count", p.ReplicaCount, cluster.ReplicaCount),
 		compareSetting("machine count", len(p.Machines), len(cluster.Machines)),
+		compareSetting("zone count", p.ZoneCount, len(cluster.ListZones())),
+		compareSetting("leader zone", p.LeaderZone, cluster.LeaderZone),
 		compareSetting("base port", p.BasePort, cluster.Nodes[0].ClientPort),
 		compareSetting("TLS", p.UsesTLS, cluster.IsSecured()),
 		compareSetting("read mode", p.ReadMode, cluster.GetReadMode()),

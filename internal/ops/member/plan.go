@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -20,9 +21,18 @@ type Plan struct {
 	// KeepsLeaders changes a preferred leader only if it is drained or removed, which saves transfers. It is
 	// off because the leaders then become uneven. Turn it on if they were placed on purpose (journal/switches.md).
 	KeepsLeaders bool
+	// AcceptsZoneRisk permits steps after which a shard cannot survive the loss of every zone. It is off because that loss
+	// would stop the shard. Turn it on to replace a machine when no spare one permits a safe route (journal/zones.md).
+	AcceptsZoneRisk bool
 
-	cluster *topology.Cluster
-	targets []topology.Layout
+	cluster  *topology.Cluster
+	hasZones bool
+	targets  []topology.Layout
+	// intermediateNodes holds, for each shard, the lists of nodes that it passes through before its target.
+	intermediateNodes map[int][][]topology.Node
+	// needsRevision holds the shards that get a step even if they seem to have their target.
+	needsRevision   map[int]bool
+	runningMachines []topology.Machine
 	// lastNodeID bounds the IDs that any shard had before this plan.
 	lastNodeID raft.NodeID
 	usedPorts  map[endpoint]bool
@@ -40,6 +50,7 @@ type endpoint struct {
 // NewPlan returns a plan for cluster, whose layouts must be current.
 func NewPlan(cluster *topology.Cluster) *Plan {
 	p := &Plan{BasePort: math.MaxUint16, cluster: cluster, usedPorts: map[endpoint]bool{}, isRunning: func(topology.Node) bool { return true }}
+	p.hasZones, p.intermediateNodes, p.needsRevision = topology.HasZones(cluster.Machines), map[int][][]topology.Node{}, map[int]bool{}
 	for shard := range cluster.ShardCount {
 		p.targets = append(p.targets, cluster.GetLayout(shard))
 		p.lastNodeID = max(p.lastNodeID, p.targets[shard].GetLastNodeID())
@@ -52,16 +63,28 @@ func NewPlan(cluster *topology.Cluster) *Plan {
 	return p
 }
 
-// ResolveMachine completes a machine of the cluster from its name. A new machine needs a Host.
+// ResolveMachine completes a machine of the cluster from its name. A new machine needs a Host, and a Zone if the cluster has zones.
 func (p *Plan) ResolveMachine(machine topology.Machine) (topology.Machine, error) {
-	index := slices.IndexFunc(p.cluster.Machines, func(known topology.Machine) bool { return known.Name == machine.Name })
+	known, isKnown := p.cluster.FindMachine(machine.Name)
+	hasNodes := len(p.cluster.GetMachineNodes(machine.Name)) > 0
+	isSameHost := isKnown && (machine.Host == "" || machine.Host == known.Host)
+	if isSameHost {
+		machine.Zone = cmp.Or(machine.Zone, known.Zone)
+	}
 	switch {
-	case index >= 0 && (machine.Host == "" || machine.Host == p.cluster.Machines[index].Host):
-		return p.resolveListenHost(p.cluster.Machines[index], machine.ListenHost)
-	case machine.Host == "":
+	case !isSameHost && machine.Host == "":
 		return machine, fmt.Errorf("machine %q is new, so it must be given as NAME=HOST", machine.Name)
-	case len(p.cluster.GetMachineNodes(machine.Name)) > 0:
-		return machine, fmt.Errorf("machine %s has nodes on host %s, so host %s needs another name", machine.Name, p.cluster.Machines[index].Host, machine.Host)
+	case !isSameHost && hasNodes:
+		return machine, fmt.Errorf("machine %s has nodes on host %s, so host %s needs another name", machine.Name, known.Host, machine.Host)
+	case hasNodes && machine.Zone != known.Zone:
+		return machine, fmt.Errorf("machine %s is in zone %s, not %s; leasekv member zone changes that", machine.Name, topology.FormatZone(known.Zone), machine.Zone)
+	case p.hasZones && machine.Zone == "" && !hasNodes:
+		return machine, fmt.Errorf("machine %s needs a zone, as NAME=HOST@ZONE; the zones are %s", machine.Name, strings.Join(p.cluster.ListZones(), ", "))
+	case !p.hasZones && machine.Zone != "":
+		return machine, fmt.Errorf("machine %s has zone %s, but the cluster has no zones: assign them with leasekv member zone first", machine.Name, machine.Zone)
+	case isSameHost:
+		known.Zone = machine.Zone
+		return p.resolveListenHost(known, machine.ListenHost)
 	}
 	return machine, nil
 }
@@ -175,7 +198,7 @@ func (p *Plan) ReplaceNode(id raft.NodeID, machine topology.Machine) error {
 	if p.ResumeChanges(); p.targets[node.Shard].FindNode(id) == nil {
 		return nil
 	}
-	return p.placeNode(node.Shard, machine, id)
+	return p.moveNode(node, machine)
 }
 
 func (p *Plan) findNode(id raft.NodeID) (topology.Node, error) {
@@ -184,63 +207,6 @@ func (p *Plan) findNode(id raft.NodeID) (topology.Node, error) {
 		return node, fmt.Errorf("node %d is not a member of any shard", id)
 	}
 	return node, nil
-}
-
-// MoveMachine replaces each node of the source machine by one on the destination with the fewest
-// nodes that does not hold its shard. No destinations means all machines that have running nodes.
-func (p *Plan) MoveMachine(source string, destinations []topology.Machine) error {
-	if !slices.Contains(p.cluster.GetMachineNames(), source) {
-		_, err := p.cluster.FindMachineNodes(source)
-		return err
-	}
-	p.ResumeChanges()
-	if len(destinations) == 0 {
-		counts := p.countNodes()
-		destinations = slices.DeleteFunc(slices.Clone(p.cluster.Machines), func(machine topology.Machine) bool {
-			return counts[machine.Name] == 0 || !slices.ContainsFunc(p.cluster.GetMachineNodes(machine.Name), p.isRunning)
-		})
-	}
-	for _, node := range p.cluster.GetMachineNodes(source) {
-		if p.targets[node.Shard].FindNode(node.ID) == nil {
-			continue
-		}
-		machine, found := p.findDestination(node.Shard, destinations, p.countNodes())
-		if !found {
-			return fmt.Errorf("node %d cannot move: every destination has a node of shard %d or is down, and a machine may hold only one", node.ID, node.Shard)
-		}
-		if err := p.placeNode(node.Shard, machine, node.ID); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// GrowCluster moves nodes to machines until no move makes the node counts more even. Each move
-// takes a node from the fullest machine, and among those from the shard that has moved least.
-func (p *Plan) GrowCluster(machines []topology.Machine) error {
-	p.ResumeChanges()
-	moveCounts := make([]int, len(p.targets))
-	for {
-		counts := p.countNodes()
-		var source topology.Node
-		var destination topology.Machine
-		for _, node := range p.cluster.Nodes {
-			machine, found := p.findDestination(node.Shard, machines, counts)
-			if !found || counts[node.Machine]-counts[machine.Name] < 2 || node.IsLearner || p.targets[node.Shard].FindNode(node.ID) == nil {
-				continue
-			}
-			if source.ID == raft.None || cmp.Or(counts[source.Machine]-counts[node.Machine], moveCounts[node.Shard]-moveCounts[source.Shard]) < 0 {
-				source, destination = node, machine
-			}
-		}
-		if source.ID == raft.None {
-			return nil
-		}
-		moveCounts[source.Shard]++
-		if err := p.placeNode(source.Shard, destination, source.ID); err != nil {
-			return err
-		}
-	}
 }
 
 // DrainMachine sets whether the nodes of the named machine are drained.
@@ -252,29 +218,9 @@ func (p *Plan) DrainMachine(name string, isDrained bool) error {
 	return err
 }
 
-func (p *Plan) countNodes() map[string]int {
-	counts := map[string]int{}
-	for _, target := range p.targets {
-		for _, node := range target.Nodes {
-			counts[node.Machine]++
-		}
-	}
-	return counts
-}
-
-func (p *Plan) findDestination(shard int, machines []topology.Machine, counts map[string]int) (best topology.Machine, found bool) {
-	for _, machine := range machines {
-		if (!found || counts[machine.Name] < counts[best.Name]) && !p.hasShard(machine.Name, shard) {
-			best, found = machine, true
-		}
-	}
-	return best, found
-}
-
 // hasShard includes the nodes that the plan removes, because they exist until their replacements vote.
 func (p *Plan) hasShard(machine string, shard int) bool {
-	isOnMachine := func(node topology.Node) bool { return node.Machine == machine }
-	return slices.ContainsFunc(p.targets[shard].Nodes, isOnMachine) || slices.ContainsFunc(p.cluster.GetShardNodes(shard), isOnMachine)
+	return topology.HasMachine(p.targets[shard].Nodes, machine) || topology.HasMachine(p.cluster.GetShardNodes(shard), machine)
 }
 
 // placeNode adds a node to the target of shard, instead of the node replaced unless that is raft.None.
@@ -311,17 +257,36 @@ func (p *Plan) allocatePort(host string) int {
 
 // listSteps chooses the preferred leaders, validates the targets, and returns the steps of each shard.
 func (p *Plan) listSteps() ([][]step, error) {
-	if err := spreadLeaders(p.targets, p.KeepsLeaders); err != nil {
+	if err := topology.SpreadLeaders(p.targets, p.cluster.LeaderZone, p.KeepsLeaders); err != nil {
 		return nil, err
 	}
 	steps := make([][]step, len(p.targets))
-	for shard, target := range p.targets {
-		if steps[shard] = computeSteps(p.cluster.GetLayout(shard), target); len(steps[shard]) == 0 {
+	for shard := range p.targets {
+		if steps[shard] = p.computeShardSteps(shard); len(steps[shard]) == 0 {
 			continue
 		}
 		if err := p.cluster.ValidateChange(steps[shard][len(steps[shard])-1].layout); err != nil {
 			return nil, err
 		}
+		if err := checkZones(p.cluster.GetLayout(shard), steps[shard]); err != nil && !p.AcceptsZoneRisk {
+			return nil, fmt.Errorf("refused, and nothing was changed: %w", err)
+		}
 	}
 	return steps, nil
+}
+
+func (p *Plan) computeShardSteps(shard int) (steps []step) {
+	current, target := p.cluster.GetLayout(shard), p.targets[shard]
+	for _, nodes := range append(p.intermediateNodes[shard], target.Nodes) {
+		if steps = append(steps, computeSteps(current, topology.Layout{Nodes: nodes, PreferredLeader: target.PreferredLeader})...); len(steps) > 0 {
+			current = steps[len(steps)-1].layout
+		}
+	}
+	if p.needsRevision[shard] {
+		if len(steps) == 0 {
+			steps = []step{{layout: current.GetNextRevision()}}
+		}
+		steps[0].description = "record the zones"
+	}
+	return steps
 }

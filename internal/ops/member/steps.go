@@ -77,13 +77,13 @@ func (s *step) copyFlags(target topology.Layout) {
 		node := &layout.Nodes[index]
 		node.Replica = index
 		if planned := target.FindNode(node.ID); planned != nil {
-			node.IsDrained = planned.IsDrained
+			node.IsDrained, node.Zone = planned.IsDrained, planned.Zone
 		}
 		if layout.FindNode(node.Replaces) == nil {
 			node.Replaces = raft.None
 		}
 	}
-	if canLead(layout.FindNode(target.PreferredLeader)) {
+	if topology.CanLead(layout.FindNode(target.PreferredLeader)) {
 		layout.PreferredLeader = target.PreferredLeader
 	} else if layout.FindNode(layout.PreferredLeader) == nil {
 		layout.PreferredLeader = findFirst(layout.Nodes, func(node topology.Node) bool { return !node.IsLearner }).ID

@@ -1,29 +1,29 @@
-package member
+package topology
 
 import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
-func canLead(node *topology.Node) bool { return node != nil && !node.IsLearner && !node.IsDrained }
+// CanLead reports whether the node, which may be nil, can be a preferred leader.
+func CanLead(node *Node) bool { return node != nil && !node.IsLearner && !node.IsDrained }
 
 // leaderSpread assigns the preferred leaders of layouts to machines.
 type leaderSpread struct {
-	layouts []topology.Layout
+	layouts    []Layout
+	leaderZone string
 	// shards lists, for each machine, the shards that prefer it.
 	shards map[string][]int
 }
 
-// spreadLeaders makes the preferred leaders as even over the machines as the placement of the nodes
-// permits. It keeps every present choice that it can, and with keepsLeaders every valid one.
-func spreadLeaders(layouts []topology.Layout, keepsLeaders bool) error {
-	s := leaderSpread{layouts: layouts, shards: map[string][]int{}}
+// SpreadLeaders makes the preferred leaders as even over the machines of leaderZone, or over all machines, as the
+// placement of the nodes permits. It keeps every present choice that it can, and with keepsLeaders every valid one.
+func SpreadLeaders(layouts []Layout, leaderZone string, keepsLeaders bool) error {
+	s := leaderSpread{layouts: layouts, leaderZone: leaderZone, shards: map[string][]int{}}
 	var unassigned []int
 	for shard, layout := range layouts {
-		if node := layout.FindNode(layout.PreferredLeader); canLead(node) {
+		if node := layout.FindNode(layout.PreferredLeader); CanLead(node) && (keepsLeaders || slices.Contains(s.listCandidates(shard), *node)) {
 			s.assignLeader(*node)
 		} else {
 			unassigned = append(unassigned, shard)
@@ -34,7 +34,7 @@ func spreadLeaders(layouts []topology.Layout, keepsLeaders bool) error {
 		if len(candidates) == 0 {
 			return fmt.Errorf("shard %d would have no voter that may lead: all would be drained or removed", shard)
 		}
-		s.assignLeader(slices.MinFunc(candidates, func(a, b topology.Node) int { return len(s.shards[a.Machine]) - len(s.shards[b.Machine]) }))
+		s.assignLeader(slices.MinFunc(candidates, func(a, b Node) int { return len(s.shards[a.Machine]) - len(s.shards[b.Machine]) }))
 	}
 	for isImproved := !keepsLeaders; isImproved; {
 		machines := slices.Sorted(maps.Keys(s.shards))
@@ -44,11 +44,16 @@ func spreadLeaders(layouts []topology.Layout, keepsLeaders bool) error {
 	return nil
 }
 
-func (s *leaderSpread) listCandidates(shard int) []topology.Node {
-	return slices.DeleteFunc(slices.Clone(s.layouts[shard].Nodes), func(node topology.Node) bool { return !canLead(&node) })
+// listCandidates returns the nodes that can lead shard: those in the leader zone, if there are any.
+func (s *leaderSpread) listCandidates(shard int) []Node {
+	nodes := slices.DeleteFunc(slices.Clone(s.layouts[shard].Nodes), func(node Node) bool { return !CanLead(&node) })
+	if s.leaderZone != "" && slices.ContainsFunc(nodes, func(node Node) bool { return node.Zone == s.leaderZone }) {
+		return slices.DeleteFunc(nodes, func(node Node) bool { return node.Zone != s.leaderZone })
+	}
+	return nodes
 }
 
-func (s *leaderSpread) assignLeader(node topology.Node) {
+func (s *leaderSpread) assignLeader(node Node) {
 	s.layouts[node.Shard].PreferredLeader = node.ID
 	s.shards[node.Machine] = append(s.shards[node.Machine], node.Shard)
 }
@@ -58,10 +63,10 @@ func (s *leaderSpread) assignLeader(node topology.Node) {
 func (s *leaderSpread) shiftLeader(source string) bool {
 	type move struct {
 		from string
-		to   topology.Node
+		to   Node
 	}
 	moves := map[string]move{source: {}}
-	for queue := []string{source}; len(queue) > 0; queue = queue[1:] {
+	for queue := []string{source}; len(queue) > 0 && len(s.shards[source]) >= 2; queue = queue[1:] {
 		machine := queue[0]
 		if len(s.shards[machine]) <= len(s.shards[source])-2 {
 			for ; machine != source; machine = moves[machine].from {
