@@ -5,18 +5,24 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
-const pendingBucketCount = 4096
-
-// PendingKeys remembers which keys the log entries that are not applied yet will write. It may report
-// a key that none of them writes, but never misses one.
+// PendingKeys remembers which keys the log entries that are not applied yet will write. It never misses one,
+// and reports another key only if their 64-bit hashes are equal.
 type PendingKeys struct {
-	// lastIndexes holds, for each bucket of keys, the last entry that writes one of them.
-	lastIndexes [pendingBucketCount]raft.Index
+	// lastIndexes holds, by the hash of a key, the last entry that writes it.
+	lastIndexes map[uint64]raft.Index
+	// writes lists the updates of lastIndexes in the order of the log.
+	writes fifo.Queue[pendingWrite]
 	// invalidIndex is the last entry that is damaged or could not be decoded.
 	invalidIndex raft.Index
 	command      Command
+}
+
+type pendingWrite struct {
+	hash  uint64
+	index raft.Index
 }
 
 // AddEntry records the keys of entry. Entries are added in the order of the log.
@@ -24,23 +30,43 @@ func (p *PendingKeys) AddEntry(entry *raft.Entry) {
 	if entry.VerifyChecksum() != nil {
 		p.invalidIndex = entry.Index
 	}
-	if entry.Type != raft.EntryCommands {
-		return
+	if entry.Type == raft.EntryCommands {
+		p.addCommands(entry)
 	}
+}
+
+func (p *PendingKeys) addCommands(entry *raft.Entry) {
 	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
 		if DecodeCommand(reader.ReadBytes(), &p.command) != nil {
 			p.invalidIndex = entry.Index
 			return
 		}
 		for _, key := range p.command.Keys {
-			p.lastIndexes[xxhash.Sum64(key)%pendingBucketCount] = entry.Index
+			p.addWrite(xxhash.Sum64(key), entry.Index)
+		}
+	}
+}
+
+func (p *PendingKeys) addWrite(hash uint64, index raft.Index) {
+	if p.lastIndexes == nil {
+		p.lastIndexes = map[uint64]raft.Index{}
+	}
+	p.lastIndexes[hash] = index
+	p.writes.Push(pendingWrite{hash, index})
+}
+
+// RemoveApplied forgets the entries up to appliedIndex.
+func (p *PendingKeys) RemoveApplied(appliedIndex raft.Index) {
+	for p.writes.GetLength() > 0 && p.writes.Peek().index <= appliedIndex {
+		if write := p.writes.Pop(); p.lastIndexes[write.hash] == write.index {
+			delete(p.lastIndexes, write.hash)
 		}
 	}
 }
 
 // IsWrittenAfter reports whether an added entry after index may write key.
 func (p *PendingKeys) IsWrittenAfter(key []byte, index raft.Index) bool {
-	return max(p.lastIndexes[xxhash.Sum64(key)%pendingBucketCount], p.invalidIndex) > index
+	return max(p.lastIndexes[xxhash.Sum64(key)], p.invalidIndex) > index
 }
 
 // ExpiresBy reports whether key exists, and would not at the log time limit.

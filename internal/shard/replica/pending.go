@@ -34,6 +34,7 @@ func (r *Replica) IsKeyPending(key []byte) bool {
 		pending.keys = new(kv.PendingKeys)
 	}
 	applied, commit := r.core.GetUnappliedRange()
+	pending.keys.RemoveApplied(applied)
 	for pending.addedIndex = max(pending.addedIndex, applied); pending.addedIndex < commit; pending.addedIndex++ {
 		pending.keys.AddEntry(r.core.GetEntry(pending.addedIndex + 1))
 	}
