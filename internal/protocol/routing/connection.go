@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/unordered"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
@@ -16,7 +17,7 @@ var (
 	errWriteExpired  = fmt.Errorf("a DEBIT or CREDIT is unanswered %v after RetryTimeout", WriteTimeout)
 )
 
-// Connection is the router's state of one socket. It matches replies to requests in order.
+// Connection is the router's state of one socket. It matches replies to requests in order, or by the markers of package unordered.
 // The host reports the socket's events to it. After HandleClose, it ignores them.
 type Connection[P any] struct {
 	router   *Router[P]
@@ -27,6 +28,7 @@ type Connection[P any] struct {
 	inFlight      fifo.Queue[Request[P]]
 	answeredCount int // requests that have left inFlight
 	hedgedCount   int // requests, from the first, that need no further copy
+	deferred      unordered.Tracker[deferredRead[P]]
 	wait          waitMeter
 	lease         connectionLease
 	deadline      nodeDeadline
@@ -82,16 +84,28 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 		return request, false
 	}
 	c.silence = 0
-	if next := c.commands.Peek(); next != nil && next.precedingCount == c.answeredCount {
+	switch next := c.commands.Peek(); {
+	case unordered.IsResumed(reply):
+		if err := c.deferred.ResumeRequest(reply); err != nil {
+			c.HandleClose(err)
+		}
+		return request, false
+	case c.deferred.IsResuming():
+		request = c.deferred.TakeResumed().request
+	case next != nil && next.precedingCount == c.answeredCount:
 		c.commands.Pop().handleReply(*reply)
 		return request, false
-	}
-	if c.inFlight.GetLength() == 0 {
+	case c.inFlight.GetLength() == 0:
 		c.HandleClose(fmt.Errorf("%w: a reply of type %q arrived without a request", resp.ErrProtocol, reply.Kind))
 		return request, false
+	default:
+		request = c.inFlight.Pop()
+		c.answeredCount++
 	}
-	request = c.inFlight.Pop()
-	c.answeredCount++
+	if unordered.IsDeferred(reply) {
+		c.deferred.DeferRequest(deferredRead[P]{request: request, deferralTime: c.router.host.ReadClock()})
+		return request, false
+	}
 	if reply.Kind == resp.KindError && ClassifyError(reply.Bytes) != Final {
 		c.handleRefusal(request, reply.Bytes)
 		return request, false
@@ -135,6 +149,9 @@ func (c *Connection[P]) HandleClose(cause error) {
 	r, p := c.router, c.pipeline
 	r.connections = slices.DeleteFunc(r.connections, func(other *Connection[P]) bool { return other == c })
 	cause = fmt.Errorf("connection to %s: %w", c.address, cause)
+	for read := range c.deferred.IterateRequests() {
+		p.retryRequest(read.request, true, cause)
+	}
 	for c.inFlight.GetLength() > 0 {
 		p.retryRequest(c.inFlight.Pop(), true, cause)
 	}
@@ -187,7 +204,7 @@ func (c *Connection[P]) handleRefusal(request Request[P], text []byte) {
 func (c *Connection[P]) countSent() int { return c.answeredCount + c.inFlight.GetLength() }
 
 func (c *Connection[P]) isWaiting() bool {
-	return !c.isOpen || c.inFlight.GetLength()+c.commands.GetLength() > 0
+	return !c.isOpen || c.countUnanswered()+c.commands.GetLength() > 0
 }
 
 func (c *Connection[P]) isSilent() bool { return c.silence >= SuspicionTimeout }
@@ -236,7 +253,7 @@ func (c *Connection[P]) isTimedOut() bool {
 
 // getMaxSilence returns the time after which a reply is useless. A dial or a probe also serves later requests.
 func (c *Connection[P]) getMaxSilence() time.Duration {
-	if c.inFlight.GetLength() > 0 {
+	if c.countUnanswered() > 0 {
 		return c.pipeline.RetryTimeout
 	}
 	return max(c.router.reads.RetryTimeout, c.router.writes.RetryTimeout, DefaultRetryTimeout)
@@ -250,7 +267,7 @@ func (c *Connection[P]) retireConnection() {
 		c.pipeline.deactivateConnection(c)
 	}
 	switch {
-	case c.inFlight.GetLength() == 0 || c.isSilent() && c.router.GetLeader() != c.address:
+	case c.countUnanswered() == 0 || c.isSilent() && c.router.GetLeader() != c.address:
 		c.HandleClose(errLeaderChanged)
 	case c.silence >= c.pipeline.replyTimeout: // a leader may hold the writes behind a refused one
 		c.closeAfterSilence()

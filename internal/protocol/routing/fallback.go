@@ -63,11 +63,16 @@ func (f *readFallback[P]) checkReads() {
 	if f.isScheduled = false; r.isClosed {
 		return
 	}
+	now, deferredCount := r.host.ReadClock(), 0
 	for _, c := range r.connections {
-		if c.pipeline == reads {
-			if c.wait.recordCheck(c.countSent(), c.answeredCount); f.receivesReads(c) {
-				checkCount = max(checkCount, c.wait.checkCount)
-			}
+		if c.pipeline != reads {
+			continue
+		}
+		if c.wait.recordCheck(c.countSent(), c.answeredCount); c.hasOverdueDeferral(now) {
+			c.wait.checkCount = overdueCheckCount
+		}
+		if f.receivesReads(c) {
+			checkCount, deferredCount = max(checkCount, c.wait.checkCount), deferredCount+c.deferred.CountRequests()
 		}
 	}
 	newResultCount := reads.resultCount - f.resultCount
@@ -75,9 +80,9 @@ func (f *readFallback[P]) checkReads() {
 	reads.hedges.budget += newResultCount
 	// The first dial is no stall. Otherwise clients that start together would dial every replica.
 	isStarting := reads.resultCount == 0 && !r.locator.IsSearching()
-	f.detector.recordCheck(checkCount, reads.pendingCount > 0 && !isStarting, newResultCount > 0)
+	f.detector.recordCheck(checkCount, reads.pendingCount > deferredCount && !isStarting, newResultCount > 0)
 	// A late check shows that this process lacks CPU time, which delays both a request and its reply.
-	f.detector.raiseInterval(2 * (r.host.ReadClock() - f.checkTime))
+	f.detector.raiseInterval(2 * (now - f.checkTime))
 	switch {
 	case !f.detector.isOverdue():
 		f.probeCount, f.overdueCount = 0, 0

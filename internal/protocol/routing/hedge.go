@@ -52,15 +52,24 @@ func (p *pipeline[P]) hedgeRequests(c *Connection[P]) {
 	if c.isSilent() {
 		cost = 0
 	}
+	for read := range c.deferred.IterateRequests() {
+		if !read.isHedged && p.hedges.budget >= cost {
+			read.isHedged = true
+			p.hedgeRequest(&read.request, cost)
+		}
+	}
 	for c.hedgedCount = max(c.hedgedCount, c.answeredCount); c.hedgedCount < c.countSent() && p.hedges.budget >= cost; c.hedgedCount++ {
-		request := c.inFlight.PeekAt(c.hedgedCount - c.answeredCount)
-		if request.hedgeID == 0 {
-			request.hedgeID = p.hedges.registerRead()
-		}
-		if !p.hedges.isObsolete(request.hedgeID) {
-			p.hedges.budget -= cost
-			p.router.host.RecordRetry(*request)
-			p.retries.Push(*request)
-		}
+		p.hedgeRequest(c.inFlight.PeekAt(c.hedgedCount-c.answeredCount), cost)
+	}
+}
+
+func (p *pipeline[P]) hedgeRequest(request *Request[P], cost int) {
+	if request.hedgeID == 0 {
+		request.hedgeID = p.hedges.registerRead()
+	}
+	if !p.hedges.isObsolete(request.hedgeID) {
+		p.hedges.budget -= cost
+		p.router.host.RecordRetry(*request)
+		p.retries.Push(*request)
 	}
 }

@@ -39,7 +39,12 @@ func (c *Connection[P]) prepareReads() (probe clientlease.Probe, isAcquiring boo
 }
 
 func (c *Connection[P]) sendLeaseProbe(probe clientlease.Probe) {
-	c.sendCommand(func(reply resp.Reply) { c.lease.handleReply(probe, reply) }, probe.ListArguments()...)
+	c.sendCommand(func(reply resp.Reply) {
+		wasUnknown := c.lease.support == leaseSupportUnknown
+		if c.lease.handleReply(probe, reply); wasUnknown && c.lease.support == leaseSupported {
+			c.acceptUnorderedReplies() // The server is leasekv, and the connection carries no write.
+		}
+	}, probe.ListArguments()...)
 }
 
 func (l *connectionLease) handleReply(probe clientlease.Probe, reply resp.Reply) {

@@ -1,0 +1,34 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// maxDeferralTime is the time after which a deferred read is overdue. Such a read waits for a round trip between
+// the nodes, which a replica would need too. A leader that is cut off from them never answers it.
+const maxDeferralTime = 100 * time.Millisecond
+
+// deferredRead is a read that the node answers out of order, because it waits for a write of its key.
+type deferredRead[P any] struct {
+	request      Request[P]
+	deferralTime time.Duration
+	isHedged     bool
+}
+
+// acceptUnorderedReplies ignores the error of an earlier release, which answers in order.
+func (c *Connection[P]) acceptUnorderedReplies() {
+	c.sendCommand(func(resp.Reply) {}, "CLIENT", "UNORDERED")
+}
+
+func (c *Connection[P]) countUnanswered() int {
+	return c.inFlight.GetLength() + c.deferred.CountRequests()
+}
+
+func (c *Connection[P]) hasOverdueDeferral(now time.Duration) bool {
+	for oldest := range c.deferred.IterateRequests() {
+		return now-oldest.deferralTime >= maxDeferralTime
+	}
+	return false
+}

@@ -1,0 +1,98 @@
+// Package unordered is the framing of replies on a connection that has sent CLIENT UNORDERED.
+//
+// A read that must wait for a write gets the marker "-DEFERRED" in its position, so that the replies behind it do not
+// wait. Later, the marker "-RESUMED n" precedes the reply to the nth deferred read of the connection, counted from 1.
+// The markers are error frames, which no value can imitate, and which are alike in RESP2 and RESP3.
+package unordered
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"strconv"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+const deferredMarker, resumedPrefix = "DEFERRED", "RESUMED "
+
+// AppendDeferred appends the marker that takes the position of a reply.
+func AppendDeferred(output []byte) []byte { return resp.AppendError(output, deferredMarker) }
+
+// AppendResumed appends the marker that precedes the reply to the deferred read with the given number.
+func AppendResumed(output []byte, number int) []byte {
+	return append(strconv.AppendInt(append(output, "-"+resumedPrefix...), int64(number), 10), "\r\n"...)
+}
+
+// IsDeferred reports whether frame is the result of AppendDeferred.
+func IsDeferred(frame *resp.Reply) bool {
+	return frame.Kind == resp.KindError && string(frame.Bytes) == deferredMarker
+}
+
+// IsResumed reports whether frame is the result of AppendResumed.
+func IsResumed(frame *resp.Reply) bool {
+	return frame.Kind == resp.KindError && bytes.HasPrefix(frame.Bytes, []byte(resumedPrefix))
+}
+
+// Tracker holds a client's deferred requests of one connection. The zero value is empty.
+type Tracker[T any] struct {
+	// entries starts with an unanswered request, whose number is removedCount+1.
+	entries                       fifo.Queue[entry[T]]
+	removedCount, unansweredCount int
+	// resumedNumber is the request that the next frame answers, or 0.
+	resumedNumber int
+}
+
+type entry[T any] struct {
+	request    T
+	isAnswered bool
+}
+
+// DeferRequest takes the request whose reply was the DEFERRED marker.
+func (t *Tracker[T]) DeferRequest(request T) {
+	t.entries.Push(entry[T]{request: request})
+	t.unansweredCount++
+}
+
+// ResumeRequest takes a RESUMED marker. It returns resp.ErrProtocol unless that names an unanswered request.
+func (t *Tracker[T]) ResumeRequest(marker *resp.Reply) error {
+	number, err := strconv.Atoi(string(marker.Bytes[len(resumedPrefix):]))
+	if err != nil || number <= t.removedCount || number > t.removedCount+t.entries.GetLength() || t.getEntry(number).isAnswered || t.IsResuming() {
+		return fmt.Errorf("%w: the marker %.40q names no deferred request, or follows another marker", resp.ErrProtocol, marker.Bytes)
+	}
+	t.resumedNumber = number
+	return nil
+}
+
+// IsResuming reports whether the next frame answers the result of TakeResumed, and not the oldest request in flight.
+func (t *Tracker[T]) IsResuming() bool { return t.resumedNumber != 0 }
+
+// TakeResumed removes the request of the last RESUMED marker. It requires IsResuming.
+func (t *Tracker[T]) TakeResumed() T {
+	resumed := t.getEntry(t.resumedNumber)
+	request := resumed.request
+	*resumed, t.resumedNumber = entry[T]{isAnswered: true}, 0
+	for t.unansweredCount--; t.entries.GetLength() > 0 && t.entries.Peek().isAnswered; t.removedCount++ {
+		t.entries.Pop()
+	}
+	return request
+}
+
+func (t *Tracker[T]) getEntry(number int) *entry[T] {
+	return t.entries.PeekAt(number - t.removedCount - 1)
+}
+
+// CountRequests returns the number of unanswered requests.
+func (t *Tracker[T]) CountRequests() int { return t.unansweredCount }
+
+// IterateRequests yields the unanswered requests, oldest first.
+func (t *Tracker[T]) IterateRequests() iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for index := range t.entries.GetLength() {
+			if next := t.entries.PeekAt(index); !next.isAnswered && !yield(&next.request) {
+				return
+			}
+		}
+	}
+}
