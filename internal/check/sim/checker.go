@@ -34,6 +34,7 @@ type checker struct {
 	nextEpoch    *epochStart
 	logTime      logTimeChecker
 	confirmation confirmationChecker
+	transactions transactionChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 }
@@ -194,7 +195,7 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 	}
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-			c.recordExecution(reader.ReadBytes())
+			c.recordExecution(entry, reader.ReadBytes())
 		}
 	}
 	c.checkLogTime(entry)
@@ -206,14 +207,16 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 }
 
 // recordExecution applies a command to the model, unless it repeats a request ID (P7).
-func (c *cluster) recordExecution(encoded []byte) {
+func (c *cluster) recordExecution(entry *raft.Entry, encoded []byte) {
 	request := c.writes[string(encoded)]
 	if request == nil {
 		c.reportViolation(CheckLinearizability, "the log holds the command %q, which no client sent", encoded)
 	}
 	state := c.states[c.getLastVersion()]
 	request.lastVersion = c.getLastVersion() + 1
-	if request.executionCount++; request.executionCount == 1 {
+	if request.executionCount++; request.transaction != nil {
+		request.firstVersion, request.expected = request.lastVersion, c.executeTransaction(request.transaction, entry, &state)
+	} else if request.executionCount == 1 {
 		request.firstVersion, request.expected = request.lastVersion, state.executeCommand(&request.command)
 	} else {
 		c.countPath(pathRequestIDRepeated)

@@ -26,6 +26,8 @@ type write struct {
 	command                                    kv.Command
 	encoded                                    []byte
 	attemptCount, refusalCount, executionCount int
+	// transaction is set for kv.OpTransaction.
+	transaction *transaction
 	// sendTime is the true time of the first attempt.
 	sendTime time.Duration
 	// These are set once the command is in the committed log.
@@ -67,7 +69,13 @@ func (a *writeAttempt) queueOn(k *connection) {
 	command := &session.Command{AppendResult: func(output []byte, _ resp.Version, applied *kv.Result) []byte {
 		return k.appendResult(output, result{request: a, outcome: outcome{kind: applied.Kind, integer: applied.Integer, isApproved: applied.IsApproved}})
 	}}
-	if err := k.session.QueueWrite(command, resp.Version2, 0, &a.write.command); err != nil {
+	var err error
+	if a.write.transaction != nil {
+		err = a.write.transaction.queueOn(k, a)
+	} else {
+		err = k.session.QueueWrite(command, resp.Version2, 0, &a.write.command)
+	}
+	if err != nil {
 		k.cluster.reportViolation(CheckProcessFailure, "%v is invalid: %v", a.write, err)
 	}
 }
@@ -104,6 +112,8 @@ type read struct {
 	dependsOnWholeState bool
 	// beginsWhenSent keeps startVersion, because the client checked its lease then and the node may be paused.
 	beginsWhenSent bool
+	// inspectState, unless nil, runs at each evaluation.
+	inspectState func(*kv.State)
 	// onReply may be nil.
 	onReply      func(modelState, error)
 	startVersion version
@@ -121,6 +131,9 @@ func (r *read) queueOn(k *connection) {
 		r.startVersion = k.cluster.observedVersion
 	}
 	command := &session.Command{AppendRead: func(output []byte, state *kv.State, _ *session.Request) []byte {
+		if r.inspectState != nil {
+			r.inspectState(state)
+		}
 		return k.appendResult(output, result{request: r, values: readModelKeys(state)})
 	}}
 	var keys [][]byte

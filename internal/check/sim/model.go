@@ -34,6 +34,8 @@ type outcome struct {
 	kind       kv.ResultKind
 	integer    int64
 	isApproved bool
+	// transactionReply is the only field that a transaction sets.
+	transactionReply string
 }
 
 // executeCommand specifies the commands that the clients use. It shares no code with package kv.

@@ -69,6 +69,7 @@ func listRequiredPaths() []Path {
 	}
 	paths = append(paths, divergencePaths...)
 	paths = append(paths, leadershipPaths...)
+	paths = append(paths, transactionPaths...)
 	for _, injected := range faults {
 		paths = append(paths, getFaultPath(injected))
 	}
