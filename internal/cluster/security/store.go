@@ -28,11 +28,11 @@ type State struct {
 
 // Store holds the current State of a node. GetState is safe on any goroutine.
 type Store struct {
-	directory Directory
-	clusterID string
-	machine   Machine
-	state     atomic.Pointer[State]
-	versions  [3]fileVersion
+	directory        Directory
+	certificateFile  string
+	readCertificates func() (*Certificates, error)
+	state            atomic.Pointer[State]
+	versions         [3]fileVersion
 }
 
 // fileVersion changes with a file's content or permissions. It is zero for a missing file.
@@ -44,7 +44,11 @@ type fileVersion struct {
 
 // OpenStore fails unless all files of machine are valid.
 func OpenStore(directory Directory, clusterID string, machine Machine) (*Store, error) {
-	s := &Store{directory: directory, clusterID: clusterID, machine: machine}
+	return openStore(directory, directory.GetMachineFile(machine.Name), func() (*Certificates, error) { return directory.ReadCertificates(clusterID, machine) })
+}
+
+func openStore(directory Directory, certificateFile string, readCertificates func() (*Certificates, error)) (*Store, error) {
+	s := &Store{directory: directory, certificateFile: certificateFile, readCertificates: readCertificates}
 	s.versions = s.readVersions()
 	return s, s.loadState(&State{})
 }
@@ -53,7 +57,7 @@ func OpenStore(directory Directory, clusterID string, machine Machine) (*Store, 
 func (s *Store) GetState() *State { return s.state.Load() }
 
 func (s *Store) readVersions() (versions [3]fileVersion) {
-	for index, path := range []string{s.directory.GetAuthorityFile(), s.directory.GetMachineFile(s.machine.Name), s.directory.GetUsersFile()} {
+	for index, path := range []string{s.directory.GetAuthorityFile(), s.certificateFile, s.directory.GetUsersFile()} {
 		var stat unix.Stat_t
 		if unix.Stat(path, &stat) == nil {
 			versions[index] = fileVersion{stat.Ino, stat.Size, stat.Ctim}
@@ -64,7 +68,7 @@ func (s *Store) readVersions() (versions [3]fileVersion) {
 
 // loadState keeps the certificates or the users of previous if the new ones are invalid.
 func (s *Store) loadState(previous *State) error {
-	certificates, certificatesErr := s.directory.ReadCertificates(s.clusterID, s.machine)
+	certificates, certificatesErr := s.readCertificates()
 	users, usersErr := s.directory.ReadUsers()
 	if usersErr != nil {
 		users = nil

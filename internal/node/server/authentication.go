@@ -135,9 +135,9 @@ func (c *connection) logHandshakeFailure(err error) {
 // is revoked it closes without an error reply, so that a client reconnects and sends its current secret.
 func (c *connection) refreshRole() bool {
 	if c.pending != nil {
-		return false
+		return c.authenticateGateway()
 	}
-	c.users, c.role = c.server.users, c.server.users.FindRole(c.login.user, c.login.secretHash)
+	c.users, c.role = c.server.users, c.findRole(c.login)
 	c.isEnding = c.role == roleConnect
 	return !c.isEnding
 }
@@ -217,8 +217,12 @@ func (c *connection) authenticateUser(user string, secret []byte) error {
 			return err
 		}
 	}
-	c.endAuthentication()
-	c.role, c.users, c.login = role, s.users, attempt
-	s.admission.authenticated[c] = struct{}{}
+	c.finishLogin(attempt, role)
 	return nil
+}
+
+func (c *connection) finishLogin(accepted login, role role) {
+	c.endAuthentication()
+	c.role, c.users, c.login = role, c.server.users, accepted
+	c.server.admission.authenticated[c] = struct{}{}
 }

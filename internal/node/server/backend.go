@@ -28,6 +28,8 @@ type Backend interface {
 type Client interface {
 	// IsOutputFull reports whether no request may start until the client has read more.
 	IsOutputFull() bool
+	// GetUnsentLimit returns the size of the unsent replies that the connection may have now.
+	GetUnsentLimit() int
 	// FinishCallback ends an event outside the server, which may have added output. Unless the session
 	// is empty, the next Server.Process calls Session.RunQueue. It may close the session.
 	FinishCallback()

@@ -18,6 +18,7 @@ func answerClientLease(c *connection, output []byte, arguments [][]byte) ([]byte
 	if err != nil {
 		return nil, err
 	}
+	c.refusesLease = !acceptsLease
 	c.session.SetLeaseReads(acceptsLease)
 	if c.node == nil { // A gateway has no lease that its client could time.
 		return clientlease.AppendReport(output, clientlease.Report{}), nil

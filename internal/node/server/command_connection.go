@@ -39,7 +39,7 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.endTransaction()
 	c.version, c.name = resp.Version2, ""
-	c.deadlineMilliseconds = 0
+	c.deadlineMilliseconds, c.refusesLease = 0, false
 	c.setFollowerReads(false)
 	c.session.ResetLeaseReads()
 	if c.server.admission != nil {

@@ -35,6 +35,8 @@ type connection struct {
 	isEnding bool
 	// earliestCloseTime, unless zero, delays that close.
 	earliestCloseTime time.Time
+	// refusesLease is true after CLIENT LEASE OFF. wasIdle is true if no input has followed CloseIdleConnections.
+	refusesLease, wasIdle bool
 	// isEvicted is set when the loop is about to free the connection's buffers.
 	isEvicted bool
 	// libraryEvidence is the strength of the evidence for the present library.
@@ -95,7 +97,7 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 	if c.isEnding {
 		consumed = len(input)
 	}
-	c.keptInputSize = len(input) - consumed
+	c.keptInputSize, c.wasIdle = len(input)-consumed, false
 	if c.node != nil {
 		c.node.FinishInput(len(input), c.keptInputSize, c.isPaused)
 	}
@@ -164,7 +166,7 @@ func (c *connection) resumeInput() {
 }
 
 func (c *connection) isFull() bool {
-	return c.session.IsFull() || c.IsOutputFull() || c.hasWriteBacklog() || c.isAwaitingTransaction()
+	return c.session.IsFull() || c.IsOutputFull() || c.hasWriteBacklog() || c.isAwaitingTransaction() || c.isLeaving()
 }
 
 // GetInputDelay implements session.Connection.
@@ -203,6 +205,9 @@ func (c *connection) advanceQueue() {
 		case c.IsOutputFull():
 			c.pauseInput() // The loop calls HandleDrain only during a pause.
 			c.checkUnreadReplies()
+		case c.isLeaving():
+			c.pauseInput()
+			c.SchedulePoll()
 		case c.isPaused && !c.isFull() && !c.isSuspended && !c.awaitsInputSpace:
 			c.resumeInput()
 		}
@@ -296,4 +301,5 @@ func (c *connection) HandleClose(err error) {
 	c.releaseInputSpace()
 	c.trackMemory()
 	c.server.counters.ConnectedClients--
+	delete(c.server.connections, c)
 }

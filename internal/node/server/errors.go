@@ -12,6 +12,9 @@ type codedError string
 
 func (e codedError) Error() string { return string(e) }
 
+// NewCodedError returns an error whose reply is text, which begins with the error code.
+func NewCodedError(text string) error { return codedError(text) }
+
 // Where Redis has the same error, the text is the same, because clients match on it.
 var (
 	errSyntax     = errors.New("syntax error")

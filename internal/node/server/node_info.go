@@ -2,14 +2,19 @@ package server
 
 import (
 	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // ListInfoSections implements Backend.
 func (s *NodeServer) ListInfoSections() []InfoSection {
 	status, counters, hintCounters := s.replica.GetStatus(), s.counters, s.options.Hints.GetCounters()
 	keys := s.replica.GetState().GetKeyStatistics()
+	self, _ := s.directory.cluster.FindNode(s.self.id)
+	gatewayPort, _ := s.directory.cluster.FindGatewayPort(self.Machine)
+	bootID, _ := vfs.ReadBootID() // A gateway takes an empty one for its own.
 	return []InfoSection{
-		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}}},
+		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}, {"gateway_port", gatewayPort}}},
 		{"Memory", []InfoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
 		{"Stats", []InfoField{
 			{"lease_reads", counters.LeaseReads}, {"quorum_reads", counters.QuorumReads}, {"refused_reads", counters.RefusedReads},
@@ -26,7 +31,7 @@ func (s *NodeServer) ListInfoSections() []InfoSection {
 		{"Cluster", []InfoField{
 			{"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
 			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
-			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()},
+			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()}, {"boot_id", bootID},
 		}},
 		{"Keyspace", []InfoField{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())}}},
 	}

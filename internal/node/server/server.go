@@ -58,6 +58,9 @@ type Server struct {
 	refused      *admission.PendingSet[*eventloop.Conn]
 	evictionLog  admission.RefusalLog
 
+	connections map[*connection]struct{}
+	// handOver is nil until HandOverConnections.
+	handOver func(fd int, state []byte)
 	// scheduled connections advance in the next Process, and polled ones at nextPollTime.
 	scheduled, polled []*connection
 	nextPollTime      time.Time
@@ -84,7 +87,7 @@ func NewServer(backend Backend, settings Settings) *Server {
 	settings.MaxConnections = admittedLimit
 	settings.MaxBufferMemory = cmp.Or(settings.MaxBufferMemory, DefaultMaxBufferMemory)
 	return &Server{
-		backend: backend, settings: settings, startTime: time.Now(),
+		backend: backend, settings: settings, startTime: time.Now(), connections: map[*connection]struct{}{},
 		pendingLimit: pendingLimit, refused: admission.NewPendingSet[*eventloop.Conn](pendingLimit),
 		iteration: 1, // A new connection has no quota for it yet.
 	}
@@ -97,14 +100,20 @@ func (s *Server) AcceptConnection(socket *eventloop.Conn) eventloop.Handler {
 			return s.refuseConnection(socket, err)
 		}
 	}
+	c := s.addConnection(socket)
+	if s.admission != nil {
+		c.beginHandshake()
+	}
+	return c
+}
+
+func (s *Server) addConnection(socket *eventloop.Conn) *connection {
 	s.counters.ConnectedClients++
 	s.counters.AcceptedConnections++
 	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
 	c.session = s.backend.OpenSession(c, socket)
 	c.node, _ = c.session.(*nodeSession)
-	if s.admission != nil {
-		c.beginHandshake()
-	}
+	s.connections[c] = struct{}{}
 	return c
 }
 
@@ -138,7 +147,9 @@ func (s *Server) Process() time.Duration {
 	s.resumeConnections()
 	for _, c := range s.scheduled { // advance schedules nothing
 		c.isScheduled = false
-		c.advanceQueue()
+		if c.advanceQueue(); c.isLeaving() {
+			c.leaveServer()
+		}
 	}
 	clear(s.scheduled)
 	s.scheduled = s.scheduled[:0]

@@ -66,6 +66,9 @@ func (p *RequestParser) ParseRequest(input []byte, scratch [][]byte) (arguments 
 	return p.parseArguments(input, offset, argumentCount, scratch[:0])
 }
 
+// IsDiscarding reports whether the next input continues a request that exceeded a limit.
+func (p *RequestParser) IsDiscarding() bool { return p.isDiscarding }
+
 func newArgumentCountError(argumentCount int) error {
 	return fmt.Errorf("%w: request has %d arguments, the maximum argument count is %d", ErrLimit, argumentCount, MaxArgumentCount)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,12 +14,18 @@ import (
 
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
 
+// ReadBootID returns the random ID of the running kernel, which its containers share.
+var ReadBootID = sync.OnceValues(func() (string, error) {
+	text, err := os.ReadFile(bootIDPath)
+	return strings.TrimSpace(string(text)), err
+})
+
 // volatileDirectory holds files in the memory of the running kernel.
 var volatileDirectory = "/dev/shm"
 
 // GetVolatilePath returns the path of a file that only this user can modify, and that a reboot invalidates.
 func GetVolatilePath(name string) (string, error) {
-	bootID, err := os.ReadFile(bootIDPath)
+	bootID, err := ReadBootID()
 	if err != nil {
 		return "", err
 	}
@@ -26,7 +33,7 @@ func GetVolatilePath(name string) (string, error) {
 	if !ensurePrivateDirectory(directory) {
 		return "", fmt.Errorf("%s is not a directory of this user with mode 0700", directory)
 	}
-	return filepath.Join(directory, strings.TrimSpace(string(bootID))+"-"+name), nil
+	return filepath.Join(directory, bootID+"-"+name), nil
 }
 
 // ensurePrivateDirectory creates path if it is missing, and reports whether only this user can modify it.

@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
+)
+
+var errSlotMapChanged = errors.New("the cluster's slot ranges changed")
+
+// backend implements server.Backend. Its methods run on the loop.
+type backend struct {
+	options Options
+	loop    *eventloop.Loop
+	bootID  string
+	clock   *clock.SuspendClock
+	// coarseTime is the last reading of the clock, which is at most routing.MonitorInterval old unless the process pauses.
+	coarseTime time.Duration
+
+	// tracker and table are nil until the cluster has been found. shards has the indexes of table.Shards.
+	tracker      *discovery.Tracker
+	table        *routing.Table
+	shards       []shardRoutes
+	cursors      *cursorCodec
+	hosts        hostCache
+	handshakeLog admission.RefusalLog
+	monitor      *eventloop.Timer
+
+	lastSessionID uint64
+	scheduled     fifo.Queue[*session]
+	awaitingTable map[*session]struct{}
+	slotQueues    map[uint64]*slotQueue // by session.getQueueKey
+	freeRequests  freeList[request]
+	freeQueues    freeList[slotQueue]
+	counters      counters
+}
+
+func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
+	b := &backend{
+		options: options, loop: loop, bootID: bootID, clock: clock.NewSuspendClock(clock.System{}.ReadBoot),
+		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{},
+	}
+	b.monitor = loop.NewTimer(b.checkTimeouts)
+	b.monitor.Reset(routing.MonitorInterval)
+	return b
+}
+
+// OpenSession implements server.Backend.
+func (b *backend) OpenSession(client server.Client, socket *eventloop.Conn) server.Session {
+	b.lastSessionID++
+	return &session{backend: b, id: b.lastSessionID, client: client, socket: socket, expectedReplySize: initialReplySize}
+}
+
+// CountThrottled implements server.Backend. Only nodes throttle writes.
+func (*backend) CountThrottled() int { return 0 }
+
+// AdmitThrottledWrites implements server.Backend.
+func (*backend) AdmitThrottledWrites() {}
+
+func (b *backend) readClock() time.Duration {
+	b.coarseTime = b.clock.ReadElapsed()
+	return b.coarseTime
+}
+
+// runSessions continues the sessions whose requests the routers have returned.
+func (b *backend) runSessions() {
+	for range b.scheduled.GetLength() {
+		s := b.scheduled.Pop()
+		if s.isScheduled = false; !s.isClosed {
+			s.RunQueue()
+			s.client.FinishCallback()
+		}
+	}
+}
+
+// routeRequest gives r to the router of its shard.
+func (b *backend) routeRequest(r *request) {
+	if !r.hasStarted {
+		r.hasStarted, r.startTime = true, max(r.startTime, r.session.progressTime)
+	}
+	index := r.slot - slot.Count
+	if index < 0 {
+		index = b.table.FindShardBySlot(r.slot)
+	} else if index >= len(b.shards) {
+		index, r.cancelCause = 0, errSlotMapChanged
+	}
+	route := b.shards[index].main
+	if r.requiresQuorum && !r.class.IsWrite() {
+		route = b.shards[index].quorum
+	}
+	route.router.SubmitRequest(routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain})
+}
+
+func (b *backend) visitRouters(visit func(index int, router *router)) {
+	for index, shard := range b.shards {
+		visit(index, shard.main.router)
+		visit(index, shard.quorum.router)
+	}
+}
+
+func (b *backend) checkTimeouts() {
+	b.monitor.Reset(routing.MonitorInterval)
+	b.readClock()
+	b.visitRouters(func(_ int, router *router) {
+		if router.CheckTimeouts(); router.GetSearchDuration() > discovery.RefreshInterval {
+			b.tracker.RequestRefresh() // The shard may have new members.
+		}
+	})
+	b.scheduleAwaitingSessions()
+}
+
+func (b *backend) scheduleAwaitingSessions() {
+	for s := range b.awaitingTable {
+		s.scheduleRun()
+	}
+	clear(b.awaitingTable)
+}
+
+// adoptTable keeps the routers of each shard that has lost no slot. The requests of the others are routed again.
+func (b *backend) adoptTable(table *routing.Table) {
+	shards := make([]shardRoutes, len(table.Shards))
+	b.visitRouters(func(previousIndex int, router *router) {
+		if index, isFound := table.FindSuccessor(b.table.Shards[previousIndex]); isFound {
+			shards[index] = b.shards[previousIndex]
+			router.SetMembers(table.Shards[index].Addresses)
+		} else {
+			router.Close(errSlotMapChanged)
+		}
+	})
+	for index, shard := range table.Shards {
+		if shards[index].main == nil {
+			shards[index] = shardRoutes{main: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true)}
+		}
+	}
+	if len(shards) != len(b.shards) {
+		b.cursors = newCursorCodec(len(shards))
+	}
+	b.table, b.shards = table, shards
+	b.scheduleAwaitingSessions()
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	discoveryRetryInterval = 100 * time.Millisecond
+	// discoveryLogInterval also exceeds the time in which the nodes of a starting machine open their ports.
+	discoveryLogInterval = 5 * time.Second
+)
+
+// trackCluster finds the cluster, and keeps the backend's slot map current until ctx is done. It does not run on the loop.
+func (g *gateway) trackCluster(ctx context.Context) {
+	for logTime := time.Now(); ctx.Err() == nil; clock.SleepUntilDone(ctx, discoveryRetryInterval) {
+		tracker, table, err := g.discoverCluster(ctx)
+		if err == nil {
+			g.loop.Post(func() { g.backend.tracker = tracker })
+			g.AdoptTable(table)
+			close(g.foundCluster)
+			tracker.TrackCluster(ctx, table, g)
+		} else if time.Since(logTime) >= discoveryLogInterval {
+			logTime = time.Now()
+			g.options.Logger.Warn("cannot fetch the slot map", "error", err)
+		}
+	}
+}
+
+func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *routing.Table, error) {
+	seeds, err := g.options.ListSeeds()
+	if err != nil {
+		return nil, nil, err
+	}
+	return discovery.DiscoverCluster(ctx, discovery.Options{
+		Addresses: seeds, ClusterID: g.options.ClusterID, RetryTimeout: g.options.RetryTimeout,
+		DialConnection: respconn.NewSecureDialer(respconn.DialTCP, g.options.GetCredentials),
+	})
+}
+
+// AdoptTable implements discovery.Observer.
+func (g *gateway) AdoptTable(table *routing.Table) {
+	g.loop.Post(func() { g.backend.adoptTable(table) })
+}
+
+// GetLeader implements discovery.Observer.
+func (g *gateway) GetLeader(shardIndex int) (address string) {
+	if g.loop.Call(context.Background(), func() { address = g.backend.shards[shardIndex].main.router.GetLeader() }) != nil {
+		return ""
+	}
+	return address
+}
+
+// CloseConnections implements discovery.Observer.
+func (g *gateway) CloseConnections(cause error) {
+	g.loop.Post(func() { g.backend.visitRouters(func(_ int, router *router) { router.CloseConnections(cause) }) })
+}

@@ -1,0 +1,115 @@
+// Package gateway makes a cluster look like one Redis server. It is the command server of a node with another
+// backend, which forwards each request through the Go client's routers, on one event loop.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+const (
+	// DefaultMaxConnections bounds the client connections, if the descriptor limit permits.
+	DefaultMaxConnections = 60_000
+	// MaxRetryTimeout ends the attempts of a debit while every cluster still remembers its request ID.
+	MaxRetryTimeout = 50 * time.Second
+)
+
+// Options configure a gateway. Only ListenAddress and ListSeeds are required.
+type Options struct {
+	ListenAddress string
+	// ListSeeds returns the client addresses of some nodes. It is called again until one of them has answered.
+	ListSeeds func() ([]string, error)
+	// ClusterID, if set, makes the gateway ignore the nodes of other clusters.
+	ClusterID string
+	// RetryTimeout is how long a request is held for a leader.
+	RetryTimeout time.Duration
+	// Security makes clients use TLS and AUTH. It is required with GetCredentials, which secures the connections to nodes.
+	Security       *security.Store
+	GetCredentials credentials.Source
+	// ReplacesRunning takes the listener and the connections of a gateway that has the same ListenAddress and user.
+	ReplacesRunning bool
+	// OnReady, unless nil, gets the bound address.
+	OnReady func(address string)
+	server.Settings
+}
+
+func (o *Options) applyDefaults() error {
+	o.Logger, o.MaxConnections = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.MaxConnections, DefaultMaxConnections)
+	if o.RetryTimeout = cmp.Or(o.RetryTimeout, routing.DefaultRetryTimeout); o.RetryTimeout < time.Second || o.RetryTimeout > MaxRetryTimeout {
+		return fmt.Errorf("the retry timeout %v must be between 1s and %v", o.RetryTimeout, MaxRetryTimeout)
+	}
+	if o.GetCredentials != nil && o.Security == nil {
+		return errors.New("a gateway with credentials needs a certificate and users, or its clients would have its rights")
+	}
+	return nil
+}
+
+// gateway holds the parts of a running gateway.
+type gateway struct {
+	options    Options
+	loop       *eventloop.Loop
+	backend    *backend
+	server     *server.Server
+	listener   *eventloop.Listener
+	goroutines sync.WaitGroup
+	// foundCluster is closed once the backend has been sent its first slot map.
+	foundCluster chan struct{}
+	// cancelHandover makes the gateway accept no successor.
+	cancelHandover context.CancelFunc
+	// hasPredecessor is true while the replaced gateway may still pass connections.
+	hasPredecessor bool
+}
+
+// Run runs a gateway until ctx is done or another gateway has replaced it, and its connections are drained.
+func Run(ctx context.Context, options Options) error {
+	if err := options.applyDefaults(); err != nil {
+		return err
+	}
+	bootID, _ := vfs.ReadBootID() // An empty one matches that of every node.
+	loop, err := eventloop.New()
+	if err != nil {
+		return err
+	}
+	g := &gateway{options: options, loop: loop, backend: newBackend(options, loop, bootID), foundCluster: make(chan struct{})}
+	g.server = server.NewServer(g.backend, options.Settings)
+	// The goroutines outlast ctx, because draining needs them.
+	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer g.goroutines.Wait()
+	defer cancel()
+	defer loop.Close()
+	g.goroutines.Go(func() { g.trackCluster(runContext) })
+	if store := options.Security; store != nil {
+		applySecurity := func() { g.server.SetSecurity(store.GetState()) }
+		applySecurity()
+		g.goroutines.Go(func() { store.WatchFiles(runContext, options.Logger, func() { loop.Post(applySecurity) }) })
+	}
+	if err := g.openListener(runContext); err != nil {
+		return err
+	}
+	options.Logger.Info("gateway started", "address", g.listener.GetAddress(), "tls", options.Security != nil)
+	if options.OnReady != nil {
+		options.OnReady(g.listener.GetAddress())
+	}
+	defer context.AfterFunc(ctx, func() { loop.Post(func() { g.beginDrain(stopSchedule) }) })()
+	return loop.Run(g.processIteration)
+}
+
+func (g *gateway) processIteration() time.Duration {
+	g.backend.runSessions()
+	if sleep := g.server.Process(); g.backend.scheduled.GetLength() == 0 {
+		return sleep
+	}
+	return 0
+}

@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/respconn"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+const (
+	// maxUnsentSize bounds the output of a connection to a node. Sending resumes with the next reply.
+	maxUnsentSize = 256 << 10
+	// dialTimeout only ends a dial that the router has abandoned.
+	dialTimeout = routing.DefaultRetryTimeout
+	// helloCommand is spelled unlike that of any library, so that a node applies none of their rules.
+	helloCommand = "Hello"
+)
+
+// nodeConnection implements routing.Socket on the event loop. It speaks RESP3, from which either version can be derived.
+type nodeConnection struct {
+	shard  *shardRoute
+	route  *routing.Connection[*request]
+	socket *eventloop.Conn // nil while dialing
+	// handshakeCount replies precede the first request. The last states the node's identity.
+	handshakeCount int
+	isClosed       bool
+}
+
+// OpenSocket implements routing.Host. Names and credentials may block, so a goroutine looks them up.
+func (s *shardRoute) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
+	b, c := s.backend, &nodeConnection{shard: s, route: route}
+	go func(address string) {
+		var login credentials.Credentials
+		address, err := b.hosts.resolveAddress(address)
+		if err == nil && b.options.GetCredentials != nil {
+			login, err = b.options.GetCredentials()
+		}
+		b.loop.Post(func() {
+			if err != nil {
+				c.failHandshake(err)
+			} else if !c.isClosed {
+				c.dialNode(address, login)
+			}
+		})
+	}(route.GetAddress())
+	return c
+}
+
+func (c *nodeConnection) dialNode(address string, login credentials.Credentials) {
+	c.shard.backend.loop.Dial(address, dialTimeout, eventloop.PriorityClient, func(socket *eventloop.Conn, err error) eventloop.Handler {
+		if err != nil {
+			c.route.HandleClose(err)
+		}
+		if c.isClosed {
+			return nil
+		}
+		c.socket, c.handshakeCount = socket, 2
+		if login.TLS != nil {
+			socket.ConnectTLS(login.ConfigureTLS(c.route.GetAddress()))
+		}
+		if login.Secret != "" {
+			c.handshakeCount++
+			c.SendCommand(respconn.ListAuthArguments(login)...)
+		}
+		c.SendCommand(helloCommand, "3")
+		c.SendCommand(routing.ListIdentityArguments()...)
+		c.route.HandleProgress()
+		return c
+	})
+}
+
+// HandleInput implements eventloop.Handler.
+func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
+	for consumed < len(input) && !c.isClosed {
+		reply, size, err := resp.ParseReply(input[consumed:])
+		if err != nil {
+			c.route.HandleClose(err)
+		}
+		if size == 0 {
+			break
+		}
+		if c.handshakeCount > 0 {
+			if err := c.continueHandshake(reply); err != nil {
+				c.failHandshake(err)
+			}
+		} else if routed, hasResult := c.route.HandleReply(&reply); hasResult {
+			routed.Payload.handleReply(c, &reply, input[consumed:][:size])
+		}
+		consumed += size
+	}
+	if !c.isClosed {
+		c.route.HandleProgress()
+	}
+	return consumed
+}
+
+func (c *nodeConnection) continueHandshake(reply resp.Reply) error {
+	if reply.Kind == resp.KindError {
+		return fmt.Errorf("the node refused the gateway: %.200s", reply.Bytes)
+	}
+	if c.handshakeCount--; c.handshakeCount > 0 {
+		return nil
+	}
+	identity, err := routing.ParseIdentity(reply)
+	if err != nil {
+		return err
+	}
+	if err := c.shard.backend.tracker.VerifyIdentity(identity, c.shard.number); err != nil {
+		return err
+	}
+	if c.shard.requiresQuorum || requiresOtherClock(reply.Bytes, c.shard.backend.bootID) {
+		c.route.DisableLease()
+	}
+	c.route.RecordIdentity(identity)
+	c.route.HandleOpen()
+	return nil
+}
+
+// requiresOtherClock reports whether the node whose INFO is given grants leases only to clients that time them, and runs
+// on the kernel that has bootID. A hypervisor would freeze the clocks of both.
+func requiresOtherClock(info []byte, bootID string) bool {
+	hasField := func(text string) bool { return bytes.Contains(info, []byte("\r\n"+text)) }
+	return hasField("read_mode:client-lease") && (hasField("boot_id:"+bootID) || hasField("boot_id:\r") || !hasField("boot_id:"))
+}
+
+func (c *nodeConnection) failHandshake(err error) {
+	if b := c.shard.backend; !c.isClosed {
+		b.handshakeLog.LogRefusal(b.options.Logger, "cannot use a node", "address", c.route.GetAddress(), "cause", err)
+	}
+	c.route.HandleClose(err)
+}
+
+// HandleEndOfInput implements eventloop.EndOfInputHandler, so that no further write is sent on the connection.
+func (c *nodeConnection) HandleEndOfInput() {
+	c.route.HandleClose(errors.New("the node closed the connection"))
+}
+
+// HandleClose implements eventloop.Handler.
+func (c *nodeConnection) HandleClose(err error) {
+	if errors.Is(err, eventloop.ErrTLS) {
+		c.failHandshake(err)
+	}
+	c.route.HandleClose(cmp.Or(err, net.ErrClosed))
+}
+
+func (c *nodeConnection) SendRequest(routed *routedRequest) {
+	r := routed.Payload
+	if routed.Class.IsWrite() {
+		r.queue.beginAttempt(r, c)
+	}
+	c.socket.Output = append(c.socket.Output, r.data...)
+	c.socket.MarkDirty()
+}
+
+func (c *nodeConnection) SendCommand(arguments ...string) {
+	c.socket.Output = resp.AppendCommand(c.socket.Output, arguments...)
+	c.socket.MarkDirty()
+}
+
+func (c *nodeConnection) CanSend() bool { return c.socket.CountUnsent() < maxUnsentSize }
+
+// Close resets the connection. Otherwise the kernel would retransmit its abandoned writes for minutes.
+func (c *nodeConnection) Close() {
+	if c.isClosed = true; c.socket != nil {
+		c.socket.Abort()
+	}
+}

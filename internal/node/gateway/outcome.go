@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// maxOrphanAge is the age from which a write is no longer sent if its client has stopped sending. That client has
+// probably timed out and resent it on a new connection, and both copies would execute when the outage ends.
+const maxOrphanAge = 250 * time.Millisecond
+
+var (
+	errOrphaned    = errors.New("the client closed the connection while the write waited")
+	errPartFailed  = errors.New("another part of the request has failed")
+	errUnconfirmed = errors.New("its commit could not be confirmed")
+)
+
+// isCancelled reports whether a router must return r instead of sending it.
+func (r *request) isCancelled() bool {
+	s := r.session
+	switch {
+	case s.isClosed:
+		return true
+	case r.merger != nil && r.merger.failure != nil:
+		r.cancelCause = errPartFailed
+	case r.class.IsWrite() && s.socket.HasEndedInput() && s.backend.coarseTime-r.startTime >= maxOrphanAge:
+		r.cancelCause = errOrphaned
+	}
+	r.isOutOfOrder = r.class.IsWrite() && !r.queue.maySend(r)
+	return r.cancelCause != nil || r.isOutOfOrder
+}
+
+// handleFailedAttempt takes routing.Request.IsUncertain.
+func (r *request) handleFailedAttempt(isUncertain bool) {
+	if !r.session.isClosed {
+		r.isUncertain = isUncertain
+		r.queue.endAttempt(r, false)
+	}
+}
+
+// handleFailure takes r back from its router without a reply.
+func (r *request) handleFailure(cause error) {
+	if r.session.isClosed {
+		return
+	}
+	isFinished := r.cancelCause != nil || !r.isOutOfOrder && !errors.Is(cause, errSlotMapChanged)
+	if r.queue.leaveRouter(r, isFinished); !isFinished {
+		return
+	}
+	if r.class.IsWrite() && !r.isUncertain && !errors.Is(r.cancelCause, errFollowsRefusal) {
+		r.queue.refuseWritesBehind(r)
+	}
+	r.session.answerWithFailure(r, cmp.Or(r.cancelCause, cause))
+}
+
+// handleReply takes r back from its router with the reply of connection, and its encoding in RESP3.
+func (r *request) handleReply(connection *nodeConnection, reply *resp.Reply, encoding []byte) {
+	s, q := r.session, r.queue
+	if s.isClosed {
+		return
+	}
+	s.expectedReplySize, s.progressTime = max(len(encoding), s.expectedReplySize-s.expectedReplySize/8), s.backend.coarseTime
+	isAccepted := true
+	switch {
+	case r.class.IsWrite():
+		q.endAttempt(r, true)
+	case len(encoding) > minReadWeight && !r.isPostponed && !s.hasReplySpace():
+		isAccepted, r.isPostponed = false, true
+	default:
+		isAccepted = q.acceptRead(r, connection)
+	}
+	switch q.leaveRouter(r, isAccepted); {
+	case !isAccepted:
+		r.hasStarted = false
+		s.backend.counters.repeatedReads++
+	case r.isUncertain && reply.Kind == resp.KindError && isRaisedBeforeLog(reply.Bytes):
+		s.answerWithFailure(r, fmt.Errorf("a later attempt failed with %s", reply.Bytes))
+	default:
+		s.backend.counters.countAnswer(r.class)
+		r.reply = resp.AppendConverted(r.reply, r.version, encoding)
+		s.finishRequest(r)
+	}
+}
+
+// isRaisedBeforeLog reports whether an error reply says nothing about the earlier attempts of a write.
+func isRaisedBeforeLog(text []byte) bool {
+	code, _, _ := bytes.Cut(text, []byte(" "))
+	return string(code) == "ERR" || string(code) == "OOM" || string(code) == "NOPERM"
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+const (
+	// maxPooledSize is the largest capacity of a request that is reused, and maxPooledCount bounds a freeList.
+	maxPooledSize  = 2 << 10
+	maxPooledCount = 1 << 14
+)
+
+// request is one reply that a session owes its client, or a part of one. It owns all of its bytes.
+type request struct {
+	session *session
+	next    *request // in the session
+	// queue holds the request from its admission until it is answered.
+	queue                      *slotQueue
+	previousInSlot, nextInSlot *request
+
+	// data is the encoded command, and reply its reply in the client's version.
+	data, reply []byte
+	// slot is that of the keys. A read of a whole shard has slot.Count plus the index of that shard.
+	slot        int
+	class       routing.Class
+	version     resp.Version
+	filterReply func(output, reply []byte) []byte
+	// merger is nil unless the request is a part of one that spans slots.
+	merger *merger
+
+	// startTime begins the retry timeout. It is the arrival time until hasStarted is set.
+	startTime time.Duration
+	// weight is the request's share of session.admittedWeight.
+	weight int
+
+	requiresQuorum, hasStarted, isAnswered bool
+	// isInFlight is true while a node's connection holds an attempt of this write.
+	isInFlight bool
+	// isUncertain is true if an attempt that has ended may have taken effect, or still may.
+	isUncertain bool
+	// isOutOfOrder is true if the write could not be sent when a router last asked.
+	isOutOfOrder bool
+	// isPostponed marks a read whose reply was discarded for lack of memory.
+	isPostponed bool
+	// cancelCause, unless nil, forbids further attempts.
+	cancelCause error
+}
+
+// freeList reuses values on one goroutine.
+type freeList[T any] struct{ values []*T }
+
+func (l *freeList[T]) takeValue() *T {
+	last := len(l.values) - 1
+	if last < 0 {
+		return new(T)
+	}
+	value := l.values[last]
+	l.values[last], l.values = nil, l.values[:last]
+	return value
+}
+
+func (l *freeList[T]) putValue(value *T) {
+	if len(l.values) < maxPooledCount {
+		l.values = append(l.values, value)
+	}
+}
+
+// releaseRequest requires that neither a session nor a router holds r.
+func (b *backend) releaseRequest(r *request) {
+	if cap(r.data)+cap(r.reply) <= maxPooledSize {
+		*r = request{data: r.data[:0], reply: r.reply[:0]}
+		b.freeRequests.putValue(r)
+	}
+}

@@ -1,0 +1,252 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	nodesession "github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// A session admits requests until their expected replies fill windowSize, because the connections to the nodes are
+// shared and can therefore never be paused. The minimum weights allow 256 reads or 4,096 writes.
+const (
+	windowSize       = 1 << 20
+	minReadWeight    = 4 << 10
+	minWriteWeight   = 256
+	initialReplySize = 16 << 10
+)
+
+var errNoSlotMap = errors.New("the gateway has not reached the cluster yet")
+
+// session implements server.Session. It admits requests to their slotQueue in the order of their arrival, and
+// appends their replies in that order.
+type session struct {
+	backend *backend
+	id      uint64
+	client  server.Client
+	socket  *eventloop.Conn
+
+	// nextAdmitted is the first request that is not admitted yet.
+	head, tail, nextAdmitted *request
+	requestCount             int
+	// dataSize counts the commands, and replySize the replies that wait for earlier ones.
+	dataSize, replySize int
+
+	// These describe the admitted requests that are not answered.
+	admittedWeight, writeCount, keylessCount int
+	// expectedReplySize is the size of the largest recent reply.
+	expectedReplySize int
+	// progressTime is the earliest time from which the retry timeout of a request counts.
+	progressTime time.Duration
+	// changedSlots may have a request that can start.
+	changedSlots []int
+
+	requiresQuorum, isScheduled, isClosed bool
+}
+
+// QueueRequest implements server.Session.
+func (s *session) QueueRequest(source *server.DataRequest) error {
+	if source.Slot == server.NoSlot {
+		return s.queueSpanningRead(source)
+	}
+	r := s.newRequest(source.Slot, source.Version)
+	if r.data = resp.AppendCommand(r.data, source.Arguments...); len(r.data) > resp.MaxRequestSize {
+		return fmt.Errorf("%w: request has %d bytes, the maximum request size is %d", resp.ErrLimit, len(r.data), resp.MaxRequestSize)
+	}
+	if r.filterReply = source.FilterReply; source.IsDeduplicated() {
+		r.class = routing.DeduplicatedWrite
+	} else if source.IsWrite() {
+		r.class = routing.PlainWrite
+	}
+	s.pushRequest(r)
+	return nil
+}
+
+// newRequest returns a read without a command.
+func (s *session) newRequest(keySlot int, version resp.Version) *request {
+	r := s.backend.freeRequests.takeValue()
+	r.session, r.slot, r.version, r.requiresQuorum, r.startTime = s, keySlot, version, s.requiresQuorum, s.backend.coarseTime
+	return r
+}
+
+// AddReply implements server.Session.
+func (s *session) AddReply(reply []byte) {
+	if s.IsEmpty() {
+		s.socket.Output = append(s.socket.Output, reply...)
+		return
+	}
+	r := s.newRequest(0, 0)
+	r.reply, r.isAnswered = append(r.reply, reply...), true
+	s.pushRequest(r)
+}
+
+func (s *session) pushRequest(r *request) {
+	if s.tail == nil {
+		s.head = r
+	} else {
+		s.tail.next = r
+	}
+	if s.tail = r; s.nextAdmitted == nil {
+		s.nextAdmitted = r
+	}
+	s.requestCount++
+	s.dataSize += len(r.data)
+	s.replySize += len(r.reply)
+}
+
+// RunQueue implements server.Session. It calls routers, so their callbacks use scheduleRun instead.
+func (s *session) RunQueue() {
+	for s.head != nil && s.head.isAnswered {
+		s.popRequest()
+	}
+	if s.head != nil && !s.client.IsOutputFull() {
+		if s.head.isPostponed {
+			s.head.queue.startRequests()
+		}
+		s.admitRequests()
+	}
+	for len(s.changedSlots) > 0 {
+		last := len(s.changedSlots) - 1
+		queue := s.backend.slotQueues[s.getQueueKey(s.changedSlots[last])]
+		if s.changedSlots = s.changedSlots[:last]; queue != nil {
+			queue.startRequests()
+		}
+	}
+}
+
+func (s *session) scheduleRun() {
+	if !s.isScheduled {
+		s.isScheduled = true
+		s.backend.scheduled.Push(s)
+	}
+}
+
+func (s *session) popRequest() {
+	r := s.head
+	if s.head = r.next; s.head == nil {
+		s.tail = nil
+	}
+	if s.nextAdmitted == r {
+		s.nextAdmitted = r.next
+	}
+	s.requestCount--
+	s.dataSize -= len(r.data)
+	s.replySize -= len(r.reply)
+	reply, isComplete := r.reply, true
+	if r.merger != nil {
+		reply, isComplete = r.merger.addPart(s, reply)
+	}
+	if isComplete && r.filterReply != nil {
+		s.socket.Output = r.filterReply(s.socket.Output, reply)
+	} else {
+		s.socket.Output = append(s.socket.Output, reply...)
+	}
+	s.backend.releaseRequest(r)
+}
+
+func (s *session) admitRequests() {
+	for r := s.nextAdmitted; r != nil; r = s.nextAdmitted {
+		switch {
+		case r.isAnswered:
+		case s.backend.table == nil:
+			if s.backend.coarseTime-r.startTime < s.backend.options.RetryTimeout {
+				s.backend.awaitingTable[s] = struct{}{}
+				return
+			}
+			s.answerWithFailure(r, errNoSlotMap)
+		case s.mayAdmit(r):
+			r.weight = max(s.expectedReplySize, minReadWeight)
+			if r.class.IsWrite() {
+				r.weight = max(s.expectedReplySize, minWriteWeight)
+			}
+			s.countAdmitted(r, 1)
+			s.findQueue(r.slot).pushRequest(r)
+		default:
+			return
+		}
+		s.nextAdmitted = r.next
+	}
+}
+
+// mayAdmit keeps the reads of whole shards in order with the writes of all slots.
+func (s *session) mayAdmit(r *request) bool {
+	if r.class.IsWrite() && s.keylessCount > 0 || r.slot >= slot.Count && s.writeCount > 0 {
+		return false
+	}
+	return s.admittedWeight < windowSize && (r == s.head || s.hasReplySpace())
+}
+
+func (s *session) hasReplySpace() bool {
+	return s.replySize+s.socket.CountUnsent() < s.client.GetUnsentLimit()
+}
+
+// countAdmitted adds r to the totals if sign is 1, and removes it if sign is -1.
+func (s *session) countAdmitted(r *request, sign int) {
+	s.admittedWeight += sign * r.weight
+	if r.class.IsWrite() {
+		s.writeCount += sign
+	} else if r.slot >= slot.Count {
+		s.keylessCount += sign
+	}
+}
+
+// finishRequest ends r, whose reply is set and which no router holds.
+func (s *session) finishRequest(r *request) {
+	if r.queue != nil {
+		s.countAdmitted(r, -1)
+		r.queue.removeRequest(r)
+	}
+	r.isAnswered = true
+	s.replySize += len(r.reply)
+	if r == s.head {
+		s.scheduleRun()
+	}
+}
+
+// answerWithFailure ends r without a result.
+func (s *session) answerWithFailure(r *request, cause error) {
+	if r.isUncertain {
+		s.backend.counters.uncertainWrites++
+		r.reply = resp.AppendError(r.reply, "UNCERTAIN the write may or may not take effect: "+cause.Error())
+	} else {
+		s.backend.counters.refusedRequests++
+		r.reply = resp.AppendError(r.reply, "TRYAGAIN the request was not executed: "+cause.Error())
+	}
+	s.finishRequest(r)
+}
+
+// Close implements server.Session. The routers drop its requests when they next look at them.
+func (s *session) Close() {
+	for r := s.head; r != nil; {
+		if r.queue != nil {
+			delete(s.backend.slotQueues, s.getQueueKey(r.slot))
+		}
+		next := r.next
+		*r, r = request{session: s}, next
+	}
+	*s = session{backend: s.backend, client: s.client, socket: s.socket, isClosed: true}
+}
+
+// The remaining methods implement server.Session.
+
+func (s *session) SetLeaseReads(isAccepted bool) { s.requiresQuorum = !isAccepted }
+func (s *session) ResetLeaseReads()              { s.requiresQuorum = false }
+func (s *session) RestartTimeout()               { s.progressTime = s.backend.coarseTime }
+func (s *session) IsEmpty() bool                 { return s.head == nil }
+func (s *session) IsClosed() bool                { return s.isClosed }
+func (s *session) HasWritesInFlight() bool       { return s.writeCount > 0 }
+func (s *session) CountRequests() int            { return s.requestCount }
+func (s *session) GetQueuedSize() int            { return s.dataSize + s.replySize }
+
+func (s *session) IsFull() bool {
+	return s.requestCount >= nodesession.MaxQueuedRequests || s.GetQueuedSize() >= nodesession.MaxQueuedSize
+}
+
+// CountBehindNextWrite counts all requests, because any of them may have to wait for a leader.
+func (s *session) CountBehindNextWrite() int { return s.requestCount }

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+type (
+	router        = routing.Router[*request]
+	routedRequest = routing.Request[*request]
+)
+
+// shardRoute runs one router of a shard, as its routing.Host.
+type shardRoute struct {
+	backend *backend
+	number  int
+	router  *router
+	// requiresQuorum is true for the router of the reads after CLIENT LEASE OFF.
+	requiresQuorum bool
+}
+
+// shardRoutes holds the routers of one shard. Neither opens a connection before it has a request.
+type shardRoutes struct{ main, quorum *shardRoute }
+
+func (b *backend) newShardRoute(shard routing.Shard, requiresQuorum bool) *shardRoute {
+	s := &shardRoute{backend: b, number: shard.Number, requiresQuorum: requiresQuorum}
+	// slotQueue.maySend relies on a single connection for writes.
+	pipeline := routing.PipelineOptions{ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: b.options.RetryTimeout}
+	s.router = routing.NewRouter(s, shard, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
+	return s
+}
+
+func (s *shardRoute) ReadClock() time.Duration { return s.backend.readClock() }
+
+func (s *shardRoute) NewTimer(expire func()) routing.Timer { return s.backend.loop.NewTimer(expire) }
+
+func (*shardRoute) IsCancelled(r **request) bool { return (*r).isCancelled() }
+
+func (*shardRoute) FailRequest(routed routedRequest, cause error) {
+	r := routed.Payload
+	if _, isRefusal := errors.AsType[*routing.RefusalError](cause); isRefusal && routed.IsUncertain {
+		cause = errUnconfirmed
+	}
+	if r.handleFailedAttempt(routed.IsUncertain); routed.IsUncertain && routed.Class == routing.PlainWrite {
+		r.cancelCause = cause
+	}
+	r.handleFailure(cause)
+}
+
+func (s *shardRoute) RecordRetry(routed routedRequest) {
+	s.backend.counters.retries++
+	routed.Payload.handleFailedAttempt(routed.IsUncertain)
+}
+
+func (s *shardRoute) RecordLeaderChange(error) { s.backend.tracker.RequestRefresh() }

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+)
+
+var (
+	errOvertaken      = errors.New("a later write of this connection to the same slot has been answered")
+	errFollowsRefusal = errors.New("an earlier write of this connection to the same slot was refused")
+)
+
+// slotQueue makes the unanswered requests of one session to one slot execute in their order, although a router
+// keeps none when it resends or hedges (journal/gateway.md). Only the first run of reads, or of writes, is in a router:
+//
+//   - A write is sent alone, or directly behind its predecessor on one connection, whose order the node keeps.
+//   - A read's reply counts if it follows that of its predecessor on one connection. Otherwise it is read again.
+type slotQueue struct {
+	// nextStarted is the first request that has not been given to a router.
+	head, tail, nextStarted *request
+	// routedCount requests are in a router, and inFlightCount writes are on a connection.
+	routedCount, inFlightCount int
+	// isInterrupted is true from the return of an unanswered request until the routers have none left.
+	isInterrupted bool
+	// lastSent is the newest write in flight, unless an attempt has failed since it was sent.
+	lastSent *request
+	// connection carries lastSent, or has answered the last read.
+	connection *nodeConnection
+}
+
+func (s *session) getQueueKey(keySlot int) uint64 { return s.id*2*slot.Count + uint64(keySlot) }
+
+// findQueue creates the queue if the slot has none.
+func (s *session) findQueue(keySlot int) *slotQueue {
+	key := s.getQueueKey(keySlot)
+	q := s.backend.slotQueues[key]
+	if q == nil {
+		q = s.backend.freeQueues.takeValue()
+		s.backend.slotQueues[key] = q
+	}
+	return q
+}
+
+func (q *slotQueue) pushRequest(r *request) {
+	if r.queue, r.previousInSlot = q, q.tail; q.tail == nil {
+		q.head = r
+	} else {
+		q.tail.nextInSlot = r
+	}
+	if q.tail = r; q.nextStarted == nil {
+		q.nextStarted = r
+	}
+	q.startRequests()
+}
+
+// startRequests gives the routers the requests that need not wait.
+func (q *slotQueue) startRequests() {
+	if q.isInterrupted && q.routedCount == 0 {
+		q.isInterrupted, q.nextStarted = false, q.head
+	}
+	for r := q.nextStarted; r != nil && !q.isInterrupted && q.mayStart(r); r = q.nextStarted {
+		q.nextStarted = r.nextInSlot
+		q.routedCount++
+		if r == q.head {
+			q.connection = nil
+		}
+		r.session.backend.routeRequest(r)
+	}
+}
+
+func (q *slotQueue) mayStart(r *request) bool {
+	if s := r.session; r.isPostponed {
+		return r == s.head && !s.client.IsOutputFull()
+	}
+	return r.class.IsWrite() == q.head.class.IsWrite()
+}
+
+// maySend reports whether the write r keeps its order on the active connection of its shard.
+func (q *slotQueue) maySend(r *request) bool {
+	if r == q.head {
+		return q.inFlightCount == 0
+	}
+	return r.previousInSlot == q.lastSent && q.connection.route.IsActive()
+}
+
+func (q *slotQueue) beginAttempt(write *request, connection *nodeConnection) {
+	write.isInFlight, q.lastSent, q.connection = true, write, connection
+	q.inFlightCount++
+}
+
+// endAttempt has no effect unless r is a write in flight.
+func (q *slotQueue) endAttempt(r *request, hasResult bool) {
+	if !r.isInFlight {
+		return
+	}
+	r.isInFlight = false
+	if q.inFlightCount--; !hasResult || q.lastSent == r {
+		q.lastSent = nil
+	}
+	for earlier := r.previousInSlot; hasResult && earlier != nil && earlier.cancelCause == nil; earlier = earlier.previousInSlot {
+		if earlier.isUncertain && !earlier.isInFlight {
+			earlier.cancelCause = errOvertaken
+		}
+	}
+}
+
+// acceptRead reports whether the reply of connection to the read r is at least as new as those before it.
+func (q *slotQueue) acceptRead(r *request, connection *nodeConnection) bool {
+	if r != q.head || q.connection != nil && q.connection != connection {
+		return false
+	}
+	q.connection = connection
+	return true
+}
+
+// refuseWritesBehind lets a client resend the refused write r and its successors in their order.
+func (*slotQueue) refuseWritesBehind(r *request) {
+	for later := r.nextInSlot; later != nil && later.cancelCause == nil; later = later.nextInSlot {
+		if later.class.IsWrite() {
+			later.cancelCause = errFollowsRefusal
+		}
+	}
+}
+
+// leaveRouter records that a router no longer holds r. Unless isFinished, r starts again after the others have left.
+func (q *slotQueue) leaveRouter(r *request, isFinished bool) {
+	q.routedCount--
+	q.isInterrupted = q.isInterrupted || !isFinished
+	if s := r.session; q.routedCount == 0 && (q.isInterrupted || q.nextStarted != nil) {
+		s.changedSlots = append(s.changedSlots, r.slot)
+		s.scheduleRun()
+	}
+}
+
+// removeRequest requires that r has left its router.
+func (q *slotQueue) removeRequest(r *request) {
+	if r == q.head {
+		q.head = r.nextInSlot
+	} else {
+		r.previousInSlot.nextInSlot = r.nextInSlot
+	}
+	if r == q.tail {
+		q.tail = r.previousInSlot
+	} else {
+		r.nextInSlot.previousInSlot = r.previousInSlot
+	}
+	r.queue, r.previousInSlot, r.nextInSlot = nil, nil, nil
+	if s := r.session; q.head == nil {
+		delete(s.backend.slotQueues, s.getQueueKey(r.slot))
+		*q = slotQueue{}
+		s.backend.freeQueues.putValue(q)
+	}
+}

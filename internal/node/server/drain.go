@@ -1,0 +1,111 @@
+package server
+
+import (
+	"errors"
+	"math"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+)
+
+// connectionState is what another process needs, besides the socket, to continue a connection between two requests.
+type connectionState struct {
+	version              resp.Version
+	name, keptInput      string
+	deadlineMilliseconds int64
+	refusesLease         bool
+}
+
+// connectionStateFields is read by the next release during an upgrade.
+var connectionStateFields = wire.TaggedFields[connectionState]{
+	wire.NewUintField(1, resp.Version3, func(s *connectionState) *resp.Version { return &s.version }),
+	wire.NewStringField(2, func(s *connectionState) *string { return &s.name }),
+	wire.NewStringField(3, func(s *connectionState) *string { return &s.keptInput }),
+	wire.NewUintField(4, math.MaxInt64, func(s *connectionState) *int64 { return &s.deadlineMilliseconds }),
+	wire.NewBoolField(5, func(s *connectionState) *bool { return &s.refusesLease }),
+}
+
+// HandOverConnections makes each connection without TLS leave through handOver, as soon as it is outside a transaction
+// and its replies are sent. handOver gets the arguments of AdoptConnection, and must not block.
+func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
+	s.handOver = handOver
+	for c := range s.connections {
+		c.ScheduleAdvance()
+	}
+}
+
+// isLeaving reports whether the connection's next request is for the successor.
+func (c *connection) isLeaving() bool {
+	return c.server.handOver != nil && !c.isEnding && c.socket.CanDetach() && c.isBetweenRequests()
+}
+
+// isBetweenRequests reports whether connectionState describes all that the next request depends on.
+func (c *connection) isBetweenRequests() bool {
+	return c.mode == modeNormal && !c.parser.IsDiscarding()
+}
+
+// leaveServer does nothing until the connection's replies are sent. It must not run inside HandleInput.
+func (c *connection) leaveServer() {
+	if !c.session.IsEmpty() || c.socket.CountUnsent() > 0 {
+		return
+	}
+	if fd, keptInput, err := c.socket.DetachSocket(); err == nil { // Otherwise the poll tries again.
+		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease}
+		c.dropRequests()
+		c.server.handOver(fd, connectionStateFields.AppendFields(nil, &state))
+	}
+}
+
+// AdoptConnection continues a connection of the previous process. It takes the ownership of fd, also if it fails.
+func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []byte) error {
+	var state connectionState
+	reader := wire.NewReader(encodedState)
+	connectionStateFields.ReadFields(&reader, &state)
+	stateErr := reader.Finish()
+	return errors.Join(stateErr, loop.AdoptConn(fd, []byte(state.keptInput), func(socket *eventloop.Conn) eventloop.Handler {
+		if stateErr != nil || s.admission != nil {
+			return nil
+		}
+		c := s.addConnection(socket)
+		c.version, c.name, c.deadlineMilliseconds, c.refusesLease = state.version, state.name, state.deadlineMilliseconds, state.refusesLease
+		c.session.SetLeaseReads(!c.refusesLease)
+		c.ScheduleAdvance() // This server may have a successor already.
+		return c
+	}))
+}
+
+// CloseIdleConnections closes the connections that have had no request since its last call.
+func (s *Server) CloseIdleConnections() {
+	for c := range s.connections {
+		isIdle := c.session.IsEmpty() && c.keptInputSize == 0 && c.pending == nil && c.isBetweenRequests()
+		if isIdle && c.wasIdle {
+			c.endConnection()
+		}
+		c.wasIdle = isIdle
+	}
+}
+
+// EndConnections makes every connection close after the replies to the requests that it has accepted.
+func (s *Server) EndConnections() {
+	for c := range s.connections {
+		c.endConnection()
+	}
+}
+
+func (c *connection) endConnection() {
+	if !c.isLeaving() {
+		c.isEnding = true
+		c.ScheduleAdvance()
+	}
+}
+
+// IsDrained reports whether each connection has ended and has sent all of its replies.
+func (s *Server) IsDrained() bool {
+	for c := range s.connections {
+		if !c.session.IsClosed() || c.socket.CountUntransmitted() > 0 {
+			return false
+		}
+	}
+	return true
+}

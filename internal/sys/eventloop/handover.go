@@ -1,0 +1,62 @@
+package eventloop
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// A process can pass its sockets to a successor, which continues them without the remote side noticing.
+
+func duplicateDescriptor(fd int) (int, error) {
+	return unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+}
+
+// DuplicateSocket returns another descriptor of the listener, for AdoptListener. The caller owns it.
+func (s *Listener) DuplicateSocket() (fd int, err error) { return duplicateDescriptor(s.fd) }
+
+// AdoptListener is Listen for a socket that listens already. It takes the ownership of fd, also if it fails.
+func (l *Loop) AdoptListener(fd int, priority Priority, accept func(*Conn) Handler) (*Listener, error) {
+	s := &Listener{loop: l, fd: fd, priority: priority, accept: accept, overloadTime: Forever}
+	s.retryTimer = l.NewTimer(func() { s.setInterest(unix.EPOLLIN) })
+	address, err := unix.Getsockname(fd)
+	if err == nil {
+		err = l.registerDescriptor(fd, unix.EPOLLIN, source{priority: priority, handleEvent: s.acceptConns, release: s.Close})
+	}
+	if err != nil {
+		closeDescriptor(fd)
+		return nil, err
+	}
+	s.address = convertSocketAddress(address)
+	return s, nil
+}
+
+// CanDetach reports whether the connection is open and has no TLS session, whose keys crypto/tls does not export.
+func (c *Conn) CanDetach() bool { return c.state == stateOpen && c.tls == nil }
+
+// DetachSocket closes the Conn but not its socket, and returns the arguments of AdoptConn. The caller owns fd.
+// It requires CanDetach, and that Output is sent.
+func (c *Conn) DetachSocket() (fd int, keptInput []byte, err error) {
+	if fd, err = duplicateDescriptor(c.fd); err != nil {
+		return -1, nil, err
+	}
+	c.Close()
+	return fd, c.keptInput, nil
+}
+
+// AdoptConn continues a connection as if a listener had accepted it. It takes the ownership of fd, also if it fails.
+func (l *Loop) AdoptConn(fd int, keptInput []byte, accept func(*Conn) Handler) error {
+	remoteAddress, err := unix.Getpeername(fd)
+	if err != nil {
+		closeDescriptor(fd)
+		return fmt.Errorf("getpeername: %w", err)
+	}
+	c, err := l.addConn(fd, PriorityClient, convertSocketAddress(remoteAddress))
+	if err != nil {
+		return err
+	}
+	c.usesBudgets, c.keptInput, c.isPaused = true, keptInput, true
+	c.setHandler(accept(c))
+	c.ResumeInput()
+	return nil
+}
