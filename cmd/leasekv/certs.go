@@ -50,7 +50,8 @@ func newCertsCommand() *cobra.Command {
 		Short: "Create the certificates of a cluster",
 		Long: `Create each missing machine certificate in the cluster's security_directory. The first run also
 creates the authority and the user "admin". With arguments, it handles only those machines,
-which need not be in the cluster yet.
+which need not be in the cluster yet. A certificate is valid for its machine's host, for the
+addresses to which that resolves now, and for the names of --san.
 
 Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load them within a second.`,
 		Example: "  leasekv certs --config cluster.toml\n  leasekv certs --config cluster.toml m6=10.0.0.6",
@@ -59,10 +60,11 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 	}
 	command.Flags().BoolVar(&options.IsRenewal, "renew", false, "also replace the existing certificates")
 	command.Flags().DurationVar(&options.Validity, "validity", security.DefaultValidity, "lifetime of a new certificate")
-	command.AddCommand(newCertsStatusCommand(), newAddAuthorityCommand(), newRemoveAuthoritiesCommand())
+	command.Flags().StringSliceVar(&options.FurtherNames, "san", nil, "further host `NAMES` and IP addresses, such as a load balancer's; implies --renew, and later renewals keep them")
+	command.AddCommand(newCertsStatusCommand(), newGatewayCertificateCommand(), newAddAuthorityCommand(), newRemoveAuthoritiesCommand())
 	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, arguments []string) error {
-		if options.Validity < 0 {
-			return fmt.Errorf("--validity %v must be positive", options.Validity)
+		if err := checkCertificateOptions(options, "san"); err != nil {
+			return err
 		}
 		if options.ClusterID = cluster.ID; len(arguments) == 0 {
 			options.Machines = adminclient.ListCertificateSubjects(discoverMachines(command.Context(), cluster))
@@ -74,6 +76,8 @@ Copy ca.pem, users.toml and machine-NAME.pem to each machine. Running nodes load
 			}
 			options.Machines = append(options.Machines, security.Machine{Name: name, Host: host})
 		}
+		options.IsRenewal = options.IsRenewal || command.Flags().Changed("san")
+		options.Addresses = resolveHosts(command, options.Machines)
 		paths, err := directory.IssueCertificates(options)
 		if printWrittenFiles(command, paths...); err == nil && len(paths) == 0 {
 			fmt.Fprintln(command.OutOrStdout(), "every certificate exists; --renew replaces them")

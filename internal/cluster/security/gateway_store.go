@@ -42,6 +42,7 @@ func OpenGatewayStore(directory Directory, certificateFile string) (*Store, erro
 		}
 		config := credentials.NewTLSConfig(nil)
 		config.Certificates = []tls.Certificate{pair}
+		allowTLS12(config)
 		return &Certificates{ClientPort: config, expiry: pair.Leaf.NotAfter}, nil
 	})
 }

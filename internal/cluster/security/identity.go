@@ -93,6 +93,7 @@ func (d Directory) ReadCertificates(clusterID string, machine Machine) (*Certifi
 		clusterID: clusterID, authorities: authorities, expiry: computeExpiry(chains),
 	}
 	c.PeerPort.ClientAuth, c.AdminPort.ClientAuth = tls.RequireAndVerifyClientCert, tls.VerifyClientCertIfGiven
+	allowTLS12(c.ClientPort, c.AdminPort)
 	c.admitGateways()
 	return c, nil
 }

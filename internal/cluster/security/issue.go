@@ -1,6 +1,7 @@
 package security
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -10,7 +11,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"slices"
@@ -27,6 +27,8 @@ const (
 	authorityValidity = 10 * DefaultValidity
 	// clockTolerance backdates certificates, for machines whose wall clock is behind.
 	clockTolerance = 24 * time.Hour
+	// maxCrossCertificateCount bounds the earlier authorities to which a chain leads, and thereby the size of a handshake.
+	maxCrossCertificateCount = 3
 )
 
 var machineKeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
@@ -38,6 +40,11 @@ type IssueOptions struct {
 	Validity  time.Duration
 	// IsRenewal also replaces the certificates that exist.
 	IsRenewal bool
+	// FurtherNames are host names and IP addresses besides each machine's own, such as that of a load balancer.
+	// With nil, a renewal keeps those of the previous certificate.
+	FurtherNames []string
+	// Addresses holds the IP addresses of host names, for clients that resolve a name before they verify the certificate.
+	Addresses map[string][]string
 }
 
 // IssueCertificates creates the missing certificates of the machines, and returns the paths that it wrote. In a new
@@ -62,7 +69,7 @@ func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err 
 		var failures []error
 		for _, machine := range options.Machines {
 			if path := d.GetMachineFile(machine.Name); options.IsRenewal || isMissing(path) {
-				if err := writeKeyPair(path, newMachineTemplate(options, machine), &signer); err != nil {
+				if err := writeMachineFile(path, options, machine, &signer); err != nil {
 					return err
 				}
 				paths = append(paths, path)
@@ -73,6 +80,24 @@ func (d Directory) IssueCertificates(options IssueOptions) (paths []string, err 
 		return errors.Join(failures...)
 	})
 	return paths, err
+}
+
+// IssueGatewayCertificate creates or replaces a server certificate for options.FurtherNames, which is no machine's identity.
+func (d Directory) IssueGatewayCertificate(name string, options IssueOptions) (path string, err error) {
+	if err := checkName("gateway", name); err != nil {
+		return "", err
+	}
+	path = d.joinPath("gateway-" + name + ".pem")
+	return path, d.runLocked(func() error {
+		signer, err := d.readSigner(options.ClusterID)
+		if err != nil {
+			return err
+		}
+		template := newTemplate(options.ClusterID, name, options.Validity)
+		template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+		addHosts(template, options.FurtherNames...)
+		return writeKeyPair(path, "", template, &signer)
+	})
 }
 
 // initializeDirectory writes the authority file last, so that it resumes after an interruption, and so that it
@@ -92,7 +117,7 @@ func (d Directory) initializeDirectory(clusterID string) (paths []string, err er
 		paths = append(paths, d.GetUsersFile(), d.GetSecretFile(DefaultUser))
 	}
 	if isMissing(d.GetSignerFile()) {
-		if err := writeKeyPair(d.GetSignerFile(), newAuthorityTemplate(clusterID), nil); err != nil {
+		if err := writeKeyPair(d.GetSignerFile(), "", newAuthorityTemplate(clusterID), nil); err != nil {
 			return nil, err
 		}
 		paths = append(paths, d.GetSignerFile())
@@ -115,10 +140,13 @@ func (d Directory) readSigner(clusterID string) (tls.Certificate, error) {
 	return signer, nil
 }
 
-// AddAuthority creates an authority that is trusted beside the present ones, and signs from now on.
+// AddAuthority creates an authority that is trusted beside the present ones, and signs from now on. The previous
+// authority also signs it, so that a client which has read only the first certificate of the authority file, as
+// keytool does, accepts the renewed certificates.
 func (d Directory) AddAuthority(clusterID string) error {
 	return d.runLocked(func() error {
-		if _, err := d.readSigner(clusterID); err != nil {
+		previous, err := d.readSigner(clusterID)
+		if err != nil {
 			return err
 		}
 		authorities, err := credentials.ReadAuthorities(d.GetAuthorityFile())
@@ -129,10 +157,16 @@ func (d Directory) AddAuthority(clusterID string) error {
 		if err != nil {
 			return err
 		}
+		crossTemplate := *certificate
+		crossTemplate.SerialNumber, crossTemplate.NotAfter = nil, previous.Leaf.NotAfter
+		crossChain, _, err := signCertificate(&crossTemplate, certificate.PublicKey, &previous)
+		if err != nil {
+			return err
+		}
 		if err := d.writeAuthorities(append(authorities, certificate)...); err != nil {
 			return err
 		}
-		return vfs.ReplaceFile(d.GetSignerFile(), data, privateFileMode)
+		return vfs.ReplaceFile(d.GetSignerFile(), append(data, crossChain...), privateFileMode)
 	})
 }
 
@@ -176,7 +210,7 @@ func newTemplate(clusterID, commonName string, validity time.Duration) *x509.Cer
 // newAuthorityTemplate gives each authority its own name, because some clients try only one authority of a name.
 func newAuthorityTemplate(clusterID string) *x509.Certificate {
 	template := newTemplate(clusterID, "leasekv authority "+rand.Text()[:8], authorityValidity)
-	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	template.IsCA, template.KeyUsage = true, x509.KeyUsageCertSign
 	return template
 }
 
@@ -184,24 +218,23 @@ func newMachineTemplate(options IssueOptions, machine Machine) *x509.Certificate
 	template := newTemplate(options.ClusterID, machine.Name, options.Validity)
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, machineKeyUsages
 	template.URIs = []*url.URL{formatIdentity(options.ClusterID, machine.Name)}
-	address := net.ParseIP(machine.Host)
-	switch {
-	case address == nil:
-		template.DNSNames = []string{strings.TrimSuffix(machine.Host, ".")}
-	case address.IsLoopback():
-		template.IPAddresses, template.DNSNames = []net.IP{address}, []string{"localhost"}
-	default:
-		template.IPAddresses = []net.IP{address}
-	}
+	addHosts(template, slices.Concat([]string{machine.Host}, options.Addresses[machine.Host], options.FurtherNames)...)
 	return template
 }
 
-func writeKeyPair(path string, template *x509.Certificate, signer *tls.Certificate) error {
+func writeMachineFile(path string, options IssueOptions, machine Machine, signer *tls.Certificate) error {
+	if options.FurtherNames == nil {
+		options.FurtherNames = readFurtherNames(path)
+	}
+	return writeKeyPair(path, formatFurtherNames(options.FurtherNames), newMachineTemplate(options, machine), signer)
+}
+
+func writeKeyPair(path, preamble string, template *x509.Certificate, signer *tls.Certificate) error {
 	data, _, err := createKeyPair(template, signer)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
-	return vfs.ReplaceFile(path, data, privateFileMode)
+	return vfs.ReplaceFile(path, append([]byte(preamble), data...), privateFileMode)
 }
 
 // createKeyPair returns a certificate and its new key as PEM. With a nil signer, it is self-signed.
@@ -215,16 +248,33 @@ func createKeyPair(template *x509.Certificate, signer *tls.Certificate) ([]byte,
 	} else if template.NotAfter.After(signer.Leaf.NotAfter) {
 		return nil, nil, fmt.Errorf("the validity must end before the authority's, at %s", signer.Leaf.NotAfter.Format(time.DateOnly))
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	chain, certificate, err := signCertificate(template, key.Public(), signer)
 	if err != nil {
 		return nil, nil, err
 	}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	return append(chain, encodePEM("PRIVATE KEY", encodedKey)...), certificate, err
+}
+
+// signCertificate returns a new certificate as PEM, followed by those that lead from signer to the earlier authorities.
+// It omits one that would expire first, because some clients refuse any chain with an expired certificate.
+func signCertificate(template *x509.Certificate, key crypto.PublicKey, signer *tls.Certificate) (chain []byte, certificate *x509.Certificate, err error) {
+	encoded, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key, signer.PrivateKey)
 	if err != nil {
 		return nil, nil, err
 	}
-	certificate, err := x509.ParseCertificate(encoded)
-	return append(encodePEM("CERTIFICATE", encoded), encodePEM("PRIVATE KEY", encodedKey)...), certificate, err
+	chain = encodePEM("CERTIFICATE", encoded)
+	for index := 1; index < min(len(signer.Certificate), 1+maxCrossCertificateCount); index++ {
+		cross, err := x509.ParseCertificate(signer.Certificate[index])
+		if err != nil {
+			return nil, nil, err
+		}
+		if template.IsCA || cross.NotAfter.After(template.NotAfter) {
+			chain = append(chain, encodePEM("CERTIFICATE", cross.Raw)...)
+		}
+	}
+	certificate, err = x509.ParseCertificate(encoded)
+	return chain, certificate, err
 }
 
 func encodePEM(blockType string, data []byte) []byte {
