@@ -234,6 +234,7 @@ func (n *node) startReplica() error {
 		IsShardCountConfirmed: n.options.IsShardCountConfirmed,
 		RebalanceDelay:        cluster.RebalanceDelay,
 		GetConnectionAge:      n.network.getConnectionAge,
+		GetRetention:          func() time.Duration { return n.server.ComputeRetention() },
 	})
 	n.historyGuard = newHistoryGuard(n)
 	if cluster.ShardCount > 1 {

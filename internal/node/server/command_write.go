@@ -97,6 +97,9 @@ func (o *setOptions) parseValueOption(write *kv.Command, name, value []byte) err
 	switch {
 	case isKeyword(name, "ifeq") && write.Condition == kv.ConditionNone:
 		write.Condition, write.Expected = kv.ConditionIfEqual, value
+	case isKeyword(name, "id") && write.Op == kv.OpSet:
+		write.Op, write.RequestID = kv.OpSetOnce, value
+		return checkRequestID("request_id", value)
 	case isKeyword(name, "ex") && o.ttlUnit != milliseconds && !write.KeepsTTL:
 		o.ttlText, o.ttlUnit = value, seconds
 	case isKeyword(name, "px") && o.ttlUnit != seconds && !write.KeepsTTL:
@@ -238,6 +241,9 @@ func appendIntegerResult(output []byte, version resp.Version, result *kv.Result)
 
 // appendResult appends the reply to an applied write.
 func appendResult(output []byte, version resp.Version, result *kv.Result) []byte {
+	if result.Payment != nil {
+		return appendPaymentResult(output, version, result)
+	}
 	switch result.Kind {
 	case kv.ResultOK:
 		return resp.AppendSimpleString(output, "OK")
@@ -256,20 +262,23 @@ func appendResult(output []byte, version resp.Version, result *kv.Result) []byte
 	case kv.ResultNoKey:
 		return resp.AppendError(output, "NOKEY the key does not exist")
 	case kv.ResultIDConflict:
-		return resp.AppendError(output, "IDCONFLICT request_id was already used on this key with another command or amount")
+		return resp.AppendError(output, "IDCONFLICT request_id was already used on this key with another command, amount or option")
+	case kv.ResultHeld:
+		return resp.AppendError(output, heldMessage)
 	}
 	return appendError(output, fmt.Errorf("the state machine refused the command with result kind %d", result.Kind))
 }
 
 // appendRememberedResult avoids the code ERR, which means that a corrected request may reuse its request ID.
 func appendRememberedResult(output []byte, version resp.Version, result *kv.Result) []byte {
+	if result.Payment != nil || result.Kind != kv.ResultNotInteger && result.Kind != kv.ResultOverflow {
+		return appendResult(output, version, result)
+	}
 	cause := errNotInteger
 	if result.Kind == kv.ResultOverflow {
 		cause = errOverflow
-	} else if result.Kind != kv.ResultNotInteger {
-		return appendResult(output, version, result)
 	}
-	return resp.AppendError(output, fmt.Sprintf("BADVALUE %v; this outcome is remembered, so use a new request_id", cause))
+	return resp.AppendError(output, "BADVALUE "+cause.Error()+rememberedSuffix)
 }
 
 func appendFlag(output []byte, isSet bool) []byte {

@@ -75,7 +75,7 @@ func (c *connection) authorizeCommand(found *command, arguments [][]byte) (*comm
 		return nil, nil, err
 	}
 	if command.callsFunction {
-		return resolveFunction(arguments)
+		return resolveFunction(command, arguments)
 	}
 	return command, arguments, nil
 }
@@ -109,7 +109,9 @@ func (c *connection) queueDataCommand(command *command, arguments [][]byte) erro
 // locateKeys sets Server.request, apart from its write.
 func (c *connection) locateKeys(command *command, arguments [][]byte) (err error) {
 	write, request := &c.server.write, &c.server.request
-	write.Keys = command.keys.appendKeys(write.Keys[:0], arguments)
+	if write.Keys, err = command.keys.appendKeys(write.Keys[:0], arguments); err != nil {
+		return err
+	}
 	*request = DataRequest{Arguments: arguments, Keys: write.Keys, Version: c.version, command: command}
 	request.Slot, err = findSlot(write.Keys)
 	return err
@@ -118,7 +120,7 @@ func (c *connection) locateKeys(command *command, arguments [][]byte) (err error
 // parseWrite sets and validates the write of a request that locateKeys has set.
 func (c *connection) parseWrite(request *DataRequest) error {
 	write := &c.server.write
-	*write, request.write = kv.Command{Keys: write.Keys, Values: write.Values[:0], Retention: unknownRetention}, write
+	*write, request.write = kv.Command{Keys: write.Keys, Values: write.Values[:0], KeyOptions: write.KeyOptions[:0], Retention: unknownRetention}, write
 	if c.node != nil {
 		c.node.server.setRetention(write)
 	}
@@ -126,17 +128,6 @@ func (c *connection) parseWrite(request *DataRequest) error {
 		return err
 	}
 	return write.Validate()
-}
-
-func (p keyPositions) appendKeys(keys, arguments [][]byte) [][]byte {
-	last := p.last
-	if last < 0 {
-		last += len(arguments)
-	}
-	for index := p.first; p.step > 0 && index <= last; index += p.step {
-		keys = append(keys, arguments[index])
-	}
-	return keys
 }
 
 // findSlot returns the slot that all keys share. Otherwise it returns NoSlot, with ErrCrossSlot unless keys is empty.

@@ -33,9 +33,13 @@ func (n *nodeSession) mayServeGets() bool {
 	return n != nil && n.IsEmpty() && n.MayUseLease() && !n.HasRefusedWrite()
 }
 
-// setRetention sets for how long the shard remembers the request ID of write.
+// ComputeRetention returns for how long the shard remembers a new request ID.
+func (s *NodeServer) ComputeRetention() time.Duration {
+	return s.options.GetRetention() + s.options.Cluster.ComputeRequestIDGrace() + s.options.Cluster.Timing.ComputeMaxLogTimeGain()
+}
+
 func (s *NodeServer) setRetention(write *kv.Command) {
-	write.Retention = s.options.GetRetention() + s.options.Cluster.ComputeRequestIDGrace() + s.options.Cluster.Timing.ComputeMaxLogTimeGain()
+	write.Retention = s.ComputeRetention()
 	write.HasExactRetention = s.replica.GetFeatureVersion() >= kv.ExactRetentionVersion
 }
 

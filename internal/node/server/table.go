@@ -19,16 +19,6 @@ const (
 	roleAdmin   = security.RoleAdmin
 )
 
-// keyPositions locates the keys among the arguments, as COMMAND reports it. A negative last counts from
-// the end, and the zero value means that there are no keys.
-type keyPositions struct{ first, last, step int }
-
-var (
-	singleKey     = keyPositions{1, 1, 1}
-	allKeys       = keyPositions{1, -1, 1}
-	keyValuePairs = keyPositions{1, -1, 2}
-)
-
 // command is a row of the command table. Exactly one of answer, run, read, parseWrite, subcommands and callsFunction is set;
 // answer may also accompany subcommands, for a request that names none.
 type command struct {
@@ -124,7 +114,15 @@ func init() {
 		{name: "persist", arity: 2, role: roleWrite, keys: singleKey, parseWrite: parsePersist, isAllowedAtMemoryLimit: true},
 		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true, hasRequestID: true},
 		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit, isFunction: true, hasRequestID: true},
-		{name: "fcall", arity: 6, role: roleWrite, keys: keyPositions{3, 3, 1}, callsFunction: true},
+		{name: "authorize", arity: -5, role: roleWrite, keys: countedKeys, parseWrite: parseAuthorize, isFunction: true, hasRequestID: true},
+		{name: "capture", arity: -5, role: roleWrite, keys: singleKey, parseWrite: parseCapture, isFunction: true, hasRequestID: true},
+		{name: "void", arity: -4, role: roleWrite, keys: singleKey, parseWrite: parseVoid, isFunction: true, hasRequestID: true},
+		{name: "setlimit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetLimit, isFunction: true, hasRequestID: true},
+		{name: "balance", arity: 2, role: roleRead, keys: singleKey, read: readBalance, readsOnlyValues: true, isFunction: true},
+		{name: "outcome", arity: 3, role: roleRead, keys: singleKey, read: readOutcome, isFunction: true},
+		{name: "holds", arity: 3, role: roleRead, keys: singleKey, cost: scanCost, read: readHolds, isFunction: true},
+		{name: "fcall", arity: -4, role: roleWrite, keys: functionKeys, callsFunction: true},
+		{name: "fcall_ro", arity: -4, role: roleRead, keys: functionKeys, callsFunction: true},
 
 		{name: "hello", arity: -1, answer: answerHello, isAllowedUnauthenticated: true},
 		{name: "auth", arity: -2, answer: answerAuth, isAllowedUnauthenticated: true},
@@ -149,7 +147,7 @@ func init() {
 			{name: "setname", arity: 3, answer: answerSetName},
 			{name: "setinfo", arity: 4, answer: answerSetInfo},
 			{name: "info", arity: 2, answer: answerClientInfo},
-			{name: "lease", arity: 3, answer: answerClientLease, onQueued: refreshClientLease},
+			{name: "lease", arity: -3, answer: answerClientLease, onQueued: refreshClientLease},
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
@@ -157,6 +155,7 @@ func init() {
 		{name: "command", arity: -1, role: roleRead, answer: answerCommandInfo, subcommands: []command{
 			{name: "info", arity: -2, role: roleRead, answer: answerCommandInfo},
 			{name: "count", arity: 2, role: roleRead, answer: answerCommandCount},
+			{name: "getkeys", arity: -3, role: roleRead, answer: answerGetKeys},
 		}},
 		{name: "cluster", arity: -2, role: roleRead, subcommands: []command{
 			{name: "slots", arity: 2, role: roleRead, answer: newSlotMapAnswer(formatSlots), describesNode: true},

@@ -21,7 +21,7 @@ func TestEveryCommandHasOneHandlerAndItsRole(t *testing.T) {
 		if row.read != nil {
 			require.Equal(t, roleRead, row.role, row.name)
 		}
-		require.Equal(t, row.parseWrite != nil || row.callsFunction, row.role == roleWrite, row.name)
+		require.Equal(t, row.parseWrite != nil || row.name == "fcall", row.role == roleWrite, row.name)
 		if row.isFunction {
 			require.LessOrEqual(t, row.role, commandsByName["fcall"].role, row.name)
 		}
@@ -36,7 +36,7 @@ func TestFunctionCallReachesOnlyFunctions(t *testing.T) {
 		DEBIT b 30 first => *[:1 :70]
 		FCALL credit 1 b 5 second => *[:1 :75]
 		FCALL debit 2 b 1 third => -ERR numkeys is "2", expected 1
-		FCALL setex 1 b 1 0 => -ERR unknown function "setex": expected debit or credit
-		FCALL other 1 b 1 0 => -ERR unknown function "other": expected debit or credit
+		FCALL setex 1 b 1 0 => -ERR unknown function "setex": expected one of debit, credit, authorize, capture, void, setlimit, balance, outcome, holds
+		FCALL other 1 b 1 0 => -ERR unknown function "other": expected one of debit, credit, authorize, capture, void, setlimit, balance, outcome, holds
 		GET b => 75`)
 }

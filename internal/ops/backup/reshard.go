@@ -126,10 +126,10 @@ func (c *recordCursor) collectRecord(record kv.Record) error {
 	return nil
 }
 
-// getMergeOrder puts the keys first, then the request IDs by expiry time, and the trailer last.
+// getMergeOrder puts the keys, holds and payments first, then the debits and credits by expiry time, and the trailer last.
 func getMergeOrder(record *kv.Record) uint64 {
 	switch record.Kind {
-	case kv.RecordKey:
+	case kv.RecordKey, kv.RecordHolds, kv.RecordPayment:
 		return 0
 	case kv.RecordRequest:
 		return uint64(record.Time)

@@ -91,7 +91,7 @@ type recordChecker struct {
 }
 
 func (c *recordChecker) checkRecord(record kv.Record) error {
-	if (record.Kind == kv.RecordHeader) != (c.lastKind == 0) || record.Kind < c.lastKind || c.lastKind == kv.RecordTrailer {
+	if (record.Kind == kv.RecordHeader) != (c.lastKind == 0) || record.Kind.GetRank() < c.lastKind.GetRank() || c.lastKind == kv.RecordTrailer {
 		return fmt.Errorf("%w: a record of kind %d follows kind %d", shardfile.ErrInvalid, record.Kind, c.lastKind)
 	}
 	switch c.lastKind = record.Kind; record.Kind {
@@ -104,8 +104,8 @@ func (c *recordChecker) checkRecord(record kv.Record) error {
 		return nil
 	case kv.RecordKey:
 		c.summary.KeyCount++
-	case kv.RecordRequest:
-		c.summary.RequestIDCount++
+	default:
+		c.summary.RequestIDCount += int64(record.CountRequestIDs())
 	}
 	if actual := record.GetSlot(); !c.slots.Contains(actual) {
 		return fmt.Errorf("%w: slot %d is outside the shard's slots %v", shardfile.ErrInvalid, actual, c.slots)

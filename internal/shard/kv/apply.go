@@ -2,11 +2,9 @@ package kv
 
 import (
 	"fmt"
-	"strconv"
+	"slices"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -14,8 +12,6 @@ import (
 const (
 	// keyExpiryGranularity bounds the number of expiry times that one step of log time can pass.
 	keyExpiryGranularity = time.Millisecond
-	// cohortsPerRetention divides the retention into the granularity of request expiry times.
-	cohortsPerRetention = 1024
 	// sweepBudgetPerKey makes each command free more than it adds, so memory stays bounded however
 	// rarely RunMaintenance runs.
 	sweepBudgetPerKey = 8
@@ -41,15 +37,43 @@ func (s *State) executeCommand(command *Command) Result {
 
 func newIntegerResult(value int64) Result { return Result{Kind: ResultInteger, Integer: value} }
 
+func (s *State) computeKeyExpiry(ttl time.Duration) raft.LogTime {
+	return computeExpiry(s.keys.now.value, ttl, keyExpiryGranularity)
+}
+
+// hasOpenHolds reports whether the key must not be replaced or deleted.
+func (l *keyLookup) hasOpenHolds() bool {
+	if l.record.descriptor == 0 || defect.SetIgnoresHolds {
+		return false
+	}
+	balance, _ := l.readBalance()
+	return balance.HoldCount > 0
+}
+
+func (s *State) hasOpenHolds(keys [][]byte) bool {
+	return s.holds.holdCount > 0 && slices.ContainsFunc(keys, func(key []byte) bool {
+		lookup := s.keys.findKey(key)
+		return lookup.hasOpenHolds()
+	})
+}
+
 func (s *State) executeSet(command *Command) Result {
+	result, _ := s.setKey(command)
+	return result
+}
+
+func (s *State) setKey(command *Command) (result Result, isStored bool) {
 	lookup := s.keys.findKey(command.Keys[0])
 	_, expiry := lookup.getVisible()
 	isAllowed := command.Condition == ConditionNone ||
 		command.Condition == ConditionIfAbsent && !lookup.isLive ||
 		command.Condition == ConditionIfPresent && lookup.isLive ||
 		command.Condition == ConditionIfEqual && s.keys.hasValue(&lookup, command.Expected)
+	if isAllowed && lookup.hasOpenHolds() {
+		return Result{Kind: ResultHeld}, false
+	}
 
-	result := Result{Kind: ResultNil}
+	result = Result{Kind: ResultNil}
 	if command.ReturnsPrevious && lookup.isLive {
 		previous := s.keys.readValue(&lookup)
 		if result = (Result{Kind: ResultBulk, Value: previous}); isAllowed {
@@ -60,33 +84,39 @@ func (s *State) executeSet(command *Command) Result {
 		result.Kind = ResultOK
 	}
 	if !isAllowed {
-		return result
+		return result, false
 	}
 	if command.TTL > 0 {
-		expiry = computeExpiry(s.keys.now.value, command.TTL, keyExpiryGranularity)
+		expiry = s.computeKeyExpiry(command.TTL)
 	} else if !command.KeepsTTL {
 		expiry = noExpiry
 	}
-	s.keys.putRecord(&lookup, command.Keys[0], command.Values[0], expiry)
-	return result
+	s.putKey(&lookup, command.Keys[0], &keyContents{value: command.Values[0], expiry: expiry})
+	return result, true
 }
 
 func (s *State) executeMSet(command *Command) Result {
+	if s.hasOpenHolds(command.Keys) {
+		return Result{Kind: ResultHeld}
+	}
 	for i, key := range command.Keys {
 		if i%prefetchBatchSize == 0 {
 			s.keys.prefetchKeys(command.Keys[i:min(i+prefetchBatchSize, len(command.Keys))])
 		}
 		lookup := s.keys.findKey(key)
-		s.keys.putRecord(&lookup, key, command.Values[i], noExpiry)
+		s.putKey(&lookup, key, &keyContents{value: command.Values[i]})
 	}
 	return Result{Kind: ResultOK}
 }
 
 func (s *State) executeDel(command *Command) Result {
+	if s.hasOpenHolds(command.Keys) {
+		return Result{Kind: ResultHeld}
+	}
 	var deletedCount int64
 	for _, key := range command.Keys {
 		if lookup := s.keys.findKey(key); lookup.isLive {
-			s.keys.removeRecord(&lookup)
+			s.deleteKey(&lookup)
 			deletedCount++
 		}
 	}
@@ -98,36 +128,28 @@ func (s *State) executeDelIfEq(command *Command) Result {
 	if !s.keys.hasValue(&lookup, command.Expected) {
 		return newIntegerResult(0)
 	}
-	s.keys.removeRecord(&lookup)
+	return s.deleteUnlessHeld(&lookup)
+}
+
+func (s *State) deleteUnlessHeld(lookup *keyLookup) Result {
+	if lookup.hasOpenHolds() {
+		return Result{Kind: ResultHeld}
+	}
+	s.deleteKey(lookup)
 	return newIntegerResult(1)
 }
 
 func (s *State) executeIncrBy(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
-	text, _ := lookup.getVisible()
-	current, isInteger := resp.ParseInteger(text) // 0 for a missing key
-	if lookup.isLive && !isInteger {
+	balance, found := lookup.readBalance()
+	if found == outcomeNotInteger {
 		return Result{Kind: ResultNotInteger}
 	}
-	sum, isValid := addIntegers(current, command.Amount)
-	if !isValid {
+	if !balance.addAvailable(command.Amount) {
 		return Result{Kind: ResultOverflow}
 	}
-	s.putInteger(&lookup, command.Keys[0], sum)
-	return newIntegerResult(sum)
-}
-
-// addIntegers returns left+right, and whether the sum fits an int64.
-func addIntegers(left, right int64) (sum int64, isValid bool) {
-	sum = left + right
-	return sum, (sum > left) == (right > 0)
-}
-
-// putInteger stores value and keeps the expiry time of key.
-func (s *State) putInteger(lookup *keyLookup, key []byte, value int64) {
-	var buffer [20]byte
-	_, expiry := lookup.getVisible()
-	s.keys.putRecord(lookup, key, strconv.AppendInt(buffer[:0], value, 10), expiry)
+	s.updateBalance(&lookup, command.Keys[0], &balance)
+	return newIntegerResult(balance.Available)
 }
 
 func (s *State) executeExpire(command *Command) Result {
@@ -135,17 +157,16 @@ func (s *State) executeExpire(command *Command) Result {
 	value, oldExpiry := lookup.getVisible()
 	newExpiry := s.keys.now.value
 	if command.TTL > 0 {
-		newExpiry = computeExpiry(s.keys.now.value, command.TTL, keyExpiryGranularity)
+		newExpiry = s.computeKeyExpiry(command.TTL)
 	}
 	if !lookup.isLive || command.ExpireFlags&^findSatisfiedFlags(oldExpiry, newExpiry) != 0 {
 		return newIntegerResult(0)
 	}
-	if command.TTL > 0 {
-		s.copiedSize += len(value)
-		s.keys.putRecord(&lookup, command.Keys[0], value, newExpiry)
-	} else {
-		s.keys.removeRecord(&lookup)
+	if command.TTL <= 0 {
+		return s.deleteUnlessHeld(&lookup)
 	}
+	s.copiedSize += len(value)
+	s.putKey(&lookup, command.Keys[0], lookup.record.replaceExpiry(newExpiry))
 	return newIntegerResult(1)
 }
 
@@ -169,85 +190,6 @@ func (s *State) executePersist(command *Command) Result {
 		return newIntegerResult(0)
 	}
 	s.copiedSize += len(value)
-	s.keys.putRecord(&lookup, command.Keys[0], value, noExpiry)
+	s.putKey(&lookup, command.Keys[0], lookup.record.replaceExpiry(noExpiry))
 	return newIntegerResult(1)
-}
-
-// preparedRequest is the part of a debit or credit that does not depend on the stored data.
-type preparedRequest struct {
-	key     []byte
-	keyHash keyHash
-	digest  requestDigest
-	// change is the amount, negated for a debit.
-	change            int64
-	retention         time.Duration
-	hasExactRetention bool
-}
-
-func (s *State) prepareRequest(command *Command, sign int64, prepared *preparedRequest) {
-	key := command.Keys[0]
-	prepared.key, prepared.keyHash = key, s.keys.seed.computeHash(key)
-	prepared.digest = computeRequestDigest(key, command.RequestID)
-	prepared.change, prepared.retention, prepared.hasExactRetention = sign*command.Amount, command.Retention, command.HasExactRetention
-}
-
-// executeRequest executes a debit or a credit, unless its request ID is remembered.
-func (s *State) executeRequest(prepared *preparedRequest) Result {
-	if first, found := s.requests.findRequest(prepared.digest); found && !defect.NoDeduplication {
-		if first.change != prepared.change {
-			return Result{Kind: ResultIDConflict}
-		}
-		return first.getResult()
-	}
-	current := request{digest: prepared.digest, slot: uint16(slot.ComputeSlot(prepared.key)), change: prepared.change}
-	current.outcome, current.remaining = s.changeBalance(prepared)
-	granularity := max(1, prepared.retention/cohortsPerRetention)
-	expiry := computeExpiry(s.keys.now.value, prepared.retention, granularity)
-	if !prepared.hasExactRetention {
-		expiry = max(expiry, s.requests.getLastExpiry())
-	}
-	s.requests.addRequest(&current, expiry)
-	return current.getResult()
-}
-
-func (s *State) changeBalance(prepared *preparedRequest) (result outcome, remaining int64) {
-	key, change := prepared.key, prepared.change
-	lookup := s.keys.findHashedKey(key, prepared.keyHash)
-	if !lookup.isLive {
-		return outcomeNoKey, 0
-	}
-	balance, isInteger := resp.ParseInteger(lookup.record.value)
-	if !isInteger {
-		return outcomeNotInteger, 0
-	}
-	sum, isValid := addIntegers(balance, change)
-	if !isValid || change < 0 && sum < 0 {
-		return outcomeOutOfRange, balance
-	}
-	s.putInteger(&lookup, key, sum)
-	return outcomeApproved, sum
-}
-
-func (r *request) getResult() Result {
-	switch {
-	case r.outcome == outcomeNoKey:
-		return Result{Kind: ResultNoKey}
-	case r.outcome == outcomeNotInteger:
-		return Result{Kind: ResultNotInteger}
-	case r.outcome == outcomeOutOfRange && r.change > 0:
-		return Result{Kind: ResultOverflow}
-	default:
-		return Result{Kind: ResultDecision, IsApproved: r.outcome == outcomeApproved, Integer: r.remaining}
-	}
-}
-
-// IsDuplicateRequest reports whether encoded, a value of AppendCommand, is a debit or credit whose
-// request ID is remembered. Applying it now would add no data.
-func (s *State) IsDuplicateRequest(encoded []byte) bool {
-	var command Command
-	if DecodeCommand(encoded, &command) != nil || !command.isValidRequest() {
-		return false
-	}
-	_, found := s.requests.findRequest(computeRequestDigest(command.Keys[0], command.RequestID))
-	return found
 }

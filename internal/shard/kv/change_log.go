@@ -37,7 +37,7 @@ func computeFingerprint(key []byte) uint32 { return uint32(xxhash.Sum64(key)) }
 // TrackChanges must precede the commands of each entry. version is the feature version at that entry. A new term or a gap
 // in the indexes invalidates all revisions, because the state may come from a backup, or from a log that has lost its end.
 func (s *State) TrackChanges(entry raft.Position, version raft.FeatureVersion) {
-	switch log := &s.keys.changes; {
+	switch log := &s.changes; {
 	case version < raft.FeatureVersionTransactions:
 		*log = changeLog{}
 	case entry.Term == log.start.Term && entry.Index == log.lastIndex+1:
@@ -48,7 +48,7 @@ func (s *State) TrackChanges(entry raft.Position, version raft.FeatureVersion) {
 }
 
 // IsTrackingChanges reports whether AppendRevision returns revisions that can be valid.
-func (s *State) IsTrackingChanges() bool { return s.keys.changes.isActive() }
+func (s *State) IsTrackingChanges() bool { return s.changes.isActive() }
 
 func (l *changeLog) isActive() bool { return l.lastIndex != 0 }
 

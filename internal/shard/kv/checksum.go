@@ -17,12 +17,13 @@ const (
 	maxSmallValueSize = 256
 )
 
-var errChecksumMismatch = errors.New("a stored key, value, request ID, index entry or expiry time does not match its checksum")
+var errChecksumMismatch = errors.New("a stored key, value, request ID, hold, index entry or expiry time does not match its checksum")
 
 // CheckIntegrity returns an error once a lookup has found corrupt memory. The caller must call it after
 // it has read values or results, and must discard them if it fails.
 func (s *State) CheckIntegrity() error {
-	if !s.keys.isIntact() || !s.requests.isIntact() || s.keys.seed != s.requests.seed {
+	if !s.keys.isIntact() || !s.requests.isIntact() || s.keys.seed != s.requests.seed ||
+		!s.holds.isIntact() || !s.payments.isIntact() || s.holds.seed != s.payments.seed {
 		return errChecksumMismatch
 	}
 	return nil

@@ -77,7 +77,7 @@ func TestDataSizeExcludesChecksums(t *testing.T) {
 		key, value := formatKey(valueSize), strings.Repeat("x", valueSize)
 		applyCommand(t, state, newSet(key, value, time.Hour))
 		applyCommand(t, state, newDebit(key, 1, "id"))
-		expectedSize += int64(cellSizes[findSizeClass(len(appendKeyRecord(nil, []byte(key), []byte(value), 1)))])
+		expectedSize += int64(cellSizes[findSizeClass(len(appendKeyRecord(nil, []byte(key), &keyContents{value: []byte(value), expiry: 1})))])
 		expectedSize += int64(len(appendRequest(nil, &request{change: -1})))
 	}
 	require.Equal(t, expectedSize, getRecordSize(state))

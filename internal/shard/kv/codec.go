@@ -23,6 +23,9 @@ const (
 	fieldAmount
 	fieldRequestID
 	fieldTransaction
+	fieldTargetID
+	fieldKeepsHold
+	fieldAuthorization
 )
 
 // AppendCommand appends the encoding of command, without the fields that its Op does not use.
@@ -42,7 +45,7 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 // byte strings of the result alias data.
 func DecodeCommand(data []byte, command *Command) error {
 	reader := wire.NewReader(data)
-	*command = Command{Op: readOp(&reader), Keys: command.Keys[:0], Values: command.Values[:0]}
+	*command = Command{Op: readOp(&reader), Keys: command.Keys[:0], Values: command.Values[:0], KeyOptions: command.KeyOptions[:0]}
 	if baseOp := baseOps[command.Op]; baseOp != 0 {
 		command.Op, command.HasExactRetention = baseOp, true
 	}
@@ -84,6 +87,12 @@ func appendFields(buffer []byte, fields []field, command *Command) []byte {
 			buffer = wire.AppendBytes(buffer, command.RequestID)
 		case fieldTransaction:
 			buffer = appendTransaction(buffer, command.Transaction)
+		case fieldTargetID:
+			buffer = wire.AppendBytes(buffer, command.TargetID)
+		case fieldKeepsHold:
+			buffer = wire.AppendBool(buffer, command.KeepsHold)
+		case fieldAuthorization:
+			buffer = appendAuthorization(buffer, command)
 		default:
 			panic(fmt.Sprintf("kv: field %d has no encoder", current))
 		}
@@ -114,6 +123,12 @@ func readFields(reader *wire.Reader, fields []field, command *Command) {
 			command.RequestID = reader.ReadBytes()
 		case fieldTransaction:
 			readTransaction(reader, command)
+		case fieldTargetID:
+			command.TargetID = reader.ReadBytes()
+		case fieldKeepsHold:
+			command.KeepsHold = reader.ReadBool()
+		case fieldAuthorization:
+			readAuthorization(reader, command)
 		default:
 			panic(fmt.Sprintf("kv: field %d has no decoder", current))
 		}

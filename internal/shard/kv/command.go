@@ -92,7 +92,13 @@ type Command struct {
 	// HasExactRetention lets the request ID expire before earlier ones with a longer Retention. Without it, the
 	// ID is kept as long as all of those. It needs ExactRetentionVersion.
 	HasExactRetention bool
-	Transaction       *Transaction
+	// KeepsHold leaves the rest of a hold open after a capture.
+	KeepsHold bool
+	Mode      Mode
+	// TargetID is the request ID of the payment that the command changes.
+	TargetID    []byte
+	KeyOptions  []KeyOption
+	Transaction *Transaction
 }
 
 // Validate returns an error if the operation is unknown, or a field that it uses is out of range. ApplyCommand

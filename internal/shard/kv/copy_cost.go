@@ -69,13 +69,15 @@ func (e *CopyEstimator) EstimateCopySize(encoded []byte, state *State, pendingCo
 	case e.command.Transaction != nil:
 		return e.estimateTransaction(e.command.Transaction, state, pendingCount)
 	case e.command.CopiesValue():
-		return e.estimateValueSize(e.command.Keys[0], state, pendingCount)
+		return e.estimateValueSize(&e.command, state, pendingCount)
 	}
 	return 0
 }
 
-func (e *CopyEstimator) estimateValueSize(key []byte, state *State, pendingCount int) int {
+func (e *CopyEstimator) estimateValueSize(command *Command, state *State, pendingCount int) int {
+	key := command.Keys[0]
 	size, _ := state.GetValueSize(key)
+	size = max(size, state.getRememberedSize(command))
 	if bucket := e.buckets[xxhash.Sum64(key)%estimateBucketCount]; bucket.lastNumber > e.addedCount-pendingCount {
 		return max(size, bucket.maxSize)
 	}

@@ -47,7 +47,7 @@ func TestCountAndHashStayExactDuringRefills(t *testing.T) {
 			if ttl := time.Duration(random.IntN(4000)-500) * time.Millisecond; ttl > 0 {
 				applyCommand(t, state, newSet(key, value, ttl))
 				expiry := now.AddDuration(ttl)
-				expected[key] = expectedKey{expiry, xxhash.Sum64(appendKeyRecord(nil, []byte(key), []byte(value), expiry))}
+				expected[key] = expectedKey{expiry, xxhash.Sum64(appendKeyRecord(nil, []byte(key), &keyContents{value: []byte(value), expiry: expiry}))}
 			} else {
 				applyCommand(t, state, newDel(key))
 				delete(expected, key)

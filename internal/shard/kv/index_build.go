@@ -31,8 +31,14 @@ var ErrIndexTooLarge = errors.New("the indexes of the snapshot exceed the availa
 func (s *State) LimitIndexGrowth(maxSize int64) { s.maxIndexGrowth = maxSize }
 
 func (s *State) estimateIndexGrowth() int64 {
-	// The deferred entries of the keys are freed before the second index is built.
-	return s.keys.index.estimateBuiltSize() + max(s.requests.index.estimateBuiltSize()-int64(s.keys.index.deferredCount)*entrySize, 0)
+	// The deferred entries of each index are freed before the next is built.
+	var growth, peak int64
+	for _, index := range [...]*hashIndex{&s.keys.index, &s.holds.index, &s.payments.index, &s.requests.index} {
+		growth += index.estimateBuiltSize()
+		peak = max(peak, growth)
+		growth -= int64(index.deferredCount) * entrySize
+	}
+	return peak
 }
 
 func viewEntries(memory *region) []indexEntry {

@@ -20,13 +20,16 @@ type keyTable struct {
 	// live and expired partition the stored records.
 	live, expired totals
 	schedule      expirySchedule
-	isSweeping    bool
-	sweepCursor   reference
+	// deadlines replaces schedule in a holdTable, and is otherwise nil.
+	deadlines   *deadlineBounds
+	isSweeping  bool
+	sweepCursor reference
 
 	// snapshot, if not nil, must see every cell before it changes.
 	snapshot *keySnapshot
-	changes  changeLog
 	scratch  []byte
+	// descriptorCount is the number of stored records with a descriptor.
+	descriptorCount int
 	// isCorrupt is set by the first checksum mismatch.
 	isCorrupt bool
 	// checksumUsage is the part of getMemoryUsage that the checksums cause.
@@ -78,18 +81,19 @@ func (t *keyTable) findHashedKey(key []byte, hash keyHash) (lookup keyLookup) {
 	return lookup
 }
 
-// putRecord stores a record. lookup is the result of find for key. value may alias the old record.
-func (t *keyTable) putRecord(lookup *keyLookup, key, value []byte, expiry raft.LogTime) {
-	t.changes.recordChange(key)
-	t.scratch = appendKeyRecord(t.scratch[:0], key, value, expiry)
-	record := keyRecord{value: t.scratch[len(t.scratch)-len(value):], expiry: expiry, encoded: t.scratch}
+// putRecord stores a record. lookup is the result of find for key. contents may alias the old record.
+func (t *keyTable) putRecord(lookup *keyLookup, key []byte, contents *keyContents) {
+	t.scratch = appendKeyRecord(t.scratch[:0], key, contents)
+	record := keyRecord{
+		value: t.scratch[len(t.scratch)-len(contents.value):], expiry: contents.expiry, encoded: t.scratch, descriptor: contents.computeDescriptor(),
+	}
 	class := record.findCellClass()
 	cell := lookup.cell
 	if lookup.isStored && cell.getClass() == class {
 		t.retireRecord(lookup)
 	} else {
 		if lookup.isStored {
-			t.releaseRecord(lookup)
+			t.removeRecord(lookup)
 		}
 		cell = t.addCell(lookup.hash, class)
 	}
@@ -110,16 +114,8 @@ func (t *keyTable) storeRecord(cell reference, record *keyRecord) {
 	t.updateTotals(cell, record, summary)
 }
 
-// removeRecord deletes a stored record. Replicas sweep expired records at different times, so that is no change.
+// removeRecord deletes a stored record, and moves the last record of its size class into the gap.
 func (t *keyTable) removeRecord(lookup *keyLookup) {
-	if lookup.isLive {
-		t.changes.recordChange(lookup.record.key)
-	}
-	t.releaseRecord(lookup)
-}
-
-// releaseRecord frees the cell of a stored record, and moves the last record of its size class into the gap.
-func (t *keyTable) releaseRecord(lookup *keyLookup) {
 	t.retireRecord(lookup)
 	t.index.removeEntry(newIndexEntry(lookup.hash, lookup.cell))
 	class := lookup.cell.getClass()
@@ -130,6 +126,9 @@ func (t *keyTable) releaseRecord(lookup *keyLookup) {
 		t.index.replaceReference(t.seed.computeHash(moved.key), last, lookup.cell)
 		if cursor := t.schedule.refillCursor.value; lookup.cell < cursor && cursor <= last {
 			t.refillWithRecord(&moved)
+		}
+		if t.deadlines != nil && moved.expiry != noExpiry {
+			t.deadlines.addRecord(lookup.cell, moved.expiry)
 		}
 		copy(t.cells.getCell(lookup.cell), t.cells.getCell(last))
 	}
@@ -150,13 +149,20 @@ func summarizeRecord(record *keyRecord) totals {
 }
 
 func (t *keyTable) updateTotals(cell reference, record *keyRecord, change totals) {
+	if record.descriptor != 0 {
+		t.descriptorCount += change.count
+	}
 	if record.isExpired(t.now.value) {
 		t.expired.addTotals(change)
 		return
 	}
 	t.live.addTotals(change)
-	if record.expiry != noExpiry {
+	switch {
+	case record.expiry == noExpiry:
+	case t.deadlines == nil:
 		t.schedule.addTotals(cell, record.expiry, change, t.computeMaxGroupCount())
+	case change.count > 0:
+		t.deadlines.addRecord(cell, record.expiry)
 	}
 }
 

@@ -12,6 +12,8 @@ type operation struct {
 	version raft.FeatureVersion
 	// isMultiKey allows any number of keys instead of exactly one, and hasValues requires a value for each key.
 	isMultiKey, hasValues bool
+	// writesWholeSlot is the result of Command.WritesWholeSlot.
+	writesWholeSlot bool
 	// fields follow the keys and values in the encoding. Their order is part of the log format.
 	fields []field
 	// validate, if not nil, checks the ranges of fields.

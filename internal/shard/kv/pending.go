@@ -3,21 +3,24 @@ package kv
 import (
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
 // PendingKeys remembers which keys the log entries that are not applied yet will write. It never misses one,
-// and reports another key only if their 64-bit hashes are equal.
+// and reports another key only if their 64-bit hashes are equal, or if a command may write its whole slot.
 type PendingKeys struct {
-	// lastIndexes holds, by the hash of a key, the last entry that writes it.
+	// lastIndexes holds, by the hash of a key or the number of a slot, the last entry that writes it.
 	lastIndexes map[uint64]raft.Index
 	// writes lists the updates of lastIndexes in the order of the log.
 	writes fifo.Queue[pendingWrite]
 	// invalidIndex is the last entry that is damaged or could not be decoded.
 	invalidIndex raft.Index
-	command      Command
+	// slotWriteIndex is the last entry that may write a whole slot.
+	slotWriteIndex raft.Index
+	command        Command
 }
 
 type pendingWrite struct {
@@ -41,8 +44,14 @@ func (p *PendingKeys) addCommands(entry *raft.Entry) {
 			p.invalidIndex = entry.Index
 			return
 		}
+		writesWholeSlot := p.command.WritesWholeSlot()
 		for _, key := range p.command.Keys {
-			p.addWrite(xxhash.Sum64(key), entry.Index)
+			if writesWholeSlot {
+				p.addWrite(uint64(slot.ComputeSlot(key)), entry.Index)
+				p.slotWriteIndex = entry.Index
+			} else {
+				p.addWrite(xxhash.Sum64(key), entry.Index)
+			}
 		}
 	}
 }
@@ -66,7 +75,8 @@ func (p *PendingKeys) RemoveApplied(appliedIndex raft.Index) {
 
 // IsWrittenAfter reports whether an added entry after index may write key.
 func (p *PendingKeys) IsWrittenAfter(key []byte, index raft.Index) bool {
-	return max(p.lastIndexes[xxhash.Sum64(key)], p.invalidIndex) > index
+	return max(p.lastIndexes[xxhash.Sum64(key)], p.invalidIndex) > index ||
+		p.slotWriteIndex > index && p.lastIndexes[uint64(slot.ComputeSlot(key))] > index
 }
 
 // ExpiresBy reports whether key exists, and would not at the log time limit.

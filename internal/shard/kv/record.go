@@ -10,29 +10,78 @@ import (
 // noExpiry is the expiry time of a key that does not expire.
 const noExpiry raft.LogTime = 0
 
+// valueType says how to interpret the value of a key. The values are part of the snapshot format, which has space for four.
+type valueType uint8
+
+const (
+	typeString valueType = iota
+	valueTypeLimit
+)
+
+const (
+	// The records of holds and payments exceed the limits of a client's key and value by less than these.
+	maxRecordKeySize   = MaxKeySize + 31
+	maxRecordValueSize = MaxValueSize + 64
+	// descriptorFlag exceeds the first field of every record without a descriptor.
+	descriptorFlag = 2 * (maxRecordKeySize + 1)
+	// attributeSizeLimit exceeds the size of the attributes of every record.
+	attributeSizeLimit = 64
+)
+
 // keyRecord is a key with its value. Memory and snapshots share its encoding:
 //
-//	varint  2*len(key) + (1 if there is an expiry time)
+//	varint  2*len(key) + (1 if there is an expiry time) + (descriptorFlag if there is a descriptor)
 //	varint  len(value)
+//	byte    descriptor, unless it is 0: valueType*attributeSizeLimit + len(attributes)
 //	uint64  expiry time, little endian, if any
-//	key, value
+//	attributes, key, value
+//
+// The attributes of a string are those of a balance (balance.go). A record without a descriptor is encoded as in release 0.1.0.
 type keyRecord struct {
 	key, value []byte
 	expiry     raft.LogTime
 	// encoded is the whole encoding. key and value alias it.
-	encoded []byte
+	encoded    []byte
+	descriptor byte
+}
+
+// keyContents is everything that a record stores under its key.
+type keyContents struct {
+	value, attributes []byte
+	valueType         valueType
+	expiry            raft.LogTime
 }
 
 func (r *keyRecord) isExpired(now raft.LogTime) bool { return r.expiry != noExpiry && r.expiry <= now }
 
-func appendKeyRecord(buffer, key, value []byte, expiry raft.LogTime) []byte {
-	if expiry == noExpiry {
-		buffer = wire.AppendUint(wire.AppendUint(buffer, 2*len(key)), len(value))
-	} else {
-		buffer = wire.AppendUint(wire.AppendUint(buffer, 2*len(key)+1), len(value))
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(expiry))
+func (r *keyRecord) getAttributes() []byte {
+	end := len(r.encoded) - len(r.value) - len(r.key)
+	return r.encoded[end-int(r.descriptor%attributeSizeLimit) : end]
+}
+
+// replaceExpiry returns the contents of r, which they alias, with another expiry time.
+func (r *keyRecord) replaceExpiry(expiry raft.LogTime) *keyContents {
+	return &keyContents{value: r.value, attributes: r.getAttributes(), valueType: valueType(r.descriptor / attributeSizeLimit), expiry: expiry}
+}
+
+func (c *keyContents) computeDescriptor() byte {
+	return byte(c.valueType)*attributeSizeLimit + byte(len(c.attributes))
+}
+
+func appendKeyRecord(buffer, key []byte, contents *keyContents) []byte {
+	keyField, descriptor := 2*len(key), contents.computeDescriptor()
+	if contents.expiry != noExpiry {
+		keyField++
 	}
-	return append(append(buffer, key...), value...)
+	if descriptor == 0 {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, keyField), len(contents.value))
+	} else {
+		buffer = append(wire.AppendUint(wire.AppendUint(buffer, keyField+descriptorFlag), len(contents.value)), descriptor)
+	}
+	if contents.expiry != noExpiry {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(contents.expiry))
+	}
+	return append(append(append(buffer, contents.attributes...), key...), contents.value...)
 }
 
 // decodeRecord decodes the record at the start of data, and reports whether it is valid.
@@ -42,12 +91,19 @@ func (r *keyRecord) decodeRecord(data []byte) (isValid bool) {
 		return false
 	}
 	valueSize, valueFieldSize := binary.Uvarint(data[keyFieldSize:])
-	if valueFieldSize <= 0 || keyField/2 > MaxKeySize || valueSize > MaxValueSize {
+	if valueFieldSize <= 0 || keyField >= 2*descriptorFlag || valueSize > maxRecordValueSize {
 		return false
+	}
+	expiryStart := keyFieldSize + valueFieldSize
+	if r.descriptor = 0; keyField >= descriptorFlag {
+		if expiryStart == len(data) || data[expiryStart] == 0 || valueType(data[expiryStart]/attributeSizeLimit) >= valueTypeLimit {
+			return false
+		}
+		r.descriptor, keyField, expiryStart = data[expiryStart], keyField-descriptorFlag, expiryStart+1
 	}
 	const expirySize = 8
 	hasExpiry := keyField % 2
-	keyStart := keyFieldSize + valueFieldSize + int(hasExpiry)*expirySize
+	keyStart := expiryStart + int(hasExpiry)*expirySize + int(r.descriptor%attributeSizeLimit)
 	valueStart := keyStart + int(keyField/2)
 	end := valueStart + int(valueSize)
 	if end > len(data) {
@@ -57,6 +113,6 @@ func (r *keyRecord) decodeRecord(data []byte) (isValid bool) {
 	if hasExpiry == 0 {
 		return true
 	}
-	r.expiry = raft.LogTime(binary.LittleEndian.Uint64(data[keyStart-expirySize:]))
+	r.expiry = raft.LogTime(binary.LittleEndian.Uint64(data[expiryStart:]))
 	return r.expiry > 0
 }

@@ -17,7 +17,7 @@ func computeRequestDigest(key, requestID []byte) requestDigest {
 	return requestDigest(digest[:])
 }
 
-// outcome is the remembered result of a debit or credit. The values are part of the snapshot format.
+// outcome is the remembered result of a command with a request ID. The values are part of the snapshot format.
 type outcome uint8
 
 const (
@@ -26,13 +26,38 @@ const (
 	outcomeOutOfRange
 	outcomeNoKey
 	outcomeNotInteger
-	outcomeCount
+	// Only a payment can have the following outcomes.
+	outcomeOverflow
+	outcomePartial
+	outcomeBlocked
+	outcomeVoided
+	outcomeNoHold
+	outcomeOtherKeys
+	outcomeNotVoidable
+	outcomeUntrackedDebit
+	outcomeHeld
+	outcomeNil
+	outcomeLimit
+
+	// outcomeCount is the number of outcomes that a request can have.
+	outcomeCount = outcomeOverflow
 )
+
+var errorKinds = [outcomeLimit]ResultKind{
+	outcomeNoKey: ResultNoKey, outcomeNotInteger: ResultNotInteger, outcomeOverflow: ResultOverflow, outcomeNoHold: ResultNoHold,
+	outcomeOtherKeys: ResultOtherKeys, outcomeNotVoidable: ResultNotVoidable, outcomeUntrackedDebit: ResultUntrackedDebit, outcomeHeld: ResultHeld,
+}
+
+// getErrorKind returns ResultOK unless o is an error.
+func (o outcome) getErrorKind() ResultKind { return errorKinds[o] }
+
+func (o outcome) isApproval() bool { return o == outcomeApproved || o == outcomePartial }
 
 // request is a remembered debit or credit. Memory and snapshots share its encoding:
 //
 //	[16]byte       digest
 //	uint16         slot*outcomeCount + outcome, little endian
+//	byte, uint32   0, which is no valid change, and the generation, if there is one
 //	zigzag varint  change
 //	zigzag varint  remaining
 type request struct {
@@ -43,21 +68,39 @@ type request struct {
 	// change is the amount, negated for a debit.
 	change    int64
 	remaining int64
+	// generation is that of the balance which an approved debit has charged, if that has attributes.
+	generation Generation
 }
 
-const maxRequestSize = len(requestDigest{}) + 2 + 2*binary.MaxVarintLen64
+const (
+	requestPrefixSize = len(requestDigest{}) + 2
+	maxRequestSize    = requestPrefixSize + 1 + generationSize + 2*binary.MaxVarintLen64
+)
+
+func hasGeneration(encoded []byte) bool {
+	return len(encoded) > requestPrefixSize && encoded[requestPrefixSize] == 0
+}
 
 func appendRequest(buffer []byte, r *request) []byte {
 	buffer = append(buffer, r.digest[:]...)
 	buffer = binary.LittleEndian.AppendUint16(buffer, r.slot*uint16(outcomeCount)+uint16(r.outcome))
+	if r.generation != noGeneration {
+		buffer = appendGeneration(append(buffer, 0), r.generation)
+	}
 	return binary.AppendVarint(binary.AppendVarint(buffer, r.change), r.remaining)
 }
 
 // decodeRequest decodes the request at the start of data and returns its encoding, or nil if it is malformed.
 func (r *request) decodeRequest(data []byte) (encoded []byte) {
-	const prefixSize = len(r.digest) + 2
+	prefixSize := requestPrefixSize
+	if hasGeneration(data) {
+		prefixSize += 1 + generationSize
+	}
 	if len(data) < prefixSize {
 		return nil
+	}
+	if r.generation = noGeneration; prefixSize > requestPrefixSize {
+		r.generation = Generation(binary.LittleEndian.Uint32(data[prefixSize-generationSize:]))
 	}
 	change, changeSize := binary.Varint(data[prefixSize:])
 	if changeSize <= 0 {

@@ -25,6 +25,8 @@ type requestTable struct {
 	blocks           []requestBlock
 	freeBlockNumbers []int
 	live             totals
+	// hasGenerations is set by the first request with a generation.
+	hasGenerations bool
 	// isCorrupt is set by the first checksum mismatch.
 	isCorrupt bool
 	// checksumUsage is the part of getMemoryUsage that the checksums cause.
@@ -101,6 +103,7 @@ func (t *requestTable) addEncodedRequest(encoded []byte, expiry raft.LogTime) {
 	copy(memory.data[start:], encoded)
 	putChecksum(memory.data[start+len(encoded):], xxhash.Sum64(encoded))
 	t.checksumUsage += checksumSize
+	t.hasGenerations = t.hasGenerations || hasGeneration(encoded)
 	t.index.insertEntry(newIndexEntry(t.computeHash(requestDigest(encoded)), target))
 
 	change := totals{count: 1, hash: computeRequestHash(encoded, expiry)}

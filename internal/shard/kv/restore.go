@@ -5,55 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
-
-const snapshotVersion = 1
-
-// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any change log, the keys in
-// any order, the requests in order of expiry, and a trailer. A chunk holds whole elements.
-type RecordKind uint8
-
-// The values are part of the snapshot format.
-const (
-	// RecordHeader is followed by the version and the log time, as varints.
-	RecordHeader RecordKind = iota + 1
-	// RecordKey is followed by a keyRecord.
-	RecordKey
-	// RecordRequest is followed by an expiry time as a varint, a little-endian uint16 count, and
-	// that many requests.
-	RecordRequest
-	// RecordTrailer is followed by the state hash, as a little-endian uint64.
-	RecordTrailer
-)
-
-// Record is one item of a snapshot.
-type Record struct {
-	Kind RecordKind
-	// Key and Value are set in a RecordKey, and alias the chunk.
-	Key, Value []byte
-	// Time is the log time of the snapshot in a RecordHeader. Otherwise it is the expiry time on
-	// the same clock, or 0 for none.
-	Time raft.LogTime
-
-	request request
-	// encoded is the keyRecord or the request, and aliases the chunk.
-	encoded []byte
-	hash    uint64
-	changes *changeLog
-}
-
-// GetSlot returns the hash slot of the key that a RecordKey or RecordRequest belongs to.
-func (r *Record) GetSlot() int {
-	if r.Kind == RecordRequest {
-		return int(r.request.slot)
-	}
-	return slot.ComputeSlot(r.Key)
-}
 
 // DecodeSnapshotChunk calls visit for each record of chunk, until visit returns an error.
 // A chunk can be decoded without the chunks before it.
@@ -75,10 +32,10 @@ func decodeChunk(chunk []byte, visit func(*Record) error) error {
 		count := readElement(&reader, chunk[len(chunk)-reader.Len():], &record)
 		for range count {
 			if record.Kind == RecordRequest {
-				if record.encoded = record.request.decodeRequest(chunk[len(chunk)-reader.Len():]); record.encoded == nil {
+				if record.stored.encoded = record.request.decodeRequest(chunk[len(chunk)-reader.Len():]); record.stored.encoded == nil {
 					reader.Fail("request record is truncated or has an oversized varint")
 				}
-				reader.ReadFixed(len(record.encoded))
+				reader.ReadFixed(len(record.stored.encoded))
 			}
 			if reader.Err() != nil {
 				break
@@ -96,17 +53,12 @@ func decodeChunk(chunk []byte, visit func(*Record) error) error {
 func readElement(reader *wire.Reader, unread []byte, record *Record) (count int) {
 	switch record.Kind {
 	case RecordHeader:
-		if version := reader.ReadUint(); version != snapshotVersion {
-			reader.Fail("snapshot version %d is not the supported version %d", version, snapshotVersion)
+		if version := reader.ReadUint(); version != baseSnapshotVersion && version != snapshotVersion {
+			reader.Fail("snapshot version %d is not one of the supported versions %d and %d", version, baseSnapshotVersion, snapshotVersion)
 		}
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
-	case RecordKey:
-		var stored keyRecord
-		if !stored.decodeRecord(unread) {
-			reader.Fail("key record is truncated or has a field out of range")
-		}
-		reader.ReadFixed(len(stored.encoded))
-		record.Key, record.Value, record.Time, record.encoded = stored.key, stored.value, stored.expiry, stored.encoded
+	case RecordKey, RecordHolds, RecordPayment:
+		record.readTableRecord(reader, unread)
 	case RecordRequest:
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
 		if field := reader.ReadFixed(2); field != nil {
@@ -139,7 +91,9 @@ func (s *State) restoreRecord(record *Record) error {
 	switch record.Kind {
 	case RecordHeader:
 		s.AdvanceTime(record.Time)
-		s.keys.index.deferEntries()
+		for _, table := range s.listTables() {
+			table.index.deferEntries()
+		}
 		s.requests.index.deferEntries()
 	case RecordTrailer:
 		if record.hash != s.GetHash() {
@@ -147,19 +101,25 @@ func (s *State) restoreRecord(record *Record) error {
 		}
 		return s.buildIndexes()
 	case recordChangeLog:
-		s.keys.changes = *record.changes
-	case RecordKey:
-		stored := keyRecord{value: record.Value, expiry: record.Time, encoded: record.encoded}
-		s.keys.storeRecord(s.keys.addCell(s.keys.seed.computeHash(record.Key), stored.findCellClass()), &stored)
+		s.changes = *record.changes
+	case RecordKey, RecordHolds, RecordPayment:
+		table := s.getTable(record.Kind)
+		table.storeRecord(table.addCell(table.seed.computeHash(record.stored.key), record.stored.findCellClass()), &record.stored)
+		s.holds.holdCount += record.holdCount
 	case RecordRequest:
 		s.addLiveRequest(record)
 	}
 	return nil
 }
 
+// getTable returns the table of one of tableKinds.
+func (s *State) getTable(kind RecordKind) *keyTable {
+	return s.listTables()[slices.Index(tableKinds[:], kind)]
+}
+
 func (s *State) addLiveRequest(record *Record) {
 	if record.Time > s.keys.now.value {
-		s.requests.addEncodedRequest(record.encoded, record.Time)
+		s.requests.addEncodedRequest(record.stored.encoded, record.Time)
 	}
 }
 
@@ -167,17 +127,20 @@ func (s *State) buildIndexes() error {
 	if s.estimateIndexGrowth() > s.maxIndexGrowth {
 		return ErrIndexTooLarge
 	}
-	var first, second keyRecord
-	found := s.keys.index.buildSegments(func(firstCell, secondCell reference) bool {
-		s.keys.readRecord(firstCell, &first)
-		s.keys.readRecord(secondCell, &second)
-		return bytes.Equal(first.key, second.key)
-	})
-	if found {
-		return describeDuplicate("key", slot.ComputeSlot(first.key))
+	for index, table := range s.listTables() {
+		var first, second keyRecord
+		if table.index.buildSegments(func(firstCell, secondCell reference) bool {
+			table.readRecord(firstCell, &first)
+			table.readRecord(secondCell, &second)
+			return bytes.Equal(first.key, second.key)
+		}) {
+			duplicate, reader := Record{Kind: tableKinds[index]}, wire.NewReader(first.encoded)
+			duplicate.readTableRecord(&reader, first.encoded)
+			return describeDuplicate("key", duplicate.GetSlot())
+		}
 	}
 	var stored request
-	found = s.requests.index.buildSegments(func(firstRequest, secondRequest reference) bool {
+	found := s.requests.index.buildSegments(func(firstRequest, secondRequest reference) bool {
 		stored, _ = s.requests.readAt(firstRequest)
 		other, _ := s.requests.readAt(secondRequest)
 		return stored.digest == other.digest && !defect.NoDeduplication
@@ -192,17 +155,19 @@ func describeDuplicate(itemName string, hashSlot int) error {
 	return fmt.Errorf("%w: a %s of slot %d occurs twice", wire.ErrMalformed, itemName, hashSlot)
 }
 
-// AddRecord adds a decoded key or request, which may come from the snapshot of another shard,
-// and ignores the other kinds. record.Time must be on the log clock of s. Requests should be added
+// AddRecord adds a decoded record, which may come from the snapshot of another shard,
+// and ignores headers and trailers. record.Time must be on the log clock of s. Requests should be added
 // in order of expiry, because each decrease of the expiry time may need another queue.
 func (s *State) AddRecord(record *Record) error {
 	switch record.Kind {
-	case RecordKey:
-		lookup := s.keys.findKey(record.Key)
+	case RecordKey, RecordHolds, RecordPayment:
+		table := s.getTable(record.Kind)
+		lookup := table.findKey(record.stored.key)
 		if lookup.isStored {
 			return describeDuplicate("key", record.GetSlot())
 		}
-		s.keys.putRecord(&lookup, record.Key, record.Value, record.Time)
+		table.putRecord(&lookup, record.stored.key, record.stored.replaceExpiry(record.Time))
+		s.holds.holdCount += record.holdCount
 	case RecordRequest:
 		if _, found := s.requests.findRequest(record.request.digest); found && !defect.NoDeduplication {
 			return describeDuplicate("request ID", record.GetSlot())

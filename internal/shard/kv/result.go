@@ -3,7 +3,8 @@ package kv
 // ResultKind says how to interpret a Result.
 type ResultKind uint8
 
-// The kinds from ResultNotInteger onward are errors; such a command has changed no key.
+// The kinds from ResultNotInteger onward are errors; such a command has changed no key. A remembered error of a
+// payment operation sets Result.Payment, and Result.Integer to the index of the key that has caused it, or else 0.
 const (
 	ResultOK ResultKind = iota
 	ResultNil
@@ -13,14 +14,29 @@ const (
 	ResultBulk
 	// ResultDecision sets Result.IsApproved, and Result.Integer to the remaining amount.
 	ResultDecision
+	// ResultAuthorization sets Result.IsApproved, Payment, Integer to the approved amount, and Value to a key if Reason.HasKey.
+	ResultAuthorization
+	// ResultSettlement and ResultBalance set Result.Payment.
+	ResultSettlement
+	ResultBalance
 	// ResultNotInteger means that the stored value is not a decimal int64.
 	ResultNotInteger
 	// ResultOverflow means that the new value would not fit an int64.
 	ResultOverflow
-	// ResultNoKey means that the key of a debit or credit does not exist.
+	// ResultNoKey means that a key to charge or credit does not exist.
 	ResultNoKey
-	// ResultIDConflict means that the request ID was used on this key with another operation or amount.
+	// ResultIDConflict means that the request ID was used on this key with another operation or other arguments.
 	ResultIDConflict
+	// ResultHeld means that the command would replace or delete a key with open holds.
+	ResultHeld
+	// ResultNoHold means that the status of the request ID forbids its capture or raise.
+	ResultNoHold
+	// ResultOtherKeys means that the hold to raise has other keys or roles.
+	ResultOtherKeys
+	// ResultNotVoidable means that the request ID to void is neither an authorization nor a debit.
+	ResultNotVoidable
+	// ResultUntrackedDebit means that the debit to void precedes raft.FeatureVersionPayments, so its balance is unknown.
+	ResultUntrackedDebit
 	// ResultInvalid means that Command.Validate refuses the command.
 	ResultInvalid
 )
@@ -30,6 +46,7 @@ type Result struct {
 	Kind       ResultKind
 	Integer    int64
 	IsApproved bool
-	// Value is valid until the next call of State.ApplyCommand, RunMaintenance or Close.
-	Value []byte
+	// Value and Payment are valid until the next call of State.ApplyCommand, RunMaintenance or Close.
+	Value   []byte
+	Payment *PaymentResult
 }

@@ -14,7 +14,7 @@ func TestScanCursorSurvivesConversionToFloat64(t *testing.T) {
 	for index := range keyCount {
 		key := []byte(strconv.Itoa(index))
 		lookup := state.keys.findKey(key)
-		state.keys.putRecord(&lookup, key, nil, noExpiry)
+		state.keys.putRecord(&lookup, key, &keyContents{expiry: noExpiry})
 	}
 	isVisited := map[string]bool{}
 	visitKey := func(key []byte) {

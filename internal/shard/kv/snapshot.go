@@ -14,11 +14,12 @@ const snapshotStepSize = 64 << 10
 // MaxSnapshotStepSize bounds the bytes that one call of Snapshot.AppendChunk appends.
 const MaxSnapshotStepSize = MaxValueSize + 2*snapshotStepSize
 
-// Snapshot encodes a State as it was at BeginSnapshot, in the format that restore.go describes.
+// Snapshot encodes a State as it was at BeginSnapshot, in the format that snapshot_record.go describes.
 // It shares the goroutine of the State.
 type Snapshot struct {
-	state    *State
-	keys     keySnapshot
+	state *State
+	// tables corresponds to State.listTables.
+	tables   [tableCount]keySnapshot
 	requests requestSnapshot
 	// header includes the change log, and is nil once it has been written.
 	header, trailer []byte
@@ -31,18 +32,29 @@ func (s *State) BeginSnapshot() *Snapshot {
 	}
 	snapshot := &Snapshot{
 		state:    s,
-		keys:     keySnapshot{now: s.keys.now.value, ranges: make([]cellRange, len(s.keys.cells.arrays))},
 		requests: requestSnapshot{table: &s.requests},
-		header:   wire.AppendUint([]byte{byte(RecordHeader), snapshotVersion}, s.keys.now.value),
+		header:   wire.AppendUint([]byte{byte(RecordHeader), s.selectSnapshotVersion()}, s.keys.now.value),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
-	snapshot.header = s.keys.changes.appendElement(snapshot.header)
-	for class, array := range s.keys.cells.arrays {
-		snapshot.keys.ranges[class].end = array.cellCount
+	snapshot.header = s.changes.appendElement(snapshot.header)
+	for index, table := range s.listTables() {
+		table.snapshot = &snapshot.tables[index]
+		*table.snapshot = keySnapshot{kind: tableKinds[index], now: table.now.value, ranges: make([]cellRange, len(table.cells.arrays))}
+		for class, array := range table.cells.arrays {
+			table.snapshot.ranges[class].end = array.cellCount
+		}
 	}
-	s.keys.snapshot, s.copiedSize = &snapshot.keys, 0
+	s.copiedSize = 0
 	snapshot.requests.pinQueues()
 	return snapshot
+}
+
+// selectSnapshotVersion returns the oldest version that can hold s, because members of release 0.3.0 may receive the snapshot.
+func (s *State) selectSnapshotVersion() byte {
+	if s.IsTrackingChanges() || s.keys.descriptorCount > 0 || s.hasPayments() || s.requests.hasGenerations {
+		return snapshotVersion
+	}
+	return baseSnapshotVersion
 }
 
 // AppendChunk appends the next records, in some tens of microseconds, and reports whether they
@@ -55,34 +67,49 @@ func (s *Snapshot) AppendChunk(buffer []byte) (extended []byte, isLast bool) {
 	if buffer, s.header = append(buffer, s.header...), nil; isHeaderLarge {
 		return buffer, false
 	}
-	if !s.keys.isComplete() {
-		buffer = s.keys.appendRecords(buffer, &s.state.keys)
+	if table := s.findNextTable(); table != nil {
+		buffer = table.snapshot.appendRecords(buffer, table)
 	} else {
 		buffer = s.requests.appendRecords(buffer)
 	}
-	if !s.keys.isComplete() || s.requests.findNextQueue() != nil {
+	if s.findNextTable() != nil || s.requests.findNextQueue() != nil {
 		return buffer, false
 	}
 	buffer, s.trailer = append(buffer, s.trailer...), nil
 	return buffer, true
 }
 
+// findNextTable returns the first table that is not copied completely, or nil.
+func (s *Snapshot) findNextTable() *keyTable {
+	for _, table := range s.state.listTables() {
+		if !table.snapshot.isComplete() {
+			return table
+		}
+	}
+	return nil
+}
+
 // GetRetainedSize returns the bytes of expired, deleted and overwritten data that the snapshot has yet
 // to copy. State.GetMemoryUsage excludes them.
 func (s *Snapshot) GetRetainedSize() int64 {
-	size := int64(s.keys.preservedSize)
+	var size int64
+	for index := range s.tables {
+		size += int64(s.tables[index].preservedSize)
+	}
 	for _, queue := range s.state.requests.queues {
 		size += int64(queue.storedStart - queue.getNeededStart())
 	}
 	return size
 }
 
-func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.keys }
+func (s *Snapshot) isOpen() bool { return s.state.keys.snapshot == &s.tables[0] }
 
 // Close ends the snapshot, complete or not. It is idempotent.
 func (s *Snapshot) Close() {
 	if s.isOpen() {
-		s.state.keys.snapshot = nil
+		for _, table := range s.state.listTables() {
+			table.snapshot = nil
+		}
 		s.requests.unpinQueues()
 	}
 }
@@ -90,7 +117,8 @@ func (s *Snapshot) Close() {
 // keySnapshot copies the cells in memory order. A cell that is about to change before its turn is
 // copied at that moment instead, so each cell is copied once, with its original contents.
 type keySnapshot struct {
-	now raft.LogTime
+	kind RecordKind
+	now  raft.LogTime
 	// ranges is indexed by size class. The classes before nextClass are complete.
 	ranges    []cellRange
 	nextClass int
@@ -136,7 +164,7 @@ func (s *keySnapshot) appendRecord(buffer []byte, record *keyRecord) []byte {
 	if record.isExpired(s.now) {
 		return buffer
 	}
-	return append(append(buffer, byte(RecordKey)), record.encoded...)
+	return append(append(buffer, byte(s.kind)), record.encoded...)
 }
 
 // appendRecords performs one step, and takes the preserved records first to release their memory.

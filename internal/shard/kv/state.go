@@ -1,12 +1,11 @@
-// Package kv is the replicated state machine: keys, their expiry, and the request IDs of debits
-// and credits.
+// Package kv is the replicated state machine: keys, their expiry, request IDs and holds.
 //
 // A State is single-threaded and reads no clock. Its results, counts and hash depend only on the
 // sequence of AdvanceTime and ApplyCommand calls. The hash seed, RunMaintenance and snapshots affect only the
 // memory layout and the order of ScanKeys.
 //
-// Keys (keys.go) and request IDs (requests.go) each have a hash index (index.go) over records in
-// memory that the garbage collector does not manage (region.go).
+// Each table (keys.go, requests.go, holds.go) has a hash index (index.go) over records in memory that the
+// garbage collector does not manage (region.go). Commands change the tables through mutators.go.
 package kv
 
 import (
@@ -32,6 +31,10 @@ const MaxMemoryUsage = 8 << 30
 type State struct {
 	keys     keyTable
 	requests requestTable
+	holds    holdTable
+	// payments maps a paymentKey to a payment.
+	payments keyTable
+	changes  changeLog
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
 	lastRestored   RecordKind
 	maxIndexGrowth int64
@@ -41,6 +44,19 @@ type State struct {
 	// These are reused by each ApplyCommand.
 	command       Command
 	previousValue []byte
+	encoding      []byte
+	// current belongs to the request ID of the command, and target to its TargetID. Reads use only target.
+	current, target, raisedHold storedPayment
+	updates                     []balanceUpdate
+	reply                       PaymentResult
+	listedHold                  Hold
+}
+
+const tableCount = 3
+
+// listTables returns the tables that store a keyRecord.
+func (s *State) listTables() [tableCount]*keyTable {
+	return [...]*keyTable{&s.keys, &s.holds.keyTable, &s.payments}
 }
 
 // NewState returns an empty State with a random hash seed.
@@ -55,8 +71,12 @@ func NewState() *State {
 func NewSeededState(seed uint64) *State { return newState(hashSeed{seed, ^seed}) }
 
 func newState(seed hashSeed) *State {
-	s := &State{keys: keyTable{seed: seed}, requests: requestTable{seed: seed}, maxIndexGrowth: math.MaxInt64}
-	s.keys.schedule.setHorizon(math.MaxInt64)
+	s := &State{requests: requestTable{seed: seed}, maxIndexGrowth: math.MaxInt64}
+	for _, table := range s.listTables() {
+		table.seed = seed
+		table.schedule.setHorizon(math.MaxInt64)
+	}
+	s.holds.deadlines = &deadlineBounds{earliest: newMirrored[raft.LogTime](math.MaxInt64)}
 	return s
 }
 
@@ -64,6 +84,7 @@ func newState(seed hashSeed) *State {
 func (s *State) AdvanceTime(now raft.LogTime) {
 	if now > s.keys.now.value {
 		s.keys.advanceTime(now)
+		s.payments.advanceTime(now)
 		s.requests.advanceTime(now)
 	}
 }
@@ -131,16 +152,20 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 // CountKeys returns the number of keys that have not expired.
 func (s *State) CountKeys() int { return s.keys.live.count }
 
-// CountRequestIDs returns the number of request IDs that have not expired.
-func (s *State) CountRequestIDs() int { return s.requests.live.count }
+// CountRequestIDs returns the number of request IDs that have not expired. It includes open holds, and a voided debit twice.
+func (s *State) CountRequestIDs() int {
+	return s.requests.live.count + s.payments.live.count + s.holds.holdCount
+}
 
 // GetMemoryUsage returns the bytes in records and indexes, in constant time. It differs between replicas.
-func (s *State) GetMemoryUsage() int64 { return s.keys.getMemoryUsage() + s.requests.getMemoryUsage() }
+func (s *State) GetMemoryUsage() int64 {
+	return s.keys.getMemoryUsage() + s.holds.getMemoryUsage() + s.payments.getMemoryUsage() + s.requests.getMemoryUsage()
+}
 
 // GetDataSize is GetMemoryUsage without the checksums. Limits on a shard's size apply to it, so that data
 // which fitted a limit in a release without checksums still fits.
 func (s *State) GetDataSize() int64 {
-	return s.GetMemoryUsage() - s.keys.checksumUsage - s.requests.checksumUsage
+	return s.GetMemoryUsage() - s.keys.checksumUsage - s.holds.checksumUsage - s.payments.checksumUsage - s.requests.checksumUsage
 }
 
 // GetNextExpiry returns a lower bound of the next key expiry that is later than the current log
@@ -149,34 +174,50 @@ func (s *State) GetNextExpiry() (raft.LogTime, bool) {
 	return s.keys.schedule.getNextExpiry()
 }
 
-// GetNextRequestExpiry returns the earliest expiry time of a request ID, or false if none is remembered.
+// GetNextRequestExpiry returns a lower bound of the expiry times of the request IDs, or false if none has one.
 func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
+	if next, found := s.payments.schedule.getNextExpiry(); found {
+		return min(next, s.requests.getNextExpiry()), true
+	}
 	return s.requests.getNextExpiry(), s.requests.live.count > 0
 }
 
-// GetHash returns a checksum of the keys, values, request IDs and expiry times, in constant time.
-func (s *State) GetHash() uint64 { return s.keys.live.hash + s.requests.live.hash }
+// GetHash returns a checksum of the keys, values, request IDs, holds and expiry times, in constant time.
+func (s *State) GetHash() uint64 {
+	return s.keys.live.hash + s.holds.live.hash + s.payments.live.hash + s.requests.live.hash
+}
 
 // RunMaintenance frees some expired keys and request IDs and extends the expiry schedule, in some tens of
 // microseconds. It reports whether work remains.
 func (s *State) RunMaintenance() (hasMore bool) {
 	const budget = 128
 	s.sweepExpired(budget)
-	return s.keys.needsSweep() || s.keys.needsRefill() || s.requests.needsSweep()
+	return s.keys.needsSweep() || s.keys.needsRefill() || s.payments.needsSweep() || s.payments.needsRefill() || s.requests.needsSweep()
 }
 
 // BeginSweep makes RunMaintenance free the expired keys even if they are few. It is for a state at a memory limit.
-func (s *State) BeginSweep() { s.keys.isSweeping = s.keys.expired.count > 0 }
+func (s *State) BeginSweep() {
+	for _, table := range s.listTables() {
+		table.isSweeping = table.expired.count > 0
+	}
+}
 
 func (s *State) sweepExpired(budget int) {
 	s.keys.sweepExpired(budget)
 	s.keys.refillSchedule(budget * bytesPerBudgetUnit)
 	s.requests.sweepExpired(budget)
+	if s.payments.cells.cellCount > 0 {
+		// A command on one key can add two payments.
+		s.payments.sweepExpired(2 * budget)
+		s.payments.refillSchedule(2 * budget * bytesPerBudgetUnit)
+	}
 }
 
 // Close frees the memory of s and leaves it empty. An open Snapshot may afterwards only be closed.
 func (s *State) Close() {
-	s.keys.freeMemory()
+	for _, table := range s.listTables() {
+		table.freeMemory()
+	}
 	s.requests.freeMemory()
 	*s = *newState(s.keys.seed)
 }

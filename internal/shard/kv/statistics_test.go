@@ -20,7 +20,7 @@ func TestKeyStatisticsMatchAScan(t *testing.T) {
 		if lookup := state.keys.findKey(key); lookup.isStored && step%7 == 0 {
 			state.keys.removeRecord(&lookup)
 		} else {
-			state.keys.putRecord(&lookup, key, nil, raft.LogTime(step%2)*(now+raft.LogTime(1+random.IntN(300))*raft.LogTime(time.Second)))
+			state.keys.putRecord(&lookup, key, &keyContents{expiry: raft.LogTime(step%2) * (now + raft.LogTime(1+random.IntN(300))*raft.LogTime(time.Second))})
 		}
 		state.RunMaintenance()
 		var expected KeyStatistics

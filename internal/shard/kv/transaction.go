@@ -118,7 +118,7 @@ func (e *CopyEstimator) estimateTransaction(transaction *Transaction, state *Sta
 	writtenSizes := map[string]int{}
 	for step := range transaction.decodeSteps() {
 		if step.CopiesValue() && len(step.Keys) > 0 {
-			copySize += max(e.estimateValueSize(step.Keys[0], state, pendingCount), writtenSizes[string(step.Keys[0])])
+			copySize += max(e.estimateValueSize(step, state, pendingCount), writtenSizes[string(step.Keys[0])])
 		}
 		for index := range min(len(step.Keys), len(step.Values)) {
 			if key, size := step.Keys[index], len(step.Values[index]); size >= minTrackedSize {

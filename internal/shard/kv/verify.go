@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 )
@@ -16,10 +17,10 @@ type SnapshotVerifier struct {
 func (v *SnapshotVerifier) VerifyChunk(chunk []byte) error {
 	return decodeChunk(chunk, func(record *Record) error {
 		switch {
-		case record.Kind == RecordKey:
-			v.hash += summarizeRecord(&keyRecord{encoded: record.encoded}).hash
+		case slices.Contains(tableKinds[:], record.Kind):
+			v.hash += summarizeRecord(&record.stored).hash
 		case record.Kind == RecordRequest:
-			v.hash += computeRequestHash(record.encoded, record.Time)
+			v.hash += computeRequestHash(record.stored.encoded, record.Time)
 		case record.Kind == RecordTrailer && record.hash != v.hash:
 			return fmt.Errorf("%w: the records have hash %#x, but the state has %#x", wire.ErrMalformed, v.hash, record.hash)
 		}

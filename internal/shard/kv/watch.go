@@ -34,7 +34,7 @@ func (t *keyTable) computeDigest(key []byte) uint64 {
 
 // AppendRevision appends the present value of Watch.Revision for key, which need not exist.
 func (s *State) AppendRevision(buffer, key []byte) []byte {
-	log := &s.keys.changes
+	log := &s.changes
 	buffer = wire.AppendUint(wire.AppendUint(buffer, log.start.Term), log.start.Index)
 	return wire.AppendUint(wire.AppendUint(buffer, log.changeCount), s.keys.computeDigest(key))
 }
@@ -52,7 +52,7 @@ func (s *State) CheckWatches(watches []Watch) bool {
 	if len(watches) == 0 {
 		return true
 	}
-	log, firstNumbers := &s.keys.changes, map[uint32]uint64{}
+	log, firstNumbers := &s.changes, map[uint32]uint64{}
 	for _, watch := range watches {
 		watched, err := decodeRevision(watch.Revision)
 		isInLog := watched.logStart == log.start && watched.changeCount <= log.changeCount || defect.WatchOutlivesTerm

@@ -93,6 +93,8 @@ type Options struct {
 	OnFatal func(error)
 	// The remaining callbacks may be nil.
 	//
+	// GetRetention returns for how long the ID of an expired hold is remembered.
+	GetRetention func() time.Duration
 	// IsClockRunning reports whether Clock advances during the call.
 	IsClockRunning func() bool
 	// OnRouteChange reports that GetRoute has changed.
@@ -125,6 +127,7 @@ type Replica struct {
 	pending pendingEntries
 	writes  writeQueue
 	result  kv.Result
+	expirer holdExpirer
 
 	// write is the batch in flight to storage; onWritten completes it.
 	write     raft.Write
@@ -234,7 +237,7 @@ func (r *Replica) Process() time.Duration {
 		r.recordDiskProgress(r.options.ID, now.Raw)
 		r.core.ReportDiskProgress(now)
 	}
-	deadline := min(r.proposeBatch(now), r.proposeTick(now))
+	deadline := min(r.expireDueHolds(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	deadline = min(deadline, r.core.AdvanceTimers(now))
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {

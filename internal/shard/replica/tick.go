@@ -9,7 +9,7 @@ import (
 
 const (
 	// The leader advances log time when a key or a request ID is due, but at most every minTickInterval.
-	// It does so at least every maxTickInterval while keys have an expiry time, and every
+	// It does so at least every maxTickInterval while keys or holds have an expiry time, and every
 	// idleTickInterval while only request IDs do.
 	minTickInterval  = 10 * time.Millisecond
 	maxTickInterval  = time.Second
@@ -30,6 +30,9 @@ func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
 	}
 	if expiry, found := r.state.GetNextRequestExpiry(); found {
 		dueTime = min(dueTime, r.computeTickTime(now, expiry, idleTickInterval))
+	}
+	if r.state.CountHolds() > 0 {
+		dueTime = min(dueTime, r.writes.lastTime.Add(maxTickInterval))
 	}
 	if now.Raw < dueTime {
 		return dueTime

@@ -1,0 +1,173 @@
+package kv
+
+import (
+	"encoding/binary"
+	"math"
+	"strconv"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// Generation identifies a balance from its first debit or hold until its key is set, deleted or expired. A payment
+// changes only the generation that it has charged (journal/authorization.md).
+type Generation uint32
+
+const (
+	// noGeneration is that of a balance to which no payment refers.
+	noGeneration   Generation = 0
+	generationSize int        = 4
+)
+
+// Balance describes a key that holds an integer. Available is the value of the key. The other fields are its
+// attributes, each of which may end the encoding:
+//
+//	zigzag varint  Limit
+//	uint32         Generation, little endian
+//	varints        HoldCount, Held
+//
+// A key without attributes has its value as its limit. Available+Held always fits an int64.
+type Balance struct {
+	Limit, Held, Available int64
+	// HoldCount is the number of open holds that have charged the balance.
+	HoldCount  int64
+	Generation Generation
+}
+
+// ComputeSpent returns Limit-Held-Available, and whether that fits an int64.
+func (b *Balance) ComputeSpent() (spent int64, isValid bool) {
+	return subtractIntegers(b.Limit, b.Available+b.Held)
+}
+
+// addAvailable adds change to Available, which lowers the spent amount. After an overflow it changes nothing.
+func (b *Balance) addAvailable(change int64) (isValid bool) {
+	available, isAvailableValid := addIntegers(b.Available, change)
+	if _, isValid = addIntegers(available, b.Held); !isValid || !isAvailableValid {
+		return false
+	}
+	b.Available = available
+	return true
+}
+
+// addCharge adds to the spent and the held amount. After an overflow, b must be discarded.
+func (b *Balance) addCharge(spentChange, heldChange int64) (isValid bool) {
+	b.Held, isValid = addIntegers(b.Held, heldChange)
+	// One of the changes is 0, or their signs differ.
+	return isValid && b.addAvailable(-(spentChange + heldChange))
+}
+
+// changeLimit keeps the spent and the held amount. After an overflow, b must be discarded.
+func (b *Balance) changeLimit(limit int64) (isValid bool) {
+	_, isSpentValid := b.ComputeSpent()
+	change, isValid := subtractIntegers(limit, b.Limit)
+	b.Limit = limit
+	return isSpentValid && isValid && b.addAvailable(change)
+}
+
+func (b *Balance) appendAttributes(buffer []byte) []byte {
+	if buffer = binary.AppendVarint(buffer, b.Limit); b.Generation != noGeneration {
+		buffer = appendGeneration(buffer, b.Generation)
+	}
+	if b.HoldCount > 0 {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, b.HoldCount), b.Held)
+	}
+	return buffer
+}
+
+// decodeBalance returns false, and a zero balance, unless r holds an integer.
+func (r *keyRecord) decodeBalance() (balance Balance, isInteger bool) {
+	available, isInteger := resp.ParseInteger(r.value)
+	if !isInteger {
+		return Balance{}, false
+	}
+	balance = Balance{Limit: available, Available: available}
+	reader := wire.NewReader(r.getAttributes())
+	if reader.Len() > 0 {
+		balance.Limit = reader.ReadInt()
+	}
+	if reader.Len() > 0 {
+		balance.Generation = readGeneration(&reader)
+	}
+	if reader.Len() > 0 {
+		balance.HoldCount, balance.Held = readAmount(&reader), readAmount(&reader)
+	}
+	return balance, true
+}
+
+func appendGeneration(buffer []byte, generation Generation) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, uint32(generation))
+}
+
+func readGeneration(reader *wire.Reader) Generation {
+	if field := reader.ReadFixed(generationSize); field != nil {
+		return Generation(binary.LittleEndian.Uint32(field))
+	}
+	return noGeneration
+}
+
+func readAmount(reader *wire.Reader) int64 { return int64(reader.ReadBounded(math.MaxInt64)) }
+
+// readBalance returns outcomeApproved, or a zero balance with outcomeNoKey or outcomeNotInteger.
+func (l *keyLookup) readBalance() (Balance, outcome) {
+	if !l.isLive {
+		return Balance{}, outcomeNoKey
+	}
+	balance, isInteger := l.record.decodeBalance()
+	if !isInteger {
+		return balance, outcomeNotInteger
+	}
+	return balance, outcomeApproved
+}
+
+// storesAttributes reports whether a command that release 0.3.0 can apply too stores the attributes of a balance. It must
+// not while a replica of that release may compute the state hash. The change log is active from the same feature version.
+func (s *State) storesAttributes(lookup *keyLookup) bool {
+	return s.IsTrackingChanges() || lookup.isLive && lookup.record.descriptor != 0
+}
+
+// putBalance stores balance with its attributes.
+func (s *State) putBalance(lookup *keyLookup, key []byte, balance *Balance, expiry raft.LogTime) {
+	var buffer [attributeSizeLimit]byte
+	s.putInteger(lookup, key, balance.Available, balance.appendAttributes(buffer[:0]), expiry)
+}
+
+// updateBalance stores the result of an increment, a debit or a credit, and keeps the expiry time of key.
+func (s *State) updateBalance(lookup *keyLookup, key []byte, balance *Balance) {
+	if _, expiry := lookup.getVisible(); s.storesAttributes(lookup) {
+		s.putBalance(lookup, key, balance, expiry)
+	} else {
+		s.putInteger(lookup, key, balance.Available, nil, expiry)
+	}
+}
+
+func (s *State) putInteger(lookup *keyLookup, key []byte, value int64, attributes []byte, expiry raft.LogTime) {
+	var buffer [20]byte
+	s.putKey(lookup, key, &keyContents{value: strconv.AppendInt(buffer[:0], value, 10), attributes: attributes, expiry: expiry})
+}
+
+// createGeneration derives a generation from the state hash, which is equal on all replicas. The hash covers
+// every payment that refers to an earlier generation, and did not when that generation was created.
+func (s *State) createGeneration() Generation { return max(1, Generation(s.GetHash()>>32)) }
+
+// GetBalance returns the balance of key with ResultBalance, or else ResultNoKey or ResultNotInteger.
+func (s *State) GetBalance(key []byte) (Balance, ResultKind) {
+	lookup := s.keys.findKey(key)
+	balance, found := lookup.readBalance()
+	if found != outcomeApproved {
+		return balance, found.getErrorKind()
+	}
+	return balance, ResultBalance
+}
+
+// addIntegers returns left+right, and whether the sum fits an int64.
+func addIntegers(left, right int64) (sum int64, isValid bool) {
+	sum = left + right
+	return sum, (sum > left) == (right > 0)
+}
+
+// subtractIntegers returns left-right, and whether the difference fits an int64.
+func subtractIntegers(left, right int64) (difference int64, isValid bool) {
+	difference = left - right
+	return difference, (difference < left) == (right > 0)
+}
