@@ -49,6 +49,7 @@ func (c *cluster) countPath(path Path) { c.paths[path]++ }
 func listRequiredPaths() []Path {
 	paths := []Path{
 		pathReadByLease, pathReadByQuorum, pathReadAfterRenewal, pathReadTimedOut, pathWaitingReadRedirected, pathLeaseEndedDuringRead,
+		pathReadPassedDeferred, pathDeferredReadRefused,
 		pathReadAfterPendingEntry, pathReadWithoutLeader, pathLeaderlessReadInTime, pathReadByBoundedQuery,
 		pathWriteAcknowledged, pathWriteUncertain, pathAcceptedWriteRefused, pathRequestIDRepeated, pathReadByNextWrite, pathWriteBehindRefusal,
 		pathMemoryExhaustedInTransfer, pathFollowerMemoryReported, pathRequestIDExpired,

@@ -24,6 +24,7 @@ type sessions struct {
 	connections     []*connection
 	connectionCount int
 	timedConnection *timedConnection
+	unorderedClient *unorderedClient
 	nextPollTime    time.Duration
 	// writeWaiters and readWaiterCount track the waiters that the replica has yet to call.
 	writeWaiters    []*observedWrite
@@ -73,6 +74,7 @@ func (p *process) runSessions() {
 		}
 	}
 	p.connections = slices.DeleteFunc(p.connections, func(k *connection) bool { return len(k.unanswered) == 0 })
+	p.runUnorderedClient()
 	if p.group.HasReplicaInput {
 		p.wakeTime = 0
 	}

@@ -93,6 +93,10 @@ var (
 	PendingChecksOnlyKeys bool
 	// PendingChecksFirstKey ignores the pending writes to all but the first key of a read.
 	PendingChecksFirstKey bool
+	// ReadOvertakesDeferred answers a read before a deferred read of the same key and connection.
+	ReadOvertakesDeferred bool
+	// DeferredJoinsOldWait resumes a read with an earlier one of its key, although a later entry affects it.
+	DeferredJoinsOldWait bool
 	// WaitCoversLaterReads answers reads with a confirmation that was requested before they arrived.
 	WaitCoversLaterReads bool
 	// ReadAfterFirstWrite evaluates a read between two pipelined writes right after the first.
@@ -170,6 +174,8 @@ var Switches = map[string]*bool{
 	"pending-ignores-expiry":    &PendingIgnoresExpiry,
 	"pending-checks-only-keys":  &PendingChecksOnlyKeys,
 	"pending-checks-first-key":  &PendingChecksFirstKey,
+	"read-overtakes-deferred":   &ReadOvertakesDeferred,
+	"deferred-joins-old-wait":   &DeferredJoinsOldWait,
 	"lease-ignores-pending":     &LeaseIgnoresPending,
 }
 

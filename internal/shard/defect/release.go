@@ -58,5 +58,7 @@ const (
 	PendingIgnoresExpiry    = false
 	PendingChecksOnlyKeys   = false
 	PendingChecksFirstKey   = false
+	ReadOvertakesDeferred   = false
+	DeferredJoinsOldWait    = false
 	LeaseIgnoresPending     = false
 )

@@ -28,6 +28,8 @@ type Request struct {
 	state   requestState
 	// isAbandoned marks a write that was answered while the replica still refers to it.
 	isAbandoned bool
+	// isResumed marks a deferred read that has returned to the queue.
+	isResumed bool
 	// acceptsFollower is that of the session when the request arrived.
 	acceptsFollower bool
 	Version         resp.Version
@@ -124,11 +126,7 @@ func (q *requestQueue) pushRequest(r *Request) {
 
 func (q *requestQueue) popRequest() {
 	r := q.head
-	if q.head = r.next; q.head == nil {
-		q.tail = nil
-	} else {
-		q.head.previous = nil
-	}
+	q.detachHead()
 	q.count--
 	q.size -= r.getSize()
 	r.releaseRequest()

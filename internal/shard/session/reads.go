@@ -27,7 +27,7 @@ func (s *Session) getReadLimits() readLimits {
 // runHeadReads handles a read at the head of the queue, and reports whether it was answered.
 func (s *Session) runHeadReads() bool {
 	switch {
-	case s.isHeadConfirmed() && s.serveConfirmedReads(), s.serveLeaseReads():
+	case s.isHeadConfirmed() && s.serveConfirmedReads(), s.serveLeaseReads(), s.deferHeadRead():
 		return true
 	case s.connection.SuspendIfOverQuota(): // The read was deferred.
 		return false
@@ -92,6 +92,7 @@ func (s *Session) appendQueuedReads(limits readLimits) (output []byte, end *Requ
 			output = end.appendReply(output)
 		case end.isWrite() || end.sequence > limits.lastSequence || s.followsRefusal(end),
 			len(output) >= maxOutputSize || requestCost+len(output)-len(*s.output) >= limits.maxCost,
+			s.HasDeferredReads() && s.findPrecedingWait(end) != nil,
 			limits.excludesLeaderReads && !end.acceptsFollower,
 			limits.excludesPending && end.isAffectedByPending(s.group.Replica),
 			limits.defersBulkReads && s.connection.DeferBulkRead(end.measureCost(state)):

@@ -101,6 +101,7 @@ type Session struct {
 
 	readWaits       []readWait
 	confirmed       confirmedReads
+	deferred        deferredReads
 	acceptsFollower bool
 	leaseMode       leaseMode
 	// redirectedSequence is the last request that was queued when a write was redirected.
@@ -121,7 +122,7 @@ func (s *Session) Init(group *Group, connection Connection, output *[]byte) {
 	s.ResetLeaseReads()
 }
 
-// IsEmpty reports whether every request has been answered. Only then may the caller add to the output itself.
+// IsEmpty reports whether every request has been answered or deferred. Only then may the caller add to the output itself.
 func (s *Session) IsEmpty() bool { return s.queue.head == nil }
 
 // IsFull reports whether the caller must stop adding requests.
@@ -164,6 +165,9 @@ func (s *Session) QueueRead(command *Command, version resp.Version, keySlot int,
 
 // QueueWrite adds a valid write, unless its encoding exceeds kv.MaxCommandSize.
 func (s *Session) QueueWrite(command *Command, version resp.Version, keySlot int, write *kv.Command) error {
+	if s.deferred.isEnabled {
+		return errUnorderedWrite
+	}
 	r := s.newRequest(command, version, keySlot)
 	if r.data = kv.AppendCommand(r.data, write); len(r.data) > kv.MaxCommandSize {
 		return fmt.Errorf("%w: write has %d bytes, the maximum command size is %d", resp.ErrLimit, len(r.data), kv.MaxCommandSize)
@@ -254,7 +258,7 @@ func (s *Session) popRequest() {
 
 // Close abandons the queue, and no more replies are produced. Proposed writes may still commit.
 func (s *Session) Close() {
-	s.isClosed, s.queue, s.nextWrite = true, requestQueue{}, nil
+	s.isClosed, s.queue, s.nextWrite, s.deferred = true, requestQueue{}, nil, deferredReads{}
 	s.setLateRefresh(false)
 }
 
