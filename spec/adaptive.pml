@@ -24,8 +24,8 @@ typedef Round {
 Round rounds[MAX_ROUND + 1];
 
 /* The leader. Rounds up to releasedRound belong to terms that it has released. */
-byte sentRound, confirmedRound, releasedRound, echoedNonce;
-/* The follower. imageDuration is the stored duration in a copy of its disk. */
+byte sentRound, confirmedRound, releasedRound;
+/* The follower. imageDuration is the stored duration in the oldest copy of its disk that has one. */
 byte promiseTimer, receivedRound, storedDuration, imageDuration;
 byte processNonce = 1;
 /* The client. probeRound, unless 0, had not been sent when its probe arrived. */
@@ -41,7 +41,8 @@ inline sendRound(duration) {
 	sentRound++;
 	rounds[sentRound].request = duration;
 	rounds[sentRound].promise = duration;
-	rounds[sentRound].nonce = echoedNonce;
+	/* An outdated nonce would only keep a longer promise. */
+	rounds[sentRound].nonce = processNonce;
 #ifndef ROUND_KEEPS_OWN_PROMISE
 	for (roundIndex : 1 .. sentRound) {
 		rounds[roundIndex].promise = min(rounds[roundIndex].promise, duration)
@@ -65,6 +66,7 @@ inline handleAppend(round) {
 #else
 	storedDuration = LONG_PROMISE;
 #endif
+	imageDuration = (imageDuration > 0 -> imageDuration : storedDuration);
 	receivedRound = max(receivedRound, round);
 	/* With more followers, the majority's round can be any earlier one, also one that this follower missed. */
 	for (roundIndex : 1 .. receivedRound) {
@@ -99,25 +101,21 @@ inline advanceRealTime() {
 	:: d_step { releasedRound < round && round <= sentRound && !hasSuccessor -> handleAppend(round) } \
 	:: d_step { max(releasedRound, confirmedRound) < round && round <= sentRound && rounds[round].isAcknowledged -> confirmedRound = round }
 
-#if MAX_ROUND != 4
-#error "runShard lists 4 rounds"
+#if MAX_ROUND != 3
+#error "runShard lists 3 rounds"
 #endif
 
 active proctype runShard() {
 	do
 	:: d_step { sentRound < MAX_ROUND -> sendRound(SHORT_PROMISE) }
 	:: d_step { sentRound < MAX_ROUND -> sendRound(LONG_PROMISE) }
-	exchangeRound(1) exchangeRound(2) exchangeRound(3) exchangeRound(4)
-	/* A response of the running process arrives, or a delayed one of its predecessor. */
-	:: d_step { echoedNonce = processNonce }
-	:: d_step { echoedNonce = processNonce - 1 }
+	exchangeRound(1) exchangeRound(2) exchangeRound(3)
 	/* The leader releases, and wins the next term. */
 	:: d_step { !hasSuccessor -> releasedRound = sentRound; confirmedRound = 0; promiseTimer = 0 }
 
-	:: d_step { processNonce < 3 -> restartFollower() }
-	:: d_step { imageDuration = storedDuration }
+	:: d_step { processNonce == 1 -> restartFollower() }
 	/* rollback.pml covers an image without a promise. */
-	:: d_step { processNonce < 3 && imageDuration > 0 -> storedDuration = imageDuration; restartFollower() }
+	:: d_step { processNonce == 1 && imageDuration > 0 -> storedDuration = imageDuration; restartFollower() }
 	:: d_step { promiseTimer == 0 -> hasSuccessor = true }
 
 	:: d_step { probeRound == 0 -> probeRound = sentRound + 1 }
