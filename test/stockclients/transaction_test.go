@@ -1,12 +1,18 @@
 package stockclients
 
 import (
+	"errors"
+	"os/exec"
+	"slices"
+	"strconv"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func TestRueidisSurvivesAnAbandonedTransaction(t *testing.T) {
@@ -25,5 +31,54 @@ func TestRueidisSurvivesAnAbandonedTransaction(t *testing.T) {
 			return connection.Do(ctx, connection.B().Multi().Build()).Error()
 		})
 		require.ErrorContains(t, err, "MULTI is not supported")
+	}
+}
+
+func TestTransactionsOfClusterClientsFollowATransfer(t *testing.T) {
+	cluster, store := startFilledCluster(t, topology.ProfileDefault)
+	transfer := []string{"transfer", "--data-dir", string(cluster.Directory), "--all", "--to-machine"}
+	scripts := map[string][]string{
+		"redis-py":   {"-B", "testdata/transaction.py"},
+		"ioredis":    {"testdata/transaction.mjs", nodeDirectory, "ioredis"},
+		"node-redis": {"testdata/transaction.mjs", nodeDirectory, "redis"},
+	}
+	for _, installed := range findInstalledLibraries(t) {
+		t.Run(installed.name, func(t *testing.T) {
+			ctx, key := testcluster.NewContext(t), installed.name
+			testcluster.RequireSuccess(t, append(transfer, "m1")...)
+			if script := scripts[installed.name]; script != nil {
+				arguments := slices.Concat(script, []string{strconv.Itoa(cluster.Topology.Nodes[0].ClientPort), key, cluster.Executable}, transfer, []string{"m2"})
+				output, err := exec.CommandContext(ctx, installed.probe[0], arguments...).CombinedOutput()
+				require.NoError(t, err, "%s", output)
+				require.Equal(t, "2 4\n", string(output))
+				return
+			}
+			incrementTwice := func() {
+				_, err := store.TxPipelined(ctx, func(pipeline redis.Pipeliner) error {
+					return errors.Join(pipeline.Incr(ctx, key).Err(), pipeline.Incr(ctx, key).Err())
+				})
+				require.NoError(t, err)
+			}
+			if installed.name == "rueidis" {
+				incrementTwice = newRueidisTransaction(t, cluster, key)
+			}
+			incrementTwice()
+			testcluster.RequireSuccess(t, append(transfer, "m2")...)
+			incrementTwice()
+			require.Equal(t, "4", store.Get(ctx, key).Val())
+		})
+	}
+}
+
+// newRueidisTransaction retries, because after MOVED the library resends only EXEC, which then fails.
+func newRueidisTransaction(t *testing.T, cluster *testcluster.Cluster, key string) func() {
+	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: cluster.GetAddresses()})
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return func() {
+		testcluster.WaitUntil(t, func() error {
+			b := client.B()
+			return client.DoMulti(t.Context(), b.Multi().Build(), b.Incr().Key(key).Build(), b.Incr().Key(key).Build(), b.Exec().Build())[3].Error()
+		})
 	}
 }

@@ -173,3 +173,14 @@ func (h *harness) returnLeadership() {
 		h.advanceTime(-time.Hour)
 	})
 }
+
+// After TRYAGAIN, threads of redis-py can get each other's replies. After CLUSTERDOWN, it repeats executed writes.
+func TestRedisPyGetsNoRefusalThatItRetriesOnTheSameNode(t *testing.T) {
+	for library, expected := range map[string]string{"redis-py": "-UNCERTAIN ...", "redis-py(django)": "-UNCERTAIN ...", "unknown": "-TRYAGAIN ..."} {
+		h := startHarness(t)
+		h.callOnLoop(func() { h.replica.proposeErrors = []error{replica.ErrOverloaded} })
+		client := h.connectClient()
+		client.sendCommands("CLIENT SETINFO LIB-NAME "+library, "INCR b", "INCR b")
+		client.expectReplies("+OK", expected, expected)
+	}
+}
