@@ -43,9 +43,9 @@ type connection struct {
 	libraryEvidence libraryEvidence
 	// hasInputAfterRequest is true if more input had arrived behind the last dispatched request.
 	hasInputAfterRequest bool
-	// followingInput is that input, during the dispatch. checkTransactionRouting has examined lookaheadSize bytes of it.
+	// followingInput is that input, during the dispatch.
 	followingInput []byte
-	lookaheadSize  int
+	lookahead      lookahead
 	// requestCount is the number of dispatched requests.
 	requestCount uint64
 
@@ -191,6 +191,7 @@ func (c *connection) addError(err error) {
 // use schedule instead.
 func (c *connection) advanceQueue() {
 	if c.runQueue() {
+		c.pollLookahead()
 		switch {
 		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue()) && !c.waitForTransmission() && !c.waitForCloseTime():
 			if !c.isEnding && c.node.MayCloseReorder() {

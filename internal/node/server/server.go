@@ -167,7 +167,7 @@ func (s *Server) Process() time.Duration {
 // would otherwise disable FinishIdleIteration for a whole pollInterval.
 func (s *Server) cancelIdlePolls() {
 	for index, c := range slices.Backward(s.polled) {
-		if !c.session.IsEmpty() || c.isPaused || c.isEnding || c.node != nil && c.node.HasRefusedWrite() {
+		if !c.session.IsEmpty() || c.isPaused || c.isEnding || c.node != nil && c.node.HasRefusedWrite() || !c.lookahead.deadline.IsZero() {
 			return
 		}
 		c.isPolled, s.polled = false, slices.Delete(s.polled, index, index+1)

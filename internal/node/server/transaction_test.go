@@ -169,21 +169,24 @@ func TestSeparateMultiIsRefusedOnlyToLibrariesThatCanBypassIt(t *testing.T) {
 		"info": true, "CLIENT TRACKING ON OPTIN": true,
 		"CLIENT SETINFO LIB-NAME go-redis": false, "CLIENT SETINFO LIB-NAME unknown": false, "HELLO 3": false, "INFO": false,
 	} {
-		h := startCommittingHarness(t)
-		client := h.connectClient()
-		client.runScript(handshake + " => ...")
-		// The last command is incomplete, as if it had a large value.
-		client.sendBytes([]byte("MULTI\r\nGET b\r\nSET b"))
-		h.waitUntil("partial input", func() bool { return h.lastHandler.(*connection).keptInputSize > 0 })
-		client.sendBytes([]byte(" 1\r\nEXEC\r\n"))
-		client.expectReplies("+OK", "+QUEUED", "+QUEUED", "*[nil +OK]")
-		if !isRefused {
-			client.runScript("MULTI => +OK")
-			continue
-		}
-		// Requests of other callers can follow. With the last three, rueidis cleans up an abandoned transaction.
-		client.runScript("MULTI => " + refusal + "\nGET b => " + refusal)
-		client.runScript("INCR b => " + refusal + "\nEXEC => -EXECABORT ...\nMULTI => " + refusal)
-		client.runScript("UNSUBSCRIBE => " + refusal + "\nPING => " + refusal + "'ping'\nDISCARD => +OK\nGET b => 1")
+		t.Run(handshake, func(t *testing.T) {
+			t.Parallel()
+			h := startCommittingHarness(t)
+			client := h.connectClient()
+			client.runScript(handshake + " => ...")
+			// The last command is incomplete, as if it had a large value.
+			client.sendBytes([]byte("MULTI\r\nGET b\r\nSET b"))
+			h.waitUntil("partial input", func() bool { return h.lastHandler.(*connection).keptInputSize > 0 })
+			client.sendBytes([]byte(" 1\r\nEXEC\r\n"))
+			client.expectReplies("+OK", "+QUEUED", "+QUEUED", "*[nil +OK]")
+			if !isRefused {
+				client.runScript("MULTI => +OK")
+				return
+			}
+			// Requests of other callers can follow. With the last three, rueidis cleans up an abandoned transaction.
+			client.runScript("MULTI => " + refusal + "\nGET b => " + refusal)
+			client.runScript("INCR b => " + refusal + "\nEXEC => -EXECABORT ...\nMULTI => " + refusal)
+			client.runScript("UNSUBSCRIBE => " + refusal + "\nPING => " + refusal + "'ping'\nDISCARD => +OK\nGET b => 1")
+		})
 	}
 }
