@@ -42,6 +42,9 @@ type Connection[P any] struct {
 	isAvailable bool // is in pipeline.available
 	isRetired   bool // was active, and only awaits replies
 	isClosed    bool
+
+	// isAwaitingLeader means that CLUSTER WAITLEADER is unanswered, and lacksLeaderWait that the node has rejected it.
+	isAwaitingLeader, lacksLeaderWait bool
 }
 
 // command is an unanswered command of the router itself.

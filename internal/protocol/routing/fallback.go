@@ -18,6 +18,9 @@ const (
 	slowProbePeriod = 5
 	// idleLatencyDivisor gives, from the check interval, the longest probe of a replica that has spare capacity.
 	idleLatencyDivisor = 2
+	// The budgets of probes. A replica needs a majority to answer one, and a leader only its lease.
+	replicaBurstCount, maxReplicaProbeDelay = 4, 2 * time.Second
+	leaderBurstCount, maxLeaderProbeDelay   = 4, 250 * time.Millisecond
 )
 
 // readFallback sends a shard's reads to one replica while the leader is overdue. On a connection that
@@ -35,12 +38,15 @@ type readFallback[P any] struct {
 	probeCount, overdueCount int
 	isAwaitingReplica        bool // no replica has answered since then
 
+	replicaBudget, leaderBudget attemptBudget
+
 	timelyCount, recoveryCount int
 	relapseEndTime             time.Duration
 }
 
 func (f *readFallback[P]) initialize(router *Router[P]) {
 	f.router, f.candidates, f.detector.interval = router, map[string]*Connection[P]{}, minCheckInterval
+	f.replicaBudget, f.leaderBudget = newAttemptBudget(replicaBurstCount, maxReplicaProbeDelay), newAttemptBudget(leaderBurstCount, maxLeaderProbeDelay)
 	f.timer = router.host.NewTimer(f.checkReads)
 }
 
@@ -130,7 +136,10 @@ func (f *readFallback[P]) probeNextReplica() {
 		}
 	}
 	followers := r.locator.listFollowers()
-	if probingCount >= max(2, len(followers)/2) || f.probeCount >= 2*len(followers) && f.overdueCount%slowProbePeriod != 0 {
+	if probingCount >= r.locator.countSufficientProbes() || f.probeCount >= 2*len(followers) && f.overdueCount%slowProbePeriod != 0 {
+		return
+	}
+	if !r.admitAttempt(&f.replicaBudget) {
 		return
 	}
 	slices.SortFunc(followers, f.compareReplicas)
@@ -196,7 +205,7 @@ func (f *readFallback[P]) probeLeader() {
 			}
 		}
 	}
-	if leader == nil {
+	if leader == nil || !r.admitAttempt(&f.leaderBudget) {
 		return
 	}
 	leader.sendProbe(func(result probeResult) {

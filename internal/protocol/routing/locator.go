@@ -32,7 +32,7 @@ func ComputeRetryDelay(failureCount int) time.Duration {
 
 // Locator tracks the leader of one shard. When the leader fails, requests wait while probes look
 // for its successor, so the load on a shard without a leader is independent of the request rate.
-// A probe is a read of Shard.ProbeKey on a connection of its own. Only a node that answers
+// Each probe has a connection of its own. Only a node that answers
 // a probe as the leader becomes the leader; a redirect only selects the next node to probe.
 //
 // Times are readings of one monotonic clock. A Locator is not safe for concurrent use.
@@ -44,6 +44,9 @@ type Locator struct {
 	isSuspected bool
 	// isTimedOut means that a connection to the suspected leader may be broken.
 	isTimedOut bool
+	// hasEnoughProbes excludes the followers from the rotation.
+	hasEnoughProbes   bool
+	earliestProbeTime time.Duration
 
 	redirect      string // the member to probe next, without a delay
 	followedCount int    // redirects followed since the last probe in rotation order
@@ -102,8 +105,8 @@ func (l *Locator) BeginProbe(now time.Duration) (address string, delay time.Dura
 	if l.canProbe(address) {
 		l.followedCount++
 	} else {
-		if now < l.nextProbeTime {
-			return "", l.nextProbeTime - now
+		if dueTime := max(l.nextProbeTime, l.earliestProbeTime); now < dueTime {
+			return "", min(dueTime-now, MonitorInterval) // earliestProbeTime can fall
 		}
 		address = l.selectNextMember()
 		l.followedCount = 0
@@ -140,6 +143,15 @@ func (l *Locator) listFollowers() []string {
 	return slices.DeleteFunc(slices.Clone(l.members), func(address string) bool { return address == l.leader })
 }
 
+// countSufficientProbes returns the number of followers of which one is in each majority without the leader.
+func (l *Locator) countSufficientProbes() int { return max(2, (len(l.members)-1)/2) }
+
+// limitProbes applies to the probes in rotation order, and not to those that follow a redirect. waitingCount is the
+// number of followers that will report a new leader.
+func (l *Locator) limitProbes(earliestTime time.Duration, waitingCount int) {
+	l.earliestProbeTime, l.hasEnoughProbes = earliestTime, waitingCount >= l.countSufficientProbes()
+}
+
 func (l *Locator) beginSearch() {
 	l.redirect, l.followedCount, l.probeCount, l.nextProbeTime = "", 0, 0, 0
 }
@@ -152,8 +164,8 @@ func (l *Locator) canProbe(address string) bool {
 func (l *Locator) selectNextMember() string {
 	for range l.members {
 		l.cursor = (l.cursor + 1) % len(l.members)
-		if l.canProbe(l.members[l.cursor]) {
-			return l.members[l.cursor]
+		if member := l.members[l.cursor]; l.canProbe(member) && (!l.hasEnoughProbes || member == l.leader) {
+			return member
 		}
 	}
 	return ""

@@ -43,6 +43,7 @@ type pipeline[P any] struct {
 	activeCount, dialingCount int
 
 	backOffTimer Timer
+	retryBudget  attemptBudget
 	isBackingOff bool
 	refusalCount int // back-off periods since the last result
 }
@@ -50,12 +51,16 @@ type pipeline[P any] struct {
 // maxDialCount bounds a pipeline's concurrent dials, which must fit in the server's listen queue.
 const maxDialCount = 16
 
+// The budget of retries. An attempt is the resending of the queue after one back-off period.
+const retryBurstCount, maxBudgetRetryDelay = 8, 200 * time.Millisecond
+
 // replyTimeoutDecay is subtracted from a raised reply timeout in each MonitorInterval.
 const replyTimeoutDecay = MonitorInterval / 50
 
 func (p *pipeline[P]) initialize(router *Router[P], options PipelineOptions, replyTimeout time.Duration) {
 	p.PipelineOptions, p.router, p.hedges = options, router, newHedgeLedger()
 	p.replyTimeout, p.minReplyTimeout = replyTimeout, replyTimeout
+	p.retryBudget = newAttemptBudget(retryBurstCount, maxBudgetRetryDelay)
 	p.backOffTimer = router.host.NewTimer(func() {
 		p.isBackingOff = false
 		p.dispatchRequests()
@@ -209,7 +214,10 @@ func (p *pipeline[P]) beginBackOff() {
 	if !p.isBackingOff {
 		p.isBackingOff = true
 		p.refusalCount++
-		p.backOffTimer.Reset(ComputeRetryDelay(p.refusalCount))
+		now := p.router.host.ReadClock()
+		delay := max(ComputeRetryDelay(p.refusalCount), min(p.retryBudget.computeDelay(now, p.resultCount), maxBudgetRetryDelay))
+		p.retryBudget.recordAttempt(now + delay)
+		p.backOffTimer.Reset(delay)
 	}
 }
 

@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"net"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
@@ -39,5 +41,34 @@ func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 			result.latency = c.router.host.ReadClock() - sendTime
 			handleResult(result)
 		}, "INFO", "replication")
+	})
+}
+
+// waitForLeader is sendProbe for a search. A node that does not lead answers without a majority, and only once it
+// knows another leader. An earlier release or another server gets sendProbe instead.
+func (c *Connection[P]) waitForLeader(handleResult func(probeResult)) {
+	if c.lacksLeaderWait {
+		c.sendProbe(handleResult)
+		return
+	}
+	c.runWhenOpen(func() {
+		r, sendTime := c.router, c.router.host.ReadClock()
+		c.isAwaitingLeader = true
+		c.sendCommand(func(reply resp.Reply) {
+			c.isAwaitingLeader = false
+			text, isError := string(reply.Bytes), reply.Kind == resp.KindError
+			_, _, addressErr := net.SplitHostPort(text)
+			switch {
+			case reply.Kind == resp.KindBulk && addressErr == nil:
+				handleResult(probeResult{redirect: text})
+			case isError && strings.HasPrefix(text, "TRYAGAIN ") && r.host.ReadClock()-sendTime >= SuspicionTimeout && r.search.isNeeded():
+				c.waitForLeader(handleResult) // The node's timeout limits the rate.
+			case isError && ClassifyError(reply.Bytes) == Refused:
+				handleResult(probeResult{})
+			default:
+				c.lacksLeaderWait = text != "OK"
+				c.sendProbe(handleResult)
+			}
+		}, "CLUSTER", "WAITLEADER", r.GetLeader())
 	})
 }

@@ -9,20 +9,28 @@ import (
 // then wait for the search, and the probes of many clients would delay that replica.
 const maxRelaxedProbeDelay = 100 * time.Millisecond
 
+// The budget of a search. A leader that is only suspected may be overloaded, which probes would prolong.
+const (
+	searchBurstCount                            = 8
+	maxSuspectedProbeDelay, maxFailedProbeDelay = 2 * time.Second, 200 * time.Millisecond
+)
+
 // leaderSearch sends the probes that the Locator asks for, and moves the pipelines to the leader that they find.
 type leaderSearch[P any] struct {
 	router *Router[P]
 	probes map[string]*Connection[P] // by address
 	// slowProbes holds the oldest timed-out probe of each address. It stays open beside the newer ones,
 	// which all time out if the node is slow.
-	slowProbes  map[string]*Connection[P]
-	timer       Timer
-	isScheduled bool
-	duration    time.Duration // in monitor intervals
+	slowProbes                    map[string]*Connection[P]
+	timer                         Timer
+	suspectedBudget, failedBudget attemptBudget
+	isScheduled                   bool
+	duration                      time.Duration // in monitor intervals
 }
 
 func (s *leaderSearch[P]) initialize(router *Router[P]) {
 	s.router, s.probes, s.slowProbes = router, map[string]*Connection[P]{}, map[string]*Connection[P]{}
+	s.suspectedBudget, s.failedBudget = newAttemptBudget(searchBurstCount, maxSuspectedProbeDelay), newAttemptBudget(searchBurstCount, maxFailedProbeDelay)
 	s.timer = router.host.NewTimer(s.continueSearch)
 }
 
@@ -60,7 +68,7 @@ func (s *leaderSearch[P]) continueSearch() {
 	if s.isScheduled = s.isNeeded(); !s.isScheduled {
 		return
 	}
-	address, delay := s.router.locator.BeginProbe(s.router.host.ReadClock())
+	address, delay := s.beginProbe()
 	if s.router.reads.replica != nil && s.router.reads.refusalCount == 0 {
 		delay = max(delay, min(s.duration/10, maxRelaxedProbeDelay))
 	}
@@ -73,7 +81,27 @@ func (s *leaderSearch[P]) continueSearch() {
 		s.probes[address] = s.router.openConnection(address)
 	}
 	c := s.probes[address]
-	c.sendProbe(func(result probeResult) { s.endProbe(c, result) })
+	c.waitForLeader(func(result probeResult) { s.endProbe(c, result) })
+}
+
+// beginProbe is Locator.BeginProbe within the budget.
+func (s *leaderSearch[P]) beginProbe() (address string, delay time.Duration) {
+	r, now, budget := s.router, s.router.host.ReadClock(), &s.failedBudget
+	leader, isUsable := r.locator.GetLeader()
+	if isUsable {
+		budget = &s.suspectedBudget
+	}
+	waitingCount := 0
+	for _, c := range s.probes {
+		if c.address != leader && (c.isAwaitingLeader || !c.isOpen && !c.isSilent()) {
+			waitingCount++
+		}
+	}
+	r.locator.limitProbes(now+budget.computeDelay(now, r.countResults()), waitingCount)
+	if address, delay = r.locator.BeginProbe(now); address != "" {
+		budget.recordAttempt(now)
+	}
+	return address, delay
 }
 
 // handleTimeout lets the node of c, a timed-out connection, be probed again if c carries a probe.
