@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -30,8 +31,9 @@ type gatewayFlags struct {
 
 func newGatewayCommand() *cobra.Command {
 	var (
-		options gateway.Options
-		source  gatewayFlags
+		options      gateway.Options
+		source       gatewayFlags
+		supervisorFD uint
 	)
 	command := &cobra.Command{
 		Use:   "gateway (--seeds HOST:PORT,... | --config FILE --machine NAME)",
@@ -56,6 +58,9 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 			}
 			options.ListenAddress, options.Logger = cmp.Or(options.ListenAddress, defaultGatewayAddress), newLogger(command)
 			options.OnReady = func(address string) { fmt.Fprintln(command.OutOrStdout(), "ready: the gateway listens on", address) }
+			if supervisorFD != 0 {
+				options.Supervisor = os.NewFile(uintptr(supervisorFD), "supervisor")
+			}
 			return gateway.Run(command.Context(), options)
 		},
 	}
@@ -72,6 +77,8 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags.BoolVar(&options.ReplacesRunning, "replace", false, "take over from the gateway that listens on the same address, if there is one")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 0, "how long to hold a request for a leader (default: 20s, or two election timeouts of --config if that is more)")
 	flags.IntVar(&options.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "`COUNT` of client connections, if RLIMIT_NOFILE permits")
+	flags.UintVar(&supervisorFD, "supervisor-fd", 0, "socket on which a supervisor requests reports")
+	flags.Lookup("supervisor-fd").Hidden = true
 	command.MarkFlagsOneRequired("seeds", "config")
 	command.MarkFlagsRequiredTogether("config", "machine")
 	command.MarkFlagsRequiredTogether("security-dir", "certificate")

@@ -11,8 +11,8 @@ const (
 	SpareMonitorPortCount = 64
 	spareGatewayPortCount = 16
 	// minMonitorPortGap is the number of machines that can join on one host of a generated cluster before
-	// their monitor ports reach gateway_port.
-	minMonitorPortGap = 35
+	// their monitor ports reach gateway_port. With this value, a cluster of the default size fits into 100 ports.
+	minMonitorPortGap = 30
 )
 
 // FindMonitorPort returns the port of the named machine's metrics and status page. Machines that

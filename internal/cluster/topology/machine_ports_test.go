@@ -31,7 +31,7 @@ func TestGatewayPortsAreStableWhenMachinesJoin(t *testing.T) {
 	next := cluster.GetLayout(0).GetNextRevision()
 	next.Nodes = append(next.Nodes, Node{ID: 21, Machine: "near", Host: "localhost"}, Node{ID: 25, Machine: "far", Host: "192.0.2.1"})
 	cluster = cluster.MergeLayouts(next)
-	for name, expected := range map[string]int{"m1": 7100, "m5": 7104, "near": 7105, "far": 7100, "unknown": 0} {
+	for name, expected := range map[string]int{"m1": 7095, "m5": 7099, "near": 7100, "far": 7095, "unknown": 0} {
 		actual, _ := cluster.FindGatewayPort(name)
 		require.Equal(t, expected, actual, name)
 	}

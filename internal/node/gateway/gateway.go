@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -42,6 +43,8 @@ type Options struct {
 	ReplacesRunning bool
 	// OnReady, unless nil, gets the bound address.
 	OnReady func(address string)
+	// Supervisor, unless nil, is the connection of serveSupervisor.
+	Supervisor io.ReadWriteCloser
 	server.Settings
 }
 
@@ -70,6 +73,8 @@ type gateway struct {
 	cancelHandover context.CancelFunc
 	// hasPredecessor is true while the replaced gateway may still pass connections.
 	hasPredecessor bool
+	// loopLag is an injected fault.
+	loopLag time.Duration
 }
 
 // Run runs a gateway until ctx is done or another gateway has replaced it, and its connections are drained.
@@ -102,11 +107,15 @@ func Run(ctx context.Context, options Options) error {
 	if options.OnReady != nil {
 		options.OnReady(g.listener.GetAddress())
 	}
+	if options.Supervisor != nil {
+		g.goroutines.Go(func() { g.serveSupervisor(runContext) })
+	}
 	defer context.AfterFunc(ctx, func() { loop.Post(func() { g.beginDrain(stopSchedule) }) })()
 	return loop.Run(g.processIteration)
 }
 
 func (g *gateway) processIteration() time.Duration {
+	time.Sleep(g.loopLag)
 	g.backend.runSessions()
 	if sleep := g.server.Process(); g.backend.scheduled.GetLength() == 0 {
 		return sleep
