@@ -3,13 +3,14 @@ package main_test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/stretchr/testify/require"
 )
 
@@ -35,14 +36,7 @@ func TestMachineRebuildsATruncatedMembersFile(t *testing.T) {
 }
 
 func TestSupervisorThatOutlastsAnInitDiscardsTheEarlierLayouts(t *testing.T) {
-	for name, test := range map[string]struct {
-		hasEarlierNode bool
-		shard          int
-	}{
-		"first node in an unchanged shard":     {false, 1},
-		"first node below an earlier revision": {false, 0},
-		"second node":                          {true, 1},
-	} {
+	for name, shard := range map[string]int{"first node in an unchanged shard": 1, "first node below an earlier revision": 0} {
 		t.Run(name, func(t *testing.T) {
 			d := newDeployment(t)
 			original, machines := d.client.GetCluster(), d.startMachinesByName()
@@ -54,71 +48,86 @@ func TestSupervisorThatOutlastsAnInitDiscardsTheEarlierLayouts(t *testing.T) {
 			addNode(0)
 			d.runCommand("member", "remove", "--node=7", "--keep-leaders")
 			testcluster.WaitForOutput(t, spare, "stopping a removed node")
-			if test.hasEarlierNode {
-				addNode(0)
-			}
 			d.moveDirectories(machines)
 			// The second history uses this ID again.
 			removedDirectory := supervisor.Directory(filepath.Join(d.directory, "spare")).GetNodeDirectory(7)
 			testcluster.WaitForValue(t, "[]", func() string { return fmt.Sprint(findProcesses(t, removedDirectory)) })
 			require.NoError(t, os.RemoveAll(removedDirectory))
 			require.NoError(t, os.WriteFile(d.clusterFile, original.Format(), 0o600))
-			if test.hasEarlierNode {
-				// init refuses while that node is connected.
-				for _, id := range findProcesses(t, filepath.Join(d.directory, "spare", "node-")) {
-					require.NoError(t, exec.Command("sh", "-c", "kill -STOP "+id).Run())
-				}
-			}
 			d.startMachinesByName()
 			d.runCommand("init")
 
-			addNode(test.shard)
+			addNode(shard)
 			current, err := topology.LoadCluster(d.clusterFile)
 			require.NoError(t, err)
-			actual, err := d.client.FetchCluster(t.Context(), current.GetShardNodes(test.shard)[3])
+			actual, err := d.client.FetchCluster(t.Context(), current.GetShardNodes(shard)[3])
 			require.NoError(t, err)
-			require.Equal(t, original.GetLayout(1-test.shard), actual.GetLayout(1-test.shard))
+			require.Equal(t, original.GetLayout(1-shard), actual.GetLayout(1-shard))
 		})
 	}
 }
 
-func TestEmptyMachineRefusesTheClusterFileOfAnotherInit(t *testing.T) {
-	const refusal = "are from another init or restore"
-	d := newDeployment(t)
-	original, foreign := d.client.GetCluster(), *d
-	// The check needs a lease, which a short pause ends under the fast profile.
-	defaults, err := topology.GenerateCluster(topology.Plan{ShardCount: 1})
-	require.NoError(t, err)
-	original.Timing = defaults.Timing
-	require.NoError(t, os.WriteFile(d.clusterFile, original.Format(), 0o600))
-	foreign.clusterFile = filepath.Join(d.directory, "foreign.toml")
-	foreignLayout := original.GetLayout(0).GetNextRevision()
-	foreignLayout.Revision.Number = 10
-	require.NoError(t, os.WriteFile(foreign.clusterFile, original.MergeLayouts(foreignLayout).Format(), 0o600))
-	spare := foreign.startMachine("spare", "--join")
-	machines := d.startMachinesByName()
-	d.runCommand("init")
-	waitUntilHealthy(t, d.client)
+func TestClusterFileOfAnotherInitStopsNoVoter(t *testing.T) {
+	for name, test := range map[string]struct {
+		incarnation raft.HistoryID
+		isWiped     bool
+	}{
+		"file without an incarnation": {0, false},
+		"file with an incarnation":    {1, false},
+		"empty machine":               {0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeployment(t)
+			original, foreign, machines := d.client.GetCluster(), *d, d.startMachinesByName()
+			d.runCommand("init")
+			waitUntilHealthy(t, d.client)
 
-	// This supervisor started before any shard had a leader.
-	addition := []string{"member", "add", "--shard=1", fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--keep-leaders", "spare=127.0.0.1"}
-	command := testcluster.StartCommand(t, append(addition, "--config", d.clusterFile)...)
-	testcluster.WaitForOutput(t, spare, refusal)
-	command.Kill()
-	require.NoError(t, spare.Stop())
-	require.NoError(t, os.RemoveAll(supervisor.Directory(filepath.Join(d.directory, "spare")).GetMembersFile()))
-	d.startMachine("spare", "--join")
-	d.runCommand(addition...)
+			// In this file, node 3 on machine c is the only voter of shard 0.
+			layout := original.GetLayout(0).GetNextRevision()
+			layout.Revision.Number, layout.Nodes, layout.PreferredLeader = 10, layout.Nodes[2:], 3
+			foreign.clusterFile = filepath.Join(d.directory, "foreign.toml")
+			require.NoError(t, os.WriteFile(foreign.clusterFile, original.MergeLayouts(layout).WithIncarnation(test.incarnation).Format(), 0o600))
+			if test.isWiped {
+				d.moveDirectories(map[string]*supervisor.Process{"c": machines["c"]})
+			} else {
+				require.NoError(t, machines["c"].Stop())
+			}
+			foreign.startMachine("c")
+			reported, err := d.client.FetchCluster(t.Context(), original.GetShardNodes(1)[2])
+			require.NoError(t, err)
+			if !test.isWiped {
+				require.Equal(t, original.GetLayout(0), reported.GetLayout(0))
+			}
+			waitUntilHealthy(t, d.client)
+			d.requireOriginalLayouts()
 
-	d.moveDirectories(map[string]*supervisor.Process{"c": machines["c"]})
-	for _, name := range []string{"c", "new"} {
-		require.NoError(t, d.client.WaitUntilServing(testcluster.NewContext(t)))
-		output := testcluster.RequireFailure(t, "machine", "--config", foreign.clusterFile, "--name", name, "--join", "--data-dir", t.TempDir())
-		testcluster.RequireSubstrings(t, output, refusal, "shard 0")
+			// A revision from the log replaces the higher one of the file.
+			d.runCommand("drain", "a")
+			testcluster.WaitForValue(t, "3 voters", func() string {
+				actual, _ := d.client.FetchLayout(t.Context(), original.GetShardNodes(0)[2])
+				return fmt.Sprint(actual.CountVoters(), " voters")
+			})
+			for _, name := range []string{"a", "b"} {
+				require.NotContains(t, machines[name].GetOutput(), "stopping a removed node")
+			}
+		})
 	}
-	discovered, err := d.client.DiscoverCluster(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, original.GetLayout(0), discovered.GetLayout(0))
+}
+
+func TestClusterFileDoesNotReplaceTheFoundersOfAShard(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	writeKey(t, cluster.Admin, 1, "value")
+	waitUntilHealthy(t, cluster.Admin)
+	require.NoError(t, cluster.Process.Stop())
+	layout, path := cluster.Topology.GetLayout(0).GetNextRevision(), filepath.Join(t.TempDir(), "foreign.toml")
+	layout.Nodes, layout.PreferredLeader = layout.Nodes[:1], 1
+	require.NoError(t, os.WriteFile(path, cluster.Topology.MergeLayouts(layout).Format(), 0o600))
+	testcluster.StartCommand(t, "node", "--config", path, "--id=1", "--data-dir", cluster.Directory.GetNodeDirectory(1))
+	expected := getStatus(t, cluster.Admin, layout.Nodes[0]).Replica.Term
+	time.Sleep(2 * cluster.Topology.Timing.ElectionTimeout)
+	actual := getStatus(t, cluster.Admin, layout.Nodes[0]).Replica
+	require.NotEqual(t, raft.RoleLeader, actual.Role)
+	require.Equal(t, expected, actual.Term)
 }
 
 func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {
@@ -133,7 +142,7 @@ func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {
 		testcluster.WaitForValue(t, fmt.Sprint(*expected), func() string {
 			stored, err := d.client.GetCluster().MergeMembersFile(supervisor.Directory(filepath.Join(d.directory, name)).GetMembersFile())
 			require.NoError(t, err)
-			return fmt.Sprint(stored.LayoutOrigin)
+			return fmt.Sprint(stored.Incarnation)
 		})
 	}
 	d.runCommand("init")

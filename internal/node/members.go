@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ type members struct {
 	newest      raft.Position
 	logged      topology.Layout
 	isCommitted bool
+	// hasPublishedFounders is true once configured is in the gossip.
+	hasPublishedFounders bool
 
 	peers        map[raft.NodeID]bool
 	fallbacks    hints.Fallbacks
@@ -59,6 +62,12 @@ func (m *members) processChanges() time.Duration {
 	if position := m.node.replica.GetMembershipPosition(); position != m.newest || isCommitted != m.isCommitted {
 		m.newest, m.isCommitted = position, isCommitted
 		m.handleLoggedMembership(membership)
+	}
+	m.adoptIncarnation()
+	if m.newest.Index == 0 && m.logged.Revision.Number > 0 && !m.hasPublishedFounders && m.node.replica.IsLeader() {
+		// An init with a changed cluster file logs no layout, but a majority of this one has elected the node.
+		m.hasPublishedFounders = true
+		m.publishLayout(m.logged)
 	}
 	if version := m.gossip.GetTable().GetVersion(); version != m.gossipVersion {
 		m.gossipVersion = version
@@ -110,12 +119,21 @@ func (m *members) publishLayout(layout topology.Layout) {
 	})
 }
 
+// adoptIncarnation keeps a node with data from stating the layouts of files that lack its incarnation.
+func (m *members) adoptIncarnation() {
+	if view, incarnation := m.view.Load(), m.node.replica.GetHistory().Origin; view.Incarnation != incarnation && m.node.replica.GetRoute().Term > 0 {
+		m.view.Store(view.AdoptIncarnation(incarnation))
+	}
+}
+
+// adoptLayouts takes the newer layouts of the gossip. They come from logs, so they replace an unconfirmed one of any revision.
 func (m *members) adoptLayouts() {
-	view := m.view.Load()
-	var layouts []topology.Layout
+	view, self := m.view.Load(), m.node.self
+	layouts := map[int]topology.Layout{}
 	for shard, revision := range view.Revisions {
 		hint := m.gossip.GetTable().GetHint(shard)
-		if uint64(hint.Version) <= revision.Number {
+		isNewer := uint64(hint.Version) > revision.Number
+		if !isNewer && (hint.Version == 0 || !view.IsUnconfirmed(shard)) {
 			continue
 		}
 		membership, encodingErr := raft.DecodeMembership([]byte(hint.Data))
@@ -124,9 +142,12 @@ func (m *members) adoptLayouts() {
 			m.node.logger.Warn("ignoring an invalid layout", "layout_shard", shard, "revision", hint.Version, "error", err)
 			continue
 		}
-		layouts = append(layouts, layout)
+		// A layout from before this node's addition must not count as its removal.
+		if isNewer || shard != self.Shard || layout.GetLastNodeID() >= self.ID {
+			layouts[shard] = layout
+		}
 	}
-	if merged := view.MergeLayouts(layouts...); merged != view {
+	if merged := view.ReplaceLayouts(layouts); merged != view {
 		m.view.Store(merged)
 		m.node.server.SetCluster(merged)
 		m.applyView()
@@ -148,6 +169,7 @@ func (m *members) applyView() {
 		}
 	}
 	m.publishOrigin()
+	n.replica.SetConfiguredMembersHash(n.options.Cluster.ComputeMembersHash(n.self.Shard))
 	n.replica.SetRanking(layout.PreferredLeader, drained)
 	m.updatePeers()
 }
@@ -159,6 +181,13 @@ func (m *members) updatePeers() {
 	nodes := view.GetShardNodes(self.Shard)
 	if m.logged.Revision.Number > view.Revisions[self.Shard].Number {
 		nodes = append(nodes, m.logged.Nodes...)
+	}
+	if configured := m.node.options.Cluster; configured.Revisions[self.Shard].Number > view.Revisions[self.Shard].Number {
+		// The view may be that of an outdated log, whose members have all been replaced.
+		nodes = append(nodes, slices.DeleteFunc(slices.Clone(configured.GetShardNodes(self.Shard)), func(peer topology.Node) bool {
+			_, isInView := view.FindNode(peer.ID)
+			return isInView
+		})...)
 	}
 	m.fallbacks.RequestCheck()
 	for _, id := range m.fallbacks.ListPeers(view, self.ID) {

@@ -58,8 +58,11 @@ type Cluster struct {
 	// PreferredLeaders and Revisions are indexed by shard.
 	PreferredLeaders []raft.NodeID
 	Revisions        []Revision
-	// LayoutOrigin is the origin of the nodes from which layouts were first merged, or 0.
-	LayoutOrigin raft.HistoryID
+	// Incarnation identifies the init or full restore to which the layouts belong. It is 0 if that is
+	// unknown, and in a cluster that release 0.1.0 created.
+	Incarnation raft.HistoryID
+	// Unconfirmed holds, by shard, the former Incarnation of each changed layout that no source of the present one has stated.
+	Unconfirmed map[int]raft.HistoryID
 }
 
 // Machine is a failure domain. It holds at most one replica of each shard.

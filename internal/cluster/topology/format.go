@@ -79,6 +79,9 @@ func (c *Cluster) Format() []byte {
 	data := fmt.Appendf(nil, settingsTemplate, formatVersion, c.ID, c.ShardCount, c.ReplicaCount,
 		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.RebalanceDelay,
 		MaxMemoryLimitMiB, c.MemoryLimit/mebibyte, c.SecurityDirectory, c.AllowInsecure)
+	if c.Incarnation != 0 {
+		data = fmt.Appendf(data, incarnationTemplate, c.Incarnation)
+	}
 	data = fmt.Appendf(data, monitorTemplate, c.MonitorPort)
 	// Keys that 0.3.0 refuses are omitted while unset, because commands rewrite this file during an upgrade.
 	data = append(data, gatewayComment...)

@@ -39,38 +39,51 @@ func (c *Cluster) GetLayout(shard int) Layout {
 	return Layout{Shard: shard, Revision: c.Revisions[shard], PreferredLeader: c.PreferredLeaders[shard], Nodes: slices.Clone(c.GetShardNodes(shard))}
 }
 
-// ListChangedLayouts returns the layouts that have changed since the cluster was generated.
+// ListChangedLayouts returns the layouts that have changed since the cluster was generated, and are known to belong to c.Incarnation.
 func (c *Cluster) ListChangedLayouts() []Layout {
 	var layouts []Layout
 	for shard, revision := range c.Revisions {
-		if revision.Number > 0 {
+		if revision.Number > 0 && !c.IsUnconfirmed(shard) {
 			layouts = append(layouts, c.GetLayout(shard))
 		}
 	}
 	return layouts
 }
 
-// SumRevisions returns a number that increases with each newer layout.
+// SumRevisions returns a number that increases with each newer element of ListChangedLayouts.
 func (c *Cluster) SumRevisions() (sum uint64) {
-	for _, revision := range c.Revisions {
-		sum += revision.Number
+	for shard, revision := range c.Revisions {
+		if !c.IsUnconfirmed(shard) {
+			sum += revision.Number
+		}
 	}
 	return sum
 }
 
 // MergeLayouts returns the cluster with those of layouts that are newer than its own, or c itself if none is.
-// Each layout must have passed CheckLayout or DecodeLayout.
+// Each layout must belong to c.Incarnation, and have passed CheckLayout or DecodeLayout.
 func (c *Cluster) MergeLayouts(layouts ...Layout) *Cluster {
 	newer := map[int]Layout{}
 	for _, layout := range layouts {
-		if layout.Revision.Number > max(c.Revisions[layout.Shard].Number, newer[layout.Shard].Revision.Number) {
+		if layout.Revision.Number >= c.getMinAcceptedRevision(layout.Shard) && layout.Revision.Number > newer[layout.Shard].Revision.Number {
 			newer[layout.Shard] = layout
 		}
 	}
+	return c.ReplaceLayouts(newer)
+}
+
+// ReplaceLayouts is MergeLayouts without the comparison of revisions. newer is indexed by shard.
+func (c *Cluster) ReplaceLayouts(newer map[int]Layout) *Cluster {
 	if len(newer) == 0 {
 		return c
 	}
 	merged := *c
+	merged.Unconfirmed = nil
+	for shard, incarnation := range c.Unconfirmed {
+		if _, isReplaced := newer[shard]; !isReplaced {
+			merged.markUnconfirmed(shard, incarnation)
+		}
+	}
 	merged.Nodes, merged.Machines = make([]Node, 0, len(c.Nodes)+len(newer)), slices.Clone(c.Machines)
 	merged.Revisions, merged.PreferredLeaders = slices.Clone(c.Revisions), slices.Clone(c.PreferredLeaders)
 	var changedNodes []Node

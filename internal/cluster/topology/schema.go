@@ -20,6 +20,7 @@ const formatVersion = 1
 type clusterFile struct {
 	FormatVersion      int            `toml:"format_version"`
 	ClusterID          string         `toml:"cluster_id"`
+	Incarnation        string         `toml:"incarnation"`
 	ShardCount         int            `toml:"shard_count"`
 	ReplicaCount       int            `toml:"replica_count"`
 	ReadMode           string         `toml:"read_mode"`
@@ -121,6 +122,7 @@ type endpoint struct {
 func (f *clusterFile) buildCluster() (*Cluster, error) {
 	b := builder{machines: map[string]Machine{}, nodeIDs: map[int64]bool{}, portOwners: map[endpoint]int64{}}
 	b.addSettings(f)
+	b.addIncarnation(f.Incarnation)
 	b.addTiming(f.Timing)
 	if len(f.Machines) > MaxMachineCount {
 		return nil, fmt.Errorf("machine count %d must be at most %d", len(f.Machines), MaxMachineCount)

@@ -19,65 +19,91 @@ type LayoutSet struct {
 	FormatVersion int      `json:"format_version"`
 	ClusterID     string   `json:"cluster_id"`
 	Layouts       []Layout `json:"layouts"`
-	// LayoutOrigin and Machines are set only in a members file. Machines preserves the order that
+	// Incarnation is that of Layouts.
+	Incarnation raft.HistoryID `json:"layout_origin_id,omitzero"`
+	// UnconfirmedLayouts and Machines are set only in a members file. Machines preserves the order that
 	// decides the monitor ports, including the machines that have no nodes left.
-	Machines     []Machine      `json:"machines,omitempty"`
-	LayoutOrigin raft.HistoryID `json:"layout_origin_id,omitzero"`
+	Machines           []Machine `json:"machines,omitempty"`
+	UnconfirmedLayouts []Layout  `json:"unconfirmed_layouts,omitempty"`
 }
 
 // NewLayoutSet returns a set of layouts of c.
 func (c *Cluster) NewLayoutSet(layouts []Layout) LayoutSet {
-	return LayoutSet{FormatVersion: formatVersion, ClusterID: c.ID, Layouts: layouts}
+	return LayoutSet{FormatVersion: formatVersion, ClusterID: c.ID, Layouts: layouts, Incarnation: c.Incarnation}
 }
 
-// MergeSet validates set and merges its layouts.
+// MergeSet validates set and merges its layouts, unless c has another incarnation.
 func (c *Cluster) MergeSet(set LayoutSet) (*Cluster, error) {
-	if set.FormatVersion != formatVersion || set.ClusterID != c.ID {
-		return nil, fmt.Errorf("format version %d and cluster ID %q differ from the expected %d and %q", set.FormatVersion, set.ClusterID, formatVersion, c.ID)
+	if err := c.checkSet(set); err != nil {
+		return nil, err
 	}
-	for _, layout := range set.Layouts {
+	if !c.AcceptsIncarnation(set.Incarnation) {
+		return c, nil
+	}
+	return c.MergeLayouts(set.Layouts...), nil
+}
+
+// AcceptsIncarnation reports whether c has incarnation or none.
+func (c *Cluster) AcceptsIncarnation(incarnation raft.HistoryID) bool {
+	return c.Incarnation == 0 || c.Incarnation == incarnation
+}
+
+func (c *Cluster) checkSet(set LayoutSet) error {
+	if set.FormatVersion != formatVersion || set.ClusterID != c.ID {
+		return fmt.Errorf("format version %d and cluster ID %q differ from the expected %d and %q", set.FormatVersion, set.ClusterID, formatVersion, c.ID)
+	}
+	for _, layout := range slices.Concat(set.Layouts, set.UnconfirmedLayouts) {
 		if err := c.CheckLayout(layout); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return c.MergeLayoutsOfOrigin(set.LayoutOrigin, set.Layouts), nil
+	return nil
 }
 
-// MergeLayoutsOfOrigin is MergeLayouts, and sets the LayoutOrigin of a changed cluster that has none.
-func (c *Cluster) MergeLayoutsOfOrigin(origin raft.HistoryID, layouts []Layout) *Cluster {
-	merged := c.MergeLayouts(layouts...)
-	if merged != c && merged.LayoutOrigin == 0 {
-		merged.LayoutOrigin = origin
+// MergeLayoutsOfIncarnation is MergeLayouts, unless c has another incarnation. A changed cluster takes incarnation.
+func (c *Cluster) MergeLayoutsOfIncarnation(incarnation raft.HistoryID, layouts []Layout) *Cluster {
+	if merged := c.MergeLayouts(layouts...); merged != c && c.AcceptsIncarnation(incarnation) {
+		return merged.WithIncarnation(incarnation)
 	}
-	return merged
+	return c
 }
 
 // ErrDamagedMembersFile reports a members file that cannot be decoded.
 var ErrDamagedMembersFile = errors.New("the content is damaged")
 
-// MergeMembersFile merges the layouts that SaveMembersFile wrote to path, if it exists.
+// MergeMembersFile merges the layouts that SaveMembersFile wrote to path, if it exists. Their incarnation
+// takes precedence, because the machine's cluster file may be from before a restore.
 func (c *Cluster) MergeMembersFile(path string) (*Cluster, error) {
-	data, err := os.ReadFile(path)
+	set, err := readMembersFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c, nil
 	}
-	var set LayoutSet
 	if err == nil {
-		if err = json.Unmarshal(data, &set); err != nil {
-			err = fmt.Errorf("%w: %w", ErrDamagedMembersFile, err)
-		}
-	}
-	if err == nil {
-		c, err = c.appendMachines(set.Machines).MergeSet(set)
+		err = c.checkSet(set)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("members file %s: %w; if the cluster file is the right one, delete the members file, which the nodes will rebuild", path, err)
 	}
-	return c, nil
+	c = c.AppendMachines(set.Machines)
+	if set.Incarnation == 0 && c.Incarnation != 0 {
+		return c.mergeUnconfirmedLayouts(slices.Concat(set.Layouts, set.UnconfirmedLayouts)), nil
+	}
+	return c.AdoptIncarnation(set.Incarnation).MergeLayouts(set.Layouts...).mergeUnconfirmedLayouts(set.UnconfirmedLayouts), nil
 }
 
-// appendMachines returns the cluster with those of machines that it lacks, or c itself if it lacks none.
-func (c *Cluster) appendMachines(machines []Machine) *Cluster {
+func readMembersFile(path string) (set LayoutSet, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return set, err
+	}
+	if err := json.Unmarshal(data, &set); err != nil {
+		return LayoutSet{}, fmt.Errorf("%w: %w", ErrDamagedMembersFile, err)
+	}
+	return set, nil
+}
+
+// AppendMachines returns the cluster with those of machines that it lacks, or c itself if it lacks none.
+func (c *Cluster) AppendMachines(machines []Machine) *Cluster {
 	names := c.GetMachineNames()
 	machines = slices.DeleteFunc(slices.Clone(machines), func(machine Machine) bool { return slices.Contains(names, machine.Name) })
 	if len(machines) == 0 {
@@ -88,10 +114,15 @@ func (c *Cluster) appendMachines(machines []Machine) *Cluster {
 	return &extended
 }
 
-// SaveMembersFile replaces the file at path with the changed layouts.
+// SaveMembersFile replaces the file at path with the changed layouts. Of the unconfirmed ones it keeps those that
+// the file already holds, so those of a wrong cluster file end with that file.
 func (c *Cluster) SaveMembersFile(path string) error {
 	set := c.NewLayoutSet(c.ListChangedLayouts())
-	set.LayoutOrigin, set.Machines = c.LayoutOrigin, c.Machines
+	set.Machines = c.Machines
+	previous, _ := readMembersFile(path) // A missing or damaged file holds no layouts.
+	set.UnconfirmedLayouts = slices.DeleteFunc(slices.Concat(previous.Layouts, previous.UnconfirmedLayouts), func(layout Layout) bool {
+		return !c.IsUnconfirmed(layout.Shard) || layout.Revision != c.Revisions[layout.Shard]
+	})
 	data, err := json.Marshal(set)
 	if err != nil {
 		return err

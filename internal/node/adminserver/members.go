@@ -50,6 +50,9 @@ func (h *handler) addMemberRoutes() {
 func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request) {
 	// origin is read before the relayed layouts, so that they never appear under the origin of data that arrives meanwhile.
 	cluster, origin, query := h.Members.GetCluster(), h.Members.GetOrigin(), request.URL.Query()
+	if origin != nil {
+		cluster = cluster.AdoptIncarnation(*origin)
+	}
 	var layouts []topology.Layout
 	var relayedOrigin raft.HistoryID
 	if query.Has("shard") {
@@ -86,7 +89,8 @@ func (h *handler) mergeRelayedLayouts(ctx context.Context, cluster *topology.Clu
 			layouts = append(layouts, stated.Layout)
 		}
 	}
-	if merged := cluster.MergeLayouts(layouts...); merged != cluster {
+	adopted := cluster.AdoptIncarnation(request.Origin)
+	if merged := adopted.MergeLayouts(layouts...); merged != adopted {
 		return merged, request.Origin
 	}
 	return cluster, 0

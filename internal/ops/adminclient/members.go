@@ -3,6 +3,7 @@ package adminclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,8 +29,8 @@ func (c *Client) WithCluster(cluster *topology.Cluster) *Client {
 	return &client
 }
 
-// FetchCluster returns the client's cluster, merged with the newer layouts that node knows. That node
-// may run on a foreign directory, so a caller that stores the result uses DiscoverCluster.
+// FetchCluster returns the client's cluster, merged with the newer layouts that node knows. Without an incarnation
+// it accepts those of a foreign directory too, so a caller that stores the result uses DiscoverCluster.
 func (c *Client) FetchCluster(ctx context.Context, node topology.Node) (*topology.Cluster, error) {
 	cluster, _, err := c.FetchClusterAndOrigin(ctx, node)
 	return cluster, err
@@ -51,8 +52,6 @@ func (c *Client) FetchShard(ctx context.Context, node topology.Node) (*topology.
 type clusterView struct {
 	cluster *topology.Cluster
 	origin  *raft.HistoryID
-	// source is that node. In a merged view it is one of the nodes, or the zero value if none was merged.
-	source topology.Node
 	// relayedOrigin is LayoutResponse.RelayedOrigin.
 	relayedOrigin raft.HistoryID
 }
@@ -66,12 +65,14 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 	if err := c.sendQuery(ctx, node, adminapi.MembersPath+query, &response); err != nil {
 		return clusterView{}, err
 	}
+	// Release 0.3.0 states no LayoutSet.Incarnation.
+	response.Incarnation = *cmp.Or(response.Origin, new(cmp.Or(response.RelayedOrigin, response.Incarnation)))
 	cluster, err := c.cluster.MergeSet(response.LayoutSet)
-	return clusterView{cluster, response.Origin, node, response.RelayedOrigin}, err
+	return clusterView{cluster, response.Origin, response.RelayedOrigin}, err
 }
 
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
-// no node responds, it returns the client's cluster and an error.
+// no node responds, or after ErrOtherIncarnation, it returns the client's cluster and an error.
 func (c *Client) DiscoverCluster(ctx context.Context) (*topology.Cluster, error) {
 	cluster, _, err := c.DiscoverRelayedCluster(ctx)
 	return cluster, err
@@ -83,24 +84,28 @@ func (c *Client) DiscoverRelayedCluster(ctx context.Context) (cluster *topology.
 	return view.cluster, view.relayedOrigin != 0, err
 }
 
-// ReplaceForeignLayouts returns the client's cluster, unless its LayoutOrigin is not the origin of the
-// running nodes. Then it returns base, merged with their layouts.
-func (c *Client) ReplaceForeignLayouts(ctx context.Context, base *topology.Cluster) *topology.Cluster {
-	view, err := c.WithCluster(base).sampleViews(ctx, c.cluster.Nodes)
-	if err != nil || *view.origin == 0 || *view.origin == c.cluster.LayoutOrigin {
-		return c.cluster
+// ErrOtherIncarnation means that nodes with data respond, and none of them has the incarnation of the client's cluster.
+var ErrOtherIncarnation = errors.New("the cluster file is from another init or restore")
+
+// DiscoverIncarnation returns the incarnation of most running nodes, whatever that of the client's cluster, or 0.
+func (c *Client) DiscoverIncarnation(ctx context.Context) raft.HistoryID {
+	view, err := c.WithCluster(c.cluster.AdoptIncarnation(0)).sampleViews(ctx, c.cluster.Nodes)
+	if err != nil {
+		return 0
 	}
-	replacement := *view.cluster
-	replacement.LayoutOrigin = *view.origin
-	return &replacement
+	return *view.origin
+}
+
+// hasAcceptedData reports whether view is from a node with data that may be of the client's cluster.
+func (c *Client) hasAcceptedData(view clusterView) bool {
+	return view.origin != nil && c.cluster.AcceptsIncarnation(*view.origin)
 }
 
 func (c *Client) sampleViews(ctx context.Context, nodes []topology.Node) (clusterView, error) {
 	nodes = slices.Clone(nodes)
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	views, err := c.fetchViews(ctx, nodes[:min(len(nodes), discoverySampleSize)])
-	hasData := slices.ContainsFunc(views, func(view clusterView) bool { return view.origin != nil })
-	if !hasData && len(nodes) > discoverySampleSize {
+	if !slices.ContainsFunc(views, c.hasAcceptedData) && len(nodes) > discoverySampleSize {
 		var remainingViews []clusterView
 		remainingViews, err = c.fetchViews(ctx, nodes[discoverySampleSize:])
 		views = append(views, remainingViews...)
@@ -108,7 +113,12 @@ func (c *Client) sampleViews(ctx context.Context, nodes []topology.Node) (cluste
 	if len(views) == 0 {
 		return clusterView{cluster: c.cluster}, fmt.Errorf("no node in the cluster file responds: %w", err)
 	}
-	return mergeMajorityViews(c.cluster, views), nil
+	isForeign := func(view clusterView) bool { return view.origin != nil && !c.hasAcceptedData(view) }
+	if index := slices.IndexFunc(views, isForeign); index >= 0 && !slices.ContainsFunc(views, c.hasAcceptedData) {
+		return clusterView{cluster: c.cluster}, fmt.Errorf("%w than every responding node with data: its incarnation is %v, and theirs is %v. "+
+			"Use the file that the last init or restore has written, or start the nodes on their current directories", ErrOtherIncarnation, c.cluster.Incarnation, *views[index].origin)
+	}
+	return mergeMajorityViews(c.cluster, slices.DeleteFunc(views, isForeign)), nil
 }
 
 // fetchViews returns the views of the nodes that respond in time, and an error that names the others.
@@ -122,10 +132,10 @@ func (c *Client) fetchViews(ctx context.Context, nodes []topology.Node) ([]clust
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if views = append(views, view); view.origin == nil {
-				return nil // An empty node knows only its cluster file, so its response starts no discoveryWindow.
+			if views = append(views, view); !c.hasAcceptedData(view) {
+				return nil // An empty or foreign node knows no current layout, so its response starts no discoveryWindow.
 			}
-			// Newer layouts count only if most nodes share their origin, so the first response does not suffice.
+			// Without an incarnation, newer layouts count only if most nodes share theirs, so the first response does not suffice.
 			if view.cluster == c.cluster || 2*len(views) > len(nodes) {
 				time.AfterFunc(discoveryWindow, cancel)
 			}
@@ -144,15 +154,14 @@ func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterVi
 		}
 	}
 	expected, err := counts.SelectOrigin()
-	var source topology.Node
 	var relayedOrigin raft.HistoryID
 	for _, view := range views {
 		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
-			merged, source = merged.MergeLayoutsOfOrigin(cmp.Or(expected, view.relayedOrigin), view.cluster.ListChangedLayouts()), view.source
+			merged = merged.MergeLayoutsOfIncarnation(cmp.Or(expected, view.relayedOrigin, view.cluster.Incarnation), view.cluster.ListChangedLayouts())
 			relayedOrigin = cmp.Or(relayedOrigin, view.relayedOrigin)
 		}
 	}
-	return clusterView{merged, &expected, source, relayedOrigin}
+	return clusterView{merged, &expected, relayedOrigin}
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.
@@ -167,12 +176,8 @@ func (c *Client) ReturnLeadership(ctx context.Context, leader topology.Node) err
 
 // FetchLayout returns the layout of node's shard as node knows it, whatever its revision.
 func (c *Client) FetchLayout(ctx context.Context, node topology.Node) (topology.Layout, error) {
-	return c.fetchShardLayout(ctx, node, node.Shard)
-}
-
-func (c *Client) fetchShardLayout(ctx context.Context, node topology.Node, shard int) (topology.Layout, error) {
 	var response adminapi.LayoutResponse
-	if err := c.sendQuery(ctx, node, fmt.Sprintf("%s?shard=%d", adminapi.MembersPath, shard), &response); err != nil {
+	if err := c.sendQuery(ctx, node, fmt.Sprintf("%s?shard=%d", adminapi.MembersPath, node.Shard), &response); err != nil {
 		return topology.Layout{}, err
 	}
 	if len(response.Layouts) != 1 {

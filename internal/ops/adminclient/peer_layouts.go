@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,8 +14,8 @@ import (
 )
 
 // DiscoverPeerLayouts returns a client whose cluster is merged with the layouts that peers have stated to the empty ones
-// among nodes. The client's cluster may list none of the nodes that still hold data. Those that it lists decide which
-// origin counts, or else the statements do. The error names the nodes that have not answered, and the result is still valid.
+// among nodes. The client's cluster may list none of the nodes that still hold data. Unless it has an incarnation, those that it lists
+// decide which one counts, or else the statements do. The error names the nodes that have not answered, and the result is still valid.
 func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node) (*Client, error) {
 	var mutex sync.Mutex
 	var peers []adminapi.ConnectedPeer
@@ -45,8 +46,9 @@ func (c *Client) DiscoverPeerLayouts(ctx context.Context, nodes []topology.Node)
 		peers = slices.DeleteFunc(peers, func(peer adminapi.ConnectedPeer) bool { return heldOrigins[peer.Origin] == 0 })
 	}
 	merged := c.cluster
-	if origin, originErr := heldOrigins.SelectOrigin(); originErr == nil {
-		merged = merged.MergeLayoutsOfOrigin(origin, layouts[origin])
+	if origin, originErr := heldOrigins.SelectOrigin(); originErr == nil || merged.Incarnation != 0 {
+		origin = cmp.Or(merged.Incarnation, origin)
+		merged = merged.MergeLayoutsOfIncarnation(origin, layouts[origin])
 	}
 	client := c.WithCluster(merged)
 	client.connectedPeers = peers

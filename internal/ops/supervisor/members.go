@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -63,7 +62,6 @@ func (s *nodeSet) startNode(ctx context.Context, node topology.Node) {
 // nodes and all nodes, so it also works while it has none, or only nodes that are cut off.
 func (s *nodeSet) followMembers(ctx context.Context) {
 	var lastWarningTime time.Time
-	var foreignLayoutErr error
 	selector := rand.Int()
 	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
 		current := s.cluster.Load()
@@ -77,8 +75,11 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 		if err != nil || polledOrigin == nil || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
-		// A single node may run on a foreign directory, so its newer layouts need confirmation.
-		if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
+		if err == nil && polledOrigin != nil && *polledOrigin != current.Incarnation {
+			if next, err = current, s.updateIncarnation(ctx); s.cluster.Load() != current {
+				continue // The layouts of the new incarnation are not known yet.
+			}
+		} else if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
 			var isRelayed bool
 			// The recover behind relayed layouts may be abandoned, so only the machines that it needs store them.
 			if next, isRelayed, err = client.DiscoverRelayedCluster(ctx); isRelayed && !s.hasNewNode(next) {
@@ -92,18 +93,8 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 				next = client.WithPeerLayouts(ctx).GetCluster()
 			}
 		}
-		if err == nil {
-			next, err = s.selectLayouts(ctx, next, *cmp.Or(polledOrigin, new(raft.HistoryID)))
-		}
-		if err == nil && len(s.stopFunctions) == 0 && len(s.selectNodes(next)) > 0 {
-			// A refusal is final, because a later check would pass during an election.
-			if foreignLayoutErr == nil {
-				foreignLayoutErr = s.checkForeignLayouts(ctx, next)
-			}
-			err = foreignLayoutErr
-		}
 		if err == nil && next != current {
-			err = s.applyCluster(ctx, next)
+			err = s.applyCluster(ctx, keepConfirmedLayouts(current, next))
 		}
 		err = errors.Join(err, s.updateIdleMonitor(ctx), s.startMonitors(ctx))
 		if err != nil && ctx.Err() == nil && time.Since(lastWarningTime) >= progressInterval {

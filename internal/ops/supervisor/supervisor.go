@@ -94,17 +94,9 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 		return err
 	}
 	if isDamaged {
-		err = s.rebuildMembersFile(ctx)
-	} else {
-		err = s.replaceForeignMembers(ctx)
-	}
-	if err == nil && len(s.nodes) == 0 {
-		err = s.checkForeignLayouts(ctx, base) // selectLayouts can still replace the members file.
-	} else if err == nil && !slices.ContainsFunc(s.nodes, s.hasNodeDirectory) {
-		err = s.checkForeignLayouts(ctx, s.client.GetCluster())
-	}
-	if err != nil {
-		return err
+		if err := s.rebuildMembersFile(ctx); err != nil {
+			return err
+		}
 	}
 	return s.runNodes(ctx, func(context.Context, adminclient.NodeStatuses) error { return nil })
 }
