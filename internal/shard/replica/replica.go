@@ -91,6 +91,8 @@ type Options struct {
 
 	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
+	// CheckJoin, unless nil, is identity.Machine.CheckJoin for this node.
+	CheckJoin func(offered, assigned raft.HistoryID) error
 	// The remaining callbacks may be nil.
 	//
 	// GetRetention returns for how long the ID of an expired hold is remembered.

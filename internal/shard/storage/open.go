@@ -99,6 +99,9 @@ func (s *Store) inspectDirectory() error {
 			s.bootRecord.distrustPath(s.options.Directory)
 		}
 	}
+	if cause == nil && m.repairCause == "" && s.options.CheckDirectory != nil {
+		cause = s.options.CheckDirectory(m.directoryID, newest.state)
+	}
 	s.bootRecord.raiseSyncedBatch(search.batchNumber)
 	if cause != nil {
 		isRolledBack := s.bootRecord.checkNewestBatch(search.batchNumber) != nil

@@ -96,6 +96,8 @@ type Options struct {
 	Identity  Identity
 	// RecoveryID, unless it is empty or the previous start had it too, treats the directory as if it might have lost writes.
 	RecoveryID string
+	// CheckDirectory, unless nil, returns the cause for which an intact directory must recover.
+	CheckDirectory func(DirectoryID, raft.HardState) error
 	// AllowsEmptyRecovery suppresses ErrNothingToRecover. The caller must know that the volume is mounted.
 	AllowsEmptyRecovery bool
 	// Random is the source of directory and segment IDs. nil selects crypto/rand.
