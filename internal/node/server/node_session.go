@@ -19,6 +19,7 @@ type nodeSession struct {
 	session.Session
 	server     *NodeServer
 	connection *connection
+	leaderWait *leaderWait // may be nil
 }
 
 // OpenSession implements Backend.
@@ -30,7 +31,7 @@ func (s *NodeServer) OpenSession(client Client, socket *eventloop.Conn) Session 
 
 // mayServeGets reports whether the next request may take the fast path. It is false for a nil session.
 func (n *nodeSession) mayServeGets() bool {
-	return n != nil && n.IsEmpty() && n.MayUseLease() && !n.HasRefusedWrite()
+	return n != nil && n.IsEmpty() && !n.HasDeferredReads() && n.MayUseLease() && !n.HasRefusedWrite()
 }
 
 // ComputeRetention returns for how long the shard remembers a new request ID.

@@ -149,6 +149,7 @@ func init() {
 			{name: "info", arity: 2, answer: answerClientInfo},
 			{name: "lease", arity: -3, answer: answerClientLease, onQueued: refreshClientLease},
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
+			{name: "unordered", arity: 2, answer: answerClientUnordered},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
 		}},
@@ -164,6 +165,7 @@ func init() {
 			{name: "info", arity: 2, role: roleRead, answer: answerClusterInfo, describesNode: true},
 			{name: "keyslot", arity: 3, role: roleRead, answer: answerKeySlot},
 			{name: "myid", arity: 2, role: roleRead, answer: answerNodeName},
+			{name: "waitleader", arity: 3, role: roleRead, run: runWaitLeader},
 		}},
 		{name: "config", arity: -2, role: roleAdmin, subcommands: []command{
 			{name: "get", arity: -3, role: roleAdmin, cost: formattingCost, answer: answerConfigGet},
