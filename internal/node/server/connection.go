@@ -193,7 +193,8 @@ func (c *connection) advanceQueue() {
 	if c.runQueue() {
 		c.pollLookahead()
 		switch {
-		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue()) && !c.waitForTransmission() && !c.waitForCloseTime():
+		case c.session.IsEmpty() && (c.isEnding || !c.isPaused && c.node != nil && c.node.IsCloseDue()) && !c.node.hasDeferredReads() &&
+			!c.waitForTransmission() && !c.waitForCloseTime():
 			if !c.isEnding && c.node.MayCloseReorder() {
 				c.session.AddReply([]byte(session.MalformedReply))
 				// With TLS, a pool does not notice the close. The reset fails its next write, which it retries, before

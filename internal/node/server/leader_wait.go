@@ -40,7 +40,9 @@ func runWaitLeader(c *connection, arguments [][]byte) error {
 	return nil
 }
 
-func (e *endpoint) getDialAddress() string { return net.JoinHostPort(e.host, strconv.Itoa(e.clientPort)) }
+func (e *endpoint) getDialAddress() string {
+	return net.JoinHostPort(e.host, strconv.Itoa(e.clientPort))
+}
 
 func (n *nodeSession) pollLeaderWait() {
 	s, wait := n.server, n.leaderWait
@@ -56,6 +58,8 @@ func (n *nodeSession) pollLeaderWait() {
 	case time.Now().Before(wait.deadline):
 		n.connection.SchedulePoll()
 		return
+	case route.IsIsolated || route.IsCutOff || s.sessions.IsRemoved():
+		s.reply = resp.AppendError(s.reply[:0], fmt.Sprintf("CLUSTERDOWN node %d is cut off from shard %d: ask another member", s.self.id, s.self.shard))
 	default:
 		s.reply = resp.AppendError(s.reply[:0], fmt.Sprintf("TRYAGAIN shard %d had no other leader within %v", s.self.shard, leaderWaitTimeout))
 	}
