@@ -80,7 +80,7 @@ var (
 		"INCR key", "INCRBY key 0", "DECRBY key text", "EXPIRE key 1000", "EXPIRE key 1000 NX", "EXPIRE key 0", "PERSIST key", "PING", "ECHO text",
 		"CLIENT SETNAME key", "CLIENT GETNAME",
 	}
-	irregularTemplates = []string{"MULTI", "EXEC", "DISCARD", "WATCH key", "UNWATCH", "RESET", "GET", "WATCH", "MGET key other", "MULTI 1"}
+	irregularTemplates = []string{"MULTI", "EXEC", "DISCARD", "WATCH key", "UNWATCH", "RESET", "GET", "WATCH", "DEL key other", "MULTI 1"}
 )
 
 // drawTransaction returns mostly well-formed commands.
@@ -145,6 +145,13 @@ func compareWithValkey(t *testing.T, address string, seed uint64) {
 func TestTransactionsMatchValkey(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, ReplicaCount: 1})
 	compareWithValkey(t, cluster.WaitForLeader(0).GetClientAddress(), 1)
+}
+
+func TestTransactionsThroughAGatewayMatchValkey(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1})
+	address := fmt.Sprint("127.0.0.1:", testcluster.ReservePorts(t, 1))
+	testcluster.WaitForOutput(t, testcluster.StartCommand(t, "gateway", "--listen", address, "--seeds", cluster.GetAddresses()[0]), "listens on")
+	compareWithValkey(t, address, 2)
 }
 
 func TestWatchOfGoRedisLosesNoUpdateAndSeesExpiry(t *testing.T) {

@@ -71,6 +71,8 @@ func (w *workload) sendWatch() {
 	var isTracked bool
 	inspectState := func(state *kv.State) {
 		current.Revision, isTracked, appliedIndex = state.AppendRevision(nil, current.Key), state.IsTrackingChanges(), n.process.replica.GetStatus().AppliedIndex
+		// No client reads what applyOutsideLog has changed on a leader, and that includes its count of changes.
+		isTracked = isTracked && n != w.corrupted
 		current.ttl, _ = state.GetTTL(current.Key)
 	}
 	w.sendRead(&read{node: n, acceptsAnyNode: true, inspectState: inspectState, onReply: func(_ modelState, err error) {
