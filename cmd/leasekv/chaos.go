@@ -53,7 +53,7 @@ func (f *chaosFlags) registerClusterFlags(flags *pflag.FlagSet) {
 	options := &f.options
 	flags.IntVar(&options.ShardCount, "shards", topology.DefaultShardCount, "number of shards")
 	flags.IntVar(&options.ReplicaCount, "replicas", topology.DefaultReplicaCount, "nodes per shard: odd, at least 3")
-	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, "timing: default (10s election timeout) or fast (1s)")
+	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, topology.ProfileUsage)
 	flags.StringVar(&options.ReadMode, "read-mode", "", "lease, client-lease or quorum; the default depends on --profile")
 	flags.BoolVar(&options.UsesTLS, "tls", false, "require TLS and authentication on every port")
 	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/demo"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -30,6 +31,6 @@ It uses free loopback ports and a directory in $TMPDIR.`,
 		},
 	}
 	command.Flags().DurationVar(&options.SteadyDuration, "duration", demo.DefaultSteadyDuration, "measured time before the kill")
-	command.Flags().StringVar(&options.Profile, "profile", "", "timing: default (10s election timeout) or fast (1s)")
+	command.Flags().StringVar(&options.Profile, "profile", "", topology.ProfileUsage)
 	return command
 }

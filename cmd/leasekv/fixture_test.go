@@ -54,7 +54,7 @@ func removeBootHistories(t *testing.T, cluster *topology.Cluster) {
 
 // startFixtureNode runs the only node of the cluster "fixture" on dataDirectory.
 func startFixtureNode(t *testing.T, dataDirectory string, flags ...string) (clusterFile string, adminClient *adminclient.Client, stop func() error) {
-	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fast",
+	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--profile", "fixed-1s",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "127.0.0.1")))
 	require.NoError(t, err)
 	cluster.ID, clusterFile = "fixture", filepath.Join(t.TempDir(), "cluster.toml")

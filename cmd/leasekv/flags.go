@@ -60,7 +60,7 @@ func registerPlanFlags(flags *pflag.FlagSet, plan *topology.Plan) {
 	flags.IntVar(&plan.ShardCount, "shards", 0, fmt.Sprintf("number of shards (default %d)", topology.DefaultShardCount))
 	flags.IntVar(&plan.ReplicaCount, "replicas", 0, fmt.Sprintf("nodes per shard (default %d)", topology.DefaultReplicaCount))
 	flags.IntVar(&plan.BasePort, "base-port", 0, fmt.Sprintf("start of a range of %d ports per node (default %d)", topology.PortsPerNode, topology.DefaultBasePort))
-	flags.StringVar(&plan.Profile, "profile", "", "timing: default (10s election timeout) or fast (1s, with read mode client-lease)")
+	flags.StringVar(&plan.Profile, "profile", "", topology.ProfileUsage)
 	flags.StringVar(&plan.ReadMode, "read-mode", "", "lease, quorum (needs no clock bounds) or client-lease (quorum, except for clients that time the lease); the default depends on --profile")
 	flags.DurationVar(&plan.RequestIDRetention, "request-id-retention", 0, "how long DEBIT and CREDIT request IDs are remembered, at least 1m and 4 election timeouts (default 1h)")
 	flags.DurationVar(&plan.RebalanceDelay, "rebalance-delay", 0, "how long a preferred leader must be stable before leadership returns to it (default 30s)")

@@ -107,7 +107,7 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 
 // writeEditedClusterFile returns a cluster file with the given ID, counts and free ports.
 func writeEditedClusterFile(t *testing.T, clusterID string, shardCount, replicaCount int) string {
-	arguments := []string{"config", "--profile", "fast", "--shards", strconv.Itoa(shardCount), "--replicas", strconv.Itoa(replicaCount),
+	arguments := []string{"config", "--profile", "fixed-1s", "--shards", strconv.Itoa(shardCount), "--replicas", strconv.Itoa(replicaCount),
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, shardCount*replicaCount))}
 	cluster, err := topology.ParseCluster([]byte(testcluster.RequireSuccess(t, append(arguments, slices.Repeat([]string{"127.0.0.1"}, replicaCount)...)...)))
 	require.NoError(t, err)

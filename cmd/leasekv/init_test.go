@@ -27,7 +27,7 @@ type deployment struct {
 func newDeployment(t *testing.T) *deployment {
 	d := &deployment{t: t, directory: t.TempDir()}
 	d.clusterFile = filepath.Join(d.directory, "cluster.toml")
-	content := testcluster.RequireSuccess(t, "config", "--shards", "2", "--replicas", "3", "--profile", "fast",
+	content := testcluster.RequireSuccess(t, "config", "--shards", "2", "--replicas", "3", "--profile", "fixed-1s",
 		"--base-port", strconv.Itoa(testcluster.ReservePorts(t, 6)), "a=127.0.0.1", "b=localhost", "c=127.0.0.1")
 	require.NoError(t, os.WriteFile(d.clusterFile, []byte(content), 0o600))
 	cluster, err := topology.LoadCluster(d.clusterFile)

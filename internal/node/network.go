@@ -59,7 +59,7 @@ func newNetwork(node *node) *network {
 	n.transport = transport.New(transport.Options{
 		Loop:            node.loop,
 		Identity:        transport.Identity{ClusterID: cluster.ID, Shard: node.self.Shard, ID: node.self.ID},
-		ElectionTimeout: cluster.Timing.ElectionTimeout,
+		ElectionTimeout: cluster.Timing.GetMinElectionTimeout(),
 		FindMachine:     node.members.findMachine,
 		GetGeneration:   func(id raft.NodeID) raft.Generation { return node.replica.GetGeneration(id) },
 		GetDirectoryID:  func() string { return node.store.GetDirectoryID().String() },

@@ -20,10 +20,10 @@ const maxClockDrift = 0.005
 // timing holds the documented values of a profile, and the clock freeze that the audit injects.
 type timing struct{ electionTimeout, effectiveLease, clockFreeze time.Duration }
 
-// The fast profile gets no freeze, because two commands take longer than its max_clock_pause.
+// The fixed-1s profile gets no freeze, because two commands take longer than its max_clock_pause.
 var profiles = map[string]timing{
-	"default": {10 * time.Second, 2940 * time.Millisecond, 2 * time.Second},
-	"fast":    {time.Second, 900 * time.Millisecond, 0},
+	"default":  {10 * time.Second, 2940 * time.Millisecond, 2 * time.Second},
+	"fixed-1s": {time.Second, 900 * time.Millisecond, 0},
 }
 
 // scaleTimeout returns factor election timeouts.
@@ -50,7 +50,7 @@ type options struct {
 }
 
 var defaultOptions = options{
-	profile: "fast", readMode: leaseReadMode, oldMachine: "m2", newMachine: "m6=127.0.0.1",
+	profile: "fixed-1s", readMode: leaseReadMode, oldMachine: "m2", newMachine: "m6=127.0.0.1",
 	shardCount: 4, readRate: 25000, writeRate: 1600, duration: 20 * time.Second, seed: 1, resumeTimeoutCount: 2,
 }
 
@@ -64,7 +64,7 @@ func (o options) validate() error {
 		return errors.New("-config and -fault-log require each other, and exclude -scenario and -defect")
 	}
 	if _, isKnown := profiles[o.profile]; !isKnown {
-		return fmt.Errorf("-profile %q must be default or fast", o.profile)
+		return fmt.Errorf("-profile %q must be default or fixed-1s", o.profile)
 	}
 	if o.shardCount < 1 || o.shardCount > 256 {
 		return fmt.Errorf("-shards %d must be from 1 to 256", o.shardCount)
@@ -82,7 +82,7 @@ func main() {
 	o := defaultOptions
 	flag.StringVar(&o.binary, "binary", "", "leasekv binary (default: built from this module)")
 	flag.StringVar(&o.tempDirectory, "temp-dir", "", "parent of the run's directory (default $TMPDIR)")
-	flag.StringVar(&o.profile, "profile", o.profile, "timing profile: default or fast")
+	flag.StringVar(&o.profile, "profile", o.profile, "timing profile: default or fixed-1s")
 	flag.StringVar(&o.scenario, "scenario", "", "run only this shard scenario, and no cluster operation")
 	flag.StringVar(&o.defect, "defect", "", "build with the tag defects, and plant this defect")
 	flag.IntVar(&o.shardCount, "shards", o.shardCount, "number of shards, each with 5 nodes")

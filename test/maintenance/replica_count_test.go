@@ -31,7 +31,7 @@ func TestFoundersAndLaterNodesRefuseAnEditedReplicaCount(t *testing.T) {
 
 func TestReplicaCountCanBeEditedAfterAFailedInit(t *testing.T) {
 	t.Parallel()
-	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 1, ReplicaCount: 2, Profile: topology.ProfileFast, BasePort: testcluster.ReservePorts(t, 2)})
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 1, ReplicaCount: 2, Profile: topology.ProfileFixedSecond, BasePort: testcluster.ReservePorts(t, 2)})
 	require.NoError(t, err)
 	clusterFile := filepath.Join(t.TempDir(), "cluster.toml")
 	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
@@ -56,7 +56,7 @@ func TestNodesThatCannotInferReplicaCountRefuseAnEdit(t *testing.T) {
 	for name, revision := range map[string]uint64{"removed founder with a custom ID": 0, "no founder hash": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 1, ReplicaCount: 1, Profile: topology.ProfileFast, BasePort: testcluster.ReservePorts(t, 2)})
+			cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 1, ReplicaCount: 1, Profile: topology.ProfileFixedSecond, BasePort: testcluster.ReservePorts(t, 2)})
 			require.NoError(t, err)
 			cluster.Nodes[0].ID, cluster.PreferredLeaders[0], cluster.Revisions[0].Number = 101, 101, revision
 			clusterFile := filepath.Join(t.TempDir(), "cluster.toml")

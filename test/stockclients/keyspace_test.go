@@ -60,7 +60,7 @@ func TestKeylessCommandsSurviveATransfer(t *testing.T) {
 }
 
 func TestGoClientCountsKeysAfterItsLeaderIsCutOff(t *testing.T) {
-	cluster, _ := startFilledCluster(t, topology.ProfileFast)
+	cluster, _ := startFilledCluster(t, topology.ProfileFixedSecond)
 	store, err := client.Dial(t.Context(), client.Options{Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	defer store.Close()

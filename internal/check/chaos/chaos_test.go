@@ -25,7 +25,7 @@ func newTestOptions(t *testing.T) Options {
 	load.ReadRate, load.WriteRate, load.KeyCount, load.ThreadCount = 1000, 200, 500, 1
 	return Options{
 		OutputDirectory: t.TempDir(), DataDirectory: t.TempDir(), Executable: testcluster.GetBinary(t), Seed: 1, Load: load,
-		ShardCount: 1, ReplicaCount: 5, Profile: topology.ProfileFast, TrialCount: 2, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
+		ShardCount: 1, ReplicaCount: 5, Profile: topology.ProfileFixedSecond, TrialCount: 2, Duration: time.Second, Logger: slog.New(slog.DiscardHandler),
 		// The probes keep no timer, so only this mode lets them test the leader's lease.
 		ReadMode: topology.ReadModeLease,
 		// A loaded host delays the first lease read. TestTimeLimitOfLeaseReads requires it.

@@ -13,10 +13,14 @@ import (
 
 // forEachFastShard calls run for shards of three and five nodes with the default timing.
 func forEachFastShard(t *testing.T, run func(c *cluster, leader *node)) {
+	forEachShardWithTiming(t, raft.NewDefaultTiming(), run)
+}
+
+func forEachShardWithTiming(t *testing.T, timing raft.Timing, run func(c *cluster, leader *node)) {
 	const seedCount = 12
 	for seed := range uint64(seedCount) {
 		settings := drawSettings(seed)
-		settings.Timing, settings.RequestTimeout, settings.RebalanceDelay = raft.NewDefaultTiming(), 1500*time.Millisecond, 30*time.Second
+		settings.Timing, settings.RequestTimeout, settings.RebalanceDelay = timing, 1500*time.Millisecond, 30*time.Second
 		settings.SegmentSize, settings.SnapshotLogSize, settings.RetainedLogSize, settings.SnapshotChunkSize = 1<<20, 0, 0, 0
 		settings.IsQuorumRead = false
 		c := newCluster(seed, settings, Options{})

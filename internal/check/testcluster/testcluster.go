@@ -47,7 +47,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Cleanup(func() { logNodeOutput(t, directory) })
 	cluster, err := launcher.LaunchCluster(NewContext(t), launcher.Options{
 		Executable: executable, Directory: directory, ShardCount: cmp.Or(options.ShardCount, 1), ReplicaCount: cmp.Or(options.ReplicaCount, 3),
-		Profile: cmp.Or(options.Profile, topology.ProfileFast), UsesTLS: options.UsesTLS, DisableFaults: options.DisableFaults, Arguments: options.Arguments,
+		Profile: cmp.Or(options.Profile, topology.ProfileFixedSecond), UsesTLS: options.UsesTLS, DisableFaults: options.DisableFaults, Arguments: options.Arguments,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() }) // Tests that depend on the exit status call Process.Stop.

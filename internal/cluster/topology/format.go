@@ -62,6 +62,10 @@ const timingTemplate = `# A leader uses this lease:
 [timing]
 # How long followers wait for a silent leader before they elect another.
 election_timeout = "%v"
+# With this key, as in --profile fast, they wait only ten of the leader's round trips, and at least this long.
+# A pause of that length then causes an election, and only the Go client and gateways get lease reads.
+# It needs a heartbeat_interval of about a twentieth of its value.
+%s
 lease_duration = "%v"
 # The rate of each clock must be within this fraction of real time.
 max_clock_drift = %s
@@ -92,7 +96,11 @@ func (c *Cluster) Format() []byte {
 	if c.LeaderZone != "" {
 		data = fmt.Appendf(data, leaderZoneTemplate, c.LeaderZone)
 	}
-	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, c.Timing.LeaseDuration,
+	minTimeoutLine := `# min_election_timeout = "1s"`
+	if c.Timing.IsAdaptive() {
+		minTimeoutLine = fmt.Sprintf(`min_election_timeout = "%v"`, c.Timing.MinElectionTimeout)
+	}
+	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, minTimeoutLine, c.Timing.LeaseDuration,
 		strconv.FormatFloat(c.Timing.MaxClockDrift, 'f', -1, 64), c.Timing.MaxClockPause, c.Timing.HeartbeatInterval)
 	for _, machine := range c.Machines {
 		data = fmt.Appendf(data, "[[machine]]\nname = %q\nhost = %q\n", machine.Name, machine.Host)

@@ -14,13 +14,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// Values of read_mode, and names of timing profiles.
+// Values of read_mode.
 const (
 	ReadModeLease       = "lease"
 	ReadModeClientLease = "client-lease"
 	ReadModeQuorum      = "quorum"
-	ProfileDefault      = "default"
-	ProfileFast         = "fast"
 )
 
 // Defaults of optional settings.
@@ -33,9 +31,6 @@ const (
 	DefaultRebalanceDelay     = 30 * time.Second
 )
 
-// firstDefaultMaxClockPause is the max_clock_pause in files that the first release generated with ProfileDefault.
-const firstDefaultMaxClockPause = 3 * time.Second
-
 // Limits of a cluster.
 const (
 	MaxReplicaCount = 9
@@ -47,37 +42,6 @@ const (
 	PortsPerNode = 4
 	maxPort      = 65535
 )
-
-// NewFastTiming returns the profile with a 1 s election timeout. A leader whose event loop lags
-// 300 ms handles each acknowledgement one lag after the send, and the next one another lag
-// later, so its lease must exceed 600 ms. That leaves space for only 50 ms of clock pause, so the
-// profile's read mode is ReadModeClientLease.
-func NewFastTiming() raft.Timing {
-	timing := raft.NewDefaultTiming()
-	timing.ElectionTimeout = time.Second
-	timing.LeaseDuration = 900 * time.Millisecond
-	timing.MaxClockPause = 50 * time.Millisecond
-	timing.HeartbeatInterval = 50 * time.Millisecond
-	return timing
-}
-
-// FindProfile returns the timing of the named profile.
-func FindProfile(name string) (raft.Timing, error) {
-	switch name {
-	case ProfileDefault:
-		return raft.NewDefaultTiming(), nil
-	case ProfileFast:
-		return NewFastTiming(), nil
-	}
-	return raft.Timing{}, fmt.Errorf("profile %q must be %q or %q", name, ProfileDefault, ProfileFast)
-}
-
-func getDefaultReadMode(profile string) string {
-	if profile == ProfileFast {
-		return ReadModeClientLease
-	}
-	return ReadModeLease
-}
 
 // Plan is the input of GenerateCluster. A zero field selects its default.
 type Plan struct {
@@ -134,6 +98,9 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 		return nil, err
 	}
 	file := newClusterFile(timing)
+	if timing.IsAdaptive() {
+		file.Timing.MinElectionTimeout = new(timing.MinElectionTimeout.String())
+	}
 	file.FormatVersion = formatVersion
 	file.ClusterID = strings.ToLower(rand.Text())
 	file.ReadMode = cmp.Or(plan.ReadMode, getDefaultReadMode(plan.Profile))
@@ -263,6 +230,9 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 	if cluster.SumRevisions() > 0 {
 		p.Machines, p.BasePort, p.LeaderMachine, p.ZoneCount = nil, 0, "", 0
 	}
+	if p.ReadMode == ReadModeLease && cluster.Timing.IsAdaptive() {
+		p.ReadMode = ReadModeClientLease
+	}
 	failures := []error{
 		compareSetting("shard count", p.ShardCount, cluster.ShardCount),
 		compareSetting("replica count", p.ReplicaCount, cluster.ReplicaCount),
@@ -277,11 +247,7 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 		compareSetting("memory_limit_mib", p.MemoryLimitMiB, cluster.MemoryLimit/mebibyte),
 	}
 	if p.Profile != "" {
-		timing, err := FindProfile(p.Profile)
-		if p.Profile == ProfileDefault && cluster.Timing.MaxClockPause == firstDefaultMaxClockPause {
-			timing.MaxClockPause = firstDefaultMaxClockPause
-		}
-		failures = append(failures, err, compareSetting("timing of profile "+p.Profile, timing, cluster.Timing))
+		failures = append(failures, checkProfile(p.Profile, cluster.Timing))
 	}
 	if p.LeaderMachine != "" {
 		nodes, err := cluster.FindMachineNodes(p.LeaderMachine)

@@ -39,11 +39,12 @@ type clusterFile struct {
 }
 
 type timingTable struct {
-	ElectionTimeout   string  `toml:"election_timeout"`
-	LeaseDuration     string  `toml:"lease_duration"`
-	MaxClockDrift     float64 `toml:"max_clock_drift"`
-	MaxClockPause     *string `toml:"max_clock_pause"`
-	HeartbeatInterval *string `toml:"heartbeat_interval"`
+	ElectionTimeout    string  `toml:"election_timeout"`
+	MinElectionTimeout *string `toml:"min_election_timeout"`
+	LeaseDuration      string  `toml:"lease_duration"`
+	MaxClockDrift      float64 `toml:"max_clock_drift"`
+	MaxClockPause      *string `toml:"max_clock_pause"`
+	HeartbeatInterval  *string `toml:"heartbeat_interval"`
 }
 
 type machineTable struct {
@@ -208,7 +209,6 @@ func (b *builder) addSettings(f *clusterFile) {
 }
 
 func (b *builder) addTiming(table timingTable) {
-	const defaultHeartbeatsPerElectionTimeout = 40
 	// A file that omits max_clock_pause is valid if this value leaves a lease, even if the default does not.
 	const fallbackMaxClockPause = 3 * time.Second
 	timing := raft.Timing{
@@ -217,7 +217,10 @@ func (b *builder) addTiming(table timingTable) {
 		MaxClockDrift:   table.MaxClockDrift,
 		MaxClockPause:   raft.NewDefaultTiming().MaxClockPause,
 	}
-	timing.HeartbeatInterval = timing.ElectionTimeout / defaultHeartbeatsPerElectionTimeout
+	if table.MinElectionTimeout != nil {
+		timing.MinElectionTimeout = b.parseDuration("timing.min_election_timeout", *table.MinElectionTimeout, time.Millisecond)
+	}
+	timing.HeartbeatInterval = computeDefaultHeartbeatInterval(timing)
 	if table.HeartbeatInterval != nil {
 		timing.HeartbeatInterval = b.parseDuration("timing.heartbeat_interval", *table.HeartbeatInterval, time.Millisecond)
 	}
@@ -233,6 +236,8 @@ func (b *builder) addTiming(table timingTable) {
 		b.rejectValue("timing.election_timeout", table.ElectionTimeout, "%v", err)
 	}
 	b.cluster.Timing = timing
+	// A short lease tolerates too short a freeze for a client that does not time it.
+	b.cluster.RequiresClientLease = b.cluster.RequiresClientLease || timing.IsAdaptive() && !b.cluster.IsQuorumRead
 }
 
 func (b *builder) addMachine(prefix string, machine Machine) {

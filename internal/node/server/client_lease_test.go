@@ -87,3 +87,17 @@ func TestClientLeaseDoesNotCoverAnEarlierRead(t *testing.T) {
 }
 
 func (*fakeReplica) IsWindowCovered(window time.Duration) bool { return window <= time.Millisecond }
+
+func TestWindowBeyondThePromisesSelectsQuorumReads(t *testing.T) {
+	h := startCommittingHarness(t)
+	client := h.connectClient()
+	for expectedCount, window := range []string{"1000", "1001"} {
+		client.sendCommands("CLIENT LEASE ON "+window, "GET b")
+		client.expectReplies(leaseReport, "nil")
+		var actualCount uint64
+		h.callOnLoop(func() { actualCount = h.server.counters.QuorumReads })
+		require.EqualValues(t, expectedCount, actualCount)
+	}
+	client.sendCommands("CLIENT LEASE ON 0", "CLIENT LEASE ON 1s", "CLIENT LEASE OFF 5", "CLIENT LEASE ON 5 6")
+	client.expectReplies("-ERR window ... microseconds", "-ERR window ... microseconds", "-ERR unexpected ... [window]", "-ERR unexpected ... [window]")
+}

@@ -113,6 +113,10 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 		c.handleRefusal(request, reply.Bytes)
 		return request, false
 	}
+	if request.leaseWindow != 0 && !c.isReplyInWindow(request.leaseWindow) {
+		c.pipeline.retryRequest(request, false, errLateReply)
+		return request, false
+	}
 	if !c.pipeline.hedges.claimResult(request.hedgeID) {
 		return Request[P]{}, false
 	}
@@ -125,7 +129,7 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 // HandleProgress reports that the node has sent something: a step of the handshake, a part of a
 // reply, or replies that HandleReply has just taken.
 func (c *Connection[P]) HandleProgress() {
-	c.silence = 0
+	c.silence, c.lease.arrivalTime = 0, 0
 	if c.isRetired {
 		c.retireConnection()
 	}

@@ -28,6 +28,8 @@ type Request[P any] struct {
 	// IsUncertain means that an earlier attempt of this write may have taken effect.
 	IsUncertain bool
 	hedgeID     hedgeID
+	// leaseWindow is the window that the connection had stated when it sent this attempt, or 0.
+	leaseWindow time.Duration
 }
 
 // Host performs the I/O of a Router and receives its failed requests. It serializes all calls of the

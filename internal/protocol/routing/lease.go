@@ -1,9 +1,14 @@
 package routing
 
 import (
+	"errors"
+	"time"
+
 	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
+
+var errLateReply = errors.New("the reply to a lease read arrived after the window of the client's lease")
 
 // leaseSupport is what the reply to a connection's first CLIENT LEASE has shown.
 type leaseSupport uint8
@@ -11,7 +16,7 @@ type leaseSupport uint8
 const (
 	leaseSupportUnknown leaseSupport = iota
 	leaseSupported
-	// leaseUnsupported is that of an earlier release, whose reads rely on the leader's clocks alone.
+	// leaseUnsupported is that of another server, which the load generator can measure too.
 	leaseUnsupported
 )
 
@@ -20,6 +25,8 @@ type connectionLease struct {
 	timer      clientlease.Timer
 	support    leaseSupport
 	isDisabled bool
+	// arrivalTime, unless 0, was read after the replies up to the next HandleProgress had arrived.
+	arrivalTime time.Duration
 }
 
 // DisableLease makes all reads of c quorum reads, which rely on no clock. Call it before HandleOpen.
@@ -36,6 +43,13 @@ func (c *Connection[P]) prepareReads() (probe clientlease.Probe, isAcquiring boo
 		return probe, !probe.AcceptsLease
 	}
 	return probe, false
+}
+
+func (c *Connection[P]) isReplyInWindow(window time.Duration) bool {
+	if c.lease.arrivalTime == 0 {
+		c.lease.arrivalTime = c.router.host.ReadClock()
+	}
+	return c.lease.timer.AcceptReply(window, c.lease.arrivalTime)
 }
 
 func (c *Connection[P]) sendLeaseProbe(probe clientlease.Probe) {

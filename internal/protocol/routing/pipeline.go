@@ -138,6 +138,7 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 
 func (c *Connection[P]) sendNextRequest(queue *fifo.Queue[Request[P]]) {
 	c.prepareDeadline(queue.Peek())
+	queue.Peek().leaseWindow = c.lease.timer.GetWindow()
 	c.socket.SendRequest(queue.Peek())
 	c.inFlight.Push(queue.Pop())
 }

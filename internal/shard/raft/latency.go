@@ -93,6 +93,7 @@ func (c *Core) SetDiskStalled(isStalled bool) { c.ping.isDiskStalled = isStalled
 type leaderLatency struct {
 	roundTrip latencyMeter
 	round     Round
+	sendTime  clock.Instant
 	request   LatencyRequest
 	// checks is nil except during a transfer, and until checkUntil.
 	checks     map[NodeID]electabilityCheck
@@ -103,7 +104,7 @@ type leaderLatency struct {
 func (c *Core) timeHeartbeat() {
 	c.leader.request.recordHeartbeat(c.now.Raw.Sub(c.leader.heartbeatTime), &c.config.Timing)
 	if state := &c.leader.latency; !state.roundTrip.isRunning {
-		state.round = c.leader.round
+		state.round, state.sendTime = c.leader.round, c.now.Raw
 		state.roundTrip.startOperation(min(c.leader.heartbeatTime, c.now.Raw))
 	}
 }
@@ -111,7 +112,7 @@ func (c *Core) timeHeartbeat() {
 func (c *Core) recordConfirmedRound() {
 	if state := &c.leader.latency; state.roundTrip.isRunning && c.leader.confirmedRound >= state.round {
 		state.roundTrip.completeOperation(c.now.Raw)
-		c.leader.request.measured.addSample(state.roundTrip.last)
+		c.leader.request.measured.addSample(c.now.Raw.Sub(state.sendTime))
 	}
 }
 

@@ -56,7 +56,7 @@ func (r *promiseRequest) recordHeartbeat(lag time.Duration, timing *Timing) {
 	r.predicted.addSample(roundTripIterationCount * min(lag, timing.ElectionTimeout))
 }
 
-func (r *promiseRequest) updateDuration(now clock.Instant, timing *Timing) (isShorter bool) {
+func (r *promiseRequest) updateDuration(now clock.Instant, timing *Timing, isSupported bool) (isShorter bool) {
 	if now >= r.periodEnd {
 		r.measured.beginPeriod()
 		r.predicted.beginPeriod()
@@ -64,17 +64,18 @@ func (r *promiseRequest) updateDuration(now clock.Instant, timing *Timing) (isSh
 	}
 	previous := r.duration
 	r.duration = timing.clampTimeout(roundTripsPerPromise * max(r.measured.getMaximum(), r.predicted.getMaximum()))
+	if !isSupported {
+		r.duration = timing.ElectionTimeout
+	}
 	return r.duration < previous
 }
 
 // updatePromiseRequest must precede the appends of a round. A follower replaces its promise by a shorter one, and
 // acknowledgements are cumulative. So a shorter request first lowers the promise of every earlier round, and the lease.
 func (c *Core) updatePromiseRequest() {
-	state, timing := c.leader, c.config.Timing
-	if timing.IsAdaptive() && c.GetFeatureVersion() < FeatureVersionAdaptivePromise {
-		timing.MinElectionTimeout = 0
-	}
-	if state.request.updateDuration(c.now.Raw, &timing) && !defect.RoundKeepsOwnPromise {
+	state, timing := c.leader, &c.config.Timing
+	isSupported := timing.IsAdaptive() && c.GetFeatureVersion() >= FeatureVersionAdaptivePromise
+	if state.request.updateDuration(c.now.Raw, timing, isSupported) && !defect.RoundKeepsOwnPromise {
 		for index := range state.sendTimes {
 			state.sendTimes[index].promise = min(state.sendTimes[index].promise, state.request.duration)
 		}

@@ -27,7 +27,7 @@ def create_volume(trial: Trial, cluster: Cluster) -> LoopVolume:
 
 
 def run_scenario(trial: Trial, shares_boot_record: bool, is_concurrent: bool) -> str:
-    cluster, partition = Cluster(trial, "--profile=fast"), Cluster(trial)
+    cluster, partition = Cluster(trial, "--profile=fixed-1s"), Cluster(trial)
     partition.write_config(re.sub(r"(_port = )(\d+)", lambda match: f"{match[1]}{int(match[2]) + 50}", cluster.config_text))
     volume, copy = create_volume(trial, cluster), create_volume(trial, partition)
     cluster.initialize_nodes()

@@ -16,7 +16,7 @@ VOLUME = "volume/original"
 
 
 def run_scenario(trial: Trial, is_reboot: bool) -> str:
-    cluster = Cluster(trial, "--profile=fast")
+    cluster = Cluster(trial, "--profile=fixed-1s")
     volume = LoopVolume(trial, cluster.directory / "volume", 200 * MIB, ("mkfs.ext4", "-q", "-b", "4096", "-I", "256"))
     cluster.start_nodes(1, 3)
     cluster.start_nodes(2, volume=VOLUME)

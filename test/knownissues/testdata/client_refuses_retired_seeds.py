@@ -11,7 +11,7 @@ from maintenance_support import execute_at_address
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = LocalCluster(trial, "--shards=1", "--replicas=3", "--profile=fast")
+    cluster = LocalCluster(trial, "--shards=1", "--replicas=3", "--profile=fixed-1s")
     seed_ports = cluster.list_ports()
     for number in (1,) if trial.is_control else (1, 2):
         cluster.run_command("member", "move", f"--from=m{number}", f"m{number + 3}=127.0.0.{number + 3}")

@@ -11,7 +11,7 @@ from maintenance_support import MachineCluster
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = MachineCluster(trial, "--profile=fast", shard_count=2, replica_count=4)
+    cluster = MachineCluster(trial, "--profile=fixed-1s", shard_count=2, replica_count=4)
     first_text = cluster.config_path.read_text()
     cluster.initialize_machines()
     for node_id in (3, 4):

@@ -15,7 +15,7 @@ from limits_support import get_data_directory, remove_boot_records
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = Cluster(trial, "--profile=fast")
+    cluster = Cluster(trial, "--profile=fixed-1s")
     cluster.initialize_nodes()
     cluster.write_debited_balance()
     time.sleep(1.0)

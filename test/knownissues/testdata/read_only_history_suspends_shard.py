@@ -23,7 +23,7 @@ def run_scenario(is_read_only: bool, trial: Trial) -> str:
     trial.exit_stack.callback(run_program, "umount", str(history_directory))
     wrapper_path.write_text(f'#!/bin/sh\nLEASEKV_HISTORY_FILE="{history_directory}/node$3" exec "{trial.binary}" "$@"\n')
     wrapper_path.chmod(0o755)
-    cluster = Cluster(dataclasses.replace(trial, binary=str(wrapper_path)), "--profile=fast")
+    cluster = Cluster(dataclasses.replace(trial, binary=str(wrapper_path)), "--profile=fixed-1s")
     cluster.initialize_nodes(volume="earlier")
     cluster.require_reply("OK", "SET", "card", "100")
     cluster.stop_nodes()

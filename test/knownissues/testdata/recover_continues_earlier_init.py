@@ -12,7 +12,7 @@ from maintenance_support import MachineCluster, get_last_line
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = MachineCluster(trial, "--profile=fast")
+    cluster = MachineCluster(trial, "--profile=fixed-1s")
     first_config = cluster.config_path.read_text()
 
     def wipe_machines(*names: str) -> None:

@@ -51,7 +51,7 @@ def read_line(process: subprocess.Popen[bytes]) -> str:
 
 def check_calls_end(connect_timeout_s: int, trial: Trial) -> str:
     """A connect_timeout_s of 0 selects the default of redis-py, which is no timeout."""
-    cluster = Cluster(trial, "--profile=fast")
+    cluster = Cluster(trial, "--profile=fixed-1s")
     cluster.initialize_nodes()
     parameters = [LOAD_DURATION_S, COMPLETION_TIMEOUT_S, connect_timeout_s, *map(cluster.get_port, cluster.node_ids)]
     process = subprocess.Popen([get_python_path(), "-c", APPLICATION, *map(str, parameters)], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, bufsize=0)

@@ -23,7 +23,7 @@ class BulkLimitedProxy(RateLimitedProxy):
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = Cluster(trial, f"--listen-host={BACKEND_HOST}", "--profile=fast")
+    cluster = Cluster(trial, f"--listen-host={BACKEND_HOST}", "--profile=fixed-1s")
     proxies = [BulkLimitedProxy(trial, cluster.get_port(node_id, "peer")) for node_id in cluster.node_ids]
     for node_id in cluster.node_ids:
         for port_type in ("client", "admin"):

@@ -12,7 +12,7 @@ from maintenance_support import MachineCluster, get_last_line
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = MachineCluster(trial, "--profile=fast")
+    cluster = MachineCluster(trial, "--profile=fixed-1s")
     cluster.initialize_machines()
     cluster.require_reply("OK", "SET", "card", "100")
     backup_directory = cluster.directory / "backup"

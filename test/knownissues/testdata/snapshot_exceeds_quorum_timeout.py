@@ -16,7 +16,7 @@ TIMEOUT_S = 3 * KEY_COUNT * VALUE_SIZE / BYTES_PER_S
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = Cluster(trial, f"--listen-host={BACKEND_HOST}", "--profile=fast", replica_count=5)
+    cluster = Cluster(trial, f"--listen-host={BACKEND_HOST}", "--profile=fixed-1s", replica_count=5)
     proxies = [RateLimitedProxy(trial, cluster.get_port(node_id, "peer")) for node_id in cluster.node_ids]
     for node_id in cluster.node_ids:
         for port_type in ("client", "admin"):

@@ -14,7 +14,7 @@ from maintenance_support import MachineCluster, execute_at_address
 
 
 def check_returned_survivor(trial: Trial) -> str:
-    cluster = MachineCluster(trial, "--profile=fast")
+    cluster = MachineCluster(trial, "--profile=fixed-1s")
     cluster.initialize_machines()
     original_members = cluster.config_path.read_text().rpartition("preferred_leader")[2]
     survivor_address = HOST, cluster.list_nodes(0)[2]["client_port"]

@@ -55,7 +55,7 @@ def start_with_read_errors(cluster: Cluster, node_id: int, is_unreadable: Callab
 
 
 def run_scenario(trial: Trial) -> str:
-    cluster = Cluster(trial, "--profile=fast")
+    cluster = Cluster(trial, "--profile=fixed-1s")
     cluster.initialize_nodes()
     cluster.write_debited_balance()
     cluster.stop_nodes(3)
