@@ -28,8 +28,17 @@ type faultFlags struct {
 // faultTarget is what a subcommand of fault acts on.
 type faultTarget struct {
 	*injector.Injector
-	client *adminclient.Client
-	nodes  []topology.Node
+	client       *adminclient.Client
+	nodes        []topology.Node
+	machineNames []string
+}
+
+// changeGateways applies change to the gateways of the selected machines, unless the fault of their nodes has failed with nodesErr.
+func (t faultTarget) changeGateways(ctx context.Context, nodesErr error, change injector.GatewayChange) error {
+	if nodesErr != nil {
+		return nodesErr
+	}
+	return t.ChangeGateways(ctx, t.machineNames, change)
 }
 
 type faultAction func(ctx context.Context, target faultTarget) error
@@ -42,7 +51,8 @@ func newFaultCommand() *cobra.Command {
 		Long: `Inject faults into nodes that run with --enable-faults.
 
 Faults last until heal and accumulate, except that a disk fault replaces the previous one. Without
-isolate --clients, clients can still reach an isolated leader. Signals reach only nodes on this host.`,
+isolate --clients, clients can still reach an isolated leader. Signals reach only nodes on this host.
+With --machine, --zone or --all, the faults kill, pause, lag and isolate --clients include the gateways.`,
 		Example: `  leasekv fault isolate --data-dir DIR --leader 0 --for 15s
   leasekv fault cut --data-dir DIR --machine m1 --peer-machine m2,m3 --direction out
   leasekv fault kill --data-dir DIR --zone z1 --hold --for 30s
@@ -115,7 +125,9 @@ func (f *faultFlags) resolveTarget(ctx context.Context) (faultTarget, error) {
 	case f.isAll:
 		nodes = cluster.Nodes
 	}
-	return faultTarget{Injector: injector.New(client, supervisor.Directory(f.dataDirectory)), client: client, nodes: nodes}, nil
+	return faultTarget{
+		Injector: injector.New(client, supervisor.Directory(f.dataDirectory)), client: client, nodes: nodes, machineNames: f.targets.selectMachines(nodes, f.isAll),
+	}, nil
 }
 
 func (f *faultFlags) runAction(ctx context.Context, target faultTarget, action faultAction) error {
@@ -125,7 +137,7 @@ func (f *faultFlags) runAction(ctx context.Context, target faultTarget, action f
 }
 
 func healTarget(ctx context.Context, target faultTarget) error {
-	return target.HealNodes(ctx, target.nodes)
+	return errors.Join(target.HealGateways(ctx, target.machineNames), target.HealNodes(ctx, target.nodes))
 }
 
 func formatNodes(nodes []topology.Node) string {

@@ -31,7 +31,7 @@ func (f *faultFlags) newIsolateCommand() *cobra.Command {
 			if cutsClients {
 				changes = append(changes, injector.CutClients(true))
 			}
-			return target.ApplyChanges(ctx, target.nodes, changes...)
+			return target.changeGateways(ctx, target.ApplyChanges(ctx, target.nodes, changes...), func(faults *faultapi.GatewayFaults) { faults.IsCut = faults.IsCut || cutsClients })
 		})
 	command.Flags().BoolVar(&cutsClients, "clients", false, "also drop the packets of clients, in both directions")
 	registerDirectionFlag(command, &direction)
@@ -107,7 +107,7 @@ func (f *faultFlags) newClockCommand() *cobra.Command {
 func (f *faultFlags) newLagCommand() *cobra.Command {
 	var lag time.Duration
 	command := f.newInjectionCommand("lag", "Delay every iteration of the event loop", func(ctx context.Context, target faultTarget) error {
-		return target.ApplyChanges(ctx, target.nodes, injector.LagLoop(lag))
+		return target.changeGateways(ctx, target.ApplyChanges(ctx, target.nodes, injector.LagLoop(lag)), func(faults *faultapi.GatewayFaults) { faults.LoopLag = lag })
 	})
 	command.Flags().DurationVar(&lag, "delay", 300*time.Millisecond, "delay of each iteration")
 	return command
@@ -128,27 +128,27 @@ func (f *faultFlags) newDiskCommand() *cobra.Command {
 }
 
 func (f *faultFlags) newPauseCommand() *cobra.Command {
-	return f.newInjectionCommand("pause", "Send SIGSTOP", func(_ context.Context, target faultTarget) error {
-		return target.PauseNodes(target.nodes)
+	return f.newInjectionCommand("pause", "Send SIGSTOP", func(ctx context.Context, target faultTarget) error {
+		return target.changeGateways(ctx, target.PauseNodes(target.nodes), func(faults *faultapi.GatewayFaults) { faults.IsPaused = true })
 	})
 }
 
 func (f *faultFlags) newResumeCommand() *cobra.Command {
-	return f.newMaintenanceCommand("resume", "Send SIGCONT", func(_ context.Context, target faultTarget) error {
-		return target.ResumeNodes(target.nodes)
+	return f.newMaintenanceCommand("resume", "Send SIGCONT", func(ctx context.Context, target faultTarget) error {
+		return errors.Join(target.ResumeNodes(target.nodes), target.ChangeGateways(ctx, target.machineNames, func(faults *faultapi.GatewayFaults) { faults.IsPaused = false }))
 	})
 }
 
 func (f *faultFlags) newKillCommand() *cobra.Command {
 	var isHeld bool
 	command := f.newInjectionCommand("kill", "Send SIGKILL and wait for the exit", func(ctx context.Context, target faultTarget) error {
+		killNodes := target.KillNodes
 		if isHeld {
-			return target.KillAndHold(ctx, target.nodes)
-		}
-		if f.duration != 0 {
+			killNodes = target.KillAndHold
+		} else if f.duration != 0 {
 			return errors.New("--for needs --hold, because the supervisor otherwise restarts the nodes at once")
 		}
-		return target.KillNodes(ctx, target.nodes)
+		return target.changeGateways(ctx, killNodes(ctx, target.nodes), func(faults *faultapi.GatewayFaults) { faults.IsKilled, faults.IsHeld = true, isHeld })
 	})
 	command.Flags().BoolVar(&isHeld, "hold", false, "postpone the restart until heal; needs the supervisor's --data-dir")
 	return command

@@ -27,6 +27,16 @@ func (s *nodeSelector) registerFlags(flags *pflag.FlagSet, prefix, subject strin
 	flags.StringSliceVar(&s.zones, prefix+"zone", nil, subject+" all nodes of these `ZONES`")
 }
 
+// selectMachines returns the machines of nodes that were selected as a whole. Their faults include their gateways.
+func (s *nodeSelector) selectMachines(nodes []topology.Node, isAll bool) (names []string) {
+	for _, node := range nodes {
+		if (isAll || slices.Contains(s.machines, node.Machine) || slices.Contains(s.zones, node.Zone)) && !slices.Contains(names, node.Machine) {
+			names = append(names, node.Machine)
+		}
+	}
+	return names
+}
+
 // selectNodes returns the nodes in order of ID, or none if no flag was given.
 func (s *nodeSelector) selectNodes(ctx context.Context, client *adminclient.Client) ([]topology.Node, error) {
 	cluster := client.GetCluster()

@@ -34,8 +34,11 @@ DIR/cluster.toml. A line that starts with "ready" is printed once every shard ho
 			}
 			plan.Machines = topology.NewLocalMachines(machineCount)
 			options.OnReady = func(cluster *topology.Cluster) {
-				fmt.Fprintf(command.OutOrStdout(), supervisor.ReadyPrefix+": %d shards x %d replicas at %s\n",
-					cluster.ShardCount, cluster.ReplicaCount, cluster.Nodes[0].GetClientAddress())
+				addresses := cluster.Nodes[0].GetClientAddress()
+				if address, found := cluster.FindGatewayAddress(cluster.Nodes[0].Machine); found {
+					addresses += "\ngateway for any Redis client: " + address
+				}
+				fmt.Fprintf(command.OutOrStdout(), supervisor.ReadyPrefix+": %d shards x %d replicas at %s\n", cluster.ShardCount, cluster.ReplicaCount, addresses)
 			}
 			if err := completeSupervisorOptions(command, &options); err != nil {
 				return err

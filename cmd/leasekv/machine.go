@@ -1,13 +1,29 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
+
+func cancelOnReload(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancelCause(ctx)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR2)
+	go func() {
+		<-signals
+		cancel(supervisor.ErrReload)
+	}()
+	return ctx
+}
 
 func newMachineCommand() *cobra.Command {
 	var (
@@ -17,11 +33,13 @@ func newMachineCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "machine --config FILE --name NAME --data-dir DIR",
 		Short: "Run all nodes of one machine",
-		Long: `Run all nodes of one machine, in the foreground, and restart those that exit.
+		Long: `Run all nodes and the gateway of one machine, in the foreground, and restart those that exit.
 
 A line that starts with "ready" is printed once each of them has loaded its data.
 A new cluster serves only after leasekv init. Nodes that leasekv member adds to this machine or
-removes from it are started and stopped, without a change of the cluster file.`,
+removes from it are started and stopped, without a change of the cluster file.
+
+On SIGUSR2 it stops its nodes and executes the installed binary, while its gateway keeps serving.`,
 		Example: "  leasekv machine --config /etc/leasekv/cluster.toml --name db1 --data-dir /var/lib/leasekv",
 		Args:    cobra.NoArgs,
 		PreRunE: rejectExplicitZeros,
@@ -32,7 +50,12 @@ removes from it are started and stopped, without a change of the cluster file.`,
 			if err := completeSupervisorOptions(command, &options); err != nil {
 				return err
 			}
-			return supervisor.RunMachine(command.Context(), options, clusterFile, name)
+			ctx := cancelOnReload(command.Context())
+			err := supervisor.RunMachine(ctx, options, clusterFile, name)
+			if errors.Is(context.Cause(ctx), supervisor.ErrReload) && command.Context().Err() == nil {
+				return supervisor.ExecuteSupervisor(options.Executable)
+			}
+			return err
 		},
 	}
 	registerSupervisorFlags(command, &options)

@@ -29,22 +29,22 @@ type DataBackend interface {
 }
 
 func (h *handler) addDataRoutes() {
-	h.routes.Handle("POST "+adminapi.ConfirmIndexPath, handleQuery(func(ctx context.Context) (adminapi.IndexBody, error) {
+	h.routes.Handle("POST "+adminapi.ConfirmIndexPath, HandleQuery(func(ctx context.Context) (adminapi.IndexBody, error) {
 		index, err := h.Backend.ConfirmIndex(ctx)
 		return adminapi.IndexBody{Index: index}, err
 	}))
 	h.routes.Handle("POST "+adminapi.SnapshotPath, handleParameters(func(writer http.ResponseWriter, request *http.Request, minimum adminapi.IndexBody) {
-		handleQuery(func(ctx context.Context) (adminapi.IndexBody, error) {
+		HandleQuery(func(ctx context.Context) (adminapi.IndexBody, error) {
 			index, err := h.Backend.RequestSnapshot(ctx, minimum.Index)
 			return adminapi.IndexBody{Index: index}, err
 		})(writer, request)
 	}))
 	h.routes.Handle("POST "+adminapi.ExportPath, handleParameters(h.exportSnapshot))
-	h.routes.Handle("GET "+adminapi.InventoryPath, handleQuery(func(ctx context.Context) (replica.Inventory, error) { return h.Backend.GetInventory(ctx) }))
-	h.routes.Handle("POST "+adminapi.FencePath, requireHistory(handleCommand(func(ctx context.Context, request replica.FenceRequest) error {
+	h.routes.Handle("GET "+adminapi.InventoryPath, HandleQuery(func(ctx context.Context) (replica.Inventory, error) { return h.Backend.GetInventory(ctx) }))
+	h.routes.Handle("POST "+adminapi.FencePath, requireHistory(HandleCommand(func(ctx context.Context, request replica.FenceRequest) error {
 		return h.Backend.FenceEpoch(ctx, request)
 	})))
-	h.routes.Handle("POST "+adminapi.StartEpochPath, handleCommand(func(ctx context.Context, start adminapi.EpochStart) error { return h.Backend.StartEpoch(ctx, start) }))
+	h.routes.Handle("POST "+adminapi.StartEpochPath, HandleCommand(func(ctx context.Context, start adminapi.EpochStart) error { return h.Backend.StartEpoch(ctx, start) }))
 	h.routes.Handle("POST "+adminapi.ImportPath, handleParameters(h.importSnapshot))
 }
 

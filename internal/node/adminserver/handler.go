@@ -35,18 +35,18 @@ func newHandler(options Options) *handler {
 	if options.Security != nil {
 		h.guard = httpguard.New(options.Security, options.Logger)
 	}
-	h.addRoute(security.RoleReadOnly, "GET "+adminapi.StatusPath, handleQuery(h.getStatus))
-	h.addRoute(security.RoleReadOnly, "GET "+adminapi.SecurityPath, handleQuery(h.getSecurityStatus))
-	h.routes.Handle("POST "+adminapi.OriginPath, handleCommand(func(ctx context.Context, request replica.OriginRequest) error {
+	h.addRoute(security.RoleReadOnly, "GET "+adminapi.StatusPath, HandleQuery(h.getStatus))
+	h.addRoute(security.RoleReadOnly, "GET "+adminapi.SecurityPath, HandleQuery(h.getSecurityStatus))
+	h.routes.Handle("POST "+adminapi.OriginPath, HandleCommand(func(ctx context.Context, request replica.OriginRequest) error {
 		return h.Backend.AssignOrigin(ctx, request)
 	}))
-	h.routes.Handle("POST "+adminapi.PreparePath, handleCommand(func(ctx context.Context, request adminapi.PrepareRequest) error {
+	h.routes.Handle("POST "+adminapi.PreparePath, HandleCommand(func(ctx context.Context, request adminapi.PrepareRequest) error {
 		return h.Backend.PrepareInit(ctx, request.DirectoryIDs)
 	}))
-	h.routes.Handle("POST "+adminapi.ActivatePath, handleCommand(func(ctx context.Context, _ adminapi.EmptyBody) error {
+	h.routes.Handle("POST "+adminapi.ActivatePath, HandleCommand(func(ctx context.Context, _ adminapi.EmptyBody) error {
 		return h.Backend.ActivateNode(ctx)
 	}))
-	h.routes.Handle("POST "+adminapi.TransferPath, handleCommand(func(ctx context.Context, request adminapi.TransferRequest) error {
+	h.routes.Handle("POST "+adminapi.TransferPath, HandleCommand(func(ctx context.Context, request adminapi.TransferRequest) error {
 		return h.Backend.TransferLeadership(ctx, request.Target)
 	}))
 	h.addDataRoutes()
@@ -59,8 +59,8 @@ func newHandler(options Options) *handler {
 		h.addMemberRoutes()
 	}
 	if options.EnableFaults {
-		h.routes.Handle("GET "+adminapi.FaultsPath, handleQuery(h.Backend.GetFaults))
-		h.routes.Handle("POST "+adminapi.FaultsPath, handleCommand(h.Backend.SetFaults))
+		h.routes.Handle("GET "+adminapi.FaultsPath, HandleQuery(h.Backend.GetFaults))
+		h.routes.Handle("POST "+adminapi.FaultsPath, HandleCommand(h.Backend.SetFaults))
 	} else {
 		h.routes.HandleFunc(adminapi.FaultsPath, func(writer http.ResponseWriter, _ *http.Request) {
 			writeError(writer, http.StatusForbidden, adminapi.ErrFaultsDisabled)
@@ -111,7 +111,8 @@ func (h *handler) getStatus(ctx context.Context) (adminapi.NodeStatus, error) {
 	return status, err
 }
 
-func handleQuery[Response any](query func(context.Context) (Response, error)) http.HandlerFunc {
+// HandleQuery returns a handler that sends the result of query as JSON.
+func HandleQuery[Response any](query func(context.Context) (Response, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), backendTimeout)
 		defer cancel()
@@ -123,7 +124,8 @@ func handleQuery[Response any](query func(context.Context) (Response, error)) ht
 	}
 }
 
-func handleCommand[Request any](command func(context.Context, Request) error) http.HandlerFunc {
+// HandleCommand returns a handler that passes a JSON body to command. The required media type excludes the forms of web pages.
+func HandleCommand[Request any](command func(context.Context, Request) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != adminapi.ContentType {
 			writeError(writer, http.StatusUnsupportedMediaType, fmt.Errorf("header Content-Type %q must be %s", mediaType, adminapi.ContentType))
@@ -136,7 +138,7 @@ func handleCommand[Request any](command func(context.Context, Request) error) ht
 			writeError(writer, http.StatusBadRequest, fmt.Errorf("body must be valid JSON of at most %d bytes: %w", adminapi.MaxBodySize, err))
 			return
 		}
-		handleQuery(func(ctx context.Context) (adminapi.EmptyBody, error) { return adminapi.EmptyBody{}, command(ctx, body) })(writer, request)
+		HandleQuery(func(ctx context.Context) (adminapi.EmptyBody, error) { return adminapi.EmptyBody{}, command(ctx, body) })(writer, request)
 	}
 }
 

@@ -33,15 +33,15 @@ type MemberBackend interface {
 
 func (h *handler) addMemberRoutes() {
 	h.addRoute(security.RoleReadOnly, "GET "+adminapi.MembersPath, http.HandlerFunc(h.serveLayouts))
-	h.routes.Handle("POST "+adminapi.MembersPath, handleCommand(h.Members.ChangeLayout))
-	h.routes.Handle("POST "+adminapi.RebalancePath, handleCommand(func(ctx context.Context, _ adminapi.EmptyBody) error { return h.Members.ReturnLeadership(ctx) }))
-	h.routes.Handle("POST "+adminapi.QuorumPath, handleCommand(h.Members.VerifyQuorum))
-	h.routes.Handle("POST "+adminapi.ReleaseStopPath, handleCommand(h.Members.ReleaseStop))
-	h.routes.Handle("POST "+adminapi.RelayLayoutsPath, handleCommand(func(_ context.Context, request adminapi.RelayLayoutsRequest) error {
+	h.routes.Handle("POST "+adminapi.MembersPath, HandleCommand(h.Members.ChangeLayout))
+	h.routes.Handle("POST "+adminapi.RebalancePath, HandleCommand(func(ctx context.Context, _ adminapi.EmptyBody) error { return h.Members.ReturnLeadership(ctx) }))
+	h.routes.Handle("POST "+adminapi.QuorumPath, HandleCommand(h.Members.VerifyQuorum))
+	h.routes.Handle("POST "+adminapi.ReleaseStopPath, HandleCommand(h.Members.ReleaseStop))
+	h.routes.Handle("POST "+adminapi.RelayLayoutsPath, HandleCommand(func(_ context.Context, request adminapi.RelayLayoutsRequest) error {
 		h.relayRequest.Store(&request)
 		return nil
 	}))
-	h.routes.Handle("POST "+adminapi.StopPath, handleCommand(func(context.Context, adminapi.EmptyBody) error {
+	h.routes.Handle("POST "+adminapi.StopPath, HandleCommand(func(context.Context, adminapi.EmptyBody) error {
 		h.Members.StopNode()
 		return nil
 	}))

@@ -18,13 +18,13 @@ func (h *handler) addRestartMarkRoutes() {
 		mark       adminapi.RestartMark
 		expiryTime time.Time
 	)
-	h.routes.Handle("POST "+adminapi.RestartMarkPath, handleCommand(func(_ context.Context, next adminapi.RestartMark) error {
+	h.routes.Handle("POST "+adminapi.RestartMarkPath, HandleCommand(func(_ context.Context, next adminapi.RestartMark) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		mark, expiryTime = next, time.Now().Add(restartMarkLifetime)
 		return nil
 	}))
-	h.routes.Handle("GET "+adminapi.RestartMarkPath, handleQuery(func(context.Context) (adminapi.RestartMark, error) {
+	h.routes.Handle("GET "+adminapi.RestartMarkPath, HandleQuery(func(context.Context) (adminapi.RestartMark, error) {
 		isCurrent := h.AreFilesUnchanged != nil && h.AreFilesUnchanged()
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -137,7 +137,7 @@ func executeRequest(client *http.Client, node topology.Node, request *http.Reque
 	var refusal adminapi.ErrorResponse
 	switch err := decodeResponse(node, response.Body, &refusal); {
 	case err != nil || refusal.Error == "":
-		return fmt.Errorf("%s is not a leasekv admin port: HTTP status %d", node.GetAdminAddress(), response.StatusCode)
+		return fmt.Errorf("%s %w: HTTP status %d", node.GetAdminAddress(), errUnknownPort, response.StatusCode)
 	case refusal.Error == adminapi.ErrFaultsDisabled.Error():
 		return adminapi.ErrFaultsDisabled
 	case response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden:

@@ -81,6 +81,9 @@ func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 		}); err != nil {
 			return err
 		}
+		if err := o.waitForGateway(ctx, nodes[0].Machine); err != nil {
+			return err
+		}
 	}
 	o.waitBeforeReturns(ctx, func(leader topology.Node) bool { return leader.ID != o.GetCluster().GetPreferredLeader(leader.Shard) })
 	if err := o.runLimited(ctx, o.GetCluster().ShardCount, o.returnLeadership); err != nil {

@@ -43,6 +43,23 @@ func (o *Operator) restartNode(ctx context.Context, node topology.Node, mark adm
 	return err
 }
 
+// waitForGateway waits until the supervisor has given the machine's gateway the binary and the settings of its restarted nodes.
+func (o *Operator) waitForGateway(ctx context.Context, machineName string) error {
+	if o.GetCluster().GatewayPort == 0 {
+		return nil
+	}
+	status, err := o.getClient().WaitForGatewayUpdate(ctx, machineName)
+	switch {
+	case ctx.Err() != nil:
+		return err
+	case err != nil: // A firewall may admit the operator only to the admin ports.
+		o.options.OnProgress(fmt.Sprintf("cannot check the gateway of machine %s: %v", machineName, err))
+	case status != nil && status.UpdateError != "":
+		return fmt.Errorf("the new gateway of machine %s does not start: %s", machineName, status.UpdateError)
+	}
+	return nil
+}
+
 func (o *Operator) replaceAndMarkProcess(ctx context.Context, node topology.Node, mark adminapi.RestartMark) error {
 	health, err := o.reserveStop(ctx, node)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -25,7 +26,9 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 type Options struct {
 	Machine topology.Machine
 	// GetClient returns a client for the newest version of the cluster. It is called concurrently.
-	GetClient func() *adminclient.Client
+	GetClient        func() *adminclient.Client
+	GetMachineStatus func() adminapi.MachineStatus
+	SetGatewayFaults func(faultapi.GatewayFaults) error
 	// Guard is nil unless the cluster is secured.
 	Guard  *httpguard.Guard
 	Logger *slog.Logger
@@ -35,6 +38,7 @@ type handler struct {
 	Options
 	routes   *http.ServeMux
 	samples  cache[[]nodeSample]
+	machine  cache[adminapi.MachineStatus]
 	overview cache[*Overview]
 	watcher  Watcher // guarded by overview
 }
@@ -42,7 +46,8 @@ type handler struct {
 // NewHandler returns the handler of a monitor port.
 func NewHandler(options Options) http.Handler {
 	h := &handler{Options: options, routes: http.NewServeMux()}
-	h.samples.query, h.overview.query = h.queryMachine, h.queryOverview
+	h.samples.query, h.overview.query, h.machine.query = h.queryMachine, h.queryOverview, options.GetMachineStatus
+	h.addMachineRoutes()
 	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(options.GetClient().GetCluster().ID, options.Machine.Name), collector(h.samples.getValue)))
 	h.routes.HandleFunc("GET /{$}", h.servePage)
 	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
@@ -83,8 +88,11 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // findRequiredRole makes only the health checks public.
 func findRequiredRole(path string) security.Role {
-	if path == adminapi.LivenessPath || path == adminapi.ReadinessPath {
+	if path == adminapi.LivenessPath || path == adminapi.ReadinessPath || path == adminapi.GatewayCheckPath {
 		return security.RoleNone
+	}
+	if path == adminapi.GatewayFaultsPath {
+		return security.RoleAdmin
 	}
 	return security.RoleReadOnly
 }

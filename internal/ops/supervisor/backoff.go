@@ -24,7 +24,7 @@ const (
 // its data, by an operator or a test, cause no delay.
 type restartBackoff struct{ failedRunCount int }
 
-func (b *restartBackoff) computeDelay(exit nodeExit) time.Duration {
+func (b *restartBackoff) computeDelay(exit processExit) time.Duration {
 	if exit.hasLoaded && (exit.wasSignaled || exit.uptime >= minStableUptime) {
 		b.failedRunCount = 0
 		return 0

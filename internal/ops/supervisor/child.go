@@ -27,8 +27,8 @@ const (
 // variable because the executable may have been replaced by an earlier release, which would reject a flag.
 const HistoryFileVariable = "LEASEKV_HISTORY_FILE"
 
-// nodeExit describes the end of one process.
-type nodeExit struct {
+// processExit describes the end of one process.
+type processExit struct {
 	cause  error
 	uptime time.Duration
 	// wasSignaled is true after SIGKILL or SIGTERM, as opposed to a failure of the node itself.
@@ -58,6 +58,8 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 		if !exit.wasSignaled && !s.isReady.Load() && isVoter(s.discoverCluster(ctx), node) {
 			return adminclient.AnnotateError(node, exit.cause)
 		}
+		s.recordFailure(processName{node.Machine, node.ID}, exit)
+		s.gateways.requestUpdate(node.Machine)
 		delay := backoff.computeDelay(exit)
 		s.Logger.Warn("node exited", "node", node.ID, "cause", exit.cause, "restart_delay", delay)
 		clock.SleepUntilDone(ctx, delay)
@@ -67,7 +69,7 @@ func (s *supervisor) superviseNode(ctx context.Context, node topology.Node) erro
 
 // runNode runs one process to its end. It waits for the end of the output before it calls Wait,
 // which would otherwise occupy one thread for each running node.
-func (s *supervisor) runNode(ctx context.Context, node topology.Node, isRestart bool) nodeExit {
+func (s *supervisor) runNode(ctx context.Context, node topology.Node, isRestart bool) processExit {
 	startTime := time.Now()
 	command := s.newNodeCommand(node)
 	output, err := command.StderrPipe()
@@ -75,7 +77,7 @@ func (s *supervisor) runNode(ctx context.Context, node topology.Node, isRestart 
 		err = startProcess(command)
 	}
 	if err != nil {
-		return nodeExit{cause: fmt.Errorf("start process: %w", err)}
+		return processExit{cause: fmt.Errorf("start process: %w", err)}
 	}
 	s.processIDs.Store(node.ID, command.Process.Pid)
 	cancelStop := context.AfterFunc(ctx, func() { stopProcess(command.Process, shutdownTimeout) })
@@ -87,17 +89,23 @@ func (s *supervisor) runNode(ctx context.Context, node topology.Node, isRestart 
 	}
 	cause := copyOutput(output, s.Directory.GetLogFile(node.ID))
 	hasLoaded := stopWatching()
+	exit := waitForExit(command, cause, startTime)
+	exit.hasLoaded = hasLoaded
+	return exit
+}
+
+// waitForExit takes the cause that the process has printed, if any.
+func waitForExit(command *exec.Cmd, cause string, startTime time.Time) processExit {
 	if err := command.Wait(); command.ProcessState == nil {
-		return nodeExit{cause: err}
+		return processExit{cause: err}
 	}
 	status := command.ProcessState.Sys().(syscall.WaitStatus)
 	if cause == "" {
 		cause = command.ProcessState.String()
 	}
-	return nodeExit{
+	return processExit{
 		cause:       errors.New(cause),
 		uptime:      time.Since(startTime),
-		hasLoaded:   hasLoaded,
 		wasSignaled: status.ExitStatus() == 0 || status.Signal() == syscall.SIGKILL || status.Signal() == syscall.SIGTERM,
 	}
 }

@@ -115,6 +115,7 @@ func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) e
 		return err
 	}
 	s.cluster.Store(cluster)
+	s.startGateways(ctx)
 	nodes := s.selectNodes(cluster)
 	for id, stop := range s.stopFunctions {
 		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.ID == id }) {

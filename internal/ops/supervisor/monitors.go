@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -50,10 +52,12 @@ func (s *supervisor) startMonitor(ctx context.Context, cluster *topology.Cluster
 		return err
 	}
 	server, err := adminserver.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
-		Machine:   topology.Machine{Name: node.Machine, Host: node.Host},
-		GetClient: func() *adminclient.Client { return client.WithCluster(s.cluster.Load()) },
-		Guard:     guard,
-		Logger:    s.Logger,
+		Machine:          topology.Machine{Name: node.Machine, Host: node.Host},
+		GetClient:        func() *adminclient.Client { return client.WithCluster(s.cluster.Load()) },
+		GetMachineStatus: func() adminapi.MachineStatus { return s.getMachineStatus(node.Machine) },
+		SetGatewayFaults: func(faults faultapi.GatewayFaults) error { return s.setGatewayFaults(node.Machine, faults) },
+		Guard:            guard,
+		Logger:           s.Logger,
 	}), guard, s.Logger)
 	if err != nil {
 		return fmt.Errorf("monitor port of machine %s: %w", node.Machine, err)

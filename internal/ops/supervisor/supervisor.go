@@ -50,6 +50,9 @@ type supervisor struct {
 	lock        *os.File
 	monitors    monitorSet
 	idleMonitor idleMonitor
+	gateways    gatewaySet
+	// failures maps each processName to its last processFailure.
+	failures sync.Map
 	// counterFile holds the affinity.SharedCounters of the nodes. It is nil if it could not be created.
 	counterFile *os.File
 	// processIDs maps each raft.NodeID to the ID of its latest process.
@@ -137,8 +140,14 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 	for _, node := range s.nodes {
 		running.startNode(groupContext, node)
 	}
+	reapInheritedChildren()
+	s.startGateways(groupContext)
+	defer func() { s.stopGateways(context.Cause(ctx)) }()
 	group.Go(func() error {
 		statuses, err := s.waitForOwnNodes(groupContext)
+		if err == nil {
+			err = s.waitForGateways(groupContext)
+		}
 		if err == nil {
 			group.Go(func() error {
 				running.followMembers(groupContext)

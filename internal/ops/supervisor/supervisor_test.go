@@ -15,8 +15,8 @@ import (
 )
 
 func TestBackoffDelaysOnlyCrashLoops(t *testing.T) {
-	failed, killed := nodeExit{uptime: time.Second, hasLoaded: true}, nodeExit{uptime: 200 * time.Millisecond, wasSignaled: true, hasLoaded: true}
-	exits := slices.Concat(slices.Repeat([]nodeExit{killed}, 5), slices.Repeat([]nodeExit{failed}, 11), []nodeExit{{uptime: time.Minute, hasLoaded: true}, failed})
+	failed, killed := processExit{uptime: time.Second, hasLoaded: true}, processExit{uptime: 200 * time.Millisecond, wasSignaled: true, hasLoaded: true}
+	exits := slices.Concat(slices.Repeat([]processExit{killed}, 5), slices.Repeat([]processExit{failed}, 11), []processExit{{uptime: time.Minute, hasLoaded: true}, failed})
 	expected := []int64{0, 0, 0, 0, 0, 0, 0, 0, 100, 200, 400, 800, 1600, 3200, 5000, 5000, 0, 0}
 	var backoff restartBackoff
 	var actual []int64
@@ -30,10 +30,10 @@ func TestBackoffDelaysOnlyCrashLoops(t *testing.T) {
 
 func TestBackoffGrowsWithTheDurationOfAnUnfinishedLoad(t *testing.T) {
 	for _, wasSignaled := range []bool{true, false} {
-		exits := slices.Repeat([]nodeExit{{uptime: 12 * time.Second, wasSignaled: wasSignaled}}, 9)
+		exits := slices.Repeat([]processExit{{uptime: 12 * time.Second, wasSignaled: wasSignaled}}, 9)
 		var backoff restartBackoff
 		var actual []float64
-		for _, exit := range append(exits, nodeExit{uptime: 13 * time.Second, wasSignaled: true, hasLoaded: true}) {
+		for _, exit := range append(exits, processExit{uptime: 13 * time.Second, wasSignaled: true, hasLoaded: true}) {
 			actual = append(actual, backoff.computeDelay(exit).Seconds())
 		}
 		require.Equal(t, []float64{0, 0, 0, 3, 6, 12, 24, 48, 48, 0}, actual, "delays in seconds")
