@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -74,6 +75,9 @@ type SetOptions struct {
 	// TTL (PX) is rounded up to milliseconds. Zero means no expiry, unless KeepTTL is set.
 	TTL     time.Duration
 	KeepTTL bool
+	// RequestID (ID), unless empty, makes a repeat return the first result and change nothing. The client
+	// then also resends the write after a lost reply.
+	RequestID string
 }
 
 func (o SetOptions) buildArguments(key string, value []byte) []string {
@@ -88,10 +92,13 @@ func (o SetOptions) buildArguments(key string, value []byte) []string {
 		arguments = append(arguments, "IFEQ", string(o.IfEqual))
 	}
 	if o.TTL != 0 {
-		arguments = append(arguments, "PX", formatMilliseconds(o.TTL))
+		arguments = append(arguments, "PX", formatDuration(o.TTL, time.Millisecond))
 	}
 	if o.KeepTTL {
 		arguments = append(arguments, "KEEPTTL")
+	}
+	if o.RequestID != "" {
+		arguments = append(arguments, "ID", o.RequestID)
 	}
 	return arguments
 }
@@ -140,7 +147,7 @@ func (c *Client) SetTTL(ctx context.Context, key string, ttl time.Duration) (fou
 	if ttl == NoExpiry {
 		return false, newArgumentError("ttl is NoExpiry: use RemoveTTL")
 	}
-	return getBoolean(c.Execute(ctx, "PEXPIRE", key, formatMilliseconds(ttl)))
+	return getBoolean(c.Execute(ctx, "PEXPIRE", key, formatDuration(ttl, time.Millisecond)))
 }
 
 // RemoveTTL removes the expiry of key (PERSIST), and reports whether it had one.
@@ -150,7 +157,7 @@ func (c *Client) RemoveTTL(ctx context.Context, key string) (hadTTL bool, err er
 
 // Decision is the result of a debit or credit.
 type Decision struct {
-	// IsApproved is false if a debit exceeded the balance, which is then unchanged.
+	// IsApproved is false if a debit exceeded the balance or a Void had blocked its ID. The balance is then unchanged.
 	IsApproved bool
 	Remaining  int64
 }
@@ -200,10 +207,7 @@ func getInteger(reply Reply, err error) (int64, error) { return reply.Integer, e
 
 func getBoolean(reply Reply, err error) (bool, error) { return reply.Integer == 1, err }
 
-func formatMilliseconds(duration time.Duration) string {
-	milliseconds := duration.Milliseconds()
-	if duration%time.Millisecond > 0 {
-		milliseconds++
-	}
-	return strconv.FormatInt(milliseconds, 10)
+// formatDuration returns duration as a number of units. It rounds away from 0, which some options take as "none".
+func formatDuration(duration, unit time.Duration) string {
+	return strconv.FormatInt(int64(duration/unit)+int64(cmp.Compare(duration%unit, 0)), 10)
 }

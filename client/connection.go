@@ -156,7 +156,7 @@ func (c *connection) matchReplies(replies []Reply, completions []completion) []c
 		}
 		result := completion{request: routed.Payload, reply: *reply}
 		if reply.Kind == resp.KindError {
-			// NOKEY, BADVALUE and IDCONFLICT are decided by the log and hold for every attempt. Any other error
+			// One of decidedErrors holds for every attempt. Any other error
 			// may have been raised before the log, and then says nothing about an earlier attempt.
 			cause := &ServerError{Message: string(reply.Bytes)}
 			result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil

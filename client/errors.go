@@ -28,18 +28,26 @@ var (
 	ErrWrongNode = routing.ErrWrongNode
 	// ErrClosed reports that the Client is closed.
 	ErrClosed = errors.New("the client is closed")
-	// ErrNoKey reports a Debit or Credit of a key that does not exist.
+	// ErrNoKey reports a payment on a key that does not exist.
 	ErrNoKey = errors.New("the key does not exist")
 	// ErrIDConflict reports a request ID that was already used on the key with other arguments.
 	ErrIDConflict = errors.New("the request ID was used with other arguments")
-	// ErrBadValue reports a Debit or Credit of a value that is not a 64-bit integer, or whose result would not be one.
+	// ErrBadValue reports a payment on a value that is not a 64-bit integer, or whose result would not be one.
 	ErrBadValue = errors.New("the balance is not a 64-bit integer")
+	// ErrHeld reports a write that would replace or delete a key with open holds. SetLimit changes such a key.
+	ErrHeld = errors.New("the key has open holds")
+	// ErrNoHold reports a capture or a raise of a request ID whose status does not permit it.
+	ErrNoHold = errors.New("the request ID is not a hold")
+	// ErrWrongKeys reports a raise whose limits are not those of its hold.
+	ErrWrongKeys = errors.New("the hold has other limits")
+	// ErrNoVoid reports a Void of a request that cannot be reversed.
+	ErrNoVoid = errors.New("the request cannot be voided")
 )
 
 // UnknownOutcomeError reports a write that may or may not take effect.
 type UnknownOutcomeError struct {
-	// RequestID is set for DEBIT and CREDIT. Repeating the call with it returns the outcome, and
-	// applies the amount only if no earlier attempt did.
+	// RequestID is set if the write has one. Repeating the call with it returns the outcome, and
+	// applies the write only if no earlier attempt did.
 	RequestID string
 	Cause     error
 }
@@ -62,17 +70,16 @@ type ServerError struct {
 
 func (e *ServerError) Error() string { return e.Message }
 
-// Unwrap returns ErrNoKey, ErrIDConflict or ErrBadValue for those codes, and otherwise nil.
+// decidedErrors holds the codes that the log decides, and that therefore cover every attempt of a request with an ID.
+var decidedErrors = map[string]error{
+	"NOKEY": ErrNoKey, "IDCONFLICT": ErrIDConflict, "BADVALUE": ErrBadValue,
+	"HELD": ErrHeld, "NOHOLD": ErrNoHold, "WRONGKEYS": ErrWrongKeys, "NOVOID": ErrNoVoid,
+}
+
+// Unwrap returns the cause that belongs to the error code, such as ErrNoKey, or nil if there is none.
 func (e *ServerError) Unwrap() error {
-	switch code, _, _ := strings.Cut(e.Message, " "); code {
-	case "NOKEY":
-		return ErrNoKey
-	case "IDCONFLICT":
-		return ErrIDConflict
-	case "BADVALUE":
-		return ErrBadValue
-	}
-	return nil
+	code, _, _ := strings.Cut(e.Message, " ")
+	return decidedErrors[code]
 }
 
 type notExecutedError struct{ cause error }

@@ -39,11 +39,11 @@ const maxPooledSize = 4 << 10
 
 // request is one command in progress. From shard.submit until isFinished is set, the shard's mutex guards it.
 type request struct {
-	data          []byte // the encoded command
-	class         routing.Class
-	requestIDSize int // of the last argument, for routing.DeduplicatedWrite
-	handler       Handler
-	isPooled      bool
+	data      []byte // the encoded command
+	class     routing.Class
+	requestID []byte // within data, for routing.DeduplicatedWrite
+	handler   Handler
+	isPooled  bool
 
 	mayBeExecuted bool // an attempt is in flight, or an earlier one may have taken effect
 	isFinished    bool // the result is decided, or the caller's context has ended
@@ -56,22 +56,20 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 	if len(arguments) < 2 || len(arguments) > resp.MaxArgumentCount {
 		return nil, newArgumentError("the command has %d arguments, expected 2 to %d", len(arguments), resp.MaxArgumentCount)
 	}
-	*r = request{data: r.data[:0]}
-	switch string(arguments[0]) {
-	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL":
-		r.class = routing.Read
-	case "DEBIT", "CREDIT":
-		r.class, r.requestIDSize = routing.DeduplicatedWrite, len(arguments[len(arguments)-1])
-	case "SET", "SETNX", "SETEX", "PSETEX", "MSET", "DEL", "UNLINK", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST":
-		r.class = routing.PlainWrite
-	default:
-		return nil, newArgumentError("%.32q is not the upper-case name of a command with a key", string(arguments[0]))
+	syntax, err := describeCommand(arguments)
+	if err != nil {
+		return nil, err
 	}
-	r.data = slices.Grow(r.data, estimateRequestSize(arguments))
-	r.data = resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(r.data, len(arguments)), arguments[0]), arguments[1])
-	key = getLastArgument(r.data, len(arguments[1]))
-	for _, argument := range arguments[2:] {
-		r.data = resp.AppendBulk(r.data, argument)
+	*r = request{data: slices.Grow(r.data[:0], estimateRequestSize(arguments)), class: syntax.class}
+	r.data = resp.AppendBulk(resp.AppendArrayHeader(r.data, len(arguments)), arguments[0])
+	for index := 1; index < len(arguments); index++ {
+		r.data = resp.AppendBulk(r.data, arguments[index])
+		switch index {
+		case syntax.keyIndex:
+			key = getLastArgument(r.data, len(arguments[index]))
+		case syntax.requestIDIndex:
+			r.requestID = getLastArgument(r.data, len(arguments[index]))
+		}
 	}
 	if len(r.data) > resp.MaxRequestSize {
 		return nil, newArgumentError("the request has %d bytes, the maximum request size is %d", len(r.data), resp.MaxRequestSize)
@@ -99,7 +97,7 @@ func (r *request) describeFailure(cause error) error {
 	if !r.class.IsWrite() || !r.mayBeExecuted {
 		return notExecutedError{cause}
 	}
-	return &UnknownOutcomeError{RequestID: string(getLastArgument(r.data, r.requestIDSize)), Cause: cause}
+	return &UnknownOutcomeError{RequestID: string(r.requestID), Cause: cause}
 }
 
 // completion is a decided result, delivered after the shard's mutex is released.

@@ -190,8 +190,9 @@ func (s *State) storeAuthorization(command *Command, charged *storedPayment) {
 	switch {
 	case current.outcome == outcomeVoided:
 		current.Status, current.charges = StatusVoided, current.charges[:0]
+	case current.outcome == outcomeNoHold:
 	case !current.outcome.isApproval():
-		current.Status, current.charges = cmp.Or(current.Status, StatusDeclined), current.charges[:0]
+		current.Status, current.charges = StatusDeclined, current.charges[:0]
 	case charged.isOpenHold || command.TTL > 0:
 		current.Status, charged.Status = StatusApproved, StatusHeld
 		if command.TTL > 0 {
