@@ -37,6 +37,8 @@ type checker struct {
 	transactions transactionChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
+	// hasForked is true after a rollback outside the fault model, which permits conflicts and overlapping leases.
+	hasForked bool
 }
 
 // epochStart describes the snapshot with which an epoch begins.
@@ -83,8 +85,8 @@ func (c *cluster) checkEvent(n *node, event raft.Event) {
 		c.writeTrace("%v %s", n, event.DescribeEvent())
 	}
 	c.checkDirectoryEvent(n, event)
-	if event.Kind == raft.EventCommitConflict && !n.isForeign {
-		c.reportViolation(CheckDurability, "the log of leader %d lacks an entry that %v has committed", event.Peer, n)
+	if (event.Kind == raft.EventCommitConflict || event.Kind == raft.EventCommitMissing) && !n.isForeign && !c.hasForked {
+		c.reportViolation(CheckDurability, "node %d and %v disagree about a committed entry", event.Peer, n)
 	}
 	if c.onEvent != nil && c.nodes[n.id-1] == n {
 		c.onEvent(n, event)
@@ -96,7 +98,7 @@ func (c *cluster) checkEvent(n *node, event raft.Event) {
 		c.reportViolation(CheckSingleLeader, "%v and %v have both won term %d", previous.node, n, event.Term)
 	}
 	for _, other := range c.listMachines() {
-		if other != n && other.isServingInBounds() && other.process.wonTerm < event.Term {
+		if other != n && !c.hasForked && other.isServingInBounds() && other.process.wonTerm < event.Term {
 			c.reportViolation(CheckLeaseOverlap, "%v has won term %d while %v holds its lease of term %d", n, event.Term, other, other.process.wonTerm)
 		}
 	}
@@ -117,7 +119,7 @@ func (c *cluster) checkLease(n *node) {
 		return
 	}
 	for _, other := range c.listMachines() {
-		if other != n && other.isServingInBounds() {
+		if other != n && !c.hasForked && other.isServingInBounds() {
 			c.reportViolation(CheckLeaseOverlap, "%v and %v both hold a lease", n, other)
 		}
 	}

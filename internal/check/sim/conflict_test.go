@@ -43,6 +43,7 @@ func TestHoldersOfErasedWritesKeepThem(t *testing.T) {
 			d.runFor(d.scaleTimeout(1.5))
 			// The leader may see the hash of a holder before that holder sees the conflict.
 			d.corrupted = holders[0]
+			d.hasForked = true
 			d.healLinks()
 			for range 2 {
 				d.runFor(d.scaleTimeout(2))
@@ -51,8 +52,7 @@ func TestHoldersOfErasedWritesKeepThem(t *testing.T) {
 					require.True(t, found && holder.process.replica.GetStatus().HasConflict, "seed %d, %v:%s", d.seed, holder, d.describeNodes())
 					holder.endProcess(exitKill, 0)
 				}
-				require.False(t, slices.Contains(holders, d.findLeader()))
-				require.Positive(t, d.findLeader().process.replica.GetStatus().LeaseRemaining)
+				require.False(t, slices.ContainsFunc(d.nodes, (*node).isServing))
 			}
 		})
 	}

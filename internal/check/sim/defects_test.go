@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
@@ -23,6 +25,13 @@ func TestEveryDefectIsDetected(t *testing.T) {
 			isPlanted := defect.Switches[name]
 			defer func() { *isPlanted = false }()
 			*isPlanted = true
+			for _, scenario := range forkScenarios {
+				// No random seed forks a history. TestForkStopsAfterContact runs these seeds without the defect.
+				if slices.Contains(scenario.defects, name) {
+					require.NotNil(t, scenario.findViolation())
+					return
+				}
+			}
 			firstSeed := uint64(1)
 			if slices.Contains(adaptiveDefects, isPlanted) {
 				firstSeed = FirstAdaptiveSeed

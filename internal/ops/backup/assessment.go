@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 // canElectLeader reports whether a node that responds would win the votes of a majority of the voters in its own log.
@@ -137,13 +138,23 @@ func checkAncestry(seed *Member, members []Member) error {
 	for _, member := range members {
 		epoch, status := member.getLogEpoch(), &member.Inventory.Status
 		isSibling := status.Epoch == seed.Inventory.Status.Epoch && !status.IsLogObsolete && !canExchangeVotes(seed, &member)
-		hasConflict := status.HasConflict && !seed.Inventory.Status.HasConflict
+		hasConflict := mayConflict(status, &seed.Inventory.Status)
 		if member.hasLoggedData() && (isSibling || hasConflict || epoch < seed.getLogEpoch() && epoch >= seed.getHistory().AncestorLimit) {
 			return fmt.Errorf("the log of node %d (epoch %d) does not continue that of node %d (epoch %d), and each may hold acknowledged writes: "+
 				"start the nodes whose data you give up on empty directories", seed.Node.ID, seed.getLogEpoch(), member.Node.ID, epoch)
 		}
 	}
 	return nil
+}
+
+// mayConflict reports whether member may be on another side of a conflict than seed.
+func mayConflict(member, seed *replica.Status) bool {
+	if slices.Contains(member.ConflictingPeers, seed.ID) || slices.Contains(seed.ConflictingPeers, member.ID) {
+		return true
+	}
+	// The fence of an interrupted command has cleared the conflict on some nodes only.
+	isFenced := member.IsLogObsolete || seed.IsLogObsolete
+	return !isFenced && (member.HasConflict && !seed.HasConflict || member.LacksCommit != seed.LacksCommit)
 }
 
 // hasLoggedData is false for an empty node that is receiving a snapshot, which reports HasData too.

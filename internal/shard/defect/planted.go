@@ -79,6 +79,18 @@ var (
 	DeposedLeaderApplies bool
 	// RestartAppliesCommit replays unconfirmed commits after a restart.
 	RestartAppliesCommit bool
+	// ConflictAdoptsTerm handles the messages of a node whose commit contradicts the log.
+	ConflictAdoptsTerm bool
+	// ForkKeepsServing lets a node continue although it lacks a committed entry.
+	ForkKeepsServing bool
+	// ConflictNotRelayed ignores the commit that has stopped a peer.
+	ConflictNotRelayed bool
+	// RestartForgetsCommit ignores the stored commit acknowledgement after a restart.
+	RestartForgetsCommit bool
+	// IdleCommitUnstored stores a commit only with the next entry.
+	IdleCommitUnstored bool
+	// TruncationUnsaved discards entries whose commit a power loss may have erased.
+	TruncationUnsaved bool
 	// RecoveringNodeAnswers lets a recovering node answer queries.
 	RecoveringNodeAnswers bool
 	// LearnerAnswerCounts counts the answers of nodes that are no voters.
@@ -167,6 +179,12 @@ var Switches = map[string]*bool{
 	"follower-applies-commit":   &FollowerAppliesCommit,
 	"deposed-leader-applies":    &DeposedLeaderApplies,
 	"restart-applies-commit":    &RestartAppliesCommit,
+	"conflict-adopts-term":      &ConflictAdoptsTerm,
+	"fork-keeps-serving":        &ForkKeepsServing,
+	"conflict-not-relayed":      &ConflictNotRelayed,
+	"restart-forgets-commit":    &RestartForgetsCommit,
+	"idle-commit-unstored":      &IdleCommitUnstored,
+	"truncation-unsaved":        &TruncationUnsaved,
 	"recovering-node-answers":   &RecoveringNodeAnswers,
 	"learner-answer-counts":     &LearnerAnswerCounts,
 	"query-uses-old-members":    &QueryUsesOldMembers,

@@ -51,6 +51,12 @@ const (
 	FollowerAppliesCommit   = false
 	DeposedLeaderApplies    = false
 	RestartAppliesCommit    = false
+	ConflictAdoptsTerm      = false
+	ForkKeepsServing        = false
+	ConflictNotRelayed      = false
+	RestartForgetsCommit    = false
+	IdleCommitUnstored      = false
+	TruncationUnsaved       = false
 	RecoveringNodeAnswers   = false
 	LearnerAnswerCounts     = false
 	QueryUsesOldMembers     = false

@@ -68,7 +68,8 @@ const (
 	// The feature version directly follows the flags, so that a build can read it without knowing later flags.
 	flagFeatureVersion
 	flagGeneration
-	knownFlags = flagRecovering | flagKnownCommit | flagHistory | flagRollbackSuspected | flagFeatureVersion | flagGeneration
+	flagMissingCommit
+	knownFlags = flagMissingCommit | flagRecovering | flagKnownCommit | flagHistory | flagRollbackSuspected | flagFeatureVersion | flagGeneration
 )
 
 // AppendHardState appends the encoding of state.
@@ -97,6 +98,9 @@ func AppendHardState(buffer []byte, state HardState) []byte {
 	if state.History != (History{}) {
 		flags, fields = flags|flagHistory, AppendHistory(fields, state.History)
 	}
+	if state.MissingCommit != (Position{}) {
+		flags, fields = flags|flagMissingCommit, appendPosition(fields, state.MissingCommit)
+	}
 	return append(wire.AppendUint(buffer, flags), fields...)
 }
 
@@ -120,6 +124,9 @@ func ReadHardState(reader *wire.Reader) HardState {
 	}
 	if flags&flagHistory != 0 {
 		state.History = ReadHistory(reader)
+	}
+	if flags&flagMissingCommit != 0 {
+		state.MissingCommit = readPosition(reader)
 	}
 	return state
 }

@@ -45,7 +45,7 @@ func TestFollowerAcknowledgesNoEntryThatItLacks(t *testing.T) {
 	require.Equal(t, common.Index, max(response.Match, response.Received, response.CommitAck))
 }
 
-func TestConflictingNodeKeepsItsLogAndStaysOut(t *testing.T) {
+func TestHolderKeepsItsLogAndTheForkStops(t *testing.T) {
 	for name, lastIndex := range map[string]Index{"shorter leader log": 0, "longer leader log": 30} {
 		t.Run(name, func(t *testing.T) {
 			network, leader := createFork(t, erasedWrites...)
@@ -55,8 +55,10 @@ func TestConflictingNodeKeepsItsLogAndStaysOut(t *testing.T) {
 			network.runScript("heal all all", "advance 30s")
 			require.Equal(t, expected, holder.entries)
 			require.ErrorIs(t, holder.core.CheckConflict(), ErrConflict)
-			require.False(t, holder.core.CanQuery())
-			require.Same(t, leader, network.findLeader())
+			for _, node := range network.nodes[2:5] {
+				require.ErrorIs(t, node.core.CheckMissingCommit(), ErrConflict)
+				require.False(t, node.core.CanQuery() || node.core.IsLeader())
+			}
 
 			network.nodes[leader.config.ID-1].core = nil
 			network.runScript("advance 60s")
@@ -64,6 +66,48 @@ func TestConflictingNodeKeepsItsLogAndStaysOut(t *testing.T) {
 				require.True(t, node.core == nil || !node.core.IsLeader(), "node %d was elected with the votes of nodes 1 and 2", node.id)
 			}
 		})
+	}
+}
+
+// A leader of release 0.3.0 sends no summary, and ignores the one that it receives.
+func TestLeaderWithoutSummaryChangesNoTerm(t *testing.T) {
+	network, leader := createFork(t, erasedWrites...)
+	holder := network.nodes[0].core
+	expected := holder.state.Term
+	for _, index := range []Index{leader.leader.firstIndex, leader.leader.firstIndex - 1} {
+		network.deliverMessage(&Message{Type: MessageAppend, From: leader.config.ID, To: 1, Term: leader.state.Term, Round: 1, Position: leader.log.getPosition(index)})
+		require.Equal(t, expected, holder.state.Term)
+		require.ErrorIs(t, holder.CheckConflict(), ErrConflict)
+	}
+}
+
+func TestAtMostOneOfTwoHistoriesContinues(t *testing.T) {
+	// Each history is compacted up to its last position. The others are its term boundaries.
+	for name, test := range map[string]struct {
+		first, second           []Position
+		expectsConflict, isKept bool
+	}{
+		"prefix":                        {[]Position{{5, 1}}, []Position{{5, 1}, {6, 5000}, {20, 5000}}, false, false},
+		"shorter original":              {[]Position{{6, 1}}, []Position{{5, 1}, {6, 5000}, {20, 5000}}, true, true},
+		"longer original":               {[]Position{{30, 2}}, []Position{{5, 1}, {6, 5000}, {20, 5000}}, true, true},
+		"shared unverified term":        {[]Position{{1, 1}, {2, 4200}, {9, 4200}}, []Position{{1, 1}, {2, 4200}, {5, 4200}, {6, 9000}, {20, 9000}}, true, true},
+		"original restarts later":       {[]Position{{9, 1}, {10, 7000}, {30, 7000}}, []Position{{5, 1}, {6, 5000}, {8, 5000}}, true, true},
+		"both unverified from an index": {[]Position{{5, 1}, {6, 7000}, {30, 7000}}, []Position{{5, 1}, {6, 5000}, {20, 5000}}, true, false},
+		"neither unverified":            {[]Position{{30, 1}}, []Position{{20, 2}}, true, false},
+		"unverified after the fork":     {[]Position{{8, 2}}, []Position{{9, 1}, {10, 5000}, {20, 5000}}, true, false},
+	} {
+		compareHistories := func(local, remote []Position) (isContradicted, isKept bool) {
+			summarize := func(positions []Position) *CommitSummary {
+				return &CommitSummary{Commit: positions[len(positions)-1], TermBoundaries: positions[:len(positions)-1]}
+			}
+			log := newLog(SnapshotMetadata{Position: local[len(local)-1]}, nil)
+			isContradicted = log.contradictsSummary(summarize(local), summarize(remote))
+			return isContradicted, isContradicted && log.isOriginalHistory(summarize(local), summarize(remote))
+		}
+		isContradicted, isKept := compareHistories(test.first, test.second)
+		require.Equal(t, []bool{test.expectsConflict, test.isKept}, []bool{isContradicted, isKept}, name)
+		isContradicted, isKept = compareHistories(test.second, test.first)
+		require.Equal(t, []bool{test.expectsConflict, false}, []bool{isContradicted, isKept}, name)
 	}
 }
 

@@ -140,7 +140,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 // HandleMessage handles a message. The caller must read now after the message arrived.
 func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	c.now = now
-	if message.To != c.config.ID || message.From == c.config.ID || message.From == None || !c.IsPermitted(message) {
+	if message.To != c.config.ID || message.From == c.config.ID || message.From == None || !c.IsPermitted(message) || !c.admitCommits(message) {
 		return
 	}
 	if message.Type == MessagePing || message.Type == MessagePingResponse {
@@ -283,7 +283,8 @@ func (c *Core) sendMessage(message Message) {
 	}
 	message.History, message.Generation = c.GetHistory(), c.GetGeneration(c.config.ID)
 	c.disclosedCommit = c.log.commit
-	if c.IsPermitted(&message) && (!c.hasConflict() || message.Type == MessageRelease) {
+	if c.IsPermitted(&message) && (!c.hasConflict() || message.Type == MessageRelease || message.Type == MessageProbe) {
+		c.attachCommitSummary(&message)
 		c.outbox = append(c.outbox, message)
 	}
 }

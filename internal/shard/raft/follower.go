@@ -35,6 +35,9 @@ func (c *Core) handleAppend(message *Message) {
 		c.emitEvent(EventLateAppendIgnored, message.From)
 		return
 	}
+	if !c.acceptLeaderLog(message.From, message.Term, message.Position, message.Entries) {
+		return
+	}
 	if message.Term > c.state.Term {
 		if c.leader != nil {
 			c.stepDown(None, EventReleaseOnHigherTerm)
@@ -46,7 +49,7 @@ func (c *Core) handleAppend(message *Message) {
 		c.sendMessage(Message{Type: MessageAppendResponse, To: message.From, Round: message.Round, IsRejected: true, FeatureVersion: c.config.FeatureVersion})
 		return
 	}
-	if !c.IsLogObsolete() && !c.acceptLeaderLog(message.From, message.Position, message.Entries) || !c.acceptOwnGeneration(message) {
+	if !c.acceptOwnGeneration(message) {
 		return
 	}
 	c.election.cancelCampaign()

@@ -104,6 +104,9 @@ type Message struct {
 	// Release is the newest release that the sender knows. Append and its response omit it.
 	Release Release
 
+	// SenderCommit, unless nil, describes the sender's commit. ConflictingCommit is the one that has stopped the sender (conflict.go).
+	SenderCommit, ConflictingCommit *CommitSummary
+
 	// Round is the round of an Append, or the newest round that an AppendResponse acknowledges.
 	Round Round
 	// Match is, in an Append, the highest index that the follower has acknowledged to this

@@ -10,4 +10,6 @@ import (
 // They are zero in a message from or to a peer of an earlier version.
 var taggedMessageFields = wire.TaggedFields[Message]{
 	wire.NewUintField(1, maxPromiseDuration, func(m *Message) *time.Duration { return &m.RequestedPromise }),
+	wire.NewEncodedField(6, func(m *Message) **CommitSummary { return &m.SenderCommit }, appendCommitSummary, readCommitSummary),
+	wire.NewEncodedField(7, func(m *Message) **CommitSummary { return &m.ConflictingCommit }, appendCommitSummary, readCommitSummary),
 }

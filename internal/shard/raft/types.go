@@ -146,6 +146,8 @@ type HardState struct {
 	IsRollbackSuspected bool
 	// KnownCommit is the newest committed entry that a peer has reported while this node's log lacked it.
 	KnownCommit Position
+	// MissingCommit is a committed entry that contradicts this node's log. It stops the node for that epoch (conflict.go).
+	MissingCommit Position
 	// History is that of Term.
 	History History
 }

@@ -11,7 +11,6 @@ func TestSnapshotDoesNotReplaceConflictingCommit(t *testing.T) {
 	network.proposeUntil(leader, 30)
 	network.runScript("advance 11s")
 	leader.CompactLog(0, 0)
-	network.runScript("heal all all", "advance 1s")
 	holder := network.nodes[0].core
 	expected := holder.log.getLastPosition()
 	require.Zero(t, leader.findFollower(1).match)

@@ -36,8 +36,12 @@ type Status struct {
 	IsSuperseded bool `json:"is_superseded,omitempty"`
 	// ExclusionCause, unless empty, says why the node cannot follow its leader, and what to do.
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
-	// HasConflict is true if that cause is raft.ErrConflict.
-	HasConflict bool `json:"has_conflict,omitempty"`
+	// HasConflict is true if this node and another have committed different entries, which ConflictCause describes.
+	// LacksCommit is true if that has stopped this node.
+	HasConflict      bool          `json:"has_conflict,omitempty"`
+	ConflictCause    string        `json:"conflict_cause,omitempty"`
+	ConflictingPeers []raft.NodeID `json:"conflicting_peers,omitempty"`
+	LacksCommit      bool          `json:"lacks_commit,omitempty"`
 	// FormerVoters holds the IDs of raft.Core.ListFormerVoters.
 	FormerVoters []raft.NodeID `json:"former_voters,omitempty"`
 	// FeatureVersion is the committed version of the shard, and SupportedFeatureVersion that of this build.
@@ -81,9 +85,13 @@ func (r *Replica) GetStatus() Status {
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(), IsSuperseded: r.core.IsDirectorySuperseded(),
 		FeatureVersion: r.core.GetFeatureVersion(), SupportedFeatureVersion: r.options.Store.GetSupportedFeatureVersion(),
-		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(), HasConflict: r.core.CheckConflict() != nil,
+		Generation: r.GetGeneration(r.options.ID), ExclusionCause: r.describeExclusion(),
 	}
 	status.History, status.RefusedPeers = new(r.GetHistory()), r.listRefusedPeers()
+	if err := r.core.CheckConflict(); err != nil {
+		status.HasConflict, status.ConflictCause = true, err.Error()
+		status.ConflictingPeers, status.LacksCommit = r.core.ListConflictingPeers(), r.core.CheckMissingCommit() != nil
+	}
 	status.MachineMemory = r.getMemoryStatus()
 	// While loading, the store belongs to another goroutine.
 	if store := r.options.Store; r.isLoaded {

@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const forkSeedCount = 30
+
+// fork is a rollback outside the fault model of the random runs: the holders of a write cannot be reached, and the
+// other nodes elect a leader without it. The checks apply from the contact between the two sides.
+type fork struct {
+	*divergence
+	holders, forked []*node
+}
+
+type forkScenario struct {
+	nodeCount int
+	run       func(*fork)
+	// defects names the planted defects that the scenario must detect.
+	defects []string
+}
+
+var forkScenarios = map[string]forkScenario{
+	"minority of an earlier membership": {3, (*fork).meetIntactMajority, []string{"conflict-adopts-term", "fork-keeps-serving"}},
+	"contact with one follower":         {5, (*fork).meetThroughOneFollower, []string{"conflict-not-relayed"}},
+}
+
+// findViolation returns the first violation of the scenario's seeds, or nil.
+func (s forkScenario) findViolation() *Violation {
+	for seed := range uint64(forkSeedCount) {
+		settings := drawSettings(seed)
+		settings.NodeCount, settings.RebalanceDelay = s.nodeCount, 0
+		c := newCluster(seed, settings, Options{})
+		violation := c.catchViolation(func() {
+			c.initializeShard()
+			c.checkConvergence()
+			s.run(&fork{divergence: newDivergence(c)})
+		})
+		if c.closeNodes(); violation != nil {
+			return violation
+		}
+	}
+	return nil
+}
+
+func TestForkStopsAfterContact(t *testing.T) {
+	for name, scenario := range forkScenarios {
+		t.Run(name, func(t *testing.T) { require.Nil(t, scenario.findViolation()) })
+	}
+}
+
+func (f *fork) requireCondition(isTrue bool, description string) {
+	if !isTrue {
+		f.reportViolation(CheckDurability, "expected that %s:%s", description, f.describeNodes())
+	}
+}
+
+// writeErasedKey commits a write on the leader. The checker, which knows one history, ignores the nodes from then on.
+func (f *fork) writeErasedKey() {
+	f.hasForked = true
+	for _, n := range f.nodes {
+		n.isForeign = true
+	}
+	command, waiter := newSetCommand("erased", []byte("1")), &uncheckedWrite{}
+	f.leader.postTask(func() {
+		f.requireCondition(f.leader.process.replica.ProposeCommand(kv.AppendCommand(nil, &command), waiter) == nil, "the leader accepts a write")
+	})
+	f.requireCondition(f.runUntil(f.scaleTimeout(1), func() bool { return waiter.isAcknowledged }), "the write is acknowledged")
+}
+
+func (f *fork) waitForForkedLeader() {
+	f.requireCondition(f.pollUntil(f.scaleTimeout(4), func() bool {
+		return slices.ContainsFunc(f.forked, func(n *node) bool { return n.isLeader() && n.process.replica.GetStatus().ServingRemaining > 0 })
+	}), "the rolled-back side serves")
+	f.runFor(f.random.drawLogUniform(time.Millisecond, f.scaleTimeout(1)))
+}
+
+// requireForkStopped also restarts the stopped nodes where they cannot reach the holders.
+func (f *fork) requireForkStopped() {
+	isLeading := func() bool { return slices.ContainsFunc(f.forked, (*node).isLeader) }
+	f.requireCondition(!f.pollUntil(f.scaleTimeout(2), isLeading), "the rolled-back side has no leader")
+	f.requireCondition(slices.ContainsFunc(f.holders, func(n *node) bool { return n.process.replica.GetStatus().HasConflict }), "a holder reports the conflict")
+	f.partitionSide(f.forked, never)
+	for _, n := range f.forked {
+		n.endProcess(exitPowerLoss, 0)
+	}
+	f.requireCondition(!f.pollUntil(f.scaleTimeout(3), isLeading), "the rolled-back side has no leader after a restart")
+}
+
+// meetIntactMajority grows three voters to five, and rolls one of them back to the membership of three.
+func (f *fork) meetIntactMajority() {
+	target, lagging := f.followers[0], f.followers[1]
+	f.forked = []*node{target, lagging}
+	lagging.endProcess(exitKill, never)
+	image := target.disk.CaptureImage(dataDirectory)
+	f.holders = []*node{f.leader, f.addVoter(), f.addVoter()}
+	target.endProcess(exitPowerLoss, never)
+	f.writeErasedKey()
+	f.partitionSide(f.forked, never)
+	target.disk.RollBack(dataDirectory, image)
+	target.startTime, lagging.startTime = f.now, f.now
+	f.waitForForkedLeader()
+
+	term, first := f.leader.process.replica.GetStatus().Term, drawElement(f.random, f.forked, f.holders)
+	f.healLinks()
+	f.cutLinks(f.scaleTimeout(0.3), func(from, to *node) bool { return !slices.Contains(first, from) && slices.Contains(first, to) })
+	f.runFor(f.scaleTimeout(0.6))
+	f.requireForkStopped()
+	status := f.leader.process.replica.GetStatus()
+	f.requireCondition(status.Term == term && status.ServingRemaining > 0, "the intact leader serves in its term")
+	f.writeErasedKey()
+}
+
+func (f *fork) addVoter() *node {
+	members, _ := f.leader.process.replica.GetMembership()
+	var added *node
+	for _, isLearner := range []bool{true, false} {
+		next := append(slices.Clone(members), raft.Member{ID: raft.NodeID(len(members) + 1), IsLearner: isLearner})
+		if isLearner {
+			added = f.addNode(next)
+		}
+		f.requireCondition(f.pollUntil(f.scaleTimeout(3), func() bool {
+			f.leader.postTask(func() {})
+			return f.leader.process.replica.ChangeMembership(next) == nil
+		}), fmt.Sprint("the membership changes to ", next))
+	}
+	return added
+}
+
+// eraseLastWrite lets three of five nodes commit a write, calls afterWrite, and continues with a rollback of one of them and the other two.
+func (f *fork) eraseLastWrite(afterWrite func()) {
+	writers := drawPermutation(f.random, []*node{f.leader, f.followers[0], f.followers[1]})
+	target := writers[0]
+	f.holders, f.forked = writers[1:], append([]*node{target}, f.followers[2:]...)
+	image := target.disk.CaptureImage(dataDirectory)
+	f.partitionSide(writers, never)
+	f.writeErasedKey()
+	target.endProcess(exitPowerLoss, never)
+	target.disk.RollBack(dataDirectory, image)
+	afterWrite()
+	f.healLinks()
+	f.partitionSide(f.holders, never)
+	// The messages in flight arrive before the start.
+	target.startTime = f.now + time.Millisecond
+	f.waitForForkedLeader()
+}
+
+func (f *fork) meetThroughOneFollower() {
+	f.eraseLastWrite(func() {})
+	f.runFor(f.scaleTimeout(0.3))
+	pair := []*node{f.holders[0], f.forked[slices.IndexFunc(f.forked, func(n *node) bool { return !n.isLeader() })]}
+	f.links[pair[0].id][pair[1].id], f.links[pair[1].id][pair[0].id] = link{}, link{}
+	f.runFor(f.scaleTimeout(0.3))
+	f.requireForkStopped()
+}
