@@ -18,7 +18,6 @@ var knownIssues = []knownIssue{
 	{script: "replica_read_overtakes_pipelined_write", variant: "redis-py", isRace: true},
 	{script: "replica_read_overtakes_pipelined_write", variant: "rueidis", isRace: true},
 	{script: "cluster_client_bypasses_transaction", variant: "default", isRace: true},
-	{script: "go_redis_split_multi_shifts_replies", variant: "default", isRace: true},
 	{script: "stalled_pipeline_reordered", variant: "go-redis", isRace: true},
 	{script: "stalled_pipeline_reordered", variant: "rueidis", isRace: true},
 	{script: "rueidis_redirected_to_first_node", variant: "order", isRace: true},

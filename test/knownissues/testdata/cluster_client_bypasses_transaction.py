@@ -1,4 +1,4 @@
-"""No command behind MULTI may be executed.
+"""No command behind MULTI may be executed outside its transaction.
 
 The cluster client of ioredis sends a MULTI without a pipeline to a random node, and INCR to the node of its key.
 The program awaits neither before it sends EXEC. Control: the transaction is a pipeline, which goes to one node.
@@ -18,9 +18,9 @@ let executedCount = 0;
 for (let index = 0; index < 30; index++) {
   const client = connect(), key = `counter:${index}`;
   await client.get(key);
-  await Promise.allSettled(isControl == "True" ? [client.multi().incr(key).exec()] : [client.multi({ pipeline: false }), client.incr(key), client.exec()]);
+  const results = await Promise.allSettled(isControl == "True" ? [client.multi().incr(key).exec()] : [client.multi({ pipeline: false }), client.incr(key), client.exec()]);
   client.disconnect();
-  if ((await reader.get(key)) !== null) executedCount++;
+  if ((await reader.get(key)) !== null && results.at(-1).value?.length !== 1) executedCount++;
 }
 console.log(executedCount);
 process.exit();
@@ -36,7 +36,7 @@ def check_transactions(trial: Trial) -> str:
     )
     if result.returncode != 0:
         raise SetupError(f"the application exited with status {result.returncode}: {result.stderr}")
-    description = f"{int(result.stdout)} of 30 transactions were executed, expected 0"
+    description = f"{int(result.stdout)} of 30 increments ran outside their transaction, expected 0"
     if int(result.stdout) > 0:
         raise ViolationError(description)
     return description
