@@ -19,6 +19,8 @@ const (
 	RefreshInterval = time.Second
 	// idleRefreshInterval keeps an idle client's addresses current while machines are replaced.
 	idleRefreshInterval = 10 * time.Second
+	// nextCandidateDelay is how long a refresh waits for one node before it also asks the next.
+	nextCandidateDelay = 500 * time.Millisecond
 	// minNodeQueryTimeout limits the first attempt of a refresh. It doubles after each failure, up to RetryTimeout.
 	minNodeQueryTimeout = 5 * time.Second
 )
@@ -68,16 +70,17 @@ func (t *Tracker) RequestRefresh() {
 // TrackCluster passes the successors of table to observer until ctx is done.
 func (t *Tracker) TrackCluster(ctx context.Context, table *routing.Table, observer Observer) {
 	timeout := minNodeQueryTimeout
-	for {
+	// The first interval is random, so that clients that start together do not refresh together.
+	for interval := idleRefreshInterval - rand.N(idleRefreshInterval/2); ; interval = idleRefreshInterval {
 		select {
 		case <-ctx.Done():
 			return
 		case <-t.refreshRequests:
-		case <-time.After(idleRefreshInterval):
+		case <-time.After(interval):
 		}
 		candidates := []string{observer.GetLeader(rand.IntN(len(table.Shards))), pickRandom(pickRandom(table.Shards).Addresses), pickRandom(t.options.Addresses)}
 		queryContext, cancel := context.WithTimeout(ctx, timeout)
-		newTable, err := QueryFirstNode(queryContext, t, candidates, fetchTable)
+		newTable, err := t.fetchTableInTurn(queryContext, candidates)
 		cancel()
 		if err == nil {
 			table, timeout = newTable, minNodeQueryTimeout
@@ -91,6 +94,31 @@ func (t *Tracker) TrackCluster(ctx context.Context, table *routing.Table, observ
 		}
 		clock.SleepUntilDone(ctx, RefreshInterval)
 	}
+}
+
+// fetchTableInTurn returns the first slot map from addresses. Unlike QueryFirstNode, it usually opens one connection.
+func (t *Tracker) fetchTableInTurn(ctx context.Context, addresses []string) (table *routing.Table, err error) {
+	results := make(chan queryResult[*routing.Table], len(addresses))
+	for startedCount, failureCount := 0, 0; failureCount < len(addresses); {
+		var nextStart <-chan time.Time
+		if startedCount < len(addresses) {
+			address := addresses[startedCount]
+			go func() {
+				table, err := QueryFirstNode(ctx, t, []string{address}, fetchTable)
+				results <- queryResult[*routing.Table]{address, table, err}
+			}()
+			startedCount, nextStart = startedCount+1, time.After(nextCandidateDelay)
+		}
+		select {
+		case <-nextStart:
+		case result := <-results:
+			if result.err == nil {
+				return result.value, nil
+			}
+			err, failureCount = errors.Join(err, result.err), failureCount+1
+		}
+	}
+	return nil, err
 }
 
 func (t *Tracker) getMaxQueryTimeout() time.Duration {

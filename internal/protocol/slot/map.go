@@ -23,10 +23,15 @@ func NewMap(shardCount int, findOwner func(slot int) int) *Map {
 		panic(fmt.Sprintf("shardCount %d must be between 1 and %d", shardCount, Count))
 	}
 	m := &Map{sets: make([]Set, shardCount)}
+	first, shard := 0, findOwner(0)
 	for slot := range Count {
-		shard := findOwner(slot)
-		m.owners[slot], m.sets[shard] = uint16(shard), m.sets[shard].appendSlot(slot)
+		if owner := findOwner(slot); owner != shard {
+			m.sets[shard] = append(m.sets[shard], Range{First: first, Last: slot - 1})
+			first, shard = slot, owner
+		}
+		m.owners[slot] = uint16(shard)
 	}
+	m.sets[shard] = append(m.sets[shard], Range{First: first, Last: Count - 1})
 	return m
 }
 

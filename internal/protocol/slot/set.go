@@ -8,15 +8,6 @@ import (
 // Set is a set of slots, as ascending ranges that neither overlap nor adjoin.
 type Set []Range
 
-// appendSlot requires a slot above all of s.
-func (s Set) appendSlot(slot int) Set {
-	if last := len(s) - 1; last >= 0 && s[last].Last == slot-1 {
-		s[last].Last = slot
-		return s
-	}
-	return append(s, Range{First: slot, Last: slot})
-}
-
 // findRange returns the index of the first range that ends at or after slot, or len(s). It is on the path
 // of every GET, and unlike slices.BinarySearchFunc it is inlined.
 func (s Set) findRange(slot int) int {
