@@ -20,7 +20,7 @@ import (
 func TestLocalLeavesNoProcessAndReopens(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	directory := string(cluster.Directory)
-	requireProcessCount(t, directory, 7)
+	requireProcessCount(t, directory, 10) // The supervisor, 6 nodes and 3 gateways.
 
 	writeKey(t, cluster.Admin, 1, "before SIGTERM")
 	require.NoError(t, cluster.Faults.PauseNodes(cluster.Topology.Nodes[5:]))
