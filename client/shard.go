@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
@@ -181,7 +180,7 @@ func (s *shard) RecordLeaderChange(error) { s.client.tracker.RequestRefresh() }
 
 func (s *shard) checkTimeouts() {
 	s.router.CheckTimeouts()
-	if s.router.GetSearchDuration() > discovery.RefreshInterval {
-		s.client.tracker.RequestRefresh() // the shard may have new members
+	if s.router.NeedsSlotMap() {
+		s.client.tracker.RequestRefresh()
 	}
 }

@@ -110,7 +110,7 @@ func (b *backend) checkTimeouts() {
 	b.monitor.Reset(routing.MonitorInterval)
 	b.readClock()
 	b.visitRouters(func(_ int, router *router) {
-		if router.CheckTimeouts(); router.GetSearchDuration() > discovery.RefreshInterval {
+		if router.CheckTimeouts(); router.NeedsSlotMap() {
 			b.tracker.RequestRefresh() // The shard may have new members.
 		}
 	})

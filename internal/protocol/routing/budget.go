@@ -9,8 +9,12 @@ const (
 	// attemptCost is the number of answered requests that pay for one attempt.
 	attemptCost = 10
 	// Without answered requests, each refillPeriod pays for one attempt, up to the burst.
-	refillPeriod    = 2 * time.Second
-	minBackOffDelay = 40 * time.Millisecond
+	refillPeriod = 10 * time.Second
+	// The back-off starts at maxDelay / firstDelayDivisor. Shorter delays would add to the burst.
+	firstDelayDivisor = 4
+	// After outageDelay without an answer, the few probes that must reach a live node need no budget. Otherwise a
+	// false suspicion just before a failure would make requests miss their deadlines.
+	outageDelay = 500 * time.Millisecond
 )
 
 // attemptBudget limits probes or retries to a burst and a tenth of the answered requests. Beyond that, attempts are spaced
@@ -49,8 +53,14 @@ func (b *attemptBudget) recordAttempt(now time.Duration) {
 		b.backOffDelay = 0
 		return
 	}
-	b.backOffDelay = min(max(2*b.backOffDelay, minBackOffDelay), b.maxDelay)
+	b.backOffDelay = min(max(2*b.backOffDelay, b.maxDelay/firstDelayDivisor), b.maxDelay)
 	b.nextTime = now + addJitter(b.backOffDelay, now)
+}
+
+// exhaustBalance follows an attempt that has made nothing better. It spends the balance, and begins the longest delay.
+func (b *attemptBudget) exhaustBalance(now time.Duration) {
+	b.balance, b.backOffDelay = 0, b.maxDelay
+	b.recordAttempt(now)
 }
 
 // addJitter returns between half of delay and delay. Its randomness is a multiplicative hash of now, whose nanoseconds

@@ -29,6 +29,8 @@ type fakeShard struct {
 	// isRedis omits raft_role from INFO. With answersEveryRead, followers need no READONLY.
 	isRedis, answersEveryRead bool
 	requests                  []*fakeRequest
+	// hasLeaderWait enables CLUSTER WAITLEADER.
+	hasLeaderWait bool
 }
 
 type fakeEvent struct {
@@ -41,7 +43,7 @@ type fakeNode struct {
 	// A reply takes roundTrip. A request also takes requestDelay, and occupies the node for serviceTime.
 	roundTrip, requestDelay, serviceTime time.Duration
 	busyUntil                            time.Duration // also the end of a pause
-	isDown, isUnready                    bool
+	isDown, isUnready, isOverloaded      bool
 	sockets                              []*fakeSocket
 	requestCount                         int
 }
@@ -193,6 +195,9 @@ func (s *fakeSocket) SendCommand(arguments ...string) {
 	s.commandNames = append(s.commandNames, strings.TrimPrefix(strings.Join(arguments, " "), "CLIENT "))
 	reply := resp.Reply{Kind: resp.KindBulk}
 	switch {
+	case arguments[0] == "CLUSTER" && s.shard.hasLeaderWait:
+		s.pollLeaderWait(arguments[2], s.shard.now+700*time.Millisecond)
+		return
 	case arguments[0] == "EXISTS":
 		reply = s.executeRequest(Read)
 	case arguments[0] == "CLIENT" && arguments[1] == "DEADLINE":
@@ -212,6 +217,9 @@ func (s *fakeSocket) SendCommand(arguments ...string) {
 }
 
 func (s *fakeSocket) executeRequest(class Class) resp.Reply {
+	if s.node.isOverloaded && class.IsWrite() {
+		return resp.Reply{Kind: resp.KindError, Bytes: []byte("TRYAGAIN overloaded")}
+	}
 	if s.node == s.shard.leader || !class.IsWrite() && !s.node.isUnready && (s.isReadOnly || s.shard.answersEveryRead) {
 		return resp.Reply{Kind: resp.KindInteger}
 	}

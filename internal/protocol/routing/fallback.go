@@ -14,12 +14,14 @@ const (
 	// whenever it is overdue again within relapseWindow.
 	minRecoveryCount, maxRecoveryCount = 2, 128
 	relapseWindow                      = time.Second
+	// For overloadWindow after reads have left a slow replica, they wait for a slow leader until ReadTimeout, unless a replica is idle.
+	overloadWindow = 10 * time.Second
 	// slowProbePeriod is the number of checks between probes once each replica has had two.
 	slowProbePeriod = 5
 	// idleLatencyDivisor gives, from the check interval, the longest probe of a replica that has spare capacity.
 	idleLatencyDivisor = 2
 	// The budgets of probes. A replica needs a majority to answer one, and a leader only its lease.
-	replicaBurstCount, maxReplicaProbeDelay = 4, 2 * time.Second
+	replicaBurstCount, maxReplicaProbeDelay = 2, 2 * time.Second
 	leaderBurstCount, maxLeaderProbeDelay   = 4, 250 * time.Millisecond
 )
 
@@ -40,6 +42,8 @@ type readFallback[P any] struct {
 
 	replicaBudget, leaderBudget attemptBudget
 
+	hasLeaderAnswered          bool // its last probe, since the reads left it
+	overloadEndTime            time.Duration
 	timelyCount, recoveryCount int
 	relapseEndTime             time.Duration
 }
@@ -90,11 +94,13 @@ func (f *readFallback[P]) checkReads() {
 	// A late check shows that this process lacks CPU time, which delays both a request and its reply.
 	f.detector.raiseInterval(2 * (now - f.checkTime))
 	switch {
+	case reads.replica != nil && f.hasLeaderAnswered && f.detector.isSlow():
+		// Reads cost the shard several times as much on a replica, so they would prolong an overload there.
+		f.replicaBudget.exhaustBalance(now)
+		f.overloadEndTime = now + overloadWindow
+		f.redirectReads(nil)
 	case !f.detector.isOverdue():
 		f.probeCount, f.overdueCount = 0, 0
-	case reads.replica != nil && f.timelyCount > 0:
-		// The leader is faster than this replica. Another replica would only prolong an overload.
-		f.redirectReads(nil)
 	default:
 		f.probeNextReplica()
 	}
@@ -125,6 +131,18 @@ func (f *readFallback[P]) compareReplicas(left, right string) int {
 	return bytes.Compare(leftHash[:], rightHash[:])
 }
 
+func (f *readFallback[P]) isOverloaded() bool { return f.router.host.ReadClock() < f.overloadEndTime }
+
+// isOutage reports whether the reads have no node, or none has answered for so long that an overload is the lesser risk.
+func (f *readFallback[P]) isOutage() bool {
+	timeout := outageDelay
+	if f.isOverloaded() {
+		timeout = ReadTimeout
+	}
+	_, isLeaderUsable := f.router.locator.GetLeader()
+	return !isLeaderUsable && f.router.reads.replica == nil || time.Duration(f.detector.stallCount)*f.detector.interval >= timeout
+}
+
 // probeNextReplica probes one more replica, unless so many probes are under way that one must reach a live node.
 func (f *readFallback[P]) probeNextReplica() {
 	r, probingCount := f.router, 0
@@ -139,7 +157,7 @@ func (f *readFallback[P]) probeNextReplica() {
 	if probingCount >= r.locator.countSufficientProbes() || f.probeCount >= 2*len(followers) && f.overdueCount%slowProbePeriod != 0 {
 		return
 	}
-	if !r.admitAttempt(&f.replicaBudget) {
+	if !r.admitAttempt(&f.replicaBudget) && (!f.isOutage() || f.probeCount >= r.locator.countSufficientProbes()) {
 		return
 	}
 	slices.SortFunc(followers, f.compareReplicas)
@@ -184,7 +202,12 @@ func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Dur
 	if f.detector.stallCount == 0 && latency > f.detector.interval/idleLatencyDivisor && !isPreferred {
 		return
 	}
+	if current == nil && f.isOverloaded() && latency > minCheckInterval/idleLatencyDivisor && !f.isOutage() {
+		f.probeCount = 0 // This replica is alive, so an outage must probe it again.
+		return
+	}
 	if current == nil {
+		f.hasLeaderAnswered = false
 		f.timelyCount, f.recoveryCount = 0, min(2*f.recoveryCount, maxRecoveryCount)
 		if f.router.host.ReadClock() >= f.relapseEndTime {
 			f.recoveryCount = minRecoveryCount
@@ -194,21 +217,27 @@ func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Dur
 	f.redirectReads(c)
 }
 
-// probeLeader tests whether the leader is timely again, once it has answered all its reads.
-func (f *readFallback[P]) probeLeader() {
+// findIdleLeader returns a read connection to the leader if that has answered all its reads and probes, or else nil.
+func (f *readFallback[P]) findIdleLeader() (leader *Connection[P]) {
 	r := f.router
-	var leader *Connection[P]
 	for _, c := range r.connections {
 		if c.isActive && c.pipeline == &r.reads {
 			if leader = c; c.isWaiting() {
-				return
+				return nil
 			}
 		}
 	}
+	return leader
+}
+
+// probeLeader tests whether the leader is timely again.
+func (f *readFallback[P]) probeLeader() {
+	r, leader := f.router, f.findIdleLeader()
 	if leader == nil || !r.admitAttempt(&f.leaderBudget) {
 		return
 	}
 	leader.sendProbe(func(result probeResult) {
+		f.hasLeaderAnswered = result.isLeader
 		if f.timelyCount++; !result.isLeader || result.latency > f.detector.getOverdueLatency() {
 			f.timelyCount = 0
 		}

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -79,6 +80,9 @@ func (l *Locator) SetSuspected(isSuspected bool) {
 
 // SetTimedOut states whether a connection to the leader has timed out, so that a search probes the leader too.
 func (l *Locator) SetTimedOut(isTimedOut bool) { l.isTimedOut = isTimedOut }
+
+// probeLeaderNext exempts one probe of the leader from the rotation and its delay.
+func (l *Locator) probeLeaderNext() { l.redirect = cmp.Or(l.redirect, l.leader) }
 
 // ReportFailure records that the connection to address failed, or that address redirected a
 // request to redirect (otherwise empty). It has no effect unless address is the usable leader.

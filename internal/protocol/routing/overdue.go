@@ -37,6 +37,9 @@ type overdueDetector struct {
 
 func (d *overdueDetector) isOverdue() bool { return d.waitCount >= overdueCheckCount }
 
+// isSlow reports whether a read is late, or recent ones were.
+func (d *overdueDetector) isSlow() bool { return d.waitCount > 0 || d.interval > minCheckInterval }
+
 func (d *overdueDetector) getOverdueLatency() time.Duration { return overdueCheckCount * d.interval }
 
 // recordCheck takes the largest waitMeter.checkCount of the node's connections.

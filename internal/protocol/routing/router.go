@@ -15,6 +15,9 @@ const MonitorInterval = 50 * time.Millisecond
 // idleTimeout is the time without a search or an overdue read after which connections to followers are closed.
 const idleTimeout = time.Minute
 
+// memberSearchTimeout is how long a search relies on the known members alone.
+const memberSearchTimeout = time.Second
+
 // ErrRetryTimeout is the cause with which a request fails after PipelineOptions.RetryTimeout.
 var ErrRetryTimeout = errors.New("no leader accepted the request within RetryTimeout")
 
@@ -84,6 +87,19 @@ func (r *Router[P]) GetSearchDuration() time.Duration {
 		return 0
 	}
 	return r.search.duration
+}
+
+// NeedsSlotMap reports whether a search is failing in a way that suggests that the shard has new members.
+func (r *Router[P]) NeedsSlotMap() bool {
+	for _, c := range r.search.probes {
+		if c.isAwaitingLeader {
+			return false // A member will name the next leader.
+		}
+	}
+	if _, isUsable := r.locator.GetLeader(); isUsable {
+		return r.GetSearchDuration() > WriteTimeout // The leader may only be overloaded.
+	}
+	return r.GetSearchDuration() > memberSearchTimeout
 }
 
 // SetMembers replaces the shard's addresses with those of a newer slot map.

@@ -11,8 +11,11 @@ const maxRelaxedProbeDelay = 100 * time.Millisecond
 
 // The budget of a search. A leader that is only suspected may be overloaded, which probes would prolong.
 const (
-	searchBurstCount                            = 8
-	maxSuspectedProbeDelay, maxFailedProbeDelay = 2 * time.Second, 200 * time.Millisecond
+	// readSearchDelay precedes such a search if only reads are pending, which replicas answer.
+	readSearchDelay = 2 * time.Second
+
+	suspectedBurstCount, maxSuspectedProbeDelay = 2, 2 * time.Second
+	failedBurstCount, maxFailedProbeDelay       = 8, 200 * time.Millisecond
 )
 
 // leaderSearch sends the probes that the Locator asks for, and moves the pipelines to the leader that they find.
@@ -26,11 +29,12 @@ type leaderSearch[P any] struct {
 	suspectedBudget, failedBudget attemptBudget
 	isScheduled                   bool
 	duration                      time.Duration // in monitor intervals
+	followerProbeCount            int           // within duration
 }
 
 func (s *leaderSearch[P]) initialize(router *Router[P]) {
 	s.router, s.probes, s.slowProbes = router, map[string]*Connection[P]{}, map[string]*Connection[P]{}
-	s.suspectedBudget, s.failedBudget = newAttemptBudget(searchBurstCount, maxSuspectedProbeDelay), newAttemptBudget(searchBurstCount, maxFailedProbeDelay)
+	s.suspectedBudget, s.failedBudget = newAttemptBudget(suspectedBurstCount, maxSuspectedProbeDelay), newAttemptBudget(failedBurstCount, maxFailedProbeDelay)
 	s.timer = router.host.NewTimer(s.continueSearch)
 }
 
@@ -47,7 +51,7 @@ func (s *leaderSearch[P]) checkSearch() {
 		s.duration += MonitorInterval
 		s.startSearch()
 	} else if !s.router.locator.IsSearching() {
-		s.closeProbes()
+		s.duration, s.followerProbeCount = 0, 0 // The probes stay open, because a slow leader is soon suspected again.
 	}
 }
 
@@ -84,29 +88,45 @@ func (s *leaderSearch[P]) continueSearch() {
 	c.waitForLeader(func(result probeResult) { s.endProbe(c, result) })
 }
 
+func (s *leaderSearch[P]) isPostponed() bool {
+	_, isUsable := s.router.locator.GetLeader()
+	return isUsable && s.router.scans.pendingCount+s.router.writes.pendingCount == 0 && s.duration < readSearchDelay
+}
+
 // beginProbe is Locator.BeginProbe within the budget.
 func (s *leaderSearch[P]) beginProbe() (address string, delay time.Duration) {
 	r, now, budget := s.router, s.router.host.ReadClock(), &s.failedBudget
 	leader, isUsable := r.locator.GetLeader()
+	if s.isPostponed() {
+		return "", MonitorInterval
+	}
 	if isUsable {
 		budget = &s.suspectedBudget
 	}
 	waitingCount := 0
 	for _, c := range s.probes {
-		if c.address != leader && (c.isAwaitingLeader || !c.isOpen && !c.isSilent()) {
+		if c.address != leader && (c.isAwaitingLeader || !c.isOpen && !c.isTimedOut()) {
 			waitingCount++
 		}
 	}
-	r.locator.limitProbes(now+budget.computeDelay(now, r.countResults()), waitingCount)
+	budgetDelay := budget.computeDelay(now, r.countResults())
+	if s.duration >= outageDelay-SuspicionTimeout && s.followerProbeCount < r.locator.countSufficientProbes() {
+		budgetDelay = 0
+	}
+	r.locator.limitProbes(now+budgetDelay, waitingCount)
 	if address, delay = r.locator.BeginProbe(now); address != "" {
-		budget.recordAttempt(now)
+		if budget.recordAttempt(now); address != leader {
+			s.followerProbeCount++
+		}
 	}
 	return address, delay
 }
 
-// handleTimeout lets the node of c, a timed-out connection, be probed again if c carries a probe.
+// handleTimeout lets the node of c, a timed-out connection, be probed again if c carries writes or a probe.
 func (s *leaderSearch[P]) handleTimeout(c *Connection[P]) {
 	switch {
+	case c.isActive && c.isOpen && c.pipeline == &s.router.writes && c.silence < c.pipeline.replyTimeout+MonitorInterval:
+		s.router.locator.probeLeaderNext()
 	case s.probes[c.address] != c:
 	case s.slowProbes[c.address] == nil:
 		s.removeProbe(c)
@@ -124,8 +144,12 @@ func (s *leaderSearch[P]) endProbe(c *Connection[P], result probeResult) {
 		delete(s.slowProbes, c.address)
 		s.probes[c.address] = c
 	}
+	previous, wasUsable := s.router.locator.GetLeader()
 	if s.router.locator.EndProbe(c.address, result.isLeader, result.redirect) {
-		s.adoptLeader(c)
+		if s.adoptLeader(c); !wasUsable || c.address != previous {
+			s.closeProbes()
+			s.router.host.RecordLeaderChange(nil)
+		}
 	}
 	s.continueSearch()
 }
@@ -151,12 +175,11 @@ func (s *leaderSearch[P]) adoptLeader(probe *Connection[P]) {
 	for _, p := range r.getPipelines() {
 		p.dispatchRequests()
 	}
-	s.closeProbes()
-	r.host.RecordLeaderChange(nil)
+	s.duration, s.followerProbeCount = 0, 0
 }
 
 func (s *leaderSearch[P]) closeProbes() {
-	s.duration = 0
+	s.duration, s.followerProbeCount = 0, 0
 	for _, c := range s.probes {
 		c.HandleClose(errUnused)
 	}
