@@ -66,6 +66,7 @@ func (m *diskMonitor) advanceTest(now time.Time) time.Duration {
 			m.logger.Warn("cannot test the idle disk", "error", err)
 		}
 		m.isTesting, m.testErr = false, err
+		m.meter.conditions.recordDiskLatency(time.Since(now))
 		m.onTestEnd()
 	})
 	return maxSyncDuration

@@ -20,7 +20,8 @@ type meter struct {
 	campaigns, electionsWon map[raft.ElectionCause]uint64
 	campaignCause           raft.ElectionCause
 
-	syncTimes eventloop.Histogram
+	conditions conditionMeter
+	syncTimes  eventloop.Histogram
 	// syncStartTime is zero unless a write is pending.
 	syncStartTime time.Time
 	syncEndTime   time.Time
@@ -35,6 +36,7 @@ func (m *meter) BeginWrite() { m.syncStartTime = time.Now() }
 func (m *meter) EndWrite() {
 	m.syncEndTime = time.Now()
 	m.syncTimes.AddSample(m.syncEndTime.Sub(m.syncStartTime))
+	m.conditions.recordDiskLatency(m.syncEndTime.Sub(m.syncStartTime))
 	m.syncStartTime = time.Time{}
 }
 

@@ -296,6 +296,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	}
 	// Most iterations of a leader answer only lease reads, which change nothing that process acts on.
 	n.loop.SkipProcessWhile(func() bool { return (n.faults == nil || !n.faults.IsLagging()) && n.server.FinishIdleIteration() })
+	n.loop.ObserveIterations(n.observeIteration)
 	err := n.loop.Run(process)
 	return cmp.Or(n.fatalErr, err)
 }

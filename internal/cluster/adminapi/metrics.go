@@ -5,6 +5,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // NodeMetrics holds a node's measurements since the start of its process.
@@ -18,4 +19,5 @@ type NodeMetrics struct {
 	// write in flight, or 0.
 	SyncTimes       eventloop.Histogram `json:"sync_times"`
 	PendingSyncTime time.Duration       `json:"pending_sync_ns"`
+	Latencies       traffic.Latencies   `json:"latencies"`
 }

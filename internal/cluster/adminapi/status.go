@@ -19,6 +19,8 @@ type NodeStatus struct {
 	Replica          replica.Status  `json:"replica"`
 	Loop             eventloop.Stats `json:"loop"`
 	Metrics          NodeMetrics     `json:"metrics"`
+	// Conditions is zero from a node of 0.3.0.
+	Conditions Conditions `json:"conditions,omitzero"`
 	// InstanceID is random for each process, whereas a ProcessID repeats in containers. It is empty
 	// from a release that does not serve QuorumPath.
 	InstanceID string `json:"instance_id,omitempty"`

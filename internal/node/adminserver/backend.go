@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // Backend is the node behind the server. Its methods are called concurrently, off the event
@@ -16,6 +17,7 @@ type Backend interface {
 	DataBackend
 	// GetStatus sets Replica, Loop, Metrics and Counters. The server sets the other fields.
 	GetStatus(ctx context.Context) (adminapi.NodeStatus, error)
+	ListHotKeys(ctx context.Context) ([]traffic.HotKey, error)
 	AssignOrigin(ctx context.Context, request replica.OriginRequest) error
 	PrepareInit(ctx context.Context, ids []storage.DirectoryID) error
 	ActivateNode(ctx context.Context) error

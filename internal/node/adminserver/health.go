@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // healthTimeout is how long a health check waits for the event loop.
@@ -15,6 +16,8 @@ const healthTimeout = time.Second
 
 // addHealthRoutes serves the probes of a process manager that runs each node by itself.
 func (h *handler) addHealthRoutes() {
+	// Key names are often card numbers, so they need more than the role of a monitoring system.
+	h.routes.Handle("GET "+adminapi.HotKeysPath, HandleQuery(func(ctx context.Context) ([]traffic.HotKey, error) { return h.Backend.ListHotKeys(ctx) }))
 	h.addRoute(security.RoleNone, "GET "+adminapi.LivenessPath, h.handleHealthCheck("live", func(*adminapi.NodeStatus) error { return nil }))
 	h.addRoute(security.RoleNone, "GET "+adminapi.ReadinessPath, h.handleHealthCheck("ready", (*adminapi.NodeStatus).CheckReady))
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 const (
@@ -38,6 +39,7 @@ func (c *connection) serveGets(input []byte) (consumed int) {
 	}
 	c.SpendQuota(len(output) - len(c.socket.Output))
 	c.socket.Output = output
+	c.node.server.traffic.immediateReadCount += readCount
 	return consumed
 }
 
@@ -58,6 +60,7 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 				return output, consumed, readCount
 			}
 			output = appendValue(output, c.version, value, found)
+			s.traffic.recorder.RecordKey(traffic.Read, key)
 			consumed += batch.sizes[index]
 			readCount++
 		}

@@ -62,6 +62,7 @@ type NodeServer struct {
 	publisher  substitutionPublisher
 	slotMaps   slotMapCache
 	getBatch   getBatch
+	traffic    trafficMeter
 }
 
 // New returns a NodeServer without connections.

@@ -58,6 +58,7 @@ func (n *nodeSession) QueueRequest(request *DataRequest) error {
 		n.connection.addReply(s.reply)
 		return nil
 	}
+	s.traffic.recordKeys(request.write != nil || request.transaction != nil, request.Keys)
 	err := n.queueInShard(request, keySlot)
 	if err == nil && request.FilterReply != nil {
 		n.FilterLastReply(request.FilterReply)

@@ -3,6 +3,7 @@ package raft
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Role is the part that a node plays in its term.
@@ -44,6 +45,8 @@ type PeerStatus struct {
 	Generation Generation `json:"generation,omitzero"`
 	// ClockDrift is the measured rate of the follower's clock relative to the leader's, minus 1.
 	ClockDrift float64 `json:"clock_drift"`
+	// RoundTrip is that of the last acknowledged round, which includes a sync if it carried entries.
+	RoundTrip time.Duration `json:"round_trip_ns"`
 }
 
 // GetStatus returns the current status.
@@ -97,5 +100,6 @@ func (c *Core) describePeer(follower *progress) PeerStatus {
 	return PeerStatus{
 		ID: follower.id, MatchIndex: follower.match, IsLearner: follower.isLearner, FeatureVersion: follower.featureVersion, IsRecovering: follower.isRecovering,
 		IsResponsive: c.isResponsive(follower), IsLagging: c.isLagging(follower) || c.isStalled(follower), ClockDrift: follower.drift.drift, Generation: c.GetGeneration(follower.id),
+		RoundTrip: follower.roundTrip,
 	}
 }

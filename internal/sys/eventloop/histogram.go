@@ -17,11 +17,14 @@ type Histogram struct {
 }
 
 // AddSample counts duration.
-func (h *Histogram) AddSample(duration time.Duration) {
+func (h *Histogram) AddSample(duration time.Duration) { h.AddSamples(duration, 1) }
+
+// AddSamples counts duration sampleCount times.
+func (h *Histogram) AddSamples(duration time.Duration, sampleCount int) {
 	index := 0
 	for index < len(HistogramBounds) && duration > HistogramBounds[index] {
 		index++
 	}
-	h.Counts[index]++
-	h.Sum += duration
+	h.Counts[index] += uint64(sampleCount)
+	h.Sum += duration * time.Duration(sampleCount)
 }

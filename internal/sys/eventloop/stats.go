@@ -24,7 +24,11 @@ func (l *Loop) GetStats() Stats {
 	return Stats{IterationCount: m.iterationCount, RecentLag: max(m.currentLag, m.previousLag), MaxLag: m.maxLag, Lags: m.lags}
 }
 
+// ObserveIterations calls observe after the writes of each iteration, with its monotonic end time and its lag.
+func (l *Loop) ObserveIterations(observe func(endTime, lag time.Duration)) { l.meter.observe = observe }
+
 type lagMeter struct {
+	observe                         func(endTime, lag time.Duration)
 	iterationCount                  uint64
 	windowStart                     time.Duration
 	currentLag, previousLag, maxLag time.Duration
@@ -38,4 +42,7 @@ func (m *lagMeter) recordLag(now, lag time.Duration) {
 	m.iterationCount++
 	m.lags.AddSample(lag)
 	m.currentLag, m.maxLag = max(m.currentLag, lag), max(m.maxLag, lag)
+	if m.observe != nil {
+		m.observe(now, lag)
+	}
 }

@@ -1,0 +1,61 @@
+// Package traffic measures the latency of client requests and finds the keys that they use most.
+// Recording takes no lock, allocates nothing and needs no timer.
+package traffic
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// Kind distinguishes reads from writes.
+type Kind uint8
+
+// The values of Kind.
+const (
+	Read Kind = iota
+	Write
+)
+
+const (
+	// meanSampleInterval is the mean number of key accesses for each sample. The intervals are random,
+	// so that a periodic workload cannot hide a key.
+	meanSampleInterval = 64
+	sampleCapacity     = 1024
+	// MaxNameSize is the size of the prefix that is kept of a longer key. A sample then fills two cache lines.
+	MaxNameSize = 113
+)
+
+// Recorder holds the measurements of one thread. The zero value is empty. It contains no pointer, so an assignment copies it.
+type Recorder struct {
+	skipCount   int64
+	sampleCount uint64
+	Latencies   Latencies
+	samples     [sampleCapacity]keySample
+}
+
+// RecordLatency counts requestCount requests that each took latency.
+func (r *Recorder) RecordLatency(kind Kind, latency time.Duration, requestCount int) {
+	if kind == Write {
+		r.Latencies.Writes.AddSamples(latency, requestCount)
+	} else {
+		r.Latencies.Reads.AddSamples(latency, requestCount)
+	}
+}
+
+// RecordKey counts one access to key. Most calls only decrement a counter.
+func (r *Recorder) RecordKey(kind Kind, key []byte) {
+	if r.skipCount--; r.skipCount < 0 {
+		r.sampleKey(kind, key)
+	}
+}
+
+func (r *Recorder) sampleKey(kind Kind, key []byte) {
+	r.skipCount = rand.Int64N(2*meanSampleInterval - 1)
+	r.addSample(kind, key, readWallClock())
+}
+
+// readWallClock returns a time that all processes share and that needs no system call. A step of it
+// distorts the rates for MaxSampleAge.
+func readWallClock() clock.Instant { return clock.Instant(time.Now().UnixNano()) }
