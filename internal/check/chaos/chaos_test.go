@@ -64,7 +64,7 @@ func TestScenariosKeepThePromises(t *testing.T) {
 	for _, name := range []string{"f1-handover", "f2-both", "clock-stop", "f3-machine", "f3-high-term", "kill-minority", "kill-all", "full-restart", "p6-cp-over", "machine-cut", "two-machines", "zone-killed", "pause-leader-2s", "stale-follower"} {
 		t.Run(name, func(t *testing.T) {
 			report := runAndCheck(t, name, newTestOptions(t))
-			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7)
+			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P5, history.P7, history.P8)
 			if err := report.GetError(); err != nil || len(report.Run.Faults) == 0 {
 				t.Errorf("expected faults and no failure, actual %d faults and error %v", len(report.Run.Faults), err)
 			}
@@ -261,7 +261,7 @@ func TestMaintenanceKeepsThePromises(t *testing.T) {
 			options := newTestOptions(t)
 			options.ShardCount, options.ReplicaCount = 2, 3
 			report := runAndCheck(t, name, options)
-			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P7, history.Expectations)
+			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P3, history.P4, history.P7, history.P8, history.Expectations)
 			if err := report.GetError(); err != nil {
 				t.Error(err)
 			}

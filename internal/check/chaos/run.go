@@ -1,4 +1,4 @@
-// Package chaos tests the promises P1 to P7 from outside. It runs a cluster of real processes under
+// Package chaos tests the promises P1 to P8 from outside. It runs a cluster of real processes under
 // load, injects the faults of a scenario, and records a history for package history to check.
 package chaos
 

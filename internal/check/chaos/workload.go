@@ -58,6 +58,7 @@ type shardWorkload struct {
 	*workload
 	shard     int
 	keyPrefix string
+	payments  *paymentWorkload
 	// sequence makes values and request IDs unique.
 	sequence  atomic.Int64
 	lastValue atomic.Int64 // of a register; the expected value of the next compare-and-swap
@@ -87,6 +88,7 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 		prefix := fmt.Sprintf("chaos:%s{%d}", nonce, tag)
 		if shard := connection.FindShard(prefix); w.shards[shard] == nil {
 			w.shards[shard] = &shardWorkload{workload: w, shard: shard, keyPrefix: prefix}
+			w.shards[shard].payments = newPaymentWorkload(w.shards[shard])
 			missingCount--
 		}
 	}
@@ -114,11 +116,15 @@ func (w *workload) connectClients(ctx context.Context) (start, stop func()) {
 			time.Sleep(cmp.Or(w.session.options.shardDialInterval, defaultShardDialInterval))
 		}
 		dials.Go(func() { shard.openConnections(ctx) })
+		workers := []func(context.Context){shard.payments.runWriter, shard.payments.runReader}
 		for worker := range workersPerShard {
 			random := rand.New(rand.NewPCG(w.session.options.Seed, uint64(1+shard.shard*workersPerShard+worker)))
+			workers = append(workers, func(ctx context.Context) { shard.runWorker(ctx, random) })
+		}
+		for _, runWorker := range workers {
 			goroutines.Go(func() {
 				<-started
-				shard.runWorker(ctx, random)
+				runWorker(ctx)
 			})
 		}
 		for _, node := range w.session.cluster.GetShardNodes(shard.shard) {
@@ -288,6 +294,7 @@ func (w *workload) readFinalValues(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	for _, shard := range w.shards {
 		goroutines.Go(func() { shard.readFinalShardValues(ctx) })
+		goroutines.Go(func() { shard.payments.readFinalBalances(ctx) })
 	}
 	goroutines.Wait()
 }

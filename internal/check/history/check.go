@@ -25,8 +25,8 @@ const (
 
 // tally counts the evidence.
 type tally struct {
-	keys, reads, writes, probeAnswers, followerAnswers, probeRefusals, repeatedDebits int
-	excludedProbes                                                                    map[Promise]int
+	keys, reads, writes, probeAnswers, followerAnswers, probeRefusals, repeatedDebits, payments int
+	excludedProbes                                                                              map[Promise]int
 }
 
 // Check reads the history in directory and checks every promise. timeout limits the search for
@@ -80,6 +80,7 @@ func (c *shardChecker) addFinding(promise Promise, status Status, instant time.D
 func (r *Report) checkShard(shard int, operations []Operation, timeout time.Duration) {
 	c := &shardChecker{report: r, shard: shard, operations: operations, timeout: timeout, totals: tally{excludedProbes: map[Promise]int{}}}
 	c.checkKeys()
+	c.checkPayments()
 	c.checkServingIntervals()
 	c.checkExclusions()
 	longestGap := c.checkReadGaps()
@@ -101,6 +102,7 @@ func (r *Report) checkShard(shard int, operations []Operation, timeout time.Dura
 	r.totals.followerAnswers += counts.followerAnswers
 	r.totals.probeRefusals += counts.probeRefusals
 	r.totals.repeatedDebits += counts.repeatedDebits
+	r.totals.payments += counts.payments
 	for promise, count := range counts.excludedProbes {
 		r.totals.excludedProbes[promise] += count
 	}
@@ -184,6 +186,7 @@ func (r *Report) summarizeEvidence() {
 	r.setEvidence(P5, !run.IsExternal, "longest gap of leader reads %s (shard %d, from %s)", formatDuration(gap.GetDuration()), gap.Shard, formatTime(gap.Start))
 	r.setEvidence(P6, diskFaultCount > 0, "%d replaced directories; %d probes of nodes that lacked writes", diskFaultCount, totals.excludedProbes[P6])
 	r.setEvidence(P7, totals.repeatedDebits > 0, "%d repeated request IDs on sampled keys, %d on others", totals.repeatedDebits, run.Load.DuplicateCount)
+	r.setEvidence(P8, totals.payments > 0, "%d commands on sampled cards and accounts", totals.payments)
 	r.setEvidence(Validity, true, "%d injected faults", len(run.Faults))
 	r.setEvidence(Expectations, len(expectations) > 0, "%d expectations", len(expectations))
 	if !run.HasServingIntervals {

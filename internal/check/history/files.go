@@ -180,12 +180,16 @@ func parseOperations(source io.Reader, expectedCount int) ([]Operation, error) {
 
 func (o *Operation) validateFields() error {
 	switch {
-	case !slices.Contains([]Command{Get, Swap, CompareAndSwap, Create, Debit}, o.Command):
+	case !slices.Contains([]Command{Get, Swap, CompareAndSwap, Create, Debit, Pay}, o.Command):
 		return fmt.Errorf("unknown command %q", o.Command)
 	case !slices.Contains([]Outcome{Answered, Refused, Unknown, Invalid}, o.Outcome):
 		return fmt.Errorf("unknown outcome %q", o.Outcome)
 	case o.Start < 0 || o.End < o.Start:
 		return fmt.Errorf("start_ns %d must be from 0 to end_ns %d", o.Start, o.End)
+	case (o.Command == Pay) != (o.Payment != nil):
+		return fmt.Errorf("command is %q, and payment must be present only for %q", o.Command, Pay)
+	case o.Payment != nil:
+		return o.Payment.Validate()
 	}
 	return nil
 }

@@ -1,5 +1,5 @@
 // Package history stores what clients saw during a fault test, and checks it against the promises
-// P1 to P7. The checks are a function of the stored files alone and use no knowledge of the protocol.
+// P1 to P8. The checks are a function of the stored files alone and use no knowledge of the protocol.
 //
 // A history is a directory with run.json and one file of operations for each shard.
 package history
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
+	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -139,6 +140,8 @@ const (
 	Create Command = "create"
 	// Debit subtracts Argument unless the result would be negative, and returns the new value.
 	Debit Command = "debit"
+	// Pay is any command of package ledger. Key names a group of keys, which may hold a value twice.
+	Pay Command = "pay"
 )
 
 // Outcome is what the client learned about an Operation.
@@ -166,6 +169,9 @@ type Operation struct {
 	Argument  int64   `json:"argument,omitzero"`
 	Expected  int64   `json:"expected,omitzero"`
 	RequestID string  `json:"request_id,omitzero"`
+	// Payment and its Reply are set for Pay.
+	Payment *ledger.Command `json:"payment,omitzero"`
+	Reply   ledger.Reply    `json:"reply,omitzero"`
 	// Node is set for a probe, which reads from that node directly.
 	Node raft.NodeID `json:"node,omitzero"`
 	// IsReadOnly marks a probe on a connection that has sent READONLY.
@@ -182,6 +188,8 @@ type Operation struct {
 	IsApproved bool    `json:"is_approved,omitzero"`
 	Error      string  `json:"error,omitzero"`
 }
+
+func (o *Operation) isRead() bool { return o.Command == Get || o.Command == Pay && o.Payment.IsRead() }
 
 // isLeaderAnswer reports whether o is a probe without READONLY that a leader answered. Any replica may answer the client.
 func (o *Operation) isLeaderAnswer() bool {

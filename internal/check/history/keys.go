@@ -22,6 +22,9 @@ func (c *shardChecker) checkKeys() {
 	keys := map[string]*keyHistory{}
 	for index := range c.operations {
 		operation := &c.operations[index]
+		if operation.Command == Pay {
+			continue
+		}
 		c.countOperation(operation)
 		if operation.Outcome == Refused || operation.Command == Get && operation.Outcome != Answered {
 			continue
@@ -149,7 +152,7 @@ func (c *shardChecker) findFirstIllegalOperation(operations []*Operation) *Opera
 	index := sort.Search(len(byEnd)-1, func(index int) bool {
 		prefix := slices.Clone(byEnd[:index+1])
 		for _, later := range byEnd[index+1:] {
-			if later.Command != Get && later.Start <= byEnd[index].End {
+			if !later.isRead() && later.Start <= byEnd[index].End {
 				pending := *later
 				pending.Outcome = Unknown
 				prefix = append(prefix, &pending)
@@ -163,6 +166,8 @@ func (c *shardChecker) findFirstIllegalOperation(operations []*Operation) *Opera
 func (o *Operation) String() string {
 	request, result := string(o.Command), fmt.Sprint(o.Value)
 	switch {
+	case o.Command == Pay:
+		request, result = o.Payment.String(), string(o.Reply)
 	case o.Node != 0:
 		request = fmt.Sprintf("a probe of node %d", o.Node)
 	case o.IsFinal:

@@ -38,6 +38,9 @@ func checkLinearizability(operations []*Operation, timeout time.Duration) porcup
 			converted[index].Return = math.MaxInt64 // taking effect after everything else equals never
 		}
 	}
+	if len(operations) > 0 && operations[0].Command == Pay {
+		return porcupine.CheckOperationsTimeout(paymentModel, append(converted, listExpiries(operations)...), timeout)
+	}
 	return porcupine.CheckOperationsTimeout(keyModel, converted, timeout)
 }
 

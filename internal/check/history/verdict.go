@@ -24,6 +24,7 @@ const (
 	P5 Promise = "P5"
 	P6 Promise = "P6"
 	P7 Promise = "P7"
+	P8 Promise = "P8"
 	// Validity requires enough traffic, faults that took effect, and a scenario that ran to its end.
 	Validity Promise = "test"
 	// Expectations requires the scenario's own assertions.
@@ -40,6 +41,7 @@ var promiseTitles = []Verdict{
 	{Promise: P5, Title: "leader reads resume within 2 E"},
 	{Promise: P6, Title: "a bad disk catches up first"},
 	{Promise: P7, Title: "a debit is applied once"},
+	{Promise: P8, Title: "money is conserved"},
 	{Promise: Validity, Title: "the test is valid"},
 	{Promise: Expectations, Title: "its expectations hold"},
 }
