@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ import (
 const (
 	defaultGatewayAddress = "127.0.0.1:6379"
 	maxGatewayConnections = 1_000_000
+	maxGatewayThreads     = 64
 )
 
 // gatewayFlags select the cluster of a gateway, either by a machine or by seeds.
@@ -45,7 +47,10 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 		Example: `  leasekv gateway --seeds db1:7000,db2:7000,db3:7000    # then connect with redis-cli`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			node.ConfigureRuntime()
+			if options.ThreadCount < 1 || options.ThreadCount > maxGatewayThreads {
+				return fmt.Errorf("--threads %d must be between 1 and %d", options.ThreadCount, maxGatewayThreads)
+			}
+			node.ConfigureRuntimeForLoops(options.ThreadCount)
 			configure := source.configureFromSeeds
 			if source.clusterFile != "" {
 				configure = source.configureFromMachine
@@ -76,6 +81,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags.StringVar(&options.AnnouncedHost, "announce-host", "", "`HOST` in the slot map that cluster clients get (default: the machine's, or the address that they reached)")
 	flags.BoolVar(&options.ReplacesRunning, "replace", false, "take over from the gateway that listens on the same address, if there is one")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", 0, "how long to hold a request for a leader (default: 20s, or two election timeouts of --config if that is more)")
+	flags.IntVar(&options.ThreadCount, "threads", min(max(runtime.NumCPU()/4, 1), 4), "`COUNT` of event loops; the default is a quarter of the CPUs, at most 4")
 	flags.IntVar(&options.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "`COUNT` of client connections, if RLIMIT_NOFILE permits")
 	flags.UintVar(&supervisorFD, "supervisor-fd", 0, "socket on which a supervisor requests reports")
 	flags.Lookup("supervisor-fd").Hidden = true

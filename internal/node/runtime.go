@@ -13,9 +13,12 @@ const processorCount = 2
 
 // ConfigureRuntime sets the Go runtime up for a process that runs one node. The environment
 // variables GOMAXPROCS and GOGC take precedence.
-func ConfigureRuntime() {
+func ConfigureRuntime() { ConfigureRuntimeForLoops(1) }
+
+// ConfigureRuntimeForLoops is ConfigureRuntime for a process with loopCount event loops.
+func ConfigureRuntimeForLoops(loopCount int) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(processorCount)
+		runtime.GOMAXPROCS(loopCount * processorCount)
 	}
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent(defaultGCPercent)

@@ -31,7 +31,7 @@ func startGateway(t *testing.T, cluster *testcluster.Cluster, arguments ...strin
 }
 
 func runGateway(t *testing.T, arguments ...string) gateway {
-	process := testcluster.StartCommand(t, append([]string{"gateway", "--listen", "127.0.0.1:0"}, arguments...)...)
+	process := testcluster.StartCommand(t, append([]string{"gateway", "--threads", "2", "--listen", "127.0.0.1:0"}, arguments...)...)
 	testcluster.WaitForOutput(t, process, "listens on")
 	return gateway{process, readyPattern.FindStringSubmatch(process.GetOutput())[1]}
 }

@@ -32,7 +32,6 @@ type backend struct {
 	cursors      *cursorCodec
 	hosts        hostCache
 	handshakeLog admission.RefusalLog
-	monitor      *eventloop.Timer
 
 	lastSessionID uint64
 	scheduled     fifo.Queue[*session]
@@ -41,16 +40,18 @@ type backend struct {
 	freeRequests  freeList[request]
 	freeQueues    freeList[slotQueue]
 	counters      counters
+	// sumCounters includes those of the other workers.
+	sumCounters func() counters
+	// wrapHost lets a simulation replace the clock and the sockets of the routers.
+	wrapHost func(*shardRoute) routing.Host[*request]
 }
 
 func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
-	b := &backend{
+	return &backend{
 		options: options, loop: loop, bootID: bootID, clock: clock.NewSuspendClock(clock.System{}.ReadBoot),
+		wrapHost:      func(s *shardRoute) routing.Host[*request] { return s },
 		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{},
 	}
-	b.monitor = loop.NewTimer(b.checkTimeouts)
-	b.monitor.Reset(routing.MonitorInterval)
-	return b
 }
 
 // OpenSession implements server.Backend.
@@ -106,8 +107,8 @@ func (b *backend) visitRouters(visit func(index int, router *router)) {
 	}
 }
 
+// checkTimeouts runs every routing.MonitorInterval.
 func (b *backend) checkTimeouts() {
-	b.monitor.Reset(routing.MonitorInterval)
 	b.readClock()
 	b.visitRouters(func(_ int, router *router) {
 		if router.CheckTimeouts(); router.NeedsSlotMap() {

@@ -17,11 +17,15 @@ func (g *gateway) serveSupervisor(ctx context.Context) {
 	var faults faultapi.GatewayFaults
 	for {
 		var report adminapi.GatewayReport
-		err := g.loop.Call(ctx, func() {
-			g.loop.SetClientsCut(faults.IsCut)
-			g.loopLag, report = faults.LoopLag, g.newReport()
-		})
-		if err != nil || encoder.Encode(report) != nil {
+		for _, w := range g.workers {
+			if w.loop.Call(ctx, func() {
+				w.loop.SetClientsCut(faults.IsCut)
+				w.loopLag, report = faults.LoopLag, g.newReport(w)
+			}) != nil {
+				return
+			}
+		}
+		if encoder.Encode(report) != nil {
 			return
 		}
 		if faults = (faultapi.GatewayFaults{}); decoder.Decode(&faults) != nil {
@@ -30,9 +34,10 @@ func (g *gateway) serveSupervisor(ctx context.Context) {
 	}
 }
 
-func (g *gateway) newReport() adminapi.GatewayReport {
-	connections, requests := g.server.GetCounters(), g.backend.counters
-	return adminapi.GatewayReport{ProcessID: os.Getpid(), Version: adminapi.GetVersion(), ShardCount: len(g.backend.shards), Counters: map[string]uint64{
+func (g *gateway) newReport(w *worker) adminapi.GatewayReport {
+	total := g.sumStatistics(w)
+	connections, requests := total.connections, total.requests
+	return adminapi.GatewayReport{ProcessID: os.Getpid(), Version: adminapi.GetVersion(), ShardCount: len(w.backend.shards), Counters: map[string]uint64{
 		"connected_clients": uint64(connections.ConnectedClients), "refused_connections": connections.RefusedConnections,
 		"answered_reads": requests.answeredReads, "answered_writes": requests.answeredWrites,
 		"refused_requests": requests.refusedRequests, "uncertain_writes": requests.uncertainWrites, "retries": requests.retries,

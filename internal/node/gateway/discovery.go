@@ -16,12 +16,12 @@ const (
 	discoveryLogInterval = 5 * time.Second
 )
 
-// trackCluster finds the cluster, and keeps the backend's slot map current until ctx is done. It does not run on the loop.
+// trackCluster finds the cluster, and keeps the workers' slot map current until ctx is done. It does not run on a loop.
 func (g *gateway) trackCluster(ctx context.Context) {
 	for logTime := time.Now(); ctx.Err() == nil; clock.SleepUntilDone(ctx, discoveryRetryInterval) {
 		tracker, table, err := g.discoverCluster(ctx)
 		if err == nil {
-			g.loop.Post(func() { g.backend.tracker = tracker })
+			g.postToWorkers(func(w *worker) { w.backend.tracker = tracker })
 			g.AdoptTable(table)
 			close(g.foundCluster)
 			tracker.TrackCluster(ctx, table, g)
@@ -45,12 +45,12 @@ func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *rou
 
 // AdoptTable implements discovery.Observer.
 func (g *gateway) AdoptTable(table *routing.Table) {
-	g.loop.Post(func() { g.backend.adoptTable(table) })
+	g.postToWorkers(func(w *worker) { w.backend.adoptTable(table) })
 }
 
 // GetLeader implements discovery.Observer.
 func (g *gateway) GetLeader(shardIndex int) (address string) {
-	if g.loop.Call(context.Background(), func() { address = g.backend.shards[shardIndex].main.router.GetLeader() }) != nil {
+	if g.loop.Call(context.Background(), func() { address = g.workers[0].backend.shards[shardIndex].main.router.GetLeader() }) != nil {
 		return ""
 	}
 	return address
@@ -58,5 +58,7 @@ func (g *gateway) GetLeader(shardIndex int) (address string) {
 
 // CloseConnections implements discovery.Observer.
 func (g *gateway) CloseConnections(cause error) {
-	g.loop.Post(func() { g.backend.visitRouters(func(_ int, router *router) { router.CloseConnections(cause) }) })
+	g.postToWorkers(func(w *worker) {
+		w.backend.visitRouters(func(_ int, router *router) { router.CloseConnections(cause) })
+	})
 }

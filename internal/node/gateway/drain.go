@@ -1,6 +1,12 @@
 package gateway
 
-import "time"
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
 
 // drainSchedule ends the connections that no successor takes. A close can cross a request, which is then not executed
 // but fails in its client, so a connection first gets the chance to be idle.
@@ -18,22 +24,24 @@ var (
 
 const drainCheckInterval = 10 * time.Millisecond
 
-// beginDrain stops the loop once the connections have ended. If it is called twice, the shorter times apply.
-func (g *gateway) beginDrain(schedule drainSchedule) {
+// beginDrain stops the workers once the connections have ended. If it is called twice, the shorter times apply.
+func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
 	g.cancelHandover()
 	g.listener.Close()
-	g.loop.NewTimer(g.server.EndConnections).Reset(schedule.busyTimeout)
-	g.loop.NewTimer(g.loop.Stop).Reset(schedule.exitTimeout)
-	g.repeatTask(schedule.idleTimeout, g.server.CloseIdleConnections)
-	g.repeatTask(drainCheckInterval, func() {
-		if g.server.IsDrained() && !g.hasPredecessor {
-			g.loop.Stop()
+	g.postToWorkers(func(w *worker) {
+		w.loop.NewTimer(w.server.EndConnections).Reset(schedule.busyTimeout)
+		w.repeatTask(schedule.idleTimeout, w.server.CloseIdleConnections)
+	})
+	g.goroutines.Go(func() {
+		defer g.stopWorkers()
+		ctx, cancel := context.WithTimeout(ctx, schedule.exitTimeout)
+		defer cancel()
+		hasConnections := func(w *worker) bool {
+			isDrained := false
+			return w.loop.Call(ctx, func() { isDrained = w.server.IsDrained() }) != nil || !isDrained
+		}
+		for ctx.Err() == nil && (g.hasPredecessor.Load() || slices.ContainsFunc(g.workers, hasConnections)) {
+			clock.SleepUntilDone(ctx, drainCheckInterval)
 		}
 	})
-}
-
-// repeatTask runs task now and after each interval.
-func (g *gateway) repeatTask(interval time.Duration, task func()) {
-	task()
-	g.loop.NewTimer(func() { g.repeatTask(interval, task) }).Reset(interval)
 }

@@ -1,5 +1,5 @@
 // Package gateway makes a cluster look like one Redis server. It is the command server of a node with another
-// backend, which forwards each request through the Go client's routers, on one event loop.
+// backend, which forwards each request through the Go client's routers, on the event loop of its connection.
 package gateway
 
 import (
@@ -10,7 +10,10 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
@@ -27,13 +30,15 @@ const (
 	MaxRetryTimeout = 50 * time.Second
 )
 
-// Options configure a gateway. Only ListenAddress and ListSeeds are required.
+// Options configure a gateway. Only ListenAddress, ListSeeds and ThreadCount are required.
 type Options struct {
 	ListenAddress string
 	// ListSeeds returns the client addresses of some nodes. It is called again until one of them has answered.
 	ListSeeds func() ([]string, error)
 	// ClusterID, if set, makes the gateway ignore the nodes of other clusters.
 	ClusterID string
+	// ThreadCount is the number of event loops. Each needs a processor of the Go runtime to itself.
+	ThreadCount int
 	// RetryTimeout is how long a request is held for a leader.
 	RetryTimeout time.Duration
 	// Security makes clients use TLS and AUTH. It is required with GetCredentials, which secures the connections to nodes.
@@ -61,10 +66,10 @@ func (o *Options) applyDefaults() error {
 
 // gateway holds the parts of a running gateway.
 type gateway struct {
-	options    Options
+	options Options
+	workers []*worker
+	// loop is that of the first worker. It runs the listener, and owns the fields below.
 	loop       *eventloop.Loop
-	backend    *backend
-	server     *server.Server
 	listener   *eventloop.Listener
 	goroutines sync.WaitGroup
 	// foundCluster is closed once the backend has been sent its first slot map.
@@ -72,9 +77,7 @@ type gateway struct {
 	// cancelHandover makes the gateway accept no successor.
 	cancelHandover context.CancelFunc
 	// hasPredecessor is true while the replaced gateway may still pass connections.
-	hasPredecessor bool
-	// loopLag is an injected fault.
-	loopLag time.Duration
+	hasPredecessor atomic.Bool
 }
 
 // Run runs a gateway until ctx is done or another gateway has replaced it, and its connections are drained.
@@ -83,22 +86,29 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	bootID, _ := vfs.ReadBootID() // An empty one matches that of every node.
-	loop, err := eventloop.New()
-	if err != nil {
-		return err
-	}
-	g := &gateway{options: options, loop: loop, backend: newBackend(options, loop, bootID), foundCluster: make(chan struct{})}
-	g.server = server.NewServer(g.backend, options.Settings)
+	g := &gateway{options: options, foundCluster: make(chan struct{})}
 	// The goroutines outlast ctx, because draining needs them.
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer g.goroutines.Wait()
 	defer cancel()
-	defer loop.Close()
+	defer func() {
+		for _, w := range g.workers {
+			w.loop.Close()
+		}
+	}()
+	for range options.ThreadCount {
+		if err := g.addWorker(bootID); err != nil {
+			return err
+		}
+	}
+	g.loop = g.workers[0].loop
 	g.goroutines.Go(func() { g.trackCluster(runContext) })
 	if store := options.Security; store != nil {
-		applySecurity := func() { g.server.SetSecurity(store.GetState()) }
-		applySecurity()
-		g.goroutines.Go(func() { store.WatchFiles(runContext, options.Logger, func() { loop.Post(applySecurity) }) })
+		applySecurity := func(w *worker) { w.server.SetSecurity(store.GetState()) }
+		for _, w := range g.workers {
+			applySecurity(w)
+		}
+		g.goroutines.Go(func() { store.WatchFiles(runContext, options.Logger, func() { g.postToWorkers(applySecurity) }) })
 	}
 	if err := g.openListener(runContext); err != nil {
 		return err
@@ -110,15 +120,19 @@ func Run(ctx context.Context, options Options) error {
 	if options.Supervisor != nil {
 		g.goroutines.Go(func() { g.serveSupervisor(runContext) })
 	}
-	defer context.AfterFunc(ctx, func() { loop.Post(func() { g.beginDrain(stopSchedule) }) })()
-	return loop.Run(g.processIteration)
+	defer context.AfterFunc(ctx, func() { g.loop.Post(func() { g.beginDrain(runContext, stopSchedule) }) })()
+	var loops errgroup.Group
+	for _, w := range g.workers {
+		loops.Go(func() error {
+			defer g.stopWorkers()
+			return w.loop.Run(w.processIteration)
+		})
+	}
+	return loops.Wait()
 }
 
-func (g *gateway) processIteration() time.Duration {
-	time.Sleep(g.loopLag)
-	g.backend.runSessions()
-	if sleep := g.server.Process(); g.backend.scheduled.GetLength() == 0 {
-		return sleep
+func (g *gateway) stopWorkers() {
+	for _, w := range g.workers {
+		w.loop.Stop()
 	}
-	return 0
 }

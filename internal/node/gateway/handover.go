@@ -44,7 +44,7 @@ func (g *gateway) openListener(ctx context.Context) error {
 	}
 	if g.listener == nil { // The predecessor may have been exiting.
 		var listenErr error
-		if g.listener, listenErr = g.loop.Listen(address.String(), eventloop.PriorityClient, g.server.AcceptConnection); listenErr != nil {
+		if g.listener, listenErr = g.loop.Listen(address.String(), eventloop.PriorityClient, g.acceptConnection); listenErr != nil {
 			return errors.Join(err, listenErr)
 		}
 	}
@@ -64,16 +64,16 @@ func (g *gateway) replacePredecessor(ctx context.Context, predecessor handoverCh
 	if err != nil {
 		return err
 	}
-	if g.listener, err = g.loop.AdoptListener(fd, eventloop.PriorityClient, g.server.AcceptConnection); err != nil {
+	if g.listener, err = g.loop.AdoptListener(fd, eventloop.PriorityClient, g.acceptConnection); err != nil {
 		return err
 	}
-	g.hasPredecessor = true
+	g.hasPredecessor.Store(true)
 	g.goroutines.Go(func() { g.receiveConnections(ctx, predecessor) })
 	return nil
 }
 
 func (g *gateway) receiveConnections(ctx context.Context, predecessor handoverChannel) {
-	defer g.loop.Post(func() { g.hasPredecessor = false })
+	defer g.hasPredecessor.Store(false)
 	for connectionCount := 0; ; connectionCount++ {
 		fd, state, err := predecessor.receiveSocket()
 		if errors.Is(err, io.EOF) || ctx.Err() != nil {
@@ -83,8 +83,9 @@ func (g *gateway) receiveConnections(ctx context.Context, predecessor handoverCh
 			g.options.Logger.Error("cannot receive the connections of the previous gateway", "error", errors.Join(err, predecessor.Close()))
 			return
 		}
-		g.loop.Post(func() {
-			if err := g.server.AdoptConnection(g.loop, fd, state); err != nil {
+		w := g.assignConnection()
+		w.loop.Post(func() {
+			if err := w.server.AdoptConnection(w.loop, fd, state); err != nil {
 				g.options.Logger.Warn("cannot continue a connection of the previous gateway", "error", err)
 			}
 		})
@@ -138,9 +139,11 @@ func (g *gateway) serveSuccessor(ctx context.Context, successor handoverChannel)
 	// The predecessor's connections can add to this gateway's own.
 	messages := make(chan message, 2*g.options.MaxConnections+1)
 	g.loop.Post(func() {
-		g.options.Logger.Info("handing over to another gateway", "connections", g.server.GetCounters().ConnectedClients)
-		g.server.HandOverConnections(func(fd int, state []byte) { messages <- message{fd, state} })
-		g.beginDrain(replacementSchedule)
+		g.options.Logger.Info("handing over to another gateway", "connections", g.sumStatistics(g.workers[0]).connections.ConnectedClients)
+		g.postToWorkers(func(w *worker) {
+			w.server.HandOverConnections(func(fd int, state []byte) { messages <- message{fd, state} })
+		})
+		g.beginDrain(ctx, replacementSchedule)
 	})
 	context.AfterFunc(ctx, func() { // The loop has stopped.
 		close(messages)

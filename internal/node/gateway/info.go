@@ -20,12 +20,40 @@ func (c *counters) countAnswer(class routing.Class) {
 	}
 }
 
+// statistics describes one worker, or all.
+type statistics struct {
+	connections server.Counters
+	requests    counters
+}
+
+func (w *worker) publishStatistics() *statistics {
+	current := &statistics{w.server.GetCounters(), w.backend.counters}
+	w.published.Store(current)
+	return current
+}
+
+// sumStatistics runs on the loop of caller. The other workers' shares are up to routing.MonitorInterval old.
+func (g *gateway) sumStatistics(caller *worker) (total statistics) {
+	caller.publishStatistics()
+	for _, w := range g.workers {
+		share := w.published.Load()
+		total.connections.AddConnections(share.connections)
+		total.requests.answeredReads += share.requests.answeredReads
+		total.requests.answeredWrites += share.requests.answeredWrites
+		total.requests.refusedRequests += share.requests.refusedRequests
+		total.requests.uncertainWrites += share.requests.uncertainWrites
+		total.requests.retries += share.requests.retries
+		total.requests.repeatedReads += share.requests.repeatedReads
+	}
+	return total
+}
+
 // IsMaster implements server.Backend.
 func (*backend) IsMaster() bool { return true }
 
 // ListInfoSections implements server.Backend.
 func (b *backend) ListInfoSections() []server.InfoSection {
-	searchingCount := 0
+	searchingCount, total := 0, b.sumCounters()
 	for _, shard := range b.shards {
 		if shard.main.router.GetSearchDuration() > 0 {
 			searchingCount++
@@ -35,9 +63,9 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 		{Title: "Replication", Fields: []server.InfoField{{"connected_slaves", 0}}},
 		{Title: "Gateway", Fields: []server.InfoField{
 			{"shard_count", len(b.shards)}, {"shards_without_leader", searchingCount},
-			{"answered_reads", b.counters.answeredReads}, {"answered_writes", b.counters.answeredWrites},
-			{"refused_requests", b.counters.refusedRequests}, {"uncertain_writes", b.counters.uncertainWrites},
-			{"retries", b.counters.retries}, {"repeated_reads", b.counters.repeatedReads},
+			{"answered_reads", total.answeredReads}, {"answered_writes", total.answeredWrites},
+			{"refused_requests", total.refusedRequests}, {"uncertain_writes", total.uncertainWrites},
+			{"retries", total.retries}, {"repeated_reads", total.repeatedReads},
 		}},
 	}
 }

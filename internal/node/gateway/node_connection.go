@@ -19,7 +19,7 @@ const (
 	maxUnsentSize = 256 << 10
 	// dialTimeout only ends a dial that the router has abandoned.
 	dialTimeout = routing.DefaultRetryTimeout
-	// helloCommand is spelled unlike that of any library, so that a node applies none of their rules.
+	// helloCommand is spelled unlike that of any library, so that a node of 0.3.0 applies none of their rules.
 	helloCommand = "Hello"
 )
 
@@ -61,7 +61,7 @@ func (c *nodeConnection) dialNode(address string, login credentials.Credentials)
 		if c.isClosed {
 			return nil
 		}
-		c.socket, c.handshakeCount = socket, 2
+		c.socket, c.handshakeCount = socket, 3
 		if login.TLS != nil {
 			socket.ConnectTLS(login.ConfigureTLS(c.route.GetAddress()))
 		}
@@ -70,6 +70,7 @@ func (c *nodeConnection) dialNode(address string, login credentials.Credentials)
 			c.SendCommand(respconn.ListAuthArguments(login)...)
 		}
 		c.SendCommand(helloCommand, "3")
+		c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
 		c.SendCommand(routing.ListIdentityArguments()...)
 		c.route.HandleProgress()
 		return c

@@ -28,7 +28,7 @@ func (b *backend) newShardRoute(shard routing.Shard, requiresQuorum bool) *shard
 	s := &shardRoute{backend: b, number: shard.Number, requiresQuorum: requiresQuorum}
 	// slotQueue.maySend relies on a single connection for writes.
 	pipeline := routing.PipelineOptions{ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: b.options.RetryTimeout}
-	s.router = routing.NewRouter(s, shard, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
+	s.router = routing.NewRouter(b.wrapHost(s), shard, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
 	return s
 }
 

@@ -44,7 +44,7 @@ func answerInfo(c *connection, output []byte, arguments [][]byte) ([]byte, error
 }
 
 func (c *connection) listInfoSections() []InfoSection {
-	s, counters, role := c.server, c.server.counters, "slave"
+	s, counters, role := c.server, c.server.sumCounters(), "slave"
 	if s.backend.IsMaster() {
 		role = "master"
 	}
@@ -55,7 +55,7 @@ func (c *connection) listInfoSections() []InfoSection {
 			{"uptime_in_seconds", int64(time.Since(s.startTime).Seconds())},
 		}},
 		{"Clients", []InfoField{
-			{"connected_clients", counters.ConnectedClients}, {"maxclients", s.settings.MaxConnections},
+			{"connected_clients", counters.ConnectedClients}, {"maxclients", s.getTotalConnectionLimit()},
 			{"client_buffer_bytes", counters.BufferBytes},
 		}},
 		{"Memory", nil},
@@ -82,7 +82,7 @@ func (s *Server) listSettings() []InfoField {
 	return append([]InfoField{
 		// The first three describe the log in the terms that Redis tools ask for.
 		{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"},
-		{"cluster-enabled", "yes"}, {"databases", 1}, {"maxclients", s.settings.MaxConnections},
+		{"cluster-enabled", "yes"}, {"databases", 1}, {"maxclients", s.getTotalConnectionLimit()},
 	}, s.backend.ListSettings()...)
 }
 

@@ -33,7 +33,7 @@ func (s *Server) checkConnectionLimit(otherCount int) error {
 		return nil
 	}
 	s.counters.RefusedConnections++
-	return fmt.Errorf("max number of clients reached: the connection limit is %d", s.settings.MaxConnections)
+	return fmt.Errorf("max number of clients reached: the connection limit is %d", s.getTotalConnectionLimit())
 }
 
 // refusedConnection holds a descriptor until its client has read the refusal and closed.

@@ -8,13 +8,14 @@ import (
 
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
-	"node-redis": {ResendsSeparately: true, RoutesMultiSeparately: true},
-	"go-redis":   {SplitsAtClose: true, SplitsAtTimeout: true},
-	"rueidis":    {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
-	"redis-py":   {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
-	"ioredis":    {DemotesMasterLate: true, RoutesMultiSeparately: true},
-	"jedis":      {ResumesWrites: true},
-	"se.redis":   {ResumesWrites: true},
+	"node-redis":      {ResendsSeparately: true, RoutesMultiSeparately: true},
+	"go-redis":        {SplitsAtClose: true, SplitsAtTimeout: true},
+	"rueidis":         {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
+	"redis-py":        {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
+	"ioredis":         {DemotesMasterLate: true, RoutesMultiSeparately: true},
+	"leasekv-gateway": {ResendsUncertainWrites: true},
+	"jedis":           {ResumesWrites: true},
+	"se.redis":        {ResumesWrites: true},
 }
 
 // libraryEvidence ranks the signs of a library. None replaces a stronger one.

@@ -40,6 +40,7 @@ type Settings struct {
 	MaxBufferMemory int
 	// AnnouncedHost is the host in a gateway's slot map. The default is the address that the client has reached.
 	AnnouncedHost string
+	Share         Share
 }
 
 // Server owns the client connections of one event loop.
@@ -84,7 +85,8 @@ type Server struct {
 func NewServer(backend Backend, settings Settings) *Server {
 	settings.Logger = cmp.Or(settings.Logger, slog.Default())
 	admittedLimit, pendingLimit := computeConnectionLimits(readDescriptorLimit(), cmp.Or(settings.MaxConnections, DefaultMaxConnections))
-	settings.MaxConnections = admittedLimit
+	shareCount := max(settings.Share.Count, 1)
+	settings.Share.Count, settings.MaxConnections, pendingLimit = shareCount, (admittedLimit+shareCount-1)/shareCount, (pendingLimit+shareCount-1)/shareCount
 	settings.MaxBufferMemory = cmp.Or(settings.MaxBufferMemory, DefaultMaxBufferMemory)
 	return &Server{
 		backend: backend, settings: settings, startTime: time.Now(), connections: map[*connection]struct{}{},
@@ -110,7 +112,8 @@ func (s *Server) AcceptConnection(socket *eventloop.Conn) eventloop.Handler {
 func (s *Server) addConnection(socket *eventloop.Conn) *connection {
 	s.counters.ConnectedClients++
 	s.counters.AcceptedConnections++
-	c := &connection{server: s, socket: socket, id: s.counters.AcceptedConnections, version: resp.Version2, role: roleAdmin}
+	id := s.counters.AcceptedConnections*uint64(s.settings.Share.Count) + uint64(s.settings.Share.Index)
+	c := &connection{server: s, socket: socket, id: id, version: resp.Version2, role: roleAdmin}
 	c.session = s.backend.OpenSession(c, socket)
 	c.node, _ = c.session.(*nodeSession)
 	s.connections[c] = struct{}{}

@@ -20,6 +20,9 @@ type Library struct {
 	// ResumesWrites is true if the library spends an attempt on each connection that is closed or refuses writes, and
 	// never resends a pipeline as a whole, so that a lasting refusal would preserve no order.
 	ResumesWrites bool
+	// ResendsUncertainWrites is true if the library resends a write after UNCERTAIN. Its connection then writes in one
+	// term only, because a write of a later term could commit although the uncertain one before it was dropped.
+	ResendsUncertainWrites bool
 	// RefreshesMapLate is true if the library keeps sending to a node for up to 1 s after its MOVED, and fails
 	// those writes if the node has exited.
 	RefreshesMapLate bool

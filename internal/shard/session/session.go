@@ -88,6 +88,8 @@ type Session struct {
 	largestProposalSize int
 	// reservedSize is the expected size of the replies that the proposed writes will add when they are applied.
 	reservedSize int
+	// firstWriteTerm is the term in which this node first led with a write at the head of the queue, or 0.
+	firstWriteTerm raft.Term
 	// proposalTerm is the term of the proposed writes, or 0 after one of them was dropped.
 	proposalTerm   raft.Term
 	refusal        writeRefusal

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -35,6 +36,10 @@ func (s *Session) runHeadWrite() bool {
 		return s.redirectOrHold()
 	}
 	s.proposalTerm = g.Replica.GetRoute().Term
+	if s.firstWriteTerm = cmp.Or(s.firstWriteTerm, s.proposalTerm); s.library.ResendsUncertainWrites && s.firstWriteTerm != s.proposalTerm {
+		s.refuseHead("TRYAGAIN this connection has written in an earlier term")
+		return true
+	}
 	switch err := s.proposeNextWrite(); {
 	case err == nil:
 		return s.expireHeldWrite()

@@ -205,6 +205,13 @@ func (l *Loop) GetStallDuration() time.Duration { return readMonotonic() - l.sta
 // raw wait, the runtime may notice the events of a parked one only every 20 ms. Call it before Run.
 func (l *Loop) DisableRawWait() { l.poller.canBlock = false }
 
+// DisableParking is the alternative to DisableRawWait for loops that can be busy: an idle loop keeps its thread
+// blocked. Call it before Run.
+func (l *Loop) DisableParking() error {
+	l.poller.canPark = false
+	return controlEpoll(l.poller.parkFD, unix.EPOLL_CTL_DEL, l.poller.epollFD, 0)
+}
+
 // SkipProcessWhile lets an iteration omit the process function if it has handled only client
 // events, the last sleep has not ended, and isIdle reports that the handlers left no work.
 func (l *Loop) SkipProcessWhile(isIdle func() bool) { l.canSkipProcess = isIdle }

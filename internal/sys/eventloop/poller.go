@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// A loop is busy after busyWaitCount waits within busyWindow.
+	// A loop is busy after busyWaitCount waits within busyWindow, or one that returns as many events: a
+	// saturated loop waits rarely.
 	busyWindow    = 32 * time.Millisecond
 	busyWaitCount = 32
 	// maxBlockDuration bounds a raw wait, so that a loop without events returns to the idle mode.
@@ -42,6 +43,7 @@ type poller struct {
 	parkConn syscall.RawConn
 	// canBlock is false if a raw wait would occupy the runtime's only processor.
 	canBlock bool
+	canPark  bool
 
 	isBusy            bool
 	windowStart       time.Duration
@@ -57,7 +59,7 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	p := &poller{epollFD: -1, timerFD: -1, canBlock: runtime.GOMAXPROCS(0) > 1}
+	p := &poller{epollFD: -1, timerFD: -1, canBlock: runtime.GOMAXPROCS(0) > 1, canPark: true}
 	p.pollParkedFunc = p.pollParked
 	if err := p.openDescriptors(); err != nil {
 		p.close()
@@ -98,7 +100,14 @@ func (p *poller) waitForEvents(events []unix.EpollEvent, now, deadline time.Dura
 	if err := p.updateMode(now); err != nil {
 		return 0, err
 	}
-	timeout := max(deadline-now, 0)
+	eventCount, err := p.waitInMode(events, now, max(deadline-now, 0))
+	if eventCount >= busyWaitCount {
+		p.windowWaitCount = busyWaitCount
+	}
+	return eventCount, err
+}
+
+func (p *poller) waitInMode(events []unix.EpollEvent, now, timeout time.Duration) (int, error) {
 	if p.isBusy {
 		timeout = min(timeout, maxBlockDuration)
 	}
@@ -110,6 +119,9 @@ func (p *poller) waitForEvents(events []unix.EpollEvent, now, deadline time.Dura
 	}
 	if p.isBusy {
 		return waitEpoll(p.epollFD, events, Forever)
+	}
+	if !p.canPark {
+		return blockInEpoll(p.epollFD, events)
 	}
 	p.events = events
 	if err := p.parkConn.Read(p.pollParkedFunc); err != nil {
@@ -158,7 +170,9 @@ func (p *poller) setBusy(isBusy bool) error {
 	if isBusy == p.isBusy || !p.canBlock {
 		return nil
 	}
-	p.isBusy = isBusy
+	if p.isBusy = isBusy; !p.canPark {
+		return nil
+	}
 	events := uint32(unix.EPOLLIN)
 	if isBusy {
 		events = 0

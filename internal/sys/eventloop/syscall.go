@@ -1,7 +1,9 @@
 package eventloop
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"time"
 	"unsafe"
 
@@ -35,6 +37,15 @@ func waitEpoll(epollFD int, events []unix.EpollEvent, timeout time.Duration) (in
 		return 0, nil
 	}
 	return 0, fmt.Errorf("epoll_pwait2 (requires Linux 5.11): %w", errno)
+}
+
+// blockInEpoll is waitEpoll without a timeout, as an ordinary system call.
+func blockInEpoll(epollFD int, events []unix.EpollEvent) (int, error) {
+	count, err := unix.EpollWait(epollFD, events, -1)
+	if errors.Is(err, unix.EINTR) {
+		return 0, nil
+	}
+	return count, os.NewSyscallError("epoll_wait", err)
 }
 
 // sleepRaw returns early if a signal interrupts it.
