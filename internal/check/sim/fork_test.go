@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -19,6 +20,7 @@ const forkSeedCount = 30
 type fork struct {
 	*divergence
 	holders, forked []*node
+	erasedIndex     raft.Index
 }
 
 type forkScenario struct {
@@ -31,6 +33,9 @@ type forkScenario struct {
 var forkScenarios = map[string]forkScenario{
 	"minority of an earlier membership": {3, (*fork).meetIntactMajority, []string{"conflict-adopts-term", "fork-keeps-serving"}},
 	"contact with one follower":         {5, (*fork).meetThroughOneFollower, []string{"conflict-not-relayed"}},
+	"holders killed":                    {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"restart-forgets-commit"}},
+	"power loss of idle holders":        {5, func(f *fork) { f.meetRestartedHolders(exitPowerLoss, 400*time.Millisecond) }, []string{"idle-commit-unstored"}},
+	"immediate power loss of holders":   {5, (*fork).meetUncertainHolders, []string{"truncation-unsaved"}},
 }
 
 // findViolation returns the first violation of the scenario's seeds, or nil.
@@ -74,6 +79,7 @@ func (f *fork) writeErasedKey() {
 		f.requireCondition(f.leader.process.replica.ProposeCommand(kv.AppendCommand(nil, &command), waiter) == nil, "the leader accepts a write")
 	})
 	f.requireCondition(f.runUntil(f.scaleTimeout(1), func() bool { return waiter.isAcknowledged }), "the write is acknowledged")
+	f.erasedIndex = f.leader.process.replica.GetStatus().AppliedIndex
 }
 
 func (f *fork) waitForForkedLeader() {
@@ -151,6 +157,47 @@ func (f *fork) eraseLastWrite(afterWrite func()) {
 	// The messages in flight arrive before the start.
 	target.startTime = f.now + time.Millisecond
 	f.waitForForkedLeader()
+}
+
+func (f *fork) restartHoldersIntoFork(kind exitKind, delay time.Duration) {
+	f.eraseLastWrite(func() {
+		// Without messages, no follower learns of the confirmation, and no later entry stores the commit.
+		f.cutLinks(never, func(_, _ *node) bool { return true })
+		f.runFor(delay)
+		for _, holder := range f.holders {
+			holder.endProcess(kind, never)
+		}
+	})
+	f.healLinks()
+	for _, holder := range f.holders {
+		holder.startTime = f.now
+	}
+	f.runFor(f.scaleTimeout(1.5))
+}
+
+func (f *fork) keepsErasedKey(holder *node) bool {
+	status := holder.process.replica.GetStatus()
+	return status.HasConflict && status.CommitIndex >= f.erasedIndex
+}
+
+func (f *fork) meetRestartedHolders(kind exitKind, delay time.Duration) {
+	f.restartHoldersIntoFork(kind, delay)
+	f.requireCondition(f.keepsErasedKey(f.holders[0]) && f.keepsErasedKey(f.holders[1]), "both holders keep the write")
+	f.requireForkStopped()
+}
+
+func (f *fork) meetUncertainHolders() {
+	f.restartHoldersIntoFork(exitPowerLoss, 0)
+	for _, holder := range f.holders {
+		holder.endProcess(exitPowerLoss, 0)
+	}
+	f.runFor(f.scaleTimeout(0.5))
+	for _, holder := range f.holders {
+		isSaved := slices.ContainsFunc(holder.process.replica.GetStatus().TruncatedFiles, func(name string) bool {
+			return bytes.Contains(holder.disk.GetContents(dataDirectory, name), []byte(`keys=["erased"] values=["1"]`))
+		})
+		f.requireCondition(isSaved || f.keepsErasedKey(holder), "each holder keeps or saves the write")
+	}
 }
 
 func (f *fork) meetThroughOneFollower() {

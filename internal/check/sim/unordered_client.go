@@ -78,7 +78,8 @@ func (u *unorderedClient) runQueue() {
 func (u *unorderedClient) sendReads() {
 	status := u.process.replica.GetStatus()
 	indexes := [2]raft.Index{status.AppliedIndex, status.CommitIndex}
-	if indexes == u.sendIndexes {
+	// The indexes of a foreign node do not refer to the checker's log.
+	if indexes == u.sendIndexes || u.process.node.isForeign {
 		return
 	}
 	u.sendIndexes = indexes

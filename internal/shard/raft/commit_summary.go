@@ -81,6 +81,12 @@ func (p Position) isExcludedBy(other Position) bool {
 	return p.Index <= other.Index && p.Term > other.Term || p.Index >= other.Index && p.Term < other.Term
 }
 
+// ExcludesEntry reports whether the log of s provably lacks entry.
+func (s *SnapshotMetadata) ExcludesEntry(entry *Entry) bool {
+	position := Position{entry.Index, entry.Term}
+	return position.isExcludedBy(s.Position) || slices.ContainsFunc(s.Registry.TermBoundaries, position.isExcludedBy)
+}
+
 // contradictsPosition reports whether no log that contains position can contain the entries of local, which summarizes l.
 func (l *raftLog) contradictsPosition(local *CommitSummary, position Position) bool {
 	return l.contradictsPrefix(local.Commit.Index, position) || slices.ContainsFunc(local.TermBoundaries, position.isExcludedBy)

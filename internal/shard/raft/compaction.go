@@ -170,11 +170,12 @@ func (c *Core) InstallSnapshot(snapshot SnapshotMetadata, senderTerm Term) bool 
 	if c.leader != nil || c.election.isCandidate || c.log.containsPosition(snapshot.Position) {
 		return false
 	}
+	c.log.recordTruncation(c.log.commit)
 	previous := c.log
 	c.log = newLog(snapshot, nil)
 	// Until the snapshot is durable, only the committed part of the old log matches it.
 	c.log.stable, c.log.writing = min(previous.stable, previous.commit), min(previous.writing, previous.commit)
-	c.log.pendingSnapshot, c.log.discardsLog = &snapshot, true
+	c.log.pendingSnapshot, c.log.discardsLog, c.log.truncated = &snapshot, true, previous.truncated
 	if c.follower.isResponseDue = true; senderTerm == c.state.Term {
 		c.follower.received = max(c.follower.received, snapshot.Index)
 	}

@@ -123,7 +123,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 	c.log.appendEntries(entries...)
 	c.log.markAllStable()
 	c.log.advanceCommit(commit)
-	c.log.confirmed, c.log.applied = c.log.commit, c.log.commit
+	c.log.confirmed, c.log.applied, c.log.storedCommit = c.log.commit, c.log.commit, c.log.commit
 	c.isLoaded, c.restart.start = true, now.Raw
 	c.contact.leaderlessSince, c.contact.probingSince = now.Raw, now.Raw
 	c.awaitFormerVoters()
@@ -216,6 +216,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 			deadline = c.advanceLeader()
 		}
 		deadline = min(deadline, c.advanceContact(), c.advanceQuery(), c.advanceOutage(), c.advanceLatency())
+		deadline = min(deadline, c.getCommitWriteTime())
 		c.checkInvariants()
 	}
 	return min(deadline, c.advanceRelease())
@@ -241,13 +242,13 @@ func (c *Core) TakeMessages() []Message {
 // TakeWrite returns the next batch for stable storage, if there is one and none is in flight.
 // The batch is valid until the next call to the Core.
 func (c *Core) TakeWrite(now clock.Reading) (Write, bool) {
-	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < min(c.getDiskTestTime(), c.getLatencyTestTime()) {
+	if !c.isLoaded || c.isWriting || c.state == c.stableState && !c.log.hasUnsubmitted() && c.now.Raw < min(c.getDiskTestTime(), c.getLatencyTestTime(), c.getCommitWriteTime()) {
 		return Write{}, false
 	}
 	c.state.FeatureVersion = max(c.state.FeatureVersion, c.log.getRegistry().FeatureVersion)
 	c.isWriting, c.writingState, c.writeStart = true, c.state, now.Raw
 	c.diskLatency.startOperation(now.Raw)
-	write := c.log.takeWrite()
+	write := c.log.takeWrite(c.getCommitAck())
 	write.State = c.state
 	return write, true
 }

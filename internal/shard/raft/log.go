@@ -30,6 +30,10 @@ type raftLog struct {
 	// submitted is the last index that needs no further write.
 	stable, writing, submitted Index
 
+	// storedCommit is the commit index in the last Write. No entry after lastChangeIndex holds commands or members.
+	storedCommit, lastChangeIndex Index
+
+	truncated       []Entry
 	pendingSnapshot *SnapshotMetadata
 	discardsLog     bool
 }
@@ -106,6 +110,9 @@ func (l *raftLog) appendEntries(entries ...Entry) {
 		entry.ensureChecksum()
 		l.entries = append(l.entries, entry)
 		l.offsets = append(l.offsets, l.offsets[len(l.offsets)-1]+entryOverhead+len(entry.Data))
+		if entry.Type != EntryEmpty {
+			l.lastChangeIndex = entry.Index
+		}
 		if entry.Type == EntryMembership {
 			l.memberships = l.memberships.appendDecoded(&entry, DecodeMembership)
 		} else if entry.hasRegistry() {
@@ -131,6 +138,7 @@ func (l *raftLog) truncateAfter(index Index) {
 	if index < l.commit {
 		panic(fmt.Sprintf("truncation after index %d would drop entries up to commit index %d", index, l.commit))
 	}
+	l.recordTruncation(index)
 	count := index - l.base.Index
 	l.entries, l.offsets = slices.Clip(l.entries[:count]), l.offsets[:count+1]
 	l.memberships, l.registries = l.memberships.truncateAfter(index), l.registries.truncateAfter(index)
@@ -178,12 +186,13 @@ func (l *raftLog) hasUnsubmitted() bool {
 	return l.submitted < l.getLastIndex() || l.pendingSnapshot != nil
 }
 
-func (l *raftLog) takeWrite() Write {
+func (l *raftLog) takeWrite(commitAck Index) Write {
 	write := Write{Commit: l.confirmed, Snapshot: l.pendingSnapshot, DiscardsLog: l.discardsLog, Entries: l.entries[l.submitted-l.base.Index:]}
 	if defect.RestartAppliesCommit {
 		write.Commit = l.commit
 	}
-	l.pendingSnapshot, l.discardsLog = nil, false
+	write.CommitAck, write.Truncated = commitAck, l.truncated
+	l.pendingSnapshot, l.discardsLog, l.truncated, l.storedCommit = nil, false, nil, max(write.Commit, commitAck)
 	l.submitted, l.writing = l.getLastIndex(), l.getLastIndex()
 	return write
 }

@@ -158,6 +158,10 @@ type Write struct {
 	// Commit is a lower bound of the confirmed index, no greater than the last index of the log
 	// after this batch. It only saves work after a restart.
 	Commit Index
+	// CommitAck is an index of an earlier batch that is committed, but perhaps not confirmed (stored_commit.go).
+	CommitAck Index
+	// Truncated holds the entries of earlier batches that this one replaces or discards, and that were not known to be committed.
+	Truncated []Entry
 	// Snapshot, if not nil, names a complete snapshot file that becomes the base of the log.
 	Snapshot *SnapshotMetadata
 	// DiscardsLog, only with Snapshot, drops every entry of earlier batches.

@@ -71,6 +71,7 @@ func (r *Replica) finishLoad(state *kv.State, contents *storage.Contents, hashes
 	r.state.Close()
 	r.state, r.isLoaded = state, true
 	r.core.RestoreState(r.options.Clock.Now(), contents.State, contents.Snapshot, contents.Entries, contents.Commit)
+	r.core.RestoreCommit(r.options.Store.GetCommitAck())
 	r.restoreHashes(hashes)
 	r.deriveHistory()
 	r.core.DropLoadedEntries(contents.GetEvictedIndex())

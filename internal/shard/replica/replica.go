@@ -242,6 +242,10 @@ func (r *Replica) Process() time.Duration {
 	deadline := min(r.expireDueHolds(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	deadline = min(deadline, r.core.AdvanceTimers(now))
+	if r.isLoaded {
+		// This precedes the messages that acknowledge the commit.
+		r.options.Store.RecordCommit(r.core.GetAcknowledgedCommit())
+	}
 	for i, messages := 0, r.core.TakeMessages(); i < len(messages) && r.verifyEntries(messages[i].Entries); i++ {
 		r.attachHash(&messages[i])
 		r.attachMemoryReport(&messages[i])
@@ -280,7 +284,7 @@ func (r *Replica) hasUnfinishedWork() bool {
 func (r *Replica) submitWrite(now clock.Reading) {
 	if write, found := r.core.TakeWrite(now); found && r.verifyEntries(write.Entries) {
 		r.write, r.writes.syncStart = write, now.Raw
-		r.options.Store.AppendWrite(&r.write, r.onWritten)
+		r.appendWrite()
 	}
 }
 

@@ -42,6 +42,10 @@ type Status struct {
 	ConflictCause    string        `json:"conflict_cause,omitempty"`
 	ConflictingPeers []raft.NodeID `json:"conflicting_peers,omitempty"`
 	LacksCommit      bool          `json:"lacks_commit,omitempty"`
+	// IgnoredRecoveryID is that of --recover, if an earlier start has applied it.
+	IgnoredRecoveryID string `json:"ignored_recovery_id,omitempty"`
+	// TruncatedFiles names the files in the data directory that hold replaced writes which may have been acknowledged.
+	TruncatedFiles []string `json:"truncated_files,omitempty"`
 	// FormerVoters holds the IDs of raft.Core.ListFormerVoters.
 	FormerVoters []raft.NodeID `json:"former_voters,omitempty"`
 	// FeatureVersion is the committed version of the shard, and SupportedFeatureVersion that of this build.
@@ -96,6 +100,7 @@ func (r *Replica) GetStatus() Status {
 	// While loading, the store belongs to another goroutine.
 	if store := r.options.Store; r.isLoaded {
 		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()
+		status.IgnoredRecoveryID, status.TruncatedFiles = store.GetIgnoredRecoveryID(), store.ListTruncatedFiles()
 		for _, voter := range r.ListFormerVoters() {
 			status.FormerVoters = append(status.FormerVoters, voter.ID)
 		}

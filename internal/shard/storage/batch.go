@@ -14,12 +14,12 @@ import (
 // batch is the stored form of one raft.Write. Each batch repeats the hard state and the snapshot
 // position, so the newest batch alone gives both.
 type batch struct {
-	state         raft.HardState
-	recoveryCause string
-	commit        raft.Index
-	snapshot      raft.Position
-	discardsLog   bool
-	entries       []raft.Entry
+	state             raft.HardState
+	recoveryCause     string
+	commit, commitAck raft.Index
+	snapshot          raft.Position
+	discardsLog       bool
+	entries           []raft.Entry
 }
 
 func appendBatch(buffer []byte, b *batch) []byte {
@@ -27,7 +27,7 @@ func appendBatch(buffer []byte, b *batch) []byte {
 	buffer = wire.AppendUint(buffer, b.commit)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, b.snapshot.Index), b.snapshot.Term)
 	buffer = raft.AppendEntries(wire.AppendBool(buffer, b.discardsLog), b.entries)
-	return raft.AppendChecksums(buffer, b.entries)
+	return wire.AppendUint(raft.AppendChecksums(buffer, b.entries), b.commitAck)
 }
 
 func decodeBatch(payload []byte) (batch, error) {
@@ -43,6 +43,10 @@ func decodeBatch(payload []byte) (batch, error) {
 	// Before version 3, a batch ends with its entries.
 	if fields.Len() > 0 {
 		raft.ReadChecksums(&fields, b.entries)
+	}
+	// Before version 5, it ends here.
+	if fields.Len() > 0 {
+		b.commitAck = raft.Index(fields.ReadUint())
 	}
 	return b, fields.Finish()
 }

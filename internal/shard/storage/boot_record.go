@@ -11,17 +11,19 @@ import (
 
 // bootRecord describes one DirectoryID in the memory of the running kernel, which no copy or rollback of the
 // volume changes. It is zero after a reboot. Each field is one aligned word, so a kill cannot tear it.
-// The event loop writes the batch number, and the holder of manifestMutex the stamps.
+// The event loop writes the batch number and the commit, and the holder of manifestMutex the stamps.
 type bootRecord []byte
 
 // The offsets of the fields. The log only grows under one DirectoryID, and each batch holds the term and the
 // vote, so the batch number covers them. Until a rename is complete, either stamp may be that of the manifest.
 const (
-	syncedBatchOffset    = 0
-	previousStampOffset  = 8
-	newestStampOffset    = 24
-	distrustedPathOffset = 40
-	bootRecordSize       = 48
+	syncedBatchOffset   = 0
+	previousStampOffset = 8
+	newestStampOffset   = 24
+	restoredPathOffset  = 40
+	commitIndexOffset   = 48
+	commitTermOffset    = 56
+	bootRecordSize      = 64
 )
 
 func (s *Store) openBootRecord(id DirectoryID) {
@@ -67,15 +69,15 @@ func (r bootRecord) checkNewestBatch(number uint64) error {
 	return nil
 }
 
-// distrustPath records that the operator has declared the directory at path outdated. The original of a
+// markPathRestored records that the operator has declared the directory at path outdated. The original of a
 // mounted snapshot has the same DirectoryID, but another path.
-func (r bootRecord) distrustPath(path string) {
-	binary.LittleEndian.PutUint32(r[distrustedPathOffset:], hashPath(path))
+func (r bootRecord) markPathRestored(path string) {
+	binary.LittleEndian.PutUint32(r[restoredPathOffset:], hashPath(path))
 }
 
-// checkPath returns a cause of recovery after distrustPath.
+// checkPath returns a cause of recovery after markPathRestored.
 func (r bootRecord) checkPath(path string) error {
-	if binary.LittleEndian.Uint32(r[distrustedPathOffset:]) == hashPath(path) {
+	if binary.LittleEndian.Uint32(r[restoredPathOffset:]) == hashPath(path) {
 		return errForced
 	}
 	return nil

@@ -65,6 +65,8 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 	if err := s.checkWriteTimes(replay, names); err != nil {
 		return Contents{}, err
 	}
+	s.restoreCommit(m, replay.last.commitAck, &contents)
+	s.setTruncatedFiles(names)
 	if s.manifest.Load().repairCause != "" || replay.damage != nil || replay.tailSegment == nil {
 		contents.State.IsRecovering = true
 		err = s.repairLog(replay, &contents, findNextSequence(names, m))
@@ -192,6 +194,7 @@ func (s *Store) finishLoad(contents *Contents) error {
 	err = s.updateManifest(func(m *manifest) {
 		m.isRestoredCopy = m.isRestoredCopy && contents.State.IsRecovering
 		m.isSealed, m.stampChangeTime, m.recoveryID = false, stampChangeTime, s.options.RecoveryID
+		m.uncertainEnd = s.uncertainEnd
 		m.setsAsideUnlisted, m.syncedBatch, m.state = false, s.log.nextBatch-1, contents.State
 	})
 	if err != nil {

@@ -86,7 +86,7 @@ func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
 	if w.store == nil || w.pending.done != nil {
 		panic("storage: AppendWrite was called before LoadContents returned or before the previous AppendWrite completed")
 	}
-	b := batch{state: write.State, commit: write.Commit, snapshot: w.snapshot, discardsLog: write.DiscardsLog, entries: write.Entries}
+	b := batch{state: write.State, commit: write.Commit, commitAck: write.CommitAck, snapshot: w.snapshot, discardsLog: write.DiscardsLog, entries: write.Entries}
 	if w.err == nil {
 		w.err = s.wrapError(w.prepareBatch(&b, write.Snapshot))
 	}

@@ -43,6 +43,10 @@ type manifest struct {
 	// suspectedBatch numbers the newest batch when a rollback was suspected. The next one records that in the hard state.
 	suspectedBatch uint64
 	pendingRenames []pendingRename
+	// sealedCommit is the commit of the boot record at the last seal.
+	sealedCommit raft.Position
+	// uncertainEnd is the last entry at the last start that may have lost the knowledge of a commit (stored_commit.go).
+	uncertainEnd raft.Position
 }
 
 // segmentRecord describes one log segment.
@@ -70,7 +74,12 @@ func (m *manifest) listsSegment(name string) bool {
 
 // taggedManifestFields end a manifest from version 5 on. A build skips those that it does not know, so a
 // field that it must not ignore needs a new formatVersion.
-var taggedManifestFields = wire.TaggedFields[manifest]{}
+var taggedManifestFields = wire.TaggedFields[manifest]{
+	wire.NewUintField(6, math.MaxInt64, func(m *manifest) *raft.Index { return &m.sealedCommit.Index }),
+	wire.NewUintField(7, math.MaxInt64, func(m *manifest) *raft.Term { return &m.sealedCommit.Term }),
+	wire.NewUintField(8, math.MaxInt64, func(m *manifest) *raft.Index { return &m.uncertainEnd.Index }),
+	wire.NewUintField(9, math.MaxInt64, func(m *manifest) *raft.Term { return &m.uncertainEnd.Term }),
+}
 
 func (m *manifest) appendFields(buffer []byte) []byte {
 	buffer = appendInodeStamp(buffer, m.ownStamp)

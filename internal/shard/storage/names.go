@@ -9,13 +9,15 @@ import (
 )
 
 const (
-	manifestName    = "manifest"
-	stampName       = "stamp"
-	segmentPrefix   = "segment-"
-	snapshotPrefix  = "snapshot-"
-	temporaryPrefix = "temporary-"
-	damagedPrefix   = "damaged-"
-	replacedPrefix  = "replaced-"
+	manifestName      = "manifest"
+	stampName         = "stamp"
+	segmentPrefix     = "segment-"
+	snapshotPrefix    = "snapshot-"
+	temporaryPrefix   = "temporary-"
+	damagedPrefix     = "damaged-"
+	replacedPrefix    = "replaced-"
+	truncatedPrefix   = "truncated-"
+	restoreMarkerName = "restored"
 )
 
 // LeaderEpochsName is the name of a file that the node keeps beside the store's, and the prefix of its temporary files.
@@ -70,6 +72,7 @@ func isTemporaryName(name string) bool {
 // isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
 func isAllowedInEmptyDirectory(name string) bool {
 	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
+		strings.HasPrefix(name, truncatedPrefix) || name == restoreMarkerName ||
 		strings.HasPrefix(name, LeaderEpochsName) || strings.HasPrefix(name, ReplicaCountName)
 }
 

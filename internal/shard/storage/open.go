@@ -21,6 +21,7 @@ const maxClusterIDSize = 1024
 var (
 	errEmpty  = errors.New("the data directory was empty")
 	errForced = errors.New("recovery was requested with --recover")
+	errMarked = errors.New("the data directory was marked as restored")
 )
 
 // Open locks the directory, checks its identity and stamps, and finds the newest hard state. It
@@ -86,29 +87,29 @@ func (s *Store) inspectDirectory() error {
 		cause = cmp.Or(s.bootRecord.checkNewestBatch(search.batchNumber), s.bootRecord.checkPath(s.options.Directory), m.checkSeal(search.batchNumber))
 	}
 	s.isRollbackSuspected = search.batchNumber != 0 && search.batchNumber <= m.suspectedBatch
-	if id := s.options.RecoveryID; id != "" && id == m.recoveryID {
-		s.options.Logger.Info("--recover was already applied with this ID: another rollback needs another ID", "id", id)
-	} else if id != "" {
-		isEmpty := errors.Is(cause, errEmpty) || newest.recoveryCause == errEmpty.Error() && newest.state.Term == 0
-		if isEmpty && !s.options.AllowsEmptyRecovery {
-			return ErrNothingToRecover
-		}
-		// A file copy stays recognizable, and its original may return to this path.
-		if cause == nil {
-			cause = errForced
-			s.bootRecord.distrustPath(s.options.Directory)
-		}
+	isEmpty := errors.Is(cause, errEmpty) || newest.recoveryCause == errEmpty.Error() && newest.state.Term == 0
+	request, err := s.findRecoveryRequest(m, isEmpty)
+	if err != nil {
+		return err
 	}
-	if cause == nil && m.repairCause == "" && s.options.CheckDirectory != nil {
-		cause = s.options.CheckDirectory(m.directoryID, newest.state)
+	// A file copy stays recognizable, and its original may return to this path.
+	if cause == nil && request != nil {
+		cause = request
+		s.bootRecord.markPathRestored(s.options.Directory)
 	}
 	s.bootRecord.raiseSyncedBatch(search.batchNumber)
 	if cause != nil {
 		isRolledBack := s.bootRecord.checkNewestBatch(search.batchNumber) != nil
 		if err := s.requireRepair(cause); err != nil {
 			if isRolledBack {
-				err = errors.Join(err, s.removeStampFile())
+				// The next start then recovers, even after a reboot has erased the boot record. This needs no free space.
+				err = errors.Join(err, s.removeDurably(stampName))
 			}
+			return err
+		}
+	}
+	if errors.Is(request, errMarked) {
+		if err := s.removeDurably(restoreMarkerName); err != nil {
 			return err
 		}
 	}
@@ -119,9 +120,8 @@ func (s *Store) inspectDirectory() error {
 	return s.lockBootRecord()
 }
 
-// removeStampFile makes the next start recover, even after a reboot has erased the boot record. It needs no free space.
-func (s *Store) removeStampFile() error {
-	if err := s.directory.Remove(stampName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *Store) removeDurably(name string) error {
+	if err := s.directory.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return s.directory.Sync()

@@ -23,6 +23,7 @@ func (s *Store) SealDirectory() error {
 	s.isSealed = true
 	return s.wrapError(s.updateManifest(func(m *manifest) {
 		m.isSealed, m.syncedBatch, m.state = true, s.log.nextBatch-1, s.log.state
+		m.sealedCommit = s.bootRecord.getCommit()
 	}))
 }
 

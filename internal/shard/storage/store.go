@@ -127,6 +127,13 @@ type Store struct {
 	// Timestamps are then not needed as evidence of a copy.
 	isLogEndKnown bool
 
+	// commitAck and uncertainEnd are set by LoadContents.
+	commitAck      raft.Index
+	uncertainEnd   raft.Position
+	truncatedFiles atomic.Pointer[[]string]
+	// isRecoveryIDIgnored is true if an earlier start has applied Options.RecoveryID.
+	isRecoveryIDIgnored bool
+
 	storedLabel         storedLabel
 	isRollbackSuspected bool
 	// log belongs to LoadContents, and afterwards to the event loop.

@@ -27,7 +27,7 @@ func (s *Store) VerifyFiles(done func(error)) {
 					return err
 				}
 			}
-			return nil
+			return s.refreshTruncatedFiles()
 		})
 	}, func(err error) {
 		// An error such as EMFILE says nothing about the files.
