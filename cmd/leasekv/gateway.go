@@ -142,7 +142,7 @@ func (f *gatewayFlags) configureFromMachine(options *gateway.Options) error {
 	}
 	options.ClusterID, options.AnnouncedHost = cluster.ID, cmp.Or(options.AnnouncedHost, machine.Host)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, min(max(2*cluster.Timing.ElectionTimeout, routing.DefaultRetryTimeout), gateway.MaxRetryTimeout))
-	options.ListSeeds = f.listMachineSeeds
+	options.MachineName, options.ListSeeds = machine.Name, f.listMachineSeeds
 	if cluster.IsSecured() {
 		options.Security, err = adminapi.OpenSecurityStore(cluster, topology.Node{Machine: machine.Name, Host: machine.Host})
 		options.GetCredentials = options.Security.GetGatewayCredentials

@@ -37,6 +37,8 @@ type Options struct {
 	ListSeeds func() ([]string, error)
 	// ClusterID, if set, makes the gateway ignore the nodes of other clusters.
 	ClusterID string
+	// MachineName is empty unless this is the gateway of one of the cluster's machines.
+	MachineName string
 	// ThreadCount is the number of event loops. Each needs a processor of the Go runtime to itself.
 	ThreadCount int
 	// RetryTimeout is how long a request is held for a leader.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -31,6 +30,8 @@ type nodeConnection struct {
 	// handshakeCount replies precede the first request. The last states the node's identity.
 	handshakeCount int
 	isClosed       bool
+	// isOutdated is true for a node of 0.3.0, which can execute a write although the uncertain one before it was dropped.
+	isOutdated bool
 }
 
 // OpenSocket implements routing.Host. Names and credentials may block, so a goroutine looks them up.
@@ -92,6 +93,7 @@ func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
 				c.failHandshake(err)
 			}
 		} else if routed, hasResult := c.route.HandleReply(&reply); hasResult {
+			routed.Payload.isUncertain = routed.IsUncertain
 			routed.Payload.handleReply(c, &reply, input[consumed:][:size])
 		}
 		consumed += size
@@ -116,19 +118,14 @@ func (c *nodeConnection) continueHandshake(reply resp.Reply) error {
 	if err := c.shard.backend.tracker.VerifyIdentity(identity, c.shard.number); err != nil {
 		return err
 	}
-	if c.shard.requiresQuorum || requiresOtherClock(reply.Bytes, c.shard.backend.bootID) {
+	info := nodeInfo(reply.Bytes)
+	c.isOutdated = info.getField("boot_id") == ""
+	if c.shard.requiresQuorum || !c.shard.backend.mayUseLease(info, c.route.GetAddress()) {
 		c.route.DisableLease()
 	}
 	c.route.RecordIdentity(identity)
 	c.route.HandleOpen()
 	return nil
-}
-
-// requiresOtherClock reports whether the node whose INFO is given grants leases only to clients that time them, and runs
-// on the kernel that has bootID. A hypervisor would freeze the clocks of both.
-func requiresOtherClock(info []byte, bootID string) bool {
-	hasField := func(text string) bool { return bytes.Contains(info, []byte("\r\n"+text)) }
-	return hasField("read_mode:client-lease") && (hasField("boot_id:"+bootID) || hasField("boot_id:\r") || !hasField("boot_id:"))
 }
 
 func (c *nodeConnection) failHandshake(err error) {

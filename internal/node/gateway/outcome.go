@@ -35,14 +35,6 @@ func (r *request) isCancelled() bool {
 	return r.cancelCause != nil || r.isOutOfOrder
 }
 
-// handleFailedAttempt takes routing.Request.IsUncertain.
-func (r *request) handleFailedAttempt(isUncertain bool) {
-	if !r.session.isClosed {
-		r.isUncertain = isUncertain
-		r.queue.endAttempt(r, false)
-	}
-}
-
 // handleFailure takes r back from its router without a reply.
 func (r *request) handleFailure(cause error) {
 	if r.session.isClosed {
@@ -68,7 +60,6 @@ func (r *request) handleReply(connection *nodeConnection, reply *resp.Reply, enc
 	isAccepted := true
 	switch {
 	case r.class.IsWrite():
-		q.endAttempt(r, true)
 	case len(encoding) > minReadWeight && !r.isPostponed && !s.hasReplySpace():
 		isAccepted, r.isPostponed = false, true
 	default:

@@ -37,9 +37,7 @@ type request struct {
 	weight int
 
 	requiresQuorum, hasStarted, isAnswered bool
-	// isInFlight is true while a node's connection holds an attempt of this write.
-	isInFlight bool
-	// isUncertain is true if an attempt that has ended may have taken effect, or still may.
+	// isUncertain is routing.Request.IsUncertain when a router last returned the request.
 	isUncertain bool
 	// isOutOfOrder is true if the write could not be sent when a router last asked.
 	isOutOfOrder bool

@@ -43,15 +43,12 @@ func (*shardRoute) FailRequest(routed routedRequest, cause error) {
 	if _, isRefusal := errors.AsType[*routing.RefusalError](cause); isRefusal && routed.IsUncertain {
 		cause = errUnconfirmed
 	}
-	if r.handleFailedAttempt(routed.IsUncertain); routed.IsUncertain && routed.Class == routing.PlainWrite {
+	if r.isUncertain = routed.IsUncertain; routed.IsUncertain && routed.Class == routing.PlainWrite {
 		r.cancelCause = cause
 	}
 	r.handleFailure(cause)
 }
 
-func (s *shardRoute) RecordRetry(routed routedRequest) {
-	s.backend.counters.retries++
-	routed.Payload.handleFailedAttempt(routed.IsUncertain)
-}
+func (s *shardRoute) RecordRetry(routedRequest) { s.backend.counters.retries++ }
 
 func (s *shardRoute) RecordLeaderChange(error) { s.backend.tracker.RequestRefresh() }

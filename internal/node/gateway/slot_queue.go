@@ -6,10 +6,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
-var (
-	errOvertaken      = errors.New("a later write of this connection to the same slot has been answered")
-	errFollowsRefusal = errors.New("an earlier write of this connection to the same slot was refused")
-)
+var errFollowsRefusal = errors.New("an earlier write of this connection to the same slot was refused")
 
 // slotQueue makes the unanswered requests of one session to one slot execute in their order, although a router
 // keeps none when it resends or hedges (journal/gateway.md). Only the first run of reads, or of writes, is in a router:
@@ -19,11 +16,11 @@ var (
 type slotQueue struct {
 	// nextStarted is the first request that has not been given to a router.
 	head, tail, nextStarted *request
-	// routedCount requests are in a router, and inFlightCount writes are on a connection.
-	routedCount, inFlightCount int
+	// routedCount requests are in a router.
+	routedCount int
 	// isInterrupted is true from the return of an unanswered request until the routers have none left.
 	isInterrupted bool
-	// lastSent is the newest write in flight, unless an attempt has failed since it was sent.
+	// lastSent is the write of the newest attempt, until it is answered.
 	lastSent *request
 	// connection carries lastSent, or has answered the last read.
 	connection *nodeConnection
@@ -63,7 +60,7 @@ func (q *slotQueue) startRequests() {
 		q.nextStarted = r.nextInSlot
 		q.routedCount++
 		if r == q.head {
-			q.connection = nil
+			q.lastSent, q.connection = nil, nil
 		}
 		r.session.backend.routeRequest(r)
 	}
@@ -76,33 +73,14 @@ func (q *slotQueue) mayStart(r *request) bool {
 	return r.class.IsWrite() == q.head.class.IsWrite()
 }
 
-// maySend reports whether the write r keeps its order on the active connection of its shard.
+// maySend reports whether the write r keeps its order on the active connection of its shard. A connection
+// that has refused a write, or has been lost, is not active.
 func (q *slotQueue) maySend(r *request) bool {
-	if r == q.head {
-		return q.inFlightCount == 0
-	}
-	return r.previousInSlot == q.lastSent && q.connection.route.IsActive()
+	return r == q.head || r.previousInSlot == q.lastSent && q.connection.route.IsActive() && !q.connection.isOutdated
 }
 
 func (q *slotQueue) beginAttempt(write *request, connection *nodeConnection) {
-	write.isInFlight, q.lastSent, q.connection = true, write, connection
-	q.inFlightCount++
-}
-
-// endAttempt has no effect unless r is a write in flight.
-func (q *slotQueue) endAttempt(r *request, hasResult bool) {
-	if !r.isInFlight {
-		return
-	}
-	r.isInFlight = false
-	if q.inFlightCount--; !hasResult || q.lastSent == r {
-		q.lastSent = nil
-	}
-	for earlier := r.previousInSlot; hasResult && earlier != nil && earlier.cancelCause == nil; earlier = earlier.previousInSlot {
-		if earlier.isUncertain && !earlier.isInFlight {
-			earlier.cancelCause = errOvertaken
-		}
-	}
+	q.lastSent, q.connection = write, connection
 }
 
 // acceptRead reports whether the reply of connection to the read r is at least as new as those before it.
@@ -144,6 +122,9 @@ func (q *slotQueue) removeRequest(r *request) {
 		q.tail = r.previousInSlot
 	} else {
 		r.nextInSlot.previousInSlot = r.previousInSlot
+	}
+	if r == q.lastSent {
+		q.lastSent = nil
 	}
 	r.queue, r.previousInSlot, r.nextInSlot = nil, nil, nil
 	if s := r.session; q.head == nil {

@@ -31,7 +31,7 @@ func (s *NodeServer) ListInfoSections() []InfoSection {
 		{"Cluster", []InfoField{
 			{"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},
 			{"origin_id", status.GetHistory().Origin}, {"backup_source", status.GetHistory().BackupSource},
-			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()}, {"boot_id", bootID},
+			{"request_id_retention_ms", s.options.GetRetention().Milliseconds()}, {"machine", self.Machine}, {"boot_id", bootID},
 		}},
 		{"Keyspace", []InfoField{{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=%d", keys.KeyCount, keys.ExpiringCount, keys.ComputeMeanTTL().Milliseconds())}}},
 	}

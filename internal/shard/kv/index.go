@@ -246,10 +246,9 @@ func (x *hashIndex) removeEntry(entry indexEntry) {
 
 // A scan stops only at multiples of scanGranularity, which leaves more bits of a cursor to its fingerprint.
 const (
-	scanPositionBits = 23
 	// ScanPositionBits is the width of the position in a cursor of State.ScanKeys.
-	ScanPositionBits = scanPositionBits
-	scanGranularity  = 1 << (hashBits - scanPositionBits)
+	ScanPositionBits = 23
+	scanGranularity  = 1 << (hashBits - ScanPositionBits)
 )
 
 // scanEntries visits about count entries in hash order, beginning at start. It returns the hash at

@@ -130,12 +130,12 @@ func (s *State) GetTTL(key []byte) (ttl time.Duration, found bool) {
 func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next uint64) {
 	const maxCount = 1000
 	// Clients in JavaScript and Lua keep the cursor in a float64, which has 53 significant bits.
-	const fingerprintBits = 53 - scanPositionBits
+	const fingerprintBits = 53 - ScanPositionBits
 	// The swapped seed keeps the fingerprint independent of every key's hash.
 	fingerprint := siphash.Hash(s.keys.seed[1], s.keys.seed[0], nil) >> (64 - fingerprintBits)
 	var start keyHash
-	if cursor>>scanPositionBits == fingerprint {
-		start = keyHash(cursor%(1<<scanPositionBits)) * scanGranularity
+	if cursor>>ScanPositionBits == fingerprint {
+		start = keyHash(cursor%(1<<ScanPositionBits)) * scanGranularity
 	}
 	var record keyRecord
 	end := s.keys.index.scanEntries(start, min(max(count, 1), maxCount), func(cell reference) {
@@ -146,7 +146,7 @@ func (s *State) ScanKeys(cursor uint64, count int, visit func(key []byte)) (next
 	if end == 0 {
 		return 0
 	}
-	return fingerprint<<scanPositionBits | uint64(end/scanGranularity)
+	return fingerprint<<ScanPositionBits | uint64(end/scanGranularity)
 }
 
 // CountKeys returns the number of keys that have not expired.
