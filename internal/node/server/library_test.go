@@ -184,3 +184,17 @@ func TestRedisPyGetsNoRefusalThatItRetriesOnTheSameNode(t *testing.T) {
 		client.expectReplies("+OK", expected, expected)
 	}
 }
+
+func TestJedisAndStackExchangeWriteAgainAfterTheLeadershipReturns(t *testing.T) {
+	for _, library := range []string{"jedis", "SE.Redis"} {
+		h := startCommittingHarness(t)
+		h.callOnLoop(func() { h.changeRoute(replica.Route{Leader: 2, Term: 2}) })
+		client := h.connectClient()
+		client.runScript("HELLO 3 => ...\nCLIENT SETINFO lib-name " + library + " => +OK\nINCR b => -MOVED ...")
+		h.callOnLoop(func() {
+			h.advanceTime(time.Minute)
+			h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+		})
+		client.runScript("INCR b => :1")
+	}
+}

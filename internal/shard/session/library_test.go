@@ -80,3 +80,11 @@ func TestWritesResumeOnAPooledConnectionAfterTheRefusedPipeline(t *testing.T) {
 	h.sendPipeline("W")
 	require.Len(t, h.proposals, 1)
 }
+
+func TestReturnedLeaderKeepsAConnectionThatResumesWrites(t *testing.T) {
+	h := startFollower(t, Library{ResumesWrites: true})
+	h.sendPipeline("W")
+	h.changeRoute(replica.Route{Leader: selfID, Term: 3})
+	h.advanceTime(closeIdleTime)
+	require.False(t, h.session.IsCloseDue())
+}

@@ -214,7 +214,7 @@ func (s *Session) isRetry(mustBeComplete bool) bool {
 // Some clients resend each write as its refusal arrives. A close in between would let their later writes pass the others.
 func (s *Session) waitsForGap(r *Request) bool {
 	isFirst := !s.isInRefusedPipeline(r) || r.isWrite() && r.sequence > s.refusal.lastSequence && s.refusal.hasHashOf(r.data)
-	return isFirst && !s.library.ResumesWrites && !s.IsFull() && !s.hasInputGap()
+	return isFirst && !s.IsFull() && !s.hasInputGap()
 }
 
 func (s *Session) repeatsFirstWrite(r *Request) bool {
@@ -240,8 +240,6 @@ func (s *Session) IsCloseDue() bool {
 		return true
 	case !s.refusal.isActive || s.library.ResumesWrites || !s.hasInputGap():
 		return false
-	case s.library.SplitsAtClose && s.hasRefusedOnlyReads() && s.group.isLeader() && s.isPipelineArriving():
-		return false // The close would fail reads that this node answers.
 	}
 	return s.getReadTime().Sub(s.lastRequestTime) >= unusedTimeout || s.getObsoleteDuration() >= maxCloseDelay ||
 		s.group.isLeader() && (!s.hasPipelinedWrites || s.refusal.address == s.group.Address || !s.library.acceptsSelfRedirect() && s.refusal.address == "")
