@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,14 +13,14 @@ const (
 	slowLeaderCheckProbability = 0.1
 	// maxSlowLeaderDuration is the time within which a slow leader must have a serving successor.
 	maxSlowLeaderDuration = 5 * time.Second
-	// throttleRunDuration is the time for which a throttled process runs between two pauses.
+	// throttleRunDuration is the default time for which a throttled process runs between two pauses.
 	throttleRunDuration = 5 * time.Millisecond
 )
 
 // slowdown describes a machine that works, but slowly.
 type slowdown struct {
-	loopLag, linkDelay, diskDelay, throttlePause time.Duration
-	lossProbability                              float64
+	loopLag, linkDelay, diskDelay, throttlePause, throttleRun time.Duration
+	lossProbability                                           float64
 }
 
 var slowdowns = []slowdown{
@@ -54,16 +55,16 @@ func (n *node) slowDownFor(fault slowdown, duration time.Duration) {
 		}
 	})
 	if fault.throttlePause > 0 {
-		n.throttleUntil(endTime, fault.throttlePause)
+		n.throttleUntil(endTime, fault.throttlePause, cmp.Or(fault.throttleRun, throttleRunDuration))
 	}
 }
 
-func (n *node) throttleUntil(endTime, pause time.Duration) {
+func (n *node) throttleUntil(endTime, pause, run time.Duration) {
 	if c := n.cluster; n.slowUntil == endTime && c.now < endTime {
 		if p := n.process; p != nil {
 			p.pausedUntil = max(p.pausedUntil, c.now+pause)
 		}
-		c.scheduleTask(pause+throttleRunDuration, func() { n.throttleUntil(endTime, pause) })
+		c.scheduleTask(pause+run, func() { n.throttleUntil(endTime, pause, run) })
 	}
 }
 

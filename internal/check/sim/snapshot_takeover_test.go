@@ -81,22 +81,16 @@ func TestSuccessorKeepsSnapshotOnNarrowLinksWithSlowDisks(t *testing.T) {
 	}
 }
 
-// This is an expected failure (journal/bugs/resent-chunks-delay-heartbeats.md). Once the shard serves, require
-// that instead, and remove the slow disks from the README's known issue on narrow links.
-func TestKnownIssueResentChunksExceedQuorumTimeout(t *testing.T) {
+// The chunks delay every round beyond the quorum timeout.
+func TestTakeoverKeepsItsTermWhileAMajorityStoresChunks(t *testing.T) {
 	t.Parallel()
-	runSnapshotTakeover(t, raft.NewDefaultTiming(), 6<<20, 100e3, func(c *cluster) {
-		require.True(t, c.pollUntil(c.scaleTimeout(2), func() bool { return c.findLeader() != nil }))
-		for _, receiver := range c.nodes[3:] {
-			receiver.diskDelay, receiver.slowUntil = 3500*time.Millisecond, never
-		}
-		releaseCount := 0
-		c.onEvent = func(_ *node, event raft.Event) {
-			if event.Kind == raft.EventReleaseWithoutQuorum {
-				releaseCount++
+	for _, timing := range []raft.Timing{raft.NewDefaultTiming(), newAdaptiveTiming()} {
+		runSnapshotTakeover(t, timing, 6<<20, 100e3, func(c *cluster) {
+			require.True(t, c.pollUntil(c.scaleTimeout(2), func() bool { return c.findLeader() != nil }))
+			for _, receiver := range c.nodes[3:] {
+				receiver.diskDelay, receiver.slowUntil = 3500*time.Millisecond, never
 			}
-		}
-		require.False(t, c.pollUntil(c.scaleTimeout(30), func() bool { return slices.ContainsFunc(c.nodes, (*node).isServing) }), "the known issue is fixed")
-		require.Greater(t, releaseCount, 1, "releases without a quorum")
-	})
+			c.requireService(t, c.scaleTimeout(30))
+		})
+	}
 }

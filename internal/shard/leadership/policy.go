@@ -67,7 +67,7 @@ type Policy struct {
 
 	// snapshotJobDuration is for how long a follower's snapshot has been waiting for this node's disk.
 	snapshotJobDuration time.Duration
-	commitTimer         commitTimer
+	stall               commitStall
 	latencies           latencyMonitor
 	loadGuard           loadGuard
 	balancer            balancer
@@ -89,10 +89,14 @@ func (p *Policy) ApplyRules(now clock.Reading) {
 	if leader := p.core.GetLeader(); leader != raft.None && leader != p.options.ID {
 		p.predecessor = leader
 	}
-	if !p.observeLeader(now) || p.releaseIfCommitStalled() {
+	if !p.observeLeader(now) {
 		return
 	}
-	p.checkLatencies()
+	p.recordPause()
+	p.observeCommits()
+	if p.replaceIfOutscored(p.sampleLatencies()) {
+		return
+	}
 	for _, applyRule := range [...]func(*Policy){(*Policy).handOverIfClockStopped, (*Policy).handOverIfStalled, (*Policy).handOverIfNotVoter} {
 		if !p.isTransferring() {
 			applyRule(p)
@@ -118,7 +122,7 @@ func (p *Policy) observeLeader(now clock.Reading) (isLeader bool) {
 	p.now, p.leaderTime, p.leader = now, now.Raw, p.core.GetLeaderView(now)
 	if term := p.core.GetTerm(); term != p.term {
 		p.term, p.snapshotJobDuration, p.latencies = term, 0, newLatencyMonitor(now.Raw)
-		p.commitTimer, p.leaseTime = commitTimer{}, now.Raw
+		p.stall, p.leaseTime = commitStall{}, now.Raw
 		p.inheritLatency()
 		p.balancer.restartChecks()
 	}

@@ -35,6 +35,8 @@ const (
 	urgencyNormal
 	// urgencyHigh is that of a slow leader whose followers have reported low latencies, or whose clocks have stopped.
 	urgencyHigh
+	// urgencyImmediate is that of a leader that keeps pausing, and may not run for another round trip.
+	urgencyImmediate
 )
 
 // TransferLeadership starts a handover to target, or to the most up-to-date voter if target is raft.None.
@@ -118,7 +120,9 @@ func (p *Policy) computePenalty(voter raft.VoterView) int {
 		return 3
 	case p.options.GetConnectionAge(voter.ID) < stableConnectionAge:
 		return 2
-	case voter.RoundTrip > p.getSuccessorLimit() || voter.HasBacklog:
+	case voter.RoundTrip > p.getSuccessorLimit() || voter.HasBacklog,
+		// The predecessor may share the cause of a stall.
+		p.stall.isOverdue && voter.ID == p.predecessor:
 		return 1
 	}
 	return 0
@@ -172,10 +176,16 @@ func (p *Policy) replaceUnelectableTarget() {
 	}
 }
 
-func (p *Policy) isTargetOverdue() bool {
-	return slices.ContainsFunc(p.listVoters(), func(voter raft.VoterView) bool {
-		return voter.ID == p.core.GetTransferTarget() && p.isCheckOverdue(voter)
-	})
+func (p *Policy) isTargetOverdue() bool { return p.isCheckOverdue(p.getTargetView()) }
+
+// getTargetView returns the zero value unless a transfer is in progress.
+func (p *Policy) getTargetView() raft.VoterView {
+	for _, voter := range p.listVoters() {
+		if voter.ID == p.core.GetTransferTarget() {
+			return voter
+		}
+	}
+	return raft.VoterView{}
 }
 
 // isBetterTarget orders the targets of a transfer that names none.
@@ -186,12 +196,8 @@ func (p *Policy) isBetterTarget(voter, best raft.VoterView) bool {
 // updateTransfer adjusts the transfer in progress to the round trips and to the state of this node's disk.
 func (p *Policy) updateTransfer() {
 	p.replaceUnelectableTarget()
-	voters, roundTrip := p.listVoters(), p.leader.RoundTrip
-	for _, voter := range voters {
-		if voter.ID == p.core.GetTransferTarget() {
-			roundTrip = max(roundTrip, voter.RoundTrip)
-		}
-	}
+	roundTrip := max(p.leader.RoundTrip, p.getTargetView().RoundTrip)
+	voters := p.listVoters()
 	if p.urgency == urgencyLow && roundTrip >= longRoundTrip {
 		p.core.AbandonTransfer()
 		return
@@ -202,11 +208,11 @@ func (p *Policy) updateTransfer() {
 		MaxProbeAge:  maxDiskProbeAge + roundTripAllowance*roundTrip,
 		DrainTimeout: p.options.Timing.ElectionTimeout/drainTimeoutDivisor + roundTripAllowance*roundTrip,
 		// The reported latencies include a recent sync of each follower, and its round trip to a majority.
-		SkipsPreparation:     p.urgency == urgencyHigh,
-		SkipsAcknowledgement: p.leader.RoundTrip >= longRoundTrip && !slices.ContainsFunc(voters, isNearer),
+		SkipsPreparation:     p.urgency >= urgencyHigh,
+		SkipsAcknowledgement: p.urgency == urgencyImmediate || p.leader.RoundTrip >= longRoundTrip && !slices.ContainsFunc(voters, isNearer),
 	}
-	options.SkipsCommit = options.SkipsAcknowledgement || p.urgency == urgencyHigh
-	if p.urgency == urgencyHigh {
+	options.SkipsCommit = options.SkipsAcknowledgement || p.urgency >= urgencyHigh
+	if p.urgency >= urgencyHigh {
 		// Links that lose most messages may never deliver the last entries.
 		options.DrainTimeout, options.ReleasesOnTimeout = min(options.DrainTimeout, slowDuration), true
 	}

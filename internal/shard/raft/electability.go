@@ -34,8 +34,7 @@ const (
 	checkKindDelivery
 )
 
-// checkNonce is the Nonce of a ping that carries a check. A build without checks echoes it at once, so
-// it counts as able to vote and to be elected.
+// checkNonce is the Nonce of a ping that carries a check.
 type checkNonce struct {
 	kind checkKind
 	// voter is, in the response to a direct check, the node that has answered.
@@ -79,7 +78,7 @@ func (c *Core) RequestElectability() {
 // sendChecks needs no timer, because a leader runs at least once per heartbeat interval.
 func (c *Core) sendChecks() {
 	state := &c.leader.latency
-	if c.now.Raw >= state.checkUntil && c.leader.transfer.target == None || !c.arePingsSupported() {
+	if c.now.Raw >= state.checkUntil && c.leader.transfer.target == None {
 		state.checks = nil
 		return
 	}
@@ -159,7 +158,7 @@ func (c *Core) recordCheckAnswer(id NodeID, nonce checkNonce) {
 	// The added millisecond undoes the rounding.
 	sendTime := c.now.Raw.Add(time.Millisecond - time.Duration((c.getCheckTime()-nonce.sendTime)&checkTimeMask)*time.Millisecond)
 	check.voters.addNode(nonce.voter, sendTime)
-	if check.timer.isRunning && (nonce.voter == None || c.isElectedBy(follower, check.voters, check.timer.startTime)) {
+	if check.timer.isRunning && c.isElectedBy(follower, check.voters, check.timer.startTime) {
 		check.timer.completeOperation(c.now.Raw)
 		check.sendTime = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor))
 	}
@@ -174,10 +173,10 @@ func (c *Core) isElectedBy(follower *progress, voters nodeTimes, since clock.Ins
 	return index >= 0 && voters[index].time >= since && voters.countVoters(c.log.getMembership(), since) >= c.log.getMembership().CountQuorum()
 }
 
-// isElectable reports whether a check of follower has recently succeeded, or no check is possible.
+// isElectable reports whether a check of follower has recently succeeded.
 func (c *Core) isElectable(follower NodeID) bool {
 	timer := c.leader.latency.checks[follower].timer
-	return !c.arePingsSupported() || timer.hasCompletedSince(c.now.Raw.Add(-2*c.scaleTimeout(checkIntervalDivisor)))
+	return timer.hasCompletedSince(c.now.Raw.Add(-2 * c.scaleTimeout(checkIntervalDivisor)))
 }
 
 // reachesOtherVoter reports whether a voter has answered a check through follower, although it has acknowledged

@@ -59,16 +59,8 @@ type LatencyRequest struct {
 	Follower NodeID
 }
 
-// RequestLatencies replaces the request of this node, which must lead. It returns false if a member
-// may run a build that cannot answer pings.
-func (c *Core) RequestLatencies(request LatencyRequest) (isSupported bool) {
-	if isSupported = c.arePingsSupported(); isSupported {
-		c.leader.latency.request = request
-	}
-	return isSupported
-}
-
-func (c *Core) arePingsSupported() bool { return c.GetFeatureVersion() >= FeatureVersionRegistry }
+// RequestLatencies replaces the request of this node, which must lead.
+func (c *Core) RequestLatencies(request LatencyRequest) { c.leader.latency.request = request }
 
 // GetLeaderLatency returns the LeaderLatency of the last request that this node received, and its arrival time.
 func (c *Core) GetLeaderLatency() (time.Duration, clock.Instant) {
@@ -148,6 +140,8 @@ type pingState struct {
 	sendTime   clock.Instant
 	responders nodeTimes
 
+	pauses pauseMeter
+
 	// withheldUntil keeps leadership from returning to a node whose clock was too slow for a lease, until its
 	// successor has measured that clock. A return needs a reported latency.
 	withheldUntil clock.Instant
@@ -191,6 +185,7 @@ func (c *Core) advanceLatency() clock.Instant {
 	if !c.isWriting {
 		c.diskLatency.completeOperation(c.now.Raw)
 	}
+	c.measurePause()
 	c.sendCheckAnswers()
 	if c.leader != nil {
 		c.sendChecks()
@@ -228,6 +223,8 @@ func (c *Core) handlePing(message *Message) {
 		c.sendMessage(Message{Type: MessagePingResponse, To: message.From, Nonce: message.Nonce})
 	case state.roundTrip.isRunning && message.Nonce == state.number:
 		if state.responders.addNode(message.From, c.now.Raw); c.hasQuorum(state.responders, beginning) {
+			// The first report waits for no heartbeat, because the leader may be about to pause again.
+			c.follower.isResponseDue = c.follower.isResponseDue || state.roundTrip.last == 0 && c.isLatencyRequested()
 			state.roundTrip.completeOperation(c.now.Raw)
 			state.sendTime = max(state.sendTime, c.now.Raw)
 		}
@@ -237,7 +234,7 @@ func (c *Core) handlePing(message *Message) {
 // attachLatency adds the measurements to an AppendResponse, once a majority has answered a ping.
 func (c *Core) attachLatency(response *Message) {
 	if c.isLatencyRequested() && c.ping.roundTrip.last != 0 && c.now.Raw >= c.ping.withheldUntil {
-		response.RoundTrip = c.ping.roundTrip.getLatency(c.now.Raw)
+		response.RoundTrip = max(c.ping.roundTrip.getLatency(c.now.Raw), c.ping.pauses.getRecentPause(c.now.Raw))
 		response.Latency = max(response.RoundTrip, c.diskLatency.getLatency(c.now.Raw))
 	}
 	if c.ping.isDiskStalled {

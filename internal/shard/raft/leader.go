@@ -162,7 +162,7 @@ func (c *Core) updateCommit() {
 
 // computeQuorumValue returns the highest value that a majority of the current voters has
 // reached. Learners and recovering nodes never count (L9).
-func computeQuorumValue[T Index | Round | time.Duration](c *Core, own T, getValue func(*progress) T) T {
+func computeQuorumValue[T Index | Round | time.Duration | clock.Instant](c *Core, own T, getValue func(*progress) T) T {
 	var buffer [MaxMemberCount]T
 	values := append(buffer[:0], own)[:c.countOwnVote()]
 	for _, follower := range c.leader.followers {

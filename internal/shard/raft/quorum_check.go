@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -43,7 +44,22 @@ func (c *Core) getQuorumDeadline() clock.Instant {
 	if c.leader.round-check.round < minUnconfirmedRoundCount {
 		timeout = max(timeout, c.config.RequestTimeout)
 	}
-	return check.time.Add(timeout - check.delay)
+	return max(check.time.Add(timeout-check.delay), c.getSnapshotDeadline())
+}
+
+// getSnapshotDeadline replaces the quorum deadline of a takeover that needs a snapshot. Its chunks delay the rounds, and
+// it would start again in the next term. So a stored chunk counts as an answer, with the longest quorum timeout.
+func (c *Core) getSnapshotDeadline() clock.Instant {
+	if c.log.commit >= c.leader.firstIndex || c.isMajority(true, func(follower *progress) bool { return c.isResponsive(follower) && !c.isBehindLog(follower) }) {
+		return beginning
+	}
+	if !slices.ContainsFunc(c.leader.followers, c.isBehindLog) {
+		return beginning
+	}
+	answerTime := computeQuorumValue(c, c.now.Raw, func(follower *progress) clock.Instant {
+		return max(follower.lastResponse, c.GetDeliveryTime(follower.id))
+	})
+	return answerTime.Add(c.config.Timing.ComputeQuorumTimeout())
 }
 
 // GetServingRemaining returns for how long this node counts as serving without another confirmed round.

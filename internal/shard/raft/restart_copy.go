@@ -63,13 +63,13 @@ func (c *Core) isCopyRedundant(peer NodeID) bool {
 }
 
 // sendProbeAnswer drops an answer whose entries must wait. Without them it would support the campaign of a
-// node that lacks relayed entries. A build without pings requests no entries, and receives none.
+// node that lacks relayed entries.
 func (c *Core) sendProbeAnswer(probe *Message, answer Message) {
 	size := 0
 	for _, entry := range answer.Entries {
 		size += entryOverhead + len(entry.Data)
 	}
-	if size <= maxRepeatedCopySize || !probe.RequestsEntries && !c.arePingsSupported() {
+	if size <= maxRepeatedCopySize {
 		c.sendMessage(answer)
 	} else if c.admitDelivery(probe.From, probe.Position) {
 		c.sendDelivery(answer)

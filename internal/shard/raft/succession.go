@@ -36,6 +36,8 @@ type LeaderView struct {
 	WriteDuration, OperationDuration time.Duration
 	// RoundTrip, to a majority, and DiskLatency are the two parts of this node's latency.
 	RoundTrip, DiskLatency time.Duration
+	// Pause is the time by which this call is late.
+	Pause                  time.Duration
 	LastIndex, CommitIndex Index
 }
 
@@ -47,7 +49,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.ComputeQuorumTimeout() || c.isClockTooSlow(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
-		CommitIndex: c.log.commit, IsTakeoverAfterTransfer: c.leader.followsTransfer && c.log.commit < c.leader.firstIndex,
+		Pause: c.ping.pauses.getPause(now.Raw), CommitIndex: c.log.commit, IsTakeoverAfterTransfer: c.leader.followsTransfer && c.log.commit < c.leader.firstIndex,
 	}
 }
 

@@ -1,0 +1,50 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// pauseMeter measures the times in which this node was due to run and did not, because
+// its process was paused, waited for a CPU, or had a long iteration.
+type pauseMeter struct {
+	// dueTime, unless 0, is the latest time of the next AdvanceTimers.
+	dueTime clock.Instant
+	// recent is the longest pause of the last pingInterval, which ended at endTime.
+	recent  time.Duration
+	endTime clock.Instant
+}
+
+// getPause returns the pause that has ended at now.
+func (m *pauseMeter) getPause(now clock.Instant) time.Duration {
+	if m.dueTime == 0 {
+		return 0
+	}
+	return min(max(0, now.Sub(m.dueTime)), maxLatency)
+}
+
+func (m *pauseMeter) getRecentPause(now clock.Instant) time.Duration {
+	if now.Sub(m.endTime) > pingInterval {
+		return m.getPause(now)
+	}
+	return max(m.getPause(now), m.recent)
+}
+
+// measurePause relies on a leader running once a heartbeat interval, and a follower once it hears no leader.
+func (c *Core) measurePause() {
+	meter, now := &c.ping.pauses, c.now.Raw
+	if pause := meter.getPause(now); pause == meter.getRecentPause(now) {
+		meter.recent, meter.endTime = pause, now
+	}
+	switch {
+	case c.leader != nil:
+		meter.dueTime = c.leader.heartbeatTime
+	case c.isLatencyRequested():
+		meter.dueTime = now.Add(pingInterval)
+	case c.canAnswerQueries():
+		meter.dueTime = now.Add(c.getSilenceTimeout())
+	default:
+		meter.dueTime = 0
+	}
+}
