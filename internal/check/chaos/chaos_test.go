@@ -126,6 +126,7 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		"lease-from-ack":        {"late-acks", history.P3},
 		"query-ignores-commits": {"stale-follower", history.P2},
 		"no-deduplication":      {"transfer", history.P7},
+		"void-does-not-block":   {"transfer", history.P8},
 	} {
 		t.Run(defect, func(t *testing.T) {
 			options := newTestOptions(t)

@@ -35,6 +35,7 @@ type checker struct {
 	logTime      logTimeChecker
 	confirmation confirmationChecker
 	transactions transactionChecker
+	payments     paymentChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 	// hasForked is true after a rollback outside the fault model, which permits conflicts and overlapping leases.
@@ -58,7 +59,7 @@ type committedEntry struct {
 }
 
 func newChecker() checker {
-	return checker{states: make([]modelState, 1), writes: map[string]*write{}, leaders: map[raft.Term]*process{}}
+	return checker{states: make([]modelState, 1), writes: map[string]*write{}, leaders: map[raft.Term]*process{}, payments: newPaymentChecker(nil, 0)}
 }
 
 func (c *checker) getLastVersion() version { return version(len(c.states) - 1) }
@@ -141,6 +142,7 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 		// The epoch serves from now on, so no state of an earlier one may be read any more.
 		c.states = append(c.states, next.state)
 		c.committed = []committedEntry{{Entry: raft.Entry{Index: next.index}, version: c.getLastVersion()}}
+		c.payments = newPaymentChecker(c.payments.ledgers, c.getLastVersion())
 		c.observedVersion, c.nextEpoch = c.getLastVersion(), nil
 	} else if next != nil && slices.Contains(next.seeds, n) {
 		return
@@ -176,6 +178,7 @@ func (c *cluster) checkState(n *node) {
 	if expected.hashSource == nil {
 		expected.stateHash, expected.hashSource = status.StateHash, n
 		c.checkRetention(n, expected)
+		c.checkBalances(n, expected)
 		if actual := readModelKeys(n.process.replica.GetState()); actual != c.states[expected.version] {
 			c.reportViolation(CheckEqualState, "%v holds %q at index %d, expected %q", n, actual, expected.Index, c.states[expected.version])
 		}
@@ -195,6 +198,7 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 		c.reportViolation(CheckDurability, "%v applies index %d, term %d, log time %d after index %d, term %d, log time %d",
 			n, entry.Index, entry.Term, entry.Time, previous.Index, previous.Term, previous.Time)
 	}
+	c.payments.isUpgraded = n.process.replica.GetState().IsTrackingChanges()
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
 			c.recordExecution(entry, reader.ReadBytes())
@@ -211,13 +215,17 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 // recordExecution applies a command to the model, unless it repeats a request ID (P7).
 func (c *cluster) recordExecution(entry *raft.Entry, encoded []byte) {
 	request := c.writes[string(encoded)]
-	if request == nil {
-		c.reportViolation(CheckLinearizability, "the log holds the command %q, which no client sent", encoded)
-	}
 	state := c.states[c.getLastVersion()]
+	if request == nil {
+		c.recordExpiry(encoded, entry.Time)
+		c.states = append(c.states, state)
+		return
+	}
 	request.lastVersion = c.getLastVersion() + 1
 	if request.executionCount++; request.transaction != nil {
 		request.firstVersion, request.expected = request.lastVersion, c.executeTransaction(request.transaction, entry, &state)
+	} else if request.payment != nil {
+		c.recordPayment(request, entry.Time)
 	} else if request.executionCount == 1 {
 		request.firstVersion, request.expected = request.lastVersion, state.executeCommand(&request.command)
 	} else {
@@ -241,7 +249,9 @@ func (c *cluster) checkWrite(attempt *writeAttempt, actual outcome) {
 	if request.lastVersion <= attempt.startVersion {
 		c.reportViolation(CheckLinearizability, "%v was acknowledged but has not been committed since it was sent", request)
 	}
-	if actual != request.expected {
+	if request.payment != nil {
+		request.firstVersion = c.checkPayment(attempt, actual.reply)
+	} else if actual != request.expected {
 		check := CheckLinearizability
 		if request.executionCount > 1 {
 			check = CheckExactlyOnce

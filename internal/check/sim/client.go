@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -28,6 +30,9 @@ type write struct {
 	attemptCount, refusalCount, executionCount int
 	// transaction is set for kv.OpTransaction.
 	transaction *transaction
+	// payment, unless nil, is the command for package ledger, whose replies are in executions.
+	payment    *ledger.Command
+	executions []execution
 	// sendTime is the true time of the first attempt.
 	sendTime time.Duration
 	// These are set once the command is in the committed log.
@@ -36,6 +41,9 @@ type write struct {
 }
 
 func (w *write) String() string {
+	if w.payment != nil {
+		return w.payment.String()
+	}
 	return fmt.Sprintf("write(op=%d key=%s value=%.12q amount=%d id=%s)", w.command.Op, w.command.Keys[0], w.command.Values, w.command.Amount, w.command.RequestID)
 }
 
@@ -67,7 +75,11 @@ func (a *writeAttempt) queueOn(k *connection) {
 	a.write.attemptCount++
 	a.startVersion = k.cluster.getLastVersion()
 	command := &session.Command{AppendResult: func(output []byte, _ resp.Version, applied *kv.Result) []byte {
-		return k.appendResult(output, result{request: a, outcome: outcome{kind: applied.Kind, integer: applied.Integer, isApproved: applied.IsApproved}})
+		actual := outcome{kind: applied.Kind, integer: applied.Integer, isApproved: applied.IsApproved}
+		if a.write.payment != nil {
+			actual.reply = convertResult(applied)
+		}
+		return k.appendResult(output, result{request: a, outcome: actual})
 	}}
 	var err error
 	if a.write.transaction != nil {
@@ -93,7 +105,11 @@ func (a *writeAttempt) checkReply(k *connection, actual result, err error) {
 	default:
 		a.write.refusalCount++
 		c.checkExecutionCount(a.write)
-		k.recordRefusal()
+		if a.write.payment != nil && strings.Contains(err.Error(), replica.ErrFeatureVersion.Error()) {
+			c.countPath(pathPaymentNeedsUpgrade) // The error is not retryable, so no order is promised.
+		} else {
+			k.recordRefusal()
+		}
 	}
 	if a.onReply != nil {
 		a.onReply(actual.outcome, err)

@@ -24,6 +24,7 @@ type confirmationChecker struct {
 type unaffectedKeys struct {
 	commitIndex raft.Index
 	keys        [][]byte
+	balances    []coveredBalance
 }
 
 // checkCommitReport observes a message that n sends.
@@ -80,7 +81,7 @@ func (p *process) recordUnaffectedKeys() {
 	if !p.replica.HasPendingEntries() {
 		return
 	}
-	p.unaffected = unaffectedKeys{commitIndex: p.replica.GetStatus().CommitIndex}
+	p.unaffected = unaffectedKeys{commitIndex: p.replica.GetStatus().CommitIndex, balances: p.listUnaffectedBalances()}
 	for number := range fillerCount {
 		key := []byte(fillerPrefix + strconv.Itoa(number))
 		if _, exists := p.replica.GetState().GetValue(key); exists && !p.replica.IsKeyPending(key) {
@@ -94,6 +95,7 @@ func (c *cluster) checkUnaffectedKeys(n *node, index raft.Index) {
 	if index > n.process.unaffected.commitIndex {
 		return
 	}
+	c.checkUnaffectedBalances(n, index)
 	state := n.process.replica.GetState()
 	for _, key := range n.process.unaffected.keys {
 		// A lookup is void once the state has detected an injected bit flip.

@@ -78,7 +78,9 @@ func (c *cluster) checkLogTime(entry *raft.Entry) {
 		return
 	}
 	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-		request := c.writes[string(reader.ReadBytes())]
-		state.current.addWrite(request, time.Duration(entry.Time)-request.sendTime)
+		// No client sends the expiry of a hold.
+		if request := c.writes[string(reader.ReadBytes())]; request != nil {
+			state.current.addWrite(request, time.Duration(entry.Time)-request.sendTime)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
@@ -31,6 +32,8 @@ func (s *modelState) findValue(key []byte) *string {
 
 // outcome is the comparable part of a kv.Result.
 type outcome struct {
+	// reply is set for the commands of package ledger.
+	reply      ledger.Reply
 	kind       kv.ResultKind
 	integer    int64
 	isApproved bool

@@ -52,6 +52,7 @@ func (w *workload) scheduleReads(count int, span time.Duration) {
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendRead(&read{node: w.pickServer()}) })
 		w.scheduleRequest(w.random.drawUniform(0, span), func() { w.sendReadChain(drawElement(w.random, w.nodes...), 3) })
 		w.scheduleTimedRead(span)
+		w.schedulePaymentRead(span)
 	}
 }
 
@@ -75,6 +76,7 @@ func (w *workload) drawPipeline(writeCount int) (requests []request) {
 			return requests
 		}
 		requests = append(requests, w.newAttempt(w.registerWrite(w.drawCommand()), 0))
+		requests = append(requests, w.drawPayments()...)
 	}
 }
 

@@ -125,6 +125,22 @@ var (
 	SnapshotOmitsChanges bool
 	// TransactionReadsLate evaluates a read of a transaction after the next write.
 	TransactionReadsLate bool
+	// AuthorizeChecksFirstKey approves an authorization that only its first key allows.
+	AuthorizeChecksFirstKey bool
+	// InitIgnoresLowerLimit judges an existing key by its own limit although INIT names a lower one.
+	InitIgnoresLowerLimit bool
+	// VoidDoesNotBlock forgets a void whose target has not arrived.
+	VoidDoesNotBlock bool
+	// VoidRefundsCapture lets a void refund the settled amount of a hold.
+	VoidRefundsCapture bool
+	// RefundIgnoresGeneration lets a payment change a balance that was started after it.
+	RefundIgnoresGeneration bool
+	// SetIgnoresHolds replaces and deletes keys with open holds.
+	SetIgnoresHolds bool
+	// ExpiryIgnoresDeadline ends a hold whose deadline was postponed after the leader proposed its expiry.
+	ExpiryIgnoresDeadline bool
+	// PendingIgnoresHoldKeys serves reads of the keys that a pending capture, void or expiry changes without naming them.
+	PendingIgnoresHoldKeys bool
 	// NoFrameChecksum accepts a peer frame whatever its checksums.
 	NoFrameChecksum bool
 	// NoEntryChecksum sends, stores and applies a log entry whatever its checksum.
@@ -195,6 +211,15 @@ var Switches = map[string]*bool{
 	"read-overtakes-deferred":   &ReadOvertakesDeferred,
 	"deferred-joins-old-wait":   &DeferredJoinsOldWait,
 	"lease-ignores-pending":     &LeaseIgnoresPending,
+
+	"authorize-checks-first-key": &AuthorizeChecksFirstKey,
+	"init-ignores-lower-limit":   &InitIgnoresLowerLimit,
+	"void-does-not-block":        &VoidDoesNotBlock,
+	"void-refunds-capture":       &VoidRefundsCapture,
+	"refund-ignores-generation":  &RefundIgnoresGeneration,
+	"set-ignores-holds":          &SetIgnoresHolds,
+	"expiry-ignores-deadline":    &ExpiryIgnoresDeadline,
+	"pending-ignores-hold-keys":  &PendingIgnoresHoldKeys,
 }
 
 func init() {

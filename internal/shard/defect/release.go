@@ -38,6 +38,14 @@ const (
 	SnapshotOmitsChanges    = false
 	TransactionReadsLate    = false
 	NoDeduplication         = false
+	AuthorizeChecksFirstKey = false
+	InitIgnoresLowerLimit   = false
+	VoidDoesNotBlock        = false
+	VoidRefundsCapture      = false
+	RefundIgnoresGeneration = false
+	SetIgnoresHolds         = false
+	ExpiryIgnoresDeadline   = false
+	PendingIgnoresHoldKeys  = false
 	NoFrameChecksum         = false
 	NoEntryChecksum         = false
 	UnconfirmedState        = false
