@@ -48,7 +48,7 @@ func newSlotMapAnswer(format slotMapFormat) answerFunc {
 		}
 		s := c.node.server
 		// Only an error makes every client ask another node for the map. Some ignore the address in a redirect.
-		if route := s.replica.GetRoute(); route.IsCutOff || s.hasGuessed && s.findOtherLeader(route) == nil {
+		if s.isSlotMapOutdated() {
 			return nil, codedError(fmt.Sprintf("CLUSTERDOWN node %d is cut off from shard %d: ask another node for the slot map", s.self.id, s.self.shard))
 		}
 		return append(output, s.getSlotMap(slotMapKey{format, c.version})...), nil

@@ -59,6 +59,7 @@ type NodeServer struct {
 	guessCount int
 	// hasGuessed is true if guessLeader has run since the route changed.
 	hasGuessed bool
+	isolation  isolationTimer
 	publisher  substitutionPublisher
 	slotMaps   slotMapCache
 	getBatch   getBatch
@@ -106,6 +107,7 @@ func (s *NodeServer) HandleRouteChange() {
 		s.options.Hints.PublishLeader(s.self.shard, route.Leader, route.Term)
 	}
 	s.sessions.HandleRouteChange()
+	s.recordIsolation(route)
 	s.hasGuessed, s.publisher.isSettled = false, false
 	s.nextPollTime = time.Time{}
 }
