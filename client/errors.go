@@ -20,8 +20,9 @@ var (
 var (
 	// ErrInvalidArgument reports a request or option that the client rejects without sending it.
 	ErrInvalidArgument = errors.New("invalid argument")
-	// ErrOverloaded reports that Options.MaxPendingCount or Options.MaxPendingSize is reached.
-	ErrOverloaded = errors.New("the shard's pending requests have reached MaxPendingCount or MaxPendingSize")
+	// ErrOverloaded reports that Options.MaxPendingCount or Options.MaxPendingSize is reached, or that
+	// the shard could not execute a write before its deadline.
+	ErrOverloaded = errors.New("the shard is overloaded")
 	// ErrRetryTimeout reports that no leader accepted the request within Options.RetryTimeout.
 	ErrRetryTimeout = routing.ErrRetryTimeout
 	// ErrWrongNode reports a node of another cluster, init or restore at one of Options.Addresses or at a member's address.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -43,6 +44,7 @@ type request struct {
 	class     routing.Class
 	requestID []byte // within data, for routing.DeduplicatedWrite
 	handler   Handler
+	timeout   time.Duration // of a write's context, or 0
 	isPooled  bool
 
 	mayBeExecuted bool // an attempt is in flight, or an earlier one may have taken effect
@@ -176,6 +178,11 @@ func (c *call) runCall(ctx context.Context, shard *shard) (Reply, error) {
 		return Reply{}, notExecutedError{err}
 	}
 	c.request.handler = c
+	if c.request.class.IsWrite() {
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			c.request.timeout = time.Until(deadline)
+		}
+	}
 	if err := shard.submitRequest(&c.request); err != nil {
 		return Reply{}, err
 	}

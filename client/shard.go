@@ -11,6 +11,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
+var (
+	errPendingLimit = fmt.Errorf("%w: its pending requests have reached MaxPendingCount or MaxPendingSize", ErrOverloaded)
+	errLateWrite    = fmt.Errorf("%w: it could not execute the write before its deadline", ErrOverloaded)
+)
+
 // shard runs the router of one shard, as its routing.Host. Shards share no lock or queue,
 // so the outage of one does not delay another.
 type shard struct {
@@ -48,11 +53,11 @@ func (s *shard) submitRequest(request *request) error {
 		return notExecutedError{s.closeCause}
 	}
 	if totals.count >= options.MaxPendingCount || totals.size+len(request.data) > options.MaxPendingSize {
-		return notExecutedError{ErrOverloaded}
+		return notExecutedError{errPendingLimit}
 	}
 	totals.count++
 	totals.size += len(request.data)
-	s.router.SubmitRequest(routedRequest{Payload: request, StartTime: now, Class: request.class})
+	s.router.SubmitRequest(routedRequest{Payload: request, StartTime: now, Timeout: request.timeout, Class: request.class})
 	return nil
 }
 
@@ -164,6 +169,8 @@ func (s *shard) IsCancelled(request **request) bool { return (*request).isFinish
 func (s *shard) FailRequest(routed routedRequest, cause error) {
 	if refusal, isRefusal := errors.AsType[*routing.RefusalError](cause); isRefusal {
 		cause = &ServerError{Message: refusal.Message}
+	} else if errors.Is(cause, routing.ErrOverloaded) {
+		cause = errLateWrite
 	} else if errors.Is(cause, ErrRetryTimeout) {
 		cause = s.explainTimeout(cause)
 	}

@@ -150,6 +150,7 @@ func init() {
 			{name: "lease", arity: -3, answer: answerClientLease, onQueued: refreshClientLease},
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "unordered", arity: 2, answer: answerClientUnordered},
+			{name: "backpressure", arity: 2, answer: answerClientBackpressure},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
 		}},

@@ -32,6 +32,7 @@ type Connection[P any] struct {
 	wait          waitMeter
 	lease         connectionLease
 	deadline      nodeDeadline
+	congestion    congestionWindow
 	commands      fifo.Queue[command]
 	onOpen        func() // may be nil
 	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
@@ -88,6 +89,9 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 	}
 	c.silence = 0
 	switch next := c.commands.Peek(); {
+	case unordered.IsThrottled(reply):
+		c.reduceWindow()
+		return request, false
 	case unordered.IsResumed(reply):
 		if err := c.deferred.ResumeRequest(reply); err != nil {
 			c.HandleClose(err)

@@ -41,11 +41,11 @@ type fakeEvent struct {
 type fakeNode struct {
 	address string
 	// A reply takes roundTrip. A request also takes requestDelay, and occupies the node for serviceTime.
-	roundTrip, requestDelay, serviceTime time.Duration
-	busyUntil                            time.Duration // also the end of a pause
-	isDown, isUnready, isOverloaded      bool
-	sockets                              []*fakeSocket
-	requestCount                         int
+	roundTrip, requestDelay, serviceTime         time.Duration
+	busyUntil                                    time.Duration // also the end of a pause
+	isDown, isUnready, isOverloaded, defersReads bool
+	sockets                                      []*fakeSocket
+	requestCount                                 int
 }
 
 type fakeRequest struct {
@@ -217,6 +217,9 @@ func (s *fakeSocket) SendCommand(arguments ...string) {
 }
 
 func (s *fakeSocket) executeRequest(class Class) resp.Reply {
+	if s.node.defersReads {
+		return resp.Reply{Kind: resp.KindError, Bytes: []byte("DEFERRED")}
+	}
 	if s.node.isOverloaded && class.IsWrite() {
 		return resp.Reply{Kind: resp.KindError, Bytes: []byte("TRYAGAIN overloaded")}
 	}

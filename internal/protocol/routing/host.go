@@ -24,7 +24,9 @@ type Request[P any] struct {
 	Payload P
 	// StartTime is the reading of Host.ReadClock from which PipelineOptions.RetryTimeout runs.
 	StartTime time.Duration
-	Class     Class
+	// Timeout, unless 0, is the time from StartTime for which the result of a write is awaited.
+	Timeout time.Duration
+	Class   Class
 	// IsUncertain means that an earlier attempt of this write may have taken effect.
 	IsUncertain bool
 	hedgeID     hedgeID

@@ -103,7 +103,8 @@ func (p *pipeline[P]) dispatchRequests() {
 		// A write on a silent connection risks an unknown outcome. A read risks nothing, and holding
 		// it back would double its latency on a slow node.
 		if c.isActive && (p != &r.writes || !c.isSilent()) {
-			if p.sendRequests(c, p.Window); c.inFlight.GetLength() < p.Window {
+			window := c.updateWindow()
+			if p.sendRequests(c, window); c.inFlight.GetLength() < window {
 				return
 			}
 		}
@@ -137,6 +138,9 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 }
 
 func (c *Connection[P]) sendNextRequest(queue *fifo.Queue[Request[P]]) {
+	if queue.Peek().Class.IsWrite() {
+		c.requestBackpressure()
+	}
 	c.prepareDeadline(queue.Peek())
 	queue.Peek().leaseWindow = c.lease.timer.GetWindow()
 	c.socket.SendRequest(queue.Peek())
@@ -251,4 +255,5 @@ func (p *pipeline[P]) expireRequests() {
 	for p.unsent.GetLength() > 0 && mustEnd(p.unsent.Peek()) {
 		p.failRequest(p.unsent.Pop(), cause)
 	}
+	p.refuseLateWrites(now)
 }

@@ -1,7 +1,9 @@
-// Package unordered is the framing of replies on a connection that has sent CLIENT UNORDERED.
+// Package unordered holds the frames that a node sends outside the order of requests, to a client that asks for them.
 //
-// A read that must wait for a write gets the marker "-DEFERRED" in its position, so that the replies behind it do not
-// wait. Later, the marker "-RESUMED n" precedes the reply to the nth deferred read of the connection, counted from 1.
+// After CLIENT BACKPRESSURE, the marker "-THROTTLED" may appear between replies while writes wait for admission.
+//
+// After CLIENT UNORDERED, a read that must wait for a write gets the marker "-DEFERRED" in its position.
+// Later, the marker "-RESUMED n" precedes the reply to the nth deferred read of the connection, counted from 1.
 // The markers are error frames, which no value can imitate, and which are alike in RESP2 and RESP3.
 package unordered
 
@@ -15,7 +17,15 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
-const deferredMarker, resumedPrefix = "DEFERRED", "RESUMED "
+const deferredMarker, resumedPrefix, throttledMarker = "DEFERRED", "RESUMED ", "THROTTLED"
+
+// AppendThrottled appends the marker that asks for fewer writes in flight. It answers no request.
+func AppendThrottled(output []byte) []byte { return resp.AppendError(output, throttledMarker) }
+
+// IsThrottled reports whether frame is the result of AppendThrottled.
+func IsThrottled(frame *resp.Reply) bool {
+	return frame.Kind == resp.KindError && string(frame.Bytes) == throttledMarker
+}
 
 // AppendDeferred appends the marker that takes the position of a reply.
 func AppendDeferred(output []byte) []byte { return resp.AppendError(output, deferredMarker) }

@@ -81,6 +81,8 @@ type Group struct {
 	lateRefreshCount int
 	// throttled sessions wait for the replica to admit their next write.
 	throttled fifo.Queue[*Session]
+	// meanThrottledSize is a moving average of the queue size with which they were throttled.
+	meanThrottledSize int
 }
 
 // HandleRouteChange must be called at the start and whenever the replica's route changes.

@@ -100,6 +100,7 @@ type Session struct {
 	hasIndependentReads bool
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
 	isThrottled, isInThrottleQueue bool
+	backpressure                   backpressure
 
 	readWaits       []readWait
 	confirmed       confirmedReads

@@ -7,6 +7,7 @@ package session
 const TurnSize = 4 << 10
 
 func (s *Session) throttleWrites() {
+	s.signalThrottling()
 	s.isThrottled = true
 	if !s.isInThrottleQueue {
 		s.isInThrottleQueue = true

@@ -1,0 +1,87 @@
+package routing
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// ErrOverloaded is the cause with which a write fails that a throttling leader cannot take in time.
+var ErrOverloaded = errors.New("the shard is overloaded, and could not execute the write before its deadline")
+
+const (
+	minCongestionWindow = 4
+	// The window grows by one for each growthPeriod replies, which is a quarter in each round trip.
+	growthPeriod = 4
+	// A write that waits for the window keeps three quarters of its timeout for the commit, and at most
+	// maxCommitReserve, the default request_timeout.
+	maxCommitReserve = 1500 * time.Millisecond
+)
+
+// congestionWindow limits the writes in flight on a connection that the node throttles. The others stay in the
+// router, where they can still be cancelled or refused. In the socket, they would execute after their
+// deadlines, and delay everyone until long after the overload (journal/write-backpressure.md).
+type congestionWindow struct {
+	isRequested bool
+	// size is 0 while there is no limit. It has grown for the replies up to grownCount.
+	size, grownCount int
+	// recoveryCount is the number of requests that were sent before the last reduction.
+	recoveryCount int
+}
+
+// requestBackpressure precedes each write. It ignores the error of an earlier release, which sends no marker.
+func (c *Connection[P]) requestBackpressure() {
+	if !c.congestion.isRequested && c.deadline.nodeTime != 0 && c.inFlight.GetLength() > 0 {
+		c.congestion.isRequested = true
+		c.sendCommand(func(resp.Reply) {}, "CLIENT", "BACKPRESSURE")
+	}
+}
+
+// reduceWindow takes a THROTTLED marker. It halves the window at most once in each round trip.
+func (c *Connection[P]) reduceWindow() {
+	if w := &c.congestion; c.answeredCount >= w.recoveryCount {
+		w.size, w.recoveryCount, w.grownCount = max(c.inFlight.GetLength()/2, minCongestionWindow), c.countSent(), c.countSent()
+	}
+}
+
+// updateWindow returns the number of requests that c may have in flight.
+func (c *Connection[P]) updateWindow() int {
+	w := &c.congestion
+	if w.size == 0 {
+		return c.pipeline.Window
+	}
+	growth := max(0, c.answeredCount-w.grownCount) / growthPeriod
+	if w.size, w.grownCount = w.size+growth, w.grownCount+growth*growthPeriod; w.size >= c.pipeline.Window {
+		w.size = 0
+		return c.pipeline.Window
+	}
+	return w.size
+}
+
+// isCongested reports whether a leader that still answers keeps a congestion window of p full.
+func (p *pipeline[P]) isCongested() bool {
+	for _, c := range p.router.connections {
+		if c.pipeline == p && c.isActive && c.congestion.size != 0 && c.inFlight.GetLength() >= c.congestion.size && c.silence < outageDelay {
+			return true
+		}
+	}
+	return false
+}
+
+// refuseLateWrites fails the oldest unsent writes if too little time remains for their commit.
+func (p *pipeline[P]) refuseLateWrites(now time.Duration) {
+	if !p.isCongested() {
+		return
+	}
+	for request := p.unsent.Peek(); request != nil; request = p.unsent.Peek() {
+		timeout := p.getRetryTimeout(request.Class)
+		if request.Timeout != 0 {
+			timeout = min(timeout, request.Timeout)
+		}
+		if now-request.StartTime < timeout-min(timeout/4*3, maxCommitReserve) {
+			return
+		}
+		p.failRequest(p.unsent.Pop(), ErrOverloaded)
+	}
+}

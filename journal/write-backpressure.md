@@ -1,0 +1,36 @@
+# Refusing writes that cannot meet their deadline
+
+## Problem
+
+A leader throttles by not reading. The excess of a burst then waits in sockets, executes after its deadline, and delays everyone for seconds after the burst.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The node refuses writes that have waited too long | Not built. It knows neither their deadlines nor their time in the socket, and a refusal ends the connection's writes |
+| The client derives a window from latency | Not built. It cannot tell a queue from a slow commit, so it would throttle a lagging shard that has capacity |
+| **The node sends a `-THROTTLED` marker, like ECN** | Chosen. The router halves its window, at most once in a round trip, and regains a quarter in each. The excess stays in the client, which knows the deadlines |
+
+A write that waits for a full window is refused, unsent, once only three quarters of its timeout remain, or 1.5 s if that is less.
+
+## Result
+
+Five nodes on one CPU, and the clients on two others. 200 clients send 300,000 debits/s for 4 s, about four times the capacity. Another sends 200 a second throughout.
+The deadline is 2 s. Each row is one run.
+
+| Variant | The steady client's debits | Its p99 is normal, after the burst | The burst's debits: in time; late or of unknown outcome |
+|---|---|---|---|
+| No markers | None fail, p99 1.2-1.8 s | 5 s | 136,000; 1,040,000 |
+| Markers to all throttled connections, refusal at half the timeout | 587 fail | 2 s | 308,000; 0 |
+| **Markers only to connections with at least half the mean backlog** | 3 fail, p99 0.4-0.6 s | 1 s | 304,000; 0 |
+
+Halving every window was unfair, because multiplicative growth preserves their ratios: the steady client started small and stayed so.
+
+With 2,000 clients and 120,000 debits/s, latency was also normal within 1 s. But only 65,000 debits were in time, and the steady client, which then had
+the highest rate of all, lost 692 of 800.
+
+## Open
+
+- The steady client's read p99 during the burst is still about 180 ms. All five nodes share one CPU here, and admission allows 125 ms of backlog.
+- Stock clients that connect to nodes get no markers. Behind a gateway they share its window, in the order of arrival.
