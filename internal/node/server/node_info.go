@@ -27,6 +27,7 @@ func (s *NodeServer) ListInfoSections() []InfoSection {
 			{"raft_role", status.Role}, {"term", status.Term}, {"leader_id", status.Leader},
 			{"commit_index", status.CommitIndex}, {"applied_index", status.AppliedIndex},
 			{"lease_remaining_ms", status.LeaseRemaining.Milliseconds()}, {"read_mode", s.options.Cluster.GetReadMode()},
+			{"lease_promise_ms", status.LeasePromise.Milliseconds()},
 		}},
 		{"Cluster", []InfoField{
 			{"cluster_id", s.options.Cluster.ID}, {"node_id", s.self.id}, {"shard", s.self.shard},

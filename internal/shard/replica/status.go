@@ -61,7 +61,9 @@ type Status struct {
 	// IsLagging is true if the leader last reported this follower as raft.PeerStatus.IsLagging.
 	IsLagging bool `json:"is_lagging"`
 	// LeaseRemaining is positive while the node holds a lease, in any read mode. ServingRemaining also covers quorum reads.
-	LeaseRemaining   time.Duration `json:"lease_remaining_ns"`
+	LeaseRemaining time.Duration `json:"lease_remaining_ns"`
+	// LeasePromise is the duration of the promises behind the last lease of a leader, and so of its failover.
+	LeasePromise     time.Duration `json:"lease_promise_ns"`
 	ServingRemaining time.Duration `json:"serving_remaining_ns"`
 
 	KeyCount       int   `json:"key_count"`
@@ -83,6 +85,7 @@ func (r *Replica) GetStatus() Status {
 		ID: r.options.ID, Role: core.Role, Term: core.Term, Leader: r.core.GetLeader(), IsRecovering: core.IsRecovering,
 		LastIndex: core.LastIndex, CommitIndex: core.CommitIndex, AppliedIndex: core.AppliedIndex, SnapshotIndex: r.snapshots.adoptedIndex, IsLagging: core.IsLagging,
 		KnownCommitIndex: core.KnownCommit.Index, LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
+		LeasePromise:     r.core.GetLeasePromise(),
 		ServingRemaining: r.core.GetServingRemaining(r.options.Clock.Now()),
 		KeyCount:         r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetDataSize(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
