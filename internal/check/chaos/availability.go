@@ -44,6 +44,12 @@ func listAvailabilityEvents() []availabilityEvent {
 		{name: "machine-cut", kind: cutPeersAndClients(), machineCount: 1},
 		{name: "two-machines-killed", kind: keepDown(), machineCount: 2},
 		{name: "two-machines-cut", kind: cutPeersAndClients(), machineCount: 2},
+		{name: "two-machines-paused", kind: pauseProcess(), machineCount: 2},
+		{name: "inbound-cut", kind: cutLinks(faultapi.DirectionIn), machineCount: 2},
+		{name: "outbound-cut", kind: cutLinks(faultapi.DirectionOut), machineCount: 2},
+		{name: "disk-stalled", kind: stallDisk(), machineCount: 1},
+		{name: "machine-lags", kind: lagLoop(reportedLoopLag), machineCount: 1},
+		{name: "repeated-pauses", kind: repeatPauses(leaderPauseDuration), machineCount: 1},
 		{name: "leaders-paused", kind: pauseProcess(), machineCount: 1, leaderFaultDuration: leaderPauseDuration},
 		{name: "slow-links", kind: disturbLinks("delay and loss", slowLinks), machineCount: 1},
 		{name: "slow-loops", kind: lagLoop(500 * time.Millisecond), machineCount: 1},
@@ -187,7 +193,7 @@ func (s *script) sleepUntilInterval(duration time.Duration) time.Duration {
 }
 
 func (s *script) measureHandover(faultyNodes []topology.Node, faultTime time.Duration) time.Duration {
-	ctx, cancel := context.WithTimeout(s.ctx, s.scaleTimeout(1)+handoverTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, s.cluster.Timing.ElectionTimeout+handoverTimeout)
 	defer cancel()
 	if s.err != nil || s.local.WaitForSuccessors(ctx, faultyNodes) != nil {
 		return noHandover

@@ -87,7 +87,7 @@ func (r availabilityRow) formatCells() []string {
 func writeAvailabilityReport(output io.Writer, cluster *topology.Cluster, rows []availabilityRow, result *bench.Result) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%d shards x %d nodes, E = %v, %.0f reads/s, %.0f debits/s, deadline %v; median / worst trial\n\n%s\n", cluster.ShardCount,
-		cluster.ReplicaCount, cluster.Timing.ElectionTimeout, result.Options.ReadRate, result.Options.WriteRate, requestDeadline, availabilityHeader)
+		cluster.ReplicaCount, cluster.Timing.GetMinElectionTimeout(), result.Options.ReadRate, result.Options.WriteRate, requestDeadline, availabilityHeader)
 	otherReadCount, otherWriteCount := result.Reads.FailedCount, result.Writes.FailedCount
 	for _, row := range rows {
 		fmt.Fprintln(table, strings.Join(row.formatCells(), "\t"))

@@ -19,10 +19,11 @@ type nodeAction func(ctx context.Context, cluster *localCluster, node topology.N
 
 // faultKind describes a fault. begin returns nil only once it has observed the fault's effect.
 type faultKind struct {
-	description            string
-	begin, end             nodeAction // end may be nil
-	isOutage, replacesDisk bool
-	loopLag                time.Duration
+	description                   string
+	begin, end                    nodeAction // end may be nil
+	isOutage, replacesDisk        bool
+	delaysMessages, restartsNodes bool
+	loopLag                       time.Duration
 }
 
 // markOutage states that the fault may leave no connected majority.
@@ -82,7 +83,9 @@ func getLinkCounters(counters faultapi.Counters) [2]faultapi.LinkCounters {
 }
 
 func disturbLinks(description string, rule faultapi.LinkRule) faultKind {
-	return newSettingsFault(description, injector.AddLinkRule(rule), removeLinkRule(rule), getLinkCounters)
+	kind := newSettingsFault(description, injector.AddLinkRule(rule), removeLinkRule(rule), getLinkCounters)
+	kind.delaysMessages = rule.Delay+rule.Jitter > 0
+	return kind
 }
 
 // cutLinks drops the frames to or from peers, or every peer if there are none.
@@ -121,7 +124,7 @@ func reorderFrames(jitter time.Duration, loss float64) faultKind {
 func lagLoop(lag time.Duration) faultKind {
 	kind := newSettingsFault(fmt.Sprintf("loop lag of %v", lag), injector.LagLoop(lag), injector.LagLoop(0),
 		func(counters faultapi.Counters) uint64 { return counters.LaggedIterations })
-	kind.loopLag = lag
+	kind.loopLag, kind.delaysMessages = lag, true
 	return kind
 }
 
@@ -190,7 +193,7 @@ func failDisk() faultKind {
 			return nil
 		})
 	}
-	return faultKind{description: "sync fails", begin: begin, end: waitForProcess}
+	return faultKind{description: "sync fails", begin: begin, end: waitForProcess, restartsNodes: true}
 }
 
 // dropUnsyncedWrites makes later kills act as a power loss.
@@ -231,7 +234,7 @@ func killProcess() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		return cluster.Faults.KillNodes(ctx, []topology.Node{node})
 	}
-	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess}
+	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess, restartsNodes: true}
 }
 
 // keepDown kills the node, and lets it restart only when the fault ends.
@@ -245,7 +248,7 @@ func keepDown() faultKind {
 		}
 		return waitForProcess(ctx, cluster, node)
 	}
-	return faultKind{description: "killed and kept down", begin: begin, end: end}
+	return faultKind{description: "killed and kept down", begin: begin, end: end, restartsNodes: true}
 }
 
 // receiveLeadership transfers the leadership of the node's shard to it.

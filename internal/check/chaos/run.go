@@ -147,8 +147,9 @@ func ObserveCluster(ctx context.Context, cluster *topology.Cluster, options Opti
 func newSession(name string, cluster *topology.Cluster, options Options) *session {
 	s := &session{
 		options: options, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)),
-		run: history.Run{Scenario: name, Seed: options.Seed, ElectionTimeout: cluster.Timing.ElectionTimeout, HasReadOnlyProbes: true},
+		run: history.Run{Scenario: name, Seed: options.Seed, HasReadOnlyProbes: true},
 	}
+	s.run.ElectionTimeout, s.run.MaxElectionTimeout = cluster.Timing.GetMinElectionTimeout(), cluster.Timing.ElectionTimeout
 	s.run.HasQuorumProbes = cluster.GetReadMode() != topology.ReadModeLease
 	s.run.HasLeaseReadCounts = cluster.GetReadMode() != topology.ReadModeQuorum && !options.acceptsQuorumReads
 	s.run.Shards = make([]history.Shard, cluster.ShardCount)
@@ -161,9 +162,9 @@ func newSession(name string, cluster *topology.Cluster, options Options) *sessio
 
 func (s *session) readClock() time.Duration { return time.Since(s.startTime) }
 
-// scaleTimeout returns factor election timeouts.
+// scaleTimeout returns factor election timeouts of a healthy shard.
 func (s *session) scaleTimeout(factor float64) time.Duration {
-	return time.Duration(factor * float64(s.cluster.Timing.ElectionTimeout))
+	return time.Duration(factor * float64(s.cluster.Timing.GetMinElectionTimeout()))
 }
 
 func (s *session) updateRun(update func(run *history.Run)) {

@@ -72,6 +72,8 @@ func listStandardScenarios() []Scenario {
 		{Name: "f1-election", Description: "the leader is cut off while every loop lags 0.03 E", shardSteps: electUnderLag, keepsProcesses: true},
 		{Name: "f1-restart", Description: "a lagging bare majority restarts; one of it reaches the old leader's uncommitted log", shardSteps: restartBesideNewerLog},
 		{Name: "f1-lag-all", Description: "every loop lags 300 ms; no election", shardSteps: lagAllNodes, keepsProcesses: true},
+		{Name: "f1-lag-cut", Description: "every loop has lagged 0.03 election_timeout for 3 s when the leader is cut off", shardSteps: cutLeaderDuringLag, keepsProcesses: true},
+		{Name: "f1-lag-ended", Description: "the leader is cut off 5 s after every loop lagged 300 ms; replaced as soon as without lag", shardSteps: cutLeaderAfterLag, keepsProcesses: true},
 		{Name: "f2-pause", Description: "worst drift; the leader, then all followers, pause for 0.2 E; no election", shardSteps: pauseBriefly, keepsProcesses: true},
 		{Name: "f2-pause-cut", Description: "worst drift; the leader is cut off and paused for 0.2 E", shardSteps: cutWithDrift(false, true), keepsProcesses: true},
 		{Name: "f2-freeze-cut", Description: "worst drift; the leader is cut off and its clocks freeze for max_clock_pause", shardSteps: cutWithDrift(true, false), keepsProcesses: true},

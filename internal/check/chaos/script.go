@@ -95,7 +95,9 @@ func listNodeShards(nodes []topology.Node) (shards []int) {
 }
 
 // getStepTimeout is far above any promised duration: exceeding it means that the cluster makes no progress.
-func (s *session) getStepTimeout() time.Duration { return s.scaleTimeout(9) + 30*time.Second }
+func (s *session) getStepTimeout() time.Duration {
+	return 9*s.cluster.Timing.ElectionTimeout + 30*time.Second
+}
 
 func (s *script) runStep(description string, step func(ctx context.Context) error) {
 	if s.err != nil {
@@ -175,6 +177,7 @@ func (s *script) waitUntilHealthy(shard int) {
 func (s *script) beginFault(kind faultKind, nodes ...topology.Node) *activeFault {
 	record := history.Fault{Description: kind.description, Nodes: injector.GetNodeIDs(nodes), IsOutage: kind.isOutage, ReplacesDisk: kind.replacesDisk}
 	record.Shards, record.LoopLag = listNodeShards(nodes), kind.loopLag
+	record.DelaysMessages, record.RestartsNodes = kind.delaysMessages, kind.restartsNodes
 	current := &activeFault{record: record, end: func(ctx context.Context) error {
 		if kind.end == nil {
 			return nil
@@ -238,6 +241,9 @@ func (s *script) forbidAnswers(promise history.Promise, factor float64, nodes ..
 // election timeout, and the wait exceeds the two within which P5 requires a successor.
 func (s *script) waitForDeposal(leaders ...topology.Node) {
 	s.sleepTimeouts(1)
+	if s.cluster.Timing.IsAdaptive() && slices.ContainsFunc(s.active, func(fault *activeFault) bool { return fault.record.DelaysMessages }) {
+		s.sleepFor(s.cluster.Timing.ElectionTimeout - s.scaleTimeout(1))
+	}
 	s.forbidAnswers(history.P4, 1.2, leaders...)
 }
 

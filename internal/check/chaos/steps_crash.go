@@ -60,7 +60,7 @@ func killAllTwice(s *script) {
 func restartCluster(s *script) {
 	// The fault itself is the supervisor's stop, which acts on all nodes at once.
 	isStopped := false
-	restart := s.beginFault(markOutage(faultKind{description: "stopped and started", begin: waitForProcess, end: waitForProcess}), s.cluster.Nodes...)
+	restart := s.beginFault(markOutage(faultKind{description: "stopped and started", begin: waitForProcess, end: waitForProcess, restartsNodes: true}), s.cluster.Nodes...)
 	s.runStep("stop the cluster", func(context.Context) error {
 		err := s.local.Process.Stop()
 		isStopped = true

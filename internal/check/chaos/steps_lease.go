@@ -64,7 +64,7 @@ func cutWithDrift(freezesClocks, pausesProcess bool) func(*script) {
 	return func(s *script) {
 		applyWorstDrift(s)
 		s.beginFault(isolateNodes(), s.leader)
-		freeze := s.cluster.Timing.MaxClockPause
+		freeze := s.scaleTimeout(s.cluster.Timing.MaxClockPause.Seconds() / s.cluster.Timing.ElectionTimeout.Seconds())
 		var frozen *activeFault
 		if freezesClocks {
 			frozen = s.beginFault(freezeClocks(freeze), s.leader)

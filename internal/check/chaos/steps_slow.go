@@ -31,6 +31,7 @@ func listSlowMachineScenarios() []Scenario {
 		}
 	}
 	return []Scenario{
+		{Name: "repeated-pauses", Description: "the leader runs for 20 ms between pauses of 0.34 E; replaced as soon as a failed one", shardSteps: pauseLeaderRepeatedly},
 		newScenario("slow-loop", "lags 0.05 E", func(s *script) faultKind { return lagLoop(s.scaleDelay(0.05)) }),
 		newScenario("slow-links", "has a link delay of 0.08 E", func(s *script) faultKind { return delayLinks(faultapi.DirectionBoth, s.scaleDelay(0.08)) }),
 		newScenario("lossy-links", "has a link delay of 0.015 E and 5% loss", func(s *script) faultKind {

@@ -20,6 +20,8 @@ type Run struct {
 	Seed            uint64        `json:"seed"`
 	StartTime       time.Time     `json:"start_time"`
 	ElectionTimeout time.Duration `json:"election_timeout_ns"`
+	// MaxElectionTimeout exceeds ElectionTimeout if the promises are adaptive. It then applies after delays and restarts.
+	MaxElectionTimeout time.Duration `json:"max_election_timeout_ns,omitzero"`
 	// Duration ends with the load. The final reads follow it.
 	Duration time.Duration `json:"duration_ns"`
 	Shards   []Shard       `json:"shards"`
@@ -89,6 +91,9 @@ type Fault struct {
 	IsOutage bool `json:"is_outage,omitzero"`
 	// LoopLag is the delay of each iteration of the nodes' event loops.
 	LoopLag time.Duration `json:"loop_lag_ns,omitzero"`
+	// DelaysMessages means that round trips are longer, and RestartsNodes that new processes run by the end.
+	DelaysMessages bool `json:"delays_messages,omitzero"`
+	RestartsNodes  bool `json:"restarts_nodes,omitzero"`
 	// ReplacesDisk means that the nodes return with an empty, old or damaged directory.
 	ReplacesDisk bool `json:"replaces_disk,omitzero"`
 }

@@ -150,8 +150,24 @@ func (c *shardChecker) checkLongGap(gap Span) {
 	for index, end := range boundaries[1:] {
 		part := Span{boundaries[index], end}
 		isOutage := slices.ContainsFunc(outages, func(outage Fault) bool { return outage.Contains(part.Start) && outage.Contains(part.End) })
-		if !isOutage && part.GetDuration() > 2*run.ElectionTimeout {
+		if !isOutage && part.GetDuration() > 2*c.findElectionTimeout(part) {
 			c.addFinding(P5, Violated, part.Start, "a majority was connected, but no leader answered a %s for %s", readKind, formatDuration(part.GetDuration()))
 		}
 	}
+}
+
+// findElectionTimeout returns the election timeout that applies to gap. Adaptive promises are long while messages
+// are delayed and for a few seconds afterward, and a restarted node assumes the longest promise.
+func (c *shardChecker) findElectionTimeout(gap Span) time.Duration {
+	run := c.report.Run
+	for _, fault := range run.Faults {
+		isPossibleCause := func(start, end time.Duration) bool {
+			return start <= gap.Start+2*run.ElectionTimeout && gap.Start <= end
+		}
+		if fault.affectsShard(c.shard) && (fault.DelaysMessages && isPossibleCause(fault.Start, fault.End+5*run.ElectionTimeout) ||
+			fault.RestartsNodes && isPossibleCause(fault.End, fault.End+run.MaxElectionTimeout)) {
+			return max(run.ElectionTimeout, run.MaxElectionTimeout)
+		}
+	}
+	return run.ElectionTimeout
 }

@@ -1,0 +1,27 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyDelaysAndRestartsAllowTheLongestElectionTimeout(t *testing.T) {
+	newSpan := func(start, end time.Duration) Span { return Span{start * time.Second, end * time.Second} }
+	for name, test := range map[string]struct {
+		fault           Fault
+		expectedSeconds time.Duration
+	}{
+		"cut":                  {Fault{Span: newSpan(20, 30)}, 1},
+		"delay":                {Fault{Span: newSpan(10, 18), DelaysMessages: true}, 10},
+		"earlier delay":        {Fault{Span: newSpan(10, 14), DelaysMessages: true}, 1},
+		"restart":              {Fault{Span: newSpan(10, 15), RestartsNodes: true}, 10},
+		"node that stays down": {Fault{Span: newSpan(20, 23), RestartsNodes: true}, 1},
+	} {
+		test.fault.Shards = []int{0}
+		run := &Run{ElectionTimeout: time.Second, MaxElectionTimeout: 10 * time.Second, Faults: []Fault{test.fault}}
+		checker := shardChecker{report: &Report{Run: run}}
+		require.Equal(t, test.expectedSeconds*time.Second, checker.findElectionTimeout(newSpan(20, 25)), name)
+	}
+}
