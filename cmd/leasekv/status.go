@@ -39,6 +39,11 @@ func newStatusCommand() *cobra.Command {
 			default:
 				err = printShardTable(output, status)
 			}
+			if !isJSON {
+				for _, warning := range status.ListRollbackWarnings() {
+					fmt.Fprintln(command.OutOrStdout(), "warning:", warning)
+				}
+			}
 			return cmp.Or(err, status.CheckServing(), status.CheckCommitting())
 		},
 	}

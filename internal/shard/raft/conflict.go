@@ -95,7 +95,10 @@ func (c *Core) admitCommits(message *Message) bool {
 	}
 	if c.compareCommits(message.From, message.SenderCommit) {
 		c.refusePeer(message.From, message.Term, message.SenderCommit.Commit)
-		return defect.ConflictAdoptsTerm
+		if defect.ConflictAdoptsTerm && message.Term > c.state.Term {
+			c.handleHigherTerm(message.Term)
+		}
+		return false
 	}
 	if message.ConflictingCommit != nil && !defect.ConflictNotRelayed {
 		c.compareCommits(message.From, message.ConflictingCommit)
