@@ -61,7 +61,7 @@ func startFixtureNode(t *testing.T, dataDirectory string, flags ...string) (clus
 	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
 	// An earlier test may have run this cluster ID on these ports.
 	removeBootHistories(t, cluster)
-	process := testcluster.StartCommand(t, append([]string{"node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory}, flags...)...)
+	process := testcluster.StartCommand(t, append([]string{"node", "--config", clusterFile, "--id", "1", "--data-dir", dataDirectory, "--identity-dir", t.TempDir()}, flags...)...)
 	return clusterFile, adminclient.NewClient(cluster), process.Stop
 }
 

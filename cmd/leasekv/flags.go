@@ -49,7 +49,9 @@ func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
 	}
 	if err == nil && f.clusterFile != "" {
 		// If no node responds, the command itself reports that.
-		cluster, _ = adminclient.NewClient(cluster).DiscoverCluster(context.Background())
+		if cluster, err = adminclient.NewClient(cluster).DiscoverCluster(context.Background()); !errors.Is(err, adminclient.ErrOtherIncarnation) {
+			err = nil
+		}
 	}
 	return cluster, err
 }

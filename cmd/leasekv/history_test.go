@@ -31,6 +31,13 @@ func (d *deployment) moveDirectories(machines map[string]*supervisor.Process) (a
 	return archive
 }
 
+// resetMachines prepares the stopped machines a, b and c for another init.
+func (d *deployment) resetMachines() {
+	for _, name := range []string{"a", "b", "c"} {
+		d.runCommand("machine", "reset", "--name", name)
+	}
+}
+
 func (d *deployment) runCommand(arguments ...string) string {
 	return testcluster.RequireSuccess(d.t, append(slices.Clone(arguments), "--config", d.clusterFile)...)
 }
@@ -64,6 +71,9 @@ func TestMachineOnDirectoryOfAnotherHistoryIsRefused(t *testing.T) {
 			})
 			archive := d.moveDirectories(machines)
 			require.NoError(t, os.WriteFile(d.clusterFile, cluster.Format(), 0o600))
+			if test.second[0] == "init" {
+				d.resetMachines()
+			}
 
 			machines = d.startMachinesByName()
 			d.runCommand(test.second...)
@@ -152,6 +162,7 @@ func TestRestoreOfOneShardRefusesForeignBackup(t *testing.T) {
 	d.runCommand("init")
 	d.runCommand("backup", "--output", firstBackup)
 	d.moveDirectories(machines)
+	d.resetMachines()
 	d.startMachinesByName()
 	d.runCommand("init")
 	for _, input := range []string{fixtureBackup, firstBackup} {

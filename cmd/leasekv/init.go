@@ -20,7 +20,11 @@ func newInitCommand() *cobra.Command {
 		Long: `Initialize a new cluster and wait until every shard holds a lease.
 
 Every node must be running, and all members of a shard must be empty. Running init again
-resumes an interrupted run and leaves initialized shards unchanged.`,
+resumes an interrupted run and leaves initialized shards unchanged.
+
+The cluster gets a new incarnation, which init writes into the cluster file. A machine that
+already has one refuses, until leasekv machine reset. On a serving cluster, init only adds its
+incarnation to a file that has none.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := location.loadCluster()
@@ -30,12 +34,16 @@ resumes an interrupted run and leaves initialized shards unchanged.`,
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
 			client := adminclient.NewClient(cluster)
+			client.SaveIncarnation = location.newIncarnationSaver(command)
 			shardCount, err := client.InitializeCluster(ctx)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "initialized %d shards; %d were already initialized\n", shardCount, cluster.ShardCount-shardCount)
-			return client.WaitUntilServing(ctx)
+			if err := client.WaitUntilServing(ctx); err != nil {
+				return err
+			}
+			return location.addMissingIncarnation(ctx, command, client)
 		},
 	}
 	location.registerFlags(command.Flags())

@@ -63,6 +63,8 @@ On SIGUSR2 it stops its nodes and executes the installed binary, while its gatew
 	command.Flags().StringVar(&name, "name", "", "`NAME` of this machine in the cluster file")
 	command.Flags().BoolVar(&options.IsJoining, "join", false, "this machine is not in the cluster file: wait for leasekv member to assign it nodes")
 	command.Flags().BoolVar(&options.IsShardCountConfirmed, "confirm-shard-count", false, confirmShardCountUsage)
+	registerIdentityFlag(command.Flags(), &options.IdentityDirectory)
+	command.AddCommand(newMachineResetCommand())
 	registerRecoverFlag(command.Flags(), &options.RecoveryID)
 	markFlagsRequired(command, "config", "name")
 	return command

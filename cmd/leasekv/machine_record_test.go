@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
@@ -47,11 +48,14 @@ func TestSupervisorExposesTheDirectoriesOfAnEarlierInitAfterAReboot(t *testing.T
 	}
 	testcluster.StartCommand(t, "local", location)
 	waitForMachineSuspension(t, cluster.Admin)
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "recover", location, "--force"), "does not match the other shards")
+	require.NoError(t, os.WriteFile(cluster.Directory.GetClusterFile(), cluster.Topology.Format(), 0o600))
 	testcluster.RequireSubstrings(t, testcluster.RequireSuccess(t, "recover", location, "--force"), "MAY BE LOST")
 	requireKey(t, cluster.Admin, 0, "earlier")
 }
 
 func TestSuspensionOfAWholeSupervisorDirectoryOutlastsAReboot(t *testing.T) {
+	t.Setenv(identityfile.DirectoryVariable, identityfile.NoDirectory)
 	d := newDeployment(t)
 	var archives []string
 	for range 2 {

@@ -15,9 +15,9 @@ const confirmShardCountUsage = "accept data of the first release whose keys sugg
 
 func newNodeCommand() *cobra.Command {
 	var (
-		options                  node.Options
-		clusterFile, membersFile string
-		id                       uint
+		options                                     node.Options
+		clusterFile, membersFile, identityDirectory string
+		id                                          uint
 	)
 	command := &cobra.Command{
 		Use:   "node --config FILE --id ID --data-dir DIR",
@@ -43,7 +43,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			}
 			options.Cluster, options.ID, options.Logger = cluster.RestoreListenHost(base, self.Machine), self.ID, newLogger(command)
 			options.NewMetricsHandler, options.HistoryFile = monitor.NewNodeMetricsHandler, os.Getenv(supervisor.HistoryFileVariable)
-			return node.Run(command.Context(), options)
+			return runNodeWithIdentity(command.Context(), options, identityDirectory, self.Machine)
 		},
 	}
 	flags := command.Flags()
@@ -53,6 +53,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` of this node alone")
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
 	flags.BoolVar(&options.IsShardCountConfirmed, "confirm-shard-count", false, confirmShardCountUsage)
+	registerIdentityFlag(flags, &identityDirectory)
 	registerRecoverFlag(flags, &options.RecoveryID)
 	flags.BoolVar(&options.AllowsEmptyRecovery, "allow-empty-recovery", false, "set by leasekv machine --recover, which has checked that the volume is mounted")
 	flags.Lookup("allow-empty-recovery").Hidden = true

@@ -49,6 +49,7 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
 			client := adminclient.NewClient(cluster).WithPeerLayouts(ctx)
+			client.SaveIncarnation = location.newIncarnationSaver(command)
 			if options.StartsEmpty {
 				client = backup.AwaitPeerLayouts(ctx, client)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
@@ -47,6 +48,7 @@ func TestRecoverFindsAHolderThatTheClusterFileLacks(t *testing.T) {
 }
 
 func TestMajorityOnDirectoriesOfAnotherInitIsSuspended(t *testing.T) {
+	t.Setenv(identityfile.DirectoryVariable, identityfile.NoDirectory)
 	d := newDeployment(t)
 	machines := d.startMachinesByName()
 	d.runCommand("init")

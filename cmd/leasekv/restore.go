@@ -43,6 +43,7 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
 			configured := options.Client
+			configured.SaveIncarnation = flags.newIncarnationSaver(command)
 			options.Client = configured.WithPeerLayouts(ctx)
 			if len(shards) > 0 && !allowsForeignBackup {
 				if err := source.CheckSource(ctx, options.Client); err != nil {

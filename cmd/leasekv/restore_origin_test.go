@@ -16,6 +16,7 @@ func TestRestoreRefusesANodeOfAnotherOriginUntilItIsEmptied(t *testing.T) {
 	machines := d.startMachinesByName()
 	d.runCommand("init")
 	archive := d.moveDirectories(machines)
+	d.resetMachines()
 	machines = d.startMachinesByName()
 	d.runCommand("init")
 

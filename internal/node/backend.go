@@ -21,7 +21,7 @@ type adminBackend struct{ node *node }
 
 func (b adminBackend) GetStatus(ctx context.Context) (adminapi.NodeStatus, error) {
 	n := b.node
-	status := adminapi.NodeStatus{InstanceID: instanceID}
+	status := adminapi.NodeStatus{InstanceID: instanceID, Identity: n.identity.getStatus()}
 	var counterSets map[string]any
 	if err := n.loop.Call(ctx, func() {
 		status.Replica, status.Loop, status.Metrics = n.replica.GetStatus(), n.loop.GetStats(), n.meter.getMetrics()
@@ -59,10 +59,6 @@ func addCounters(counters map[string]uint64, prefix string, counterSet any) erro
 
 func (b adminBackend) PrepareInit(ctx context.Context, ids []storage.DirectoryID) error {
 	return b.runOperation(ctx, func(done func(error)) { b.node.replica.PrepareInit(ids, done) })
-}
-
-func (b adminBackend) ActivateNode(ctx context.Context) error {
-	return b.runOperation(ctx, b.node.replica.ActivateNode)
 }
 
 func (b adminBackend) TransferLeadership(ctx context.Context, target raft.NodeID) error {

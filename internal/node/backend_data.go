@@ -22,13 +22,6 @@ func (b adminBackend) GetInventory(ctx context.Context) (replica.Inventory, erro
 	return fetchResult(ctx, b, func(done func(replica.Inventory, error)) { done(b.node.network.getInventory()) })
 }
 
-func (b adminBackend) FenceEpoch(ctx context.Context, request replica.FenceRequest) error {
-	if err := b.runOperation(ctx, func(done func(error)) { b.node.replica.FenceEpoch(request, done) }); err != nil {
-		return err
-	}
-	return b.node.loop.Call(ctx, b.node.historyGuard.handleFence)
-}
-
 func (b adminBackend) StartEpoch(ctx context.Context, start adminapi.EpochStart) error {
 	return b.runOperation(ctx, func(done func(error)) {
 		done(b.node.replica.StartEpoch(start.Epoch, start.Members, start.Fenced, start.Dropped))

@@ -5,39 +5,17 @@ import (
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
-	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// shardHistory identifies the init and the last restore or recover of a shard. The zero value contradicts nothing.
-type shardHistory struct {
-	isKnown                bool
-	origin, initRecordHash raft.HistoryID
-	epoch                  raft.Epoch
-}
-
-func appendShardHistory(buffer []byte, history shardHistory) []byte {
-	buffer = wire.AppendUint(wire.AppendBool(buffer, history.isKnown), history.origin)
-	return wire.AppendUint(wire.AppendUint(buffer, history.initRecordHash), history.epoch)
-}
-
-func readShardHistory(reader *wire.Reader) shardHistory {
-	return shardHistory{reader.ReadBool(), raft.HistoryID(reader.ReadUint()), raft.HistoryID(reader.ReadUint()), raft.Epoch(reader.ReadBounded(uint64(raft.MaxEpoch)))}
-}
-
-// hasOtherInit reports whether h and other are known to descend from different creations of the cluster.
-func (h shardHistory) hasOtherInit(other shardHistory) bool {
-	history := raft.History{Origin: h.origin, InitRecordHash: h.initRecordHash}
-	return h.isKnown && other.isKnown && history.CheckOrigin(raft.History{Origin: other.origin, InitRecordHash: other.initRecordHash}) != nil
-}
-
 // machineRecord holds the history in which this node last had a leader on this machine. Its files are outside the
-// data directory, so they expose an earlier directory even if no current node is reachable.
+// data directory, so they expose an earlier directory even if no current node is reachable and there is no identity file.
 type machineRecord struct {
 	// files starts with that of the current boot, which a full disk cannot leave outdated.
 	files   []*recordFile
-	history shardHistory
+	history identity.History
 }
 
 // GetBootHistoryPath returns the path of the machine record of member for the current boot.
@@ -57,7 +35,7 @@ func (n *node) openMachineRecord() *machineRecord {
 		r.files = append(r.files, n.newRecordFile(n.options.HistoryFile))
 	}
 	decode := func(data []byte) (err error) {
-		r.history, err = decodeRecord(data, readShardHistory)
+		r.history, err = decodeRecord(data, identity.ReadHistory)
 		return err
 	}
 	for _, file := range r.files {
@@ -68,23 +46,23 @@ func (n *node) openMachineRecord() *machineRecord {
 	return r
 }
 
-func (r *machineRecord) storeHistory(history shardHistory) {
+func (r *machineRecord) storeHistory(history identity.History) {
 	r.history = history
 	for _, file := range r.files {
-		file.storeContent(encodeRecord(appendShardHistory(nil, history)))
+		file.storeContent(encodeRecord(identity.AppendHistory(nil, history)))
 	}
 }
 
 // checkHistory returns raft.ErrForeignHistory if the node has had a leader in a history that actual does not continue.
-func (r *machineRecord) checkHistory(actual shardHistory) error {
-	if !actual.isKnown || !r.history.hasOtherInit(actual) && r.history.epoch <= actual.epoch {
+func (r *machineRecord) checkHistory(actual identity.History) error {
+	if !r.history.ContradictsHistory(actual) {
 		return nil
 	}
 	var paths []string
 	for _, file := range r.files {
 		paths = append(paths, file.path)
 	}
-	return fmt.Errorf("%w: on this machine, the node has had a leader in epoch %d with origin ID %v (%s), but this directory is from another init or restore, "+
+	return fmt.Errorf("%w: on this machine, the node has had a leader in epoch %d with incarnation %v (%s), but this directory is from another init or restore, "+
 		"or from before a recover: start the node on its current directory or an empty one, or give up that history with leasekv recover",
-		raft.ErrForeignHistory, r.history.epoch, r.history.origin, strings.Join(paths, ", "))
+		raft.ErrForeignHistory, r.history.Epoch, r.history.Incarnation, strings.Join(paths, ", "))
 }

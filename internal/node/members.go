@@ -64,7 +64,7 @@ func (m *members) processChanges() time.Duration {
 		m.handleLoggedMembership(membership)
 	}
 	m.adoptIncarnation()
-	if m.newest.Index == 0 && m.logged.Revision.Number > 0 && !m.hasPublishedFounders && m.node.replica.IsLeader() {
+	if m.newest.Index == 0 && m.logged.Revision.Number > 0 && !m.hasPublishedFounders && m.node.replica.IsLeader() && m.node.replica.GetHistory().Settings.FounderHash == 0 {
 		// An init with a changed cluster file logs no layout, but a majority of this one has elected the node.
 		m.hasPublishedFounders = true
 		m.publishLayout(m.logged)
@@ -74,7 +74,7 @@ func (m *members) processChanges() time.Duration {
 		m.adoptLayouts()
 	}
 	m.node.epochStore.syncEpochs()
-	m.node.historyGuard.processChanges()
+	m.node.historyTracker.processChanges()
 	m.node.network.batchWitness.reportNewBatches()
 	m.publishOrigin()
 	m.storeConfirmedSettings()

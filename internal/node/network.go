@@ -27,7 +27,6 @@ type network struct {
 	connectionOrigins map[raft.NodeID]raft.HistoryID
 	// peerMemberships holds, by peer and shard, what the connected peers have stated while this node was empty.
 	peerMemberships map[raft.NodeID]map[int]replica.PeerMembership
-	peerOrigins     peerOrigins
 	batchWitness    *batchWitness
 
 	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
@@ -43,7 +42,7 @@ type network struct {
 
 func newNetwork(node *node) *network {
 	cluster := node.options.Cluster
-	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]map[int]replica.PeerMembership{}, peerOrigins: peerOrigins{}}
+	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]map[int]replica.PeerMembership{}}
 	n.connectionOrigins = map[raft.NodeID]raft.HistoryID{}
 	n.resetTimes = map[raft.NodeID]time.Time{}
 	n.batchWitness = newBatchWitness(node)
@@ -90,7 +89,7 @@ func (n *network) handleConnected(id raft.NodeID) {
 	n.connectionTimes[id] = time.Now()
 	n.forgetPeerHistory(id)
 	n.announceOrigin(id)
-	n.node.historyGuard.witness.sendReport(id)
+	n.node.historyTracker.shardHistories.sendReport(id)
 	if peer, found := n.node.members.view.Load().FindNode(id); !found || peer.Shard == n.node.self.Shard {
 		n.node.replica.ReportConnected(id)
 	}
@@ -135,7 +134,7 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 	case transport.ChannelBatches:
 		err = n.batchWitness.receiveReport(peer, payload)
 	case transport.ChannelWitness:
-		err = n.receiveGossip(peer, channel, payload, n.node.historyGuard.witness.receiveReport)
+		err = n.receiveGossip(peer, channel, payload, n.node.historyTracker.shardHistories.receiveReport)
 	default:
 		err = n.receiveGossip(peer, channel, payload, n.gossip.ReceiveMessage)
 	}
@@ -155,7 +154,6 @@ func (n *network) receiveMessage(peer raft.NodeID, payload []byte) error {
 	}
 	if n.message.Type == raft.MessageAppend {
 		n.hasHeardLeader = true
-		n.node.historyGuard.handleAppend(&n.message)
 	}
 	n.node.replica.ReceiveMessage(&n.message)
 	return nil

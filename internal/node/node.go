@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
@@ -42,6 +43,8 @@ type Options struct {
 	DataDirectory string
 	// HistoryFile, unless empty, keeps the machineRecord across reboots. It must be outside DataDirectory.
 	HistoryFile string
+	// IdentityFile, unless empty, is that of the machine. The caller has called its AcquireUse.
+	IdentityFile identityfile.Path
 	// EnableFaults accepts injected faults and records the intervals of lease reads. It is off because an
 	// injected clock fault can cause stale reads. Turn it on only in tests (journal/fault-signals.md).
 	EnableFaults bool
@@ -90,9 +93,10 @@ type node struct {
 	coalescer    *coalescer
 
 	members         *members
+	identity        *identityStore
 	epochStore      *epochStore
 	diskMonitor     *diskMonitor
-	historyGuard    *historyGuard
+	historyTracker  *historyTracker
 	stopReservation stopReservation
 	stopper         *stopper // nil until the node is asked to stop
 
@@ -121,7 +125,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -149,6 +153,7 @@ func (n *node) openStorage() (err error) {
 			MaxReplaySize:       n.computeMaxReplaySize(),
 			Directory:           n.options.DataDirectory,
 			Identity:            storage.Identity{ClusterID: n.options.Cluster.ID, Shard: n.self.Shard, Node: n.self.ID},
+			CheckDirectory:      n.identity.checkDirectory,
 			RecoveryID:          n.options.RecoveryID,
 			AllowsEmptyRecovery: n.options.AllowsEmptyRecovery,
 			Logger:              n.logger,
@@ -226,6 +231,7 @@ func (n *node) startReplica() error {
 		Executor:        n.delayLoad(n.executor),
 		Seed:            rand.Uint64(),
 		Logger:          n.logger,
+		CheckJoin:       n.identity.checkJoin,
 		OnFatal:         n.handleFatalError,
 		OnRouteChange:   n.handleRouteChange,
 		OnLeaseRead:     onLeaseRead,
@@ -236,7 +242,7 @@ func (n *node) startReplica() error {
 		GetConnectionAge:      n.network.getConnectionAge,
 		GetRetention:          func() time.Duration { return n.server.ComputeRetention() },
 	})
-	n.historyGuard = newHistoryGuard(n)
+	n.historyTracker = newHistoryTracker(n)
 	if cluster.ShardCount > 1 {
 		n.replica.AwaitOrigin()
 	}
@@ -264,6 +270,7 @@ func (n *node) startAdminServer() error {
 			EnableFaults:      n.options.EnableFaults,
 			Backend:           adminBackend{n},
 			Security:          n.security,
+			CheckIncarnation:  adminBackend{n}.checkCommandIncarnation,
 			Members:           adminBackend{n},
 			AreFilesUnchanged: n.options.AreFilesUnchanged,
 			NewMetricsHandler: n.options.NewMetricsHandler,

@@ -78,9 +78,9 @@ func (n *network) getInventory() (replica.Inventory, error) {
 	}
 	inventory.LeaderEpochs = map[int]raft.Epoch{}
 	for shard := range n.node.options.Cluster.ShardCount {
-		epoch := max(n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch(), n.node.historyGuard.witness.stored[shard].epoch)
+		epoch := max(n.gossip.GetTable().GetHint(shard).GetTerm().GetEpoch(), n.node.historyTracker.shardHistories.stored[shard].Epoch)
 		if shard == n.node.self.Shard {
-			epoch = max(epoch, n.node.historyGuard.getLeaderEpoch())
+			epoch = max(epoch, n.node.historyTracker.getLeaderEpoch())
 		}
 		if epoch > 0 {
 			inventory.LeaderEpochs[shard] = epoch

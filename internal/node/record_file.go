@@ -48,15 +48,15 @@ func decodeRecord[Record any](data []byte, readFields func(*wire.Reader) Record)
 type recordFile struct {
 	path   string
 	logger *slog.Logger
-	// pending holds the newest content that the writer has not taken yet.
-	pending chan []byte
+	// pending holds the newest write that has not begun yet.
+	pending chan func() error
 }
 
 // newRecordFile returns a file whose last content is written before the node exits.
 func (n *node) newRecordFile(path string) *recordFile {
-	f := &recordFile{path: path, logger: n.logger, pending: make(chan []byte, 1)}
+	f := &recordFile{path: path, logger: n.logger, pending: make(chan func() error, 1)}
 	var writer sync.WaitGroup
-	writer.Go(f.writePendingContents)
+	writer.Go(f.runPendingWrites)
 	n.closeFunctions = append(n.closeFunctions, func() error {
 		close(f.pending)
 		writer.Wait()
@@ -79,26 +79,36 @@ func (f *recordFile) loadContent(decode func([]byte) error) bool {
 
 // storeContent does not block. Only the event loop may call it.
 func (f *recordFile) storeContent(data []byte) {
+	f.scheduleWrite(func() error {
+		if err := vfs.ReplaceFile(f.path, data, 0o600); err != nil && !f.overwriteContent(data) {
+			return err
+		}
+		return nil
+	})
+}
+
+// scheduleWrite repeats write until it succeeds or another is scheduled. Only the event loop may call it.
+func (f *recordFile) scheduleWrite(write func() error) {
 	select {
 	case <-f.pending:
 	default:
 	}
-	f.pending <- data
+	f.pending <- write
 }
 
-func (f *recordFile) writePendingContents() {
-	var data []byte
+func (f *recordFile) runPendingWrites() {
+	var write func() error
 	var retry <-chan time.Time
 	for {
 		select {
-		case data = <-f.pending:
+		case write = <-f.pending:
 		case <-retry:
 		}
-		if data == nil {
+		if write == nil {
 			return
 		}
 		retry = nil
-		if err := vfs.ReplaceFile(f.path, data, 0o600); err != nil && !f.overwriteContent(data) {
+		if err := write(); err != nil {
 			f.logger.Warn("cannot store a record of the cluster's history", "file", f.path, "error", err)
 			retry = time.After(recordWriteRetryInterval)
 		}

@@ -95,7 +95,11 @@ func TestWipedMachineReplacesItsFormerNodeOnlyForRecover(t *testing.T) {
 			expectRefusal(t, "start the missing nodes", "recover", "--config", clusterFile, "--force")
 			require.NoError(t, survivor.Stop())
 			testcluster.WaitUntil(t, func() error { return client.CheckStatedMembers(client.WithPeerLayouts(t.Context())) })
-			startMachine(t, firstFile, "m3")
+			for _, name := range first.GetMachineNames() {
+				require.NoError(t, machines[name].Stop())
+				testcluster.RequireSuccess(t, "machine", "reset", "--config", firstFile, "--name", name)
+				startMachine(t, firstFile, name)
+			}
 			testcluster.WaitUntil(t, func() error {
 				_, err := testcluster.RunCommand(t, "init", "--config", firstFile)
 				return err

@@ -90,7 +90,9 @@ func logNodeOutput(t testing.TB, directory supervisor.Directory) {
 // StartCommand starts leasekv with arguments. The test's cleanup stops it.
 func StartCommand(t testing.TB, arguments ...string) *supervisor.Process {
 	t.Helper()
-	process, err := supervisor.StartCommand(exec.Command(GetBinary(t), arguments...))
+	command := exec.Command(GetBinary(t), arguments...)
+	command.Env = append(command.Environ(), FormatStateVariable(t))
+	process, err := supervisor.StartCommand(command)
 	require.NoError(t, err)
 	stopOnCleanup(t, process, arguments...)
 	return process

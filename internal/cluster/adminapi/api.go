@@ -21,6 +21,8 @@ const (
 	// TargetHeader names the node that a request is for, so that a wrong cluster file cannot
 	// modify the node of another cluster on the same port. Only GET requests may omit it.
 	TargetHeader = "Leasekv-Target"
+	// IncarnationHeader holds the incarnation of the command's cluster file, if it has one.
+	IncarnationHeader = "Leasekv-Incarnation"
 	// HistoryHeader marks the request of a program that gives each epoch a history.
 	HistoryHeader = "Leasekv-Assigns-History"
 	ContentType   = "application/json"

@@ -30,6 +30,8 @@ type NodeStatus struct {
 	LeaderTenure time.Duration `json:"leader_tenure_ns,omitempty"`
 	// IsDiskStalled is true while a log write or a test of the idle disk is overdue.
 	IsDiskStalled bool `json:"is_disk_stalled,omitempty"`
+	// Identity is nil from release 0.3.0.
+	Identity *IdentityStatus `json:"identity,omitempty"`
 	// Security is nil unless the cluster is secured.
 	Security *security.Status `json:"security,omitempty"`
 	// Counters holds totals since the start of the process, by name.

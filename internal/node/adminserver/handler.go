@@ -86,6 +86,10 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			fmt.Errorf("this port belongs to cluster/node %q, but header %s is %q", expected, adminapi.TargetHeader, actual))
 		return
 	}
+	if err := h.checkIncarnation(request); err != nil {
+		writeError(writer, http.StatusMisdirectedRequest, err)
+		return
+	}
 	h.routes.ServeHTTP(writer, request)
 }
 

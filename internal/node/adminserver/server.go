@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const (
@@ -32,6 +33,8 @@ type Options struct {
 	Security *security.Store
 	// Members may be nil.
 	Members MemberBackend
+	// CheckIncarnation, unless nil, returns an error if a command of that incarnation must not change the node.
+	CheckIncarnation func(raft.HistoryID) error
 	// AreFilesUnchanged, unless nil, reports whether a new process would read the same binary and cluster file.
 	AreFilesUnchanged func() bool
 	// NewMetricsHandler may be nil.

@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // queryTimeout bounds a GET request, so that a paused node delays a status report only briefly.
@@ -30,6 +31,8 @@ type Client struct {
 	pooled, unpooled *http.Client
 	// getCredentials is nil unless the cluster is secured.
 	getCredentials credentials.Source
+	// SaveIncarnation, unless nil, receives the incarnation of an init or restore before any node holds data of it.
+	SaveIncarnation func(raft.HistoryID) error
 	// connectedPeers is set by DiscoverPeerLayouts.
 	connectedPeers []adminapi.ConnectedPeer
 }
@@ -108,6 +111,9 @@ func (c *Client) newRequest(ctx context.Context, node topology.Node, method, pat
 	request.Header.Set("Content-Type", adminapi.ContentType)
 	request.Header.Set(adminapi.HistoryHeader, "true")
 	request.Header.Set(adminapi.TargetHeader, adminapi.FormatTarget(c.cluster.ID, node.ID))
+	if c.cluster.Incarnation != 0 {
+		request.Header.Set(adminapi.IncarnationHeader, c.cluster.Incarnation.String())
+	}
 	return c.secureRequest(request, node)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
-// Initialization gives all nodes one random origin, and then has two steps.
+// Initialization gives all nodes one random incarnation, and then has two steps.
 // PrepareInit records the directory IDs of all members of a shard on
 // each member, and requires all of them to be empty. ActivateNode turns a prepared member into a
 // voter. A wiped directory has a new ID and no record, so ActivateNode alone never revives it.
@@ -81,7 +81,7 @@ func (c *Client) PrepareShards(ctx context.Context, statuses NodeStatuses) error
 		if err := c.checkNoUnlistedMembers(ctx); err != nil {
 			return err
 		}
-		if err := c.assignOrigin(ctx, statuses); err != nil {
+		if err := c.beginInitIncarnation(ctx, statuses); err != nil {
 			return err
 		}
 	}

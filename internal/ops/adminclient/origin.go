@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -14,21 +13,6 @@ import (
 
 // GenerateHistoryID returns a random ID.
 func GenerateHistoryID() raft.HistoryID { return raft.ComputeHistoryID([]byte(rand.Text())) }
-
-// assignOrigin gives all nodes, which must be empty, one random origin. If a node runs a release without
-// histories, the cluster gets no origin.
-func (c *Client) assignOrigin(ctx context.Context, statuses NodeStatuses) error {
-	if slices.ContainsFunc(statuses, func(status adminapi.NodeStatus) bool { return status.Replica.History == nil }) {
-		return nil
-	}
-	origin, err := c.ProposeOrigin(ctx, c.cluster.Nodes[0])
-	if err != nil {
-		return err
-	}
-	return ForEachNode(c.cluster.Nodes[1:], func(node topology.Node) error {
-		return c.sendCommand(ctx, node, adminapi.OriginPath, replica.OriginRequest{Origin: origin})
-	})
-}
 
 // ProposeOrigin returns the origin of node, which takes a random one if it is empty and has none.
 // So concurrent commands that ask the same node agree.
@@ -65,7 +49,7 @@ func (o OriginCounts) SelectOrigin() (raft.HistoryID, error) {
 		}
 	}
 	if nodeCount > 0 && 2*o[best] <= nodeCount {
-		return 0, fmt.Errorf("the nodes hold data of different runs of init or restore, and no origin ID has a majority (node counts: %v): "+
+		return 0, fmt.Errorf("the nodes hold data of different runs of init or restore, and no incarnation has a majority (node counts: %v): "+
 			"stop the nodes that run on the wrong directories", map[raft.HistoryID]int(o))
 	}
 	return best, nil
@@ -83,11 +67,14 @@ func (s ClusterStatus) ListHistories() (histories []raft.History) {
 	return histories
 }
 
-// FindOrigin returns the origin of most of ListHistories.
+// FindOrigin returns 0 if ListHistories is empty, and otherwise Incarnation, or without one the origin of most histories.
 func (s ClusterStatus) FindOrigin() (raft.HistoryID, error) {
 	counts := OriginCounts{}
 	for _, history := range s.ListHistories() {
 		counts[history.Origin]++
+	}
+	if len(counts) > 0 && s.Incarnation != 0 {
+		return s.Incarnation, nil
 	}
 	return counts.SelectOrigin()
 }
@@ -100,7 +87,7 @@ func (s ClusterStatus) checkOrigins() error {
 	}
 	for _, shard := range s.Shards {
 		if leader := shard.FindLeaderMember(); leader != nil && leader.Status.Replica.GetHistory().Origin != expected {
-			return fmt.Errorf("shard %d runs on the directories of another init or restore: its origin ID %v differs from the cluster's %v",
+			return fmt.Errorf("shard %d runs on the directories of another init or restore: its incarnation %v differs from the cluster's %v",
 				shard.Shard, leader.Status.Replica.GetHistory().Origin, expected)
 		}
 		if err := shard.CheckLeaderEpoch(); err != nil {

@@ -15,8 +15,10 @@ import (
 
 // ClusterStatus is the state of all shards. Nodes are queried at slightly different times.
 type ClusterStatus struct {
-	ClusterID string        `json:"cluster_id"`
-	Shards    []ShardStatus `json:"shards"`
+	ClusterID string `json:"cluster_id"`
+	// Incarnation is that of the cluster file, or 0.
+	Incarnation raft.HistoryID `json:"incarnation,omitzero"`
+	Shards      []ShardStatus  `json:"shards"`
 }
 
 // ShardStatus is the state of one shard.
@@ -40,7 +42,7 @@ type MemberStatus struct {
 
 // GetClusterStatus queries every node.
 func (c *Client) GetClusterStatus(ctx context.Context) ClusterStatus {
-	status := ClusterStatus{ClusterID: c.cluster.ID, Shards: make([]ShardStatus, c.cluster.ShardCount)}
+	status := ClusterStatus{ClusterID: c.cluster.ID, Incarnation: c.cluster.Incarnation, Shards: make([]ShardStatus, c.cluster.ShardCount)}
 	_ = runConcurrently(len(status.Shards), func(shard int) error { // Failures are in MemberStatus.Error.
 		status.Shards[shard] = c.GetShardStatus(ctx, shard)
 		return nil

@@ -140,7 +140,7 @@ func TestNewOriginNeedsEveryNode(t *testing.T) {
 	require.ErrorContains(t, err, "start node 3 of shard 1")
 	choice, err := choose(empty)
 	require.NoError(t, err)
-	require.Equal(t, originChoice{arbiter: 1}, choice)
+	require.Equal(t, originChoice{arbiter: 1, isNew: true}, choice)
 	choice, err = choose(&replica.Status{Term: 1, History: &raft.History{Origin: 7}})
 	require.NoError(t, err)
 	require.Equal(t, originChoice{existing: 7}, choice)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -93,27 +94,41 @@ func (m *Manifest) computeSourceID() raft.HistoryID {
 	return raft.HistoryID(routing.ComputeSourceID(m.ClusterID, m.Origin.String()))
 }
 
-// originChoice is the origin for shards that start again without their logs.
+// originChoice is the incarnation for shards that start again without their logs.
 type originChoice struct {
 	existing raft.HistoryID
-	// arbiter, unless raft.None, is the node through which concurrent commands agree on a new origin.
+	// arbiter, unless raft.None, is the node through which concurrent commands agree on a new incarnation.
 	arbiter raft.NodeID
+	// isNew is true unless a shard outside the command has the incarnation already.
+	isNew bool
 }
 
-func (c originChoice) obtainOrigin(ctx context.Context, client *adminclient.Client) (raft.HistoryID, error) {
-	if c.arbiter == raft.None {
-		return c.existing, nil
+// obtainOrigin assigns a new incarnation to the nodes that have responded in status.
+func (c originChoice) obtainOrigin(ctx context.Context, client *adminclient.Client, status adminclient.ClusterStatus) (origin raft.HistoryID, err error) {
+	if origin = c.existing; !c.isNew {
+		return origin, nil
 	}
-	node, found := client.GetCluster().FindNode(c.arbiter)
-	if !found {
-		return 0, fmt.Errorf("the cluster file lacks node %d: use the current one", c.arbiter)
+	if arbiter, found := client.GetCluster().FindNode(c.arbiter); found {
+		if origin, err = client.ProposeOrigin(ctx, arbiter); err != nil {
+			return 0, err
+		}
 	}
-	return client.ProposeOrigin(ctx, node)
+	var nodes []topology.Node
+	var statuses adminclient.NodeStatuses
+	for _, node := range client.GetCluster().Nodes {
+		if member := status.Shards[node.Shard].Members[node.Replica]; member.Status != nil {
+			nodes, statuses = append(nodes, node), append(statuses, *member.Status)
+		}
+	}
+	return origin, client.AssignIncarnation(ctx, origin, nodes, statuses)
 }
 
 // chooseOrigin keeps the cluster's origin for shards. If it has none, they get a new one, unless another shard holds data
 // or a node cannot store it. Only the responses of all nodes prove that there is none, unless ignoresUnreachable is set.
 func chooseOrigin(status adminclient.ClusterStatus, shards []int, ignoresUnreachable bool) (choice originChoice, err error) {
+	if err := status.CheckNoRemovedNodes(shards); err != nil {
+		return choice, err
+	}
 	if choice.existing, err = status.FindOrigin(); err != nil || choice.existing != 0 {
 		return choice, err
 	}
@@ -131,7 +146,7 @@ func chooseOrigin(status adminclient.ClusterStatus, shards []int, ignoresUnreach
 			}
 		}
 	}
-	if choice.arbiter == raft.None {
+	if choice.isNew = true; choice.arbiter == raft.None {
 		// No node is empty, so this command covers all shards.
 		choice.existing = adminclient.GenerateHistoryID()
 	}
@@ -201,12 +216,12 @@ func computeMinEpoch(leaderEpochs map[int]raft.Epoch, layout topology.Layout) ra
 func (b *Backup) chooseHistories(ctx context.Context, client *adminclient.Client, shards []int, targets []restoreTarget) error {
 	status := client.GetClusterStatus(ctx)
 	choice, err := chooseOrigin(status, shards, false)
-	if fenced := findFencedOrigin(targets); fenced != 0 {
-		choice = originChoice{existing: fenced}
+	if fenced := findFencedOrigin(targets); fenced != 0 && client.GetCluster().AcceptsIncarnation(fenced) {
+		choice = originChoice{existing: fenced, isNew: true}
 	} else if err != nil {
 		return err
 	}
-	origin, err := choice.obtainOrigin(ctx, client)
+	origin, err := choice.obtainOrigin(ctx, client, status)
 	if err != nil {
 		return err
 	}
@@ -267,9 +282,10 @@ func checkPlanOrigins(ctx context.Context, client *adminclient.Client, plans []R
 	existing, existingErr := status.FindOrigin()
 	chosen, chosenErr := chooseOrigin(status, emptyShards, executable[0].options.RemovesUnreachable)
 	leaderEpochs := fetchLeaderEpochs(ctx, client, status)
+	obtainOrigin := sync.OnceValues(func() (raft.HistoryID, error) { return chosen.obtainOrigin(ctx, client, status) })
 	for _, plan := range executable {
 		if plan.minEpoch = computeMinEpoch(leaderEpochs, plan.survey.layout); !plan.Seed.hasLog() {
-			plan.origin, plan.Obstacle = chosen, cmp.Or(chosenErr, checkOriginSupport(plan.listReachable(), chosen.existing))
+			plan.obtainOrigin, plan.Obstacle = obtainOrigin, cmp.Or(chosenErr, checkOriginSupport(plan.listReachable(), chosen.existing))
 		} else if err := cmp.Or(existingErr, plan.Seed.getHistory().CheckOrigin(raft.History{Origin: existing})); err != nil {
 			plan.Obstacle = fmt.Errorf("the log of node %d does not match the other shards: %w", plan.Seed.Node.ID, err)
 		}

@@ -34,8 +34,8 @@ type RecoveryPlan struct {
 	lacksVoters bool
 	// divergedIDs lists the members whose data differs from a majority's.
 	divergedIDs []raft.NodeID
-	// origin is the cluster's. It is set only if Seed has no log.
-	origin originChoice
+	// obtainOrigin returns the cluster's incarnation. It is set only if Seed has no log.
+	obtainOrigin func() (raft.HistoryID, error)
 	// minEpoch exceeds the epoch of the leader that the other shards remember.
 	minEpoch raft.Epoch
 	// listenHosts holds the values of the responding machines, which a new revision would otherwise override.
@@ -239,7 +239,12 @@ func (p *RecoveryPlan) ExecutePlan(ctx context.Context, client *adminclient.Clie
 	if err := cmp.Or(p.checkAddresses(ctx, client), p.checkCurrent(ctx, client)); err != nil {
 		return 0, fmt.Errorf("%w; nothing was modified: run recover again", err)
 	}
-	epoch, err := p.startEpoch(ctx, client)
+	history, err := p.chooseHistory()
+	if err != nil {
+		return 0, err
+	}
+	client = client.WithIncarnation(history.Origin)
+	epoch, err := p.startEpoch(ctx, client, history)
 	if err != nil {
 		return 0, errors.Join(err, errors.New("the members keep their logs: run recover again"))
 	}
@@ -263,10 +268,10 @@ func (p *RecoveryPlan) checkCurrent(ctx context.Context, client *adminclient.Cli
 }
 
 // chooseHistory returns the history of the new epoch, which continues those of the members.
-func (p *RecoveryPlan) chooseHistory(ctx context.Context, client *adminclient.Client) (raft.History, error) {
+func (p *RecoveryPlan) chooseHistory() (raft.History, error) {
 	history, err := mergeHistories(p.listReachable())
-	if err == nil && !p.Seed.hasLog() {
-		history.Origin, err = p.origin.obtainOrigin(ctx, client)
+	if err == nil && p.obtainOrigin != nil {
+		history.Origin, err = p.obtainOrigin()
 	}
 	history.BackupSource = p.Seed.getHistory().BackupSource
 	if p.Seed.Inventory.HasData || !p.options.StartsEmpty {
@@ -275,11 +280,7 @@ func (p *RecoveryPlan) chooseHistory(ctx context.Context, client *adminclient.Cl
 	return history, err
 }
 
-func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Client) (epoch epochIdentity, err error) {
-	history, err := p.chooseHistory(ctx, client)
-	if err != nil {
-		return epoch, err
-	}
+func (p *RecoveryPlan) startEpoch(ctx context.Context, client *adminclient.Client, history raft.History) (epoch epochIdentity, err error) {
 	if epoch, err = fenceMembers(ctx, client, p.listReachable(), replica.FenceRequest{Epoch: p.minEpoch, History: history}); err != nil {
 		return epoch, err
 	}

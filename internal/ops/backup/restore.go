@@ -47,10 +47,11 @@ func (b *Backup) RestoreShards(ctx context.Context, options Options, shards []in
 
 // restoreTargets leaves a shard that has received a write since the inspection serving, with that write.
 func (b *Backup) restoreTargets(ctx context.Context, options Options, shards []int, targets []restoreTarget) error {
-	client := options.Client
-	if err := b.chooseHistories(ctx, client, shards, targets); err != nil {
+	if err := b.chooseHistories(ctx, options.Client, shards, targets); err != nil {
 		return err
 	}
+	options.Client = options.Client.WithIncarnation(targets[shards[0]].history.Origin)
+	client := options.Client
 	err := runForShards(ctx, shards, maxQueriedShardCount, func(ctx context.Context, shard int) error {
 		return targets[shard].fenceShard(ctx, client)
 	})

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
@@ -130,7 +131,7 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	}
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
-	command.Env = append(command.Env, HistoryFileVariable+"="+s.Directory.GetHistoryFile(node.ID))
+	command.Env = append(command.Env, HistoryFileVariable+"="+s.Directory.GetHistoryFile(node.ID), identityfile.DirectoryVariable+"="+s.IdentityDirectory)
 	command.ExtraFiles = []*os.File{s.lock}
 	if s.counterFile != nil {
 		affinity.PassCounterFile(command, s.counterFile)

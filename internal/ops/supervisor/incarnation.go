@@ -6,8 +6,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // keepConfirmedLayouts returns discovered, a result of a discovery with current. If that has
@@ -21,10 +23,15 @@ func keepConfirmedLayouts(current, discovered *topology.Cluster) *topology.Clust
 	})...)
 }
 
-// updateIncarnation runs after a node has stated another incarnation than that of the supervisor's layouts. The machine's own
-// nodes decide, or else its cluster file. Only a machine that has neither takes the incarnation of most running nodes.
+// updateIncarnation runs after a node has stated another incarnation than that of the supervisor's layouts. The identity file decides,
+// or else the machine's own nodes, or else its cluster file. Only a machine that has none of them takes the incarnation of most running nodes.
 func (s *nodeSet) updateIncarnation(ctx context.Context) error {
 	current := s.cluster.Load()
+	if incarnation := s.readIncarnation(current, s.machineName); incarnation == current.Incarnation && incarnation != 0 {
+		return fmt.Errorf("a node is from another init or restore than this machine, which has incarnation %v: if that has ended, run leasekv machine reset", incarnation)
+	} else if incarnation != 0 {
+		return s.adoptIncarnation(ctx, incarnation)
+	}
 	client, nodes := s.client.WithCluster(current), s.selectNodes(current)
 	counts, err := countIncarnations(ctx, client, nodes)
 	if len(counts) > 0 {
@@ -32,11 +39,7 @@ func (s *nodeSet) updateIncarnation(ctx context.Context) error {
 		if selectionErr != nil || incarnation == current.Incarnation || current.Incarnation != 0 && 2*counts[incarnation] <= len(nodes) {
 			return selectionErr
 		}
-		if current.Incarnation == 0 && current.SumRevisions() == 0 {
-			s.cluster.Store(current.AdoptIncarnation(incarnation)) // No file has anything to correct.
-			return nil
-		}
-		return s.applyCluster(ctx, current.AdoptIncarnation(incarnation))
+		return s.adoptIncarnation(ctx, incarnation)
 	}
 	if err != nil && current.Incarnation != 0 {
 		return err
@@ -52,7 +55,7 @@ func (s *nodeSet) updateIncarnation(ctx context.Context) error {
 		return fmt.Errorf("%s has incarnation %v, but the running nodes have %v from another init or restore: give this machine the current cluster file",
 			s.clusterFile, base.Incarnation, incarnation)
 	case current.Incarnation == 0 && len(s.stopFunctions) > 0:
-		return s.applyCluster(ctx, current.AdoptIncarnation(incarnation))
+		return s.adoptIncarnation(ctx, incarnation)
 	default:
 		// The nodes are empty, and would wait for a leader of the incarnation with which they have started.
 		for id, stop := range s.stopFunctions {
@@ -77,4 +80,41 @@ func countIncarnations(ctx context.Context, client *adminclient.Client, nodes []
 		return err
 	})
 	return counts, err
+}
+
+func (s *nodeSet) adoptIncarnation(ctx context.Context, incarnation raft.HistoryID) error {
+	current := s.cluster.Load()
+	if current.Incarnation == 0 && current.SumRevisions() == 0 {
+		s.cluster.Store(current.AdoptIncarnation(incarnation)) // No file has anything to correct.
+		return nil
+	}
+	return s.applyCluster(ctx, current.AdoptIncarnation(incarnation))
+}
+
+// readIncarnation returns that of the identity file of a machine of cluster, or 0. The nodes report an unreadable file.
+func (o Options) readIncarnation(cluster *topology.Cluster, machineName string) raft.HistoryID {
+	path, err := identityfile.GetPath(o.IdentityDirectory, cluster.ID, machineName)
+	if err != nil || o.IdentityDirectory == identityfile.NoDirectory {
+		return 0
+	}
+	machine, _ := path.LoadMachine()
+	return machine.Incarnation
+}
+
+// applyIdentityFile gives the layouts the machine's incarnation before any node has started. It discards a members file of another one.
+func (s *supervisor) applyIdentityFile(base *topology.Cluster) error {
+	current := s.client.GetCluster()
+	incarnation := s.readIncarnation(base, s.machineName)
+	if incarnation != 0 && !base.AcceptsIncarnation(incarnation) {
+		s.Logger.Warn("the cluster file is from another init or restore, and supplies only addresses: install the current one",
+			"file_incarnation", base.Incarnation, "machine_incarnation", incarnation)
+	}
+	if incarnation == 0 || incarnation == current.Incarnation {
+		return nil
+	}
+	if current.Incarnation != 0 {
+		return s.adoptMembers(base.AdoptIncarnation(incarnation))
+	}
+	s.client = s.client.WithCluster(current.AdoptIncarnation(incarnation))
+	return nil
 }

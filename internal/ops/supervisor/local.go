@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
@@ -25,6 +26,7 @@ const (
 // a lease. In a new directory it generates the cluster from plan and initializes it. Otherwise
 // it reopens the cluster, which the non-zero fields of plan must then match.
 func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
+	options.IdentityDirectory = identityfile.NoDirectory
 	s, err := newSupervisor(ctx, options)
 	if err != nil {
 		return err

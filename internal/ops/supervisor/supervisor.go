@@ -31,6 +31,8 @@ type Options struct {
 	IsJoining bool
 	// IsShardCountConfirmed is that of node.Options.
 	IsShardCountConfirmed bool
+	// IdentityDirectory is the nodes' identityfile.DirectoryVariable. RunLocal uses none, because its machines share one directory.
+	IdentityDirectory string
 	// RecoveryID is passed to every start of every node. See node.Options.RecoveryID.
 	RecoveryID string
 	Logger     *slog.Logger
@@ -94,6 +96,9 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 		return err
 	}
 	if err := s.client.CheckCredentials(); err != nil {
+		return err
+	}
+	if err := s.applyIdentityFile(base); err != nil {
 		return err
 	}
 	if isDamaged {

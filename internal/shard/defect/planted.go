@@ -47,6 +47,12 @@ var (
 	ReplyBeforeSync bool
 	// HistoryUnchecked handles the messages of a node from another init or restore.
 	HistoryUnchecked bool
+	// ForeignDirectoryVotes runs a node on a directory of another incarnation than its machine's.
+	ForeignDirectoryVotes bool
+	// UnlistedDirectoryVotes lets a node vote with a directory that it has replaced since.
+	UnlistedDirectoryVotes bool
+	// ForeignLeaderJoined lets an empty node follow a leader of another incarnation than its machine's.
+	ForeignLeaderJoined bool
 	// WipedNodeVotes lets a recovering node vote.
 	WipedNodeVotes bool
 	// SupersededNodeCounts counts the votes and acknowledgements of a directory that a recovery has replaced.
@@ -169,6 +175,9 @@ var Switches = map[string]*bool{
 	"read-before-apply":         &ReadBeforeApply,
 	"reply-before-sync":         &ReplyBeforeSync,
 	"history-unchecked":         &HistoryUnchecked,
+	"foreign-directory-votes":   &ForeignDirectoryVotes,
+	"unlisted-directory-votes":  &UnlistedDirectoryVotes,
+	"foreign-leader-joined":     &ForeignLeaderJoined,
 	"wiped-node-votes":          &WipedNodeVotes,
 	"superseded-node-counts":    &SupersededNodeCounts,
 	"read-without-commit":       &ReadWithoutCommit,

@@ -24,6 +24,9 @@ const (
 	LeaseKeptOnRelease      = false
 	ReadBeforeApply         = false
 	ReplyBeforeSync         = false
+	ForeignDirectoryVotes   = false
+	UnlistedDirectoryVotes  = false
+	ForeignLeaderJoined     = false
 	HistoryUnchecked        = false
 	WipedNodeVotes          = false
 	SupersededNodeCounts    = false

@@ -52,7 +52,7 @@ func (r *Replica) ConfirmOrigin() { r.core.ConfirmOrigin() }
 
 // admitHistory reports whether message may be handled, and records the cause of a refusal.
 func (r *Replica) admitHistory(message *raft.Message) bool {
-	isAdmitted, cause := r.core.AdmitMessage(message)
+	isAdmitted, cause := r.admitMessage(message)
 	// While it loads, an empty node does not know yet that it may adopt any history.
 	if !r.isLoaded || cause == nil && len(r.refusedPeers) == 0 {
 		return isAdmitted

@@ -136,19 +136,6 @@ func TestMachineRecordSuspendsDirectoriesFromBeforeARestore(t *testing.T) {
 	require.Equal(t, raft.Epoch(7), inventory.LeaderEpochs[0], "a recover must exceed the recorded epoch")
 }
 
-func TestElectedLeaderOutweighsTheMachineRecordOfAMinority(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, topology.NewFastTiming(), false)
-	members := c.topology.Nodes
-	earlier := c.createHistory(raft.History{Origin: 1})
-	c.createHistory(raft.History{Origin: 2})
-	c.stopNodes(members...)
-	c.restartNodes(earlier, false, members[2])
-	c.waitForSuspension("on this machine", members[2])
-	c.restartNodes(earlier, true, members[:2]...)
-	c.waitForLeader(members...)
-}
-
 // The other shard has a leader, and one member of this shard remembers one, or still leads.
 func TestRunningNodesOfAnEarlierInitDoNotOutweighTheMachineRecordsOfAMajority(t *testing.T) {
 	for name, histories := range map[string][2]raft.History{
