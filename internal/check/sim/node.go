@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -57,6 +58,8 @@ type node struct {
 	lastGenerations [maxNodeCount + 1]raft.Generation
 	// isForeign is true while disk is that of another cluster, whose entries the checker does not know.
 	isForeign bool
+	// identityFile is that of the machine. It is nil except in checkIdentityFiles.
+	identityFile *identity.Machine
 	// maxSentTerm and maxSentIndex bound the votes and acknowledgements that a rollback can erase.
 	maxSentTerm  raft.Term
 	maxSentIndex raft.Index
@@ -173,7 +176,7 @@ func (n *node) startProcess() {
 	}
 	store, err := storage.Open(storage.Options{
 		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
-		RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
+		CheckDirectory: n.checkDirectory, RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
 		Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
 		FeatureVersion: new(n.getBuildVersion()), MaxReplaySize: 2 * int64(c.settings.RetainedLogSize),
 	})
@@ -196,6 +199,7 @@ func (n *node) startProcess() {
 		OnApply: func(entry *raft.Entry) { c.checkApplied(n, entry) },
 		OnEvent: func(event raft.Event) { c.checkEvent(n, event) },
 
+		CheckJoin:         n.checkJoin,
 		OnRouteChange:     p.handleRouteChange,
 		FileCheckInterval: c.settings.FileCheckInterval,
 	})
@@ -262,6 +266,7 @@ func (n *node) runIteration() {
 		n.startProcess()
 		return
 	}
+	n.applyIdentityFile()
 	n.applyLoopLag()
 	if p.handleInputs(); c.now < p.pausedUntil {
 		return

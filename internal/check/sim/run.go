@@ -112,6 +112,9 @@ func Run(seed uint64, options Options) Result {
 		} else if c.random.drawBool(abandonedEpochProbability) {
 			c.simulateAbandonedEpoch()
 		}
+		if c.random.drawBool(identityCheckProbability) {
+			c.checkIdentityFiles(drawElement(c.random, identityScenarios...))
+		}
 	})
 	result.Fingerprint, result.StepCount, result.SimulatedTime, result.Paths = c.fingerprint, c.stepCount, c.now, c.paths
 	return result

@@ -1,0 +1,15 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestIdentityFilesStopForeignAndReplacedDirectories(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		c := newCluster(seed, drawSettings(seed), Options{})
+		require.Nil(t, c.catchViolation(func() { c.checkIdentityFiles(identityScenarios[int(seed)%len(identityScenarios)]) }))
+	}
+}
