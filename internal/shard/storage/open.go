@@ -97,6 +97,9 @@ func (s *Store) inspectDirectory() error {
 		cause = request
 		s.bootRecord.markPathRestored(s.options.Directory)
 	}
+	if cause == nil && m.repairCause == "" && s.options.CheckDirectory != nil {
+		cause = s.options.CheckDirectory(m.directoryID, newest.state)
+	}
 	s.bootRecord.raiseSyncedBatch(search.batchNumber)
 	if cause != nil {
 		isRolledBack := s.bootRecord.checkNewestBatch(search.batchNumber) != nil
