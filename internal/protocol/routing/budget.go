@@ -38,9 +38,9 @@ func newAttemptBudget(burstCount int, maxDelay time.Duration) attemptBudget {
 // computeDelay returns the time from now until an attempt is allowed. resultCount is the total of answered requests.
 func (b *attemptBudget) computeDelay(now time.Duration, resultCount int) time.Duration {
 	const unitPeriod = refillPeriod / attemptCost
-	periodCount := (now - b.refillTime) / unitPeriod
-	b.balance = min(b.balance+resultCount-b.resultCount+int(periodCount), b.burstCount*attemptCost)
-	b.resultCount, b.refillTime = resultCount, b.refillTime+periodCount*unitPeriod
+	elapsed := (now - b.refillTime).Truncate(unitPeriod)
+	b.balance = min(b.balance+resultCount-b.resultCount+int(elapsed/unitPeriod), b.burstCount*attemptCost)
+	b.resultCount, b.refillTime = resultCount, b.refillTime+elapsed
 	if b.balance >= attemptCost {
 		return 0
 	}
