@@ -43,6 +43,9 @@ type Options struct {
 	// clusters. Otherwise it takes the cluster of the nodes that answer, and fails if they differ.
 	// With or without it, Dial fails if Addresses leads to both a cluster and its restored copy.
 	ClusterID string
+	// Incarnation, if set, is the incarnation of the cluster file. Dial then ignores all other nodes, including restored
+	// copies, and returns with the first answer. A restore replaces the value: a running client follows it, but Dial needs the new one.
+	Incarnation string
 	// RetryTimeout is the time after which a request is no longer sent or resent. It should be
 	// twice the cluster's election_timeout. The default is 20 s. Dial fails unless it is less than the
 	// cluster's request_id_retention, after which a resent DEBIT or CREDIT would be applied again.
@@ -59,7 +62,10 @@ type Options struct {
 	DialConnection func(ctx context.Context, address string) (net.Conn, error)
 }
 
-func (o *Options) applyDefaults() error {
+func (o *Options) applyDefaults() (err error) {
+	if o.Incarnation, err = routing.ParseIncarnation(o.Incarnation); err != nil {
+		return fmt.Errorf("%w: Options.Incarnation: %w", ErrInvalidArgument, err)
+	}
 	if len(o.Addresses) == 0 {
 		return fmt.Errorf("%w: Options.Addresses is empty", ErrInvalidArgument)
 	}
@@ -123,10 +129,11 @@ func dialWithResolver(ctx context.Context, options Options, resolver *net.Resolv
 	c := &Client{options: options, clock: clock.NewSuspendClock(clock.System{}.ReadBoot)}
 	c.dialShard = options.wrapDialer(dialShard)
 	tracker, table, err := discovery.DiscoverCluster(ctx, discovery.Options{
-		Addresses: options.Addresses, ClusterID: options.ClusterID, RetryTimeout: options.RetryTimeout, DialConnection: options.DialConnection,
+		Addresses: options.Addresses, ClusterID: options.ClusterID, Incarnation: options.Incarnation,
+		RetryTimeout: options.RetryTimeout, DialConnection: options.DialConnection,
 	})
 	if errors.Is(err, ErrWrongNode) {
-		return nil, fmt.Errorf("leasekv: check Options.Addresses and Options.ClusterID: %w", err)
+		return nil, fmt.Errorf("leasekv: check Options.Addresses, ClusterID and Incarnation: %w", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("leasekv: fetch the slot map from Options.Addresses: %w", err)

@@ -105,3 +105,23 @@ func TestDialIgnoresAnotherOriginOnlyAtAMinorityOfMembersThatAreCutOff(t *testin
 		})
 	}
 }
+
+func TestDialAcceptsOnlyThePinnedIncarnation(t *testing.T) {
+	nodes := startMockCluster(t, 1, 2)[0]
+	assignOrigin(originalOrigin, nodes[0])
+	assignOrigin(restoredOrigin, nodes[1])
+	options := Options{Addresses: []string{nodes[0].address, nodes[1].address}, Incarnation: "00000000000000AA", DialConnection: newDelayingDialer(nodes[0])}
+	client, err := Dial(t.Context(), options)
+	require.NoError(t, err)
+	defer client.Close()
+	checkGet(t, client, originalOrigin)
+
+	nodes[0].stopNode()
+	for _, options.ClusterID = range []string{"", "blue"} {
+		_, err = Dial(t.Context(), options)
+		require.ErrorIs(t, err, ErrWrongNode)
+	}
+	options.Incarnation = "aa"
+	_, err = Dial(t.Context(), options)
+	require.ErrorIs(t, err, ErrInvalidArgument)
+}

@@ -81,7 +81,7 @@ func QueryFirstNode[T any](ctx context.Context, t *Tracker, addresses []string, 
 func DiscoverCluster(ctx context.Context, options Options) (*Tracker, *routing.Table, error) {
 	t := newTracker(options)
 	table, err := t.fetchInitialTable(ctx)
-	if t.options.ClusterID == "" || !errors.Is(err, routing.ErrWrongOrigin) {
+	if t.options.ClusterID == "" || t.options.Incarnation != "" || !errors.Is(err, routing.ErrWrongOrigin) {
 		return t, table, err
 	}
 	serving, cutOff := classifySeeds(ctx, t.options)
@@ -148,7 +148,10 @@ func (t *Tracker) fetchInitialTable(ctx context.Context) (*routing.Table, error)
 			return tables[0], t.checkSilentSeeds(ctx, tables[0], silent)
 		case result = <-results:
 		}
-		if errors.Is(result.err, conflict) {
+		if t.options.Incarnation != "" && result.err == nil {
+			return result.value, nil
+		}
+		if t.options.Incarnation == "" && errors.Is(result.err, conflict) {
 			return nil, result.err
 		}
 		if result.err == nil || errors.Is(result.err, routing.ErrWrongNode) || errors.Is(result.err, routing.ErrInvalidSlotMap) {

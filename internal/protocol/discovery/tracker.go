@@ -25,10 +25,11 @@ const (
 	minNodeQueryTimeout = 5 * time.Second
 )
 
-// Options has the fields of client.Options that concern discovery. Only ClusterID may be empty.
+// Options has the fields of client.Options that concern discovery. Only ClusterID and Incarnation may be empty.
 type Options struct {
 	Addresses      []string
 	ClusterID      string
+	Incarnation    string
 	RetryTimeout   time.Duration
 	DialConnection respconn.DialFunc
 }
@@ -51,7 +52,7 @@ type Tracker struct {
 
 // newTracker returns a tracker that has seen no node.
 func newTracker(options Options) *Tracker {
-	return &Tracker{options: options, verifier: routing.NewIdentityVerifier(options.ClusterID), refreshRequests: make(chan struct{}, 1)}
+	return &Tracker{options: options, verifier: routing.NewIdentityVerifier(options.ClusterID).PinIncarnation(options.Incarnation), refreshRequests: make(chan struct{}, 1)}
 }
 
 // VerifyIdentity returns an error unless node belongs to the tracker's cluster, and to shard.

@@ -108,10 +108,30 @@ func NewIdentityVerifier(clusterID string) *IdentityVerifier {
 	return &IdentityVerifier{clusterID: clusterID, hasClusterID: clusterID != "", restoreEpochs: map[restoredShard]uint64{}}
 }
 
+// PinIncarnation makes a new verifier accept only incarnation, which ParseIncarnation has returned, until FollowRestore.
+func (v *IdentityVerifier) PinIncarnation(incarnation string) *IdentityVerifier {
+	if incarnation != "" {
+		v.origins = []string{incarnation}
+	}
+	return v
+}
+
+// ParseIncarnation returns text as nodes state it. An empty text stays empty.
+func ParseIncarnation(text string) (string, error) {
+	if _, err := strconv.ParseUint(text, 16, 64); text != "" && (err != nil || len(text) != len(zeroOrigin)) {
+		return "", fmt.Errorf("incarnation %.64q must be the %d hexadecimal digits of the cluster file", text, len(zeroOrigin))
+	}
+	return strings.ToLower(text), nil
+}
+
 // VerifyIdentity returns an error unless node belongs to the cluster, and to shard or AnyShard.
 func (v *IdentityVerifier) VerifyIdentity(node Identity, shard int) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if !v.hasClusterID && len(v.origins) > 0 && node.origin != v.origins[0] {
+		// Only a node of the pinned incarnation may supply the cluster ID.
+		return fmt.Errorf("%w: incarnation %s differs from %s", ErrWrongOrigin, cmp.Or(node.origin, zeroOrigin), v.origins[0])
+	}
 	if !v.hasClusterID {
 		v.clusterID, v.hasClusterID = node.clusterID, true
 	}
@@ -134,7 +154,7 @@ func (v *IdentityVerifier) verifyOrigin(node Identity) error {
 		v.origins = []string{node.origin}
 	}
 	if expected := v.origins[len(v.origins)-1]; node.origin != expected {
-		return fmt.Errorf("%w: origin ID %s differs from %s", ErrWrongOrigin, node.origin, expected)
+		return fmt.Errorf("%w: incarnation %s differs from %s", ErrWrongOrigin, node.origin, expected)
 	}
 	if key := (restoredShard{node.backupSource, node.shard}); node.backupSource != 0 {
 		v.restoreEpochs[key] = max(v.restoreEpochs[key], node.epoch)
