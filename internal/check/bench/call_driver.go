@@ -35,6 +35,7 @@ type call struct {
 	ctx      context.Context
 	name     keyName
 	argument []byte // the value of a SET, or the request ID of a debit
+	encoder  paymentEncoder
 }
 
 func (d *callDriver) runLoad(ctx context.Context) error {
@@ -127,7 +128,7 @@ func (c *call) handleError(err error, now time.Duration) {
 	w, req := c.driver.worker, &c.request
 	hasTimedOut := now-req.intendedTime >= w.options.getTimeout(req.op)
 	switch {
-	case errors.Is(err, ErrKeyMissing):
+	case errors.Is(err, ErrKeyMissing), errors.Is(err, errHoldMissing):
 		w.rejectAnswer(req, LostWrite, err.Error(), now)
 	case errors.Is(err, errIDConflict):
 		w.rejectAnswer(req, WrongValue, err.Error(), now)

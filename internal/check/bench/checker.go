@@ -122,7 +122,11 @@ func (c *checker) beginWrite(key keyID) (next version, isAdmitted bool) {
 }
 
 // cancelWrite withdraws a write that was never sent, or refused on every attempt.
-func (c *checker) cancelWrite(key keyID) { c.states[key].ceiling.Add(math.MaxUint32) }
+func (c *checker) cancelWrite(keys ...keyID) {
+	for _, key := range keys {
+		c.states[key].ceiling.Add(math.MaxUint32)
+	}
+}
 
 func (c *checker) acknowledgeSet(key keyID, written version) { c.states[key].raiseFloor(written) }
 
@@ -157,10 +161,14 @@ func (c *checker) checkDebit(key keyID, floor version, balance int64) version {
 	} else {
 		c.reportViolation(WrongValue, key, fmt.Sprintf("a debit left the impossible balance %d", balance))
 	}
-	// If two concurrent debits created the same version, this count exposes the lost one.
+	c.acknowledgeCharge(key)
+	return actual
+}
+
+// acknowledgeCharge counts a write that subtracted 1. If two concurrent ones created the same version, the count exposes the lost one.
+func (c *checker) acknowledgeCharge(key keyID) {
 	state := &c.states[key]
 	state.raiseFloor(state.acknowledged.Add(1))
-	return actual
 }
 
 // checkDuplicate checks the reply to a repeated request ID whose first reply had the version expected.

@@ -65,6 +65,8 @@ func (s *clientCaller) startCall(_ context.Context, c *call) {
 	switch target, load := s.clients[c.op], c.driver.worker.load; {
 	case c.op == opRead:
 		err = target.Submit(c, getCommand, c.name[:])
+	case load.options.hasHolds():
+		err = target.Submit(c, c.encoder.buildArguments(c.driver.worker, &c.request)...)
 	case load.options.ValueSize > 0:
 		err = target.Submit(c, setCommand, c.name[:], c.argument)
 	case load.hasRequestIDs:

@@ -47,8 +47,8 @@ func (s *clusterStore) discoverCluster(ctx context.Context) error {
 		var errs []error
 		for _, address := range s.options.Addresses {
 			err := s.queryNode(ctx, address, timeout)
-			if err == nil {
-				return nil
+			if err == nil || errors.Is(err, ErrInvalidOptions) {
+				return err
 			}
 			errs = append(errs, fmt.Errorf("%s: %w", address, err))
 		}
@@ -74,13 +74,16 @@ func (s *clusterStore) queryNode(ctx context.Context, address string, timeout ti
 	if s.table != nil && !s.table.HasSameRanges(table) {
 		return errors.New("the slot ranges have changed")
 	}
-	if reply, err = connection.Execute(ctx, "COMMAND", "INFO", "debit"); err != nil {
+	if reply, err = connection.Execute(ctx, "COMMAND", "INFO", "debit", "authorize"); err != nil {
 		return err
 	}
 	if reply.Kind != resp.KindArray {
 		return fmt.Errorf("COMMAND INFO returned %.200q, expected an array", reply.Bytes)
 	}
 	s.table, s.hasRequestIDs = table, reply.PopElement().Kind == resp.KindArray
+	if s.options.hasHolds() && reply.PopElement().Kind != resp.KindArray {
+		return fmt.Errorf("%w: workload %s needs AUTHORIZE, which the node does not know", ErrInvalidOptions, s.options.Workload)
+	}
 	return nil
 }
 
@@ -147,6 +150,8 @@ func convertClientError(err error) error {
 		return ErrKeyMissing
 	case errors.Is(err, client.ErrIDConflict):
 		return errIDConflict
+	case errors.Is(err, client.ErrNoHold):
+		return errHoldMissing
 	case errors.Is(err, client.ErrOverloaded):
 		return errBacklogFull
 	case errors.Is(err, client.ErrNotExecuted):

@@ -93,6 +93,8 @@ func (c *connection) SendRequest(routed *routedRequest) {
 	switch {
 	case req.op == opRead:
 		output = c.appendKey(append(output, getHeader...), req.key)
+	case d.options.hasHolds():
+		output = resp.AppendCommand(output, d.encoder.buildArguments(d.worker, req)...)
 	case d.options.ValueSize > 0:
 		d.argument = d.appendArgument(d.argument[:0], req)
 		output = resp.AppendBulk(c.appendKey(append(output, setHeader...), req.key), d.argument)
@@ -160,6 +162,8 @@ func (c *connection) handleFinalError(req *request, text []byte, now time.Durati
 	switch d := c.driver; {
 	case bytes.HasPrefix(text, []byte("NOKEY")):
 		d.rejectAnswer(req, LostWrite, ErrKeyMissing.Error(), now)
+	case bytes.HasPrefix(text, []byte("NOHOLD")):
+		d.rejectAnswer(req, LostWrite, errHoldMissing.Error(), now)
 	case bytes.HasPrefix(text, []byte("IDCONFLICT")):
 		d.rejectAnswer(req, WrongValue, errIDConflict.Error(), now)
 	default:

@@ -33,8 +33,10 @@ type keyspace struct {
 	keyCount   int
 	rowCount   uint32
 	shardCount int // of the cluster, including shards without keys
-	columns    []location
-	template   keyName
+	// accountKeyCount is the least number of keys of a column.
+	accountKeyCount int
+	columns         []location
+	template        keyName
 	// The slot of a name without its suffix is the XOR of templateSlot and one element of digitSlots for each digit.
 	templateSlot uint16
 	digitSlots   [keyRowSize][1 << keyDigitBits]uint16
@@ -53,13 +55,13 @@ var getSuffixes = sync.OnceValue(func() *[slot.Count][keySuffixSize]byte {
 })
 
 func newKeyspace(options *Options, findShard func(slot int) int) (*keyspace, error) {
-	k := &keyspace{keyCount: options.KeyCount, suffixes: getSuffixes()}
+	k := &keyspace{keyCount: options.KeyCount, accountKeyCount: options.countAccountKeys(), suffixes: getSuffixes()}
 	for index := range uint16(slot.Count) {
 		// In bit-reversed order, even a few keys are spread evenly over the shards.
 		slotIndex := int(bits.Reverse16(index) >> 2)
 		shard := findShard(slotIndex)
 		k.shardCount = max(k.shardCount, shard+1)
-		if len(k.columns) < k.keyCount && (options.Shard == AllShards || options.Shard == shard) {
+		if len(k.columns) < k.keyCount/k.accountKeyCount && (options.Shard == AllShards || options.Shard == shard) {
 			k.columns = append(k.columns, location{uint16(slotIndex), uint16(shard)})
 		}
 	}

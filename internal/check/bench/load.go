@@ -31,6 +31,7 @@ type Load struct {
 	nonce         string
 	keys          *keyspace
 	checker       *checker
+	expiry        *expiryChecker // nil except for WorkloadExpire
 	timeline      *Timeline
 	gaps          []gapDetector
 	workers       []*worker
@@ -83,6 +84,9 @@ func (l *Load) prepareLoad(ctx context.Context) (err error) {
 		return fmt.Errorf("preload: %w", err)
 	}
 	l.preloadDuration = time.Since(preloadStart)
+	if l.options.Workload == WorkloadExpire {
+		l.expiry = newExpiryChecker(l.checker, l.options.getExpiryTime())
+	}
 	runtime.GC() // otherwise the preload's garbage starts a collection during the load
 	return l.createDrivers(ctx)
 }
@@ -159,6 +163,9 @@ func (l *Load) Run(ctx context.Context) (*Result, error) {
 			}
 			return nil
 		})
+	}
+	if l.expiry != nil {
+		result.ExpiryDuration = max(time.Duration(l.expiry.lastHeldTime.Load())-l.expiry.startTime, 0)
 	}
 	result.IsComplete = err == nil
 	result.Violations, result.ViolationCounts = l.checker.violations, l.checker.violationCounts

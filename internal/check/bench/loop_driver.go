@@ -48,7 +48,8 @@ type loopDriver struct {
 	// issued holds the requests of the last iteration, whose lag is known once the loop has written them.
 	issued      []request
 	argument    []byte // scratch space for a value or request ID
-	lastFailure error  // of a connection
+	encoder     paymentEncoder
+	lastFailure error // of a connection
 
 	connected chan struct{} // closed once every connection has been open
 	stopped   chan struct{} // closed once loopErr is set

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,7 @@ type mockRequest struct {
 }
 
 func (r mockRequest) isWrite() bool {
-	return slices.Contains([]string{"DEBIT", "DECRBY", "SET"}, r.arguments[0])
+	return slices.Contains([]string{"DEBIT", "DECRBY", "SET", "AUTHORIZE", "CAPTURE"}, r.arguments[0])
 }
 
 // Replies with which an interceptor closes the connection, or makes it silent.
@@ -35,8 +36,9 @@ type interceptor func(m *mockCluster, request mockRequest) []byte
 
 // mockCluster is a linearizable Redis Cluster in memory, unless its interceptor makes it wrong.
 type mockCluster struct {
-	addresses []string
-	hasDebit  bool
+	addresses        []string
+	hasDebit         bool
+	hasExcessCapture atomic.Bool
 
 	mutex      sync.Mutex // guards the following fields, and is held while intercept runs
 	intercept  interceptor
@@ -44,9 +46,11 @@ type mockCluster struct {
 	leaders    []int // node by shard
 	slotMap    *slot.Map
 	values     map[string]string
-	previous   map[string]string // the value before the last write
-	decisions  map[string][]byte // by key and request ID
-	writeCount int               // executed, without MSET
+	previous   map[string]string   // the value before the last write
+	decisions  map[string][]byte   // by key and request ID
+	holds      []mockHold          // that expire within the test
+	holdKeys   map[string][]string // by key and request ID, until the capture
+	writeCount int                 // executed, without MSET
 	// maxPipelineDepth is the largest number of GET commands that arrived together.
 	maxPipelineDepth int
 	readerCount      int // connections that sent a GET
@@ -55,7 +59,7 @@ type mockCluster struct {
 func startMockCluster(t testing.TB, shardCount int, hasDebit bool, intercept interceptor) *mockCluster {
 	m := &mockCluster{slotMap: slot.NewEvenMap(shardCount),
 		hasDebit: hasDebit, intercept: intercept, random: rand.New(rand.NewPCG(1, 2)),
-		values: map[string]string{}, previous: map[string]string{}, decisions: map[string][]byte{},
+		values: map[string]string{}, previous: map[string]string{}, decisions: map[string][]byte{}, holdKeys: map[string][]string{},
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -129,11 +133,12 @@ func (m *mockCluster) routeRequest(request mockRequest) []byte {
 	case name == "INFO":
 		return []byte("$0\r\n\r\n")
 	case name == "COMMAND" && m.hasDebit:
-		return []byte("*1\r\n*1\r\n$5\r\ndebit\r\n")
+		return []byte("*2\r\n*1\r\n$5\r\ndebit\r\n*1\r\n$9\r\nauthorize\r\n")
 	case name == "COMMAND":
 		return []byte("*1\r\n*-1\r\n")
 	}
-	keySlot := slot.ComputeSlot([]byte(request.arguments[1]))
+	m.expireHolds()
+	keySlot := slot.ComputeSlot([]byte(request.getKey()))
 	if leader := m.leaders[m.slotMap.FindShard(keySlot)]; leader != request.node {
 		return fmt.Appendf(nil, "-MOVED %d %s\r\n", keySlot, m.addresses[leader])
 	}
@@ -182,6 +187,10 @@ func (m *mockCluster) executeRequest(request mockRequest) []byte {
 	case name == "SET":
 		m.storeValue(key, arguments[1])
 		return resp.AppendSimpleString(nil, "OK")
+	case name == "AUTHORIZE":
+		return m.openHold(arguments)
+	case name == "CAPTURE":
+		return m.captureHold(key, arguments[2], arguments[1])
 	case name == "DECRBY":
 		return resp.AppendInteger(nil, m.decrementValue(key))
 	case name == "DEBIT" && m.hasDebit:

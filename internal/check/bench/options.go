@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,22 @@ const (
 	// DriverClient submits requests to the public Go client, or calls Options.Store.
 	DriverClient Driver = "client"
 )
+
+// Workload selects the writes of a load.
+type Workload string
+
+const (
+	// WorkloadDebit writes single keys, as Options.ValueSize describes.
+	WorkloadDebit Workload = "debit"
+	// WorkloadAuthorize alternates between an AUTHORIZE on three limits with HOLD, and the CAPTURE of an earlier one.
+	WorkloadAuthorize Workload = "authorize"
+	// WorkloadHold sends only such authorizations, and leaves their holds open.
+	WorkloadHold Workload = "hold"
+	// WorkloadExpire sends them only during the warm-up. All holds then expire together, during the measured reads.
+	WorkloadExpire Workload = "expire"
+)
+
+var workloads = []Workload{WorkloadDebit, WorkloadAuthorize, WorkloadHold, WorkloadExpire}
 
 // Limits on Options.
 const (
@@ -56,6 +73,10 @@ type Options struct {
 	// Store, if set, replaces Addresses and requires DriverClient. The caller closes it.
 	Store  Store  `json:"-"`
 	Driver Driver `json:"driver"`
+
+	Workload Workload `json:"workload"`
+	// CardsPerAccount cards share the third limit of their authorizations.
+	CardsPerAccount int `json:"cards_per_account"`
 
 	ReadRate  float64 `json:"read_rate"`  // per second
 	WriteRate float64 `json:"write_rate"` // per second
@@ -108,6 +129,8 @@ func NewDefaultOptions() Options {
 	return Options{
 		Addresses:         []string{"127.0.0.1:7000"},
 		Driver:            DriverLoop,
+		Workload:          WorkloadDebit,
+		CardsPerAccount:   1,
 		ReadRate:          400_000,
 		WriteRate:         25_000,
 		BurstInterval:     5 * time.Second,
@@ -152,6 +175,16 @@ func (o *Options) Validate() error {
 	}
 	require(o.Store != nil || len(o.Addresses) > 0, "address", o.Addresses, "at least one host:port")
 	require(o.Driver == DriverClient || o.Driver == DriverLoop && o.Store == nil, "driver", o.Driver, "%q or %q", DriverLoop, DriverClient)
+	require(slices.Contains(workloads, o.Workload), "workload", o.Workload, "one of %v", workloads)
+	require(!o.hasHolds() || o.ValueSize == 0 && o.Store == nil, "workload", o.Workload, "%q with value-size or another store", WorkloadDebit)
+	require(o.CardsPerAccount >= 1 && o.CardsPerAccount <= MaxKeyCount, "cards-per-account", o.CardsPerAccount, "from 1 to %d", MaxKeyCount)
+	require(o.CardsPerAccount <= 1 || o.hasHolds(), "cards-per-account", o.CardsPerAccount, "1 with workload %q", o.Workload)
+	require(!o.hasHolds() || o.KeyCount >= o.countAccountKeys(), "keys", o.KeyCount, "at least %d for an account with %d cards", o.countAccountKeys(), o.CardsPerAccount)
+	if o.Workload == WorkloadExpire {
+		minDuration := o.getExpiryTime() + time.Second - o.WarmUp
+		require(o.WarmUp > 0 && o.WriteRate > 0 || o.WarmUp >= o.BurstInterval && o.BurstSize > 0, "warm-up", o.WarmUp, "a time with writes for workload %q", o.Workload)
+		require(o.Duration == 0 || o.Duration >= minDuration, "duration", o.Duration, "at least %v for workload %q", minDuration, o.Workload)
+	}
 	require(o.ReadRate >= 0 && o.ReadRate <= maxRate, "read-rate", o.ReadRate, "from 0 to %d", maxRate)
 	require(o.WriteRate >= 0 && o.WriteRate <= maxRate, "write-rate", o.WriteRate, "from 0 to %d", maxRate)
 	require(o.ReadRate != 0 || o.hasWrites(), "read-rate", o.ReadRate, "positive if there are no writes")
@@ -191,6 +224,16 @@ func (o *Options) countWorkers() int {
 }
 
 func (o *Options) hasWrites() bool { return o.WriteRate != 0 || o.BurstSize != 0 }
+
+func (o *Options) hasHolds() bool { return o.Workload != WorkloadDebit }
+
+// limitWriteTime returns intendedTime, or never if the workload sends no write then.
+func (o *Options) limitWriteTime(intendedTime time.Duration) time.Duration {
+	if o.Workload == WorkloadExpire && intendedTime > o.WarmUp {
+		return never
+	}
+	return intendedTime
+}
 
 func (o *Options) getTimeout(op operation) time.Duration {
 	if op == opRead {

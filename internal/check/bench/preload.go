@@ -149,6 +149,10 @@ func (l *Load) preloadBatch(ctx context.Context, b *batch) error {
 func (l *Load) readBackKeys(ctx context.Context) (int64, error) {
 	var keyCount atomic.Int64
 	err := l.visitBatches(ctx, l.checker.isWritten, func(ctx context.Context, b *batch) error {
+		keyCount.Add(int64(len(b.keys)))
+		if l.expiry != nil {
+			return l.waitForExpiry(ctx, b)
+		}
 		values, err := l.readBatch(ctx, b)
 		if err != nil {
 			return err
@@ -156,7 +160,6 @@ func (l *Load) readBackKeys(ctx context.Context) (int64, error) {
 		for index, key := range b.keys {
 			l.checker.checkFinalValue(key, values[index])
 		}
-		keyCount.Add(int64(len(b.keys)))
 		return nil
 	})
 	return keyCount.Load(), err

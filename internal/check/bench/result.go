@@ -36,6 +36,8 @@ type Result struct {
 	Lag Percentiles `json:"lag"`
 	// CPUCores is the mean CPU use of this whole process during the load.
 	CPUCores float64 `json:"cpu_cores"`
+	// ExpiryDuration runs from the first deadline of WorkloadExpire to the last answer in which a hold was open.
+	ExpiryDuration time.Duration `json:"expiry_duration_ns,omitzero"`
 
 	// The remaining fields include the warm-up.
 	Timeline      *Timeline              `json:"-"`
@@ -127,6 +129,10 @@ func (l *Load) collectResult() *Result {
 
 func (l *Load) getWriteCommand() string {
 	switch {
+	case l.options.Workload == WorkloadAuthorize:
+		return "AUTHORIZE or CAPTURE"
+	case l.options.hasHolds():
+		return "AUTHORIZE"
 	case l.options.ValueSize > 0:
 		return "SET"
 	case l.hasRequestIDs:

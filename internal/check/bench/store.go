@@ -16,6 +16,7 @@ var (
 
 var (
 	errIDConflict  = errors.New("IDCONFLICT for a request ID that has one set of arguments")
+	errHoldMissing = errors.New("NOHOLD for the capture of an approved hold")
 	errBacklogFull = errors.New("too many requests are pending")
 )
 

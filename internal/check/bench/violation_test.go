@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -60,6 +61,8 @@ type defectCase struct {
 	adjust       func(*Options)
 	newIntercept func() interceptor
 	expected     ViolationKind
+	// needsExcessCapture repeats the load until it has sent one. Captures wait for replies, which a slow host delays.
+	needsExcessCapture bool
 }
 
 func disableReads(o *Options) { o.ReadRate = 0 }
@@ -139,14 +142,19 @@ var defectCases = []defectCase{
 }
 
 func TestWrongServerIsCaught(t *testing.T) {
-	for _, test := range defectCases {
+	for _, test := range slices.Concat(defectCases, paymentDefectCases) {
 		runWithEachDriver(t, test.name, func(t *testing.T, driver Driver) {
-			options := newTestOptions(startMockCluster(t, 2, !test.lacksDebit, test.newIntercept()), driver)
+			mock := startMockCluster(t, 2, !test.lacksDebit, test.newIntercept())
+			options := newTestOptions(mock, driver)
 			options.DuplicateFraction = 0
 			if test.adjust != nil {
 				test.adjust(&options)
 			}
 			result := runTestLoad(t, options)
+			for test.needsExcessCapture && !mock.hasExcessCapture.Load() {
+				options.Duration *= 2
+				result = runTestLoad(t, options)
+			}
 			// A read is stale only if it is sent after the reply to a write. A load that is stalled for its whole duration
 			// sends all requests before the first reply. Each attempt has a new mock, so that the preload proves no write.
 			for test.expected == StaleRead && len(result.Violations) == 0 && result.Writes.P50 > options.Duration/4 {

@@ -41,7 +41,12 @@ type request struct {
 	op           operation
 	isUncertain  bool // an attempt of this write may have been executed
 	isDuplicate  bool // repeats an acknowledged debit; checked, but not measured
+	payment
 }
+
+// hashSequence returns 53 bits that depend on the request ID alone. Drawing them from the worker's generator
+// would let the timing of replies change the arrivals.
+func (r *request) hashSequence() uint64 { return r.sequence * 0x9e3779b97f4a7c15 >> 11 }
 
 // assignment is the part of a load that one thread sends.
 type assignment struct {
@@ -89,6 +94,7 @@ type worker struct {
 	burstSize      int
 	burstRemaining int
 	sequence       uint64
+	captures       captureQueue
 }
 
 func newWorker(load *Load, index int, assigned assignment, burstSize int, distribution *popularity) *worker {
@@ -105,7 +111,7 @@ func newWorker(load *Load, index int, assigned assignment, burstSize int, distri
 		w.advanceArrival(operation(op))
 	}
 	if burstSize > 0 {
-		w.burstTime = options.BurstInterval
+		w.burstTime = options.limitWriteTime(options.BurstInterval)
 	}
 	return w
 }
@@ -115,6 +121,9 @@ func (w *worker) advanceArrival(op operation) {
 		w.arrivalTimes[op] += time.Duration(interval + 0.5)
 	} else {
 		w.arrivalTimes[op] = never
+	}
+	if op == opWrite {
+		w.arrivalTimes[op] = w.options.limitWriteTime(w.arrivalTimes[op])
 	}
 }
 
@@ -136,7 +145,7 @@ func (w *worker) generateRequest(req *request, now time.Duration) bool {
 	if w.burstTime < req.intendedTime {
 		req.intendedTime, req.op = w.burstTime, opWrite
 		if w.burstRemaining--; w.burstRemaining == 0 {
-			w.burstTime, w.burstRemaining = w.burstTime+w.options.BurstInterval, w.burstSize
+			w.burstTime, w.burstRemaining = w.options.limitWriteTime(w.burstTime+w.options.BurstInterval), w.burstSize
 		}
 	} else {
 		w.advanceArrival(op)
@@ -154,6 +163,9 @@ func (w *worker) generateRequest(req *request, now time.Duration) bool {
 func (w *worker) beginWrite(req *request) (isAdmitted bool) {
 	w.sequence += maxThreadCount
 	req.sequence = w.sequence
+	if w.options.hasHolds() {
+		return w.beginPayment(req)
+	}
 	for drawCount := 1; ; drawCount++ {
 		if req.version, isAdmitted = w.checker.beginWrite(req.key); isAdmitted || drawCount == maxKeyDraws {
 			return isAdmitted
@@ -168,8 +180,12 @@ func (w *worker) beginWrite(req *request) (isAdmitted bool) {
 
 // beginAttempt must precede each send of req. It is safe for concurrent use.
 func (w *worker) beginAttempt(req *request) {
-	if !req.isUncertain {
-		req.floor = w.checker.getFloor(req.key)
+	if req.isUncertain || req.isDuplicate {
+		return
+	}
+	req.floor = w.checker.getFloor(req.key)
+	if req.op == opWrite && w.options.hasHolds() {
+		w.loadOtherFloors(req)
 	}
 }
 
@@ -188,6 +204,8 @@ func (w *worker) completeReply(req *request, reply *resp.Reply, now time.Duratio
 	case req.op == opRead:
 		w.completeRead(req, getValue(*reply), now)
 		return false
+	case w.options.hasHolds():
+		return w.completePayment(req, reply, now)
 	case w.options.ValueSize > 0:
 		if string(reply.Bytes) == "OK" {
 			w.completeSet(req, now)
@@ -206,7 +224,11 @@ func (w *worker) completeReply(req *request, reply *resp.Reply, now time.Duratio
 
 // completeRead ends a read that returned value, or nil for a missing key.
 func (w *worker) completeRead(req *request, value []byte, now time.Duration) {
-	w.checker.checkRead(req.key, req.floor, value)
+	if w.load.expiry.hasBegun(now) {
+		w.load.expiry.checkExpiringValue(req, value, now)
+	} else {
+		w.checker.checkRead(req.key, req.floor, value)
+	}
 	w.recordSuccess(req, now)
 }
 
@@ -224,9 +246,12 @@ func (w *worker) completeDebit(req *request, balance int64, now time.Duration) (
 		return false
 	}
 	req.version = w.checker.checkDebit(req.key, req.floor, balance)
-	// The choice depends on the request ID alone, so that the timing of replies cannot change the arrivals.
-	hash := req.sequence * 0x9e3779b97f4a7c15 >> 11
-	if !w.load.hasRequestIDs || float64(hash) >= w.options.DuplicateFraction*(1<<53) {
+	return w.selectDuplicate(req, now)
+}
+
+// selectDuplicate turns Options.DuplicateFraction of the acknowledged writes into duplicates.
+func (w *worker) selectDuplicate(req *request, now time.Duration) (mustRepeat bool) {
+	if !w.load.hasRequestIDs || float64(req.hashSequence()) >= w.options.DuplicateFraction*(1<<53) {
 		return false
 	}
 	req.isDuplicate, req.intendedTime = true, now
@@ -241,7 +266,11 @@ func (w *worker) rejectAnswer(req *request, kind ViolationKind, detail string, n
 
 // failRequest ends a request without an answer. A write that may have been executed stays possible forever.
 func (w *worker) failRequest(req *request, cause FailureCause, now time.Duration) {
-	if req.op == opWrite && !req.isUncertain && !req.isDuplicate {
+	switch {
+	case req.op == opRead || req.isUncertain || req.isDuplicate:
+	case w.options.hasHolds():
+		w.cancelPayment(req)
+	default:
 		w.checker.cancelWrite(req.key)
 	}
 	w.recordFailure(req, now, cause)

@@ -30,6 +30,9 @@ func BindFlags(flags *pflag.FlagSet) *Settings {
 	flags.IntVar(&o.Shard, "shard", o.Shard, "put all keys and load on this shard; -1 uses all shards")
 	flags.IntVar(&o.ConnectionCount, "connections", o.ConnectionCount, "use this many connections; 0 pipelines on two connections a shard")
 	flags.IntVar(&o.PipelineDepth, "pipeline-depth", o.PipelineDepth, "unanswered requests on each connection, with --connections")
+	flags.StringVar((*string)(&o.Workload), "workload", string(o.Workload),
+		`"debit"; "authorize" (holds on three limits, and their captures); "hold" (they stay open); "expire" (those of the warm-up expire at once)`)
+	flags.IntVar(&o.CardsPerAccount, "cards-per-account", o.CardsPerAccount, "cards, of two keys each, whose authorizations share one more key")
 	flags.IntVar(&o.ValueSize, "value-size", o.ValueSize, "write values of 16 to 4096 bytes with SET; 0 debits counters")
 	flags.IntVar(&o.BurstSize, "burst-size", o.BurstSize, "further writes that are due at once after each burst-interval")
 	flags.DurationVar(&o.BurstInterval, "burst-interval", o.BurstInterval, "time between write bursts")

@@ -67,6 +67,9 @@ func WriteReport(output io.Writer, result *bench.Result) {
 		fmt.Fprintf(output, "read gaps: %d of at least %v; the longest was %s, on shard %d from %.3f s\n",
 			len(result.Gaps), o.MinGap, FormatLatency(longest.GetDuration()), longest.Shard, longest.Start.Seconds())
 	}
+	if o.Workload == bench.WorkloadExpire {
+		fmt.Fprintf(output, "expiry:    the last open hold was seen %s after the first deadline\n", FormatLatency(result.ExpiryDuration))
+	}
 	WriteChecks(output, result)
 }
 
