@@ -14,6 +14,8 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // Directory is the path of a supervisor's data directory:
@@ -110,18 +112,18 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
-	uninitializedEntryPattern = regexp.MustCompile(`^(lost\+found|init-pending|(init-pending|cluster\.toml)\.\d+\.tmp)$`)
-	machineEntryPattern       = regexp.MustCompile(`^(lost\+found|logs|hold|history|security|members\.json|node-\d+|.*\.toml)$`)
+	uninitializedEntryPattern = regexp.MustCompile(`^(init-pending|(init-pending|cluster\.toml)\.\d+\.tmp)$`)
+	machineEntryPattern       = regexp.MustCompile(`^(logs|hold|history|security|members\.json|node-\d+|.*\.toml)$`)
 )
 
-// checkEntries returns an error if the name of an entry does not match allowed.
+// checkEntries returns an error if the name of an entry does not match allowed, unless a new volume may have it.
 func (d Directory) checkEntries(allowed *regexp.Regexp) error {
 	entries, err := os.ReadDir(string(d))
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if !allowed.MatchString(entry.Name()) {
+		if !allowed.MatchString(entry.Name()) && !storage.IsVolumeEntry(entry.Name(), func() bool { return vfs.IsEmptyFile(entry.Info()) }) {
 			return fmt.Errorf("data directory %s is foreign: it contains %q", d, entry.Name())
 		}
 	}

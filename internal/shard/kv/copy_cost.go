@@ -15,8 +15,8 @@ const (
 	estimateBucketCount = 256
 )
 
-// WeighCopy returns the size of the commands that cost as much as copying size bytes of stored values.
-func WeighCopy(size int) int { return size / copiedBytesPerUnit }
+// ComputeCopyCost returns the size of the commands that cost as much as copying size bytes of stored values.
+func ComputeCopyCost(size int) int { return size / copiedBytesPerUnit }
 
 // CopiesValue reports whether the command may copy the value of its key, into its record or into its reply.
 func (c *Command) CopiesValue() bool {

@@ -40,7 +40,7 @@ func (r *Replica) applyCommitted() {
 			return
 		}
 		if !r.checkMemoryFailure(r.state.CheckIntegrity()) {
-			size += kv.WeighCopy(r.state.GetCopiedSize() - copiedSize)
+			size += kv.ComputeCopyCost(r.state.GetCopiedSize() - copiedSize)
 			r.core.MarkApplied()
 			r.recordHash(&entry)
 		}

@@ -16,7 +16,7 @@ func TestWindowCountsTheValuesThatCommandsCopy(t *testing.T) {
 	outcomes := proposeValue(leader, kv.MaxValueSize)
 	require.Equal(t, kv.MaxValueSize, leader.EstimateCopySize(expireCommand), "behind an unapplied write")
 	runShard(shard, 3*time.Second)
-	for range minWindowSize / kv.WeighCopy(kv.MaxValueSize) {
+	for range minWindowSize / kv.ComputeCopyCost(kv.MaxValueSize) {
 		require.NoError(t, leader.ProposeCommand(expireCommand, outcomes))
 	}
 	require.ErrorIs(t, leader.ProposeCommand(expireCommand, outcomes), ErrThrottled)
@@ -29,7 +29,7 @@ func TestCopiedValuesMakeASnapshotDue(t *testing.T) {
 	outcomes := proposeValue(leader, kv.MaxValueSize)
 	runShard(shard, 3*time.Second)
 	initialIndex := leader.snapshots.adoptedIndex
-	for range 2 * defaultSnapshotLogSize / kv.WeighCopy(kv.MaxValueSize) {
+	for range 2 * defaultSnapshotLogSize / kv.ComputeCopyCost(kv.MaxValueSize) {
 		require.NoError(t, leader.ProposeCommand(expireCommand, outcomes))
 		runShard(shard, 20*time.Millisecond)
 	}

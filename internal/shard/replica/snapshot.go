@@ -117,7 +117,7 @@ func (r *Replica) getLogSize() int64 {
 
 // getReplaySize returns the size of the stored log, plus the weight of the values that its commands copy.
 func (r *Replica) getReplaySize() int64 {
-	return r.getLogSize() + int64(kv.WeighCopy(r.state.GetCopiedSize()))
+	return r.getLogSize() + int64(kv.ComputeCopyCost(r.state.GetCopiedSize()))
 }
 
 // computeThreshold returns the size of the log at which a snapshot of dataSize bytes is due. The factor has less

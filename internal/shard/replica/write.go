@@ -42,7 +42,7 @@ type writeQueue struct {
 	batches   fifo.Queue[batch]
 	admission admissionControl
 	copies    kv.CopyEstimator
-	// copyWeight is the sum of kv.WeighCopy over the batches, and openCopyWeight over the open one.
+	// copyWeight is the sum of kv.ComputeCopyCost over the batches, and openCopyWeight over the open one.
 	copyWeight, openCopyWeight int
 	// applyingCount is the number of waiters that remain of the entry being applied.
 	applyingCount int
@@ -89,7 +89,7 @@ func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, wai
 	if queue.openCount == 0 {
 		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw
 	}
-	copyWeight := kv.WeighCopy(r.EstimateCopySize(command))
+	copyWeight := kv.ComputeCopyCost(r.EstimateCopySize(command))
 	if err := r.admitWrite(max(r.now, queue.openTime), len(command)+copyWeight, precedingSize); err != nil {
 		return err
 	}

@@ -110,7 +110,7 @@ func (s *Session) proposeNextWrite() error {
 	r.state = stateProposed
 	s.proposedCount++
 	s.largestProposalSize = max(s.largestProposalSize, len(r.data))
-	r.weight, r.reservedSize = len(r.data)+kv.WeighCopy(copySize), replySize
+	r.weight, r.reservedSize = len(r.data)+kv.ComputeCopyCost(copySize), replySize
 	s.proposedSize += r.weight
 	s.reservedSize += r.reservedSize
 	s.skipNextWrite()

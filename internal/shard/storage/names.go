@@ -69,9 +69,14 @@ func isTemporaryName(name string) bool {
 	return isSnapshot || name == temporaryPrefix+manifestName
 }
 
+// IsVolumeEntry reports whether a file system or a provisioning tool may have left an entry in a new volume, such as an empty .keep.
+func IsVolumeEntry(name string, isEmptyFile func() bool) bool {
+	return name == "lost+found" || strings.HasPrefix(name, ".") && isEmptyFile()
+}
+
 // isAllowedInEmptyDirectory reports whether a directory that holds name can be initialized.
 func isAllowedInEmptyDirectory(name string) bool {
-	return name == "lost+found" || isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
+	return isTemporaryName(name) || strings.HasPrefix(name, damagedPrefix) || strings.HasPrefix(name, replacedPrefix) ||
 		strings.HasPrefix(name, truncatedPrefix) || name == restoreMarkerName ||
 		strings.HasPrefix(name, LeaderEpochsName) || strings.HasPrefix(name, ReplicaCountName)
 }

@@ -176,7 +176,7 @@ func (s *Store) reconstructManifest(manifestErr error) (cause, err error) {
 				return nil, err
 			}
 			isIdentified = isIdentified || err == nil
-		} else if !isAllowedInEmptyDirectory(name) {
+		} else if !isAllowedInEmptyDirectory(name) && !IsVolumeEntry(name, func() bool { return s.directory.IsEmptyFile(name) }) {
 			unrelatedNames = append(unrelatedNames, name)
 		}
 	}

@@ -64,6 +64,9 @@ func TestOpenRefusesUnrelatedFiles(t *testing.T) {
 
 	node.memory.Wipe(testDirectory)
 	node.writeHeaderFile("lost+found", nil)
+	node.writeHeaderFile(".keep", nil)
+	node.requireRefusal(ErrForeignDirectory)
+	node.memory.TruncateFile(testDirectory, ".keep", 0)
 	node.restartRecovering(errEmpty.Error())
 }
 

@@ -202,6 +202,11 @@ func (h *directoryHandle) List() ([]string, error) {
 	return h.memory.ListFiles(h.directory.path), nil
 }
 
+func (h *directoryHandle) IsEmptyFile(name string) bool {
+	file, err := h.directory.links.findFile("stat", name)
+	return err == nil && len(file.data) == 0
+}
+
 func (h *directoryHandle) Create(name string) (File, error) {
 	if err := h.beginOperation(false); err != nil {
 		return nil, err

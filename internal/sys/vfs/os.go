@@ -113,6 +113,13 @@ func (d *osDirectory) List() ([]string, error) {
 	return names, errors.Join(err, file.Close())
 }
 
+func (d *osDirectory) IsEmptyFile(name string) bool { return IsEmptyFile(d.root.Lstat(name)) }
+
+// IsEmptyFile reports whether the results of a stat describe a regular file without data.
+func IsEmptyFile(info fs.FileInfo, err error) bool {
+	return err == nil && info.Mode().IsRegular() && info.Size() == 0
+}
+
 func (d *osDirectory) Create(name string) (File, error) {
 	if err := d.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

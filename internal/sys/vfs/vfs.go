@@ -49,6 +49,8 @@ type Directory interface {
 	GetLabel() ([]byte, error)
 	// List returns the names of the entries in ascending order.
 	List() ([]string, error)
+	// IsEmptyFile reports whether name is a regular file without data. It needs no permission on that file.
+	IsEmptyFile(name string) bool
 	// Create returns an empty file with a new inode. It replaces any file of that name.
 	Create(name string) (File, error)
 	Open(name string) (File, error)

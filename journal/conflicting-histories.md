@@ -1,0 +1,41 @@
+# Conflicting histories after a rollback
+
+## Problem
+
+A block-level rollback with a reboot cannot be detected while the holders of the erased writes are unreachable. Release 0.3.0 also mishandled the later contact:
+
+- A rolled-back minority of an earlier membership deposed the intact majority with its higher term. The receiver of an append excluded itself, whichever history was intact, and nothing told the sender. Debits of 60 and 70 were approved on a limit of 100.
+- Only the next batch stored a commit index. Restarted holders considered their last batch uncommitted, and discarded it.
+- A reused `--recover=ID` left one INFO line.
+
+## Which history stops
+
+After a partition, each side usually lacks a commit of the other. These rules were considered on paper:
+
+| Rule | Result |
+|---|---|
+| Reject a leader that lacks the committed membership | Covers only forks across a change of members |
+| The leader with the higher term stops, because it violates leader completeness | One election on the intact side reverses the verdict, and a single rejected append causes one |
+| Both stop | Safe, but a minority takes down an intact majority |
+| Both stop, unless one left the common prefix first with an unverified term | Chosen. It depends only on the two logs, not on the order of messages, and never lets both continue |
+
+The log already recorded the starts of unverified terms, so the comparison works on compacted logs. The summary is omitted between a leader and a matching, responsive follower, which is the write path.
+The stop is in the hard state, because a restart out of reach of the holders would otherwise serve again. Evidence is relayed, because a holder may reach only a follower.
+The answer to a refused peer is a probe instead of a new message type, so 0.3.0 decodes it.
+
+The price: a directory from a block-level clone of the whole cluster that ran elsewhere has the same identity and contradicting commits, and stops the shard until `recover`. It cannot be told from a rollback of several volumes.
+
+## Remembering commits
+
+Syncing the commit index before each reply would add a second sync to every write. Instead the boot record holds it (two stores to mapped memory), and the next batch. A batch of its own follows after 200 ms, which
+exceeds the 100 ms between the batches of a deferred follower. A shard with fewer than five writes a second therefore syncs twice for each.
+
+The first plan stored the confirmed index. That fails if the leader is the node that is rolled back: its followers know of the commit, but learn of the confirmation only with the next message. So the commit acknowledgement is stored, and restored without being applied.
+
+Entries that a power loss left uncertain are saved whatever term replaces them. Saving all that a snapshot discards would warn after most power losses, so a snapshot must provably lack them.
+
+## Tests
+
+Each scenario of `sim/fork_test.go` runs 30 seeds, and names the planted defects that it detects. The first form of `conflict-adopts-term` only admitted the message, and went undetected: the check of the append itself also precedes the change of term.
+
+Warnings about a reused ID were first among a shard's problems. Callers treat those as ill health and waited forever, so they are separate lines of `status`.
