@@ -33,7 +33,7 @@ func TestNodeOutlivesTheReaderOfItsLog(t *testing.T) {
 			config := testcluster.RequireSuccess(t, "config", "--shards", "1", "--replicas", "1", "--base-port", strconv.Itoa(testcluster.ReservePorts(t, 1)), "127.0.0.1")
 			configPath := filepath.Join(t.TempDir(), "cluster.toml")
 			require.NoError(t, os.WriteFile(configPath, []byte(config), 0o600))
-			node := exec.CommandContext(testcluster.NewContext(t), testcluster.GetBinary(t), "node", "--config", configPath, "--id", "1", "--data-dir", t.TempDir())
+			node := exec.CommandContext(testcluster.NewContext(t), testcluster.GetBinary(t), "node", "--config", configPath, "--id", "1", "--identity-dir", t.TempDir(), "--data-dir", t.TempDir())
 			node.Stderr = writer
 			require.NoError(t, node.Start())
 

@@ -42,7 +42,7 @@ func TestRepeatedStopSignalsEndInACleanStop(t *testing.T) {
 func TestMachineUnderNohupIgnoresSIGHUP(t *testing.T) {
 	d := newDeployment(t)
 	machine, err := supervisor.StartCommand(exec.Command("nohup", testcluster.GetBinary(t),
-		"machine", "--config", d.clusterFile, "--name", "a", "--data-dir", filepath.Join(d.directory, "a")))
+		"machine", "--config", d.clusterFile, "--name", "a", "--identity-dir", t.TempDir(), "--data-dir", filepath.Join(d.directory, "a")))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Stop()) })
 	require.NoError(t, machine.WaitUntilReady(testcluster.NewContext(t)))

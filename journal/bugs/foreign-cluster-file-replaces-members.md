@@ -44,3 +44,5 @@ Two options remain unbuilt:
 
 - Reporting only layouts from the log or the gossip loses the layouts of a stopped shard at a restart, and the removal in run 1.
 - Ignoring a revision above that of a known leader would let the old leader hints of retired nodes hide the current members from `recover`.
+
+**In 0.4.0.** Fixed by [incarnations](../incarnations.md), whose tests replace the expected failure.

@@ -28,3 +28,5 @@ On real processes, a shard that heard no current node refused in 5 of 5 trials. 
 A deliberate return to earlier directories needs `recover --force`, also after a mistaken `init` on unmounted volumes.
 
 The expected failure `foreign_whole_shard` in test/knownissues shows what remains.
+
+**In 0.4.0.** The case after a reboot is fixed by [incarnations](../incarnations.md), whose tests replace the expected failure.

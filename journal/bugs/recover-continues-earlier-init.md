@@ -20,3 +20,5 @@ The first cluster file, all disks and all messages are equal, and run 1 must be 
 
 **Cost.** If the operator's file is outdated too, a wiped machine keeps its former nodes and `recover` refuses. That is the expected failure `wiped_machine_runs_former_node`.
 With an outdated file, a retired voter that is down requires the current file or `--remove-unreachable`. A plan that differs from the file costs one more query of the listed nodes.
+
+**In 0.4.0.** The remainder is fixed by [incarnations](../incarnations.md), whose tests replace the expected failure.

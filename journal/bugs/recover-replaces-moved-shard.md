@@ -11,3 +11,5 @@
 **Tests.** `TestFirstClusterFileCannotReplaceAShardThatHasMoved`, on real processes. The remainder is the expected failure `restore_replaces_unreachable_moved_shard`.
 
 **Cost.** One more query of each node, which takes 2 s if a node is silent. `restore` and `recover --start-empty` also wait two redial intervals, 2 s by default, for members to connect. Empty nodes of an older build report nothing.
+
+**In 0.4.0.** The remainder is narrowed by [incarnations](../incarnations.md), whose tests replace the expected failure.

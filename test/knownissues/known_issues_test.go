@@ -22,6 +22,8 @@ type knownIssue struct {
 	script, variant string
 	// isRace is true if a run can miss the trigger.
 	isRace bool
+	// lacksIdentityFile runs the machines without one.
+	lacksIdentityFile bool
 }
 
 func TestKnownIssuesStillFail(t *testing.T) {
@@ -37,7 +39,10 @@ func TestKnownIssuesStillFail(t *testing.T) {
 			// Some scripts mount file systems, which a private mount namespace confines.
 			command := exec.Command("unshare", "--mount", "python3", "-B", filepath.Join("testdata", issue.script+".py"),
 				testcluster.GetBinary(t), strconv.Itoa(testcluster.ReservePorts(t, maxNodeCount)), "--variant", issue.variant)
-			command.Env = append(command.Environ(), "LEASEKV_SOURCE="+sourceDirectory)
+			command.Env = append(command.Environ(), "LEASEKV_SOURCE="+sourceDirectory, testcluster.FormatStateVariable(t))
+			if issue.lacksIdentityFile {
+				command.Env = append(command.Env, "LEASEKV_IDENTITY_DIR=none")
+			}
 			output, err := command.CombinedOutput()
 			require.NotNil(t, command.ProcessState, "start the script: %v", err)
 			// The interpreter also exits with status 1 after an error, but then prints no result line.

@@ -122,8 +122,10 @@ func (c *cluster) installBinary(machine string, binary binaryPath) {
 }
 
 func (c *cluster) startMachine(machine string) {
-	process, err := supervisor.StartCommand(exec.Command(c.getPath("leasekv-"+machine),
-		"machine", "--config", c.getPath("cluster.toml"), "--name", machine, "--data-dir", c.getPath(machine), "--enable-faults"))
+	command := exec.Command(c.getPath("leasekv-"+machine),
+		"machine", "--config", c.getPath("cluster.toml"), "--name", machine, "--data-dir", c.getPath(machine), "--enable-faults")
+	command.Env = append(command.Environ(), testcluster.FormatStateVariable(c.t))
+	process, err := supervisor.StartCommand(command)
 	require.NoError(c.t, err)
 	c.supervisors[machine] = process
 	require.NoError(c.t, process.WaitUntilReady(testcluster.NewContext(c.t)))

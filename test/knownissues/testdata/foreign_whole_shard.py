@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P2: a shard must not serve the directories of another init.
 
-All nodes of shard 0 start on them after a reboot, without a supervisor's history files, while the other shards are down.
+All nodes of shard 0 start on them after a reboot, without identity or history files, while the other shards are down.
 Control: they start on their current directories.
 """
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`restore` must not replace a shard whose members are down and missing from its cluster file.
 
-The shard moves from m1-m3 to m4-m6, which then stop. m1-m3 start empty, with their original cluster files.
+The shard moves from m1-m3 to m4-m6, which then stop. m1-m3 start empty, with their original cluster files and no identity files.
 Control: `restore` gets the operator's current file.
 """
 
@@ -27,7 +27,7 @@ def run_scenario(trial: Trial) -> str:
         cluster.start_machine(name)
     cluster.require_ready(*cluster.hosts)
     config_path = cluster.config_path if trial.is_control else cluster.get_machine_config_path("m1")
-    result = trial.run_command("restore", f"--input={backup_directory}", f"--config={config_path}", "--timeout=20s", must_succeed=False)
+    result = trial.run_command("restore", "--shard=0", f"--input={backup_directory}", f"--config={config_path}", "--timeout=20s", must_succeed=False)
     if result.returncode != 0:
         return get_last_line(result.stdout)
     actual = cluster.execute_command("GET", "card", config_path=config_path)
