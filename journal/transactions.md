@@ -17,6 +17,7 @@ Every replica must reach the same decision at the entry that holds `EXEC`. Only 
 
 The ring holds a 32-bit hash for each of the last 65,536 changes: 256 KiB in memory and in a snapshot. A revision is a position in it, plus the key's checksum, which shows an expiry.
 A check scans from that position. An overwritten position, or a collision (one in 2^32 for each change), fails the watch; nothing makes it pass.
+In three runs of `BenchmarkChangeLog` on a busy host, recording a change took 7 to 9 ns. A scan of 10 changes took under 90 ns, and one of the whole ring 80 to 116 µs.
 
 The ring starts again with each term, and after a gap in the indexes. Keeping it across terms would spare a retry after a failover, but a restored or recovered shard reuses positions, so revisions would need a record of which history they belong to.
 

@@ -26,7 +26,8 @@ func (c *connection) queueBatch(arguments [][]byte, filter session.ReplyFilter) 
 	}
 	var parser resp.RequestParser
 	var stepArguments [][]byte
-	for commands, stepCount, size := arguments[1], 0, 0; len(commands) > 0; commands = commands[size:] {
+	var size int
+	for commands, stepCount := arguments[1], 0; len(commands) > 0; commands = commands[size:] {
 		if stepCount++; stepCount > maxTransactionCommands {
 			return errTransactionSize
 		}
