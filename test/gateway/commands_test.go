@@ -80,6 +80,26 @@ func TestCommands(t *testing.T) {
 		}
 	})
 
+	t.Run("replies equal those of a node", func(t *testing.T) {
+		const script = `SET @card 100|SETLIMIT @account 50 l|AUTHORIZE 2 @card @account 80 a|FCALL authorize 1 @card 30 b HOLD 60|CAPTURE @card b 10 c MORE|` +
+			`VOID @card b d|OUTCOME @card e|FCALL_RO balance 1 @card|HOLDS @card 0|DEBIT @card 1 a|DEBIT @none 1 f|SET @card 1 NX|SET @text x GET|` +
+			`WATCH @text|SET @text y|MULTI|GET @card|EXEC|MULTI|GET @none|PING|INCR @text|EXEC|TYPE @text|TTL @text|QUIT|`
+		for version := 2; version <= 3; version++ {
+			var outputs []string
+			for index, server := range []string{cluster.WaitForLeader(0).GetClientAddress(), address} {
+				c, prefix := dialServer(t, server), fmt.Sprintf("{b}%d%d", version, index)
+				c.executeCommand(fmt.Sprint("Hello ", version))
+				_, err := io.WriteString(c, strings.NewReplacer("@", prefix, "|", "\r\n").Replace(script))
+				require.NoError(t, err)
+				output, err := io.ReadAll(c)
+				require.NoError(t, err)
+				outputs = append(outputs, strings.ReplaceAll(string(output), prefix, "@"))
+			}
+			require.Contains(t, outputs[0], "approved")
+			require.Equal(t, outputs[0], outputs[1])
+		}
+	})
+
 	t.Run("cluster clients find every slot", func(t *testing.T) {
 		host, port, _ := net.SplitHostPort(address)
 		dialServer(t, address).runScript("CLUSTER SLOTS => [[0 16383 [" + host + " " + port + " ...")

@@ -30,13 +30,15 @@ func TestReplacementKeepsEveryConnectionAndRequest(t *testing.T) {
 		}
 	})
 	defer load.stopWorkers()
-	idle := dialServer(t, address)
+	idle, transaction := dialServer(t, address), dialServer(t, address)
 	idle.runScript("HELLO 3 SETNAME till => [server...")
 	_, err := io.WriteString(idle, "*2\r\n$4\r\nECHO\r\n$4\r\nha")
 	require.NoError(t, err)
 
 	for range 3 {
+		transaction.runScript("WATCH a => OK\nMULTI => OK")
 		successor := startGateway(t, cluster, "--listen", address, "--replace")
+		transaction.runScript("SET a 1 => QUEUED\nEXEC => [OK]\nGET a => 1")
 		require.NoError(t, current.WaitForExit(ctx))
 		current = successor
 		load.waitForProgress()

@@ -2,7 +2,9 @@ package gateway_test
 
 import (
 	"crypto/tls"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,6 +49,18 @@ func TestUsersAndRolesApplyAsOnNodes(t *testing.T) {
 			FCALL debit 1 a 1 id => NOPERM...
 			MGET a b => [1 2]`)
 	}
+	// A replaced gateway answers each request that it executes, and then closes a TLS connection.
+	arguments := []string{"--config", cluster.Directory.GetClusterFile(), "--machine", machine}
+	address := runGateway(t, arguments...).address
+	busy, answeredCount := dialTLS(address), 0
+	busy.runScript("AUTH admin " + admin.Secret + " => OK\nSET counter 0 => OK")
+	runGateway(t, append(arguments, "--listen", address, "--replace")...)
+	for busy.executeCommand("INCR counter") == strconv.Itoa(answeredCount+1) {
+		answeredCount++
+		time.Sleep(time.Duration(answeredCount) * time.Millisecond)
+	}
+	dialTLS(address).runScript("AUTH admin " + admin.Secret + " => OK\nGET counter => " + strconv.Itoa(answeredCount))
+
 	dialTLS(cluster.GetAddresses()[0], "leasekv-gateway").runScript("GET a => closed: ...")
 	testcluster.RequireSuccess(t, "user", "remove", "reader", "--data-dir", string(cluster.Directory))
 	for _, c := range readers {

@@ -93,16 +93,13 @@ func (b *backend) routeRequest(r *request) {
 	} else if index >= len(b.shards) {
 		index, r.cancelCause = 0, errSlotMapChanged
 	}
-	route := b.shards[index].main
-	if r.requiresQuorum && !r.class.IsWrite() {
-		route = b.shards[index].quorum
-	}
-	route.router.SubmitRequest(routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain})
+	b.shards[index].selectRouter(r).SubmitRequest(routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain})
 }
 
 func (b *backend) visitRouters(visit func(index int, router *router)) {
 	for index, shard := range b.shards {
 		visit(index, shard.main.router)
+		visit(index, shard.bulk.router)
 		visit(index, shard.quorum.router)
 	}
 }
@@ -138,7 +135,7 @@ func (b *backend) adoptTable(table *routing.Table) {
 	})
 	for index, shard := range table.Shards {
 		if shards[index].main == nil {
-			shards[index] = shardRoutes{main: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true)}
+			shards[index] = shardRoutes{main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true)}
 		}
 	}
 	if len(shards) != len(b.shards) {

@@ -53,6 +53,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 
 func (s *simulation) sendPipeline(c *simulatedClient) {
 	classes := [][]routing.Class{{routing.Read}, {routing.DeduplicatedWrite}, {routing.Read, routing.DeduplicatedWrite, routing.PlainWrite}}[s.random.IntN(3)]
+	c.session.expectedReplySize = s.random.IntN(5) / 4 * 2 * bulkSize
 	c.session.SetLeaseReads(s.random.IntN(8) > 0)
 	for range 1 + s.random.IntN(6) {
 		op := &operation{slot: s.random.IntN(2), class: classes[s.random.IntN(len(classes))], paddingSize: s.random.IntN(4) / 3 * minReadWeight}

@@ -19,8 +19,11 @@ const (
 	windowSize       = 1 << 20
 	minReadWeight    = 4 << 10
 	minWriteWeight   = 256
-	initialReplySize = 16 << 10
+	initialReplySize = bulkSize
 )
+
+// bulkSize is the size in flight up to which a node admits the writes of a connection from its reserve.
+const bulkSize = 16 << 10
 
 var errNoSlotMap = errors.New("the gateway has not reached the cluster yet")
 
@@ -180,6 +183,11 @@ func (s *session) mayAdmit(r *request) bool {
 		return false
 	}
 	return s.admittedWeight < windowSize && (r == s.head || s.hasReplySpace())
+}
+
+// isBulk reports whether the session gets large replies, or has a deep pipeline of writes.
+func (s *session) isBulk(class routing.Class) bool {
+	return s.expectedReplySize > bulkSize || class.IsWrite() && s.dataSize > bulkSize
 }
 
 func (s *session) hasReplySpace() bool {

@@ -21,8 +21,21 @@ type shardRoute struct {
 	requiresQuorum bool
 }
 
-// shardRoutes holds the routers of one shard. Neither opens a connection before it has a request.
-type shardRoutes struct{ main, quorum *shardRoute }
+// shardRoutes holds the routers of one shard. None opens a connection before it has a request.
+type shardRoutes struct {
+	// bulk keeps large transfers from delaying the other clients of a connection, and leaves them the node's write reserve.
+	main, bulk, quorum *shardRoute
+}
+
+func (s shardRoutes) selectRouter(r *request) *router {
+	switch {
+	case r.requiresQuorum && !r.class.IsWrite():
+		return s.quorum.router
+	case r.queue.isBulk:
+		return s.bulk.router
+	}
+	return s.main.router
+}
 
 func (b *backend) newShardRoute(shard routing.Shard, requiresQuorum bool) *shardRoute {
 	s := &shardRoute{backend: b, number: shard.Number, requiresQuorum: requiresQuorum}

@@ -20,6 +20,8 @@ type slotQueue struct {
 	routedCount int
 	// isInterrupted is true from the return of an unanswered request until the routers have none left.
 	isInterrupted bool
+	// isBulk selects one router for all the requests that are routed together.
+	isBulk bool
 	// lastSent is the write of the newest attempt, until it is answered.
 	lastSent *request
 	// connection carries lastSent, or has answered the last read.
@@ -60,7 +62,7 @@ func (q *slotQueue) startRequests() {
 		q.nextStarted = r.nextInSlot
 		q.routedCount++
 		if r == q.head {
-			q.lastSent, q.connection = nil, nil
+			q.lastSent, q.connection, q.isBulk = nil, nil, r.session.isBulk(r.class)
 		}
 		r.session.backend.routeRequest(r)
 	}
