@@ -75,7 +75,7 @@ func (m *members) processChanges() time.Duration {
 	}
 	m.node.epochStore.syncEpochs()
 	m.node.historyTracker.processChanges()
-	m.node.network.batchWitness.reportNewBatches()
+	m.node.network.batchReporter.reportNewBatches()
 	m.publishOrigin()
 	m.storeConfirmedSettings()
 	sleep := m.gossip.Process()

@@ -27,7 +27,7 @@ type network struct {
 	connectionOrigins map[raft.NodeID]raft.HistoryID
 	// peerMemberships holds, by peer and shard, what the connected peers have stated while this node was empty.
 	peerMemberships map[raft.NodeID]map[int]replica.PeerMembership
-	batchWitness    *batchWitness
+	batchReporter   *batchReporter
 
 	// hasHeardLeader is true once an append has arrived, even if the replica was still loading.
 	hasHeardLeader bool
@@ -45,7 +45,7 @@ func newNetwork(node *node) *network {
 	n := &network{node: node, connectionTimes: map[raft.NodeID]time.Time{}, peerMemberships: map[raft.NodeID]map[int]replica.PeerMembership{}}
 	n.connectionOrigins = map[raft.NodeID]raft.HistoryID{}
 	n.resetTimes = map[raft.NodeID]time.Time{}
-	n.batchWitness = newBatchWitness(node)
+	n.batchReporter = newBatchReporter(node)
 	n.gossip = hints.NewGossip(hints.Options{
 		ShardCount:    cluster.ShardCount,
 		DelaysPublish: node.options.PlacesByRole,
@@ -83,7 +83,7 @@ func (n *network) Send(message *raft.Message) {
 }
 
 func (n *network) handleConnected(id raft.NodeID) {
-	n.batchWitness.sendReport(id)
+	n.batchReporter.sendReport(id)
 	n.gossip.HandleConnected(id)
 	n.node.members.gossip.HandleConnected(id)
 	n.connectionTimes[id] = time.Now()
@@ -132,7 +132,7 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 	case transport.ChannelLayouts:
 		err = n.receiveGossip(peer, channel, payload, n.node.members.gossip.ReceiveMessage)
 	case transport.ChannelBatches:
-		err = n.batchWitness.receiveReport(peer, payload)
+		err = n.batchReporter.receiveReport(peer, payload)
 	case transport.ChannelWitness:
 		err = n.receiveGossip(peer, channel, payload, n.node.historyTracker.shardHistories.receiveReport)
 	default:

@@ -33,6 +33,7 @@ type forkScenario struct {
 var forkScenarios = map[string]forkScenario{
 	"minority of an earlier membership": {3, (*fork).meetIntactMajority, []string{"conflict-adopts-term", "fork-keeps-serving"}},
 	"contact with one follower":         {5, (*fork).meetThroughOneFollower, []string{"conflict-not-relayed"}},
+	"batch report of a lagging peer":    {3, (*fork).reportErasedBatch, []string{"batch-report-ignored"}},
 	"holders killed":                    {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"restart-forgets-commit"}},
 	"power loss of idle holders":        {5, func(f *fork) { f.meetRestartedHolders(exitPowerLoss, 400*time.Millisecond) }, []string{"idle-commit-unstored"}},
 	"immediate power loss of holders":   {5, (*fork).meetUncertainHolders, []string{"truncation-unsaved"}},
@@ -198,6 +199,31 @@ func (f *fork) meetUncertainHolders() {
 		})
 		f.requireCondition(isSaved || f.keepsErasedKey(holder), "each holder keeps or saves the write")
 	}
+}
+
+func (f *fork) deliverBatchReport(from, to *node) {
+	report := from.process.copyDetector.EncodeReport(from.process.replica, to.id)
+	to.postTask(func() {
+		f.requireCondition(to.process.copyDetector.ReceiveReport(to.process.replica, from.id, report) == nil, "the report is valid")
+	})
+}
+
+// reportErasedBatch prevents the fork: the peer that lacks the write knows the number of the batch that held it.
+func (f *fork) reportErasedBatch() {
+	target, lagging, isRolledBack := f.followers[0], f.followers[1], f.random.drawBool(0.7)
+	image := target.disk.CaptureImage(dataDirectory)
+	f.partitionSide([]*node{lagging}, never)
+	f.writeErasedKey()
+	f.deliverBatchReport(target, lagging)
+	f.leader.endProcess(exitPowerLoss, never)
+	if target.endProcess(exitPowerLoss, time.Millisecond); isRolledBack {
+		target.disk.RollBack(dataDirectory, image)
+	}
+	f.healLinks()
+	f.runUntil(f.scaleTimeout(1), func() bool { return target.process != nil })
+	f.deliverBatchReport(lagging, target)
+	isElected := f.pollUntil(f.scaleTimeout(4), func() bool { return target.isLeader() || lagging.isLeader() })
+	f.requireCondition(isElected != isRolledBack, "a leader is elected only without a rollback")
 }
 
 func (f *fork) meetThroughOneFollower() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/copycheck"
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
@@ -31,8 +32,9 @@ type node struct {
 	disk    *vfs.Memory
 
 	// process is nil until startTime.
-	process   *process
-	startTime time.Duration
+	process    *process
+	startTime  time.Duration
+	startCount uint64
 	// restartDelay follows an exit that a disk fault causes.
 	restartDelay  time.Duration
 	hasOlderBuild bool
@@ -67,11 +69,12 @@ type node struct {
 
 // process is one start of a node.
 type process struct {
-	node    *node
-	replica *replica.Replica
-	store   *storage.Store
-	inbox   []input
-	decoded raft.Message
+	node         *node
+	replica      *replica.Replica
+	store        *storage.Store
+	copyDetector *copycheck.Detector
+	inbox        []input
+	decoded      raft.Message
 	// wakeTime ends the sleep of the event loop. Nothing runs before busyUntil and pausedUntil.
 	wakeTime, busyUntil, pausedUntil time.Duration
 	// failure is the argument of OnFatal.
@@ -190,6 +193,8 @@ func (n *node) startProcess() {
 		return
 	}
 	n.process, n.forcesRecovery, p.store = p, false, store
+	n.startCount++
+	p.copyDetector = copycheck.NewDetector(n.id, store, n.startCount)
 	p.replica = replica.New(replica.Options{
 		ID: n.id, Members: n.members, PreferredLeader: c.settings.PreferredLeader, Timing: n.timing,
 		IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout, RebalanceDelay: c.settings.RebalanceDelay,

@@ -85,7 +85,9 @@ var (
 	DeposedLeaderApplies bool
 	// RestartAppliesCommit replays unconfirmed commits after a restart.
 	RestartAppliesCommit bool
-	// ConflictAdoptsTerm handles the messages of a node whose commit contradicts the log.
+	// BatchReportIgnored lets a node vote although a peer knows a batch that it lacks.
+	BatchReportIgnored bool
+	// ConflictAdoptsTerm adopts the term of a node whose commit contradicts the log.
 	ConflictAdoptsTerm bool
 	// ForkKeepsServing lets a node continue although it lacks a committed entry.
 	ForkKeepsServing bool
@@ -204,6 +206,7 @@ var Switches = map[string]*bool{
 	"follower-applies-commit":   &FollowerAppliesCommit,
 	"deposed-leader-applies":    &DeposedLeaderApplies,
 	"restart-applies-commit":    &RestartAppliesCommit,
+	"batch-report-ignored":      &BatchReportIgnored,
 	"conflict-adopts-term":      &ConflictAdoptsTerm,
 	"fork-keeps-serving":        &ForkKeepsServing,
 	"conflict-not-relayed":      &ConflictNotRelayed,

@@ -62,6 +62,7 @@ const (
 	FollowerAppliesCommit   = false
 	DeposedLeaderApplies    = false
 	RestartAppliesCommit    = false
+	BatchReportIgnored      = false
 	ConflictAdoptsTerm      = false
 	ForkKeepsServing        = false
 	ConflictNotRelayed      = false
