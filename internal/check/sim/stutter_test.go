@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -21,4 +23,20 @@ func TestRepeatedlyPausedOrLaggingLeaderIsReplacedNoLaterThanAFailedOne(t *testi
 			})
 		}
 	}
+}
+
+// The followers are still reporting when the lag begins, so their first reports predate it.
+func TestLagOnAllNodesSoonAfterADelayCausesNoHandoverWithAdaptivePromises(t *testing.T) {
+	forEachShardWithTiming(t, newAdaptiveTiming(), func(c *cluster, leader *node) {
+		term := c.newestTerm
+		for range 10 {
+			leader.slowDownFor(slowdown{linkDelay: 50 * time.Millisecond}, time.Second)
+			c.runFor(c.random.drawUniform(2*time.Second, 3*time.Second))
+			for _, n := range c.nodes {
+				n.slowDownFor(slowdown{loopLag: reportedLoopLag}, 2*time.Second)
+			}
+			c.runFor(7 * time.Second)
+		}
+		require.Equal(t, term, c.newestTerm, "seed %d", c.seed)
+	})
 }

@@ -77,7 +77,7 @@ func (p *Policy) computeAdvantage(voter raft.VoterView) advantage {
 	// A report is up to one round trip old, so earlier ones may predate a slowdown of all nodes.
 	isStillSlow := reports.getSpan() >= minReportSpan && own.measureSuffixAbove(limit) >= min(minReportSpan+p.leader.RoundTrip, slowDuration)
 	switch {
-	case p.isPausing(limit):
+	case p.isPausing(limit) && voter.RoundSendTime >= p.latencies.pauses[0].endTime:
 		return advantageRunning
 	case isStillSlow && own.measureTimeAbove(limit) >= slowDuration:
 		return advantageFaster

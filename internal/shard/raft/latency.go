@@ -124,7 +124,7 @@ func (c *Core) recordFollowerLatency(follower *progress, response *Message) {
 		if !found {
 			sent = c.leader.sendTimes[0]
 		}
-		follower.roundTrip = c.now.Raw.Sub(sent.Raw)
+		follower.roundTrip, follower.roundSendTime = c.now.Raw.Sub(sent.Raw), sent.Raw
 	}
 }
 

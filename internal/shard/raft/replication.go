@@ -53,6 +53,7 @@ type progress struct {
 	lastResponse, lastSync clock.Instant
 	// roundTrip is that of round. The other two are those of the last response.
 	roundTrip, reportedLatency, reportedRoundTrip time.Duration
+	roundSendTime                                 clock.Instant
 
 	isRecovering  bool
 	recoveryNonce uint64

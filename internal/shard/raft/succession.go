@@ -61,8 +61,9 @@ type VoterView struct {
 	Match    Index
 	// LastResponse and LastSync are when the follower last answered, and last showed a working disk.
 	LastResponse, LastSync clock.Instant
-	// RoundTrip is that from the leader.
-	RoundTrip time.Duration
+	// RoundTrip is that from the leader, of the round that it sent at RoundSendTime.
+	RoundTrip     time.Duration
+	RoundSendTime clock.Instant
 	// Latency and MajorityRoundTrip are the follower's own, or 0 if it reports none.
 	Latency, MajorityRoundTrip time.Duration
 	IsResponsive               bool
@@ -99,7 +100,7 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 		isWithinLog, checkTimer := follower.match >= max(c.leader.firstIndex, c.log.base.Index), c.leader.latency.checks[follower.id].timer
 		views = append(views, VoterView{
 			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
-			RoundTrip: follower.roundTrip, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
+			RoundTrip: follower.roundTrip, RoundSendTime: follower.roundSendTime, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
 			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
 			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id, false),
