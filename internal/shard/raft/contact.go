@@ -15,11 +15,7 @@ const earlyProbeDivisor = supportTimeoutDivisor - 1
 
 // contact tracks which peers a node without a leader can reach.
 type contact struct {
-	// heard holds the senders of all messages; responders those of responses, which prove both directions.
-	heard, responders nodeTimes
-	// promptSupporters holds those of election.supporters whose answers have a short round trip.
-	promptSupporters nodeTimes
-	leaderlessSince  clock.Instant
+	leaderlessSince clock.Instant
 	// probingSince is clock.Never while this node sends no probes.
 	probingSince, probeTime clock.Instant
 	isCutOff                bool
@@ -57,12 +53,11 @@ func (c *Core) advanceContact() clock.Instant {
 	}
 	state.leaderlessSince = min(state.leaderlessSince, c.now.Raw)
 	since := c.now.Raw.Add(-c.scaleTimeout(contactWindowDivisor))
-	state.isCutOff = state.leaderlessSince < since && !c.hasQuorum(state.heard, since)
+	state.isCutOff = state.leaderlessSince < since && !c.hasQuorumSignal(signalHeard, since)
 	return c.probePeers()
 }
 
-// setProbeTime stores the send time of a probe, which its answer echoes, in RequestTerm. Every protocol
-// version encodes that field, and a build that does not echo it leaves it 0.
+// setProbeTime stores the send time of a probe, which its answer echoes, in RequestTerm.
 func (m *Message) setProbeTime(sendTime clock.Instant) { m.RequestTerm = Term(max(sendTime, 0)) }
 
 func (m *Message) getProbeTime() clock.Instant { return clock.Instant(m.RequestTerm) }

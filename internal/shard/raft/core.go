@@ -71,6 +71,7 @@ type Core struct {
 	release   releaseState
 	election  election
 	follower  followerState
+	peers     peerTable
 	contact   contact
 	outage    outageDetector
 	clockStop clockStop
@@ -158,7 +159,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		return
 	}
 	if message.Type != MessageSuspicion && message.Type != MessageSuspicionDenial {
-		c.contact.heard.addNode(message.From, now.Raw)
+		c.setSignal(message.From, signalHeard, true)
 	}
 	if c.exchangeLeaderReports(message); !c.isLoaded || c.hasConflict() {
 		return
@@ -168,7 +169,7 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		return
 	}
 	if message.Type.isResponse() {
-		c.contact.responders.addNode(message.From, now.Raw)
+		c.setSignal(message.From, signalResponded, true)
 	}
 	c.learnRelease(message.Release)
 	c.observeTerm(message)

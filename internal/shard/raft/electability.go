@@ -77,17 +77,13 @@ func (c *Core) RequestElectability() {
 
 // sendChecks needs no timer, because a leader runs at least once per heartbeat interval.
 func (c *Core) sendChecks() {
-	state := &c.leader.latency
-	if c.now.Raw >= state.checkUntil && c.leader.transfer.target == None {
-		state.checks = nil
-		return
-	}
-	if state.checks == nil {
-		state.checks = map[NodeID]electabilityCheck{}
-	}
+	isChecking := c.now.Raw < c.leader.latency.checkUntil || c.leader.transfer.target != None
 	for _, follower := range c.leader.followers {
-		check := state.checks[follower.id]
-		if !follower.isCounted() || c.now.Raw < check.sendTime {
+		check := &follower.check
+		if !isChecking {
+			*check = electabilityCheck{}
+		}
+		if !isChecking || !follower.isCounted() || c.now.Raw < check.sendTime {
 			continue
 		}
 		if !check.timer.isRunning {
@@ -96,7 +92,6 @@ func (c *Core) sendChecks() {
 		// Each check causes an answer from every voter. Several per round trip would keep a congested link full.
 		resendInterval := max(c.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, c.scaleTimeout(checkIntervalDivisor)))
 		check.sendTime = c.now.Raw.Add(resendInterval)
-		state.checks[follower.id] = check
 		c.sendMessage(Message{Type: MessagePing, To: follower.id, Nonce: checkNonce{kind: checkKindDirect, sendTime: c.getCheckTime()}.encodeNonce()})
 	}
 }
@@ -151,10 +146,10 @@ func (c *Core) sendCheckAnswers() {
 
 func (c *Core) recordCheckAnswer(id NodeID, nonce checkNonce) {
 	follower := c.leader.findProgress(id)
-	check, found := c.leader.latency.checks[id]
-	if !found || follower == nil {
+	if follower == nil || follower.check.sendTime == 0 {
 		return
 	}
+	check := &follower.check
 	// The added millisecond undoes the rounding.
 	sendTime := c.now.Raw.Add(time.Millisecond - time.Duration((c.getCheckTime()-nonce.sendTime)&checkTimeMask)*time.Millisecond)
 	check.voters.addNode(nonce.voter, sendTime)
@@ -162,7 +157,6 @@ func (c *Core) recordCheckAnswer(id NodeID, nonce checkNonce) {
 		check.timer.completeOperation(c.now.Raw)
 		check.sendTime = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor))
 	}
-	c.leader.latency.checks[id] = check
 }
 
 // isElectedBy reports whether a majority that includes follower has answered checks that were sent at or after since,
@@ -174,18 +168,18 @@ func (c *Core) isElectedBy(follower *progress, voters nodeTimes, since clock.Ins
 }
 
 // isElectable reports whether a check of follower has recently succeeded.
-func (c *Core) isElectable(follower NodeID) bool {
-	timer := c.leader.latency.checks[follower].timer
+func (c *Core) isElectable(follower *progress) bool {
+	timer := follower.check.timer
 	return timer.hasCompletedSince(c.now.Raw.Add(-2 * c.scaleTimeout(checkIntervalDivisor)))
 }
 
 // reachesOtherVoter reports whether a voter has answered a check through follower, although it has acknowledged
 // no round that this leader sent in the E/4 before that check. With mustBeWithinLog, a voter that is known to need a snapshot does not count.
-func (c *Core) reachesOtherVoter(follower NodeID, mustBeWithinLog bool) bool {
-	check := c.leader.latency.checks[follower]
+func (c *Core) reachesOtherVoter(follower *progress, mustBeWithinLog bool) bool {
+	check := follower.check
 	return slices.ContainsFunc(check.voters, func(answer nodeTime) bool {
 		voter := c.leader.findProgress(answer.id)
-		return voter != nil && voter.id != follower && voter.isCounted() && !c.isUpgradeRequired(voter) && answer.time >= check.timer.startTime &&
+		return voter != nil && voter != follower && voter.isCounted() && !c.isUpgradeRequired(voter) && answer.time >= check.timer.startTime &&
 			voter.lastResponse < answer.time.Add(voter.roundTrip-c.scaleTimeout(confirmationTimeoutDivisor)) && (!mustBeWithinLog || !c.isBehindLog(voter))
 	})
 }

@@ -57,10 +57,8 @@ type election struct {
 	// with an older log that counts it as a voter. That promotion was never committed, but no voter
 	// may be able to win without this node. So it campaigns, without counting its own vote.
 	isBlockingCandidate bool
-	// supporters holds the peers that are able to vote for this node. firstContender is the peer whose
-	// pre-vote requests come first.
-	supporters     nodeTimes
-	firstContender contender
+	// firstRequester is the peer whose pre-vote requests come first.
+	firstRequester preVoteRequester
 	// awaitsDiskTest withholds pre-votes until the next write has completed.
 	awaitsDiskTest bool
 	// peerLogs holds the last entries of the peers that have answered a probe since there was a leader.
@@ -232,7 +230,7 @@ func (c *Core) advanceElection() clock.Instant {
 	since := c.now.Raw.Add(-c.scaleCurrentTimeout(preVoteLifetimeDivisor))
 	// Votes never expire, but a winner that no longer reaches a majority would hold the promises
 	// of the remaining voters until it steps down, and delay the next election by that time. So would one that has turned slow.
-	isConnected := c.hasQuorum(c.contact.responders, since)
+	isConnected := c.hasQuorumSignal(signalResponded, since)
 	if state.isCandidate && isVoteDurable && isConnected && c.canSyncVote() && c.hasQuorum(state.votes, beginning) && !c.isBlockedByFasterPeer() {
 		peerLogs := state.peerLogs
 		c.becomeLeader()
@@ -246,7 +244,7 @@ func (c *Core) advanceElection() clock.Instant {
 		state.isPreVoting, state.preVotes, state.resendTime = true, state.preVotes[:0], 0
 		c.emitEvent(EventPreVoteStarted, None)
 	}
-	if state.isPreVoting && c.hasQuorum(state.preVotes, since) && c.isFirstContender(c.describeOwnContender()) {
+	if state.isPreVoting && c.hasQuorum(state.preVotes, since) && c.isFirstRequester(c.describeOwnRequester()) {
 		c.becomeCandidate()
 		deadline = state.waitUntil
 	}
@@ -260,7 +258,7 @@ func (c *Core) advanceElection() clock.Instant {
 }
 
 func (c *Core) becomeCandidate() {
-	c.election.precedence = c.describeOwnContender().precedence
+	c.election.precedence = c.describeOwnRequester().precedence
 	term, isUnverified := c.chooseCampaignTerm()
 	c.adoptTerm(term)
 	c.castVote(c.config.ID)
@@ -273,8 +271,8 @@ func (c *Core) becomeCandidate() {
 func (c *Core) sendVoteRequests() {
 	state := &c.election
 	state.resendTime = c.now.Raw.Add(c.getResendInterval())
-	own := c.describeOwnContender()
-	// A candidacy that has outlasted its backoff would win just as the first contender raises the term.
+	own := c.describeOwnRequester()
+	// A candidacy that has outlasted its backoff would win just as the first requester raises the term.
 	requestsVotes := state.isCandidate && c.canSyncVote() && (!state.isPreVoting || !c.isBlockedByPeer(own))
 	for _, member := range c.log.getMembership() {
 		if member.ID == c.config.ID || member.IsLearner {
@@ -295,10 +293,10 @@ func newVoteResponse(request *Message, isGranted bool) Message {
 
 func (c *Core) handlePreVote(message *Message) {
 	state := &c.election
-	requester := contender{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
-	c.recordContender(requester)
+	requester := preVoteRequester{id: message.From, position: message.Position, precedence: message.Precedence, requestTime: c.now.Raw, requestTerm: message.Term}
+	c.recordRequester(requester)
 	canVote := message.Term >= c.state.Term && c.canSyncVote() && c.now.Raw >= max(c.getVoteTime(message.Position), c.getElectionDeadline())
-	canVote = canVote && !state.isSyncingVote && c.isFirstContender(requester)
+	canVote = canVote && !state.isSyncingVote && c.isFirstRequester(requester)
 	if _, isKnown := c.checkSupport(); canVote && isKnown && c.now.Raw.Sub(c.writeStart) > c.scaleCurrentTimeout(1) {
 		// The periodic tests have stopped, because this node cannot be elected itself.
 		state.awaitsDiskTest = true

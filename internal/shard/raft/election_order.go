@@ -14,11 +14,11 @@ import (
 
 // Intervals, as divisors of the current election timeout.
 const (
-	// contenderTimeoutDivisor gives the time after its last request for which a node counts as asking.
-	contenderTimeoutDivisor = 20
+	// requesterTimeoutDivisor gives the time after its last request for which a node counts as asking.
+	requesterTimeoutDivisor = 20
 	// supportTimeoutDivisor gives the time for which the answer to a probe counts. It exceeds a round trip under F1.
 	supportTimeoutDivisor = 5
-	// slowRoundTripDivisor gives the longest round trip of a fast contender. Its pre-vote, vote, takeover and first
+	// slowRoundTripDivisor gives the longest round trip of a fast requester. Its pre-vote, vote, takeover and first
 	// write take six round trips, and the promises leave them one election timeout. It also exceeds a round trip under F1.
 	slowRoundTripDivisor = 6
 )
@@ -28,7 +28,7 @@ const (
 type Precedence uint8
 
 const (
-	// unknownPrecedence is that of the zero contender, which blocks no node.
+	// unknownPrecedence is that of the zero requester, which blocks no node.
 	unknownPrecedence Precedence = 0
 	// unelectablePrecedence is refused, so a node states its precedence for a round trip before it campaigns.
 	unelectablePrecedence Precedence = 1
@@ -38,8 +38,8 @@ const (
 	successorPrecedence  Precedence = math.MaxUint8
 )
 
-// contender is a node that asks for pre-votes.
-type contender struct {
+// preVoteRequester is a node that asks for pre-votes.
+type preVoteRequester struct {
 	id         NodeID
 	position   Position
 	precedence Precedence
@@ -48,9 +48,11 @@ type contender struct {
 	requestTerm Term
 }
 
-func (a contender) isSlow() bool { return a.isElectable() && a.precedence < slowPrecedenceOffset }
+func (a preVoteRequester) isSlow() bool {
+	return a.isElectable() && a.precedence < slowPrecedenceOffset
+}
 
-func (a contender) isAheadOf(b contender) bool {
+func (a preVoteRequester) isAheadOf(b preVoteRequester) bool {
 	if a.isSlow() != b.isSlow() && a.isElectable() && b.isElectable() {
 		return b.isSlow()
 	}
@@ -60,18 +62,18 @@ func (a contender) isAheadOf(b contender) bool {
 	return cmp.Or(cmp.Compare(a.precedence, b.precedence), cmp.Compare(b.id, a.id)) > 0
 }
 
-func (a contender) isElectable() bool {
+func (a preVoteRequester) isElectable() bool {
 	return a.precedence != unknownPrecedence && a.precedence != unelectablePrecedence
 }
 
 // isBlocking reports whether b must wait for a.
-func (a contender) isBlocking(b contender) bool {
+func (a preVoteRequester) isBlocking(b preVoteRequester) bool {
 	return a.isElectable() && a.id != b.id && a.isAheadOf(b)
 }
 
-// canSupportContenders is false while this node would vote for no log, whatever time passes. A contender
+// canSupportRequesters is false while this node would vote for no log, whatever time passes. A requester
 // that counted on it would block the others without being able to win.
-func (c *Core) canSupportContenders() bool {
+func (c *Core) canSupportRequesters() bool {
 	voteTime := max(c.getVoteTime(Position{Index: math.MaxInt64, Term: math.MaxInt64}), c.election.votedUntil)
 	isWaitEndless := voteTime == clock.Never || c.clockStop.isActive && c.now.Raw < voteTime
 	return c.canSyncVote() && !isWaitEndless
@@ -83,28 +85,21 @@ func (c *Core) recordSupport(answer *Message) {
 		c.election.peerLogs = map[NodeID]Position{}
 	}
 	c.election.peerLogs[answer.From] = answer.Position
-	if (answer.IsRejected && !defect.WipedNodeVotes) || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed)) {
-		c.election.supporters.removeNode(answer.From)
-		c.contact.promptSupporters.removeNode(answer.From)
-		return
-	}
-	c.election.supporters.addNode(answer.From, c.now.Raw)
-	if c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw)) <= c.scaleCurrentTimeout(slowRoundTripDivisor) {
-		c.contact.promptSupporters.addNode(answer.From, c.now.Raw)
-	} else {
-		c.contact.promptSupporters.removeNode(answer.From)
-	}
+	isRefused := (answer.IsRejected && !defect.WipedNodeVotes) || answer.IsStalled || c.log.getLastPosition().IsBefore(pickNewer(answer.Position, answer.Committed))
+	roundTrip := c.now.Raw.Sub(cmp.Or(answer.getProbeTime(), c.now.Raw))
+	c.setSignal(answer.From, signalCanVote, !isRefused)
+	c.setSignal(answer.From, signalCanVoteQuickly, !isRefused && roundTrip <= c.scaleCurrentTimeout(slowRoundTripDivisor))
 }
 
 // checkSupport reports whether a majority could vote for this node, and whether that is known, which
 // requires that the first probes have had time to be answered.
 func (c *Core) checkSupport() (hasSupport, isKnown bool) {
 	since := c.now.Raw.Add(-c.scaleCurrentTimeout(supportTimeoutDivisor))
-	return c.hasQuorum(c.election.supporters, since), c.contact.probingSince < since
+	return c.hasQuorumSignal(signalCanVote, since), c.contact.probingSince < since
 }
 
-func (c *Core) describeOwnContender() contender {
-	own := contender{id: c.config.ID, position: c.log.getLastPosition()}
+func (c *Core) describeOwnRequester() preVoteRequester {
+	own := preVoteRequester{id: c.config.ID, position: c.log.getLastPosition()}
 	hasSupport, isKnown := c.checkSupport()
 	switch {
 	case isKnown && !hasSupport:
@@ -114,41 +109,41 @@ func (c *Core) describeOwnContender() contender {
 	default:
 		own.precedence = successorPrecedence - 1 - Precedence(c.computeRank())
 	}
-	if hasSupport && !c.hasQuorum(c.contact.promptSupporters, c.now.Raw.Add(-c.scaleCurrentTimeout(supportTimeoutDivisor))) {
+	if hasSupport && !c.hasQuorumSignal(signalCanVoteQuickly, c.now.Raw.Add(-c.scaleCurrentTimeout(supportTimeoutDivisor))) {
 		own.precedence -= slowPrecedenceOffset
 	}
 	return own
 }
 
-// recordContender keeps the first in the order among the peers that are asking.
-func (c *Core) recordContender(requester contender) {
-	if !c.isBlockedByPeer(requester) && (requester.isElectable() || requester.id == c.election.firstContender.id) {
-		c.election.firstContender = requester
+// recordRequester keeps the first in the order among the peers that are asking.
+func (c *Core) recordRequester(requester preVoteRequester) {
+	if !c.isBlockedByPeer(requester) && (requester.isElectable() || requester.id == c.election.firstRequester.id) {
+		c.election.firstRequester = requester
 	}
 }
 
 // isBlockedByPeer is false while the clocks stand still, because no request would ever expire.
-func (c *Core) isBlockedByPeer(requester contender) bool {
-	first := c.election.firstContender
-	return first.isBlocking(requester) && !c.clockStop.isActive && c.now.Raw.Sub(first.requestTime) < c.scaleCurrentTimeout(contenderTimeoutDivisor)
+func (c *Core) isBlockedByPeer(requester preVoteRequester) bool {
+	first := c.election.firstRequester
+	return first.isBlocking(requester) && !c.clockStop.isActive && c.now.Raw.Sub(first.requestTime) < c.scaleCurrentTimeout(requesterTimeoutDivisor)
 }
 
 // isBlockedByFasterPeer reports whether this node's round trips are slow or fail, while an electable peer with fast ones is asking.
 func (c *Core) isBlockedByFasterPeer() bool {
-	own := c.describeOwnContender()
-	return (own.isSlow() || !own.isElectable()) && !c.election.firstContender.isSlow() && c.isBlockedByPeer(own)
+	own := c.describeOwnRequester()
+	return (own.isSlow() || !own.isElectable()) && !c.election.firstRequester.isSlow() && c.isBlockedByPeer(own)
 }
 
 // isVoteReserved reports whether a peer that precedes the sender of request may be about to campaign for
 // request.Term, in which this node has not voted. Any message may already have raised this node to that term.
 func (c *Core) isVoteReserved(request *Message) bool {
 	isVoteUnused := request.Term > c.state.Term || request.Term == c.state.Term && c.state.Vote == None
-	candidate := contender{id: request.From, position: request.Position, precedence: request.Precedence}
-	return isVoteUnused && c.election.firstContender.requestTerm < request.Term && c.isBlockedByPeer(candidate)
+	candidate := preVoteRequester{id: request.From, position: request.Position, precedence: request.Precedence}
+	return isVoteUnused && c.election.firstRequester.requestTerm < request.Term && c.isBlockedByPeer(candidate)
 }
 
-// isFirstContender reports whether requester may be electable, and neither a peer nor this node precedes it.
-func (c *Core) isFirstContender(requester contender) bool {
-	isBlockedBySelf := c.election.isPreVoting && c.describeOwnContender().isBlocking(requester)
+// isFirstRequester reports whether requester may be electable, and neither a peer nor this node precedes it.
+func (c *Core) isFirstRequester(requester preVoteRequester) bool {
+	isBlockedBySelf := c.election.isPreVoting && c.describeOwnRequester().isBlocking(requester)
 	return requester.precedence != unelectablePrecedence && !isBlockedBySelf && !c.isBlockedByPeer(requester)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-func TestNodeWithASuspectedRollbackSupportsNoContender(t *testing.T) {
+func TestNodeWithASuspectedRollbackSupportsNoRequester(t *testing.T) {
 	for _, isSuspected := range []bool{false, true} {
 		state := HardState{Term: 1, IsRollbackSuspected: isSuspected}
 		core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
@@ -19,25 +19,25 @@ func TestNodeWithASuspectedRollbackSupportsNoContender(t *testing.T) {
 	}
 }
 
-func TestOnlyAnElectableContenderBlocksThoseAfterIt(t *testing.T) {
+func TestOnlyAnElectableRequesterBlocksThoseAfterIt(t *testing.T) {
 	older, newer := Position{Index: 5, Term: 1}, Position{Index: 4, Term: 2}
-	requester := contender{id: 2, position: older, precedence: successorPrecedence - 2}
+	requester := preVoteRequester{id: 2, position: older, precedence: successorPrecedence - 2}
 	for name, test := range map[string]struct {
-		peer     contender
+		peer     preVoteRequester
 		expected bool
 	}{
-		"newer log":             {contender{id: 3, position: newer, precedence: requester.precedence - 1}, true},
-		"better rank":           {contender{id: 3, position: older, precedence: requester.precedence + 1}, true},
-		"equal rank, lower ID":  {contender{id: 1, position: older, precedence: requester.precedence}, true},
-		"equal rank, higher ID": {contender{id: 3, position: older, precedence: requester.precedence}, false},
-		"unelectable":           {contender{id: 3, position: newer, precedence: unelectablePrecedence}, false},
-		"no precedence":         {contender{id: 3, position: newer, precedence: unknownPrecedence}, false},
+		"newer log":             {preVoteRequester{id: 3, position: newer, precedence: requester.precedence - 1}, true},
+		"better rank":           {preVoteRequester{id: 3, position: older, precedence: requester.precedence + 1}, true},
+		"equal rank, lower ID":  {preVoteRequester{id: 1, position: older, precedence: requester.precedence}, true},
+		"equal rank, higher ID": {preVoteRequester{id: 3, position: older, precedence: requester.precedence}, false},
+		"unelectable":           {preVoteRequester{id: 3, position: newer, precedence: unelectablePrecedence}, false},
+		"no precedence":         {preVoteRequester{id: 3, position: newer, precedence: unknownPrecedence}, false},
 	} {
 		require.Equal(t, test.expected, test.peer.isBlocking(requester), name)
 	}
 }
 
-func TestVoteIsReservedForFirstContenderWhateverMessageRaisesTheTerm(t *testing.T) {
+func TestVoteIsReservedForFirstRequesterWhateverMessageRaisesTheTerm(t *testing.T) {
 	preVote := Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Precedence: successorPrecedence - 1}
 	laterPreVote := preVote
 	laterPreVote.Term = 2
@@ -46,11 +46,11 @@ func TestVoteIsReservedForFirstContenderWhateverMessageRaisesTheTerm(t *testing.
 		messages     []Message
 		expectedVote NodeID
 	}{
-		"the vote request raises the term":     {[]Message{preVote}, None},
-		"a response raises the term":           {[]Message{preVote, response}, None},
-		"the pre-vote follows the response":    {[]Message{response, preVote}, None},
-		"the contender asks for the next term": {[]Message{preVote, response, laterPreVote}, 3},
-		"no contender":                         {[]Message{response}, 3},
+		"the vote request raises the term":            {[]Message{preVote}, None},
+		"a response raises the term":                  {[]Message{preVote, response}, None},
+		"the pre-vote follows the response":           {[]Message{response, preVote}, None},
+		"the preVoteRequester asks for the next term": {[]Message{preVote, response, laterPreVote}, 3},
+		"no preVoteRequester":                         {[]Message{response}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			core, now := newLeaderlessCore()
@@ -80,18 +80,18 @@ func newLeaderlessCore() (*Core, clock.Reading) {
 func TestVoterThatWaitsOnStoppedClockSupportsNobody(t *testing.T) {
 	core, now := newLeaderlessCore()
 	core.promise.until = now.Raw.Add(time.Second)
-	require.True(t, core.canSupportContenders())
+	require.True(t, core.canSupportRequesters())
 	core.ReportClockState(true)
-	require.False(t, core.canSupportContenders())
+	require.False(t, core.canSupportRequesters())
 }
 
-func TestVoterWithStoppedClockIsBlockedByNoContender(t *testing.T) {
+func TestVoterWithStoppedClockIsBlockedByNoRequester(t *testing.T) {
 	core, now := newLeaderlessCore()
 	core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Precedence: successorPrecedence})
 	core.ReportClockState(true)
 	core.AdvanceTimers(now)
-	require.True(t, core.canSupportContenders())
-	require.True(t, core.isFirstContender(contender{id: 3, precedence: unelectablePrecedence + 1}))
+	require.True(t, core.canSupportRequesters())
+	require.True(t, core.isFirstRequester(preVoteRequester{id: 3, precedence: unelectablePrecedence + 1}))
 }
 
 func TestCandidateThatHasTurnedSlowYieldsToAFasterPeer(t *testing.T) {
@@ -147,7 +147,7 @@ func TestVoterGrantsNoPreVoteForARoundTripAfterItsVoteIsSent(t *testing.T) {
 	}
 }
 
-func TestContenderIsSlowIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T) {
+func TestRequesterIsSlowIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]bool{1600 * time.Millisecond: false, 1970 * time.Millisecond: true} {
 		core, now := newLeaderlessCore()
 		for _, peer := range []NodeID{2, 3} {
@@ -155,6 +155,6 @@ func TestContenderIsSlowIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T
 			answer.setProbeTime(now.Raw.Add(-roundTrip))
 			core.HandleMessage(now, &answer)
 		}
-		require.Equal(t, expected, core.describeOwnContender().isSlow(), "round trip %v", roundTrip)
+		require.Equal(t, expected, core.describeOwnRequester().isSlow(), "round trip %v", roundTrip)
 	}
 }

@@ -87,8 +87,7 @@ type leaderLatency struct {
 	round     Round
 	sendTime  clock.Instant
 	request   LatencyRequest
-	// checks is nil except during a transfer, and until checkUntil.
-	checks     map[NodeID]electabilityCheck
+	// The followers are checked during a transfer, and until checkUntil.
 	checkUntil clock.Instant
 }
 

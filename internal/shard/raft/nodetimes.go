@@ -29,10 +29,6 @@ func (n *nodeTimes) addNode(id NodeID, time clock.Instant) {
 	*n = append(*n, nodeTime{id, time})
 }
 
-func (n *nodeTimes) removeBefore(since clock.Instant) {
-	*n = slices.DeleteFunc(*n, func(element nodeTime) bool { return element.time < since })
-}
-
 func (n *nodeTimes) removeNode(id NodeID) {
 	if index := n.findIndex(id); index >= 0 {
 		*n = slices.Delete(*n, index, index+1)

@@ -25,8 +25,7 @@ const (
 	substituteDelay = 20 * time.Millisecond
 )
 
-// The Nonce of a suspicion says whether its sender awaits an answer or gives one. It is 0 from a build that
-// answers only with denials.
+// The Nonce of a suspicion says whether its sender awaits an answer or gives one.
 const (
 	suspicionRequest = iota + 1
 	suspicionAnswer
@@ -60,10 +59,9 @@ type outageDetector struct {
 	contactTime clock.Instant
 	// checkTime is when this node, as a leader, last checked for isolation.
 	checkTime clock.Instant
-	// suspecting holds the peers whose last message was a suspicion, and reachable also those that denied one.
-	// connected holds those of reachable that can serve reads.
-	suspecting, reachable, connected nodeTimes
-	report                           leaderReport
+	// signalCutoff is the time before which the signals of an outage have expired.
+	signalCutoff clock.Instant
+	report       leaderReport
 	// isHashUnconfirmed is set by SetHashConfirmed.
 	isHashUnconfirmed bool
 	// isSuspecting is true from suspicionStart, while this node reports a suspicion at each resendTime.
@@ -159,13 +157,13 @@ func (c *Core) isReachable(id NodeID) bool {
 	if id == c.config.ID {
 		return c.canServeReads()
 	}
-	return id != c.outage.leader && c.outage.connected.containsNode(id)
+	return id != c.outage.leader && c.peers.hasSignal(id, signalServesReads, c.outage.signalCutoff)
 }
 
 func (c *Core) recordLeaderContact(leader NodeID) {
 	state := &c.outage
 	if state.term != c.state.Term {
-		state.suspecting = state.suspecting[:0]
+		c.peers.clearSignal(signalHearsNoLeader)
 	}
 	state.leader, state.term, state.contactTime = leader, c.state.Term, c.now.Raw
 }
@@ -184,28 +182,22 @@ func (c *Core) handleSuspicion(message *Message) {
 	}
 	// A request proves only one direction of the link, so it counts only until an answer is due.
 	if !isRequest || !state.isSuspecting || c.now.Raw.Sub(state.suspicionStart) < c.getSilenceTimeout() {
-		state.reachable.addNode(message.From, c.now.Raw)
+		c.setSignal(message.From, signalAnswersQueries, true)
 	}
-	if state.suspecting.removeNode(message.From); message.Type == MessageSuspicion {
-		state.suspecting.addNode(message.From, c.now.Raw)
-	}
-	if state.connected.removeNode(message.From); !message.IsRejected {
-		state.connected.addNode(message.From, c.now.Raw)
-	}
+	c.setSignal(message.From, signalHearsNoLeader, message.Type == MessageSuspicion)
+	c.setSignal(message.From, signalServesReads, !message.IsRejected)
 }
 
 // advanceOutage updates the Outage, and returns when it next has to.
 func (c *Core) advanceOutage() clock.Instant {
 	state, timeout := &c.outage, c.getSilenceTimeout()
 	since := c.now.Raw.Add(-timeout)
-	state.suspecting.removeBefore(since)
-	state.reachable.removeBefore(since)
-	state.connected.removeBefore(since)
+	state.signalCutoff = since
 	if c.leader != nil {
 		// A leader runs at least once a heartbeat interval. Silence that its own lag explains is no isolation.
 		lag := max(0, c.now.Raw.Sub(state.checkTime)-c.config.Timing.HeartbeatInterval)
 		state.checkTime = c.now.Raw
-		isIsolated := state.term == c.state.Term && !c.hasQuorum(c.contact.responders, since.Add(-roundTripIterationCount*min(lag, timeout)))
+		isIsolated := state.term == c.state.Term && !c.hasQuorumSignal(signalResponded, since.Add(-roundTripIterationCount*min(lag, timeout)))
 		if !isIsolated {
 			c.recordLeaderContact(c.config.ID)
 		}
@@ -213,9 +205,9 @@ func (c *Core) advanceOutage() clock.Instant {
 		return c.reportSuspicion(isIsolated)
 	}
 	// A leader that hears nobody suspects itself, because its appends may still arrive.
-	isSilent := state.leader == None || state.contactTime <= since || state.suspecting.containsNode(state.leader)
+	isSilent := state.leader == None || state.contactTime <= since || c.peers.hasSignal(state.leader, signalHearsNoLeader, since)
 	deadline := c.reportSuspicion(isSilent)
-	state.IsIsolated = state.isSuspecting && c.now.Raw.Sub(state.suspicionStart) >= timeout/2 && !c.hasQuorum(state.reachable, since)
+	state.IsIsolated = state.isSuspecting && c.now.Raw.Sub(state.suspicionStart) >= timeout/2 && !c.hasQuorumSignal(signalAnswersQueries, since)
 	deadline = min(deadline, c.chooseSubstitute())
 	state.IsLeaderSilent, state.ReportedLeader = isSilent || state.hasMajority, None
 	if isSilent && !state.hasMajority {
@@ -269,7 +261,7 @@ func (c *Core) sendSuspicionState(peer NodeID, nonce uint64) {
 // chooseSubstitute returns the end of substituteDelay if it waits for that, and otherwise clock.Never.
 func (c *Core) chooseSubstitute() clock.Instant {
 	state, membership := &c.outage, c.log.getMembership()
-	suspicionCount := state.suspecting.countVoters(membership, beginning)
+	suspicionCount := c.countSignals(signalHearsNoLeader, state.signalCutoff)
 	if state.isSuspecting {
 		suspicionCount += c.countOwnVote()
 	}

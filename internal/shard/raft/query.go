@@ -206,7 +206,7 @@ func (c *Core) handleQuery(message *Message) {
 func (c *Core) handleQueryResponse(message *Message) {
 	report := c.receiveReport(message)
 	if !message.IsRejected {
-		c.outage.reachable.addNode(message.From, c.now.Raw)
+		c.setSignal(message.From, signalAnswersQueries, true)
 	}
 	if !c.isQueryInProgress() {
 		return

@@ -3,7 +3,6 @@ package raft
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -29,9 +28,6 @@ type progress struct {
 	// windowStart is the index after which entries count as in flight.
 	windowStart Index
 	delivered   deliveryMeter
-	lag         lagProbe
-	syncProbe   syncProbe
-	loopDelay   loopDelay
 	// snapshotIndex is the last index of the snapshot that the follower receives or waits for.
 	snapshotIndex Index
 	// lastProgress is when the follower last stored something, or had nothing to store.
@@ -49,11 +45,7 @@ type progress struct {
 	isImmediate bool
 	deferUntil  clock.Instant
 
-	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
-	lastResponse, lastSync clock.Instant
-	// roundTrip is that of round. The other two are those of the last response.
-	roundTrip, reportedLatency, reportedRoundTrip time.Duration
-	roundSendTime                                 clock.Instant
+	followerHealth
 
 	isRecovering  bool
 	recoveryNonce uint64
@@ -76,9 +68,7 @@ func (c *Core) newProgress(id NodeID) progress {
 	last := c.log.getLastIndex()
 	return progress{
 		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
-		needsHeartbeat: true, lastResponse: beginning, lastSync: beginning,
-		lastProgress: c.now.Raw, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
-		syncProbe: syncProbe{startTime: c.now.Raw}, loopDelay: loopDelay{checkTime: c.now.Raw},
+		needsHeartbeat: true, lastProgress: c.now.Raw, followerHealth: c.newFollowerHealth(),
 	}
 }
 

@@ -48,9 +48,9 @@ func (c *Core) listProbedPeers() (peers []NodeID) {
 			peers = append(peers, member.ID)
 		}
 	}
-	for _, sender := range c.contact.heard {
-		if c.isRestartCheckRunning() && !membership.IsVoter(sender.id) {
-			peers = append(peers, sender.id)
+	for _, sender := range c.peers.listHeardPeers(beginning) {
+		if c.isRestartCheckRunning() && !membership.IsVoter(sender) {
+			peers = append(peers, sender)
 		}
 	}
 	return peers
@@ -108,7 +108,7 @@ func (c *Core) handleProbe(message *Message) {
 	missing := c.findMissingEntries(message)
 	c.sendProbeAnswer(message, Message{
 		Type: MessageProbeResponse, To: message.From, Nonce: message.Nonce, RequestTerm: message.RequestTerm, Position: c.log.getLastPosition(),
-		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSupportContenders(),
+		Promise: record, IsRejected: c.state.IsRecovering, IsStalled: !c.canSupportRequesters(),
 		Committed: pickNewer(c.log.getPosition(c.log.commit), c.state.KnownCommit),
 		Previous:  missing.previous, Entries: missing.entries, FeatureVersion: missing.featureVersion,
 	})

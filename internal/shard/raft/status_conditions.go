@@ -23,10 +23,6 @@ func (c *Core) GetConditions(now clock.Reading) Conditions {
 	conditions := Conditions{IsClockStopped: c.clockStop.isActive, NeedsPeers: c.isLoaded && c.log.getMembership().CountQuorum() > c.countOwnVote()}
 	// Followers start to send to each other one silence timeout after their leader's last message.
 	since := now.Raw.Add(-max(2*c.getSilenceTimeout(), minIsolationTime))
-	for _, heard := range c.contact.heard {
-		if heard.time > since {
-			conditions.HeardPeers = append(conditions.HeardPeers, heard.id)
-		}
-	}
+	conditions.HeardPeers = c.peers.listHeardPeers(since)
 	return conditions
 }

@@ -97,16 +97,16 @@ func (c *Core) AppendVoterViews(views []VoterView, now clock.Reading) []VoterVie
 		if !follower.isCounted() {
 			continue
 		}
-		isWithinLog, checkTimer := follower.match >= max(c.leader.firstIndex, c.log.base.Index), c.leader.latency.checks[follower.id].timer
+		isWithinLog, checkTimer := follower.match >= max(c.leader.firstIndex, c.log.base.Index), follower.check.timer
 		views = append(views, VoterView{
 			ID: follower.id, Priority: c.computePriority(follower.id), Match: follower.match,
 			RoundTrip: follower.roundTrip, RoundSendTime: follower.roundSendTime, Latency: follower.reportedLatency, MajorityRoundTrip: follower.reportedRoundTrip,
 			LastResponse: follower.lastResponse, LastSync: follower.lastSync, IsResponsive: c.isResponsive(follower),
 			HasBacklog:  !isWithinLog || c.log.measureSize(min(follower.match, c.log.commit), c.log.commit) > 2*maxAppendSize,
-			IsElectable: c.isElectable(follower.id), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower.id, false),
+			IsElectable: c.isElectable(follower), CheckDuration: checkTimer.getAge(now.Raw), ReachesOtherVoter: c.reachesOtherVoter(follower, false),
 			IsUpToDate: isWithinLog && c.isResponsive(follower) && !c.isLagging(follower), IsBehindLog: c.isBehindLog(follower), IsClockStopped: follower.clock.isStopped,
 			IsClockSlow: c.isFollowerClockSlow(follower), SharesSlowClock: isOwnClockSlow && follower.rate.fastIntervalCount == 0,
-			ReachesOtherVoterWithinLog: c.reachesOtherVoter(follower.id, true),
+			ReachesOtherVoterWithinLog: c.reachesOtherVoter(follower, true),
 		})
 	}
 	return views

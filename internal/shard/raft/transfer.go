@@ -104,7 +104,7 @@ func (c *Core) advanceTransfer() {
 	}
 	if !state.isDraining {
 		// A leader that cannot serve has nothing to lose.
-		state.isTargetElectable = state.isTargetElectable || c.isElectable(target.id) || !c.isStateCurrent()
+		state.isTargetElectable = state.isTargetElectable || c.isElectable(target) || !c.isStateCurrent()
 		isPrepared := state.options.SkipsPreparation ||
 			target.match >= state.catchUpIndex && c.verifyDisks(target) && target.round >= state.firstRound && state.isTargetElectable
 		if !isPrepared {

@@ -1,0 +1,134 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// This file holds what a node knows about the health of its peers. It decides when and in which order nodes
+// campaign, hand over and redirect clients. Votes, commits and leases count acknowledgements instead.
+
+// peerSignal is something that a message has shown about its sender.
+type peerSignal int
+
+const (
+	// signalHeard is any message. signalResponded is a response, which proves both directions of the link.
+	signalHeard peerSignal = iota
+	signalResponded
+	// signalCanVote means that the peer could vote for this node. signalCanVoteQuickly adds a short round trip.
+	signalCanVote
+	signalCanVoteQuickly
+	// The last three describe a peer while the leader is silent (outage.go).
+	signalHearsNoLeader
+	signalAnswersQueries
+	signalServesReads
+	signalCount
+)
+
+// peerHealth holds the raw time at which each signal was last seen, or beginning.
+type peerHealth struct {
+	id    NodeID
+	times [signalCount]clock.Instant
+}
+
+func (p *peerHealth) hasSignal(signal peerSignal, since clock.Instant) bool {
+	return p.times[signal] >= since
+}
+
+// peerTable has a row for each recent sender, also for one that is no member.
+type peerTable []peerHealth
+
+func (t peerTable) findPeer(id NodeID) *peerHealth {
+	for index := range t {
+		if t[index].id == id {
+			return &t[index]
+		}
+	}
+	return nil
+}
+
+// addPeer evicts the peer that has been silent for the longest, if the table is full.
+func (t *peerTable) addPeer(id NodeID) *peerHealth {
+	if len(*t) == 2*MaxMemberCount {
+		slices.SortFunc(*t, func(a, b peerHealth) int { return cmp.Compare(slices.Max(b.times[:]), slices.Max(a.times[:])) })
+		*t = (*t)[:len(*t)-1]
+	}
+	peer := peerHealth{id: id}
+	for signal := range peer.times {
+		peer.times[signal] = beginning
+	}
+	*t = append(*t, peer)
+	return &(*t)[len(*t)-1]
+}
+
+func (t peerTable) hasSignal(id NodeID, signal peerSignal, since clock.Instant) bool {
+	peer := t.findPeer(id)
+	return peer != nil && peer.hasSignal(signal, since)
+}
+
+func (t peerTable) clearSignal(signal peerSignal) {
+	for index := range t {
+		t[index].times[signal] = beginning
+	}
+}
+
+// listHeardPeers returns the senders of the messages that arrived after since.
+func (t peerTable) listHeardPeers(since clock.Instant) (ids []NodeID) {
+	for index := range t {
+		if t[index].times[signalHeard] > since {
+			ids = append(ids, t[index].id)
+		}
+	}
+	return ids
+}
+
+// setSignal records that the peer id shows signal now, or that it no longer does.
+func (c *Core) setSignal(id NodeID, signal peerSignal, isShown bool) {
+	peer := c.peers.findPeer(id)
+	if peer == nil {
+		peer = c.peers.addPeer(id)
+	}
+	if peer.times[signal] = beginning; isShown {
+		peer.times[signal] = c.now.Raw
+	}
+}
+
+// countSignals returns the number of other voters that have shown signal at or after since.
+func (c *Core) countSignals(signal peerSignal, since clock.Instant) (voterCount int) {
+	for index := range c.peers {
+		if peer := &c.peers[index]; peer.hasSignal(signal, since) && c.log.getMembership().IsVoter(peer.id) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// hasQuorumSignal reports whether those voters and this node are a majority.
+func (c *Core) hasQuorumSignal(signal peerSignal, since clock.Instant) bool {
+	return c.countOwnVote()+c.countSignals(signal, since) >= c.log.getMembership().CountQuorum()
+}
+
+// followerHealth is what only a leader measures of a peer, within one term. VoterView and PeerStatus present it.
+type followerHealth struct {
+	// lastResponse and lastSync are when the follower last answered, and last showed a working disk.
+	lastResponse, lastSync clock.Instant
+	// roundTrip is that of the newest acknowledged round, which was sent at roundSendTime.
+	roundTrip     time.Duration
+	roundSendTime clock.Instant
+	// These two are from the last response (latency.go).
+	reportedLatency, reportedRoundTrip time.Duration
+	check                              electabilityCheck
+	lag                                lagProbe
+	syncProbe                          syncProbe
+	loopDelay                          loopDelay
+}
+
+func (c *Core) newFollowerHealth() followerHealth {
+	return followerHealth{
+		lastResponse: beginning, lastSync: beginning, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
+		syncProbe: syncProbe{startTime: c.now.Raw}, loopDelay: loopDelay{checkTime: c.now.Raw},
+	}
+}
