@@ -19,7 +19,8 @@ Five nodes share one CPU, at 50-65% load from 2,000 clients on two other CPUs: 6
 | **Reads leave a replica that is merely slow; only a timeout of writes probes the leader** | 0, 0 | 160-460 |
 
 With the last row, no request failed from 10 to 30 s after the pause either. After 3 s at ten times the load, no later request failed, and none took over 100 ms from 2 s on.
-The generator lagged by up to 1.2 s in that burst.
+Two shards of five with the `fast` profile failed no read or debit in one trial of each of the 14 events of `chaos availability`.
+The generator lagged by up to 1.2 s in the burst.
 
 ## Wrong guesses
 

@@ -30,6 +30,14 @@ Halving every window was unfair, because multiplicative growth preserves their r
 With 2,000 clients and 120,000 debits/s, latency was also normal within 1 s. But only 65,000 debits were in time, and the steady client, which then had
 the highest rate of all, lost 692 of 800.
 
+Bulk loads through one Go client are no slower. Seconds, in three alternating runs without a failure:
+
+| `SET`s | The client ignores the markers | It obeys them |
+|---|---|---|
+| 400,000 of 50 bytes | 2.9, 2.9, 3.1 | 2.7, 2.9, 2.6 |
+| 50,000 of 1,000 bytes | 1.3, 1.6, 1.7 | 1.2, 1.5, 1.2 |
+| 256 of 250 KB | 1.2, 1.4, 1.5 | 1.1, 1.6, 1.0 |
+
 ## Open
 
 - The steady client's read p99 during the burst is still about 180 ms. All five nodes share one CPU here, and admission allows 125 ms of backlog.
