@@ -13,47 +13,49 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var (
-		location                       clusterFlags
-		isJSON, showsNodes, isWatching bool
-		interval                       time.Duration
+		location                                     clusterFlags
+		isJSON, showsNodes, showsHotKeys, isWatching bool
+		interval                                     time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the leader, lease and members of every shard",
-		Long:  "Show the leader, lease and members of every shard.\nThe exit status is 1 if a shard is not serving, or has too few caught-up voters to commit writes.",
-		Args:  cobra.NoArgs,
+		Short: "Show the health of every shard, and the machines at fault",
+		Long: `Show the leader and the health of every shard. Standard error gets a summary: the machines at
+fault, and the zones and machines that the cluster can lose right now.
+The exit status is 1 if a shard has no serving leader, or cannot commit writes.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			cluster, err := location.loadCluster()
 			if err != nil {
 				return err
 			}
+			ctx, output, client := command.Context(), command.OutOrStdout(), adminclient.NewClient(cluster)
 			if isWatching {
-				return watchStatus(command.Context(), command.OutOrStdout(), adminclient.NewClient(cluster), interval)
+				return watchStatus(ctx, output, client, interval)
 			}
-			status := adminclient.NewClient(cluster).GetClusterStatus(command.Context())
-			switch output := command.OutOrStdout(); {
+			if showsHotKeys {
+				return printHotKeys(ctx, output, client, isJSON)
+			}
+			status := client.QueryHealth(ctx, client.GetClusterStatus)
+			switch {
 			case isJSON:
-				err = printJSON(output, status)
+				err = printStatusJSON(output, status)
 			case showsNodes:
-				err = printNodeTable(output, status)
+				err = cmp.Or(printNodeTable(output, status), printRollbackWarnings(output, status))
 			default:
-				err = printShardTable(output, status)
+				err = cmp.Or(printShardTable(output, status), printRollbackWarnings(output, status), printHealthSummary(command.ErrOrStderr(), status))
 			}
-			if !isJSON {
-				for _, warning := range status.ListRollbackWarnings() {
-					fmt.Fprintln(command.OutOrStdout(), "warning:", warning)
-				}
-			}
-			return cmp.Or(err, status.CheckServing(), status.CheckCommitting())
+			return cmp.Or(err, status.CheckAvailable())
 		},
 	}
 	location.registerFlags(command.Flags())
 	command.Flags().BoolVar(&isJSON, "json", false, "print the full status of every node as JSON")
 	command.Flags().BoolVar(&showsNodes, "nodes", false, "print one row per node instead of one per shard")
-	command.Flags().BoolVar(&isWatching, "watch", false, "refresh until interrupted, with replication lag and load")
+	command.Flags().BoolVar(&showsHotKeys, "hot-keys", false, "print the most used keys of the last 10 s instead; needs the role admin")
+	command.Flags().BoolVar(&isWatching, "watch", false, "refresh until interrupted, with replication lag, load and latency")
 	command.Flags().DurationVar(&interval, "interval", 2*time.Second, "time between the refreshes of --watch")
 	command.MarkFlagsMutuallyExclusive("watch", "json")
-	command.MarkFlagsMutuallyExclusive("watch", "nodes")
+	command.MarkFlagsMutuallyExclusive("watch", "nodes", "hot-keys")
 	return command
 }
 
@@ -66,7 +68,7 @@ func printShardTable(output io.Writer, status adminclient.ClusterStatus) error {
 			columns = fmt.Sprintf("%d\t%s\t%s\t%d\t%v\t%d\t%d", leader.ID, leader.Machine, leader.Address,
 				replica.Term, replica.LeaseRemaining.Round(time.Millisecond), replica.CommitIndex, replica.KeyCount)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\n", shard.Shard, columns, cmp.Or(shard.DescribeProblems(), "ok"))
+		fmt.Fprintf(table, "%d\t%s\t%s\n", shard.Shard, columns, cmp.Or(shard.DescribeHealth(), "ok"))
 	}
 	return table.Flush()
 }

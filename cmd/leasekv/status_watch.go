@@ -75,18 +75,19 @@ func cropText(text string, width, height int) string {
 func formatOverview(overview *monitor.Overview) string {
 	formatLoad := func(load monitor.Load) string {
 		if !overview.HasLoad {
-			return "-\t-"
+			return "-\t-\t-\t-"
 		}
-		return fmt.Sprintf("%.0f\t%.0f", load.ReadRate, load.WriteRate)
+		return fmt.Sprintf("%s\t%s\t%.0f\t%.0f", monitor.FormatQuantile(load.Latencies.Reads, 0.99), monitor.FormatQuantile(load.Latencies.Writes, 0.99), load.ReadRate, load.WriteRate)
 	}
 	var output bytes.Buffer
-	fmt.Fprintf(&output, "%s  %d of %d shards serving, %d of %d nodes ready\n\n", overview.Time.Format(time.TimeOnly),
-		overview.ServingCount, len(overview.Shards), overview.ReadyCount, overview.NodeCount)
-	table := newTable(&output, "MACHINE\tREADY\tLEADERS\tREADS/S\tWRITES/S")
+	fmt.Fprintf(&output, "%s  %s; %d of %d nodes ready\n", overview.Time.Format(time.TimeOnly), overview.DescribeState(), overview.ReadyCount, overview.NodeCount)
+	fmt.Fprintln(&output, strings.Join(overview.Tolerance.Describe(), "\n"))
+	_ = printProblemTable(&output, overview.Problems) // Writing to a bytes.Buffer cannot fail.
+	table := newTable(&output, "\nMACHINE\tREADY\tLEADERS\tREAD P99\tWRITE P99\tREADS/S\tWRITES/S")
 	for _, machine := range overview.Machines {
 		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%s\n", machine.Name, machine.ReadyCount, machine.NodeCount, machine.LeaderCount, formatLoad(machine.Load))
 	}
-	fmt.Fprintln(table, "\nSHARD\tLEADER\tMACHINE\tTERM\tLEASE\tLAG\tREADS/S\tWRITES/S\tSTATE")
+	fmt.Fprintln(table, "\nSHARD\tLEADER\tMACHINE\tTERM\tLEASE\tLAG\tREAD P99\tWRITE P99\tREADS/S\tWRITES/S\tSTATE")
 	for _, shard := range slices.SortedStableFunc(slices.Values(overview.Shards), compareSeverity) {
 		columns := "-\t-\t-\t-\t-"
 		if leader := shard.Leader; leader != nil {
@@ -95,14 +96,14 @@ func formatOverview(overview *monitor.Overview) string {
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", shard.Index, columns, formatLoad(shard.Load), cmp.Or(shard.Problems, "ok"))
 	}
-	_ = table.Flush() // Writing to a bytes.Buffer cannot fail.
+	_ = table.Flush()
 	return output.String()
 }
 
 func compareSeverity(a, b monitor.ShardSummary) int {
 	computeRank := func(shard monitor.ShardSummary) int {
 		switch {
-		case !shard.IsServing:
+		case !shard.CanWrite:
 			return 0
 		case shard.Problems != "":
 			return 1

@@ -29,7 +29,7 @@ func TestStatusWatchShowsLoadAndFailuresUntilStopped(t *testing.T) {
 	})
 	require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{cluster.Topology.Nodes[1]}))
 	testcluster.WaitUntil(t, func() error {
-		return matchOutput(`(?s)1 of 1 shards serving, 2 of 3 nodes ready.*node 2 is unreachable`)
+		return matchOutput(`(?s)degraded; at fault: [^;]*m2[^;]*; 2 of 3 nodes ready.*node 2 is unreachable`)
 	})
 	require.NoError(t, watch.Stop())
 }

@@ -15,6 +15,70 @@ groups:
         annotations:
           summary: "No node of shard {{ $labels.shard }} holds a lease; leasekv status says why."
 
+      - alert: LeasekvWritesUnavailable
+        expr: max by (job, shard) (leasekv_can_write and leasekv_lease_remaining_seconds > 0) == 0
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} answers reads, but commits no writes that add data; leasekv status says why."
+
+      # The kind is no label of these three: a fault that alternates between kinds would restart their timers.
+      - alert: LeasekvMachineUnsafe
+        expr: count by (job, machine) (leasekv_problem{class="unsafe"})
+        labels: {severity: critical}
+        annotations:
+          summary: "Machine {{ $labels.machine }} may cause wrong answers, or has evidence of some."
+          causes: &machine_causes >-
+            {{ range printf "count by (kind) (leasekv_problem{job=%q, machine=%q})" $labels.job $labels.machine | query | sortByLabel "kind" -}}
+            {{ .Labels.kind }}; {{ end -}}
+            see leasekv status.
+
+      - alert: LeasekvMachineFailing
+        expr: count by (job, machine) (leasekv_problem{class="failed"})
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Machine {{ $labels.machine }} needs repair."
+          causes: *machine_causes
+
+      - alert: LeasekvMachineDegraded
+        expr: >
+          count by (job, machine) (leasekv_problem{class=~"degraded|failed"})
+          unless on (job, machine) ALERTS{alertname="LeasekvMachineFailing", alertstate="firing"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Machine {{ $labels.machine }} is degraded."
+          causes: *machine_causes
+
+      - alert: LeasekvZoneLossNotTolerated
+        expr: sum by (job, zone) (leasekv_zone_needed) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards that stop if zone {{ $labels.zone }} is lost: {{ $value }}."
+
+      - alert: LeasekvMachineLossNotTolerated
+        expr: sum by (job, needed_machine) (leasekv_machine_needed) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards that stop if machine {{ $labels.needed_machine }} is lost: {{ $value }}."
+
+      - alert: LeasekvSlowReads
+        expr: histogram_quantile(0.99, sum by (job, machine, le) (rate(leasekv_read_duration_seconds_bucket[5m]))) > 0.005
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the reads on machine {{ $labels.machine }} take over 5 ms."
+
+      - alert: LeasekvSlowWrites
+        expr: histogram_quantile(0.99, sum by (job, machine, le) (rate(leasekv_write_duration_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the writes that machine {{ $labels.machine }} leads take over 250 ms."
+
       - alert: LeasekvClusterDown
         expr: max by (job) (up{job=~"leasekv.*"}) == 0
         for: 20s

@@ -230,3 +230,98 @@ tests:
         exp_alerts:
           - exp_labels: {job: leasekv, severity: critical, shard: "0", node: "1", event: "state-diverged"}
             exp_annotations: {summary: "A node has held other data than the leader of shard 0."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_can_write{job="leasekv",shard="0"}', values: 0x40}
+      - {series: 'leasekv_lease_remaining_seconds{job="leasekv",shard="0"}', values: 2x40}
+      - {series: 'leasekv_can_write{job="leasekv",shard="1",node="1"}', values: 1x40}
+      - {series: 'leasekv_can_write{job="leasekv",shard="1",node="2"}', values: 0x40}
+      - {series: 'leasekv_lease_remaining_seconds{job="leasekv",shard="1",node="1"}', values: 2x40}
+    alert_rule_test:
+      - alertname: LeasekvWritesUnavailable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, shard: "0"}
+            exp_annotations: {summary: "Shard 0 answers reads, but commits no writes that add data; leasekv status says why."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_problem{job="leasekv",machine="m1",class="unsafe",kind="diverged"}', values: 1x40}
+      - {series: 'leasekv_problem{job="leasekv",machine="m2",class="failed",kind="gateway_down"}', values: 1x40}
+      - {series: 'leasekv_problem{job="leasekv",machine="m3",class="degraded",kind="disk_space_low"}', values: 1x40}
+    alert_rule_test:
+      - alertname: LeasekvMachineUnsafe
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: critical, machine: m1}
+            exp_annotations: {summary: "Machine m1 may cause wrong answers, or has evidence of some.", causes: "diverged; see leasekv status."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_problem{job="leasekv",machine="m1",class="unsafe",kind="diverged"}', values: 1x40}
+      - {series: 'leasekv_problem{job="leasekv",machine="m2",class="failed",kind="gateway_down"}', values: 1x40}
+      - {series: 'leasekv_problem{job="leasekv",machine="m3",class="degraded",kind="disk_space_low"}', values: 1x40}
+    alert_rule_test:
+      - alertname: LeasekvMachineFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: m2}
+            exp_annotations: {summary: "Machine m2 needs repair.", causes: "gateway_down; see leasekv status."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_problem{job="leasekv",machine="m1",class="unsafe",kind="diverged"}', values: 1x40}
+      - {series: 'leasekv_problem{job="leasekv",machine="m2",class="failed",kind="gateway_down"}', values: 1x40}
+      - {series: 'leasekv_problem{job="leasekv",machine="m3",class="degraded",kind="disk_space_low"}', values: 1x40}
+    alert_rule_test:
+      - alertname: LeasekvMachineDegraded
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: m3}
+            exp_annotations: {summary: "Machine m3 is degraded.", causes: "disk_space_low; see leasekv status."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_zone_needed{job="leasekv",shard="0",zone="z1"}', values: 1x40}
+      - {series: 'leasekv_zone_needed{job="leasekv",shard="1",zone="z1"}', values: 1x40}
+      - {series: 'leasekv_zone_needed{job="leasekv",shard="0",zone="z2"}', values: 0x40}
+    alert_rule_test:
+      - alertname: LeasekvZoneLossNotTolerated
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, zone: z1}
+            exp_annotations: {summary: "Shards that stop if zone z1 is lost: 2."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_machine_needed{job="leasekv",needed_machine="m1"}', values: 1x40}
+      - {series: 'leasekv_machine_needed{job="leasekv",needed_machine="m2"}', values: 0x40}
+    alert_rule_test:
+      - alertname: LeasekvMachineLossNotTolerated
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, needed_machine: m1}
+            exp_annotations: {summary: "Shards that stop if machine m1 is lost: 1."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_read_duration_seconds_bucket{job="leasekv",machine="m1",le="0.001"}', values: 0+90x40}
+      - {series: 'leasekv_read_duration_seconds_bucket{job="leasekv",machine="m1",le="1"}', values: 0+100x40}
+      - {series: 'leasekv_read_duration_seconds_bucket{job="leasekv",machine="m1",le="+Inf"}', values: 0+100x40}
+      - {series: 'leasekv_read_duration_seconds_bucket{job="leasekv",machine="m2",le="0.001"}', values: 0+100x40}
+      - {series: 'leasekv_read_duration_seconds_bucket{job="leasekv",machine="m2",le="1"}', values: 0+100x40}
+      - {series: 'leasekv_read_duration_seconds_bucket{job="leasekv",machine="m2",le="+Inf"}', values: 0+100x40}
+    alert_rule_test:
+      - alertname: LeasekvSlowReads
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: m1}
+            exp_annotations: {summary: "More than 1% of the reads on machine m1 take over 5 ms."}
+  - interval: 30s
+    input_series:
+      - {series: 'leasekv_write_duration_seconds_bucket{job="leasekv",machine="m1",le="0.001"}', values: 0+90x40}
+      - {series: 'leasekv_write_duration_seconds_bucket{job="leasekv",machine="m1",le="1"}', values: 0+100x40}
+      - {series: 'leasekv_write_duration_seconds_bucket{job="leasekv",machine="m1",le="+Inf"}', values: 0+100x40}
+      - {series: 'leasekv_write_duration_seconds_bucket{job="leasekv",machine="m2",le="0.001"}', values: 0+100x40}
+      - {series: 'leasekv_write_duration_seconds_bucket{job="leasekv",machine="m2",le="1"}', values: 0+100x40}
+      - {series: 'leasekv_write_duration_seconds_bucket{job="leasekv",machine="m2",le="+Inf"}', values: 0+100x40}
+    alert_rule_test:
+      - alertname: LeasekvSlowWrites
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leasekv, severity: warning, machine: m1}
+            exp_annotations: {summary: "More than 1% of the writes that machine m1 leads take over 250 ms."}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
@@ -125,7 +126,7 @@ func waitUntilReady(t *testing.T, cluster *testcluster.Cluster, nodes []topology
 			if err != nil {
 				return err
 			}
-			return status.CheckReady()
+			return health.CheckReady(&status)
 		})
 	}
 }

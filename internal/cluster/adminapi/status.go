@@ -1,7 +1,6 @@
 package adminapi
 
 import (
-	"errors"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
@@ -44,51 +43,10 @@ const (
 	ReadinessPath = "/readyz"
 )
 
-// CheckReady returns nil if the node serves reads or has caught up with a leader, and otherwise the reason.
-func (s *NodeStatus) CheckReady() error {
-	switch replica := &s.Replica; {
-	case s.IsLoading():
-		return errors.New("loading")
-	case replica.IsEmpty:
-		return errors.New("empty")
-	case replica.IsRecovering:
-		return errors.New("recovering")
-	case replica.IsLogObsolete:
-		return errors.New("old epoch")
-	case replica.Leader == raft.None:
-		return errors.New("no leader")
-	case replica.IsLagging:
-		return errors.New("lagging")
-	case s.IsDiskStalled:
-		return errors.New("disk stalled")
-	case replica.Role == raft.RoleLeader && !s.IsServing():
-		return errors.New("no lease")
-	}
-	return nil
-}
-
 // IsLoading reports whether the node is still reading its data directory.
 func (s *NodeStatus) IsLoading() bool { return s.Replica.Role == raft.RoleLoading }
 
 // IsServing reports whether the node can answer reads.
 func (s *NodeStatus) IsServing() bool {
 	return s.Replica.LeaseRemaining > 0 || s.Replica.ServingRemaining > 0
-}
-
-// CountToleratedFailures returns the further caught-up voters that the shard of this leader can lose.
-// It is negative if the shard cannot commit writes in time.
-func (s *NodeStatus) CountToleratedFailures() int {
-	voterCount, availableCount := 1, 1
-	if s.IsDiskStalled {
-		availableCount = 0
-	}
-	for _, peer := range s.Replica.Peers {
-		if !peer.IsLearner {
-			voterCount++
-			if peer.IsCaughtUp() {
-				availableCount++
-			}
-		}
-	}
-	return availableCount - raft.ComputeQuorum(voterCount)
 }

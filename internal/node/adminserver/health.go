@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
@@ -19,7 +20,7 @@ func (h *handler) addHealthRoutes() {
 	// Key names are often card numbers, so they need more than the role of a monitoring system.
 	h.routes.Handle("GET "+adminapi.HotKeysPath, HandleQuery(func(ctx context.Context) ([]traffic.HotKey, error) { return h.Backend.ListHotKeys(ctx) }))
 	h.addRoute(security.RoleNone, "GET "+adminapi.LivenessPath, h.handleHealthCheck("live", func(*adminapi.NodeStatus) error { return nil }))
-	h.addRoute(security.RoleNone, "GET "+adminapi.ReadinessPath, h.handleHealthCheck("ready", (*adminapi.NodeStatus).CheckReady))
+	h.addRoute(security.RoleNone, "GET "+adminapi.ReadinessPath, h.handleHealthCheck("ready", health.CheckReady))
 }
 
 func (h *handler) handleHealthCheck(condition string, check func(*adminapi.NodeStatus) error) http.HandlerFunc {

@@ -80,7 +80,7 @@ func New(options Options) *NodeServer {
 	s.sessions.Options = session.Options{
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
 		RequiresClientLease: options.Cluster.RequiresClientLease, Address: s.self.address, NodeCount: len(s.directory.nodes),
-		Replica: options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters,
+		Replica: options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters, OnReply: s.traffic.addReply,
 	}
 	if options.Security != nil {
 		s.SetSecurity(options.Security)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -19,6 +18,8 @@ type ClusterStatus struct {
 	// Incarnation is that of the cluster file, or 0.
 	Incarnation raft.HistoryID `json:"incarnation,omitzero"`
 	Shards      []ShardStatus  `json:"shards"`
+	// Machines is set by QueryHealth.
+	Machines []adminapi.MachineStatus `json:"machines,omitempty"`
 }
 
 // ShardStatus is the state of one shard.
@@ -33,11 +34,13 @@ type ShardStatus struct {
 
 // MemberStatus holds either the status of a node or the reason why it is unknown.
 type MemberStatus struct {
-	ID      raft.NodeID          `json:"id"`
-	Machine string               `json:"machine"`
-	Address string               `json:"address"`
-	Status  *adminapi.NodeStatus `json:"status,omitempty"`
-	Error   string               `json:"error,omitempty"`
+	ID        raft.NodeID          `json:"id"`
+	Machine   string               `json:"machine"`
+	Zone      string               `json:"zone,omitempty"`
+	IsLearner bool                 `json:"is_learner,omitempty"`
+	Address   string               `json:"address"`
+	Status    *adminapi.NodeStatus `json:"status,omitempty"`
+	Error     string               `json:"error,omitempty"`
 }
 
 // GetClusterStatus queries every node.
@@ -66,7 +69,7 @@ func (c *Client) queryShard(ctx context.Context, shard int, isSufficient func(*a
 	members := make([]MemberStatus, len(nodes))
 	_ = ForEachNode(nodes, func(node topology.Node) error { // Failures are in MemberStatus.Error.
 		member := &members[node.Replica]
-		*member = MemberStatus{ID: node.ID, Machine: node.Machine, Address: node.GetClientAddress()}
+		*member = MemberStatus{ID: node.ID, Machine: node.Machine, Zone: node.Zone, IsLearner: node.IsLearner, Address: node.GetClientAddress()}
 		if status, err := c.GetStatus(ctx, node); err != nil {
 			member.Error = err.Error()
 		} else if member.Status = &status; isSufficient(&status) {
@@ -125,21 +128,6 @@ func (s ClusterStatus) CheckServing() error {
 	return errors.Join(fmt.Errorf("%d of %d shards are not serving", len(failures), len(s.Shards)), joinErrors(failures))
 }
 
-// CheckCommitting returns an error that describes the shards that serve reads without a caught-up majority.
-func (s ClusterStatus) CheckCommitting() error {
-	var failures []error
-	for _, shard := range s.Shards {
-		if shard.lacksCommitQuorum() {
-			failures = append(failures, fmt.Errorf("shard %d: %s", shard.Shard, shard.DescribeProblems()))
-		}
-	}
-	return joinErrors(failures)
-}
-
-func (s ShardStatus) lacksCommitQuorum() bool {
-	return s.IsServing && s.FindLeaderMember().Status.CountToleratedFailures() < 0
-}
-
 // FindLeaderMember returns the status of Leader, or nil.
 func (s ShardStatus) FindLeaderMember() *MemberStatus {
 	index := slices.IndexFunc(s.Members, func(member MemberStatus) bool { return member.ID == s.Leader })
@@ -162,79 +150,4 @@ func (s ShardStatus) CheckCaughtUp(id raft.NodeID) error {
 		}
 	}
 	return nil
-}
-
-// DescribeProblems says why the shard is not serving and which members cannot vote or are not caught up.
-// It returns an empty string for a healthy shard.
-func (s ShardStatus) DescribeProblems() string {
-	problems := s.describeRefusals()
-	emptyCount, recoveringCount, obsoleteCount := 0, 0, 0
-	var maxLastIndex, maxKnownCommitIndex raft.Index
-	for _, member := range s.Members {
-		if status := member.Status; status != nil {
-			maxLastIndex, maxKnownCommitIndex = max(maxLastIndex, status.Replica.LastIndex), max(maxKnownCommitIndex, status.Replica.KnownCommitIndex)
-		}
-		switch status := member.Status; {
-		case status == nil:
-			problems = append(problems, fmt.Sprintf("node %d is unreachable (%s)", member.ID, member.Error))
-		case status.IsLoading():
-			problems = append(problems, fmt.Sprintf("node %d is loading", member.ID))
-		case s.describeExclusion(status) != "":
-			problems = append(problems, fmt.Sprintf("node %d is excluded (%s)", member.ID, s.describeExclusion(status)))
-		case status.Replica.IsEmpty:
-			emptyCount++
-			recoveringCount++
-			problems = append(problems, fmt.Sprintf("node %d is empty", member.ID))
-		case status.Replica.IsRecovering:
-			recoveringCount++
-			problems = append(problems, fmt.Sprintf("node %d is recovering (%s)", member.ID, status.Replica.RecoveryCause))
-		case status.Replica.IsSuperseded:
-			recoveringCount++
-			problems = append(problems, fmt.Sprintf("node %d has run on another directory, and must recover", member.ID))
-		case status.Replica.IsRollbackSuspected:
-			recoveringCount++
-			problems = append(problems, fmt.Sprintf("node %d may have been rolled back, and waits for an answer from every voter", member.ID))
-		case status.Replica.IsLogObsolete:
-			obsoleteCount++
-			problems = append(problems, fmt.Sprintf("node %d awaits the data of epoch %d", member.ID, status.Replica.Epoch))
-		case !s.IsServing && status.Replica.KnownCommitIndex > 0:
-			problems = append(problems, fmt.Sprintf("node %d votes only for a log with the committed index %d", member.ID, status.Replica.KnownCommitIndex))
-		default:
-			if err := s.CheckCaughtUp(member.ID); err != nil {
-				problems = append(problems, err.Error())
-			}
-		}
-	}
-	for _, member := range s.Members {
-		if member.Status != nil && member.Status.IsDiskStalled {
-			problems = append(problems, fmt.Sprintf("the disk of node %d is stalled", member.ID))
-		}
-		if member.Status != nil && member.Status.Replica.MachineMemory.IsRefusingWrites {
-			problems = append(problems, fmt.Sprintf("the machine of node %d is low on memory, so writes that add data are refused", member.ID))
-		}
-	}
-	if leader := s.FindLeaderMember(); leader != nil {
-		if limit, found := leader.Status.Counters["memory_limit_bytes"]; found && uint64(leader.Status.Replica.MemoryBytes) >= limit {
-			problems = append(problems, "the data is at memory_limit_mib, so writes that add data are refused")
-		}
-		for _, divergence := range leader.Status.Replica.Divergences {
-			problems = append(problems, fmt.Sprintf("the state of node %d differs from the leader's since index %d", divergence.Peer, divergence.Index))
-		}
-	}
-	switch {
-	case s.lacksCommitQuorum():
-		problems = slices.Insert(problems, 0, "too few voters are caught up to commit writes")
-	case s.IsServing:
-	case emptyCount == len(s.Members):
-		return "every node is empty: run leasekv init for a new cluster, or leasekv restore if the shard has lost its data"
-	case 2*recoveringCount >= len(s.Members):
-		problems = slices.Insert(problems, 0, "too many nodes are empty or recovering to form a majority: see leasekv recover")
-	case 2*obsoleteCount > len(s.Members):
-		problems = slices.Insert(problems, 0, "leasekv restore or recover is in progress, or was interrupted and must be run again")
-	case maxLastIndex < maxKnownCommitIndex:
-		problems = slices.Insert(problems, 0, "no responding node holds the committed entries: wait for a node that does, or see leasekv recover")
-	default:
-		problems = slices.Insert(problems, 0, "no node holds a lease")
-	}
-	return strings.Join(problems, "; ")
 }

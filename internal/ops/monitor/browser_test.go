@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -14,9 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 // dumpDocument returns the DOM of url in headless Chromium, after 5 s of the page's timers.
@@ -48,7 +51,7 @@ func TestBrowserShowsClusterWithDeadNode(t *testing.T) {
 	url := formatURL(cluster, "m1", "/")
 	waitForResponse(t, url, http.StatusOK, `<b>5 of 6</b> nodes ready`)
 	document := dumpDocument(t, url)
-	testcluster.RequireSubstrings(t, document, "<b>2 of 2</b> shards serving", `class="node failed">down`, `<li id="shard-0">`, `role="alert" hidden`)
+	testcluster.RequireSubstrings(t, document, "<b>2 of 2</b> shards", `class="node failed"><span>down`, `<details id="problem-down-m`, `role="alert" hidden`)
 	for class, expected := range map[string]int{"node leader": 2, "node follower": 3, "node failed": 1} {
 		if actual := strings.Count(document, `class="`+class+`"`); actual != expected {
 			t.Errorf("cells of class %q: expected %d, actual %d", class, expected, actual)
@@ -56,8 +59,8 @@ func TestBrowserShowsClusterWithDeadNode(t *testing.T) {
 	}
 }
 
-func TestBrowserRefreshesEscapesTextAndReportsOutage(t *testing.T) {
-	const markup = `"><img src=x><script>document.title=1</script>`
+// servePages returns the URL of a status page that shows the results of getStatus, or fails if that is nil.
+func servePages(t *testing.T, getStatus func(requestNumber int) *adminclient.ClusterStatus) string {
 	cluster, err := topology.GenerateCluster(topology.Plan{})
 	require.NoError(t, err)
 	routes := http.NewServeMux()
@@ -65,27 +68,52 @@ func TestBrowserRefreshesEscapesTextAndReportsOutage(t *testing.T) {
 	assets := monitor.NewHandler(monitor.Options{GetClient: func() *adminclient.Client { return adminclient.NewClient(cluster) }, Logger: slog.Default()})
 	routes.Handle("/page.js", assets)
 	routes.Handle("/page.css", assets)
+	routes.Handle("/phone.html", http.FileServer(http.Dir("testdata")))
 	var requestCount atomic.Int32
 	routes.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		status := adminclient.ClusterStatus{ClusterID: "first"}
-		switch requestCount.Add(1) {
-		case 1:
-		case 2:
-			member := adminclient.MemberStatus{ID: 1, Machine: markup, Address: markup, Error: markup}
-			status = adminclient.ClusterStatus{ClusterID: markup, Shards: []adminclient.ShardStatus{{Members: []adminclient.MemberStatus{member}}}}
-		default:
+		status := getStatus(int(requestCount.Add(1)))
+		if status == nil {
 			writer.WriteHeader(http.StatusBadGateway)
 			return
 		}
-		if err := monitor.RenderPage(writer, monitor.NewOverview(monitor.Sample{}, monitor.Sample{Time: time.Now(), Status: status})); err != nil {
+		if err := monitor.RenderPage(writer, monitor.NewOverview(monitor.Sample{}, monitor.Sample{Time: time.Now(), Status: *status})); err != nil {
 			t.Error(err)
 		}
 	})
 	server := httptest.NewServer(routes)
-	defer server.Close()
-	document := dumpDocument(t, server.URL)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestBrowserRefreshesEscapesTextAndReportsOutage(t *testing.T) {
+	const markup = `"><img src=x><script>document.title=1</script>`
+	member := adminclient.MemberStatus{ID: 1, Machine: markup, Address: markup, Error: markup}
+	statuses := map[int]*adminclient.ClusterStatus{
+		1: {ClusterID: "first"},
+		2: {ClusterID: markup, Shards: []adminclient.ShardStatus{{Members: []adminclient.MemberStatus{member}}}},
+	}
+	document := dumpDocument(t, servePages(t, func(requestNumber int) *adminclient.ClusterStatus { return statuses[requestNumber] }))
 	testcluster.RequireSubstrings(t, document, `cluster "&gt;&lt;img src=x&gt;&lt;script&gt;`, `at &quot;`, `role="alert">This page is out of date: Error: HTTP status 502`)
 	if strings.Contains(document, `<img src="x">`) {
 		t.Errorf("expected no element from the text, actual:\n%s", document)
 	}
+}
+
+func TestBrowserKeepsUserStateOnAPhoneWhileProblemsChange(t *testing.T) {
+	url := servePages(t, func(requestNumber int) *adminclient.ClusterStatus {
+		status := &adminclient.ClusterStatus{ClusterID: strings.Repeat("c", 64)}
+		for index := range 64 {
+			shard := adminclient.ShardStatus{Shard: index}
+			for machine := 1; machine <= 5; machine++ {
+				member := adminclient.MemberStatus{ID: raft.NodeID(5*index + machine), Machine: fmt.Sprint("m", machine), Error: fmt.Sprint("error ", requestNumber)}
+				if requestNumber == 1 && machine < 5 {
+					member.Status = &adminapi.NodeStatus{}
+				}
+				shard.Members = append(shard.Members, member)
+			}
+			status.Shards = append(status.Shards, shard)
+		}
+		return status
+	})
+	require.Contains(t, dumpDocument(t, url+"/phone.html"), "<output>groups=5,focus=problem-down-m5,open=true,selection=node 5,scroll=200,fits=true<")
 }

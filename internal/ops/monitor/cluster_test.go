@@ -43,6 +43,8 @@ func TestMetricsCountTrafficAndContainNoClientData(t *testing.T) {
 	}
 	waitForSum(t, cluster, 3, 3, "reads_total", `outcome="lease"`)
 	waitForSum(t, cluster, 1, 1, "writes_total", `outcome="applied"`)
+	waitForSum(t, cluster, 3, 3, "read_duration_seconds_count")
+	waitForSum(t, cluster, 1, 1, "write_duration_seconds_count")
 	waitForSum(t, cluster, 3, 3, "keys")
 	waitForSum(t, cluster, 0.001, cluster.Topology.Timing.ComputeEffectiveLease().Seconds(), "lease_remaining_seconds")
 	waitForSum(t, cluster, 1, 1, "tolerated_failures")
@@ -146,7 +148,7 @@ func TestNodeWithoutLeaderIsLiveButNotReady(t *testing.T) {
 	nodes, url := []topology.Node{follower}, "http://"+follower.GetAdminAddress()
 	waitForResponse(t, url+"/readyz", http.StatusOK, "ready")
 	require.NoError(t, cluster.Faults.ApplyChanges(testcluster.NewContext(t), nodes, injector.IsolateNodes(cluster.Topology, nodes, faultapi.DirectionBoth)))
-	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "not ready: no leader")
+	waitForResponse(t, url+"/readyz", http.StatusServiceUnavailable, "not ready: isolated")
 	waitForResponse(t, url+"/livez", http.StatusOK, "live")
 }
 

@@ -11,13 +11,14 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 // NewNodeMetricsHandler returns the handler of /metrics on a node's own admin port.
 func NewNodeMetricsHandler(node topology.Node, getStatus func(context.Context) (adminapi.NodeStatus, error)) http.Handler {
-	return newMetricsHandler(collector(func() []nodeSample { return []nodeSample{sampleNode(node, getStatus)} }))
+	return newMetricsHandler(newNodeCollector(func() []nodeSample { return []nodeSample{sampleNode(node, getStatus)} }))
 }
 
 func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
@@ -26,33 +27,49 @@ func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
-func newMachineCollector(clusterID, machineName string) prometheus.Collector {
-	return prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
-		output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, machineName, clusterID, adminapi.GetVersion())
+func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Collector {
+	return collector(func(output chan<- prometheus.Metric) {
+		status, problems := getStatus(), problemSet{}
+		output <- prometheus.MustNewConstMetric(machineInfo, prometheus.GaugeValue, 1, status.Name, status.ClusterID, adminapi.GetVersion())
+		writer := metricWriter{output, []string{status.Name, "", ""}}
+		writer.writeDiskSpace(status.Disk) // A full disk ends the nodes, so they could not report it.
+		writer.writeGateway(status.Gateway)
+		problems.addProblems("", health.ListMachineProblems(status))
+		problems.writeProblems(output)
 	})
 }
 
-// collector converts the statuses that it returns to metrics. The nodes change at run time,
-// so it is an unchecked collector, which describes nothing in advance.
-type collector func() []nodeSample
+// collector is an unchecked collector, which describes nothing in advance, because nodes and problems change at run time.
+type collector func(chan<- prometheus.Metric)
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(output chan<- prometheus.Metric) {
-	for _, sample := range c() {
+func (c collector) Collect(output chan<- prometheus.Metric) { c(output) }
+
+func newNodeCollector(getSamples func() []nodeSample) prometheus.Collector {
+	return collector(func(output chan<- prometheus.Metric) { writeNodes(output, getSamples()) })
+}
+
+func writeNodes(output chan<- prometheus.Metric, samples []nodeSample) {
+	problems := problemSet{}
+	for _, sample := range samples {
+		problems.addNode(sample)
 		node, status := sample.node, sample.status
-		writer := metricWriter{output, []string{node.Machine, strconv.Itoa(node.Shard), strconv.FormatUint(uint64(node.ID), 10)}}
+		writer := metricWriter{output, []string{node.Machine, strconv.Itoa(node.Shard), formatNodeID(node.ID)}}
 		writer.writeFlag(nodeUp, status != nil)
-		writer.writeFlag(nodeReady, describeProblem(status) == "")
+		writer.writeFlag(nodeReady, health.CheckReady(status) == nil)
 		if status != nil {
+			writer.writeFlag(canRead, health.CanRead(status))
+			writer.writeFlag(canWrite, health.CanWrite(status))
 			writer.writeReplica(status)
 			writer.writeFollowers(status)
 			writer.writeElections(&status.Metrics)
-			writer.writeCounters(status.Counters)
+			writer.writeCounters(counterMetrics, status.Counters)
 			writer.writeSecurity(status.Security)
 			writer.writeProcess(status.ProcessID)
 		}
 	}
+	problems.writeProblems(output)
 }
 
 // metric is a gauge or a counter with the labels of a node.

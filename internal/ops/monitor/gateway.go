@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/adminserver"
 )
@@ -44,6 +45,8 @@ func (h *handler) checkGateway() error {
 		return errors.New("the gateway has no slot map")
 	case !slices.ContainsFunc(nodes, func(node topology.Node) bool { return !node.IsDrained }):
 		return errors.New("the machine is drained or has no nodes")
+	case !slices.ContainsFunc(h.samples.getValue(), func(sample nodeSample) bool { return health.FindUnready(sample.status) != health.Isolated }):
+		return errors.New("the machine receives no message from any other")
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/httpguard"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -48,7 +49,7 @@ func NewHandler(options Options) http.Handler {
 	h := &handler{Options: options, routes: http.NewServeMux()}
 	h.samples.query, h.overview.query, h.machine.query = h.queryMachine, h.queryOverview, options.GetMachineStatus
 	h.addMachineRoutes()
-	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(options.GetClient().GetCluster().ID, options.Machine.Name), collector(h.samples.getValue)))
+	h.routes.Handle("GET /metrics", newMetricsHandler(newMachineCollector(h.machine.getValue), newNodeCollector(h.samples.getValue)))
 	h.routes.HandleFunc("GET /{$}", h.servePage)
 	h.routes.Handle("GET /page.css", http.FileServerFS(pageFiles))
 	h.routes.Handle("GET /page.js", http.FileServerFS(pageFiles))
@@ -124,8 +125,8 @@ func (h *handler) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 func writeReadiness(writer http.ResponseWriter, samples []nodeSample) {
 	problemCounts := map[string]int{}
 	for _, sample := range samples {
-		if problem := describeProblem(sample.status); problem != "" {
-			problemCounts[problem]++
+		if err := health.CheckReady(sample.status); err != nil {
+			problemCounts[err.Error()]++
 		}
 	}
 	if len(problemCounts) == 0 {

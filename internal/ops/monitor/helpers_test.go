@@ -52,8 +52,8 @@ func waitForResponse(t *testing.T, url string, expectedCode int, expectedText st
 	})
 }
 
-// sumSeries scrapes every machine and adds the series of a metric that have all labels, such as cause="transfer".
-func sumSeries(t *testing.T, cluster *testcluster.Cluster, name string, labels ...string) (sum float64) {
+// scrapeCluster returns the samples of every machine, with the labels that Prometheus adds.
+func scrapeCluster(t *testing.T, cluster *testcluster.Cluster) (all model.Vector) {
 	t.Helper()
 	for _, machineName := range cluster.Topology.GetMachineNames() {
 		_, body := fetchURL(t, formatURL(cluster, machineName, "/metrics"))
@@ -64,11 +64,25 @@ func sumSeries(t *testing.T, cluster *testcluster.Cluster, name string, labels .
 			samples, err := expfmt.ExtractSamples(&expfmt.DecodeOptions{}, family)
 			require.NoError(t, err)
 			for _, sample := range samples {
-				isMissing := func(label string) bool { return !strings.Contains(sample.Metric.String(), label) }
-				if string(sample.Metric[model.MetricNameLabel]) == "leasekv_"+name && !slices.ContainsFunc(labels, isMissing) {
-					sum += float64(sample.Value)
-				}
+				sample.Metric[model.JobLabel], sample.Metric[model.InstanceLabel] = "leasekv", model.LabelValue(machineName)
 			}
+			all = append(all, samples...)
+		}
+	}
+	return all
+}
+
+// sumSeries adds the series of a metric that have all labels, such as cause="transfer".
+func sumSeries(t *testing.T, cluster *testcluster.Cluster, name string, labels ...string) float64 {
+	t.Helper()
+	return sumSamples(scrapeCluster(t, cluster), name, labels...)
+}
+
+func sumSamples(samples model.Vector, name string, labels ...string) (sum float64) {
+	for _, sample := range samples {
+		isMissing := func(label string) bool { return !strings.Contains(sample.Metric.String(), label) }
+		if string(sample.Metric[model.MetricNameLabel]) == "leasekv_"+name && !slices.ContainsFunc(labels, isMissing) {
+			sum += float64(sample.Value)
 		}
 	}
 	return sum

@@ -24,9 +24,9 @@ func TestLaggingFollowerCountsNowhere(t *testing.T) {
 	testcluster.RequireSuccess(t, "fault", "disk", "--stall", directory, fmt.Sprint("--node=", lagging.ID))
 	executeCommand(t, leader, "SET", "key", "value")
 	waitForSum(t, cluster, 0, 0, "tolerated_failures")
-	waitForResponse(t, readinessURL, http.StatusServiceUnavailable, "lagging")
+	waitForResponse(t, readinessURL, http.StatusServiceUnavailable, "disk stalled")
 	expected := fmt.Sprintf("node %d is lagging", lagging.ID)
-	require.Contains(t, testcluster.RequireSuccess(t, "status", directory), expected)
+	require.Contains(t, testcluster.RequireSuccess(t, "status", directory), fmt.Sprintf("%s: the disk of node %d is stalled", lagging.Machine, lagging.ID))
 	for _, arguments := range [][]string{{"restart", healthy.Machine}, {"member", "remove", fmt.Sprint("--node=", healthy.ID)}, {"drain", healthy.Machine}} {
 		output, err := testcluster.RunCommand(t, append(arguments, directory, "--timeout=3s")...)
 		require.Error(t, err, arguments)

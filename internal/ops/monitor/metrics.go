@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"slices"
-	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -56,17 +55,21 @@ var (
 	certificateExpiry = newGauge("certificate_expiry_timestamp_seconds", "End of the validity of the certificate in use, as a Unix time.")
 	reloadFailed      = newGauge("security_reload_failed", "1 if the security files on disk are invalid, and older ones are in use.")
 
+	readTime    = newDescription("read_duration_seconds", "Time from receiving a read to sending its reply.")
+	writeTime   = newDescription("write_duration_seconds", "Time from receiving a write to sending its reply.")
 	reads       = newCounter("reads_total", "Reads by outcome.", "outcome")
 	writes      = newCounter("writes_total", "Writes by outcome.", "outcome")
 	connections = newCounter("client_connection_events_total", "Client connections by outcome.", "outcome")
 )
 
-// counterMetrics maps the names in adminapi.NodeStatus.Counters to metrics.
-var counterMetrics = []struct {
+type counterMetric struct {
 	counterName string
 	metric      metric
 	extraLabels []string
-}{
+}
+
+// counterMetrics maps the names in adminapi.NodeStatus.Counters to metrics.
+var counterMetrics = []counterMetric{
 	{"lease_reads", reads, []string{"lease"}},
 	{"quorum_reads", reads, []string{"quorum"}},
 	{"refused_reads", reads, []string{"refused"}},
@@ -116,6 +119,8 @@ func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
 	w.writeValue(keyCount, float64(state.KeyCount))
 	w.writeValue(requestIDCount, float64(state.RequestIDCount))
 	w.writeValue(stateMemory, float64(state.MemoryBytes))
+	w.writeHistogram(readTime, &status.Metrics.Latencies.Reads)
+	w.writeHistogram(writeTime, &status.Metrics.Latencies.Writes)
 	w.writeHistogram(loopLag, &status.Loop.Lags)
 	w.writeValue(recentLoopLag, status.Loop.RecentLag.Seconds())
 	w.writeHistogram(syncTime, &status.Metrics.SyncTimes)
@@ -125,18 +130,18 @@ func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
 func (w metricWriter) writeFollowers(status *adminapi.NodeStatus) {
 	state := &status.Replica
 	if state.HasConflict {
-		w.writeFlag(stateDiverged, true, strconv.FormatUint(uint64(state.ID), 10))
+		w.writeFlag(stateDiverged, true, formatNodeID(state.ID))
 	}
 	if state.Role != raft.RoleLeader {
 		return
 	}
 	for _, peer := range state.Peers {
-		follower := strconv.FormatUint(uint64(peer.ID), 10)
+		follower := formatNodeID(peer.ID)
 		w.writeValue(replicationLag, float64(computeLag(state.CommitIndex, peer.MatchIndex)), follower)
 		w.writeValue(clockDrift, peer.ClockDrift, follower)
 		w.writeFlag(stateDiverged, slices.ContainsFunc(state.Divergences, func(d replica.Divergence) bool { return d.Peer == peer.ID }), follower)
 	}
-	w.writeValue(toleratedFailures, float64(status.CountToleratedFailures()))
+	w.writeTolerance(status)
 }
 
 func computeLag(commit, index raft.Index) uint64 { return uint64(commit - min(commit, index)) }
@@ -161,8 +166,8 @@ func (w metricWriter) writeSecurity(status *security.Status) {
 	}
 }
 
-func (w metricWriter) writeCounters(counters map[string]uint64) {
-	for _, entry := range counterMetrics {
+func (w metricWriter) writeCounters(metrics []counterMetric, counters map[string]uint64) {
+	for _, entry := range metrics {
 		if value, found := counters[entry.counterName]; found {
 			w.writeValue(entry.metric, float64(value), entry.extraLabels...)
 		}

@@ -1,12 +1,14 @@
 package monitor
 
 import (
-	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -17,14 +19,6 @@ type Sample struct {
 	Status adminclient.ClusterStatus
 }
 
-// Load is a number of reads and writes per second.
-type Load struct{ ReadRate, WriteRate float64 }
-
-func (l *Load) addLoad(other Load) {
-	l.ReadRate += other.ReadRate
-	l.WriteRate += other.WriteRate
-}
-
 // Overview is what the status page and status --watch show.
 type Overview struct {
 	ClusterID string
@@ -32,24 +26,33 @@ type Overview struct {
 	// HasLoad is false if there was no previous sample. Every Load is then zero.
 	HasLoad bool
 	Load
-	ServingCount, NodeCount, ReadyCount int
-	Machines                            []MachineSummary
-	Shards                              []ShardSummary
+	ReadableCount, WritableCount, NodeCount, ReadyCount int
+	// Problems has one group for each kind and machine. WorstProblem is empty if there is none.
+	Problems     []health.Problems
+	WorstProblem health.Kind
+	Tolerance    health.Tolerance
+	Machines     []MachineSummary
+	Shards       []ShardSummary
 }
 
 // MachineSummary holds the totals of one machine.
 type MachineSummary struct {
-	Name string
+	Name, Zone string
 	Load
 	NodeCount, ReadyCount, LeaderCount int
 	StateMemory                        int64
+	// Disk and Gateway are zero unless the supervisor has responded.
+	Disk    adminapi.DiskSpace
+	Gateway *adminapi.GatewayStatus
+	// Problem is the most important for which the machine is at fault.
+	Problem health.Kind
 }
 
 // ShardSummary is one shard. Nodes has the indexes of Overview.Machines, with nil for no replica.
 type ShardSummary struct {
-	Index     int
-	IsServing bool
-	Problems  string
+	Index             int
+	CanRead, CanWrite bool
+	Problems          string
 	Load
 	// Leader is an element of Nodes, or nil.
 	Leader *NodeSummary
@@ -58,11 +61,11 @@ type ShardSummary struct {
 	MaxLag uint64
 }
 
-// NodeSummary is one node. Problem is empty if it is ready.
+// NodeSummary is one node. Problem is the most important one, or empty.
 type NodeSummary struct {
 	adminclient.MemberStatus
-	Problem   string
-	IsLearner bool
+	Problem            health.Kind
+	IsReady, IsLearner bool
 	// Lag counts the committed entries that the node has not confirmed to the leader.
 	Lag uint64
 }
@@ -79,19 +82,54 @@ func NewOverview(previous, current Sample) *Overview {
 	machineIndexes := overview.addMachines(current.Status)
 	for _, shard := range current.Status.Shards {
 		summary := ShardSummary{
-			Index: shard.Shard, IsServing: shard.IsServing, Problems: shard.DescribeProblems(),
+			Index: shard.Shard, CanRead: shard.CanRead(), CanWrite: shard.CanWrite(), Problems: shard.DescribeHealth(),
 			Nodes: make([]*NodeSummary, len(overview.Machines)),
 		}
+		problems := shard.ListProblems()
 		for _, member := range shard.Members {
 			load := computeLoad(previousStatuses[member.ID], member.Status, current.Time.Sub(previous.Time))
-			overview.addNode(&summary, machineIndexes[member.Machine], summarizeNode(member, shard.FindLeaderMember()), load, member.ID == shard.Leader)
-		}
-		if shard.IsServing {
-			overview.ServingCount++
+			overview.addNode(&summary, machineIndexes[member.Machine], summarizeNode(member, shard.FindLeaderMember(), problems), load, member.ID == shard.Leader)
 		}
 		overview.Shards = append(overview.Shards, summary)
 	}
+	for _, machine := range current.Status.Machines {
+		if index, found := machineIndexes[machine.Name]; found {
+			overview.Machines[index].Disk, overview.Machines[index].Gateway = machine.Disk, machine.Gateway
+		}
+	}
+	overview.Tolerance = current.Status.ComputeTolerance()
+	overview.ReadableCount, overview.WritableCount = current.Status.CountAvailable()
+	overview.Problems = current.Status.ListProblems().GroupByMachine()
+	for _, group := range slices.Backward(overview.Problems) {
+		overview.WorstProblem = group[0].Kind
+		if index, found := machineIndexes[group[0].Machine]; found {
+			overview.Machines[index].Problem = group[0].Kind
+		}
+	}
 	return overview
+}
+
+// DescribeState says in one line which requests fail, and which machines are at fault.
+func (o *Overview) DescribeState() string {
+	state, shardCount := "degraded", len(o.Shards)
+	switch {
+	case o.ReadableCount < shardCount:
+		state = fmt.Sprintf("%d of %d shards cannot read, %d cannot write", shardCount-o.ReadableCount, shardCount, shardCount-o.WritableCount)
+	case o.WritableCount < shardCount:
+		state = fmt.Sprintf("%d of %d shards cannot write", shardCount-o.WritableCount, shardCount)
+	case len(o.Problems) == 0:
+		return "healthy"
+	}
+	var names []string
+	for _, machine := range o.Machines {
+		if machine.Problem != "" {
+			names = append(names, machine.Name)
+		}
+	}
+	if len(names) == 0 {
+		return state
+	}
+	return state + "; at fault: " + strings.Join(names, ", ")
 }
 
 // addMachines lists the machines that have nodes, shorter names first so that m2 precedes m10.
@@ -102,7 +140,7 @@ func (o *Overview) addMachines(status adminclient.ClusterStatus) (indexes map[st
 			indexes[member.Machine] = 0
 		}
 	}
-	names := slices.SortedFunc(maps.Keys(indexes), func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) })
+	names := slices.SortedFunc(maps.Keys(indexes), health.CompareNames)
 	for index, name := range names {
 		indexes[name], o.Machines = index, append(o.Machines, MachineSummary{Name: name})
 	}
@@ -112,12 +150,13 @@ func (o *Overview) addMachines(status adminclient.ClusterStatus) (indexes map[st
 func (o *Overview) addNode(shard *ShardSummary, machineIndex int, node *NodeSummary, load Load, isLeader bool) {
 	machine := &o.Machines[machineIndex]
 	shard.Nodes[machineIndex], shard.MaxLag = node, max(shard.MaxLag, node.Lag)
+	machine.Zone = node.Zone
 	o.addLoad(load)
 	shard.addLoad(load)
 	machine.addLoad(load)
 	o.NodeCount++
 	machine.NodeCount++
-	if node.Problem == "" {
+	if node.IsReady {
 		o.ReadyCount++
 		machine.ReadyCount++
 	}
@@ -130,8 +169,12 @@ func (o *Overview) addNode(shard *ShardSummary, machineIndex int, node *NodeSumm
 	}
 }
 
-func summarizeNode(member adminclient.MemberStatus, leader *adminclient.MemberStatus) *NodeSummary {
-	node := &NodeSummary{MemberStatus: member, Problem: describeProblem(member.Status)}
+func summarizeNode(member adminclient.MemberStatus, leader *adminclient.MemberStatus, problems health.Problems) *NodeSummary {
+	problems = problems.SelectNode(member.ID)
+	node := &NodeSummary{MemberStatus: member, IsReady: problems.FindUnready() == ""}
+	if len(problems) > 0 {
+		node.Problem = problems[0].Kind
+	}
 	if leader == nil {
 		return node
 	}
@@ -140,18 +183,6 @@ func summarizeNode(member adminclient.MemberStatus, leader *adminclient.MemberSt
 			continue
 		}
 		node.Lag, node.IsLearner = computeLag(leader.Status.Replica.CommitIndex, peer.MatchIndex), peer.IsLearner
-		node.Problem = cmp.Or(node.Problem, peer.DescribeProblem())
 	}
 	return node
-}
-
-// computeLoad returns zero unless both statuses come from one process, whose counters never decrease.
-func computeLoad(previous, current *adminapi.NodeStatus, interval time.Duration) Load {
-	if previous == nil || current == nil || previous.ProcessID != current.ProcessID || interval <= 0 {
-		return Load{}
-	}
-	computeRate := func(name string) float64 {
-		return float64(current.Counters[name]-min(current.Counters[name], previous.Counters[name])) / interval.Seconds()
-	}
-	return Load{ReadRate: computeRate("lease_reads") + computeRate("quorum_reads"), WriteRate: computeRate("applied_writes")}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/health"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
@@ -21,18 +22,33 @@ var pageFiles embed.FS
 // getTemplateOnce parses on first use, because nodes run the same binary and serve no page.
 var getTemplateOnce = sync.OnceValue(func() *template.Template {
 	return template.Must(template.New("page.html").Funcs(template.FuncMap{
-		"formatRate":    formatQuantity[float64],
-		"formatCount":   formatQuantity[int],
-		"formatLag":     formatQuantity[uint64],
-		"formatBytes":   func(size int64) string { return formatQuantity(size) + "B" },
-		"formatSeconds": func(duration time.Duration) string { return fmt.Sprintf("%.2f s", duration.Seconds()) },
-		"formatMillis":  func(duration time.Duration) string { return fmt.Sprintf("%.1f ms", 1000*duration.Seconds()) },
+		"formatRate":     formatQuantity[float64],
+		"formatCount":    formatQuantity[int],
+		"formatLag":      formatQuantity[uint64],
+		"formatBytes":    formatBytes[int64],
+		"formatSpace":    formatBytes[uint64],
+		"formatSeconds":  func(duration time.Duration) string { return fmt.Sprintf("%.2f s", duration.Seconds()) },
+		"formatQuantile": FormatQuantile,
+		"selectStyle":    selectStyle,
 	}).ParseFS(pageFiles, "page.html"))
 })
 
 func renderPage(output io.Writer, overview *Overview) error {
 	return getTemplateOnce().Execute(output, overview)
 }
+
+// selectStyle returns the CSS class of a problem. kind may be empty.
+func selectStyle(kind health.Kind) string {
+	switch {
+	case kind == "":
+		return ""
+	case kind.GetClass() == health.ClassFailed || kind.GetClass() == health.ClassUnsafe:
+		return "failed"
+	}
+	return "degraded"
+}
+
+func formatBytes[Size int64 | uint64](size Size) string { return formatQuantity(size) + "B" }
 
 // formatQuantity abbreviates value with an SI prefix, such as 12.3k.
 func formatQuantity[Number int | int64 | uint64 | float64](value Number) string {

@@ -62,9 +62,11 @@ func sampleNode(node topology.Node, getStatus func(context.Context) (adminapi.No
 
 func queryCluster(ctx context.Context, client *adminclient.Client) Sample {
 	cluster := client.GetCluster()
-	sample := Sample{Time: time.Now(), Status: adminclient.ClusterStatus{ClusterID: cluster.ID, Shards: make([]adminclient.ShardStatus, cluster.ShardCount)}}
-	runStaggered(cluster.ShardCount, func(shard int) { sample.Status.Shards[shard] = client.GetShardStatus(ctx, shard) })
-	return sample
+	return Sample{Time: time.Now(), Status: client.QueryHealth(ctx, func(ctx context.Context) adminclient.ClusterStatus {
+		status := adminclient.ClusterStatus{ClusterID: cluster.ID, Incarnation: cluster.Incarnation, Shards: make([]adminclient.ShardStatus, cluster.ShardCount)}
+		runStaggered(cluster.ShardCount, func(shard int) { status.Shards[shard] = client.GetShardStatus(ctx, shard) })
+		return status
+	})}
 }
 
 // runStaggered runs call for each index concurrently, and spreads the starts over time. Started at
@@ -79,15 +81,4 @@ func runStaggered(count int, call func(index int)) {
 		})
 	}
 	group.Wait()
-}
-
-// describeProblem returns why a node with this status is not ready, or an empty string.
-func describeProblem(status *adminapi.NodeStatus) string {
-	if status == nil {
-		return "down"
-	}
-	if err := status.CheckReady(); err != nil {
-		return err.Error()
-	}
-	return ""
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
@@ -27,7 +28,7 @@ type securedMonitor struct {
 }
 
 func startSecuredMonitor(t *testing.T) securedMonitor {
-	cluster := testcluster.Start(t, testcluster.Options{UsesTLS: true, Profile: "default"})
+	cluster := testcluster.Start(t, testcluster.Options{UsesTLS: true, Arguments: []string{"--zones=3"}, Profile: "default"})
 	operator, err := adminclient.GetCredentialSource(cluster.Topology)()
 	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: operator.TLS.RootCAs}, DisableKeepAlives: true}
@@ -68,6 +69,7 @@ func TestSecuredMonitorNeedsLoginExceptForHealthChecks(t *testing.T) {
 		expected           int
 	}{
 		{"/metrics", "", "", http.StatusUnauthorized},
+		{adminapi.MachinePath, "", "", http.StatusUnauthorized},
 		{"/", "", "", http.StatusUnauthorized},
 		{"/metrics", "reader", "wrong", http.StatusUnauthorized},
 		{"/metrics", "reader", secret, http.StatusOK},
@@ -82,11 +84,16 @@ func TestSecuredMonitorNeedsLoginExceptForHealthChecks(t *testing.T) {
 	}
 }
 
-// A secured cluster exports every metric.
+// A secured cluster with a dead node exports every metric.
 func TestRulesAndManualNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
 	monitor := startSecuredMonitor(t)
-	_, metrics := monitor.fetchPath("/metrics", "reader", monitor.addReader("reader"))
+	secret, metrics := monitor.addReader("reader"), ""
+	killNodes(t, monitor.cluster, []topology.Node{findFollower(monitor.cluster)})
+	testcluster.WaitUntil(t, func() error {
+		_, metrics = monitor.fetchPath("/metrics", "reader", secret)
+		return matchPatterns(metrics, []string{"leasekv_problem"})
+	})
 	if problems, err := promlint.New(strings.NewReader(metrics)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("expected no lint problems, actual %v, %v", problems, err)
 	}

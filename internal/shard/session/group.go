@@ -55,6 +55,8 @@ type Options struct {
 	RequiresClientLease bool
 	// Counters is incremented by the sessions.
 	Counters *Counters
+	// OnReply, unless nil, is called when the reply to a read or a write has entered the output.
+	OnReply func(isWrite bool, arrivalTime clock.Instant)
 }
 
 // Counters describes the outcomes of reads and writes.

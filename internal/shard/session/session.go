@@ -253,6 +253,9 @@ func (s *Session) popAnswered() {
 
 // popRequest removes the head request, whose reply is in the output.
 func (s *Session) popRequest() {
+	if r := s.queue.head; r.command != nil && s.group.OnReply != nil {
+		s.group.OnReply(r.isWrite(), r.arrivalTime)
+	}
 	if s.nextWrite == s.queue.head {
 		s.skipNextWrite()
 	}

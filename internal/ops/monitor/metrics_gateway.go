@@ -1,0 +1,28 @@
+package monitor
+
+import "github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+
+var (
+	gatewayUp       = newGauge("gateway_up", "1 if the gateway's event loops responded within 1 s.")
+	gatewayRequests = newCounter("gateway_requests_total", "Requests that the gateway has forwarded, by outcome.", "outcome")
+
+	// gatewayCounterMetrics maps the names in adminapi.GatewayReport.Counters to metrics.
+	gatewayCounterMetrics = []counterMetric{
+		{"answered_reads", gatewayRequests, []string{"read"}},
+		{"answered_writes", gatewayRequests, []string{"write"}},
+		{"refused_requests", gatewayRequests, []string{"refused"}},
+		{"uncertain_writes", gatewayRequests, []string{"uncertain"}},
+		{"retries", newCounter("gateway_retries_total", "Further attempts and hedges of the gateway."), nil},
+		{"connected_clients", newGauge("gateway_connections", "Open client connections of the gateway."), nil},
+		{"refused_connections", newCounter("gateway_refused_connections_total", "Connections beyond the gateway's limit."), nil},
+	}
+)
+
+func (w metricWriter) writeGateway(status *adminapi.GatewayStatus) {
+	if status == nil {
+		return
+	}
+	if w.writeFlag(gatewayUp, status.Report != nil); status.Report != nil {
+		w.writeCounters(gatewayCounterMetrics, status.Report.Counters)
+	}
+}
