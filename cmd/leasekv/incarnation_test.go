@@ -158,3 +158,25 @@ func TestRecoverDoesNotContinueAnEarlierInit(t *testing.T) {
 		require.True(t, getStatus(t, d.client, d.client.GetCluster().Nodes[0]).Replica.IsEmpty)
 	}
 }
+
+func TestReplacedDirectoryRecoversWithoutContact(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	machines, node := d.startMachinesByName(), d.client.GetCluster().GetMachineNodes("c")[0]
+	d.runCommand("init")
+	waitUntilHealthy(t, d.client)
+	archive := d.moveDirectories(map[string]*supervisor.Process{"c": machines["c"]})
+	machines["c"] = d.startMachine("c")
+	testcluster.WaitUntil(t, func() error {
+		status := getStatus(t, d.client, node)
+		machine, err := status.Identity.File.LoadMachine()
+		if actual := machine.Nodes[node.ID].DirectoryID; actual != status.Replica.DirectoryID {
+			return fmt.Errorf("expected directory ID %v, actual %v", status.Replica.DirectoryID, actual)
+		}
+		return err
+	})
+	d.moveDirectories(machines)
+	d.returnDirectories(archive, "c")
+	d.startMachine("c")
+	require.Contains(t, getStatus(t, d.client, node).Replica.RecoveryCause, "identity file does not list")
+}

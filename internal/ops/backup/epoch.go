@@ -86,6 +86,14 @@ func listNodes(members []Member) (nodes []topology.Node) {
 	return nodes
 }
 
+// listFencedIDs returns adminapi.EpochStart.Fenced for the fenced members.
+func listFencedIDs(fenced []Member) (ids []raft.NodeID) {
+	for _, member := range fenced {
+		ids = append(ids, member.Node.ID)
+	}
+	return ids
+}
+
 // chooseEpoch returns an epoch above those that members are in or remember. It follows the wall clock where it can,
 // so that it also exceeds an epoch that only unreachable nodes or old disks remember.
 func chooseEpoch(members []Member, now time.Time) raft.Epoch {

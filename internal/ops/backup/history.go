@@ -23,14 +23,14 @@ func (m *Member) getLogEpoch() raft.Epoch { return m.Inventory.LastTerm.GetEpoch
 // After its fence, such a node would gossip the epochs and layouts of its previous cluster under origin.
 func checkOriginSupport(members []Member, origin raft.HistoryID) error {
 	if outdated := filterMembers(members, func(member *Member) bool { return member.Inventory.Status.History == nil }); origin != 0 && len(outdated) > 0 {
-		return fmt.Errorf("nodes %s cannot store the cluster's origin ID: run a newer release of leasekv on them", formatIDs(outdated))
+		return fmt.Errorf("nodes %s cannot store the cluster's incarnation: run a newer release of leasekv on them", formatIDs(outdated))
 	}
 	foreign := filterMembers(members, func(member *Member) bool {
 		actual := member.getHistory().Origin
 		return member.Inventory.Status.Term > 0 && actual != 0 && actual != origin
 	})
 	if origin != 0 && len(foreign) > 0 {
-		return fmt.Errorf("nodes %s run on directories of another init or restore, without the cluster's origin ID %v: "+
+		return fmt.Errorf("nodes %s run on directories of another init or restore, without the cluster's incarnation %v: "+
 			"start them on empty directories", formatIDs(foreign), origin)
 	}
 	return nil
@@ -84,7 +84,7 @@ func (m *Manifest) setOrigin(origins []raft.HistoryID) error {
 		m.FormatVersion = oldestFormatVersion
 	}
 	if shard := slices.IndexFunc(origins, func(origin raft.HistoryID) bool { return origin != m.Origin }); shard >= 0 {
-		return fmt.Errorf("shards 0 and %d hold data of different runs of init or restore: their origin IDs are %v and %v", shard, m.Origin, origins[shard])
+		return fmt.Errorf("shards 0 and %d hold data of different runs of init or restore: their incarnations are %v and %v", shard, m.Origin, origins[shard])
 	}
 	return nil
 }
@@ -137,7 +137,7 @@ func chooseOrigin(status adminclient.ClusterStatus, shards []int, ignoresUnreach
 			switch {
 			case member.Status == nil && ignoresUnreachable:
 			case member.Status == nil:
-				err = cmp.Or(err, fmt.Errorf("the cluster's origin ID is unknown, because no node with data responds: "+
+				err = cmp.Or(err, fmt.Errorf("the cluster's incarnation is unknown, because no node with data responds: "+
 					"start node %d of shard %d, on an empty directory if its disk is lost", member.ID, shard.Shard))
 			case member.Status.Replica.History == nil || !slices.Contains(shards, shard.Shard) && member.Status.Replica.Term > 0:
 				return originChoice{}, nil
@@ -256,7 +256,7 @@ func (b *Backup) CheckSource(ctx context.Context, client *adminclient.Client) er
 	if isOwn || isSource {
 		return nil
 	}
-	return fmt.Errorf("the backup is of cluster %q with origin ID %v, but this is cluster %q with origin ID %v",
+	return fmt.Errorf("the backup is of cluster %q with incarnation %v, but this is cluster %q with incarnation %v",
 		manifest.ClusterID, manifest.Origin, status.ClusterID, origin)
 }
 
