@@ -20,14 +20,17 @@ A router keeps no order when it resends or hedges.
 | A queue for each connection and slot | Chosen. A write follows its predecessor on one node connection, or waits for its reply. Reads go out together, and one that is answered out of order is read again |
 
 `TestRequestsToOneSlotExecuteOnceAndInOrder` runs the real sessions and routers against a seeded model of a shard: 500 seeds and about 100,000 requests, with resets, refusals, pauses and changes of leader.
-Nine conditions were removed, one at a time. Five mutants produced a reordering or a false `TRYAGAIN`, and one ended the test without a verdict. Three survived, and all guarded one case: a node drops a write after `UNCERTAIN`, leads again, and commits the next write of that connection.
+Nine conditions were removed, one at a time. Five mutants produced a reordering or a false `TRYAGAIN`, and one exceeded the bound on repeated reads. Three survived, and all guarded one case: a node drops a write after `UNCERTAIN`, leads again, and commits the next write of that connection.
 The gateway cannot see that if both replies are `UNCERTAIN`, so the node now lets a gateway's connection write in one term only, and the three conditions were deleted. A node of 0.3.0 lacks the rule, and gets one write of a slot at a time.
 
-The first test with killed leaders found a bug: a router reports a request that its host has declined as timed out, if the monitor removes it. Credits behind a retried one got `UNCERTAIN` after 50 ms.
+The first test with killed leaders found a bug: a router reports a request that its host has declined as timed out, if the monitor removes it. Credits behind a retried one got `UNCERTAIN` within a second.
 
 ## Shared connections
 
 A shared connection cannot be paused for one slow client. Each session has a window of 1 MiB of expected replies, and a large reply that finds no space is discarded and read again later.
+
+The first version expected 16 KiB of each reply on a new connection. 500 new connections that each pipelined 300 `GET`s of 1 MB, and read nothing, then queued 32 GB on the shared connection, and another client's read took 19 s.
+A new connection now starts with two requests, on the bulk connection. The slowest read took 11, 12 and 14 ms in three runs, with at most 162 MiB resident. A connection that turns from small to large replies can still put 256 of them on the shared one.
 
 With one write connection to each shard, a bulk load (20 connections, 256 `SET`s of 4,000 bytes each) took the node's write reserve from everybody. Sessions with over 16 KiB queued now use connections of their own.
 

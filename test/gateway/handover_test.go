@@ -64,3 +64,12 @@ func TestStoppingGatewayAnswersTheRequestsInFlight(t *testing.T) {
 	require.Equal(t, "2", busy.readReply())
 	require.NoError(t, current.WaitForExit(testcluster.NewContext(t)))
 }
+
+func TestRollingRestartFailsAndReordersNoRequest(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, Profile: topology.ProfileDefault})
+	address, _ := cluster.Topology.FindGatewayAddress("m1")
+	load := startWorkload(t, true, func() *connection { return dialServer(t, address) })
+	testcluster.RequireSuccess(t, "restart", "--all", "--data-dir", string(cluster.Directory))
+	load.waitForProgress()
+}

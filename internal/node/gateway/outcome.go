@@ -56,7 +56,7 @@ func (r *request) handleReply(connection *nodeConnection, reply *resp.Reply, enc
 	if s.isClosed {
 		return
 	}
-	s.expectedReplySize, s.progressTime = max(len(encoding), s.expectedReplySize-s.expectedReplySize/8), s.backend.coarseTime
+	s.recordReply(len(encoding))
 	isAccepted := true
 	switch {
 	case r.class.IsWrite():

@@ -16,10 +16,11 @@ import (
 // A session admits requests until their expected replies fill windowSize, because the connections to the nodes are
 // shared and can therefore never be paused. The minimum weights allow 256 reads or 4,096 writes.
 const (
-	windowSize       = 1 << 20
-	minReadWeight    = 4 << 10
-	minWriteWeight   = 256
-	initialReplySize = bulkSize
+	windowSize     = 1 << 20
+	minReadWeight  = 4 << 10
+	minWriteWeight = 256
+	// initialReplySize is assumed until a session has had a reply.
+	initialReplySize = windowSize / 2
 )
 
 // bulkSize is the size in flight up to which a node admits the writes of a connection from its reserve.
@@ -50,7 +51,7 @@ type session struct {
 	// changedSlots may have a request that can start.
 	changedSlots []int
 
-	requiresQuorum, isScheduled, isClosed bool
+	hasHadReply, requiresQuorum, isScheduled, isClosed bool
 }
 
 // QueueRequest implements server.Session.
@@ -185,9 +186,20 @@ func (s *session) mayAdmit(r *request) bool {
 	return s.admittedWeight < windowSize && (r == s.head || s.hasReplySpace())
 }
 
-// isBulk reports whether the session gets large replies, or has a deep pipeline of writes.
+// isBulk reports whether the session gets large replies, or has a deep pipeline of writes. The pipeline of a
+// new session may be either.
 func (s *session) isBulk(class routing.Class) bool {
+	if !s.hasHadReply && s.requestCount == 1 {
+		return s.dataSize > bulkSize
+	}
 	return s.expectedReplySize > bulkSize || class.IsWrite() && s.dataSize > bulkSize
+}
+
+func (s *session) recordReply(size int) {
+	if !s.hasHadReply {
+		s.hasHadReply, s.expectedReplySize = true, bulkSize
+	}
+	s.expectedReplySize, s.progressTime = max(size, s.expectedReplySize-s.expectedReplySize/8), s.backend.coarseTime
 }
 
 func (s *session) hasReplySpace() bool {

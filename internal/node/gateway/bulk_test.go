@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+func TestBulkTransfersAvoidTheMainRouter(t *testing.T) {
+	for name, test := range map[string]struct {
+		class                                 routing.Class
+		lastReplySize, requestCount, dataSize int
+		expectedMainCount, expectedBulkCount  int
+	}{
+		"first read":           {routing.Read, 0, 1, 20, 1, 0},
+		"first pipeline":       {routing.Read, 0, 300, 20, 0, 2},
+		"after a small reply":  {routing.Read, 10, 50, 20, 50, 0},
+		"after a large reply":  {routing.Read, windowSize, 300, 20, 0, 1},
+		"a few writes":         {routing.PlainWrite, 10, 50, 100, 50, 0},
+		"many bytes of writes": {routing.PlainWrite, 10, 50, 4000, 0, 50},
+	} {
+		simulated := newSimulation(t, 1)
+		s, shard := simulated.clients[0].session, simulated.backend.shards[0]
+		if test.lastReplySize > 0 {
+			s.recordReply(test.lastReplySize)
+		}
+		for range test.requestCount {
+			r := s.newRequest(0, resp.Version2)
+			r.class, r.data = test.class, make([]byte, test.dataSize)
+			s.pushRequest(r)
+		}
+		s.RunQueue()
+		require.Equal(t, test.expectedMainCount, shard.main.router.CountUnsent(test.class), name)
+		require.Equal(t, test.expectedBulkCount, shard.bulk.router.CountUnsent(test.class), name)
+	}
+}
