@@ -51,6 +51,9 @@ func (p *Plan) MoveMachine(source string, destinations []topology.Machine) error
 		}
 		var machine topology.Machine
 		allocator, found := p.newAllocator(), false
+		if p.isLastInLeaderZone(node) {
+			machine, found = p.findDestination(allocator, node, p.selectLeaderZone(destinations), routeIndirect)
+		}
 		for worst := routeDirect; !found && worst <= routeUnsafeResult; worst++ {
 			machine, found = p.findDestination(allocator, node, destinations, worst)
 		}
@@ -96,7 +99,7 @@ func (p *Plan) findGrowthMove(machines []topology.Machine, moveCounts []int, wor
 			continue
 		}
 		machine, found := p.findDestination(allocator, node, machines, worst)
-		if !found || counts[node.Machine]-counts[machine.Name] < 2 {
+		if !found || counts[node.Machine]-counts[machine.Name] < 2 || machine.Zone != node.Zone && p.isLastInLeaderZone(node) {
 			continue
 		}
 		rank := []int{-counts[node.Machine], counts[machine.Name], int(p.findRoute(allocator, node, machine)), moveCounts[node.Shard]}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,9 +30,7 @@ func (p *Plan) SpreadZones() error {
 	for shard := range p.targets {
 		for counts := p.countZoneVoters(shard); counts.ComputeDeficit() > 0; counts = p.countZoneVoters(shard) {
 			allocator := p.newAllocator()
-			source := slices.MaxFunc(p.targets[shard].Nodes, func(a, b topology.Node) int {
-				return slices.Compare([]int{counts[a.Zone], allocator.NodeCounts[a.Machine]}, []int{counts[b.Zone], allocator.NodeCounts[b.Machine]})
-			})
+			source := p.findSurplusVoter(allocator, shard)
 			machine, found := p.chooseReplacement(allocator, source, p.listRunningMachines(), func(machine topology.Machine) bool {
 				return counts[machine.Zone]+1 < counts[source.Zone]
 			})
@@ -44,8 +43,40 @@ func (p *Plan) SpreadZones() error {
 				return err
 			}
 		}
+		if err := p.moveIntoLeaderZone(shard); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// moveIntoLeaderZone gives shard a voter in the leader zone, if it has none and a machine there runs.
+func (p *Plan) moveIntoLeaderZone(shard int) error {
+	if p.cluster.LeaderZone == "" || p.countZoneVoters(shard)[p.cluster.LeaderZone] > 0 {
+		return nil
+	}
+	allocator := p.newAllocator()
+	source := p.findSurplusVoter(allocator, shard)
+	if machine, found := p.findDestination(allocator, source, p.selectLeaderZone(p.listRunningMachines()), routeIndirect); found {
+		return p.moveNode(source, machine)
+	}
+	return nil
+}
+
+// findSurplusVoter returns the voter of shard on the fullest machine of its largest zone.
+func (p *Plan) findSurplusVoter(allocator topology.Allocator, shard int) topology.Node {
+	counts := p.countZoneVoters(shard)
+	return slices.MaxFunc(p.targets[shard].Nodes, func(a, b topology.Node) int {
+		return cmp.Or(counts[a.Zone]-counts[b.Zone], allocator.NodeCounts[a.Machine]-allocator.NodeCounts[b.Machine])
+	})
+}
+
+func (p *Plan) isLastInLeaderZone(node topology.Node) bool {
+	return node.Zone != "" && node.Zone == p.cluster.LeaderZone && p.countZoneVoters(node.Shard)[node.Zone] == 1
+}
+
+func (p *Plan) selectLeaderZone(machines []topology.Machine) []topology.Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(machine topology.Machine) bool { return machine.Zone != p.cluster.LeaderZone })
 }
 
 func (p *Plan) countZoneVoters(shard int) topology.ZoneCounts {

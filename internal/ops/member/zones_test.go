@@ -150,3 +150,23 @@ func TestResolveMachineChecksTheZone(t *testing.T) {
 	_, err = NewPlan(generateCluster(t, 1)).ResolveMachine(newZonedMachine(6, 1))
 	require.ErrorContains(t, err, "the cluster has no zones")
 }
+
+func TestEveryShardKeepsALeaderInTheLeaderZoneAmongFiveZones(t *testing.T) {
+	cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 16, ReplicaCount: 3, Machines: topology.NewLocalMachines(10), ZoneCount: 5})
+	require.NoError(t, err)
+	cluster.LeaderZone = "z1"
+	for index, fillPlan := range []func(*Plan) error{
+		(*Plan).SpreadZones,
+		func(plan *Plan) error { return plan.GrowCluster([]topology.Machine{newZonedMachine(11, 2)}) },
+		func(plan *Plan) error { return plan.MoveMachine("m1", nil) },
+	} {
+		plan := NewPlan(cluster)
+		require.NoError(t, fillPlan(plan))
+		requireSafeSteps(t, plan)
+		cluster, _ = applySteps(t, plan, selectAll)
+		for _, id := range cluster.PreferredLeaders {
+			leader, _ := cluster.FindNode(id)
+			require.Equal(t, "z1", leader.Zone, "change %d", index)
+		}
+	}
+}

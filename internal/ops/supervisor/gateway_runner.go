@@ -123,9 +123,7 @@ func (r *gatewayRunner) superviseGateway(ctx context.Context) {
 // updateProcess starts, replaces or stops the process as the inputs require. A failed replacement leaves the present one running.
 func (r *gatewayRunner) updateProcess(ctx context.Context) error {
 	inputs, err := r.supervisor.readGatewayInputs(r.machineName)
-	if r.process != nil && (err != nil || r.process.inputs == inputs) {
-		return nil // The node whose start has caused this update reports an invalid file.
-	} else if err != nil {
+	if err != nil || r.process != nil && r.process.inputs == inputs {
 		return err
 	}
 	if previous := r.process; previous != nil && previous.inputs.listenAddress != inputs.listenAddress {
