@@ -23,7 +23,10 @@ The log already recorded the starts of unverified terms, so the comparison works
 The stop is in the hard state, because a restart out of reach of the holders would otherwise serve again. Evidence is relayed, because a holder may reach only a follower.
 The answer to a refused peer is a probe instead of a new message type, so 0.3.0 decodes it.
 
-The price: a directory from a block-level clone of the whole cluster that ran elsewhere has the same identity and contradicting commits, and stops the shard until `recover`. It cannot be told from a rollback of several volumes.
+A term was first unverified only without a majority's answers. When four of five volumes were rolled back together, they vouched for each other and elected a second leader of an erased term, which no comparison of positions can detect.
+Now one missing answer suffices, and so does being the only voter.
+
+The price: a directory from a block-level clone of the whole cluster that ran elsewhere has the same identity and contradicting commits, and stops the shard until `recover`. Neither side can prove that the other departed.
 
 ## Remembering commits
 
@@ -37,5 +40,7 @@ Entries that a power loss left uncertain are saved whatever term replaces them. 
 ## Tests
 
 Each scenario of `sim/fork_test.go` runs 30 seeds, and names the planted defects that it detects. The first form of `conflict-adopts-term` only admitted the message, and went undetected: the check of the append itself also precedes the change of term.
+
+The random runs found a defect in the saving of entries (2 of 12,000 seeds): the delayed batch shared its entries with the log, which compaction cleared meanwhile.
 
 Warnings about a reused ID were first among a shard's problems. Callers treat those as ill health and waited forever, so they are separate lines of `status`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 const forkSeedCount = 30
@@ -34,6 +35,7 @@ var forkScenarios = map[string]forkScenario{
 	"minority of an earlier membership": {3, (*fork).meetIntactMajority, []string{"conflict-adopts-term", "fork-keeps-serving"}},
 	"contact with one follower":         {5, (*fork).meetThroughOneFollower, []string{"conflict-not-relayed"}},
 	"batch report of a lagging peer":    {3, (*fork).reportErasedBatch, []string{"batch-report-ignored"}},
+	"rollback of all other voters":      {5, (*fork).meetRolledBackMajority, nil},
 	"holders killed":                    {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"restart-forgets-commit"}},
 	"power loss of idle holders":        {5, func(f *fork) { f.meetRestartedHolders(exitPowerLoss, 400*time.Millisecond) }, []string{"idle-commit-unstored"}},
 	"immediate power loss of holders":   {5, (*fork).meetUncertainHolders, []string{"truncation-unsaved"}},
@@ -224,6 +226,31 @@ func (f *fork) reportErasedBatch() {
 	f.deliverBatchReport(lagging, target)
 	isElected := f.pollUntil(f.scaleTimeout(4), func() bool { return target.isLeader() || lagging.isLeader() })
 	f.requireCondition(isElected != isRolledBack, "a leader is elected only without a rollback")
+}
+
+// meetRolledBackMajority erases a term on four of five nodes. They must not use its number again.
+func (f *fork) meetRolledBackMajority() {
+	holder := f.followers[0]
+	f.holders, f.forked = []*node{holder}, append([]*node{f.leader}, f.followers[1:]...)
+	var images []vfs.Image
+	for _, n := range f.forked {
+		images = append(images, n.disk.CaptureImage(dataDirectory))
+	}
+	f.cutLinks(never, func(from, to *node) bool { return from == f.leader || to == f.leader || from != holder && to != holder })
+	f.requireCondition(f.pollUntil(f.scaleTimeout(4), func() bool { return holder.process.replica.GetStatus().ServingRemaining > 0 }), "the holder is elected")
+	f.leader = holder
+	f.writeErasedKey()
+	f.healLinks()
+	f.partitionSide(f.holders, never)
+	for index, n := range f.forked {
+		n.endProcess(exitPowerLoss, time.Millisecond)
+		n.disk.RollBack(dataDirectory, images[index])
+	}
+	f.waitForForkedLeader()
+	f.healLinks()
+	f.runFor(f.scaleTimeout(0.6))
+	f.requireCondition(f.keepsErasedKey(holder), "the holder keeps the write")
+	f.requireForkStopped()
 }
 
 func (f *fork) meetThroughOneFollower() {

@@ -20,8 +20,10 @@ func (c *Core) getTermGap(position Position) Term {
 	isAnswerMissing := slices.ContainsFunc(membership, func(member Member) bool {
 		return member.ID != c.config.ID && !member.IsLearner && !check.answered.containsNode(member.ID)
 	})
-	// A majority without this node includes another voter of each election that this node may have forgotten.
-	if (!isAnswerMissing || check.intact.countVoters(membership, beginning) >= membership.CountQuorum()) && !position.IsBefore(check.best) {
+	// A majority of answers proves nothing, because those volumes may have been rolled back together with this one.
+	// A single voter has no peer that could report a later membership.
+	isAlone := len(check.answered) == 0 && c.log.getLastIndex() > 0
+	if !isAnswerMissing && !isAlone && !position.IsBefore(check.best) {
 		return 0
 	}
 	return minTermGap + Term(c.nonce>>1)%minTermGap

@@ -17,6 +17,8 @@ func (r *Replica) appendWrite() {
 		store.AppendWrite(&r.write, r.onWritten)
 		return
 	}
+	// The core may compact these entries before the job ends.
+	r.write.Entries = slices.Clone(r.write.Entries)
 	var name string
 	r.options.Executor.Run(func() (err error) {
 		name, err = store.SaveTruncated(raft.Position{Index: entries[0].Index, Term: entries[0].Term}, formatCommands(entries))
