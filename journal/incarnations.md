@@ -34,6 +34,11 @@ These were rejected by reasoning, and not built.
 No entry holds a shard's first members. A file that lists one of them alone made that node elect itself, and its next snapshot would have stored the file's members as the log's.
 The directory has a hash of the first members, so such a node now does neither (`TestClusterFileDoesNotReplaceTheFoundersOfAShard`).
 
+The first version had two faults, which scripts of earlier bugs exposed:
+
+- Concurrent runs of `restore --shard` on a wiped cluster split it. One had read the file before another replaced its incarnation, saw nodes with data, and reused the old value. A file's incarnation now counts only if a node has it.
+- A restore beside its running source, with the same cluster ID and machine names, replaced the source's identity files, so its nodes were suspended at their next restart. Running nodes now hold a lock on the incarnation. A stopped source still needs `machine reset`.
+
 ## Deleted, and kept
 
 Equality replaced the comparison of revisions with a serving leader, a supervisor's majority vote on its members file, and the timer by which a leader overrode a machine's record.

@@ -180,3 +180,21 @@ func TestReplacedDirectoryRecoversWithoutContact(t *testing.T) {
 	d.startMachine("c")
 	require.Contains(t, getStatus(t, d.client, node).Replica.RecoveryCause, "identity file does not list")
 }
+
+func TestRestoreBesideARunningClusterKeepsItsIdentityFiles(t *testing.T) {
+	t.Parallel()
+	d, second := newDeployment(t), newDeployment(t)
+	machines, sameID := d.startMachinesByName(), *second.client.GetCluster()
+	d.runCommand("init")
+	waitUntilHealthy(t, d.client)
+	writeKey(t, d.client, 1, "value")
+	sameID.ID = d.client.GetCluster().ID
+	require.NoError(t, os.WriteFile(second.clusterFile, sameID.Format(), 0o600))
+	second.startMachinesByName()
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "restore", "--input", fixtureBackup, "--config", second.clusterFile), "another cluster_id or --identity-dir")
+	for _, machine := range machines {
+		require.NoError(t, machine.Stop())
+	}
+	d.startMachinesByName()
+	requireKey(t, d.client, 1, "value")
+}

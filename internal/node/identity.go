@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +19,8 @@ type identityStore struct {
 	node *node
 	// file is nil without Options.IdentityFile.
 	file *recordFile
+	// incarnationLock is held from the first recordNode. Only the writer of file sets it.
+	incarnationLock *os.File
 	// machine is the content as of this node's last update. updateMutex orders those.
 	machine     atomic.Pointer[identity.Machine]
 	updateMutex sync.Mutex
@@ -27,11 +30,19 @@ func (n *node) openIdentityStore() (err error) {
 	n.identity = &identityStore{node: n}
 	var machine identity.Machine
 	if path := n.options.IdentityFile; path != "" {
+		n.closeFunctions = append(n.closeFunctions, n.identity.releaseIncarnation)
 		n.identity.file = n.newRecordFile(string(path))
 		machine, err = path.LoadMachine()
 	}
 	n.identity.machine.Store(&machine)
 	return err
+}
+
+func (s *identityStore) releaseIncarnation() error {
+	if s.incarnationLock == nil {
+		return nil
+	}
+	return s.incarnationLock.Close()
 }
 
 func (s *identityStore) getMachine() *identity.Machine { return s.machine.Load() }
@@ -70,7 +81,12 @@ func (s *identityStore) recordNode(node identity.Node) {
 	if s.file == nil {
 		return
 	}
-	s.file.scheduleWrite(func() error {
+	s.file.scheduleWrite(func() (err error) {
+		if s.incarnationLock == nil {
+			if s.incarnationLock, err = s.node.options.IdentityFile.HoldIncarnation(); err != nil {
+				return err
+			}
+		}
 		return s.updateMachine(func(machine identity.Machine) (identity.Machine, error) {
 			if id := s.node.self.ID; machine.CheckHistory(id, node.History) == nil {
 				machine = machine.RecordNode(id, node)

@@ -61,6 +61,24 @@ func (p Path) AcquireUse() (*os.File, error) {
 	return lockFile(p.getLockPath(), os.O_RDWR|os.O_CREATE, unix.LOCK_SH)
 }
 
+func (p Path) getIncarnationLockPath() string { return string(p) + ".incarnation.lock" }
+
+// HoldIncarnation makes UpdateMachine refuse another incarnation until the result is closed.
+func (p Path) HoldIncarnation() (*os.File, error) {
+	return lockFile(p.getIncarnationLockPath(), os.O_RDWR|os.O_CREATE, unix.LOCK_SH)
+}
+
+// checkIncarnationUnused keeps a restore beside a running cluster of the same name from suspending that one.
+func (p Path) checkIncarnationUnused() error {
+	lock, err := lockFile(p.getIncarnationLockPath(), os.O_RDWR|os.O_CREATE, unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return fmt.Errorf("a running node still has the incarnation of %s: stop it, or give the second cluster another cluster_id or --identity-dir", p)
+	} else if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 func lockFile(path string, flags, operation int) (*os.File, error) {
 	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
@@ -105,6 +123,11 @@ func (p Path) UpdateMachine(update func(identity.Machine) (identity.Machine, err
 	next, err := update(stored)
 	if err != nil || reflect.DeepEqual(next, stored) {
 		return stored, err
+	}
+	if stored.Incarnation != 0 && next.Incarnation != stored.Incarnation {
+		if err := p.checkIncarnationUnused(); err != nil {
+			return stored, err
+		}
 	}
 	data, err := json.MarshalIndent(content{formatVersion, next}, "", "  ")
 	if err != nil {

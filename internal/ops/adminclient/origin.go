@@ -73,10 +73,14 @@ func (s ClusterStatus) FindOrigin() (raft.HistoryID, error) {
 	for _, history := range s.ListHistories() {
 		counts[history.Origin]++
 	}
-	if len(counts) > 0 && s.Incarnation != 0 {
-		return s.Incarnation, nil
+	switch {
+	case len(counts) == 0 || s.Incarnation == 0:
+		return counts.SelectOrigin()
+	case counts[s.Incarnation] == 0:
+		return 0, fmt.Errorf("%w: no node has its incarnation %v (node counts: %v); use the file that the last init or restore has written",
+			ErrOtherIncarnation, s.Incarnation, map[raft.HistoryID]int(counts))
 	}
-	return counts.SelectOrigin()
+	return s.Incarnation, nil
 }
 
 // checkOrigins returns an error if the leader of a shard has another origin than the cluster, or an epoch that has ended.
