@@ -20,7 +20,10 @@ import (
 )
 
 func startStore(t *testing.T) *client.Client {
-	cluster := testcluster.Start(t, testcluster.Options{})
+	return dialStore(t, testcluster.Start(t, testcluster.Options{}))
+}
+
+func dialStore(t *testing.T, cluster *testcluster.Cluster) *client.Client {
 	store, err := client.Dial(testcluster.NewContext(t), client.Options{Addresses: cluster.GetAddresses()})
 	require.NoError(t, err)
 	t.Cleanup(func() { store.Close() })
@@ -58,25 +61,44 @@ func TestGuideShowsTheActualReplies(t *testing.T) {
 	}
 }
 
-// The simulator bypasses the parsing of commands and the encoding of replies, which this test covers.
-func TestServerAgreesWithTheModel(t *testing.T) {
-	const seedCount, writeCount = 100, 150
-	store := startStore(t)
-	var seeds sync.WaitGroup
-	for seed := range seedCount {
-		seeds.Go(func() {
-			model := ledger.NewState()
-			generator := ledger.NewGenerator(uint64(seed), "{"+strconv.Itoa(seed)+"}", func() time.Duration { return time.Hour })
+// account is the model of the keys of one generator.
+type account struct {
+	model     *ledger.State
+	generator *ledger.Generator
+}
+
+func newAccounts(count int) (accounts []account) {
+	for seed := range count {
+		generator := ledger.NewGenerator(uint64(seed), "{"+strconv.Itoa(seed)+"}", func() time.Duration { return time.Hour })
+		accounts = append(accounts, account{ledger.NewState(), generator})
+	}
+	return accounts
+}
+
+// compareAccounts sends the next writeCount writes of each account, and then reads all of its balances and holds.
+func compareAccounts(t *testing.T, store *client.Client, accounts []account, writeCount int) {
+	var workers sync.WaitGroup
+	for _, current := range accounts {
+		workers.Go(func() {
+			var commands []ledger.Command
 			for range writeCount {
-				for _, command := range []ledger.Command{generator.DrawWrite(), generator.DrawRead()} {
-					if !assert.EqualValues(t, model.ExecuteCommand(&command, 0), executeCommand(t, store, command.ListArguments(), command.ConvertReply), command.String()) {
-						return
-					}
+				commands = append(commands, current.generator.DrawWrite(), current.generator.DrawRead())
+			}
+			for _, command := range append(commands, current.generator.ListAuditReads()...) {
+				actual := executeCommand(t, store, command.ListArguments(), command.ConvertReply)
+				if !assert.EqualValues(t, current.model.ExecuteCommand(&command, 0), actual, command.String()) {
+					return
 				}
 			}
 		})
 	}
-	seeds.Wait()
+	workers.Wait()
+}
+
+// The simulator bypasses the parsing of commands and the encoding of replies, which this test covers.
+func TestServerAgreesWithTheModel(t *testing.T) {
+	const accountCount, writeCount = 100, 150
+	compareAccounts(t, startStore(t), newAccounts(accountCount), writeCount)
 }
 
 func TestTypedMethodsSendEveryOption(t *testing.T) {

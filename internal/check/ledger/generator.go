@@ -132,7 +132,7 @@ func (g *Generator) DrawWrite() Command {
 		target := drawElement(g, g.drawAuthorization, g.drawBalanceChange)()
 		command, g.delayed[len(g.writes)+delayLength] = g.newSettlement(Void, &target), target
 	case choice < 71:
-		command = Command{Name: Decrement, Keys: []Key{drawElement(g, g.account, g.cards[0])}, Amount: g.drawAmount() - g.drawAmount()}
+		command = Command{Name: Decrement, Keys: []Key{drawElement(g, g.account, g.cards[0])}, Amount: g.drawAmount() - g.drawAmount()/2}
 	case choice < 81:
 		command = g.drawBalanceChange()
 	case choice < 92:

@@ -31,8 +31,8 @@ func convertPayment(payment *ledger.Command) kv.Command {
 			Role: paymentRoles[key.Role], HasInitial: key.HasInitial, InitialLimit: key.Initial, InitialTTL: key.InitialTTL,
 		})
 	}
-	switch {
-	case payment.Name == ledger.Set:
+	switch payment.Name {
+	case ledger.Set:
 		command.Values = [][]byte{fmt.Append(nil, payment.Amount)}
 		if payment.RequestID == "" {
 			command.Op = kv.OpSet
@@ -40,9 +40,9 @@ func convertPayment(payment *ledger.Command) kv.Command {
 		if payment.Mode == ledger.IfAbsent {
 			command.Condition = kv.ConditionIfAbsent
 		}
-	case payment.Name == ledger.Decrement:
+	case ledger.Decrement:
 		command.Amount = -payment.Amount
-	case payment.Name == ledger.Void:
+	case ledger.Void:
 		command.Amount = cmp.Or(payment.Amount, math.MaxInt64)
 	}
 	return command

@@ -79,12 +79,20 @@ func (r *Record) CountRequestIDs() int {
 	return r.holdCount
 }
 
-// GetBalance returns the balance of a RecordKey, or false if its value is not an integer.
-func (r *Record) GetBalance() (Balance, bool) { return r.stored.decodeBalance() }
+// GetBalance returns the balance of a RecordKey whose value is an integer, and otherwise false.
+func (r *Record) GetBalance() (Balance, bool) {
+	if r.Kind != RecordKey {
+		return Balance{}, false
+	}
+	return r.stored.decodeBalance()
+}
 
 // ListHolds returns the holds of a RecordHolds, whose IDs alias the chunk. A record does not show which balances have
 // ended: a share counts only if the key's Balance has its Generation.
 func (r *Record) ListHolds() ([]Hold, error) {
+	if r.holdCount == 0 {
+		return nil, nil
+	}
 	entries, err := appendHoldEntries(nil, &keyRecord{value: r.stored.value, expiry: r.Time})
 	holds := make([]Hold, len(entries))
 	for index := 0; index < len(entries) && err == nil; index++ {

@@ -1,0 +1,129 @@
+package upgrade
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
+	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+)
+
+// exchange is a command, in which @ stands for a hash tag, with its reply.
+type exchange struct {
+	command  string
+	expected ledger.Reply
+}
+
+var (
+	releasedExchanges = []exchange{
+		{"MSET @card 100 @account 100", ledger.OK},
+		{"DEBIT @card 30 old", "[1 70]"},
+		{"DEBIT @card 80 old-decline", "[0 70]"},
+	}
+	mixedDebit        = exchange{"DEBIT @card 5 mixed", "[1 65]"}
+	unchangedBalances = exchange{"MGET @card @account @other", "[65 100 nil]"}
+	// newWrites need a feature version that the released build lacks.
+	newWrites = []exchange{
+		{"AUTHORIZE 2 @card @account 20 hotel HOLD 86400", "[1 20 approved nil [45 80]]"},
+		{"AUTHORIZE 1 @card 10 order HOLD 86400", "[1 10 approved nil [35]]"},
+		{"CAPTURE @card order 4 shipment", "[captured 4 6 0 [[@card 4 -10 41]]]"},
+		{"VOID @card delayed timeout", "[unknown 0 0 0 []]"},
+		{"SETLIMIT @account 15 lower", "[15 0 20 -5]"},
+		{"SET @other 1 NX ID create", ledger.OK},
+	}
+	upgradedExchanges = []exchange{
+		{"DEBIT @card 30 old", "[1 70]"},
+		mixedDebit,
+		{"DEBIT @card 1 delayed", "[0 41]"},
+		{"DEBIT @card 7 new", "[1 34]"},
+		{"VOID @card new reversal", "[voided 0 7 0 [[@card -7 0 41]]]"},
+		{"VOID @card mixed late-reversal", ledger.NoVoid},
+		{"OUTCOME @card old", "[approved 30 0 0 30 debit]"},
+		{"OUTCOME @card old-decline", "[declined 0 0 0 0 debit]"},
+		{"OUTCOME @card hotel", "[held 0 0 20 20 authorize]"},
+		{"BALANCE @card", "[65 4 20 41]"},
+	}
+)
+
+// The replicas compare their state hashes, so the debit in the mixed cluster also shows that it stores no limit.
+func TestPaymentsBeginOnceEveryMachineIsUpgraded(t *testing.T) {
+	released, current := getBinaries(t, releasedBinaryVariable)
+	c := startCluster(t, released)
+	c.requireSuccess(released, "init")
+	payments := newPaymentChecker(c)
+	payments.requireReplies(releasedExchanges...)
+	for _, machine := range machineNames[1:] {
+		upgradeMachine(c, machine, current)
+	}
+	for _, machine := range []string{machineNames[1], machineNames[0]} {
+		c.transferLeaders(current, machine)
+		payments.requireReplies(mixedDebit)
+		payments.requireRefusals()
+	}
+	c.waitForMembers(func(_ int, member memberStatus) error {
+		require.Zero(t, member.Status.Metrics.Events["state-diverged"], "divergences of node %d", member.ID)
+		return nil
+	})
+	upgradeMachine(c, machineNames[0], current)
+	c.waitForNewestFeatureVersion()
+	payments.requireUpgraded()
+	crashMachines(c, machineNames...)
+	payments.requireUpgraded()
+}
+
+// paymentChecker sends the same exchanges to every shard.
+type paymentChecker struct {
+	t        *testing.T
+	store    *client.Client
+	hashTags []string
+}
+
+func newPaymentChecker(c *cluster) *paymentChecker {
+	p := &paymentChecker{t: c.t, store: c.dialClient()}
+	for number := 0; len(p.hashTags) < shardCount; number++ {
+		if tag := fmt.Sprintf("{%d}", number); p.store.FindShard(tag) == len(p.hashTags) {
+			p.hashTags = append(p.hashTags, tag)
+		}
+	}
+	return p
+}
+
+func (p *paymentChecker) sendCommands(exchanges []exchange, check func(sent exchange, reply client.Reply, err error)) {
+	for _, tag := range p.hashTags {
+		for _, sent := range exchanges {
+			reply, err := p.store.Execute(testcluster.NewContext(p.t), strings.Fields(strings.ReplaceAll(sent.command, "@", tag))...)
+			sent.expected = ledger.Reply(strings.ReplaceAll(string(sent.expected), "@", tag))
+			check(sent, reply, err)
+		}
+	}
+}
+
+func (p *paymentChecker) requireReplies(exchanges ...exchange) {
+	p.sendCommands(exchanges, func(sent exchange, reply client.Reply, err error) {
+		actual := ledger.ConvertReply(reply)
+		if refusal, isReply := errors.AsType[*client.ServerError](err); isReply {
+			actual = ledger.ConvertError(refusal.Message)
+		}
+		require.Equal(p.t, sent.expected, actual, "%s: error %v", sent.command, err)
+	})
+}
+
+// requireRefusals accepts the errors of both builds. requireUpgraded shows later that no request ID was used up.
+func (p *paymentChecker) requireRefusals() {
+	p.sendCommands(newWrites, func(sent exchange, _ client.Reply, err error) {
+		require.ErrorIs(p.t, err, client.ErrNotExecuted, sent.command)
+		require.ErrorContains(p.t, err, ": ERR ", sent.command)
+	})
+	p.requireReplies(unchangedBalances)
+}
+
+// requireUpgraded may be repeated, because every write has a request ID.
+func (p *paymentChecker) requireUpgraded() {
+	p.requireReplies(newWrites...)
+	p.requireReplies(upgradedExchanges...)
+}
