@@ -1,4 +1,4 @@
-# Resent chunks delay heartbeats on a narrow link (open)
+# Resent chunks delay heartbeats on a narrow link
 
 **Found by** the simulator. The majority needed a snapshot of 6 MiB over links of 100 KB/s, and each disk job of the receivers took 3.5 s. The shard did not serve within 60 E. It was not run on real processes.
 
@@ -20,4 +20,6 @@ These are the simulator's seconds until the shard served, with the default timin
 A longer resend timeout was not tried: resends also renew the receiver's deadline and trigger its reports of a busy job, which keep the takeover alive.
 A full fix would acknowledge the receipt of a chunk separately from its storage, which changes the peer protocol.
 
-**Test.** `TestKnownIssueResentChunksExceedQuorumTimeout` in the simulator is the expected failure.
+**Fix.** The resends remain, but no longer end the term: while a takeover needs a snapshot, a stored chunk counts as an answer for the quorum timeout.
+
+**Test.** `TestTakeoverKeepsItsTermWhileAMajorityStoresChunks` in the simulator.
