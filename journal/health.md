@@ -69,3 +69,6 @@ Key names are often card numbers. A `read-only` user could SCAN them, but that i
 - A disk is slow if its last two operations were, because one slow sync is common on a shared disk.
 - The summary goes to standard error, and problems that only cost time stay out of the shards' rows, because scripts compare a row's last word with `ok`.
 - The alerts of 0.3.0 keep their names, since routing rules refer to them.
+
+On a busy host, `BenchmarkRecordKey` took 1.936, 1.872, 1.879 ns. `BenchmarkGet` at depth 16, in alternating runs, took 271, 264 and 266 ns before the sampling and 288, 303 and 269 ns with it;
+at depth 1 the order was reversed (315, 405, 433 against 247, 371, 369). Peak load was not measured again.
