@@ -34,6 +34,13 @@ func TestLeaderKeepsTermOnceItsMajorityHasTheSnapshot(t *testing.T) {
 			c.healLinks()
 			c.cutPair(successor, c.nodes[1])
 			c.lagAllNodes(lag)
+			// Under this lag, any node could win the first election, so the pre-votes of the others are dropped until then.
+			firstTerm := c.newestTerm
+			c.forEachLink(func(_, _ *node, route *link) {
+				route.filteredUntil, route.isDropped = never, func(message *raft.Message) bool {
+					return message.From != successor.id && message.Type == raft.MessagePreVote && c.newestTerm == firstTerm
+				}
+			})
 			require.True(t, c.runUntil(c.scaleTimeout(2), successor.isLeader), c.describeNodes())
 			term := c.newestTerm
 			hasSnapshot := func() bool {
