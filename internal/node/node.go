@@ -162,7 +162,7 @@ func (n *node) openStorage() (err error) {
 	})
 	if err == nil {
 		n.meter.countPreviousDivergence(n.store.GetRecoveryCause())
-		n.executor.BeforeWrite = n.store.AnnounceWrite
+		n.executor.BeforeWrite, n.executor.GetWriteDeadline = n.store.AnnounceWrite, n.store.GetAnnouncementDeadline
 		n.closeFunctions = append(n.closeFunctions, n.store.Close, n.sealStorage)
 	}
 	// The executor closes before the store, because it waits for the write in flight.

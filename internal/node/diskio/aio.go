@@ -47,10 +47,8 @@ type completion struct {
 type aioContext struct {
 	id      uintptr
 	eventFD int
-	// The arguments of the system calls live here so that a write does not allocate.
-	block        controlBlock
-	blockPointer *controlBlock
-	completions  [maxWriteCount]completion
+	// completions lives here so that collecting them does not allocate.
+	completions [maxWriteCount]completion
 }
 
 func newAIOContext() (*aioContext, error) {
@@ -59,7 +57,6 @@ func newAIOContext() (*aioContext, error) {
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}
 	c := &aioContext{eventFD: eventFD}
-	c.blockPointer = &c.block
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxWriteCount, uintptr(unsafe.Pointer(&c.id)), 0); errno != 0 {
 		err := fmt.Errorf("io_setup for %d requests (limited by the sysctl fs.aio-max-nr): %w", maxWriteCount, errno)
 		return nil, errors.Join(err, unix.Close(eventFD))
@@ -67,14 +64,11 @@ func newAIOContext() (*aioContext, error) {
 	return c, nil
 }
 
-// submitWrite starts a write with the semantics of O_DSYNC. The caller keeps data, which must be
+// newWriteBlock describes a write with the semantics of O_DSYNC. The caller keeps data, which must be
 // on the heap, reachable until the completion with tag. Where the kernel would wait for a lock, an
 // allocation or space in the device queue, the submission or the completion reports EAGAIN instead.
-//
-// It still blocks on a frozen file system, and while ext4 writes the inode to its journal, so it must not run on
-// the event loop. A raw system call would block the garbage collector, and with it the loop.
-func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno {
-	c.block = controlBlock{
+func (c *aioContext) newWriteBlock(descriptor uintptr, data []byte, offset int64, tag int) controlBlock {
+	return controlBlock{
 		tag:        uint64(tag),
 		writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT,
 		command:    commandWrite,
@@ -85,8 +79,6 @@ func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64, 
 		flags:      flagEventFD,
 		eventFD:    uint32(c.eventFD),
 	}
-	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blockPointer)))
-	return errno
 }
 
 // collectCompletions does not wait. It resets the eventfd first, so that a completion that it

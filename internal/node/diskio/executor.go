@@ -21,21 +21,22 @@ const maxSubmitSize = 128 << 10
 // Executor runs disk work away from an event loop. Call its methods on the loop, or while the loop
 // is not running.
 type Executor struct {
-	loop   *eventloop.Loop
-	aio    *aioContext
-	writes [maxWriteCount]pendingWrite
-	// submissions passes writes to runSubmitter. It has space for every slot.
-	submissions chan submission
-	// submissionCount orders BeforeWrite before the completion, because Go's memory model does not cover the kernel.
-	submissionCount atomic.Uint64
-	// submitWrite is aio.submitWrite, except in tests.
-	submitWrite func(descriptor uintptr, data []byte, offset int64, tag int) unix.Errno
+	loop      *eventloop.Loop
+	aio       *aioContext
+	writes    [maxWriteCount]pendingWrite
+	submitter *submitter
+	// handoffCount orders the accesses of the loop and of runSubmitter, because Go's memory model does not cover the kernel.
+	handoffCount atomic.Uint64
+	// submitWrite is submitter.submitLateRequest, except in tests.
+	submitWrite func(slot int) unix.Errno
 	// writeGroup counts runSubmitter and the durable writes that run on goroutines.
 	writeGroup sync.WaitGroup
 
 	// BeforeWrite is called, on any goroutine, just before the kernel starts a log write and sets the timestamps of
 	// its file. An injected fault or a frozen file system delays a write before that call, and a slow disk after it.
 	BeforeWrite func()
+	// GetWriteDeadline is called on the loop. It returns the Unix time in nanoseconds until which the write may start without BeforeWrite.
+	GetWriteDeadline func() int64
 
 	faults Faults
 	// stalledOperations restart the operations that Faults.IsStalled holds, oldest first.
@@ -51,21 +52,22 @@ type pendingWrite struct {
 	done   func(error)
 }
 
-type submission struct {
-	write      pendingWrite
-	descriptor uintptr
-	slot       int
-}
-
 // NewExecutor returns an Executor whose completions run on loop.
 func NewExecutor(loop *eventloop.Loop) (*Executor, error) {
 	aio, err := newAIOContext()
 	if err != nil {
 		return nil, err
 	}
-	e := &Executor{loop: loop, aio: aio, submissions: make(chan submission, maxWriteCount), submitWrite: aio.submitWrite, BeforeWrite: func() {}}
-	if err := loop.WatchReadable(aio.eventFD, e.finishWrites); err != nil {
+	submitter, err := newSubmitter(aio.id)
+	if err != nil {
 		return nil, errors.Join(err, aio.close())
+	}
+	e := &Executor{
+		loop: loop, aio: aio, submitter: submitter, submitWrite: submitter.submitLateRequest,
+		BeforeWrite: func() {}, GetWriteDeadline: func() int64 { return 0 },
+	}
+	if err := loop.WatchReadable(aio.eventFD, e.finishWrites); err != nil {
+		return nil, errors.Join(err, e.Close())
 	}
 	e.writeGroup.Go(e.runSubmitter)
 	return e, nil
@@ -101,26 +103,45 @@ func (e *Executor) WriteDurably(file vfs.File, data []byte, offset int64, done f
 		return
 	}
 	e.writes[slot] = write
-	e.submissions <- submission{write, write.file.GetDescriptor(), slot}
+	e.submitter.requests[slot] = request{e.aio.newWriteBlock(write.file.GetDescriptor(), data, offset, slot), e.GetWriteDeadline()}
+	e.handoffCount.Add(1)
+	e.submitter.requestSlot(slot)
 }
 
+// runSubmitter handles the writes that are late, or that the kernel refuses.
 func (e *Executor) runSubmitter() {
-	for next := range e.submissions {
-		write, slot := next.write, next.slot
-		e.prepareWrite(write)
-		e.submissionCount.Add(1)
-		if errno := e.submitWrite(next.descriptor, write.data, write.offset, slot); errno != 0 {
-			// XFS declines most writes. Repeating them here saves an iteration of the loop.
-			err := write.file.WrapError("write", errno)
-			if isDeclined(errno) {
-				err = write.file.WriteDurably(write.data, write.offset)
-			}
-			e.loop.Post(func() {
-				e.writes[slot] = pendingWrite{}
-				write.done(err)
-			})
+	for {
+		slot, errno := e.submitter.submitRequests()
+		if slot == stopSlot {
+			return
 		}
+		e.handoffCount.Load()
+		write := e.writes[slot]
+		if errno == 0 {
+			e.BeforeWrite()
+			e.handoffCount.Add(1)
+			errno = e.submitWrite(slot)
+		}
+		if errno == 0 {
+			continue
+		}
+		// XFS declines most writes. Repeating them here saves an iteration of the loop.
+		err := write.file.WrapError("write", errno)
+		if isDeclined(errno) {
+			err = write.file.WriteDurably(write.data, write.offset)
+		}
+		e.postSlotResult(slot, err)
 	}
+}
+
+func (e *Executor) postSlotResult(slot int, err error) {
+	e.loop.Post(func() { e.releaseSlot(slot).done(err) })
+}
+
+func (e *Executor) releaseSlot(slot int) pendingWrite {
+	write := e.writes[slot]
+	e.writes[slot] = pendingWrite{}
+	return write
 }
 
 func (e *Executor) prepareWrite(write pendingWrite) {
@@ -149,9 +170,8 @@ func (e *Executor) handleFailure(write pendingWrite, errno unix.Errno) {
 
 func (e *Executor) finishWrites() {
 	for _, event := range e.aio.collectCompletions() {
-		e.submissionCount.Load()
-		write := e.writes[event.tag]
-		e.writes[event.tag] = pendingWrite{}
+		e.handoffCount.Load()
+		write := e.releaseSlot(int(event.tag))
 		switch {
 		case event.result == int64(len(write.data)):
 			write.done(nil)
@@ -167,7 +187,7 @@ func (e *Executor) finishWrites() {
 // Close waits for the durable writes in flight, without calling their done functions. Call it once,
 // after the loop has stopped and before the files are closed.
 func (e *Executor) Close() error {
-	close(e.submissions)
+	e.submitter.requestSlot(stopSlot)
 	e.writeGroup.Wait()
-	return e.aio.close()
+	return errors.Join(e.aio.close(), unix.Close(e.submitter.requestFD))
 }

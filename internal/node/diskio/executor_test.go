@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -48,6 +49,10 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) callOnLoop(task func()) { require.NoError(f, f.loop.Call(f.Context(), task)) }
 
 func (f *fixture) setFaults(faults Faults) { f.callOnLoop(func() { f.executor.SetFaults(faults) }) }
+
+func (f *fixture) setWriteTimeout(timeout time.Duration) {
+	f.callOnLoop(func() { f.executor.GetWriteDeadline = func() int64 { return time.Now().Add(timeout).UnixNano() } })
+}
 
 func (f *fixture) startWrite(data []byte, offset int64) <-chan error {
 	result := make(chan error, 1)
@@ -107,7 +112,7 @@ func TestMoreWritesThanSlotsComplete(t *testing.T) {
 func TestBlockedSubmissionDoesNotBlockLoop(t *testing.T) {
 	f, isBlocked, resume := newFixture(t), make(chan bool), make(chan bool)
 	f.callOnLoop(func() {
-		f.executor.submitWrite = func(uintptr, []byte, int64, int) syscall.Errno {
+		f.executor.submitWrite = func(int) syscall.Errno {
 			close(isBlocked)
 			<-resume
 			return syscall.EAGAIN
@@ -131,6 +136,35 @@ func TestBeforeWriteCanChangeTheDataOfEveryKindOfWrite(t *testing.T) {
 			f.requireContents(makeBlocks(size, 2), 0)
 		}
 	}
+}
+
+func TestOnlyWriteAfterItsDeadlineCallsBeforeWrite(t *testing.T) {
+	for timeout, expected := range map[time.Duration]byte{time.Hour: 1, -time.Millisecond: 2} {
+		f, data := newFixture(t), makeBlocks(vfs.BlockSize, 1)
+		f.setWriteTimeout(timeout)
+		f.callOnLoop(func() { f.executor.BeforeWrite = func() { copy(data, makeBlocks(vfs.BlockSize, 2)) } })
+		require.NoError(t, <-f.startWrite(data, 0))
+		f.requireContents(makeBlocks(vfs.BlockSize, expected), 0)
+	}
+}
+
+// A collection never ends if the runtime regards the waiting submitter as running.
+func TestSubmitterPermitsGarbageCollection(t *testing.T) {
+	f := newFixture(t)
+	f.setWriteTimeout(time.Hour)
+	for value := range byte(50) {
+		result := f.startWrite(makeBlocks(vfs.BlockSize, value), 0)
+		runtime.GC()
+		require.NoError(t, <-result)
+		f.requireContents(makeBlocks(vfs.BlockSize, value), 0)
+	}
+}
+
+func TestWriteBeforeItsDeadlineReportsSubmissionError(t *testing.T) {
+	f := newFixture(t)
+	f.setWriteTimeout(time.Hour)
+	require.NoError(t, f.file.Close())
+	require.ErrorIs(t, <-f.startWrite(makeBlocks(vfs.BlockSize, 1), 0), syscall.EBADF)
 }
 
 func TestWriteErrorNamesFile(t *testing.T) {

@@ -32,6 +32,12 @@ func (s *Store) AnnounceWrite() {
 	s.RenewWriteTime()
 }
 
+// GetAnnouncementDeadline returns the time until which the pending write may start without AnnounceWrite:
+// the label needs no new time, and the time in the batch is still recent.
+func (s *Store) GetAnnouncementDeadline() int64 {
+	return min(s.log.explainedTime.Load(), s.log.writeTime.Load()) + writeTimeTolerance/2
+}
+
 // RenewWriteTime records the present in the data of the pending Executor.WriteDurably.
 func (s *Store) RenewWriteTime() {
 	w, now := &s.log, s.directory.GetTime()
