@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -295,8 +296,13 @@ func (f OSFile) getInodeGeneration() (generation uint32) {
 // CountLinks implements File. It requests no timestamp, because the kernel would then update the inode at the next write.
 func (f OSFile) CountLinks() (int, error) {
 	var status unix.Statx_t
-	err := unix.Statx(int(f.GetDescriptor()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &status)
-	return int(status.Nlink), f.WrapError("statx", err)
+	var emptyPath byte
+	// The inode is in memory. A raw call, because an ordinary one wakes the Go runtime's monitor thread.
+	if _, _, errno := unix.RawSyscall6(unix.SYS_STATX, f.GetDescriptor(), uintptr(unsafe.Pointer(&emptyPath)),
+		unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, uintptr(unsafe.Pointer(&status)), 0); errno != 0 {
+		return 0, f.WrapError("statx", errno)
+	}
+	return int(status.Nlink), nil
 }
 
 func convertTimestamp(timestamp unix.StatxTimestamp) int64 {
