@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -98,7 +97,11 @@ func (l *Loop) addConn(fd int, priority Priority, remoteAddress netip.AddrPort) 
 		return nil, err
 	}
 	if priority == PriorityPeer {
-		l.peerConns = append(l.peerConns, c)
+		if err := l.addPeerConn(c); err != nil {
+			l.unregisterDescriptor(fd)
+			release()
+			return nil, err
+		}
 	}
 	return c, nil
 }
@@ -393,14 +396,14 @@ func (c *Conn) sendOutput(maxSize int) (sendResult, error) {
 // releaseSocket frees the socket of a closed connection and notifies its handler.
 func (c *Conn) releaseSocket() {
 	c.loop.unregisterDescriptor(c.fd)
+	if c.priority == PriorityPeer {
+		c.loop.removePeerConn(c)
+	}
 	c.closeOrDeferDescriptor()
 	for _, timer := range []*Timer{c.closeTimer, c.abortTimer, c.reachabilityTimer} {
 		if timer != nil {
 			timer.Stop()
 		}
-	}
-	if c.priority == PriorityPeer {
-		c.loop.peerConns = slices.DeleteFunc(c.loop.peerConns, func(other *Conn) bool { return other == c })
 	}
 	if c.isInHandshake() {
 		close(c.tls.handshake.aborted)

@@ -1,7 +1,7 @@
 package eventloop
 
 import (
-	"unsafe"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,8 +11,8 @@ import (
 
 // latePeerInput is the state of readLatePeerInput.
 type latePeerInput struct {
-	descriptors []unix.PollFd
-	conns       []*Conn
+	events []unix.EpollEvent
+	conns  []*Conn
 	// spareBuffer replaces Loop.readBuffer, which holds the client's input.
 	spareBuffer []byte
 	// wasRead is true if this iteration has read such input.
@@ -22,11 +22,16 @@ type latePeerInput struct {
 // readLatePeerInput handles what peers have sent since the iteration began. It runs between the read of a client's input and its handler.
 func (l *Loop) readLatePeerInput() {
 	state := &l.latePeerInput
-	state.descriptors = state.descriptors[:0]
-	for _, conn := range l.peerConns {
-		state.descriptors = append(state.descriptors, unix.PollFd{Fd: int32(conn.fd), Events: unix.POLLIN})
+	if len(l.peerConns) == 0 {
+		return
 	}
-	if len(state.descriptors) == 0 || !pollDescriptors(state.descriptors) {
+	state.events = slices.Grow(state.events[:0], len(l.peerConns))[:len(l.peerConns)]
+	// With a timeout of 0, no signal interrupts the call, and it fails only for an invalid argument.
+	eventCount, err := waitEpoll(l.poller.peerFD, state.events, 0)
+	if err != nil {
+		panic(err)
+	}
+	if eventCount == 0 {
 		return
 	}
 	if state.spareBuffer == nil {
@@ -35,8 +40,8 @@ func (l *Loop) readLatePeerInput() {
 	// A handler may close connections, which changes peerConns.
 	state.conns, state.wasRead = append(state.conns[:0], l.peerConns...), true
 	l.readBuffer, state.spareBuffer = state.spareBuffer, l.readBuffer
-	for index, conn := range state.conns {
-		if state.descriptors[index].Revents != 0 {
+	for _, conn := range state.conns {
+		if slices.ContainsFunc(state.events[:eventCount], func(event unix.EpollEvent) bool { return int(event.Fd) == conn.fd }) {
 			conn.readIteration = 0
 			conn.readInput()
 		}
@@ -45,13 +50,16 @@ func (l *Loop) readLatePeerInput() {
 	clear(state.conns)
 }
 
-// pollDescriptors reports whether any of descriptors is ready, without waiting and without the Go scheduler.
-func pollDescriptors(descriptors []unix.PollFd) bool {
-	for {
-		var timeout unix.Timespec
-		count, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&descriptors[0])), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
-		if errno != unix.EINTR {
-			return count != 0
-		}
+func (l *Loop) addPeerConn(conn *Conn) error {
+	err := controlEpoll(l.poller.peerFD, unix.EPOLL_CTL_ADD, conn.fd, unix.EPOLLIN)
+	if err == nil {
+		l.peerConns = append(l.peerConns, conn)
 	}
+	return err
+}
+
+// removePeerConn must precede the close of the descriptor.
+func (l *Loop) removePeerConn(conn *Conn) {
+	_ = controlEpoll(l.poller.peerFD, unix.EPOLL_CTL_DEL, conn.fd, 0) // fails only if the descriptor is not in the set
+	l.peerConns = slices.DeleteFunc(l.peerConns, func(other *Conn) bool { return other == conn })
 }

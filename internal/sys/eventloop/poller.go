@@ -33,6 +33,8 @@ const (
 // and no ordinary system call, the monitor thread stays asleep.
 type poller struct {
 	epollFD int
+	// peerFD is an epoll set of only the peer connections. Polling it touches no idle socket.
+	peerFD int
 	// timerFD must be in the set of epollFD, edge-triggered. It does not expire before timerDeadline.
 	timerFD       int
 	timerDeadline time.Duration
@@ -59,7 +61,7 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	p := &poller{epollFD: -1, timerFD: -1, canBlock: runtime.GOMAXPROCS(0) > 1, canPark: true}
+	p := &poller{epollFD: -1, peerFD: -1, timerFD: -1, canBlock: runtime.GOMAXPROCS(0) > 1, canPark: true}
 	p.pollParkedFunc = p.pollParked
 	if err := p.openDescriptors(); err != nil {
 		p.close()
@@ -70,6 +72,9 @@ func newPoller() (*poller, error) {
 
 func (p *poller) openDescriptors() (err error) {
 	if p.epollFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	if p.peerFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return err
 	}
 	if p.timerFD, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
@@ -88,6 +93,7 @@ func (p *poller) openDescriptors() (err error) {
 func (p *poller) close() {
 	_ = p.parkFile.Close()
 	closeDescriptor(p.timerFD)
+	closeDescriptor(p.peerFD)
 	closeDescriptor(p.epollFD)
 }
 
