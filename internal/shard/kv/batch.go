@@ -54,5 +54,21 @@ func (s *State) prepareCommands(commands []batchCommand) {
 		}
 	}
 	addresses.loadAll()
+	if s.hasPayments() {
+		s.prefetchPayments(commands)
+	}
 	s.keys.prefetchHashes(keyHashes)
+}
+
+// prefetchPayments prefetches the lookups by which debits and credits find that another command has used their ID.
+func (s *State) prefetchPayments(commands []batchCommand) {
+	var addresses prefetchList
+	for index := range commands {
+		if commands[index].isRequest {
+			s.addPaymentHomes(&addresses, &commands[index].request.requestName)
+		}
+		if index == prefetchBatchSize/2-1 || index == len(commands)-1 {
+			addresses.loadAll()
+		}
+	}
 }

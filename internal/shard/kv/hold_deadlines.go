@@ -93,7 +93,7 @@ func (t *holdTable) visitBlock(class, index int, now raft.LogTime, visit func(ke
 		if owner, isValid := getOwner(node.key); isValid && node.isExpired(now) {
 			for _, entry := range t.readEntries(&node) {
 				if entry.deadline <= now {
-					visit(owner, entry.id)
+					visit(owner, entry.id.unpackID(&t.uuidText))
 				}
 			}
 		}

@@ -39,7 +39,7 @@ func (s *State) ListHolds(key []byte, cursor uint64, count int, visit func(*Hold
 			return false
 		}
 		for _, entry := range s.holds.readEntries(leaf) {
-			if start > 0 && computeRequestDigest(key, entry.id).getPosition() < start {
+			if stored.id = entry.id.unpackID(&s.holds.uuidText); start > 0 && computeRequestDigest(key, stored.id).getPosition() < start {
 				continue
 			}
 			if stored.decodeHold(key, &entry) != nil {
@@ -58,7 +58,7 @@ func (s *State) ListHolds(key []byte, cursor uint64, count int, visit func(*Hold
 }
 
 func (p *storedPayment) decodeHold(owner []byte, entry *holdEntry) error {
-	p.id, p.expiry = entry.id, entry.deadline
+	p.expiry = entry.deadline
 	return p.decodePayment(entry.payment, owner)
 }
 

@@ -3,11 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
-
-	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
-	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const (
@@ -46,13 +42,8 @@ type holdTable struct {
 	// These are reused by each call.
 	nodeKey, oldLeaf, newLeaf []byte
 	entries                   []holdEntry
-}
-
-// holdEntry is encoded as id with its length, deadline less the leaf's expiry time as a varint, and payment with its length.
-type holdEntry struct {
-	id       []byte
-	deadline raft.LogTime
-	payment  []byte
+	uuid                      [uuidSize]byte
+	uuidText                  [uuidTextSize]byte
 }
 
 // childSet has one bit for each digit.
@@ -70,19 +61,6 @@ func getOwner(nodeKey []byte) (owner []byte, isValid bool) {
 	return nodeKey[:len(nodeKey)-1-int(nodeKey[len(nodeKey)-1])], true
 }
 
-// appendHoldEntries appends the holds of node, which they alias. A branch has none.
-func appendHoldEntries(entries []holdEntry, node *keyRecord) ([]holdEntry, error) {
-	if node.isBranch() {
-		return entries, nil
-	}
-	reader := wire.NewReader(node.value)
-	for reader.Len() > 0 {
-		id, delay := reader.ReadBytes(), raft.LogTime(readAmount(&reader))
-		entries = append(entries, holdEntry{id: id, deadline: node.expiry + min(delay, math.MaxInt64-node.expiry), payment: reader.ReadBytes()})
-	}
-	return entries, reader.Err()
-}
-
 // readEntries returns the holds of node. They are valid until the next call of a method of t.
 func (t *holdTable) readEntries(node *keyRecord) []holdEntry {
 	var err error
@@ -93,14 +71,19 @@ func (t *holdTable) readEntries(node *keyRecord) []holdEntry {
 	return t.entries
 }
 
-// findNode looks up the node at depth above position, verifies it, and leaves its key in t.nodeKey. A missing node has an empty record.
-func (t *holdTable) findNode(owner []byte, position holdPosition, depth int) keyLookup {
+// formatNodeKey sets t.nodeKey to the key of the node at depth above position, and returns it.
+func (t *holdTable) formatNodeKey(owner []byte, position holdPosition, depth int) []byte {
 	t.nodeKey = append(t.nodeKey[:0], owner...)
 	for level := range depth {
 		t.nodeKey = append(t.nodeKey, byte(position.getDigit(level)))
 	}
 	t.nodeKey = append(t.nodeKey, byte(depth))
-	lookup := t.findKey(t.nodeKey)
+	return t.nodeKey
+}
+
+// findNode looks up and verifies the node of formatNodeKey. A missing node has an empty record.
+func (t *holdTable) findNode(owner []byte, position holdPosition, depth int) keyLookup {
+	lookup := t.findKey(t.formatNodeKey(owner, position, depth))
 	if t.readValue(&lookup); !lookup.isLive {
 		lookup.record = keyRecord{}
 	}
@@ -117,7 +100,10 @@ func (t *holdTable) findLeaf(owner []byte, position holdPosition) (leaf keyLooku
 }
 
 func findEntryIndex(entries []holdEntry, id []byte) int {
-	return slices.IndexFunc(entries, func(entry holdEntry) bool { return bytes.Equal(entry.id, id) })
+	packed := packID(id, new([uuidSize]byte))
+	return slices.IndexFunc(entries, func(entry holdEntry) bool {
+		return entry.id.isUUID == packed.isUUID && bytes.Equal(entry.id.data, packed.data)
+	})
 }
 
 // findEntry returns a hold, which is valid until t changes.
@@ -142,9 +128,10 @@ func (t *holdTable) takeOtherEntries(owner []byte, position holdPosition, id []b
 	return entries, leaf, depth
 }
 
-// putEntry creates or overwrites a hold.
-func (t *holdTable) putEntry(owner []byte, position holdPosition, entry holdEntry) {
-	entries, leaf, depth := t.takeOtherEntries(owner, position, entry.id)
+// putEntry creates or overwrites the hold id. It sets entry.id.
+func (t *holdTable) putEntry(owner []byte, position holdPosition, id []byte, entry holdEntry) {
+	entries, leaf, depth := t.takeOtherEntries(owner, position, id)
+	entry.id = packID(id, &t.uuid)
 	t.entries = append(entries, entry)
 	t.holdCount++
 	t.storeNode(&leaf, owner, depth, t.entries)
@@ -190,7 +177,7 @@ func (t *holdTable) storeNode(node *keyLookup, owner []byte, depth int, entries 
 	var groups [digitCount][]holdEntry
 	var positions [digitCount]holdPosition
 	for _, entry := range entries {
-		position := computeRequestDigest(owner, entry.id).getPosition()
+		position := computeRequestDigest(owner, entry.id.unpackID(&t.uuidText)).getPosition()
 		digit := position.getDigit(depth)
 		children, groups[digit], positions[digit] = children|1<<digit, append(groups[digit], entry), position
 	}
@@ -210,15 +197,10 @@ func (t *holdTable) storeBranch(node *keyLookup, children childSet) {
 }
 
 func (t *holdTable) storeLeaf(node *keyLookup, entries []holdEntry) {
-	earliest := entries[0].deadline
-	for index := range entries {
-		earliest = min(earliest, entries[index].deadline)
-	}
-	t.newLeaf = t.newLeaf[:0]
-	for _, entry := range entries {
-		t.newLeaf = wire.AppendBytes(wire.AppendUint(wire.AppendBytes(t.newLeaf, entry.id), entry.deadline-earliest), entry.payment)
-	}
-	t.putRecord(node, t.nodeKey, &keyContents{value: t.newLeaf, expiry: earliest})
+	var contents keyContents
+	contents.value, contents.expiry = appendLeaf(t.newLeaf[:0], entries)
+	t.newLeaf = contents.value
+	t.putRecord(node, t.nodeKey, &contents)
 }
 
 // visitLeaves visits, in order, the leaves that end after cursor under the node at depth whose first position is start, until

@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,8 +28,17 @@ func expireDueHolds(t testingT, state *State) {
 	}
 }
 
+func formatUUID(number int) string { return fmt.Sprintf("3f2504e0-4f89-41d3-9a0c-%012x", number) }
+
+// formatMixedID returns distinct IDs, among them UUIDs and IDs that a careless packing would equate with those.
+func formatMixedID(number int) string {
+	uuid := formatUUID(number / 5)
+	packed := packID([]byte(uuid), new([uuidSize]byte))
+	return []string{strconv.Itoa(number), uuid, strings.ToUpper(uuid), strings.ReplaceAll(uuid, "-", "_"), string(packed.data)}[number%5]
+}
+
 func newForcedHold(account, number int) *Command {
-	command := newHold(account, strconv.Itoa(number))
+	command := newHold(account, formatMixedID(number))
 	command.Mode = ModeForce
 	return command
 }
@@ -38,7 +49,7 @@ func TestListingHasNoRepeatOrGapWhileHoldsChangeAndReplicasAlternate(t *testing.
 	untouched, visitCounts := map[string]int{}, map[string]int{}
 	for number := range holdCount {
 		applyCommand(t, state, newForcedHold(1, number))
-		untouched[strconv.Itoa(number)] = 1
+		untouched[formatMixedID(number)] = 1
 	}
 	replicas := []*State{state, restoreState(t, 2, takeSnapshot(state))}
 	defer replicas[1].Close()

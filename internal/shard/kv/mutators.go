@@ -27,7 +27,7 @@ func (s *State) putRequest(r *request, expiry raft.LogTime) { s.requests.addRequ
 // putHold creates or overwrites an open hold.
 func (s *State) putHold(hold *storedPayment) {
 	s.encoding = appendPayment(s.encoding[:0], &hold.payment, hold.owner)
-	s.holds.putEntry(hold.owner, hold.digest.getPosition(), holdEntry{id: hold.id, deadline: hold.expiry, payment: s.encoding})
+	s.holds.putEntry(hold.owner, hold.digest.getPosition(), hold.id, holdEntry{deadline: hold.expiry, payment: s.encoding})
 }
 
 // putPayment remembers a request that is no open hold for at least retention. If it was an open hold, that ends.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -118,16 +119,20 @@ const (
 	chargeFlagsLimit
 )
 
-// appendCharge appends the size of the key's suffix with the flags, the size of the prefix that the key shares
-// with the previous one, the suffix, and the fields that the flags announce.
+// appendCharge appends 1 plus the size of the key's suffix with the flags, the size of the prefix that the key shares
+// with the previous one, the suffix, and the fields that the flags announce. The owner has only the flags and those fields.
 func appendCharge(buffer []byte, current, previous *charge) []byte {
 	prefixSize := 0
 	for prefixSize < min(len(current.key), len(previous.key)) && current.key[prefixSize] == previous.key[prefixSize] {
 		prefixSize++
 	}
 	flagsIndex := len(buffer)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, (len(current.key)-prefixSize)*chargeFlagsLimit), prefixSize)
-	buffer = append(buffer, current.key[prefixSize:]...)
+	if bytes.Equal(current.key, previous.key) {
+		buffer = append(buffer, 0)
+	} else {
+		suffix := current.key[prefixSize:]
+		buffer = append(wire.AppendUint(wire.AppendUint(buffer, (1+len(suffix))*chargeFlagsLimit), prefixSize), suffix...)
+	}
 	if current.isCount {
 		buffer[flagsIndex] |= chargeIsCount
 	}
@@ -187,11 +192,13 @@ func (p *payment) countRequiredNumbers() int {
 
 // readCharge replaces current, the previous charge, with the next one.
 func (p *payment) readCharge(reader *wire.Reader, current *charge) {
-	flags := int(reader.ReadBounded((MaxKeySize+1)*chargeFlagsLimit - 1))
-	prefix := current.key[:reader.ReadBounded(uint64(min(len(current.key), MaxKeySize-flags/chargeFlagsLimit)))]
-	start := len(p.keyBuffer)
-	p.keyBuffer = append(append(p.keyBuffer, prefix...), reader.ReadFixed(flags/chargeFlagsLimit)...)
-	current.key, current.isCount, current.excluded = p.keyBuffer[start:], flags&chargeIsCount != 0, 0
+	flags := int(reader.ReadBounded((MaxKeySize+2)*chargeFlagsLimit - 1))
+	if suffixSize := flags/chargeFlagsLimit - 1; suffixSize >= 0 {
+		prefix, start := current.key[:reader.ReadBounded(uint64(min(len(current.key), MaxKeySize-suffixSize)))], len(p.keyBuffer)
+		p.keyBuffer = append(append(p.keyBuffer, prefix...), reader.ReadFixed(suffixSize)...)
+		current.key = p.keyBuffer[start:]
+	}
+	current.isCount, current.excluded = flags&chargeIsCount != 0, 0
 	if flags&chargeHasGeneration != 0 {
 		current.generation = readGeneration(reader)
 	}

@@ -14,8 +14,6 @@ const shardHoldCount = 3_000_000
 
 func formatShortID(number int) string { return fmt.Sprintf("swipe%011d", number) }
 
-func formatUUID(number int) string { return fmt.Sprintf("3f2504e0-4f89-41d3-9a0c-%012x", number) }
-
 // newLimitState gives each account three limits with different generations.
 func newLimitState(b *testing.B, accountCount int) *State {
 	state := newUpgradedState(b)
@@ -47,13 +45,14 @@ func applyPayments(b *testing.B, state *State, name string, count int, newComman
 	b.ReportMetric(float64(keyGrowth)/float64(count), "key-B/"+name)
 }
 
-// BenchmarkPayments opens one hold on the three limits of each account, and then captures them all.
+// BenchmarkPayments opens one hold on the three limits of each account, debits each card, and then captures the holds.
 func BenchmarkPayments(b *testing.B) {
 	for _, formatID := range []func(int) string{formatShortID, formatUUID} {
 		b.Run(fmt.Sprint("id-size=", len(formatID(0))), func(b *testing.B) {
 			for b.Loop() {
 				state := newLimitState(b, shardHoldCount)
 				applyPayments(b, state, "hold", shardHoldCount, func(number int) *Command { return newHold(number, formatID(number)) })
+				applyPayments(b, state, "debit", shardHoldCount, func(number int) *Command { return newDebit(string(newHold(number, "").Keys[0]), 1, "debit") })
 				applyPayments(b, state, "capture", shardHoldCount, func(number int) *Command { return newSettlement(OpCapture, newHold(number, formatID(number))) })
 				state.Close()
 			}

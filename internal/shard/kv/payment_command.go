@@ -130,6 +130,8 @@ func (c *Command) validatePayment() error {
 	switch {
 	case c.Amount < 0 || c.TTL < 0 || c.Retention <= 0:
 		return fmt.Errorf("%w: amount %d and TTL %v must not be negative, and retention %v must be positive", ErrInvalidCommand, c.Amount, c.TTL, c.Retention)
+	case len(c.RequestID) == 0 && c.Op != OpExpireHold:
+		return fmt.Errorf("%w: request_id is empty", ErrInvalidCommand)
 	case bytes.Equal(c.RequestID, c.TargetID):
 		return fmt.Errorf("%w: request_id must differ from the ID of the payment that the command changes", ErrInvalidCommand)
 	}

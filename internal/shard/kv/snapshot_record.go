@@ -87,7 +87,7 @@ func (r *Record) GetBalance() (Balance, bool) {
 	return r.stored.decodeBalance()
 }
 
-// ListHolds returns the holds of a RecordHolds, whose IDs alias the chunk. A record does not show which balances have
+// ListHolds returns the holds of a RecordHolds, which alias the chunk. A record does not show which balances have
 // ended: a share counts only if the key's Balance has its Generation.
 func (r *Record) ListHolds() ([]Hold, error) {
 	if r.holdCount == 0 {
@@ -97,7 +97,7 @@ func (r *Record) ListHolds() ([]Hold, error) {
 	holds := make([]Hold, len(entries))
 	for index := 0; index < len(entries) && err == nil; index++ {
 		var stored storedPayment
-		err = stored.decodeHold(r.Key, &entries[index])
+		stored.id, err = entries[index].id.unpackID(new([uuidTextSize]byte)), stored.decodeHold(r.Key, &entries[index])
 		stored.convertToHold(&holds[index], func(int) bool { return true })
 	}
 	return holds, err
