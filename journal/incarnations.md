@@ -31,8 +31,8 @@ These were rejected by reasoning, and not built.
 
 ## Found on the way
 
-No entry holds a shard's first members. A file that lists one of them alone made that node elect itself, and its next snapshot would have stored the file's members as the log's.
-The directory has a hash of the first members, so such a node now does neither (`TestClusterFileDoesNotReplaceTheFoundersOfAShard`).
+A wrong guess: that no entry holds a shard's first members, so that a foreign file could replace them in elections and snapshots. A guard for that was built.
+Its test also passed on 0.3.0, because the first leader logs the members. Both were removed.
 
 The first version had two faults, which scripts of earlier bugs exposed:
 

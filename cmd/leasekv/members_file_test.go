@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -114,22 +113,6 @@ func TestClusterFileOfAnotherInitStopsNoVoter(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestClusterFileDoesNotReplaceTheFoundersOfAShard(t *testing.T) {
-	cluster := testcluster.Start(t, testcluster.Options{})
-	writeKey(t, cluster.Admin, 1, "value")
-	waitUntilHealthy(t, cluster.Admin)
-	require.NoError(t, cluster.Process.Stop())
-	layout, path := cluster.Topology.GetLayout(0).GetNextRevision(), filepath.Join(t.TempDir(), "foreign.toml")
-	layout.Nodes, layout.PreferredLeader = layout.Nodes[:1], 1
-	require.NoError(t, os.WriteFile(path, cluster.Topology.MergeLayouts(layout).Format(), 0o600))
-	testcluster.StartCommand(t, "node", "--config", path, "--id=1", "--data-dir", cluster.Directory.GetNodeDirectory(1))
-	expected := getStatus(t, cluster.Admin, layout.Nodes[0]).Replica.Term
-	time.Sleep(2 * cluster.Topology.Timing.ElectionTimeout)
-	actual := getStatus(t, cluster.Admin, layout.Nodes[0]).Replica
-	require.NotEqual(t, raft.RoleLeader, actual.Role)
-	require.Equal(t, expected, actual.Term)
 }
 
 func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {

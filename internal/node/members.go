@@ -30,8 +30,6 @@ type members struct {
 	newest      raft.Position
 	logged      topology.Layout
 	isCommitted bool
-	// hasPublishedFounders is true once configured is in the gossip.
-	hasPublishedFounders bool
 
 	peers        map[raft.NodeID]bool
 	fallbacks    hints.Fallbacks
@@ -64,11 +62,6 @@ func (m *members) processChanges() time.Duration {
 		m.handleLoggedMembership(membership)
 	}
 	m.adoptIncarnation()
-	if m.newest.Index == 0 && m.logged.Revision.Number > 0 && !m.hasPublishedFounders && m.node.replica.IsLeader() && m.node.replica.GetHistory().Settings.FounderHash == 0 {
-		// An init with a changed cluster file logs no layout, but a majority of this one has elected the node.
-		m.hasPublishedFounders = true
-		m.publishLayout(m.logged)
-	}
 	if version := m.gossip.GetTable().GetVersion(); version != m.gossipVersion {
 		m.gossipVersion = version
 		m.adoptLayouts()
@@ -169,7 +162,6 @@ func (m *members) applyView() {
 		}
 	}
 	m.publishOrigin()
-	n.replica.SetConfiguredMembersHash(n.options.Cluster.ComputeMembersHash(n.self.Shard))
 	n.replica.SetRanking(layout.PreferredLeader, drained)
 	m.updatePeers()
 }

@@ -13,13 +13,8 @@ func (c *Cluster) GetFixedSettings(shard int) raft.FixedSettings {
 	if c.Revisions[shard].Number > 0 {
 		return settings
 	}
-	settings.FounderHash = c.ComputeMembersHash(shard)
+	settings.FounderHash = computeFounderHash(c.listSortedIDs(shard))
 	return settings
-}
-
-// ComputeMembersHash returns a hash of the node IDs of shard.
-func (c *Cluster) ComputeMembersHash(shard int) raft.HistoryID {
-	return computeFounderHash(c.listSortedIDs(shard))
 }
 
 func (c *Cluster) listSortedIDs(shard int) (ids []raft.NodeID) {

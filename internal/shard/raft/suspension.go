@@ -28,8 +28,6 @@ type suspension struct {
 	originCause error
 	// originDeadline, unless nil, ends the wait of AwaitOrigin.
 	originDeadline *clock.Instant
-	// configuredMembersHash is the argument of SetConfiguredMembersHash.
-	configuredMembersHash HistoryID
 }
 
 func (c *Core) isSuspended() bool {
@@ -87,9 +85,6 @@ func (c *Core) AwaitOrigin() {
 func (c *Core) ConfirmOrigin() { c.directory.suspension.originDeadline = nil }
 
 func (c *Core) getOriginDeadline() clock.Instant {
-	if c.lacksMembersAt(c.log.getLastIndex()) {
-		return clock.Never
-	}
 	if deadline := c.directory.suspension.originDeadline; deadline != nil {
 		return *deadline
 	}

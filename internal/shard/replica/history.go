@@ -32,18 +32,6 @@ func (r *Replica) SetForeignOrigin(cause error) { r.core.SetForeignOrigin(cause)
 // ReportLeaderEpoch is that of raft.Core.
 func (r *Replica) ReportLeaderEpoch(epoch raft.Epoch) { r.core.ReportLeaderEpoch(epoch) }
 
-// SetConfiguredMembersHash is that of raft.Core.
-func (r *Replica) SetConfiguredMembersHash(hash raft.HistoryID) {
-	r.core.SetConfiguredMembersHash(hash)
-}
-
-// checkAppliedMembers is that of raft.Core, with a fatal error.
-func (r *Replica) checkAppliedMembers() bool {
-	areKnown, err := r.core.CheckAppliedMembers()
-	r.checkFailure(err)
-	return areKnown
-}
-
 // AwaitOrigin is that of raft.Core.
 func (r *Replica) AwaitOrigin() { r.core.AwaitOrigin() }
 

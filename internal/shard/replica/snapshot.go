@@ -191,7 +191,7 @@ func (r *Replica) isRetainingTooMuch(task *snapshotTask) bool {
 // advanceSnapshot encodes the next few records, and returns when it can encode more.
 func (r *Replica) advanceSnapshot() clock.Instant {
 	state := &r.snapshots
-	if state.current == nil && r.isSnapshotDue() && r.checkAppliedMembers() {
+	if state.current == nil && r.isSnapshotDue() {
 		metadata, startSize := r.core.DescribeApplied(), r.options.Store.GetLogSize()
 		r.beginSnapshot(metadata, func() {
 			// The replacement of a damaged snapshot may have its index, and then its file name.
