@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,6 +61,8 @@ type memberStatus struct {
 			SnapshotIndex           uint64              `json:"snapshot_index"`
 			FeatureVersion          raft.FeatureVersion `json:"feature_version"`
 			SupportedFeatureVersion raft.FeatureVersion `json:"supported_feature_version"`
+			Role                    raft.Role
+			LeasePromise            time.Duration `json:"lease_promise_ns"`
 			Divergences             []json.RawMessage
 		}
 	}

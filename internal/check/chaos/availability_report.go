@@ -64,7 +64,7 @@ func formatTrialDuration(duration time.Duration) string {
 	return console.FormatLatency(duration)
 }
 
-const availabilityHeader = "event\ttrials\tfailed reads\tfailed debits\tlongest read gap\tslowest read\tread p99 of the minute\t" +
+const availabilityHeader = "event\ttrials\tfailed reads\tfailed debits\tlongest read gap\tslowest read\tslowest debit\tread p99 of the minute\t" +
 	"elections\tleaders moved in\tread p99 before\tread p99 after\tdebit p99 after"
 
 func (r availabilityRow) formatCells() []string {
@@ -75,6 +75,7 @@ func (r availabilityRow) formatCells() []string {
 		summarizeTrials(r, console.FormatCount, func(t trial) int64 { return countLateRequests(t.writes) }),
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.longestGap }),
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.reads.Latency.GetPercentiles().Max }),
+		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.writes.Latency.GetPercentiles().Max }),
 		summarizeTrials(r, formatTrialDuration, r.computeMinuteP99),
 		summarizeTrials(r, console.FormatCount, func(t trial) int64 { return t.electionCount }),
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.handoverDuration }),

@@ -84,6 +84,15 @@ func TestAdaptivePromiseBoundsTheWriteGap(t *testing.T) {
 		"stalled follower disk": {limit, failWithFollower(func(_ *cluster, follower *node) { follower.stallDiskFor(never) })},
 		"inbound cut":           {limit, func(c *cluster, leader *node) { c.cutLinks(never, func(_, to *node) bool { return to == leader }) }},
 		"outbound cut":          {limit, func(c *cluster, leader *node) { c.cutLinks(never, func(from, _ *node) bool { return from == leader }) }},
+		"stopped clocks":        {limit, func(_ *cluster, leader *node) { leader.clock.freezeObservablyFor(time.Hour) }},
+		"majority that cannot commit": {limit, func(c *cluster, leader *node) {
+			followers := c.listOtherNodes(leader)
+			for _, n := range followers[len(followers)/2:] {
+				c.cutPair(leader, n)
+			}
+			drawElement(c.random, append(followers[:len(followers)/2-1], leader)...).stallDiskFor(never)
+			c.startIncrements(100 * time.Millisecond)
+		}},
 		"after a restart": {limit, func(c *cluster, leader *node) {
 			c.listOtherNodes(leader)[0].endProcess(exitKill, 0)
 			c.runFor(time.Second)

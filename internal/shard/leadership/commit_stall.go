@@ -28,7 +28,7 @@ func (p *Policy) observeCommits() {
 	if p.leader.CommitIndex >= stall.index {
 		*stall = commitStall{index: p.leader.LastIndex, startTime: p.now.Raw}
 	}
-	timeout := timing.ElectionTimeout / commitStallDivisor
+	timeout := p.core.GetCurrentTimeout() / commitStallDivisor
 	// A takeover may need a snapshot, which each release would interrupt.
 	if !p.leader.CanServe {
 		timeout *= 2

@@ -28,7 +28,7 @@ func (p *Policy) ReportSnapshotJob(age time.Duration) { p.snapshotJobDuration = 
 func (p *Policy) isDiskStalled() bool {
 	writeDuration, snapshotDuration := p.leader.WriteDuration, p.snapshotJobDuration
 	if !p.leader.CanServe {
-		return max(writeDuration, snapshotDuration) >= min(diskStallLimit, p.options.Timing.ElectionTimeout/takeoverStallDivisor)
+		return max(writeDuration, snapshotDuration) >= min(diskStallLimit, p.core.GetCurrentTimeout()/takeoverStallDivisor)
 	}
 	return p.leader.OperationDuration >= writeStallLimit || snapshotDuration >= diskStallLimit
 }

@@ -162,7 +162,7 @@ func (p *Policy) findBestTarget(isEligible func(raft.VoterView) bool) raft.NodeI
 
 // isCheckOverdue reports whether voter has had time to show that it can be elected, and has not.
 func (p *Policy) isCheckOverdue(voter raft.VoterView) bool {
-	return voter.CheckDuration > min(maxDiskProbeAge, p.options.Timing.ElectionTimeout/2)+roundTripAllowance*max(p.leader.RoundTrip, voter.RoundTrip)
+	return voter.CheckDuration > min(maxDiskProbeAge, p.core.GetCurrentTimeout()/2)+roundTripAllowance*max(p.leader.RoundTrip, voter.RoundTrip)
 }
 
 // replaceUnelectableTarget redirects the transfer in progress, if it has an alternative that can be elected.

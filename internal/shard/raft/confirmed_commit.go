@@ -76,7 +76,7 @@ func (c *Core) isConfirmationStalled() bool {
 		return false
 	}
 	sendTime, found := c.GetConfirmedSendTime()
-	return found && sendTime.Sub(max(c.leader.confirmationStart, c.leader.progressTime)) >= c.scaleTimeout(confirmationTimeoutDivisor)
+	return found && sendTime.Sub(max(c.leader.confirmationStart, c.leader.progressTime)) >= c.scaleCurrentTimeout(confirmationTimeoutDivisor)
 }
 
 // isCommitAnnouncementDue reports whether follower can help to confirm a commit that it was not told of.

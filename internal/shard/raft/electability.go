@@ -72,7 +72,7 @@ type electabilityCheck struct {
 // holds the results. A transfer checks them by itself.
 func (c *Core) RequestElectability() {
 	state := &c.leader.latency
-	state.checkUntil = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor) + checkRoundTripCount*state.roundTrip.last)
+	state.checkUntil = c.now.Raw.Add(c.scaleCurrentTimeout(checkIntervalDivisor) + checkRoundTripCount*state.roundTrip.last)
 }
 
 // sendChecks needs no timer, because a leader runs at least once per heartbeat interval.
@@ -90,7 +90,7 @@ func (c *Core) sendChecks() {
 			check.timer.startOperation(c.now.Raw)
 		}
 		// Each check causes an answer from every voter. Several per round trip would keep a congested link full.
-		resendInterval := max(c.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, c.scaleTimeout(checkIntervalDivisor)))
+		resendInterval := max(c.config.Timing.HeartbeatInterval/2, min(follower.roundTrip, c.scaleCurrentTimeout(checkIntervalDivisor)))
 		check.sendTime = c.now.Raw.Add(resendInterval)
 		c.sendMessage(Message{Type: MessagePing, To: follower.id, Nonce: checkNonce{kind: checkKindDirect, sendTime: c.getCheckTime()}.encodeNonce()})
 	}
@@ -134,7 +134,7 @@ func (c *Core) sendCheckAnswers() {
 	case len(c.ping.checkAnswers) == 0:
 	case c.now.Raw < c.getRestartVoteTime(Position{Term: math.MaxInt64}):
 		c.ping.checkAnswers = nil
-	case !c.diskLatency.hasCompletedSince(c.now.Raw.Add(-c.scaleTimeout(checkIntervalDivisor))):
+	case !c.diskLatency.hasCompletedSince(c.now.Raw.Add(-c.scaleCurrentTimeout(checkIntervalDivisor))):
 		c.election.awaitsDiskTest = true
 	default:
 		for _, answer := range c.ping.checkAnswers {
@@ -155,14 +155,14 @@ func (c *Core) recordCheckAnswer(id NodeID, nonce checkNonce) {
 	check.voters.addNode(nonce.voter, sendTime)
 	if check.timer.isRunning && c.isElectedBy(follower, check.voters, check.timer.startTime) {
 		check.timer.completeOperation(c.now.Raw)
-		check.sendTime = c.now.Raw.Add(c.scaleTimeout(checkIntervalDivisor))
+		check.sendTime = c.now.Raw.Add(c.scaleCurrentTimeout(checkIntervalDivisor))
 	}
 }
 
 // isElectedBy reports whether a majority that includes follower has answered checks that were sent at or after since,
 // and that have not expired.
 func (c *Core) isElectedBy(follower *progress, voters nodeTimes, since clock.Instant) bool {
-	since = max(since, c.now.Raw.Add(-c.scaleTimeout(checkLifetimeDivisor)-checkRoundTripCount*follower.roundTrip))
+	since = max(since, c.now.Raw.Add(-c.scaleCurrentTimeout(checkLifetimeDivisor)-checkRoundTripCount*follower.roundTrip))
 	index := voters.findIndex(follower.id)
 	return index >= 0 && voters[index].time >= since && voters.countVoters(c.log.getMembership(), since) >= c.log.getMembership().CountQuorum()
 }
@@ -170,7 +170,7 @@ func (c *Core) isElectedBy(follower *progress, voters nodeTimes, since clock.Ins
 // isElectable reports whether a check of follower has recently succeeded.
 func (c *Core) isElectable(follower *progress) bool {
 	timer := follower.check.timer
-	return timer.hasCompletedSince(c.now.Raw.Add(-2 * c.scaleTimeout(checkIntervalDivisor)))
+	return timer.hasCompletedSince(c.now.Raw.Add(-2 * c.scaleCurrentTimeout(checkIntervalDivisor)))
 }
 
 // reachesOtherVoter reports whether a voter has answered a check through follower, although it has acknowledged
@@ -180,6 +180,6 @@ func (c *Core) reachesOtherVoter(follower *progress, mustBeWithinLog bool) bool 
 	return slices.ContainsFunc(check.voters, func(answer nodeTime) bool {
 		voter := c.leader.findProgress(answer.id)
 		return voter != nil && voter != follower && voter.isCounted() && !c.isUpgradeRequired(voter) && answer.time >= check.timer.startTime &&
-			voter.lastResponse < answer.time.Add(voter.roundTrip-c.scaleTimeout(confirmationTimeoutDivisor)) && (!mustBeWithinLog || !c.isBehindLog(voter))
+			voter.lastResponse < answer.time.Add(voter.roundTrip-c.scaleCurrentTimeout(confirmationTimeoutDivisor)) && (!mustBeWithinLog || !c.isBehindLog(voter))
 	})
 }

@@ -124,7 +124,7 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 func (c *Core) advanceLeader() clock.Instant {
 	state := c.leader
 	c.updatePromiseRequest()
-	isTakeoverStalled := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.scaleTimeout(1) && state.round >= minUnconfirmedRoundCount
+	isTakeoverStalled := c.log.commit < state.firstIndex && c.now.Raw.Sub(state.progressTime) >= c.getTakeoverTimeout() && state.round >= minUnconfirmedRoundCount
 	if (c.now.Raw >= c.getQuorumDeadline() || isTakeoverStalled || c.isConfirmationStalled()) && c.log.getMembership().CountQuorum() > c.countOwnVote() {
 		c.stepDown(None, EventReleaseWithoutQuorum)
 		c.postponeCampaign()

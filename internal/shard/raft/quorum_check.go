@@ -24,7 +24,7 @@ type quorumCheck struct {
 func (c *Core) recordQuorum(sendTime clock.Instant) {
 	if c.now.Raw.Sub(sendTime) < max(c.config.Timing.ComputeEffectiveLease(), c.config.RequestTimeout) {
 		// Time without a majority does not count toward isConfirmationStalled.
-		if c.now.Raw.Sub(c.leader.quorum.time) > c.scaleTimeout(contactWindowDivisor) && c.log.commit >= c.leader.firstIndex {
+		if c.now.Raw.Sub(c.leader.quorum.time) > c.scaleCurrentTimeout(contactWindowDivisor) && c.log.commit >= c.leader.firstIndex {
 			c.leader.progressTime = c.now.Raw
 		}
 		c.leader.quorum = quorumCheck{time: c.now.Raw, round: c.leader.round}
@@ -50,10 +50,7 @@ func (c *Core) getQuorumDeadline() clock.Instant {
 // getSnapshotDeadline replaces the quorum deadline of a takeover that needs a snapshot. Its chunks delay the rounds, and
 // it would start again in the next term. So a stored chunk counts as an answer, with the longest quorum timeout.
 func (c *Core) getSnapshotDeadline() clock.Instant {
-	if c.log.commit >= c.leader.firstIndex || c.isMajority(true, func(follower *progress) bool { return c.isResponsive(follower) && !c.isBehindLog(follower) }) {
-		return beginning
-	}
-	if !slices.ContainsFunc(c.leader.followers, c.isBehindLog) {
+	if !c.needsSnapshotForTakeover() {
 		return beginning
 	}
 	answerTime := computeQuorumValue(c, c.now.Raw, func(follower *progress) clock.Instant {
@@ -71,4 +68,17 @@ func (c *Core) GetServingRemaining(now clock.Reading) time.Duration {
 		remaining = max(remaining, c.leader.quorum.time.Add(maxHeartbeatCount*c.config.Timing.HeartbeatInterval).Sub(now.Raw))
 	}
 	return remaining
+}
+
+func (c *Core) needsSnapshotForTakeover() bool {
+	return c.log.commit < c.leader.firstIndex && slices.ContainsFunc(c.leader.followers, c.isBehindLog) &&
+		!c.isMajority(true, func(follower *progress) bool { return c.isResponsive(follower) && !c.isBehindLog(follower) })
+}
+
+// getTakeoverTimeout returns for how long a takeover may make no progress. One chunk can take far longer than the round trips before it.
+func (c *Core) getTakeoverTimeout() time.Duration {
+	if c.needsSnapshotForTakeover() {
+		return c.config.Timing.ElectionTimeout
+	}
+	return c.GetCurrentTimeout()
 }

@@ -46,7 +46,7 @@ func (c *Core) GetLeaderView(now clock.Reading) LeaderView {
 	c.now = now
 	return LeaderView{
 		QuorumSize: c.log.getMembership().CountQuorum(), IsVoter: c.countOwnVote() > 0, CanServe: c.isStateCurrent(),
-		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.ComputeQuorumTimeout() || c.isClockTooSlow(),
+		IsClockStopped: c.clockStop.isActive && now.Raw.Sub(c.clockStop.start) >= c.config.Timing.scaleToPromise(c.config.Timing.ComputeQuorumTimeout(), c.GetCurrentTimeout()) || c.isClockTooSlow(),
 		WriteDuration:  c.getWriteDuration(), OperationDuration: min(c.getWriteDuration(), c.diskLatency.getAge(now.Raw)),
 		RoundTrip: c.leader.latency.roundTrip.getLatency(now.Raw), DiskLatency: c.diskLatency.getLatency(now.Raw), LastIndex: c.log.getLastIndex(),
 		Pause: c.ping.pauses.getPause(now.Raw), CommitIndex: c.log.commit, IsTakeoverAfterTransfer: c.leader.followsTransfer && c.log.commit < c.leader.firstIndex,
