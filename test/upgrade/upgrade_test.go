@@ -5,6 +5,7 @@ package upgrade
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -68,6 +69,14 @@ func upgradeMachine(c *cluster, machine string, binary binaryPath) {
 	c.waitForCatchUp()
 }
 
+// requireReleasedBackupFailure verifies that a command which cannot read limits and holds leaves no backup that looks complete.
+func requireReleasedBackupFailure(c *cluster, released binaryPath) {
+	directory := c.t.TempDir()
+	_, err := c.runCommand(released, "backup", "--output", directory)
+	require.ErrorContains(c.t, err, "snapshot version 3 is not the supported version 1")
+	require.NoFileExists(c.t, filepath.Join(directory, "manifest.json"))
+}
+
 func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 	released, current := getBinaries(t, releasedBinaryVariable)
 	c := startCluster(t, released)
@@ -91,7 +100,9 @@ func TestRollingUpgradeUnderLoadAndFaults(t *testing.T) {
 
 	upgradeMachine(c, machineNames[lastIndex], current)
 	c.waitForNewestFeatureVersion()
-	injectFaults(c, released, machineNames[0], machineNames[1])
+	requireReleasedBackupFailure(c, released)
+	injectFaults(c, current, machineNames[0], machineNames[1])
+	c.transferLeaders(released, machineNames[1])
 	crashMachines(c, machineNames...)
 	c.waitForNewestFeatureVersion()
 	load.stopWorkers()
