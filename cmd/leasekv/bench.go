@@ -22,6 +22,7 @@ The exit status is 1 if an answer was wrong or a request failed. Ctrl-C ends the
 	addresses := command.Flags().StringSlice("address", bench.NewDefaultOptions().Addresses, "client `HOST:PORT` of one or more nodes")
 	securityDirectory := command.Flags().String("security-dir", "", "use TLS and AUTH, with ca.pem and the user's secret in `DIR` (see docs/security.md)")
 	settings := console.BindFlags(command.Flags())
+	command.Flags().StringSliceVar(&settings.Options.Gateways, "gateways", nil, "send the load to these gateways (`HOST:PORT`) in turn, as a plain client")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		settings.Options.Addresses = *addresses
 		if *securityDirectory != "" {

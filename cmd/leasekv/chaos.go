@@ -55,6 +55,7 @@ func (f *chaosFlags) registerClusterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&options.ReplicaCount, "replicas", topology.DefaultReplicaCount, "nodes per shard: odd, at least 3")
 	flags.StringVar(&options.Profile, "profile", topology.ProfileDefault, topology.ProfileUsage)
 	flags.StringVar(&options.ReadMode, "read-mode", "", "lease, client-lease or quorum; the default depends on --profile")
+	flags.BoolVar(&options.UsesGateways, "gateways", false, "record registers and debits through the gateways, and kill, pause and cut those off in turn")
 	flags.BoolVar(&options.UsesTLS, "tls", false, "require TLS and authentication on every port")
 	flags.StringVar(&options.DataDirectory, "temp-dir", os.TempDir(), "`DIR` under which the nodes keep their data during a scenario")
 	flags.StringArrayVar(&options.Environment, "node-env", nil, "`NAME=VALUE` for the nodes' environment, applied after initialization")

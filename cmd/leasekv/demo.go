@@ -16,7 +16,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "Start a cluster, kill a machine under a checked load, and clean up",
 		Long: `Start a cluster, kill a machine under a checked load, print the result, and clean up.
 
-The cluster is sized to this machine: 64 shards x 5 nodes at peak load on 32 CPUs.
+The cluster is sized to this machine: 64 shards x 5 nodes on 32 CPUs. Plain clients send a fifth of
+the peak load to the gateways of the four machines that survive.
 It uses free loopback ports and a directory in $TMPDIR.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -32,5 +33,7 @@ It uses free loopback ports and a directory in $TMPDIR.`,
 	}
 	command.Flags().DurationVar(&options.SteadyDuration, "duration", demo.DefaultSteadyDuration, "measured time before the kill")
 	command.Flags().StringVar(&options.Profile, "profile", "", topology.ProfileUsage)
+	command.Flags().IntVar(&options.BasePort, "base-port", 0, "first of the cluster's ports (default: a free range)")
+	command.Flags().BoolVar(&options.IsDirect, "direct", false, "send the whole peak load directly to the nodes")
 	return command
 }

@@ -43,6 +43,9 @@ type connection struct {
 
 func (r *route) OpenSocket(routed *routing.Connection[request]) routing.Socket[request] {
 	c := &connection{driver: r.driver, route: routed}
+	if len(r.driver.options.Gateways) > 0 {
+		routed.SkipLease()
+	}
 	r.driver.loop.Dial(routed.GetAddress(), dialTimeout, eventloop.PriorityClient, c.finishDial)
 	return c
 }

@@ -205,8 +205,10 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 func (d *loopDriver) checkRoutes() {
 	isConnected := true
 	for _, shard := range d.shards {
-		d.routes[shard].router.CheckTimeouts()
-		isConnected = isConnected && d.routes[shard].router.IsConnected()
+		for _, router := range d.routes[shard].routers {
+			router.CheckTimeouts()
+			isConnected = isConnected && router.IsConnected()
+		}
 	}
 	select {
 	case <-d.connected:

@@ -68,6 +68,8 @@ var ErrInvalidOptions = errors.New("invalid option")
 type Options struct {
 	// Addresses are the client addresses of one or more nodes.
 	Addresses []string `json:"addresses"`
+	// Gateways, if set, receive the requests of each shard in turn. The preload and the read-back still use the nodes.
+	Gateways []string `json:"gateways,omitempty"`
 	// GetCredentials is nil unless the cluster is secured.
 	GetCredentials credentials.Source `json:"-"`
 	// Store, if set, replaces Addresses and requires DriverClient. The caller closes it.
@@ -175,6 +177,7 @@ func (o *Options) Validate() error {
 	}
 	require(o.Store != nil || len(o.Addresses) > 0, "address", o.Addresses, "at least one host:port")
 	require(o.Driver == DriverClient || o.Driver == DriverLoop && o.Store == nil, "driver", o.Driver, "%q or %q", DriverLoop, DriverClient)
+	require(len(o.Gateways) == 0 || o.Driver == DriverLoop, "gateways", o.Gateways, "empty with driver %q", o.Driver)
 	require(slices.Contains(workloads, o.Workload), "workload", o.Workload, "one of %v", workloads)
 	require(!o.hasHolds() || o.ValueSize == 0 && o.Store == nil, "workload", o.Workload, "%q with value-size or another store", WorkloadDebit)
 	require(o.CardsPerAccount >= 1 && o.CardsPerAccount <= MaxKeyCount, "cards-per-account", o.CardsPerAccount, "from 1 to %d", MaxKeyCount)

@@ -9,15 +9,17 @@ import (
 
 type routedRequest = routing.Request[request]
 
-// route runs one loopDriver's router of one shard, as its routing.Host.
+// route runs one loopDriver's routers of one shard, as its routing.Host.
 type route struct {
-	driver       *loopDriver
-	router       *routing.Router[request]
+	driver *loopDriver
+	// routers holds one for each gateway, or else one for the nodes.
+	routers      []*routing.Router[request]
+	nextIndex    int
 	backlogLimit int // of the reads, and of the writes
 }
 
 func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *apportioner) *route {
-	readFraction := readConnectionFraction
+	readFraction, routerCount := readConnectionFraction, max(len(d.options.Gateways), 1)
 	if d.options.ReadRate == 0 {
 		readFraction = 0
 	} else if !d.options.hasWrites() {
@@ -29,14 +31,19 @@ func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *a
 			options.Window = routing.MaxWindow
 		}
 		if fraction > 0 {
-			options.ConnectionCount = max(connections.takeShare(weight*fraction), 1)
+			options.ConnectionCount = max(connections.takeShare(weight*fraction/float64(routerCount)), 1)
 		}
 		return options
 	}
 	r := &route{driver: d, backlogLimit: max(int(weight*maxBacklogCount), minBacklogLimit)}
-	r.router = routing.NewRouter(r, shard, routing.Options{
-		Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true,
-	})
+	for index := range routerCount {
+		if len(d.options.Gateways) > 0 {
+			shard.Addresses = d.options.Gateways[index : index+1]
+		}
+		r.routers = append(r.routers, routing.NewRouter(r, shard, routing.Options{
+			Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true,
+		}))
+	}
 	return r
 }
 
@@ -47,12 +54,16 @@ func (r *route) submitRequest(req *request, now time.Duration) {
 	} else if d.load.hasRequestIDs && d.options.ValueSize == 0 {
 		class = routing.DeduplicatedWrite
 	}
-	if r.router.CountUnsent(class) >= r.backlogLimit {
+	router := r.routers[r.nextIndex]
+	if r.nextIndex++; r.nextIndex == len(r.routers) {
+		r.nextIndex = 0
+	}
+	if router.CountUnsent(class) >= r.backlogLimit {
 		d.failRequest(req, FailureBacklog, now)
 		return
 	}
 	d.pendingCount++
-	r.router.SubmitRequest(routedRequest{Payload: *req, StartTime: d.loadStartTime + req.intendedTime, Class: class})
+	router.SubmitRequest(routedRequest{Payload: *req, StartTime: d.loadStartTime + req.intendedTime, Class: class})
 }
 
 func (r *route) ReadClock() time.Duration { return time.Since(r.driver.createTime) }

@@ -49,7 +49,7 @@ type Options struct {
 	DataDirectory            string   // a new subdirectory holds the nodes' data, and is removed afterwards
 	ShardCount, ReplicaCount int
 	Profile, ReadMode        string
-	UsesTLS                  bool
+	UsesTLS, UsesGateways    bool
 	RequestIDRetention       time.Duration // 0 selects the default of the scenario
 }
 
@@ -125,6 +125,9 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	return s.recordHistory(ctx, func() error {
 		s.workload.areWritesPaused.Store(scenario.isIdle)
 		defer s.workload.areWritesPaused.Store(false)
+		if options.UsesGateways && !scenario.isPlanned {
+			defer s.startGatewayFaults(ctx)()
+		}
 		return errors.Join(scenario.runSteps(ctx, s), context.Cause(ctx))
 	})
 }
@@ -209,6 +212,7 @@ func (s *session) recordHistory(ctx context.Context, injectFaults func() error) 
 		return err
 	}
 	defer s.workload.client.Close()
+	defer s.workload.gateways.closeConnections()
 
 	checkContext := context.WithoutCancel(ctx)
 	startWorkload, stopWorkload := s.workload.connectClients(checkContext)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// DefaultSteadyDuration is the default of Options.SteadyDuration.
 	DefaultSteadyDuration = 15 * time.Second
 	startTimeout          = time.Minute
+	// gatewayLoadDivisor leaves the gateways their CPU time on the same host (journal/gateway.md).
+	gatewayLoadDivisor = 5
 )
 
 var errInterrupted = errors.New("the demo was interrupted")
@@ -30,6 +33,10 @@ type Options struct {
 	Executable string
 	// Profile names the cluster's timing. Empty selects the default.
 	Profile string
+	// BasePort 0 selects free ports.
+	BasePort int
+	// IsDirect sends the peak load to the nodes, instead of a part of it to the gateways.
+	IsDirect bool
 	// SteadyDuration is the measured time before the fault.
 	SteadyDuration time.Duration
 	// Output receives the steps and the report, and Messages the progress display.
@@ -72,7 +79,7 @@ func (d *demo) startCluster(ctx context.Context, directory string) (err error) {
 	startTime := time.Now()
 	d.cluster, err = launcher.LaunchCluster(ctx, launcher.Options{
 		Executable: d.Executable, Directory: supervisor.Directory(directory), ShardCount: d.ShardCount, ReplicaCount: replicaCount, Profile: d.Profile,
-		SeparatesCPUs: d.hasGeneratorCPUs(), ClientCPUCount: d.ThreadCount,
+		SeparatesCPUs: d.hasGeneratorCPUs(), ClientCPUCount: d.ThreadCount, BasePort: d.BasePort,
 	})
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
@@ -84,6 +91,16 @@ func (d *demo) startCluster(ctx context.Context, directory string) (err error) {
 func (d *demo) runLoad(ctx context.Context) error {
 	options := d.getLoadOptions()
 	options.Addresses, options.ReadTimeout = d.cluster.GetAddresses()[:replicaCount], readDeadline
+	leader, err := d.cluster.Admin.WaitForLeader(ctx, 0)
+	if err != nil {
+		return err
+	}
+	target := "the nodes"
+	if !d.IsDirect {
+		options.ReadRate, options.WriteRate = math.Floor(options.ReadRate/gatewayLoadDivisor), math.Floor(options.WriteRate/gatewayLoadDivisor)
+		options.Gateways = d.listGatewaysExcept(leader.Machine)
+		target = fmt.Sprintf("the gateways of %d machines", len(options.Gateways))
+	}
 	options.OnProgress = func(progress bench.Progress) {
 		d.displayMutex.Lock()
 		defer d.displayMutex.Unlock()
@@ -96,15 +113,15 @@ func (d *demo) runLoad(ctx context.Context) error {
 	}
 	defer load.Close()
 
-	d.printStep("Sending %s reads/s and %s debits/s, and checking every answer",
-		console.FormatCount(int64(options.ReadRate)), console.FormatCount(int64(options.WriteRate)))
+	d.printStep("Sending %s reads/s and %s debits/s to %s, and checking every answer",
+		console.FormatCount(int64(options.ReadRate)), console.FormatCount(int64(options.WriteRate)), target)
 	faultContext, cancelFault := context.WithCancel(ctx)
 	var fault *failover
 	var faultErr error
 	var faultRunner sync.WaitGroup
 	faultRunner.Go(func() {
 		defer load.Stop()
-		fault, faultErr = d.killMachine(faultContext, load.WaitForStart(), options.WarmUp+d.SteadyDuration)
+		fault, faultErr = d.killMachine(faultContext, leader.Machine, load.WaitForStart(), options.WarmUp+d.SteadyDuration)
 	})
 	result, err := load.Run(ctx)
 	cancelFault()
@@ -114,6 +131,15 @@ func (d *demo) runLoad(ctx context.Context) error {
 		writeReport(d.Output, result, fault)
 	}
 	return errors.Join(err, faultErr, result.Check(false))
+}
+
+func (d *demo) listGatewaysExcept(machine string) (addresses []string) {
+	for _, name := range d.cluster.Topology.GetMachineNames() {
+		if address, found := d.cluster.Topology.FindGatewayAddress(name); found && name != machine {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 func (d *demo) printStep(format string, arguments ...any) {

@@ -2,12 +2,14 @@ package demo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
 	"github.com/bellhaven-pay/leasekv/internal/check/bench/console"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -27,29 +29,30 @@ type failover struct {
 	killTime, electionTime      time.Duration
 }
 
-// killMachine kills the machine that leads shard 0 at killTime after startTime, and waits for new leaders.
-func (d *demo) killMachine(ctx context.Context, startTime time.Time, killTime time.Duration) (*failover, error) {
+// killMachine kills machine at killTime after startTime, and waits for new leaders.
+func (d *demo) killMachine(ctx context.Context, machine string, startTime time.Time, killTime time.Duration) (*failover, error) {
 	if err := sleepFor(ctx, time.Until(startTime.Add(killTime))); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
 	defer cancel()
-	f := &failover{}
+	f := &failover{machine: machine}
 	for shard := range d.ShardCount {
 		leader, err := d.cluster.Admin.WaitForLeader(ctx, shard)
 		if err != nil {
 			return nil, err
 		}
-		if shard == 0 || leader.Machine == f.machine {
-			f.machine, f.affectedShards = leader.Machine, append(f.affectedShards, shard)
+		if leader.Machine == f.machine {
+			f.affectedShards = append(f.affectedShards, shard)
 		} else {
 			f.otherShards = append(f.otherShards, shard)
 		}
 	}
 	nodes := d.cluster.Topology.GetMachineNodes(f.machine)
-	d.printStep("Killing the %d nodes of machine %s, which leads %d of the shards; it stays down", len(nodes), f.machine, len(f.affectedShards))
+	d.printStep("Killing the %d nodes and the gateway of machine %s, which leads %d of the shards; it stays down", len(nodes), f.machine, len(f.affectedShards))
 	f.killTime = time.Since(startTime)
-	if err := d.cluster.Faults.KillAndHold(ctx, nodes); err != nil {
+	killGateway := func(faults *faultapi.GatewayFaults) { faults.IsKilled, faults.IsHeld = true, true }
+	if err := errors.Join(d.cluster.Faults.KillAndHold(ctx, nodes), d.cluster.Faults.ChangeGateways(ctx, []string{machine}, killGateway)); err != nil {
 		return nil, fmt.Errorf("kill machine %s: %w", f.machine, err)
 	}
 	if err := d.cluster.WaitForSuccessors(ctx, nodes); err != nil {

@@ -25,6 +25,8 @@ type Options struct {
 	// Directory holds the cluster's data and logs. The caller removes it.
 	Directory                supervisor.Directory
 	ShardCount, ReplicaCount int
+	// BasePort 0 reserves free ports.
+	BasePort int
 	// Profile names the timing. Empty selects the default.
 	Profile       string
 	UsesTLS       bool
@@ -51,8 +53,8 @@ type Cluster struct {
 	// Process is the supervisor.
 	Process *supervisor.Process
 
-	ports     *supervisor.PortRange
-	partition *cpuPartition // nil without SeparatesCPUs
+	ports     *supervisor.PortRange // nil with Options.BasePort
+	partition *cpuPartition         // nil without SeparatesCPUs
 }
 
 // LaunchCluster returns once every shard holds a lease. The caller must close the Cluster.
@@ -63,8 +65,11 @@ func LaunchCluster(ctx context.Context, options Options) (c *Cluster, err error)
 			return nil, err
 		}
 	}
-	if c.ports, err = supervisor.ReservePorts(topology.PortsPerNode * options.ShardCount * options.ReplicaCount); err != nil {
-		return nil, err
+	if c.BasePort == 0 {
+		if c.ports, err = supervisor.ReservePorts(topology.PortsPerNode * options.ShardCount * options.ReplicaCount); err != nil {
+			return nil, err
+		}
+		c.BasePort = c.ports.BasePort
 	}
 	if err = c.StartSupervisor(); err == nil {
 		err = c.WaitUntilReady(ctx)
@@ -91,7 +96,7 @@ func (c *Cluster) setAdminClient(client *adminclient.Client) {
 
 // StartSupervisor replaces Process, which must have exited, by one on the same directory and ports.
 func (c *Cluster) StartSupervisor() error {
-	command := exec.Command(c.Executable, "local", "--data-dir", string(c.Directory), "--base-port", strconv.Itoa(c.ports.BasePort),
+	command := exec.Command(c.Executable, "local", "--data-dir", string(c.Directory), "--base-port", strconv.Itoa(c.BasePort),
 		"--shards", strconv.Itoa(c.ShardCount), "--replicas", strconv.Itoa(c.ReplicaCount), "--profile", cmp.Or(c.Profile, topology.ProfileDefault),
 		"--tls="+strconv.FormatBool(c.UsesTLS), "--enable-faults="+strconv.FormatBool(!c.DisableFaults))
 	command.Args = append(command.Args, c.Arguments...)
@@ -129,7 +134,9 @@ func (c *Cluster) GetAddresses() []string {
 
 // Close stops the supervisor and its nodes, and releases the ports.
 func (c *Cluster) Close() (err error) {
-	defer c.ports.Release()
+	if c.ports != nil {
+		defer c.ports.Release()
+	}
 	if c.Process != nil {
 		err = c.Process.Stop()
 	}

@@ -29,6 +29,9 @@ type connectionLease struct {
 	arrivalTime time.Duration
 }
 
+// SkipLease makes c send no CLIENT LEASE, like a stock client. Call it before HandleOpen.
+func (c *Connection[P]) SkipLease() { c.lease.support = leaseUnsupported }
+
 // DisableLease makes all reads of c quorum reads, which rely on no clock. Call it before HandleOpen.
 func (c *Connection[P]) DisableLease() { c.lease.isDisabled = true }
 
