@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"io"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -30,15 +31,18 @@ func TestReplacementKeepsEveryConnectionAndRequest(t *testing.T) {
 		}
 	})
 	defer load.stopWorkers()
-	idle, transaction := dialServer(t, address), dialServer(t, address)
+	idle, transaction, watcher := dialServer(t, address), dialServer(t, address), dialServer(t, address)
 	idle.runScript("HELLO 3 SETNAME till => [server...")
 	_, err := io.WriteString(idle, "*2\r\n$4\r\nECHO\r\n$4\r\nha")
 	require.NoError(t, err)
 
 	for range 3 {
 		transaction.runScript("WATCH a => OK\nMULTI => OK")
+		watcher.runScript("WATCH a => OK")
 		successor := startGateway(t, cluster, "--listen", address, "--replace")
 		transaction.runScript("SET a 1 => QUEUED\nEXEC => [OK]\nGET a => 1")
+		testcluster.WaitForValue(t, strconv.Itoa(successor.GetProcessID()), func() string { return strconv.Itoa(transaction.readCounter("process_id")) })
+		watcher.runScript("MULTI => OK\nSET a 2 => QUEUED\nEXEC => nil")
 		require.NoError(t, current.WaitForExit(ctx))
 		current = successor
 		load.waitForProgress()

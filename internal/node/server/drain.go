@@ -42,7 +42,7 @@ func (c *connection) isLeaving() bool {
 
 // isBetweenRequests reports whether connectionState describes all that the next request depends on.
 func (c *connection) isBetweenRequests() bool {
-	return c.mode == modeNormal && !c.parser.IsDiscarding()
+	return c.mode == modeNormal && c.transaction == nil && !c.parser.IsDiscarding()
 }
 
 // leaveServer does nothing until the connection's replies are sent. It must not run inside HandleInput.
