@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/check/injector"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
@@ -83,6 +84,9 @@ func TestAllReportsAgreeWithClientsUnderEachFault(t *testing.T) {
 		delayFrames = changeSettings(injector.AddLinkRule(faultapi.LinkRule{Delay: 75 * time.Millisecond}))
 		lagLoops    = changeSettings(injector.LagLoop(150 * time.Millisecond))
 	)
+	// The cases mostly wait for thresholds, so more of them run at once than -parallel permits on two cores.
+	var cases errgroup.Group
+	cases.SetLimit(6)
 	for name, testCase := range map[string]struct {
 		injectFault faultFunc
 		offsets     []int
@@ -118,8 +122,7 @@ func TestAllReportsAgreeWithClientsUnderEachFault(t *testing.T) {
 		"all nodes killed":              {killNodes, all, health.Down, unavailable},
 		"recovering majority":           {restoreCopies, majority, health.Recovering, unavailable},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		runCase := func(t *testing.T) {
 			options := testcluster.Options{ReplicaCount: 5}
 			if testCase.expected == readOnly {
 				options.Profile = topology.ProfileDefault // A leader that a loaded host deposes would have no successor.
@@ -133,8 +136,13 @@ func TestAllReportsAgreeWithClientsUnderEachFault(t *testing.T) {
 				require.NoError(t, cluster.Faults.HealNodes(testcluster.NewContext(t), nodes))
 				waitForHealth(t, cluster, expectedHealth{availability: readWrite})
 			}
+		}
+		cases.Go(func() error {
+			t.Run(name, runCase)
+			return nil
 		})
 	}
+	_ = cases.Wait() // Each case reports its own failure.
 }
 
 func TestShardAtItsMemoryLimitIsReadOnly(t *testing.T) {
