@@ -85,6 +85,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags.IntVar(&options.MaxConnections, "max-connections", gateway.DefaultMaxConnections, "`COUNT` of client connections, if RLIMIT_NOFILE permits")
 	flags.UintVar(&supervisorFD, "supervisor-fd", 0, "socket on which a supervisor requests reports")
 	flags.Lookup("supervisor-fd").Hidden = true
+	registerServiceFlag(flags, &options.ServiceDirectory)
 	command.MarkFlagsOneRequired("seeds", "config")
 	command.MarkFlagsRequiredTogether("config", "machine")
 	command.MarkFlagsRequiredTogether("security-dir", "certificate")

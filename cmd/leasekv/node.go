@@ -54,6 +54,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	flags.BoolVar(&options.EnableFaults, "enable-faults", false, enableFaultsUsage)
 	flags.BoolVar(&options.IsShardCountConfirmed, "confirm-shard-count", false, confirmShardCountUsage)
 	registerIdentityFlag(flags, &identityDirectory)
+	registerServiceFlag(flags, &options.ServiceDirectory)
 	registerRecoverFlag(flags, &options.RecoveryID)
 	flags.BoolVar(&options.AllowsEmptyRecovery, "allow-empty-recovery", false, "set by leasekv machine --recover, which has checked that the volume is mounted")
 	flags.Lookup("allow-empty-recovery").Hidden = true

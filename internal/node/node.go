@@ -20,6 +20,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/diskio"
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -64,6 +65,8 @@ type Options struct {
 	// is then shorter. It is off because those CPUs may be a limit that the operator chose. The
 	// supervisor turns it on if it chose them itself (journal/restart-time.md).
 	LoadsOnAllCPUs bool
+	// ServiceDirectory, unless empty, is the absolute path of the directory of the machine service (supervisor.ServiceVariable).
+	ServiceDirectory string
 	// AreFilesUnchanged is that of adminserver.Options.
 	AreFilesUnchanged func() bool
 	// NewMetricsHandler, unless nil, adds /metrics to the admin port.
@@ -100,6 +103,9 @@ type node struct {
 	stopReservation stopReservation
 	stopper         *stopper // nil until the node is asked to stop
 
+	// serviceAcceptors is filled by the steps before connectToService.
+	serviceAcceptors []servicelink.Acceptor
+
 	fatalErr error
 	// closeFunctions run in reverse order, after the loop has stopped.
 	closeFunctions []func() error
@@ -125,7 +131,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.connectToService, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}

@@ -27,6 +27,7 @@ const drainCheckInterval = 10 * time.Millisecond
 // beginDrain stops the workers once the connections have ended. If it is called twice, the shorter times apply.
 func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
 	g.cancelHandover()
+	g.cancelService()
 	g.listener.Close()
 	g.postToWorkers(func(w *worker) {
 		w.loop.NewTimer(w.server.EndConnections).Reset(schedule.busyTimeout)

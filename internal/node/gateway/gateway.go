@@ -39,6 +39,8 @@ type Options struct {
 	ClusterID string
 	// MachineName is empty unless this is the gateway of one of the cluster's machines.
 	MachineName string
+	// ServiceDirectory, unless empty, makes the gateway the machine service of the nodes that have the same absolute path.
+	ServiceDirectory string
 	// ThreadCount is the number of event loops. Each needs a processor of the Go runtime to itself.
 	ThreadCount int
 	// RetryTimeout is how long a request is held for a leader.
@@ -78,6 +80,7 @@ type gateway struct {
 	foundCluster chan struct{}
 	// cancelHandover makes the gateway accept no successor.
 	cancelHandover context.CancelFunc
+	cancelService  context.CancelFunc
 	// hasPredecessor is true while the replaced gateway may still pass connections.
 	hasPredecessor atomic.Bool
 }
@@ -115,6 +118,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := g.openListener(runContext); err != nil {
 		return err
 	}
+	g.startService(runContext)
 	options.Logger.Info("gateway started", "address", g.listener.GetAddress(), "tls", options.Security != nil)
 	if options.OnReady != nil {
 		options.OnReady(g.listener.GetAddress())

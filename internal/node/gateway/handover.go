@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
@@ -53,7 +54,7 @@ func (g *gateway) openListener(ctx context.Context) error {
 }
 
 func (g *gateway) replacePredecessor(ctx context.Context, predecessor handoverChannel) error {
-	if err := predecessor.checkUser(); err != nil {
+	if err := servicelink.CheckUser(predecessor.UnixConn); err != nil {
 		return err
 	}
 	select {

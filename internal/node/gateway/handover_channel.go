@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 )
 
 const (
@@ -22,20 +23,6 @@ const (
 // handoverChannel connects a gateway to its successor.
 type handoverChannel struct{ *net.UnixConn }
 
-// checkUser is necessary because an abstract socket has no permissions.
-func (c handoverChannel) checkUser() error {
-	socket, err := c.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var peer *unix.Ucred
-	controlErr := socket.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
-	if err = errors.Join(controlErr, err); err == nil && int(peer.Uid) != os.Geteuid() {
-		return fmt.Errorf("process %d has the user ID %d, expected %d", peer.Pid, peer.Uid, os.Geteuid())
-	}
-	return err
-}
-
 func (c handoverChannel) requestListener() (fd int, err error) {
 	if _, err := c.Write([]byte{handoverVersion}); err != nil {
 		return -1, err
@@ -46,7 +33,7 @@ func (c handoverChannel) requestListener() (fd int, err error) {
 }
 
 func (c handoverChannel) waitForRequest() error {
-	if err := errors.Join(c.checkUser(), c.SetReadDeadline(time.Now().Add(handoverTimeout))); err != nil {
+	if err := errors.Join(servicelink.CheckUser(c.UnixConn), c.SetReadDeadline(time.Now().Add(handoverTimeout))); err != nil {
 		return err
 	}
 	var version [1]byte

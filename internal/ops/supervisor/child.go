@@ -114,6 +114,7 @@ func waitForExit(command *exec.Cmd, cause string, startTime time.Time) processEx
 func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	command := exec.Command(s.Executable, "node", "--config", s.clusterFile, "--members", s.Directory.GetMembersFile(),
 		"--id", strconv.FormatUint(uint64(node.ID), 10), "--data-dir", s.Directory.GetNodeDirectory(node.ID))
+	command.Args = append(command.Args, s.Directory.listServiceFlags(node.Machine)...)
 	if s.EnableFaults {
 		command.Args = append(command.Args, "--enable-faults")
 	}

@@ -26,6 +26,7 @@ import (
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
 //	history/        node-<id> names the history in which that node last had a leader
+//	service/        <machine>/ belongs to that machine's service (only with ServiceVariable)
 //	logs/           node-<id>.log and its predecessor node-<id>.log.1
 //	hold/           node-<id> postpones the restart of that node (only with faults enabled)
 type Directory string
@@ -113,7 +114,7 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
 	uninitializedEntryPattern = regexp.MustCompile(`^(init-pending|(init-pending|cluster\.toml)\.\d+\.tmp)$`)
-	machineEntryPattern       = regexp.MustCompile(`^(logs|hold|history|security|members\.json|node-\d+|.*\.toml)$`)
+	machineEntryPattern       = regexp.MustCompile(`^(logs|hold|history|security|service|members\.json|node-\d+|.*\.toml)$`)
 )
 
 // checkEntries returns an error if the name of an entry does not match allowed, unless a new volume may have it.

@@ -1,0 +1,97 @@
+package servicelink
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/shm"
+)
+
+const (
+	network       = "unixpacket"
+	retryInterval = 250 * time.Millisecond
+)
+
+// Options are common to both sides.
+type Options struct {
+	// Directory is the absolute path of the service's directory. It determines the address.
+	Directory string
+	Acceptors []Acceptor
+	Logger    *slog.Logger
+}
+
+// getAddress returns an abstract address, which the kernel frees with its process, and which has no limit on the path.
+func (o *Options) getAddress() *net.UnixAddr {
+	return &net.UnixAddr{Net: network, Name: fmt.Sprintf("@leasekv-service-%x", sha256.Sum256([]byte(o.Directory)))}
+}
+
+func waitForRetry(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryInterval):
+	}
+}
+
+// RunClient keeps node connected to whichever service process listens, until ctx is done. Its connections do not overlap.
+func RunClient(ctx context.Context, options Options, node raft.NodeID, owner *shm.Owner) {
+	hello := Message{Kind: kindHello, Payload: wire.AppendUint(nil, node), Files: []*os.File{owner.GetFile()}}
+	for ; ctx.Err() == nil; waitForRetry(ctx) {
+		socket, err := net.DialUnix(network, nil, options.getAddress())
+		if err != nil {
+			continue
+		}
+		conn := &Conn{socket: socket}
+		if err := conn.runConnection(ctx, func() error { return conn.SendMessage(hello) }, options.Acceptors); err != nil {
+			options.Logger.Warn("the connection to the machine service has failed", "error", err)
+		}
+	}
+}
+
+// RunServer waits until its predecessor has given up the address, and then accepts nodes until ctx is done.
+// It returns after the last Handler.HandleClose.
+func RunServer(ctx context.Context, options Options) {
+	for ; ctx.Err() == nil; waitForRetry(ctx) {
+		if listener, err := net.ListenUnix(network, options.getAddress()); err == nil {
+			acceptNodes(ctx, listener, options)
+		}
+	}
+}
+
+func acceptNodes(ctx context.Context, listener *net.UnixListener, options Options) {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for ctx.Err() == nil {
+		socket, err := listener.AcceptUnix()
+		if err != nil {
+			waitForRetry(ctx)
+			continue
+		}
+		conn := &Conn{socket: socket}
+		connections.Go(func() {
+			if err := conn.runConnection(ctx, func() error { return conn.receiveMessage(conn.acceptHello) }, options.Acceptors); err != nil {
+				options.Logger.Warn("the connection to a node has failed", "node", conn.Node, "error", err)
+			}
+		})
+	}
+}
+
+func (c *Conn) acceptHello(message Message) (err error) {
+	if message.Kind != kindHello || len(message.Files) != 1 {
+		return fmt.Errorf("the first message has kind %d and %d files, expected kind %d and 1 file", message.Kind, len(message.Files), kindHello)
+	}
+	fields := wire.NewReader(message.Payload)
+	c.Node = raft.ReadNodeID(&fields)
+	if err = fields.Finish(); err == nil {
+		c.Owner, err = shm.OpenOwnerView(message.Files[0])
+	}
+	return err
+}

@@ -1,0 +1,21 @@
+package supervisor
+
+import "os"
+
+// ServiceVariable, if it is 1 in the environment of a supervisor, makes each machine's gateway the machine service of
+// its nodes. That saves syncs and wake-ups. It is off because the service is incomplete, and has not been through
+// the chaos scenarios or a real power loss. Turn it on only to measure or test it (journal/machine-service.md).
+const ServiceVariable = "LEASEKV_MACHINE_SERVICE"
+
+// GetServiceDirectory returns the path of the directory of a machine's service.
+func (d Directory) GetServiceDirectory(machineName string) string {
+	return d.joinPath("service", machineName)
+}
+
+// listServiceFlags returns the flags that the gateway and the nodes of a machine share.
+func (d Directory) listServiceFlags(machineName string) []string {
+	if os.Getenv(ServiceVariable) != "1" {
+		return nil
+	}
+	return []string{"--service-dir", d.GetServiceDirectory(machineName)}
+}
