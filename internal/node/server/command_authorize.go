@@ -63,7 +63,7 @@ func parseAuthorizeOption(write *kv.Command, options [][]byte) (remaining [][]by
 }
 
 func parseSeconds(argument []byte, lowest int64) (time.Duration, error) {
-	count, err := parseBoundedInteger("seconds", argument, lowest, int64(maxTTL/seconds))
+	count, err := parseBoundedInteger("seconds", argument, lowest, int64(MaxTTL/seconds))
 	return time.Duration(count) * seconds, err
 }
 

@@ -13,7 +13,7 @@ import (
 // optionNames are the options of the payment commands and of SET. As an ID, one of them means that the caller has omitted the ID.
 var optionNames = []string{
 	"hold", "partial", "force", "raise", "init", "count", "attempt", "unless", "more", "amount",
-	"id", "nx", "xx", "ifeq", "get", "ex", "px", "keepttl",
+	"id", "nx", "xx", "ifeq", "get", "ex", "px", "keepttl", "limit",
 }
 
 // checkRequestID checks the named argument of a command other than DEBIT and CREDIT.

@@ -159,6 +159,16 @@ var paymentScripts = map[string]string{
 		OUTCOME {b}card first => *[approved :0 :0 :0 :0 set]
 		OUTCOME {b}card second => *[declined :0 :0 :0 :0 set]
 		GET {b}card => 240`,
+	"set with a limit": `
+		SET {b}new 30 NX LIMIT 100 => +OK
+		SET {b}new 40 NX LIMIT 200 => nil
+		DEBIT {b}new 5 first => *[:1 :25]
+		BALANCE {b}new => *[:100 :75 :0 :25]
+		SET {b}new 7 ID second LIMIT 9 => +OK
+		SET {b}new 7 LIMIT 8 ID second => -IDCONFLICT...
+		SET {b}new text LIMIT 8 => -ERR invalid command: with LIMIT...
+		SET {b}new 1 LIMIT x => -ERR LIMIT is "x"...
+		BALANCE {b}new => *[:9 :2 :0 :7]`,
 	"an option is no ID": `
 		AUTHORIZE 1 {b}card 10 FORCE => -ERR request_id is missing: "FORCE" is the name of an option...
 		AUTHORIZE 1 {b}card 10 hold 60 => -ERR request_id is missing...

@@ -12,10 +12,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// maxTTL keeps the expiry time of a key within an int64 of nanoseconds.
+// MaxTTL keeps the expiry time of a key within an int64 of nanoseconds.
 const (
 	maxTTLYears = 100
-	maxTTL      = maxTTLYears * 365 * 24 * time.Hour
+	MaxTTL      = maxTTLYears * 365 * 24 * time.Hour
 )
 
 type writeParser = func(write *kv.Command, arguments [][]byte) error
@@ -30,7 +30,7 @@ func parseTTL(commandName, argument []byte, unit time.Duration) (time.Duration, 
 		return 0, errNotInteger
 	case count > maxCount || count < -maxCount:
 		return 0, newExpireTimeError(commandName)
-	case count > int64(maxTTL/unit):
+	case count > int64(MaxTTL/unit):
 		return 0, fmt.Errorf("%w: %d exceeds the maximum of %d years", newExpireTimeError(commandName), count, maxTTLYears)
 	}
 	return time.Duration(max(count, 0)) * unit, nil
@@ -97,7 +97,14 @@ func (o *setOptions) parseValueOption(write *kv.Command, name, value []byte) err
 	switch {
 	case isKeyword(name, "ifeq") && write.Condition == kv.ConditionNone:
 		write.Condition, write.Expected = kv.ConditionIfEqual, value
-	case isKeyword(name, "id") && write.Op == kv.OpSet:
+	case isKeyword(name, "limit") && !write.HasLimit:
+		if write.Op == kv.OpSet {
+			write.Op = kv.OpSetBalance
+		}
+		if write.Amount, write.HasLimit = resp.ParseInteger(value); !write.HasLimit {
+			return fmt.Errorf("LIMIT is %s, expected a 64-bit integer", quoteArgument(value))
+		}
+	case isKeyword(name, "id") && write.Op != kv.OpSetOnce:
 		write.Op, write.RequestID = kv.OpSetOnce, value
 		return checkRequestID("request_id", value)
 	case isKeyword(name, "ex") && o.ttlUnit != milliseconds && !write.KeepsTTL:

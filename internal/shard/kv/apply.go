@@ -91,7 +91,11 @@ func (s *State) setKey(command *Command) (result Result, isStored bool) {
 	} else if !command.KeepsTTL {
 		expiry = noExpiry
 	}
-	s.putKey(&lookup, command.Keys[0], &keyContents{value: command.Values[0], expiry: expiry})
+	contents := keyContents{value: command.Values[0], expiry: expiry}
+	if command.HasLimit {
+		contents.attributes = (&Balance{Limit: command.Amount}).appendAttributes(make([]byte, 0, attributeSizeLimit))
+	}
+	s.putKey(&lookup, command.Keys[0], &contents)
 	return result, true
 }
 

@@ -25,6 +25,7 @@ const (
 	fieldTransaction
 	fieldTargetID
 	fieldKeepsHold
+	fieldHasLimit
 	fieldAuthorization
 )
 
@@ -89,6 +90,8 @@ func appendFields(buffer []byte, fields []field, command *Command) []byte {
 			buffer = appendTransaction(buffer, command.Transaction)
 		case fieldTargetID:
 			buffer = wire.AppendBytes(buffer, command.TargetID)
+		case fieldHasLimit:
+			buffer = wire.AppendBool(buffer, command.HasLimit)
 		case fieldKeepsHold:
 			buffer = wire.AppendBool(buffer, command.KeepsHold)
 		case fieldAuthorization:
@@ -125,6 +128,8 @@ func readFields(reader *wire.Reader, fields []field, command *Command) {
 			readTransaction(reader, command)
 		case fieldTargetID:
 			command.TargetID = reader.ReadBytes()
+		case fieldHasLimit:
+			command.HasLimit = reader.ReadBool()
 		case fieldKeepsHold:
 			command.KeepsHold = reader.ReadBool()
 		case fieldAuthorization:

@@ -92,6 +92,8 @@ type Command struct {
 	// HasExactRetention lets the request ID expire before earlier ones with a longer Retention. Without it, the
 	// ID is kept as long as all of those. It needs ExactRetentionVersion.
 	HasExactRetention bool
+	// HasLimit gives the balance that a SET starts the limit Amount, instead of its value.
+	HasLimit bool
 	// KeepsHold leaves the rest of a hold open after a capture.
 	KeepsHold bool
 	Mode      Mode

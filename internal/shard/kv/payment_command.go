@@ -2,11 +2,13 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -26,13 +28,17 @@ const (
 	OpExpireHold
 	// OpSetLimit uses Keys[0] and Amount. It returns Balance, NotInteger or Overflow.
 	OpSetLimit
-	// OpSetOnce is OpSet with a request ID.
+	// OpSetOnce is OpSetBalance with a request ID.
 	OpSetOnce
 )
+
+// OpSetBalance is OpSet with HasLimit and Amount.
+const OpSetBalance Op = 46
 
 // The rows are added in init because the fingerprint of a command refers back to the table.
 func init() {
 	targetFields := []field{fieldAmount, fieldRequestID, fieldRetention, fieldTargetID}
+	balanceFields := slices.Concat(operations[OpSet].fields, []field{fieldHasLimit, fieldAmount})
 	for op, row := range map[Op]operation{
 		OpAuthorize: {
 			isMultiKey: true, fields: slices.Concat(targetFields, []field{fieldTTL, fieldAuthorization}),
@@ -47,9 +53,10 @@ func init() {
 			writesWholeSlot: true, fields: []field{fieldRetention, fieldTargetID},
 			validate: (*Command).validatePayment, execute: (*State).executeExpireHold,
 		},
-		OpSetLimit: {fields: []field{fieldAmount, fieldRequestID, fieldRetention}, validate: (*Command).validatePayment, execute: (*State).executeSetLimit},
+		OpSetLimit:   {fields: []field{fieldAmount, fieldRequestID, fieldRetention}, validate: (*Command).validatePayment, execute: (*State).executeSetLimit},
+		OpSetBalance: {hasValues: true, fields: balanceFields, validate: (*Command).validateSetBalance, execute: (*State).executeSet},
 		OpSetOnce: {
-			hasValues: true, fields: slices.Concat(operations[OpSet].fields, []field{fieldRequestID, fieldRetention}),
+			hasValues: true, fields: slices.Concat(balanceFields, []field{fieldRequestID, fieldRetention}),
 			validate: (*Command).validateSetOnce, execute: (*State).executeSetOnce,
 		},
 	} {
@@ -138,12 +145,17 @@ func (c *Command) validatePayment() error {
 	return checkSizes("request ID", [][]byte{c.RequestID, c.TargetID}, MaxRequestIDSize)
 }
 
-func (c *Command) validateSetOnce() error {
-	if err := c.validateSet(); err != nil {
-		return err
+func (c *Command) validateSetBalance() error {
+	if c.HasLimit && len(c.Values) > 0 {
+		available, isInteger := resp.ParseInteger(c.Values[0])
+		if _, isValid := subtractIntegers(c.Amount, available); !isInteger || !isValid {
+			return fmt.Errorf("%w: with LIMIT, the value and its difference from the limit must be 64-bit integers", ErrInvalidCommand)
+		}
 	}
-	return c.validatePayment()
+	return c.validateSet()
 }
+
+func (c *Command) validateSetOnce() error { return cmp.Or(c.validateSetBalance(), c.validatePayment()) }
 
 func (c *Command) validateAuthorize() error {
 	if len(c.Keys) == 0 || len(c.Keys) > MaxAuthorizationKeys || len(c.KeyOptions) != len(c.Keys) {

@@ -53,13 +53,16 @@ func TestPaymentOperationsKeepTheirLogFormat(t *testing.T) {
 			Op: OpAuthorize, Amount: 3, RequestID: id, TargetID: target, TTL: 5, Mode: ModePartial,
 			KeyOptions: []KeyOption{{HasInitial: true, InitialLimit: 9, InitialTTL: 6}},
 		},
-		"2901016b0601690e017401":         {Op: OpCapture, Amount: 3, RequestID: id, TargetID: target, KeepsHold: true},
-		"2a01016b0601690e0174":           {Op: OpVoid, Amount: 3, RequestID: id, TargetID: target},
-		"2b01016b0e0174":                 {Op: OpExpireHold, TargetID: target},
-		"2c01016b0601690e":               {Op: OpSetLimit, Amount: 3, RequestID: id},
-		"2d01016b010176010001000a01690e": {Op: OpSetOnce, Values: sampleValues, Condition: ConditionIfAbsent, Expected: []byte{}, ReturnsPrevious: true, TTL: 5, RequestID: id},
+		"2901016b0601690e017401":             {Op: OpCapture, Amount: 3, RequestID: id, TargetID: target, KeepsHold: true},
+		"2a01016b0601690e0174":               {Op: OpVoid, Amount: 3, RequestID: id, TargetID: target},
+		"2b01016b0e0174":                     {Op: OpExpireHold, TargetID: target},
+		"2c01016b0601690e":                   {Op: OpSetLimit, Amount: 3, RequestID: id},
+		"2e01016b01013700000000000106":       {Op: OpSetBalance, Values: [][]byte{[]byte("7")}, Expected: []byte{}, HasLimit: true, Amount: 3},
+		"2d01016b010176010001000a000001690e": {Op: OpSetOnce, Values: sampleValues, Condition: ConditionIfAbsent, Expected: []byte{}, ReturnsPrevious: true, TTL: 5, RequestID: id},
 	} {
-		command.Keys, command.Retention = sampleKeys, 7
+		if command.Keys = sampleKeys; command.Op != OpSetBalance {
+			command.Retention = 7
+		}
 		encoded := AppendCommand(nil, &command)
 		require.Equal(t, expected, hex.EncodeToString(encoded))
 		require.Equal(t, raft.FeatureVersionPayments, GetRequiredVersion(encoded))
