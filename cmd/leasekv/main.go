@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Run a cluster:", newDemoCommand(), newLocalCommand(), newConfigCommand(), newMachineCommand(), newNodeCommand(), newGatewayCommand(), newInitCommand())
 	addCommandGroup(root, "Operate it:", newStatusCommand(), newTransferCommand(), newDrainCommand(), newRestartCommand(), newMemberCommand(),
 		newCertsCommand(), newUserCommand())
-	addCommandGroup(root, "Protect its data:", newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newMarkRestoredCommand())
+	addCommandGroup(root, "Load and protect its data:", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newMarkRestoredCommand())
 	addCommandGroup(root, "Test it:", newBenchCommand(), newFaultCommand(), newChaosCommand(), newCheckCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -24,7 +24,7 @@ const (
 
 // layers lists the directories from the top down.
 var layers = []string{
-	"cmd", "internal/check", "client", "internal/ops", "internal/node", "internal/cluster", "internal/shard", "internal/protocol", "internal/sys",
+	"cmd", "internal/check", "internal/migrate", "client", "internal/ops", "internal/node", "internal/cluster", "internal/shard", "internal/protocol", "internal/sys",
 }
 
 // findLayer returns the index in layers of a file or package, or -1.

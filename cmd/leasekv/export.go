@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/migrate/export"
+)
+
+func newExportCommand() *cobra.Command {
+	var (
+		flags      copyFlags
+		options    export.Options
+		outputFile string
+	)
+	command := &cobra.Command{
+		Use:   "export --output FILE",
+		Short: "Write the keys and open holds of a running cluster to CSV files",
+		Long: `Write the keys, values, balances and expiry times of a running cluster to a new CSV file, which leasekv import reads.
+The open holds go to a second file, such as limits.holds.csv beside limits.csv.
+
+Each shard is exported as of one log index. FILE appears once it is complete and verified.
+After an interruption, --resume keeps the shards that FILE.partial already holds.
+An import does not recreate holds or request IDs: use leasekv backup to keep them.`,
+		Example: "  leasekv export --config cluster.toml --output limits.csv",
+		Args:    cobra.NoArgs,
+		PreRunE: rejectExplicitZeros,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Options, err = flags.newOptions(command); err != nil {
+				return err
+			}
+			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
+			defer cancel()
+			startTime := time.Now()
+			summary, err := export.WriteFile(ctx, options, outputFile)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "exported and verified %d keys in %v, with every write acknowledged before %s; %s lists %d open holds\n",
+					summary.KeyCount, measureElapsed(startTime), summary.StartTime.UTC().Format(time.RFC3339), export.GetHoldPath(outputFile), summary.HoldCount)
+			}
+			return err
+		},
+	}
+	flags.registerCopyFlags(command)
+	command.Flags().StringVar(&outputFile, "output", "", "new CSV `FILE`")
+	command.Flags().BoolVar(&options.Resumes, "resume", false, "keep the shards of an interrupted export, which lack later writes")
+	markFlagsRequired(command, "output")
+	return command
+}

@@ -1,0 +1,140 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+)
+
+// A batch ends once it has reached either limit. That bounds the memory, and the records that a resumption repeats.
+const (
+	batchRecordCount = 32 << 10
+	batchSize        = 4 << 20
+)
+
+type batch struct {
+	records []Record
+	next    Position
+}
+
+// forEachBatch reads the next batch of source while process handles one.
+func forEachBatch(ctx context.Context, source Source, start Position, process func(context.Context, batch) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	batches := make(chan batch)
+	group.Go(func() error {
+		defer close(batches)
+		current, size := batch{next: start}, 0
+		sendBatch := func() error {
+			select {
+			case batches <- current:
+				current.records, size = make([]Record, 0, len(current.records)), 0
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		err := source.ReadRecords(ctx, start, func(records []Record, next Position) error {
+			current.records, current.next = append(current.records, records...), next
+			for _, record := range records {
+				size += len(record.Key) + len(record.Value)
+			}
+			if len(current.records) < batchRecordCount && size < batchSize {
+				return nil
+			}
+			return sendBatch()
+		})
+		if err != nil {
+			return err
+		}
+		return sendBatch()
+	})
+	group.Go(func() error {
+		for current := range batches {
+			if err := process(ctx, current); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// executor runs one idempotent command for each record of a batch.
+type executor struct {
+	store   *client.Client
+	timeout time.Duration
+	// appendArguments appends the command for record, or nothing to skip it.
+	appendArguments func(arguments [][]byte, record *Record) [][]byte
+	// handleReply runs concurrently for different indexes. The reply to the BALANCE of a value that is no integer is zero.
+	handleReply func(index int, reply client.Reply)
+}
+
+// executeAll repeats the commands that fail during an outage, until timeout.
+func (e executor) executeAll(ctx context.Context, records []Record) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, e.timeout, fmt.Errorf("the cluster did not complete a batch within %v", e.timeout))
+	defer cancel()
+	failures := make([]error, len(records))
+	isRetry := false
+	return adminclient.RetryUntilSuccess(ctx, func() error {
+		var pending sync.WaitGroup
+		var arguments [][]byte
+		for index := range records {
+			if isRetry && failures[index] == nil {
+				continue
+			}
+			if arguments, failures[index] = e.appendArguments(arguments[:0], &records[index]), nil; len(arguments) == 0 {
+				continue
+			}
+			pending.Add(1)
+			finishCommand := client.HandlerFunc(func(reply client.Reply, err error) {
+				if isNotInteger(err) {
+					err = nil
+				}
+				if failures[index] = err; err == nil {
+					e.handleReply(index, reply)
+				}
+				pending.Done()
+			})
+			if err := e.store.Submit(finishCommand, arguments...); err != nil {
+				finishCommand(client.Reply{}, err)
+			}
+		}
+		isRetry = true
+		done := make(chan struct{})
+		go func() {
+			pending.Wait()
+			close(done)
+		}()
+		select {
+		case <-done:
+			return selectFailure(failures)
+		case <-ctx.Done():
+			return adminclient.MarkPermanent(context.Cause(ctx))
+		}
+	})
+}
+
+func isNotInteger(err error) bool {
+	refusal, isReply := errors.AsType[*client.ServerError](err)
+	return isReply && strings.HasPrefix(refusal.Message, "ERR value is not an integer")
+}
+
+// selectFailure prefers an error that a retry does not change, such as OOM or NOPERM.
+func selectFailure(failures []error) (retryable error) {
+	for _, err := range failures {
+		if errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrRetryTimeout) || errors.Is(err, client.ErrOverloaded) {
+			retryable = err
+		} else if err != nil {
+			return adminclient.MarkPermanent(err)
+		}
+	}
+	return retryable
+}

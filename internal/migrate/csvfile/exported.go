@@ -1,0 +1,116 @@
+package csvfile
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/migrate"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+)
+
+const (
+	// ExportHeader is the first line of a file whose rows are from FormatRow.
+	ExportHeader = "key,value,limit,spent,held,expires_at,leasekv_encoding,leasekv_checksum\n"
+	// HoldHeader is the first line of a file whose rows are from FormatHoldRow.
+	HoldHeader = "first_key,hold_id,charged_key,unit,held,settled,expires_at,leasekv_encoding\n"
+
+	encodingBase64 = "base64"
+)
+
+// FormatRow returns the fields of a record. balance is nil unless the value is an integer. The checksum proves to an
+// import that no program has altered the fields.
+func FormatRow(record migrate.Record, balance *kv.Balance) []string {
+	fields := []string{record.Key, record.Value, "", "", ""}
+	encoding := encodeFields(fields[:2])
+	if balance != nil {
+		fields[2], fields[4] = strconv.FormatInt(balance.Limit, 10), strconv.FormatInt(balance.Held, 10)
+		if spent, isValid := balance.ComputeSpent(); isValid {
+			fields[3] = strconv.FormatInt(spent, 10)
+		}
+	}
+	return append(fields, formatTime(record.ExpiryTime), encoding, computeChecksum(fields[0], fields[1], fields[2], fields[4], encoding))
+}
+
+// FormatHoldRow returns the fields of one share of hold.
+func FormatHoldRow(hold *kv.Hold, share *kv.HoldShare, expiryTime time.Time) []string {
+	fields, unit, settled := []string{string(hold.Shares[0].Key), string(hold.ID), string(share.Key)}, "amount", hold.Settled
+	if share.IsCount {
+		unit, settled = "count", min(settled, 1)
+	}
+	encoding := encodeFields(fields)
+	return append(fields, unit, strconv.FormatInt(share.Held, 10), strconv.FormatInt(settled, 10), formatTime(expiryTime), encoding)
+}
+
+// encodeFields encodes all fields if one of them needs it, and returns the name of the encoding.
+func encodeFields(fields []string) (encoding string) {
+	if !slices.ContainsFunc(fields, needsEncoding) {
+		return ""
+	}
+	for index, field := range fields {
+		fields[index] = base64.URLEncoding.EncodeToString([]byte(field))
+	}
+	return encodingBase64
+}
+
+// needsEncoding is true for text that CSV does not preserve, or that a spreadsheet would evaluate as a formula.
+func needsEncoding(text string) bool {
+	isFormula := text != "" && strings.IndexByte("=+-@", text[0]) >= 0 && (text[0] != '-' || !isDigits(text[1:]))
+	return isFormula || strings.ContainsFunc(text, isInvisible)
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// computeChecksum starts with a letter, so that a spreadsheet does not take it for a number.
+func computeChecksum(fields ...string) string {
+	return "x" + strconv.FormatUint(xxhash.Sum64String(strings.Join(fields, "\n"))>>32, 16)
+}
+
+// decodeExported completes record, whose Key, Value and Limit are the fields of a row of FormatRow.
+func decodeExported(record *migrate.Record, held, encoding, checksum string) error {
+	switch {
+	case checksum != "" && checksum != computeChecksum(record.Key, record.Value, record.Limit, held, encoding):
+		return errors.New("the row has changed since the export; if that is intended, clear its leasekv_checksum")
+	case encoding == "":
+		return nil
+	case encoding != encodingBase64:
+		return fmt.Errorf("leasekv_encoding must be empty or %s", encodingBase64)
+	}
+	for _, field := range []*string{&record.Key, &record.Value} {
+		decoded, err := base64.URLEncoding.DecodeString(*field)
+		if err != nil {
+			return fmt.Errorf("the key or the value is not URL-safe base64: %w", err)
+		}
+		*field = string(decoded)
+	}
+	return nil
+}
+
+// releaseHolds adds the held amount of an exported row to its value.
+func (o Options) releaseHolds(record *migrate.Record, heldText string) error {
+	if heldText == "" || heldText == "0" {
+		return nil
+	}
+	held, isHeldValid := resp.ParseInteger([]byte(heldText))
+	available, isInteger := resp.ParseInteger([]byte(record.Value))
+	switch {
+	case !isHeldValid || !isInteger || held < 0 || available+held < available:
+		return errors.New("held must not be negative, and its sum with the value must be a 64-bit integer")
+	case !o.ReleasesHolds:
+		return errors.New("the key has open holds, which an import does not recreate; move them with leasekv backup and restore, or make their amounts available with --release-holds")
+	}
+	record.Value = strconv.FormatInt(available+held, 10)
+	return nil
+}

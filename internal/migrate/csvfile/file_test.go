@@ -1,0 +1,178 @@
+package csvfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/bellhaven-pay/leasekv/internal/migrate"
+)
+
+// testHashCount makes a file of some dozen rows take several passes.
+const testHashCount = 8
+
+func writeFile(t *testing.T, content string) (path string) {
+	path = filepath.Join(t.TempDir(), "input.csv")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// parseContent returns the keys and values alternately.
+func parseContent(t *testing.T, content string, options Options) (fields []string, err error) {
+	file, err := Open(writeFile(t, content), options)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if _, err := file.checkRecords(t.Context(), func(int) {}, testHashCount); err != nil {
+		return nil, err
+	}
+	err = file.ReadRecords(t.Context(), migrate.Position{}, func(records []migrate.Record, _ migrate.Position) error {
+		fields = append(fields, records[0].Key, records[0].Value)
+		return nil
+	})
+	return fields, err
+}
+
+func encodeUTF16(t *testing.T, order unicode.Endianness, mark unicode.BOMPolicy, text string) string {
+	encoded, err := unicode.UTF16(order, mark).NewEncoder().String(text)
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestEverySpellingGivesTheSameRecords(t *testing.T) {
+	const plain = "key,value\nzoë,123450\nb,-700\n"
+	for content, options := range map[string]Options{
+		plain: {}, "\ufeff" + plain: {}, "zoë,123450\nb,-700": {}, "\ufeffzoë|+123450\nb|-0700": {},
+		strings.ReplaceAll(plain, "\n", "\r\n"): {}, strings.ReplaceAll(plain, "\n", "\r"): {},
+		encodeUTF16(t, unicode.LittleEndian, unicode.UseBOM, strings.ReplaceAll(plain, ",", "\t")): {},
+		encodeUTF16(t, unicode.BigEndian, unicode.UseBOM, plain):                                   {},
+		encodeUTF16(t, unicode.LittleEndian, unicode.IgnoreBOM, plain):                             {Encoding: "utf-16le"},
+		"zo\xeb,123450\nb,-700": {Encoding: "windows-1252"},
+		"key,value,expires_at\nzoë,123450.0,2030-01-31 23:00:00+01\nb,\u2212700.00,\n": {DecimalMark: "."},
+		"sep=;\r\nzoë;123450\r\nb;-700\r\n":                                            {},
+		"Limits, May;;\n;;\n Card Number ;LIMIT;\n zoë ; 123450;\n\nb;-700;\n;;\n":     {},
+		"note,balance,id\n\"a, \"\"b\"\"\nc\",\"123450\",\"zoë\"\n,-700,b\n":           {},
+		"key,value\nzoë,\"1,234.50\"\nb,-7\n":                                          {DecimalMark: ".", DecimalCount: 2},
+		"Karte;Betrag\nzoë;1.234,5\nb;-7,00\n":                                         {DecimalMark: ",", DecimalCount: 2, KeyColumn: "karte", ValueColumn: "Betrag"},
+		"1\u202f234,50;x;zoë\n-7;y;b\n":                                                {DecimalMark: ",", DecimalCount: 2, KeyColumn: "3", ValueColumn: "1"},
+	} {
+		actual, err := parseContent(t, content, options)
+		require.NoError(t, err, "%q", content)
+		require.Equal(t, []string{"zoë", "123450", "b", "-700"}, actual, "%q", content)
+	}
+}
+
+func TestAlteredOrAmbiguousRowIsReportedWithItsLine(t *testing.T) {
+	for row, expected := range map[string]string{
+		"4.11111E+15,1": "scientific", `"4,11111E+15",1`: "scientific", "4111111111111110,1": "check digit", `"4,111,111",1`: "thousands",
+		"4111 1111 1111 1111,1": "formatted card", "42.0,1": "decimal number", "1-Feb,1": "date", "####,1": "error value", "'0042,1": "quote",
+		"42,1": "leading zeros", "a\u200b,1": "invisible", "Total,1": "total", ",1": "empty", "key,value": "header", "5555555555554444,1": "also on line 2",
+		"a,1.234": "not an integer", "a,1,234": "3 fields", "a": "1 fields", "a,": "not an integer", "a,1.2E+11": "scientific", "a,(5)": "not an integer",
+		"a,9223372036854775808": "64-bit", "a,1234567890123450": "rounded", "\xeb,1": "--encoding", `a"b,1`: `"`, `"a,1`: `"`,
+		strings.Repeat("k", 4097) + ",1": "4096",
+	} {
+		for _, mark := range []string{"", "\ufeff"} {
+			_, err := parseContent(t, mark+"key,value\n5555555555554444,1\n"+row, Options{})
+			require.ErrorContains(t, err, expected, row)
+			require.ErrorContains(t, err, "line 3", row)
+			require.NotRegexp(t, `5555555|1111111|1111 1111|1234567890`, err.Error(), row)
+		}
+	}
+}
+
+func TestUnusableFileIsRefused(t *testing.T) {
+	for content, expected := range map[string]string{
+		"": "no row", "key,value\n": "no row", "PK\x03\x04": "workbook", "a;1,50\n": "--delimiter", "Karte,Betrag\na,1\n": "--key-column",
+		"a\nb,1\n": "--key-column", "a,N/A\nb,1\n": "--key-column", "card,limit,balance\na,1,2\n": `["limit" "balance"]`,
+		"key,value,ttl\na,1,0\n": "TTL", "key,value,ttl\na,1,4000000000\n": "TTL", "key,value,expires_at\na,1,01/02/2030\n": "zone",
+		"key,value\n\"" + strings.Repeat("a,1\n", maxRowSize/2): "unclosed quote", ExportHeader + "a,1,,,,,,x0\n": "changed since the export",
+	} {
+		_, err := parseContent(t, content, Options{})
+		require.ErrorContains(t, err, expected, "%.80q", content)
+	}
+}
+
+func TestSecondColumnOfAmountsNeedsAChoice(t *testing.T) {
+	for content, expected := range map[string]string{
+		"card,limit,available\na,100,40\n":                                     `["limit" "available"]`,
+		"card,name,opened,limit,Open to buy\na,Zoë,2027-01-08,100,\nb,,,5,4\n": `["limit" "Open to buy"]`,
+		"card;Rest;limit;Ausgaben\na;40,00 EUR;100;€60\n":                      `["limit" "Rest" "Ausgaben"]`,
+	} {
+		_, err := parseContent(t, content, Options{})
+		require.ErrorContains(t, err, "line 1: each of the columns "+expected)
+		actual, err := parseContent(t, content, Options{ValueColumn: "limit"})
+		require.NoError(t, err)
+		require.Equal(t, []string{"a", "100"}, actual[:2])
+	}
+	_, err := parseContent(t, "5555555555554444,100,40\n", Options{})
+	require.ErrorContains(t, err, `["************4444" "100" "40"]`)
+	_, err = parseContent(t, "card,available\na,1\n", Options{LimitColumn: "limit"})
+	require.ErrorContains(t, err, "--limit-column")
+	_, err = parseContent(t, "card,limit,available\na,,1\n", Options{LimitColumn: "limit"})
+	require.ErrorContains(t, err, "line 2: column of limits")
+}
+
+func TestAmountIsNeverRoundedOrReadWithTheOtherDecimalMark(t *testing.T) {
+	for _, text := range []string{"1.234", "1.000", "1.500", "12,50", "1.234,50", "0,500", "1,23,4", "1,234 567", "$5", "5-", "1.2.3", "-"} {
+		_, err := Options{DecimalMark: ".", DecimalCount: 2}.parseAmount(text)
+		require.Error(t, err, text)
+	}
+}
+
+func TestIntactNumericKeysAreAccepted(t *testing.T) {
+	for content, options := range map[string]Options{
+		"5105105105105100,1\n378282246310005,1\n": {}, "0042,1\n12345,1\n": {}, "1000000000000010,1\n1000000000000011,1\n": {},
+		"1,1\n10,1\n4E+15,1\n": {HasVerbatimKeys: true},
+	} {
+		_, err := parseContent(t, content, options)
+		require.NoError(t, err, content)
+	}
+}
+
+func TestDuplicateIsFoundInAnyPass(t *testing.T) {
+	const rowCount = 8 * testHashCount
+	var content strings.Builder
+	for index := range rowCount {
+		fmt.Fprintf(&content, "k%d,1\n", index)
+	}
+	_, err := parseContent(t, content.String(), Options{})
+	require.NoError(t, err)
+	for index := range rowCount {
+		_, err := parseContent(t, fmt.Sprintf("%sk%d,2\n", &content, index), Options{})
+		require.ErrorContains(t, err, fmt.Sprintf(`line %d: the key is also on line %d`, rowCount+1, index+1))
+	}
+}
+
+func TestFileThatChangesAfterItsCheckIsNotRead(t *testing.T) {
+	path := writeFile(t, "a,1\n")
+	file, err := Open(path, Options{})
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, os.WriteFile(path, []byte("a,20\n"), 0o600))
+	require.ErrorContains(t, file.ReadRecords(t.Context(), migrate.Position{}, nil), "modified")
+}
+
+func FuzzExportedRowIsReadBackExactly(f *testing.F) {
+	for _, text := range []string{"", " a ", "key", "a\r\nb", "\x00\xff", "\ufeff", "\ufffd", `"a";b,`, "=1+1", "-5", "4E+15", "007", "zoë", `\.`} {
+		f.Add(text, text)
+	}
+	f.Fuzz(func(t *testing.T, key, value string) {
+		if migrate.CheckLimits(len(key), len(value), 0) != nil {
+			return
+		}
+		content := bytes.NewBufferString(ExportHeader)
+		require.NoError(t, csv.NewWriter(content).WriteAll([][]string{FormatRow(migrate.Record{Key: key, Value: value}, nil)}))
+		actual, err := parseContent(t, content.String(), Options{})
+		require.NoError(t, err)
+		require.Equal(t, []string{key, value}, actual)
+		_, _ = parseContent(t, key+","+value, Options{DecimalMark: ".", DecimalCount: 2}) // It must not panic.
+	})
+}

@@ -1,0 +1,215 @@
+// Package export writes the keys and the open holds of a running cluster to CSV files. It reads a snapshot of each shard, so
+// the keys of one authorization are of one moment, and no key is repeated after a failover.
+package export
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/migrate"
+	"github.com/bellhaven-pay/leasekv/internal/migrate/csvfile"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// Options configures WriteFile.
+type Options struct {
+	backup.Options
+	// Resumes keeps the shards of an interrupted export, which saves their time. It is off because they
+	// lack later writes; turn it on if the export need only be as new as that run (journal/import-export.md).
+	Resumes bool
+}
+
+// Summary describes an export, or the part of one shard.
+type Summary struct {
+	ClusterID string         `json:"cluster_id"`
+	Origin    raft.HistoryID `json:"origin_id"`
+	// StartTime precedes every write that the export lacks.
+	StartTime time.Time `json:"start_time"`
+	KeyCount  int64     `json:"key_count"`
+	HoldCount int64     `json:"hold_count"`
+}
+
+type exporter struct {
+	Options
+	// directory holds the rows and the Summary of each finished shard.
+	directory string
+}
+
+const holdExtension = "holds.csv"
+
+// GetHoldPath returns the path of the file with the holds of the export at path.
+func GetHoldPath(path string) string { return strings.TrimSuffix(path, ".csv") + "." + holdExtension }
+
+// WriteFile creates the file at path, after that of GetHoldPath, once they are complete and verified.
+func WriteFile(ctx context.Context, options Options, path string) (Summary, error) {
+	for _, outputPath := range []string{path, GetHoldPath(path)} {
+		if _, err := os.Lstat(outputPath); err == nil {
+			return Summary{}, fmt.Errorf("the output file %s already exists", outputPath)
+		}
+	}
+	e := exporter{Options: options, directory: path + ".partial"}
+	lock, err := e.lockDirectory()
+	if err != nil {
+		return Summary{}, err
+	}
+	defer lock.Close()
+	parts := make([]Summary, options.Client.GetCluster().ShardCount)
+	err = adminclient.RunLimited(ctx, len(parts), options.Concurrency, func(ctx context.Context, shard int) (err error) {
+		if parts[shard], err = e.exportShard(ctx, shard); err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+		options.OnShardCopied()
+		return nil
+	})
+	if err != nil {
+		return Summary{}, fmt.Errorf("%w\nthe export is incomplete; --resume continues it from %s", err, e.directory)
+	}
+	joinedPath := filepath.Join(e.directory, "joined.csv")
+	total, err := sumParts(parts)
+	if err == nil {
+		err = errors.Join(e.joinParts(joinedPath, csvfile.ExportHeader, "csv"), e.joinParts(GetHoldPath(joinedPath), csvfile.HoldHeader, holdExtension))
+	}
+	if err == nil {
+		err = verifyFile(ctx, joinedPath, total.KeyCount)
+	}
+	if err != nil {
+		return total, fmt.Errorf("%w\ndelete %s to export every shard again", err, e.directory)
+	}
+	if err := os.Rename(GetHoldPath(joinedPath), GetHoldPath(path)); err != nil {
+		return total, err
+	}
+	if err := os.Rename(joinedPath, path); err != nil {
+		return total, err
+	}
+	if err := vfs.SyncDirectory(filepath.Dir(path)); err != nil {
+		return total, err
+	}
+	for shard := range parts {
+		err = errors.Join(err, os.Remove(e.getPath(shard, "json")), os.Remove(e.getPath(shard, "csv")), os.Remove(e.getPath(shard, holdExtension)))
+	}
+	_ = os.Remove(e.directory) // It stays if it holds other files.
+	return total, err
+}
+
+func (e exporter) lockDirectory() (*os.File, error) {
+	if err := os.Mkdir(e.directory, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	lock, err := os.Open(e.directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another export may be using: %w", e.directory, err), lock.Close())
+	}
+	return lock, nil
+}
+
+func (e exporter) getPath(shard int, extension string) string {
+	return filepath.Join(e.directory, fmt.Sprintf("shard-%05d.%s", shard, extension))
+}
+
+// exportShard writes the rows of shard, unless an earlier run has.
+func (e exporter) exportShard(ctx context.Context, shard int) (part Summary, err error) {
+	clusterID, summaryPath := e.Client.GetCluster().ID, e.getPath(shard, "json")
+	if e.Resumes {
+		if err := migrate.LoadState(summaryPath, &part); err != nil || part.ClusterID == clusterID {
+			return part, err
+		}
+	}
+	if err := os.RemoveAll(summaryPath); err != nil {
+		return part, err
+	}
+	part = Summary{ClusterID: clusterID, StartTime: time.Now()}
+	if err := writeSynced(e.getPath(shard, "csv"), func(output io.Writer) error { return e.writeRows(ctx, shard, output, &part) }); err != nil {
+		return part, err
+	}
+	return part, migrate.SaveState(summaryPath, part)
+}
+
+func (e exporter) writeRows(ctx context.Context, shard int, keyOutput io.Writer, part *Summary) error {
+	return writeSynced(e.getPath(shard, holdExtension), func(holdOutput io.Writer) (err error) {
+		rows := newRowWriter(keyOutput, holdOutput, part)
+		if part.Origin, err = backup.VisitShard(ctx, e.Options.Options, shard, e.getPath(shard, "lkv"), rows.writeRecord); err != nil {
+			return err
+		}
+		return rows.flushRows()
+	})
+}
+
+func sumParts(parts []Summary) (total Summary, err error) {
+	total = Summary{ClusterID: parts[0].ClusterID, Origin: parts[0].Origin, StartTime: parts[0].StartTime}
+	for shard, part := range parts {
+		if part.Origin != total.Origin {
+			return total, fmt.Errorf("shards 0 and %d were exported from different inits or restores", shard)
+		}
+		if part.StartTime.Before(total.StartTime) {
+			total.StartTime = part.StartTime
+		}
+		total.KeyCount, total.HoldCount = total.KeyCount+part.KeyCount, total.HoldCount+part.HoldCount
+	}
+	return total, nil
+}
+
+func (e exporter) joinParts(path, header, extension string) error {
+	return writeSynced(path, func(output io.Writer) error {
+		_, err := io.WriteString(output, header)
+		for shard := 0; shard < e.Client.GetCluster().ShardCount && err == nil; shard++ {
+			err = copyFile(output, e.getPath(shard, extension))
+		}
+		return err
+	})
+}
+
+func copyFile(output io.Writer, path string) error {
+	input, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	_, err = io.Copy(output, input)
+	return err
+}
+
+func writeSynced(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffered := bufio.NewWriterSize(file, 256<<10)
+	if err := write(buffered); err != nil {
+		return err
+	}
+	return errors.Join(buffered.Flush(), file.Sync())
+}
+
+// verifyFile reads the file as an import does, which checks the checksum of each row.
+func verifyFile(ctx context.Context, path string, expectedCount int64) error {
+	file, err := csvfile.Open(path, csvfile.Options{ReleasesHolds: true})
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var rowCount int64
+	err = file.ReadRecords(ctx, migrate.Position{}, func(records []migrate.Record, _ migrate.Position) error {
+		rowCount += int64(len(records))
+		return nil
+	})
+	if err == nil && rowCount != expectedCount {
+		err = fmt.Errorf("%s has %d rows, but the shards have %d keys", path, rowCount, expectedCount)
+	}
+	return err
+}

@@ -1,0 +1,46 @@
+# Import and export
+
+**Problem.** A load of balances runs for minutes beside live debits, is killed or repeated, and reads files that spreadsheets have saved. None of that may give a wrong balance.
+
+## Writing
+
+| Option | Verdict |
+|---|---|
+| `SET` or `MSET` | A resent or repeated write undoes the debits since the first |
+| `SET ... ID` | Exact within the retention, but needs feature version 3 and memory for every ID, and a repeat on the next day overwrites |
+| Build a backup and restore it | Needs an empty cluster |
+| **`SET NX`, and read everything back** | Safe to resend to any version. A resent write finds its own key, so replies cannot be the count; the comparison is |
+
+`NX` alone would recreate a deleted key, such as a lifted freeze. So the state file stays after the import, and a repeat only compares.
+
+## Reading CSV
+
+A rounded card number cannot be told from its row: one real number in ten ends in 0. The check digit tells, unless the file's other long keys show that they have none.
+Lost leading zeros show only as differing lengths, so the keys 1 to 1000 need `--verbatim-keys`. That false alarm costs one flag; the miss would cost every affected card.
+
+Duplicates are found by sorting 64-bit hashes, at most 16 million at a time, with further passes for larger files. Spilling to disk would need a writable directory of the input's size.
+
+Three samples were rewritten in 164 ways, such as other encodings, delimiters and number formats. None was misread: 102 gave the expected result, and 62 an error.
+The run showed one harmful message. For `500000.0` it proposed only `--decimals 2`, which would have multiplied a file of cents by 100.
+
+## Export
+
+`SCAN` and `GET` would repeat keys after a failover, show half of an authorization, and see no holds. The snapshots of a backup have none of these faults, and give a count to check.
+Rows carry a checksum, so that an import can skip its spreadsheet checks for exactly those rows that nothing has altered.
+
+The first version resumed by itself. A nightly job would then have published yesterday's shards after one failure, so resuming is a flag.
+
+## Times
+
+Single runs on a 32-vCPU host that other tests shared, at load averages of 50 to 100. The large ones used 16 shards of 3 nodes, and the small ones 2.
+
+| | Seconds | Peak memory, MiB |
+|---|---|---|
+| Import of 1,000 rows | 0.12 | |
+| Export of 1,003 keys | 0.23 | |
+| Import of 10 million rows, 188 MiB: about 16 s to check, 29 to write and 13 to compare | 58 | 238 |
+| Export of 10 million keys | 9.9 | 44 |
+| Import of 2 million keys from Valkey, at load averages of up to 315. Two runs of 10 million were stopped, unfinished, within 100 s | 57 | 77 |
+
+The import used 166 s of CPU. A wrong guess was that collecting a small heap caused that: with collection only at 256 MiB, a million rows took
+9.7, 11.4 and 17.5 s of CPU against 10.3, 8.9 and 12.9.
