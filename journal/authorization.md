@@ -27,7 +27,7 @@ Tracking debits only after a shard's first new command would avoid that, but tha
 | Each entry returns the first few | Needs an order that is equal on all replicas: at least 8 more bytes a hold |
 | **The leader proposes one command for each due hold, with its keys** | About 70 bytes of log a hold |
 
-The order is then the leader's private matter, and the [bounds of blocks](expiry-horizon.md) suffice to find due holds. Batching, admission and the
+The order is then the leader's private matter, and a lower bound of the deadlines in each block of 32 cells suffices to find due holds. Batching, admission and the
 check for pending keys needed no change. A pass runs from the last cell down, so its own removals move nothing that it has yet to visit.
 
 A million holds on three keys, due within one second in one shard of three nodes, beside 5,000 reads/s of those keys. One run each; the last
