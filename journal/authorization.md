@@ -5,6 +5,8 @@
 An issuer's service on 84f4b83 could not reverse a debit that had timed out (`DEBIT 60` on 100, then `CREDIT 60`, left 160), check two limits
 together, or let a hold expire. The rejected options below were rejected on paper.
 
+A first version (commit 8973abf) was not released. The sections up to "On the whole cluster" describe it, and the last two what has changed since.
+
 ## Where an amount returns to
 
 | Option | Objection |
@@ -86,3 +88,50 @@ One run of `benchmarks/run.sh holds "--flags=--warm-up 0s --duration 30s"` opene
 | Authorizations at peak beside these holds | Read p99 0.84, write p99 8.70, steal 0.0 |
 | All nodes are killed, and serve again | 39.3 s |
 | Opening them at 400,000/s, which overloads the machine | Read p99 844, write p99 9,568, 125,652 refusals that were retried, steal 0.3 |
+
+## The second interface
+
+The first version lost no money in its fault tests, but an issuer's service could not trust its replies:
+
+| After `SET c 10000` | What happened | Now |
+|---|---|---|
+| Hold 4000, `SET c 6000`, `VOID` | `voided 4000`, and nothing returned | The `SET` is refused. Where a balance does end, replies list the effect on each key |
+| Two captures of 3000 on one hold | Both `captured 3000`; charged once | Each capture and void has its own ID |
+| Then a late reversal | Refunded the settled 3000 | A void releases only what is held |
+| `INIT` lowered from 5000 to 1000 | 3000 still approved | The key stores its limit |
+| `DEBIT c 10 FORCE`, without an ID | `FORCE` became the ID | No option on `DEBIT`, and no option's name as an ID |
+| Reconciliation | Holds could not be listed | `BALANCE`, `HOLDS` and the export |
+
+**Every error is remembered.** If `NOHOLD unknown` were not, a caller could force the charge under another ID, and a delayed copy of the capture could then find the hold and charge again.
+**A capture after the final one is forced,** because clearing records arrive in any order.
+**A debit from before feature version 4 cannot be voided.** It has no generation, so a refund could reach a balance that was set since. The first version refunded it.
+
+The first version had separate operations for debits that store a generation, which the server chose while it parsed the request, possibly before its shard had a leader. Now the state machine decides by the feature version at the entry.
+
+`CAPTURE`, `VOID` and expiry now mark their **whole hash slot** as pending, instead of looking up the hold's keys. That lookup had needed two special cases, and one had been missed.
+By estimate, 12,500 captures a second, each pending for a millisecond, delay 0.08% of evenly spread reads. That was not measured.
+
+## The second layout
+
+The value of a key is still its available amount, so `GET` is one lookup. The limit, generation and held amount are optional attributes before the key; `spent` is derived. A debited key grows by 6 bytes plus its limit as a varint, so by at most 16.
+
+`HOLDS` needs the holds of one key, from one up to millions, with a cursor that survives a failover:
+
+| Option | Objection |
+|---|---|
+| A second hash index, by owner | One segment holds at most 1,728 equal hashes |
+| A linked list for each owner | The cursor's hold may be captured, and cells move |
+| A B-tree by owner and ID | About 17 bytes a hold, and new code for checksums and snapshots |
+| **A trie for each owner, whose nodes are records of a key table** | Five lookups for an owner with 3 million holds |
+
+Most cards have one leaf with one hold. The ID replaces the digest, which is recomputed; its prefix is the cursor, so that is equal on all replicas.
+
+Bytes for one of 3 million holds on three keys, with index and checksum, from `BenchmarkPayments`:
+
+| Encoding | ID of 16 bytes | UUID |
+|---|---|---|
+| First attempt | 123 | 139 |
+| Without three bytes that a leaf's only hold does not need, which fits this record in the next smaller cell; and with UUIDs packed | 107 | 107 |
+
+The held amounts move keys of that benchmark to larger cells, which adds 16 bytes to either row. Those moves took a quarter of the time of a hold and its capture.
+Leaving a key in its larger cell would save that time and keep the memory; it was not tried. Longer key names give larger holds, in steps of 16 bytes.

@@ -18,20 +18,27 @@ It was written from `docs/commands.md` before the server's code existed, and agr
 Writing it exposed one fault in the specification: a resent `CAPTURE` got `NOHOLD` if a `VOID` had come between its attempts, which no linearizable history explains.
 It now gets its first reply.
 
+For the [second interface](authorization.md#the-second-interface), the model was rewritten after the state machine, so it is less independent. Its first comparison with a running cluster still found a fault:
+a raise of an unknown hold reported the status `declined`.
+
 ## The simulator
 
-Payments are added to the requests of 40% of the seeds, so they dilute no existing check. Their reads name one key. A further invariant needs no read at all:
+Payments are added to the requests of 30% of the seeds, so they dilute no existing check. Their reads name one key. A further invariant needs no read at all:
 a key that a leader reports as not pending must not change until the commit index is applied. On the first version of the server, 2 of the first 551 seeds broke it.
 The trace of one pointed to a `VOID` of a raise, which changes the keys of another request ID. The state machine's own test found that fault too, and no seed has failed since its fix.
 
 | Planted defect | First seed that detects it |
 |---|---|
-| `authorize-checks-first-key`, `void-does-not-block` | 8 |
-| `pending-ignores-hold-keys`, `return-ignores-generation` | 10 |
-| `expired-hold-returns-twice` | 15 |
-| `release-ignores-deadline` | 944 |
+| `void-does-not-block`, `pending-ignores-hold-keys` | 4 |
+| `set-ignores-holds` | 5 |
+| `authorize-checks-first-key` | 33 |
+| `init-ignores-lower-limit`, `void-refunds-capture` | 43 |
+| `refund-ignores-generation` | 46 |
+| `expiry-ignores-deadline` | 525 |
 
-The model lacks overflow and the expiry of keys and IDs, and starts with new keys after a restore. Unit tests and the upgrade test cover those.
+With the second interface, that invariant first failed on 30 of 1,200 seeds. The workload was at fault: its keys had no hash tag, which the server refuses, and captures now mark one slot as pending. With the tag, 3,000 seeds passed.
+
+The simulator has no key that expires under a hold, and starts with new keys after a restore. A test without a cluster compares the state machine with the model for both. The model lacks overflow and the expiry of IDs, which unit tests cover.
 
 ## Histories
 

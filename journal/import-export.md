@@ -7,7 +7,7 @@
 | Option | Verdict |
 |---|---|
 | `SET` or `MSET` | A resent or repeated write undoes the debits since the first |
-| `SET ... ID` | Exact within the retention, but needs feature version 3 and memory for every ID, and a repeat on the next day overwrites |
+| `SET ... ID` | Exact within the retention, but needs a new feature version and memory for every ID, and a repeat on the next day overwrites |
 | Build a backup and restore it | Needs an empty cluster |
 | **`SET NX`, and read everything back** | Safe to resend to any version. A resent write finds its own key, so replies cannot be the count; the comparison is |
 
@@ -23,16 +23,23 @@ Duplicates are found by sorting 64-bit hashes, at most 16 million at a time, wit
 Three samples were rewritten in 164 ways, such as other encodings, delimiters and number formats. None was misread: 102 gave the expected result, and 62 an error.
 The run showed one harmful message. For `500000.0` it proposed only `--decimals 2`, which would have multiplied a file of cents by 100.
 
+The first version (commit 8973abf) loaded `card,limit,available` from `limit`, because it knew only that name. A longer list of names would fail on the next file, so any ignored column with an amount in its first 1,000 rows now needs a choice.
+Such a file has both numbers, and one command must create the key with them. `SETLIMIT` and a `DEBIT` would change an existing key, and take memory for two IDs; so `SET` has the option `LIMIT`.
+
+A second run with 111 variants of two samples found two silent misreadings, both of keys: full-width digits, and decomposed accents. Both are now refused.
+
 ## Export
 
 `SCAN` and `GET` would repeat keys after a failover, show half of an authorization, and see no holds. The snapshots of a backup have none of these faults, and give a count to check.
 Rows carry a checksum, so that an import can skip its spreadsheet checks for exactly those rows that nothing has altered.
 
-The first version resumed by itself. A nightly job would then have published yesterday's shards after one failure, so resuming is a flag.
+An import does not recreate holds. A forced `AUTHORIZE` would also charge a key that existed before, or reopen a hold that was settled since, which `NX` rules out for keys.
+
+An early version resumed by itself. A nightly job would then have published yesterday's shards after one failure, so resuming is a flag.
 
 ## Times
 
-Single runs on a 32-vCPU host that other tests shared, at load averages of 50 to 100. The large ones used 16 shards of 3 nodes, and the small ones 2.
+The first version, in single runs on a 32-vCPU host that other tests shared, at load averages of 50 to 100. The large ones used 16 shards of 3 nodes, and the small ones 2.
 
 | | Seconds | Peak memory, MiB |
 |---|---|---|

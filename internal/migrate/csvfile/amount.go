@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -80,6 +81,8 @@ func (o Options) parseAmount(text string) (string, error) {
 
 func (o Options) describeInvalidAmount(text string) error {
 	switch {
+	case text == "":
+		return errors.New("the value is empty")
 	case scientificPattern.MatchString(text):
 		return fmt.Errorf("value %.64q is in scientific notation, which drops digits; format the column as a number without an exponent", migrate.MaskDigits(text))
 	case o.DecimalMark != "":

@@ -75,9 +75,9 @@ func TestAlteredOrAmbiguousRowIsReportedWithItsLine(t *testing.T) {
 		"4.11111E+15,1": "scientific", `"4,11111E+15",1`: "scientific", "4111111111111110,1": "check digit", `"4,111,111",1`: "thousands",
 		"4111 1111 1111 1111,1": "formatted card", "42.0,1": "decimal number", "1-Feb,1": "date", "####,1": "error value", "'0042,1": "quote",
 		"42,1": "leading zeros", "a\u200b,1": "invisible", "Total,1": "total", ",1": "empty", "key,value": "header", "5555555555554444,1": "also on line 2",
-		"a,1.234": "not an integer", "a,1,234": "3 fields", "a": "1 fields", "a,": "not an integer", "a,1.2E+11": "scientific", "a,(5)": "not an integer",
+		"a,1.234": "not an integer", "a,1,234": "3 fields", "a": "1 fields", "a,": "value is empty", "a,1.2E+11": "scientific", "a,(5)": "not an integer",
 		"a,9223372036854775808": "64-bit", "a,1234567890123450": "rounded", "\xeb,1": "--encoding", `a"b,1`: `"`, `"a,1`: `"`,
-		strings.Repeat("k", 4097) + ",1": "4096",
+		strings.Repeat("k", 4097) + ",1": "4096", "４２,1": "other than 0 to 9", "zoe\u0308,1": "decomposed",
 	} {
 		for _, mark := range []string{"", "\ufeff"} {
 			_, err := parseContent(t, mark+"key,value\n5555555555554444,1\n"+row, Options{})

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const keyRemedy = "save the original data with this column as text, or set --verbatim-keys if the keys are right"
@@ -33,6 +35,10 @@ func isInvisible(character rune) bool {
 	return !unicode.IsPrint(character) || character == utf8.RuneError
 }
 
+func isForeignDigit(character rune) bool {
+	return character > unicode.MaxASCII && unicode.IsDigit(character)
+}
+
 type keyOccurrence struct {
 	key  string
 	line int
@@ -56,6 +62,9 @@ func (s *keyStatistics) checkKey(key string, line int) error {
 	}
 	if strings.ContainsFunc(key, isInvisible) {
 		return errors.New("the key has an invisible character; remove it, or set --verbatim-keys")
+	}
+	if !norm.NFC.IsNormalString(key) || strings.ContainsFunc(key, isForeignDigit) {
+		return errors.New("the key has a decomposed accent or a digit other than 0 to 9, so it differs from the key that looks the same; retype it, or set --verbatim-keys")
 	}
 	if slices.ContainsFunc(placeholderKeys, func(label string) bool { return strings.EqualFold(strings.TrimSuffix(key, ":"), label) }) {
 		return fmt.Errorf("key %q marks a total or a missing value; delete the row, or set --verbatim-keys", key)
