@@ -35,7 +35,7 @@ compare_system() {
 }
 
 print_usage() {
-	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | tls | one-shard | quorum | client | overload | saturation" \
+	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | tls | one-shard | quorum | client | overload | saturation | authorize" \
 		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover | availability [--events EVENT,...]" >&2
 	exit 2
 }
@@ -75,6 +75,12 @@ overload)
 saturation)
 	measure_system "$small_flags $short" "$@" leasekv "writes-1M: --write-rate 1000000 $write_flood_flags" "writes-2M: --write-rate 2000000 $write_flood_flags" 16000000 \
 		"one-shard: --shard 3 --keys 31250 --key-prefix other: --read-rate 6250 --write-rate 1000000 $write_flood_flags --connections 64" 400000
+	;;
+authorize)
+	# The last step opens 100,000 holds in each of ten seconds, all of which expire two seconds after the last.
+	measure_repeatedly "$@" leasekv 400000 "authorize: --workload authorize" \
+		"one-account: --workload authorize --cards-per-account 10000 --keys 20001 --key-prefix other: --zipf 0 --hot-keys 0 --read-rate 6250 --write-rate 40000 --duration 20s" \
+		"expire: --workload expire --write-rate 0 --burst-size 100000 --burst-interval 1s --warm-up 10.9s --duration 51.1s"
 	;;
 compare)
 	for _ in $(seq "$run_count"); do

@@ -56,6 +56,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [The key table against Pebble](table-against-pebble.md)
 - [Remembering request IDs](request-ids.md)
 - [Freeing request IDs](request-id-expiry.md)
+- [Authorizations and holds](authorization.md)
+- [Checking that money is conserved](checking-payments.md)
+- [Import and export](import-export.md)
 - [One descriptor for each command](command-descriptors.md)
 - [The replicated feature version](feature-version.md)
 
