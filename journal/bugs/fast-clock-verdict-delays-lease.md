@@ -7,4 +7,4 @@ It takes two samples of the new process to lift it. With round trips of 0.9 s, t
 
 **No fix was built.** Lifting the verdict at a restart, or after a shorter interval, would count a follower toward the lease although its clock may still be too fast, which permits a stale read.
 
-**Test.** `TestKnownIssueSeedsResumeLate` replays the seed as an expected failure.
+**Test.** `TestKnownIssueEarlierFastClockDelaysLeaseUnderLag` forces the wait, with a correct clock as the control.

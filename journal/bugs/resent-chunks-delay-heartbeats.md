@@ -21,5 +21,6 @@ A longer resend timeout was not tried: resends also renew the receiver's deadlin
 A full fix would acknowledge the receipt of a chunk separately from its storage, which changes the peer protocol.
 
 **Fix.** The resends remain, but no longer end the term: while a takeover needs a snapshot, a stored chunk counts as an answer for the quorum timeout.
+On real processes at 400 KB/s, a shard with `fast` then served after 25 s. One with `fixed-1s` still did not: a single chunk takes most of its timeout.
 
 **Test.** `TestTakeoverKeepsItsTermWhileAMajorityStoresChunks` in the simulator.

@@ -18,4 +18,4 @@ Sending vote requests half or a quarter as often was tried first, and raised the
 **Open.** Seeds 170204239 and 170210715 still miss the limit, with E = 1 s and a winner whose links carry 5.0 and 2.9 KB/s. The lease is in time, but the first write is acknowledged after 2.1 and 2.6 E.
 In both, the winner must first copy earlier entries to followers that rejected its append. Its probes are too small to reveal the narrow links before the election.
 The forced fault above did not reproduce this in 2,400 runs from 2.9 to 5.9 KB/s, and no further fix was tried.
-In seed 172409797 a slow leader handed over to a node with links of 3.1 KB/s, which had no lease 3 E after its election. `TestKnownIssueSeedsResumeLate` replays the three seeds.
+In seed 172409797 a slow leader handed over to a node with links of 3.1 KB/s, which had no lease 3 E after its election. The seeds are those of 0.3.0. `TestKnownIssueWinnerOnVeryNarrowLinksResumesLate` forces the fault with narrow links from the winner to two followers that lack entries.

@@ -45,7 +45,7 @@ func TestMinuteP99WeighsTheTrialAndTheSteadyPeriods(t *testing.T) {
 func TestAvailabilityCommandReportsTheElection(t *testing.T) {
 	output := testcluster.RequireSuccess(t, "chaos", "availability", "--events", "machine-cut", "--trials", "1", "--shards", "1", "--profile", "fast",
 		"--keys", "500", "--read-rate", "1000", "--threads", "1", "--output", t.TempDir(), "--temp-dir", t.TempDir())
-	// The cells are the trial count, two counts, three durations, the elections and the time until they ended.
-	require.Regexp(t, `machine-cut 1 (\S+ / \S+ ){2}((-|\S+ m?s) / (-|\S+ m?s) ){3}[1-9] / [1-9] \S+ m?s /`, strings.Join(strings.Fields(output), " "))
+	// The cells are the trial count, two counts, four durations, the elections and the time until they ended.
+	require.Regexp(t, `machine-cut 1 (\S+ / \S+ ){2}((-|\S+ m?s) / (-|\S+ m?s) ){4}[1-9] / [1-9] \S+ m?s /`, strings.Join(strings.Fields(output), " "))
 	require.Contains(t, output, "verdict:   no violation")
 }

@@ -8,10 +8,12 @@ import (
 )
 
 func TestOnlyDelaysAndRestartsAllowTheLongestElectionTimeout(t *testing.T) {
-	newSpan := func(start, end time.Duration) Span { return Span{start * time.Second, end * time.Second} }
+	newSpan := func(start, end int) Span {
+		return Span{time.Duration(start) * time.Second, time.Duration(end) * time.Second}
+	}
 	for name, test := range map[string]struct {
 		fault           Fault
-		expectedSeconds time.Duration
+		expectedSeconds int
 	}{
 		"cut":                  {Fault{Span: newSpan(20, 30)}, 1},
 		"delay":                {Fault{Span: newSpan(10, 18), DelaysMessages: true}, 10},
@@ -22,6 +24,6 @@ func TestOnlyDelaysAndRestartsAllowTheLongestElectionTimeout(t *testing.T) {
 		test.fault.Shards = []int{0}
 		run := &Run{ElectionTimeout: time.Second, MaxElectionTimeout: 10 * time.Second, Faults: []Fault{test.fault}}
 		checker := shardChecker{report: &Report{Run: run}}
-		require.Equal(t, test.expectedSeconds*time.Second, checker.findElectionTimeout(newSpan(20, 25)), name)
+		require.Equal(t, time.Duration(test.expectedSeconds)*time.Second, checker.findElectionTimeout(newSpan(20, 25)), name)
 	}
 }

@@ -12,8 +12,8 @@ import (
 
 func TestRepeatedlyPausedOrLaggingLeaderIsReplacedNoLaterThanAFailedOne(t *testing.T) {
 	faults := []slowdown{{loopLag: reportedLoopLag}}
-	for _, milliseconds := range []time.Duration{300, 500, 800, 2000, 3400, 4500, 6000, 9000} {
-		faults = append(faults, slowdown{throttlePause: milliseconds * time.Millisecond, throttleRun: 20 * time.Millisecond})
+	for _, milliseconds := range []int{300, 500, 800, 2000, 3400, 4500, 6000, 9000} {
+		faults = append(faults, slowdown{throttlePause: time.Duration(milliseconds) * time.Millisecond, throttleRun: 20 * time.Millisecond})
 	}
 	for _, timing := range []raft.Timing{raft.NewDefaultTiming(), newAdaptiveTiming()} {
 		for _, fault := range faults {

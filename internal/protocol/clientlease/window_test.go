@@ -14,10 +14,10 @@ func TestProbeStatesTheShortestWindowThatLeavesTimeForReplies(t *testing.T) {
 	probe, _ := timer.PrepareRead(0)
 	timer.HandleReport(probe, Report{Term: 1, NextRound: 1, ConfirmedRound: 1, Duration: 8 * time.Second, MinWindow: time.Second})
 	for _, step := range []struct {
-		milliseconds time.Duration
+		milliseconds int
 		expected     []string
 	}{{499, []string{"ON", "1000000"}}, {500, []string{"ON", "8000000"}}, {7999, []string{"ON", "8000000"}}, {8000, []string{"OFF"}}} {
-		probe, isDue := timer.PrepareRead(step.milliseconds * time.Millisecond)
+		probe, isDue := timer.PrepareRead(time.Duration(step.milliseconds) * time.Millisecond)
 		require.True(t, isDue)
 		require.Equal(t, step.expected, probe.ListArguments()[2:])
 	}

@@ -158,14 +158,14 @@ func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 		c.handleReleaseResponse(message)
 		return
 	}
-	if message.Type != MessageSuspicion && message.Type != MessageSuspicionDenial {
+	if message.Type != MessageLeaderSilent && message.Type != MessageLeaderHeard {
 		c.setSignal(message.From, signalHeard, true)
 	}
 	if c.exchangeLeaderReports(message); !c.isLoaded || c.hasConflict() {
 		return
 	}
-	if message.Type == MessageSuspicion || message.Type == MessageSuspicionDenial {
-		c.handleSuspicion(message)
+	if message.Type == MessageLeaderSilent || message.Type == MessageLeaderHeard {
+		c.handleLeaderState(message)
 		return
 	}
 	if message.Type.isResponse() {
@@ -208,7 +208,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 	c.now = now
 	deadline := clock.Never
 	if c.isLoaded {
-		c.advanceSuspicion()
+		c.resolveSuspectedRollback()
 		if c.leader == nil {
 			c.advanceFollower()
 			deadline = min(c.advanceElection(), c.getDiskTestTime())

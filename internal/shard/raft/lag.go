@@ -88,8 +88,8 @@ func (c *Core) isLagReported(follower *progress) bool {
 // while a majority hears no leader, because nothing is committed then, and those followers answer the reads.
 func (c *Core) isHeartbeatOverdue() bool {
 	silenceStart := c.outage.contactTime
-	if silenceStart == beginning && c.outage.isSuspecting {
-		silenceStart = c.outage.suspicionStart
+	if silenceStart == beginning && c.outage.isReportingSilence {
+		silenceStart = c.outage.silenceStart
 	}
 	return c.follower.leader != None && !c.outage.hasMajority && silenceStart < c.now.Raw.Add(-maxLag-c.config.Timing.HeartbeatInterval)
 }

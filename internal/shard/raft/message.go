@@ -47,10 +47,10 @@ const (
 	// FeatureVersionConfirmedCommits send it.
 	MessageQuery
 	MessageQueryResponse
-	// MessageSuspicion says that the sender hears no leader, and its denial that it does. Like a query, they
+	// MessageLeaderSilent says that the sender hears no leader, and MessageLeaderHeard that it does. Like a query, they
 	// need FeatureVersionConfirmedCommits.
-	MessageSuspicion
-	MessageSuspicionDenial
+	MessageLeaderSilent
+	MessageLeaderHeard
 	// MessagePing measures a round trip between followers. Only members of a shard with FeatureVersionRegistry send it.
 	MessagePing
 	MessagePingResponse
@@ -60,7 +60,7 @@ const (
 var messageTypeNames = [messageTypeCount]string{
 	"Append", "AppendResponse", "PreVote", "PreVoteResponse", "Vote", "VoteResponse",
 	"Release", "ReleaseResponse", "Probe", "ProbeResponse", "Snapshot", "SnapshotResponse", "Query", "QueryResponse",
-	"Suspicion", "SuspicionDenial",
+	"LeaderSilent", "LeaderHeard",
 	"Ping", "PingResponse",
 }
 
@@ -87,8 +87,8 @@ type Message struct {
 	// Generation is that of the sender's directory.
 	// ReceiverGeneration is, in an Append, the one that the leader's log records for the receiver.
 	Generation, ReceiverGeneration Generation
-	// IsRejected marks a negative response, the ProbeResponse of a recovering node, and the Suspicion or
-	// SuspicionDenial of a node that cannot serve reads.
+	// IsRejected marks a negative response, the ProbeResponse of a recovering node, and the LeaderSilent or
+	// LeaderHeard of a node that cannot serve reads.
 	IsRejected bool
 	// Position is, by type:
 	//   - Append: the entry before Entries;
@@ -148,7 +148,7 @@ type Message struct {
 	// RequestTerm is the term of the vote request or release that a response answers. In a Probe and its
 	// response it is the time of setProbeTime.
 	RequestTerm Term
-	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock. In a SuspicionDenial
+	// Promise is, in a ProbeResponse, the sender's newest promise, without its Lock. In a LeaderHeard
 	// it names the leader that the sender hears.
 	Promise PromiseRecord
 	// IsStalled says, in a ProbeResponse, that the sender cannot vote, for example because its disk is stalled.

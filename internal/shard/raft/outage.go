@@ -8,7 +8,7 @@ import (
 
 // Followers cannot vote for an election timeout after their leader has failed, but they can answer reads.
 // This file detects that period, and picks the node to which clients go meanwhile. It affects only
-// routing: a false suspicion costs reads a round trip, and nothing here changes a term, a vote or a log.
+// routing: a false report costs reads a round trip, and nothing here changes a term, a vote or a log.
 
 const (
 	// A leader is silent after silentHeartbeatCount heartbeat intervals, and no sooner than
@@ -17,18 +17,18 @@ const (
 	minSilenceTimeout    = 400 * time.Millisecond
 	// failureTimeoutFactor gives, from the silence timeout, the time after which slot maps show a follower as failed.
 	failureTimeoutFactor = 5
-	// suspicionResendDivisor gives, from the silence timeout, the interval between two reports of a suspicion.
-	suspicionResendDivisor = 4
+	// silenceResendDivisor gives, from the silence timeout, the interval between two reports of silence.
+	silenceResendDivisor = 4
 	// roundTripIterationCount is the number of iterations of two lagging event loops in one round trip.
 	roundTripIterationCount = 4
 	// substituteDelay is how long a majority waits for the reports of the other voters, which may rank higher.
 	substituteDelay = 20 * time.Millisecond
 )
 
-// The Nonce of a suspicion says whether its sender awaits an answer or gives one.
+// The Nonce of a report of silence says whether its sender awaits an answer or gives one.
 const (
-	suspicionRequest = iota + 1
-	suspicionAnswer
+	leaderStateRequest = iota + 1
+	leaderStateAnswer
 )
 
 // Outage describes a shard whose leader is not heard. It is zero otherwise.
@@ -64,9 +64,9 @@ type outageDetector struct {
 	report       leaderReport
 	// isHashUnconfirmed is set by SetHashConfirmed.
 	isHashUnconfirmed bool
-	// isSuspecting is true from suspicionStart, while this node reports a suspicion at each resendTime.
-	isSuspecting               bool
-	suspicionStart, resendTime clock.Instant
+	// isReportingSilence is true from silenceStart, while this node reports a report of silence at each resendTime.
+	isReportingSilence       bool
+	silenceStart, resendTime clock.Instant
 	// hasMajority is true from majorityStart, while a majority suspects the leader.
 	hasMajority   bool
 	majorityStart clock.Instant
@@ -123,17 +123,17 @@ func (c *Core) withdrawLeaderReport(reporter NodeID) {
 }
 
 // exchangeLeaderReports lets a node that follows no leader learn of one: from its appends while the node is loading,
-// and otherwise from the denials with which the followers answer a suspicion or a probe.
+// and otherwise from the denials with which the followers answer a report of silence or a probe.
 func (c *Core) exchangeLeaderReports(message *Message) {
 	switch {
 	case message.Type == MessageAppend && !c.isLoaded:
 		c.outage.report = leaderReport{message.From, message.From, message.Term, c.now.Raw}
-	case message.Type == MessageSuspicionDenial && message.Promise.Leader != None:
+	case message.Type == MessageLeaderHeard && message.Promise.Leader != None:
 		c.outage.report = leaderReport{message.From, message.Promise.Leader, message.Promise.Term, c.now.Raw}
-	case message.Type == MessageSuspicion:
+	case message.Type == MessageLeaderSilent:
 		c.withdrawLeaderReport(message.From)
 	case message.Type == MessageProbe && c.canAnswerQueries() && !c.outage.IsLeaderSilent && c.leader == nil && c.GetLeader() != None:
-		c.sendSuspicionState(message.From, suspicionAnswer)
+		c.sendLeaderState(message.From, leaderStateAnswer)
 	}
 }
 
@@ -168,23 +168,23 @@ func (c *Core) recordLeaderContact(leader NodeID) {
 	state.leader, state.term, state.contactTime = leader, c.state.Term, c.now.Raw
 }
 
-// handleSuspicion handles a MessageSuspicion or a MessageSuspicionDenial.
-func (c *Core) handleSuspicion(message *Message) {
+// handleLeaderState handles a MessageLeaderSilent or a MessageLeaderHeard.
+func (c *Core) handleLeaderState(message *Message) {
 	state := &c.outage
-	isRequest := message.Type == MessageSuspicion && message.Nonce == suspicionRequest
-	// Unlike the repetition of a suspicion, an answer needs no running clock.
-	if (isRequest || message.Type == MessageSuspicion && !state.isSuspecting) && c.canAnswerQueries() {
-		c.sendSuspicionState(message.From, suspicionAnswer)
+	isRequest := message.Type == MessageLeaderSilent && message.Nonce == leaderStateRequest
+	// Unlike the repetition of a report of silence, an answer needs no running clock.
+	if (isRequest || message.Type == MessageLeaderSilent && !state.isReportingSilence) && c.canAnswerQueries() {
+		c.sendLeaderState(message.From, leaderStateAnswer)
 	}
 	// A peer that has missed an election still counts for reads.
-	if message.Term < state.term && (message.Nonce != suspicionAnswer || !state.isSuspecting) {
+	if message.Term < state.term && (message.Nonce != leaderStateAnswer || !state.isReportingSilence) {
 		return
 	}
 	// A request proves only one direction of the link, so it counts only until an answer is due.
-	if !isRequest || !state.isSuspecting || c.now.Raw.Sub(state.suspicionStart) < c.getSilenceTimeout() {
+	if !isRequest || !state.isReportingSilence || c.now.Raw.Sub(state.silenceStart) < c.getSilenceTimeout() {
 		c.setSignal(message.From, signalAnswersQueries, true)
 	}
-	c.setSignal(message.From, signalHearsNoLeader, message.Type == MessageSuspicion)
+	c.setSignal(message.From, signalHearsNoLeader, message.Type == MessageLeaderSilent)
 	c.setSignal(message.From, signalServesReads, !message.IsRejected)
 }
 
@@ -202,12 +202,12 @@ func (c *Core) advanceOutage() clock.Instant {
 			c.recordLeaderContact(c.config.ID)
 		}
 		state.Outage, state.hasMajority = Outage{IsLeaderSilent: isIsolated, IsIsolated: isIsolated}, false
-		return c.reportSuspicion(isIsolated)
+		return c.reportSilence(isIsolated)
 	}
 	// A leader that hears nobody suspects itself, because its appends may still arrive.
 	isSilent := state.leader == None || state.contactTime <= since || c.peers.hasSignal(state.leader, signalHearsNoLeader, since)
-	deadline := c.reportSuspicion(isSilent)
-	state.IsIsolated = state.isSuspecting && c.now.Raw.Sub(state.suspicionStart) >= timeout/2 && !c.hasQuorumSignal(signalAnswersQueries, since)
+	deadline := c.reportSilence(isSilent)
+	state.IsIsolated = state.isReportingSilence && c.now.Raw.Sub(state.silenceStart) >= timeout/2 && !c.hasQuorumSignal(signalAnswersQueries, since)
 	deadline = min(deadline, c.chooseSubstitute())
 	state.IsLeaderSilent, state.ReportedLeader = isSilent || state.hasMajority, None
 	if isSilent && !state.hasMajority {
@@ -219,41 +219,41 @@ func (c *Core) advanceOutage() clock.Instant {
 	return deadline
 }
 
-// reportSuspicion repeats a suspicion to all members, and withdraws it once. Only a node whose
+// reportSilence repeats a report of silence to all members, and withdraws it once. Only a node whose
 // answers to queries count reports one.
-func (c *Core) reportSuspicion(isSilent bool) clock.Instant {
+func (c *Core) reportSilence(isSilent bool) clock.Instant {
 	state := &c.outage
-	wasSuspecting := state.isSuspecting
-	if state.isSuspecting = isSilent && c.canAnswerQueries(); !state.isSuspecting {
-		if wasSuspecting {
+	wasReporting := state.isReportingSilence
+	if state.isReportingSilence = isSilent && c.canAnswerQueries(); !state.isReportingSilence {
+		if wasReporting {
 			state.IsIsolated = false
-			c.broadcastSuspicionState()
+			c.broadcastLeaderState()
 		}
 		return clock.Never
 	}
-	if !wasSuspecting {
-		state.suspicionStart, state.resendTime = c.now.Raw, c.now.Raw
+	if !wasReporting {
+		state.silenceStart, state.resendTime = c.now.Raw, c.now.Raw
 	}
 	if c.now.Raw >= state.resendTime {
-		state.resendTime = c.now.Raw.Add(c.getSilenceTimeout() / suspicionResendDivisor)
-		c.broadcastSuspicionState()
+		state.resendTime = c.now.Raw.Add(c.getSilenceTimeout() / silenceResendDivisor)
+		c.broadcastLeaderState()
 	}
 	return state.resendTime
 }
 
-func (c *Core) broadcastSuspicionState() {
+func (c *Core) broadcastLeaderState() {
 	for _, member := range c.log.getMembership() {
 		if member.ID != c.config.ID {
-			c.sendSuspicionState(member.ID, suspicionRequest)
+			c.sendLeaderState(member.ID, leaderStateRequest)
 		}
 	}
 }
 
-// sendSuspicionState sends a suspicion, or a denial that names the leader.
-func (c *Core) sendSuspicionState(peer NodeID, nonce uint64) {
-	message := Message{Type: MessageSuspicion, To: peer, Nonce: nonce, IsRejected: !c.canServeReads()}
-	if !c.outage.isSuspecting {
-		message.Type, message.Promise = MessageSuspicionDenial, PromiseRecord{Leader: c.GetLeader(), Term: c.state.Term}
+// sendLeaderState sends a report of silence, or a denial that names the leader.
+func (c *Core) sendLeaderState(peer NodeID, nonce uint64) {
+	message := Message{Type: MessageLeaderSilent, To: peer, Nonce: nonce, IsRejected: !c.canServeReads()}
+	if !c.outage.isReportingSilence {
+		message.Type, message.Promise = MessageLeaderHeard, PromiseRecord{Leader: c.GetLeader(), Term: c.state.Term}
 	}
 	c.sendMessage(message)
 }
@@ -261,14 +261,14 @@ func (c *Core) sendSuspicionState(peer NodeID, nonce uint64) {
 // chooseSubstitute returns the end of substituteDelay if it waits for that, and otherwise clock.Never.
 func (c *Core) chooseSubstitute() clock.Instant {
 	state, membership := &c.outage, c.log.getMembership()
-	suspicionCount := c.countSignals(signalHearsNoLeader, state.signalCutoff)
-	if state.isSuspecting {
-		suspicionCount += c.countOwnVote()
+	reportCount := c.countSignals(signalHearsNoLeader, state.signalCutoff)
+	if state.isReportingSilence {
+		reportCount += c.countOwnVote()
 	}
 	if !state.hasMajority {
 		state.majorityStart = c.now.Raw
 	}
-	if state.Substitute, state.hasMajority = None, suspicionCount >= membership.CountQuorum(); !state.hasMajority {
+	if state.Substitute, state.hasMajority = None, reportCount >= membership.CountQuorum(); !state.hasMajority {
 		return clock.Never
 	}
 	best, delayEnd := None, state.majorityStart.Add(substituteDelay)

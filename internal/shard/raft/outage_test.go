@@ -77,7 +77,7 @@ func TestFollowerBehindCompactedLogSupportsSubstitute(t *testing.T) {
 	}
 }
 
-func TestSuspicionIsAnsweredWithoutAClock(t *testing.T) {
+func TestLeaderSilentIsAnsweredWithoutAClock(t *testing.T) {
 	network := createQueryNetwork(t, 3)
 	network.runScript("kill 1", "advance 1s")
 	for range 200 {

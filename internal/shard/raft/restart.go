@@ -64,7 +64,7 @@ func (c *Core) getRestartVoteTime(position Position) clock.Instant {
 	if check == nil {
 		return beginning
 	}
-	if c.isBlockedBySuspicion(position) {
+	if c.isBlockedBySuspectedRollback(position) {
 		return clock.Never
 	}
 	timeout := c.config.Timing.ElectionTimeout

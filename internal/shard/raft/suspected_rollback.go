@@ -9,8 +9,8 @@ package raft
 // SuspectRollback follows RestoreState if storage has such evidence.
 func (c *Core) SuspectRollback() { c.state.IsRollbackSuspected = !c.state.IsRecovering }
 
-// isBlockedBySuspicion reports whether a suspected rollback forbids support for a log that ends at position.
-func (c *Core) isBlockedBySuspicion(position Position) bool {
+// isBlockedBySuspectedRollback reports whether a suspected rollback forbids support for a log that ends at position.
+func (c *Core) isBlockedBySuspectedRollback(position Position) bool {
 	if !c.state.IsRollbackSuspected || c.restart == nil {
 		return false
 	}
@@ -26,13 +26,13 @@ func (c *Core) isBlockedBySuspicion(position Position) bool {
 	return suspectedCount >= membership.CountQuorum() || position.IsBefore(c.restart.best)
 }
 
-// advanceSuspicion ends the suspicion once the log is as new as every voter's. If a leader exists
+// resolveSuspectedRollback ends the suspicion once the log is as new as every voter's. If a leader exists
 // although some voter does not answer, the node recovers through that leader instead.
-func (c *Core) advanceSuspicion() {
+func (c *Core) resolveSuspectedRollback() {
 	switch {
-	case !c.isBlockedBySuspicion(c.log.getLastPosition()):
+	case !c.isBlockedBySuspectedRollback(c.log.getLastPosition()):
 		c.state.IsRollbackSuspected = false
-	case c.isBlockedBySuspicion(c.restart.best) && c.GetLeader() != None && c.now.Raw.Sub(c.restart.start) >= c.config.Timing.ElectionTimeout:
+	case c.isBlockedBySuspectedRollback(c.restart.best) && c.GetLeader() != None && c.now.Raw.Sub(c.restart.start) >= c.config.Timing.ElectionTimeout:
 		c.beginRecovery()
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-func TestSuspicionEndsOnlyIfEveryMajorityHasAnIntactVoter(t *testing.T) {
+func TestSuspectedRollbackEndsOnlyIfEveryMajorityHasAnIntactVoter(t *testing.T) {
 	state := HardState{Term: 1, IsRollbackSuspected: true}
 	core := New(Config{ID: 1, Members: Membership{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}, Timing: NewDefaultTiming()}, state, clock.Reading{})
 	core.RestoreState(clock.Reading{}, state, SnapshotMetadata{}, nil, 0)

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// These are expected failures. Once one is fixed, require the opposite, and remove its row from docs/known-issues.md.
+
+// electWinnerOnNarrowLinks cuts the leader off after a write. The next in rank needs delay to send 1,000 bytes to two followers that lack it.
+func electWinnerOnNarrowLinks(seed uint64, delay time.Duration) *Violation {
+	c := newCluster(seed, settings{
+		NodeCount: 5, PreferredLeader: 1, RebalanceDelay: 3 * time.Second, IsQuorumRead: true, RequestTimeout: 150 * time.Millisecond,
+		Timing:      raft.Timing{ElectionTimeout: time.Second, LeaseDuration: 900 * time.Millisecond, MaxClockDrift: 0.005, MaxClockPause: 700 * time.Millisecond, HeartbeatInterval: 25 * time.Millisecond},
+		LinkLatency: 140 * time.Microsecond, DiskLatency: 2700 * time.Microsecond, Jitter: 2,
+		SegmentSize: 16 << 10, SnapshotLogSize: 4 << 20, RetainedLogSize: 1, SnapshotChunkSize: 64 << 10,
+	}, Options{})
+	defer c.closeNodes()
+	return c.catchViolation(func() {
+		c.initializeShard()
+		c.checkConvergence()
+		c.runFor(c.scaleTimeout(2))
+		leader := c.findLeader()
+		successors := leader.process.replica.ListSuccessors()
+		slow := c.nodes[successors[0]-1]
+		for _, id := range successors[2:] {
+			peer := c.nodes[id-1]
+			c.cutPair(leader, peer)
+			route := &c.links[slow.id][peer.id]
+			route.byteDuration, route.maxQueueDelay = delay/1000, delay
+		}
+		c.sendWrite(&writeAttempt{write: c.registerWrite(newSetCommand("x", make([]byte, 800))), node: leader})
+		c.runFor(150 * time.Millisecond)
+		c.partitionSide([]*node{leader}, never)
+		c.checkServiceResumes(map[*node]time.Duration{slow: delay})
+	})
+}
+
+// journal/bugs/winner-on-narrow-links-delays-writes.md
+func TestKnownIssueWinnerOnVeryNarrowLinksResumesLate(t *testing.T) {
+	t.Parallel()
+	countLateRuns := func(delay time.Duration) (lateCount int) {
+		for seed := range uint64(40) {
+			if violation := electWinnerOnNarrowLinks(seed, delay); violation != nil {
+				require.Contains(t, violation.Detail, "a healthy majority has been connected")
+				lateCount++
+			}
+		}
+		t.Logf("%d late runs with %v for 1,000 bytes", lateCount, delay)
+		return lateCount
+	}
+	require.Zero(t, countLateRuns(10*time.Millisecond), "at 100 KB/s")
+	require.Positive(t, countLateRuns(160*time.Millisecond), "at 6 KB/s")
+}
+
+// journal/bugs/fast-clock-verdict-delays-lease.md
+func TestKnownIssueEarlierFastClockDelaysLeaseUnderLag(t *testing.T) {
+	t.Parallel()
+	for _, clockRate := range []float64{1, 2} {
+		forEachFastShard(t, func(c *cluster, leader *node) {
+			followers := c.listOtherNodes(leader)
+			restarted := followers[0]
+			restarted.setClockRate(clockRate)
+			c.runFor(c.scaleTimeout(0.3))
+			c.lagAllNodes(reportedLoopLag)
+			restarted.setClockRate(1)
+			restarted.endProcess(exitKill, 0)
+			// Its restart check needs the other followers. After their cut, the majority needs it.
+			c.runFor(c.scaleTimeout(0.3))
+			c.partitionSide(followers[len(followers)/2:], never)
+			c.runFor(c.scaleTimeout(0.6))
+			require.Equal(t, clockRate == 1, leader.isServing(), "seed %d, clock rate %v", c.seed, clockRate)
+			require.True(t, c.runUntil(c.scaleTimeout(0.6), leader.isServing), "seed %d", c.seed)
+		})
+	}
+}
