@@ -112,6 +112,9 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 	if err != nil {
 		c.addError(err)
 		c.isEnding = errors.Is(err, resp.ErrProtocol) || c.pending != nil
+		if mayBeginWithWatch(input) { // Its transaction must not run unconditionally.
+			c.ensureTransaction().isAborted = true
+		}
 	} else if len(arguments) > 0 {
 		c.server.arguments, c.hasInputAfterRequest = arguments, consumed < len(input)
 		c.requestCount++

@@ -136,6 +136,20 @@ func TestFailedWatchAbortsOnlyTheTransactionThatWasSentWithIt(t *testing.T) {
 	client.runScript(transaction + "*[:1]")
 }
 
+func TestWatchBeyondTheRequestLimitsAbortsTheNextTransaction(t *testing.T) {
+	manyKeys, largeKeys := strings.Repeat(" b", resp.MaxArgumentCount), strings.Repeat(" {b}"+strings.Repeat("x", 4000), 300)
+	for request, expected := range map[string]string{
+		string(encodeCommands("WATCH" + manyKeys)):      "-EXECABORT ...",
+		string(encodeCommands("watch" + largeKeys)):     "-EXECABORT ...",
+		"WATCH" + manyKeys + "\r\n":                     "-EXECABORT ...",
+		string(encodeCommands("MGET watch" + manyKeys)): "*[:1]",
+	} {
+		client := startCommittingHarness(t).trackChanges().connectClient()
+		client.sendBytes([]byte(request + "MULTI\r\nINCR b\r\nEXEC\r\n"))
+		client.expectReplies("-ERR limit exceeded...", "+OK", "+QUEUED", expected)
+	}
+}
+
 func TestTransactionHasTheOutcomesOfAWrite(t *testing.T) {
 	for expected, outcome := range map[string]error{"-MOVED ...": replica.ErrNotLeader, "-UNCERTAIN ...": replica.ErrUncertain} {
 		h := startHarness(t)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -86,6 +87,16 @@ func runWatch(c *connection, arguments [][]byte) (err error) {
 		failWatch()
 	}
 	return err
+}
+
+// mayBeginWithWatch takes a request that the parser has refused, possibly before its name has arrived.
+func mayBeginWithWatch(input []byte) bool {
+	for field := range bytes.FieldsSeq(input) {
+		if field[0] != '*' && field[0] != '$' {
+			return len(field) <= len("watch") && isKeyword(field, "watch"[:len(field)])
+		}
+	}
+	return true
 }
 
 func answerUnwatch(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
