@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -29,6 +30,9 @@ func runNodeWithIdentity(ctx context.Context, options node.Options, directory, m
 	var lock *os.File
 	path, err := identityfile.GetPath(directory, options.Cluster.ID, machineName)
 	if err == nil {
+		err = checkOutsideDirectory(path.GetDirectory(), options.DataDirectory)
+	}
+	if err == nil {
 		lock, err = path.AcquireUse()
 	}
 	switch {
@@ -41,6 +45,15 @@ func runNodeWithIdentity(ctx context.Context, options node.Options, directory, m
 		options.Logger.Warn("the machine has no identity file: set --identity-dir", "cause", err)
 	}
 	return node.Run(ctx, options)
+}
+
+// checkOutsideDirectory fails if dataDirectory contains the absolute path, which would then be rolled back with the data.
+func checkOutsideDirectory(path, dataDirectory string) error {
+	dataDirectory, err := filepath.Abs(dataDirectory)
+	if relative, _ := filepath.Rel(dataDirectory, path); filepath.IsLocal(relative) {
+		return fmt.Errorf("%s is inside the data directory %s", path, dataDirectory)
+	}
+	return err
 }
 
 // newIncarnationSaver returns an adminclient.Client.SaveIncarnation. A file without an incarnation stays usable if it cannot be written.
