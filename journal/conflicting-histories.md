@@ -26,6 +26,10 @@ The answer to a refused peer is a probe instead of a new message type, so 0.3.0 
 A term was first unverified only without a majority's answers. When four of five volumes were rolled back together, they vouched for each other and elected a second leader of an erased term, which no comparison of positions can detect.
 Now one missing answer suffices, and so does being the only voter.
 
+The first rule compared only the indexes at which two unverified terms began. After a power loss, two nodes continued without the former leader and its uncommitted last entry. One was then rolled back, and elected that leader.
+That fork began one index later, so it passed for the original: it stopped the holder, and approved 70 after 60 on a limit of 100. An unverified term now also records its leader's commit index, and only that counts.
+The record is a second pair in the same list, which 0.3.0 passes on. The list therefore covers 16 terms instead of 32. Stopping both whenever both have such a term would let a minority stop a majority that had once restarted with a node down.
+
 The price: a directory from a block-level clone of the whole cluster that ran elsewhere has the same identity and contradicting commits, and stops the shard until `recover`. Neither side can prove that the other departed.
 
 ## Remembering commits

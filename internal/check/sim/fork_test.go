@@ -36,6 +36,7 @@ var forkScenarios = map[string]forkScenario{
 	"contact with one follower":         {5, (*fork).meetThroughOneFollower, []string{"conflict-not-relayed"}},
 	"batch report of a lagging peer":    {3, (*fork).reportErasedBatch, []string{"batch-report-ignored"}},
 	"rollback of all other voters":      {5, (*fork).meetRolledBackMajority, nil},
+	"fork from an uncommitted entry":    {3, (*fork).meetForkOfLongerLog, []string{"uncommitted-tail-trusted"}},
 	"holders killed":                    {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"restart-forgets-commit"}},
 	"power loss of idle holders":        {5, func(f *fork) { f.meetRestartedHolders(exitPowerLoss, 400*time.Millisecond) }, []string{"idle-commit-unstored"}},
 	"immediate power loss of holders":   {5, (*fork).meetUncertainHolders, []string{"truncation-unsaved"}},
@@ -249,6 +250,38 @@ func (f *fork) meetRolledBackMajority() {
 	f.waitForForkedLeader()
 	f.healLinks()
 	f.runFor(f.scaleTimeout(0.6))
+	f.requireCondition(f.keepsErasedKey(holder), "the holder keeps the write")
+	f.requireForkStopped()
+}
+
+// meetForkOfLongerLog gives both histories an unverified term. That of the holder is the earlier one, in time and in the log.
+func (f *fork) meetForkOfLongerLog() {
+	former, target, holder := f.leader, f.followers[0], f.followers[1]
+	f.holders, f.forked = []*node{holder}, []*node{former, target}
+	f.cutLinks(never, func(_, _ *node) bool { return true })
+	command := newSetCommand("uncommitted", []byte("1"))
+	former.postTask(func() {
+		f.requireCondition(former.process.replica.ProposeCommand(kv.AppendCommand(nil, &command), &uncheckedWrite{}) == nil, "the leader accepts a write")
+	})
+	f.runFor(f.scaleTimeout(0.2))
+	former.endProcess(exitPowerLoss, never)
+	image := target.disk.CaptureImage(dataDirectory)
+	for _, n := range f.followers {
+		n.endProcess(exitPowerLoss, time.Millisecond)
+	}
+	f.healLinks()
+	f.requireCondition(f.pollUntil(f.scaleTimeout(4), func() bool {
+		f.leader = f.findLeader()
+		return f.leader != nil && f.leader.process.replica.GetStatus().ServingRemaining > 0
+	}), "the restarted followers serve")
+	f.writeErasedKey()
+	holder.endProcess(exitKill, never)
+	target.endProcess(exitPowerLoss, f.scaleTimeout(0.1))
+	target.disk.RollBack(dataDirectory, image)
+	former.startTime = target.startTime
+	f.waitForForkedLeader()
+	holder.startTime = f.now
+	f.runFor(f.scaleTimeout(1.5))
 	f.requireCondition(f.keepsErasedKey(holder), "the holder keeps the write")
 	f.requireForkStopped()
 }

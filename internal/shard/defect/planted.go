@@ -91,6 +91,8 @@ var (
 	ConflictAdoptsTerm bool
 	// ForkKeepsServing lets a node continue although it lacks a committed entry.
 	ForkKeepsServing bool
+	// UncommittedTailTrusted lets a history continue because it held, but had not committed, an entry that the other replaced.
+	UncommittedTailTrusted bool
 	// ConflictNotRelayed ignores the commit that has stopped a peer.
 	ConflictNotRelayed bool
 	// RestartForgetsCommit ignores the stored commit acknowledgement after a restart.
@@ -209,6 +211,7 @@ var Switches = map[string]*bool{
 	"batch-report-ignored":      &BatchReportIgnored,
 	"conflict-adopts-term":      &ConflictAdoptsTerm,
 	"fork-keeps-serving":        &ForkKeepsServing,
+	"uncommitted-tail-trusted":  &UncommittedTailTrusted,
 	"conflict-not-relayed":      &ConflictNotRelayed,
 	"restart-forgets-commit":    &RestartForgetsCommit,
 	"idle-commit-unstored":      &IdleCommitUnstored,

@@ -65,6 +65,7 @@ const (
 	BatchReportIgnored      = false
 	ConflictAdoptsTerm      = false
 	ForkKeepsServing        = false
+	UncommittedTailTrusted  = false
 	ConflictNotRelayed      = false
 	RestartForgetsCommit    = false
 	IdleCommitUnstored      = false

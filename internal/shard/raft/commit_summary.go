@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
 // CommitSummary describes the committed entries of a node well enough for another node to tell whether its own log
@@ -76,6 +77,14 @@ func (s *CommitSummary) findMissingTerm(other *CommitSummary) (previous, first P
 	return Position{}, Position{}, false
 }
 
+// findElectionCommit returns the commit index of the leader that appended first, or 0 if that was of release 0.3.0.
+func (s *CommitSummary) findElectionCommit(first Position) Index {
+	if rest := s.TermBoundaries[slices.Index(s.TermBoundaries, first)+1:]; len(rest) >= 2 && rest[1] == first {
+		return rest[0].Index
+	}
+	return 0
+}
+
 // isExcludedBy reports whether no log can contain both p and other, because terms never fall along a log.
 func (p Position) isExcludedBy(other Position) bool {
 	return p.Index <= other.Index && p.Term > other.Term || p.Index >= other.Index && p.Term < other.Term
@@ -99,11 +108,14 @@ func (l *raftLog) contradictsSummary(local, remote *CommitSummary) bool {
 }
 
 // isOriginalHistory reports whether remote, which contradicts local, is provably the one that left their common
-// prefix: with an unverified term, before any such term of local. It is never true for both of two histories.
+// prefix: with an unverified term, at an index that local had committed before any such term of its own. An entry
+// that local only held proves nothing, because remote was entitled to replace it. It is never true for both of two histories.
 func (l *raftLog) isOriginalHistory(local, remote *CommitSummary) bool {
 	previous, remoteFirst, isRemoteUnverified := remote.findMissingTerm(local)
 	_, localFirst, isLocalUnverified := local.findMissingTerm(remote)
-	return isRemoteUnverified && !l.contradictsPosition(local, previous) && (!isLocalUnverified || remoteFirst.Index < localFirst.Index)
+	isCommitVerified := !isLocalUnverified || remoteFirst.Index <= local.findElectionCommit(localFirst) ||
+		defect.UncommittedTailTrusted && remoteFirst.Index < localFirst.Index
+	return isRemoteUnverified && !l.contradictsPosition(local, previous) && isCommitVerified
 }
 
 // contradictsPrefix reports whether no log that contains position can contain the entry at lastIndex.

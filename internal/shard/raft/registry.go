@@ -17,7 +17,8 @@ type Registry struct {
 	FeatureVersion FeatureVersion
 	// Directories lists the members whose generation is not zero.
 	Directories []DirectoryRecord
-	// TermBoundaries holds the entries before and at the start of the newest unverified terms (unverified_term.go).
+	// TermBoundaries holds two pairs for each of the newest unverified terms (unverified_term.go): the entries before and
+	// at its start, and its leader's commit at the election with that start again. Release 0.3.0 writes only the first pair.
 	// A build without this field ignores it, so it needs no feature version.
 	TermBoundaries []Position
 	// FormerVoters holds the newest removals (removal.go). It needs no feature version either.

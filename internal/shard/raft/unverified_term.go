@@ -41,8 +41,8 @@ func (c *Core) chooseCampaignTerm() (term Term, isUnverified bool) {
 
 // recordUnverifiedTerm adds the positions around the start of this term to the Registry.
 func (c *Core) recordUnverifiedTerm() {
-	registry := c.log.getRegistry()
-	boundaries := append(slices.Clip(registry.TermBoundaries), c.log.getPosition(c.leader.firstIndex-1), c.log.getPosition(c.leader.firstIndex))
+	registry, first := c.log.getRegistry(), c.log.getPosition(c.leader.firstIndex)
+	boundaries := append(slices.Clip(registry.TermBoundaries), c.log.getPosition(first.Index-1), first, c.log.getPosition(c.log.commit), first)
 	registry.TermBoundaries = boundaries[max(0, len(boundaries)-maxTermBoundaryCount):]
 	c.appendRegistry(registry)
 }
