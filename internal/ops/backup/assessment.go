@@ -138,7 +138,7 @@ func checkAncestry(seed *Member, members []Member) error {
 	for _, member := range members {
 		epoch, status := member.getLogEpoch(), &member.Inventory.Status
 		isSibling := status.Epoch == seed.Inventory.Status.Epoch && !status.IsLogObsolete && !canExchangeVotes(seed, &member)
-		hasConflict := mayConflict(status, &seed.Inventory.Status)
+		hasConflict := mayConflict(&member.Inventory, &seed.Inventory)
 		if member.hasLoggedData() && (isSibling || hasConflict || epoch < seed.getLogEpoch() && epoch >= seed.getHistory().AncestorLimit) {
 			return fmt.Errorf("the log of node %d (epoch %d) does not continue that of node %d (epoch %d), and each may hold acknowledged writes: "+
 				"start the nodes whose data you give up on empty directories", seed.Node.ID, seed.getLogEpoch(), member.Node.ID, epoch)
@@ -148,9 +148,14 @@ func checkAncestry(seed *Member, members []Member) error {
 }
 
 // mayConflict reports whether member may be on another side of a conflict than seed.
-func mayConflict(member, seed *replica.Status) bool {
+func mayConflict(memberInventory, seedInventory *replica.Inventory) bool {
+	member, seed := &memberInventory.Status, &seedInventory.Status
 	if slices.Contains(member.ConflictingPeers, seed.ID) || slices.Contains(seed.ConflictingPeers, member.ID) {
 		return true
+	}
+	// The evidence may have stopped only some nodes of a history. Logs that end in one term are from one leader.
+	if member.LacksCommit != seed.LacksCommit && memberInventory.LastTerm == seedInventory.LastTerm {
+		return false
 	}
 	// The fence of an interrupted command has cleared the conflict on some nodes only.
 	isFenced := member.IsLogObsolete || seed.IsLogObsolete

@@ -64,6 +64,8 @@ func TestRecoveryAssessment(t *testing.T) {
 		"abandoned restore":                  {members: []Member{restored, intact, empty}, expected: "node 1 (epoch 5) does not continue that of node 2 (epoch 0)"},
 		"directory from before a recover":    {members: []Member{recovered, intact, empty}, expected: "only the logs of an earlier epoch hold (nodes 2)"},
 		"conflict with the last leader":      {members: []Member{intact, editMember(intact, func(i *inventory) { i.Status.HasConflict, i.Status.ExclusionCause = true, "conflict" }), empty}, expected: "does not continue that of node 2"},
+		"one history, partly stopped":        {members: []Member{intact, editMember(intact, stopMember), empty}, expected: "continues the log of node 1"},
+		"stopped history and a holder":       {members: []Member{intact, editMember(intact, func(i *inventory) { stopMember(i); i.LastTerm += 5000 }), empty}, expected: "does not continue that of node 1"},
 		"interrupted restore":                {members: []Member{empty, fencedByRestore, fencedByRestore}, expected: "use leasekv restore"},
 		"superseded majority":                {members: []Member{superseding, superseding, superseding}, expected: "MAY BE LOST: every write after index 12"},
 		"suspected rollback, a voter down":   {members: []Member{suspected, suspected, unreachable}, options: RecoveryOptions{RemovesUnreachable: true}, expected: "MAY BE LOST"},
@@ -78,6 +80,10 @@ func TestRecoveryAssessment(t *testing.T) {
 			require.Contains(t, describePlan(planMembers(test.members, len(test.members)-test.unlistedCount, test.options)), test.expected)
 		})
 	}
+}
+
+func stopMember(i *replica.Inventory) {
+	i.Status.HasConflict, i.Status.LacksCommit, i.Status.ExclusionCause = true, true, "conflict"
 }
 
 func TestEmptyNodeThatReceivesASnapshotHoldsNoEarlierEpoch(t *testing.T) {
