@@ -198,7 +198,7 @@ func (f *fork) meetUncertainHolders() {
 	f.runFor(f.scaleTimeout(0.5))
 	for _, holder := range f.holders {
 		isSaved := slices.ContainsFunc(holder.process.replica.GetStatus().TruncatedFiles, func(name string) bool {
-			return bytes.Contains(holder.disk.GetContents(dataDirectory, name), []byte(`keys=["erased"] values=["1"]`))
+			return bytes.Contains(holder.disk.GetContents(dataDirectory, name), []byte(`operation=SET keys=["erased"] values=["1"]`))
 		})
 		f.requireCondition(isSaved || f.keepsErasedKey(holder), "each holder keeps or saves the write")
 	}
