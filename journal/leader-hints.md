@@ -55,6 +55,12 @@ counts and a worst time of 64 ms.
 
 The idle cluster sent no hint in 2 s.
 
+## The hint of a stopped history
+
+A [rolled-back minority](conflicting-histories.md) elects a leader thousands of terms above the intact majority, which does not adopt that term. Its hint outlived its stop and even its wiped directory:
+every node redirected to it, and `redis-cli -c` got `CLUSTERDOWN` from a serving shard. Now a leader that holds a lease outbids a hint that names another node, by one. A deposed leader holds none.
+Raising the real term instead would depose the intact leader, and would let gossip act on Raft. The price: until the cluster restarts or the term catches up, that shard's new leaders publish up to 200 ms later.
+
 ## Open point
 
 Hints are ordered by term alone. That holds after a restore too, because the epoch is the high digits of the term (see shard-epochs.md).

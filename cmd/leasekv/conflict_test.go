@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-pay/leasekv/internal/check/injector"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 )
 
 // The write "erased" is the last batch of its holder, which is killed at once.
@@ -49,4 +51,43 @@ func TestOperatorChoosesOneOfConflictingHistories(t *testing.T) {
 			waitUntilHealthy(t, cluster.Admin)
 		})
 	}
+}
+
+func TestRedirectsNameTheIntactLeaderAfterAFork(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{ReplicaCount: 1})
+	location, forked, ctx := "--data-dir="+string(cluster.Directory), cluster.Topology.Nodes[:1], testcluster.NewContext(t)
+	writeKey(t, cluster.Admin, 0, "common")
+	rollBack := captureSegments(t, cluster.Directory.GetNodeDirectory(forked[0].ID))
+	for _, machine := range []string{"m2=127.0.0.1", "m3=127.0.0.1"} {
+		testcluster.RequireSuccess(t, "member", "add", location, "--shard=0", fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), machine)
+	}
+	grown, err := cluster.Admin.DiscoverCluster(ctx)
+	require.NoError(t, err)
+	admin, holders := cluster.Admin.WithCluster(grown), grown.Nodes[1:]
+	faults := injector.New(admin, cluster.Directory)
+	writeKey(t, admin, 0, "erased")
+	waitUntilHealthy(t, admin)
+	removeBootRecords(t, admin, forked...)
+	require.NoError(t, faults.KillAndHold(ctx, forked))
+	require.NoError(t, faults.ApplyChanges(ctx, holders, injector.IsolateNodes(grown, holders, faultapi.DirectionBoth)))
+	rollBack()
+	releaseNodes(t, cluster, forked...)
+	testcluster.WaitUntil(t, func() error {
+		_, err := sendCommandTo(t, forked[0], "SET", formatKey(0), "forked")
+		return err
+	})
+	require.NoError(t, faults.HealNodes(ctx, holders))
+	testcluster.WaitForValue(t, "true", func() string { return fmt.Sprint(getStatus(t, admin, forked[0]).Replica.LacksCommit) })
+
+	for index, leader := range holders {
+		testcluster.WaitUntil(t, func() error {
+			_, err := testcluster.RunCommand(t, "transfer", location, "--shard=0", fmt.Sprint("--to-node=", leader.ID))
+			return err
+		})
+		testcluster.WaitForValue(t, "MOVED 3300 "+leader.GetClientAddress(), func() string {
+			_, err := sendCommandTo(t, holders[1-index], "SET", formatKey(1), "redirected")
+			return fmt.Sprint(err)
+		})
+	}
+	requireKey(t, admin, 0, "erased")
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 // minPublishInterval bounds the floods of two nodes that disagree about an outage.
@@ -27,9 +28,11 @@ func (s *NodeServer) publishSubstitution() {
 	if isUnchanged && (!state.isPublisher || time.Since(state.checkTime) < minPublishInterval) || time.Since(state.publishTime) < minPublishInterval {
 		return
 	}
-	route, published := s.replica.GetRoute(), gossip.GetTable().GetSubstitution(s.self.shard)
+	route := s.replica.GetRoute()
+	isHintPending := s.correctLeaderHint(route)
+	hint, published := gossip.GetTable().GetHint(s.self.shard), gossip.GetTable().GetSubstitution(s.self.shard)
 	isSubstitute := route.Substitute == s.self.id
-	isLeader := route.Leader == s.self.id && !route.IsIsolated && route.Term >= gossip.GetTable().GetHint(s.self.shard).GetTerm()
+	isLeader := route.Leader == s.self.id && !route.IsIsolated && (route.Term >= hint.GetTerm() || hint.Leader == s.self.id)
 	if state.isPublisher = isSubstitute || isLeader; state.isPublisher {
 		state.checkTime = time.Now()
 		if unreachable := s.replica.ListUnreachable(); published.Substitute != route.Substitute || !slices.Equal(published.Unreachable, unreachable) {
@@ -40,5 +43,18 @@ func (s *NodeServer) publishSubstitution() {
 			}
 		}
 	}
-	state.isSettled, state.checkedVersion = true, gossip.GetTable().GetVersion()
+	state.isSettled, state.checkedVersion = !isHintPending, gossip.GetTable().GetVersion()
+}
+
+// correctLeaderHint reports whether this node leads although a hint of its term or a later one names another. It is then
+// deposed, unless it holds a lease, in which case it replaces that hint of another history (journal/leader-hints.md).
+func (s *NodeServer) correctLeaderHint(route replica.Route) bool {
+	hint := s.options.Hints.GetTable().GetHint(s.self.shard)
+	if route.Leader != s.self.id || hint.Leader == s.self.id || hint.GetTerm() < route.Term || hint.GetTerm().GetEpoch() != route.Term.GetEpoch() {
+		return false
+	}
+	if s.publisher.publishTime = time.Now(); s.replica.GetStatus().LeaseRemaining > 0 {
+		s.options.Hints.PublishLeader(s.self.shard, s.self.id, hint.GetTerm()+1)
+	}
+	return true
 }
