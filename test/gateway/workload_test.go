@@ -39,13 +39,8 @@ func (w *workload) runWorker(index int, c *connection, usesIncrements bool) {
 		for range 1 + random.IntN(8) {
 			key, kind := fmt.Sprintf([]string{"{a}%d", "{b}%d", "{b}%d+"}[random.IntN(3)], index), random.IntN(3)
 			for range 1 + random.IntN(5) {
-				command, format := "GET "+key, "%d"
-				if balances[key] += min(kind, 1); kind == 1 && usesIncrements {
-					command = "INCR " + key
-				} else if kind > 0 {
-					command, format = fmt.Sprintf("CREDIT %s 1 id%d", key, balances[key]), "[1 %d]"
-				}
-				commands, expectedReplies = append(commands, command), append(expectedReplies, fmt.Sprintf(format, balances[key]))
+				command, reply := predictCommand(balances, key, kind, usesIncrements)
+				commands, expectedReplies = append(commands, command), append(expectedReplies, reply)
 			}
 		}
 		c.sendCommands(commands...)
@@ -57,6 +52,17 @@ func (w *workload) runWorker(index int, c *connection, usesIncrements bool) {
 		}
 		w.roundCounts[index].Add(1)
 	}
+}
+
+// predictCommand returns a read if kind is 0, and otherwise a write, which it applies to balances.
+func predictCommand(balances map[string]int, key string, kind int, usesIncrements bool) (command, expectedReply string) {
+	if kind == 0 {
+		return "GET " + key, strconv.Itoa(balances[key])
+	}
+	if balances[key]++; kind == 1 && usesIncrements {
+		return "INCR " + key, strconv.Itoa(balances[key])
+	}
+	return fmt.Sprintf("CREDIT %s 1 id%d", key, balances[key]), fmt.Sprintf("[1 %d]", balances[key])
 }
 
 // waitForProgress returns once each connection has completed a pipeline that it began after the call.

@@ -26,30 +26,28 @@ get, int key: 1
 get, None key: DataError
 `
 
-// nodeArgumentOutputFormat takes the results of the debit and the read with a numeric key.
-const nodeArgumentOutputFormat = `debit, Buffer: 90
-debit, number key: %s
+const expectedNodeArgumentOutput = `debit, Buffer: TypeError
+debit, number key: TypeError
 debit, null key: TypeError
 debit, undefined ID: TypeError
 debit, Promise ID: TypeError
 debit, function ID: TypeError
 debit, ID without toString: TypeError
-get, Buffer key: a
-get, number key: %s
+get, Buffer key: TypeError
+get, number key: TypeError
 get, undefined key: TypeError
 `
 
 func TestArgumentsAreEncodedBeforeRoutingAndRetries(t *testing.T) {
 	t.Parallel()
-	// The keys "a" and "1" belong to shard 1.
-	allCommands := []string{"shard 1: DEBIT a 1 bytes", "shard 1: GET a", "shard 1: DEBIT 1 1 7", "shard 1: GET 1"}
+	allCommands := []string{"DEBIT a 1 bytes", "GET a", "DEBIT 1 1 7", "GET 1"}
 	cases := map[string]struct {
 		program, expectedOutput string
 		expectedCommands        []string
 	}{
 		"redis-py":   {"testdata/arguments.py", expectedPythonArgumentOutput, allCommands},
-		"ioredis":    {"testdata/arguments.mjs", fmt.Sprintf(nodeArgumentOutputFormat, "90", "1"), allCommands},
-		"node-redis": {"testdata/arguments.mjs", fmt.Sprintf(nodeArgumentOutputFormat, "TypeError", "TypeError"), allCommands[:2]},
+		"ioredis":    {"testdata/arguments.mjs", expectedNodeArgumentOutput, nil},
+		"node-redis": {"testdata/arguments.mjs", expectedNodeArgumentOutput, nil},
 	}
 	for _, entry := range findInstalledLibraries(t) {
 		testCase, hasCase := cases[entry.name]
@@ -59,13 +57,13 @@ func TestArgumentsAreEncodedBeforeRoutingAndRetries(t *testing.T) {
 		t.Run(entry.name, func(t *testing.T) {
 			var mutex sync.Mutex
 			commands := map[string]bool{}
-			nodes := startMockCluster(t, 2)
-			for shardIndex, node := range nodes {
+			nodes := startMockGateways(t, 1)
+			for _, node := range nodes {
 				node.setScript(func(command []string) string {
 					if isDebit(command) || command[0] == "GET" {
 						mutex.Lock()
 						defer mutex.Unlock()
-						commands[fmt.Sprintf("shard %d: %s", shardIndex, strings.Join(command, " "))] = true
+						commands[strings.Join(command, " ")] = true
 					}
 					return replyAsLeader
 				})

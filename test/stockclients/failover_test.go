@@ -2,8 +2,10 @@ package stockclients
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -106,7 +108,7 @@ func createCards(t *testing.T, cluster *testcluster.Cluster, cardCount int) (car
 // openCallers returns a caller for each library, after one successful round.
 func openCallers(t *testing.T, libraries []library, cluster *testcluster.Cluster, cards []*card) (callers []*caller) {
 	for _, entry := range libraries {
-		opened := entry.open(t, cluster.GetAddresses()[:3])
+		opened := entry.open(t, listGateways(cluster))
 		t.Cleanup(func() { opened.Close() })
 		callers = append(callers, &caller{t: t, name: entry.name, store: opened, cards: cards})
 	}
@@ -120,14 +122,38 @@ type nodeFault func(ctx context.Context, cluster *testcluster.Cluster, nodes []t
 
 var nodeFaults = map[string]nodeFault{
 	"crash": func(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
-		return cluster.Faults.KillAndHold(ctx, nodes)
+		return errors.Join(cluster.Faults.KillAndHold(ctx, nodes), setGatewayFaults(ctx, cluster, nodes, faultapi.GatewayFaults{IsKilled: true, IsHeld: true}))
 	},
 	"cut off": func(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
-		return cluster.Faults.ApplyChanges(ctx, nodes, injector.IsolateNodes(cluster.Topology, nodes, faultapi.DirectionBoth))
+		return errors.Join(cluster.Faults.ApplyChanges(ctx, nodes, injector.IsolateNodes(cluster.Topology, nodes, faultapi.DirectionBoth)),
+			setGatewayFaults(ctx, cluster, nodes, faultapi.GatewayFaults{IsCut: true}))
 	},
-	"silent": func(_ context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
-		return cluster.Faults.PauseNodes(nodes)
+	"silent": func(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
+		return errors.Join(cluster.Faults.PauseNodes(nodes), setGatewayFaults(ctx, cluster, nodes, faultapi.GatewayFaults{IsPaused: true}))
 	},
+}
+
+func listGateways(cluster *testcluster.Cluster) (addresses []string) {
+	for _, name := range cluster.Topology.GetMachineNames() {
+		address, _ := cluster.Topology.FindGatewayAddress(name)
+		addresses = append(addresses, address)
+	}
+	return addresses
+}
+
+// setGatewayFaults applies faults to the gateways on the machines of nodes.
+func setGatewayFaults(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node, faults faultapi.GatewayFaults) error {
+	var names []string
+	for _, node := range nodes {
+		if !slices.Contains(names, node.Machine) {
+			names = append(names, node.Machine)
+		}
+	}
+	return cluster.Faults.ChangeGateways(ctx, names, func(current *faultapi.GatewayFaults) { *current = faults })
+}
+
+func healNodesAndGateways(ctx context.Context, cluster *testcluster.Cluster, nodes []topology.Node) error {
+	return errors.Join(cluster.Faults.HealNodes(ctx, nodes), setGatewayFaults(ctx, cluster, nodes, faultapi.GatewayFaults{}))
 }
 
 func TestMain(m *testing.M) {
@@ -163,7 +189,7 @@ func runFailover(t *testing.T, libraries []library, inject nodeFault) {
 	stopLoad()
 
 	// The old leader returns, possibly with requests in its socket buffers.
-	require.NoError(t, cluster.Faults.HealNodes(testcluster.NewContext(t), leader))
+	require.NoError(t, healNodesAndGateways(testcluster.NewContext(t), cluster, leader))
 	for range 5 {
 		runRounds(callers)
 	}

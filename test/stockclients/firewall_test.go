@@ -13,7 +13,7 @@ import (
 
 func TestDebitDoesNotTryEachDeadConnectionOfAPool(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		node.setDebitScript(func([]string) string { time.Sleep(30 * time.Millisecond); return approvalReply })
 		var callers sync.WaitGroup

@@ -8,8 +8,6 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/bellhaven-pay/leasekv/examples/clients"
 )
 
@@ -36,11 +34,7 @@ func listLibraries() []library {
 	python := cmp.Or(os.Getenv("LEASEKV_TEST_PYTHON"), "python3")
 	return []library{
 		{name: "go-redis", open: func(_ *testing.T, addresses []string) store { return clients.NewGoRedisStore(addresses) }},
-		{name: "rueidis", open: func(t *testing.T, addresses []string) store {
-			opened, err := clients.NewRueidisStore(addresses)
-			require.NoError(t, err)
-			return opened
-		}},
+		{name: "rueidis", open: func(_ *testing.T, addresses []string) store { return clients.NewRueidisStore(addresses) }},
 		newNodeLibrary("ioredis"),
 		newNodeLibrary("node-redis"),
 		{

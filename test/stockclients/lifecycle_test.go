@@ -15,7 +15,7 @@ import (
 )
 
 func TestStoreFollowsTheLifecycleOfItsProcess(t *testing.T) {
-	node := startMockShard(t, 1)[0]
+	node := startMockGateways(t, 1)[0]
 	node.setDebitScript(func(command []string) string {
 		if slices.Contains(command, "answered") {
 			return approvalReply
@@ -43,7 +43,7 @@ func TestIoredisStoreIsCreatedBeforeItsClusterAnswers(t *testing.T) {
 		if entry.name != "ioredis" {
 			continue
 		}
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		node.setResult(closeConnection)
 		process := exec.CommandContext(testcluster.NewContext(t), "node", "testdata/start.mjs", entry.probe[1], fmt.Sprint(node.port))
 		output, err := process.StdoutPipe()
@@ -56,14 +56,5 @@ func TestIoredisStoreIsCreatedBeforeItsClusterAnswers(t *testing.T) {
 		}
 		require.NoError(t, process.Wait())
 		require.Equal(t, []string{"created", "card"}, lines)
-	}
-}
-
-func TestResetSocketAcceptsATLSSocket(t *testing.T) {
-	for _, entry := range findInstalledLibraries(t) {
-		if entry.name == "ioredis" {
-			output, err := exec.CommandContext(testcluster.NewContext(t), "node", "testdata/tls.mjs", fmt.Sprint(startMockShard(t, 1)[0].port)).CombinedOutput()
-			require.Equal(t, []any{"open\n", nil}, []any{string(output), err})
-		}
 	}
 }

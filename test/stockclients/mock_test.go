@@ -1,14 +1,12 @@
 package stockclients
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,9 +35,7 @@ type mockNode struct {
 	address, host       string
 	port                int
 	script              atomic.Value
-	slotMap             atomic.Value
-	resetCount          atomic.Int64 // of connections that had sent a debit
-	sockets             sync.Map     // the keys are net.Conn, and the value is true once a firewall discards its data
+	sockets             sync.Map // the keys are net.Conn, and the value is true once a firewall discards its data
 	discardedDebitCount atomic.Int64
 }
 
@@ -49,18 +45,13 @@ func startMockNode(t *testing.T, host string) *mockNode {
 	t.Cleanup(func() { listener.Close() })
 	node := &mockNode{address: listener.Addr().String(), host: host, port: listener.Addr().(*net.TCPAddr).Port}
 	node.setResult(replyAsLeader)
-	node.setMembers(node)
 	go node.acceptConnections(listener)
 	return node
 }
 
-// startMockShard returns nodes whose slot maps list them in order.
-func startMockShard(t *testing.T, nodeCount int) (nodes []*mockNode) {
+func startMockGateways(t *testing.T, nodeCount int) (nodes []*mockNode) {
 	for range nodeCount {
 		nodes = append(nodes, startMockNode(t, "127.0.0.1"))
-	}
-	for _, node := range nodes {
-		node.setMembers(nodes...)
 	}
 	return nodes
 }
@@ -80,14 +71,6 @@ func (n *mockNode) setDebitScript(script script) {
 		}
 		return replyAsLeader
 	})
-}
-
-func (n *mockNode) setMembers(members ...*mockNode) {
-	encoded := fmt.Sprintf("*1\r\n*%d\r\n:0\r\n:16383\r\n", 2+len(members))
-	for _, member := range members {
-		encoded += fmt.Sprintf("*3\r\n%s:%d\r\n%s", encodeBulk(member.host), member.port, encodeBulk(member.address))
-	}
-	n.slotMap.Store(encoded)
 }
 
 func (n *mockNode) closeSockets() {
@@ -112,13 +95,10 @@ func (n *mockNode) serveConnection(socket net.Conn) {
 	defer socket.Close()
 	n.sockets.Store(socket, false)
 	var reader respconn.Reader
-	var isSilent, hasDebit, hasRefused, isReadOnly bool
+	var isSilent, hasRefused, hasDeadline bool
 	for {
 		requests, err := reader.ReadReplies(socket)
 		if err != nil {
-			if hasDebit && errors.Is(err, syscall.ECONNRESET) {
-				n.resetCount.Add(1)
-			}
 			return
 		}
 		for _, request := range requests {
@@ -136,14 +116,14 @@ func (n *mockNode) serveConnection(socket net.Conn) {
 			if !hasRefused || !isDebit(command) {
 				result = n.executeCommand(command)
 			}
-			if isReadOnly = isReadOnly || command[0] == "READONLY"; command[0] == "GET" && !isReadOnly {
-				result = "-ERR a follower would redirect this read, because READONLY is missing\r\n"
+			if hasDeadline = hasDeadline || slices.Contains(command, "DEADLINE") && command[2] != "0"; isDebit(command) && !hasDeadline {
+				result = "-ERR this connection has no CLIENT DEADLINE\r\n"
 			}
 			if result == closeConnection {
 				return
 			}
 			if isDebit(command) {
-				hasDebit, hasRefused = true, strings.HasPrefix(result, "-TRYAGAIN")
+				hasRefused = strings.HasPrefix(result, "-TRYAGAIN")
 			}
 			if isSilent = isSilent || result == stopReplying; !isSilent {
 				_, _ = socket.Write([]byte(result)) // the next read fails too
@@ -160,8 +140,6 @@ func (n *mockNode) executeCommand(command []string) string {
 		return approvalReply
 	case command[0] == "GET":
 		return encodeBulk(command[1])
-	case command[0] == "CLUSTER":
-		return n.slotMap.Load().(string)
 	case command[0] == "INFO":
 		return encodeBulk("cluster_enabled:1\r\ncluster_id:blue\r\norigin_id:aa\r\n")
 	case command[0] == "CLIENT" && command[1] == "DEADLINE":

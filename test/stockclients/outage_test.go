@@ -93,7 +93,7 @@ func runOutages(t *testing.T, libraries []library, plan outagePlan) {
 		time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
 		assert.NoError(t, plan.inject(testcluster.NewContext(t), cluster, nodes))
 		reads.Wait()
-		assert.NoError(t, cluster.Faults.HealNodes(testcluster.NewContext(t), nodes))
+		assert.NoError(t, healNodesAndGateways(testcluster.NewContext(t), cluster, nodes))
 		debits.Wait()
 		waitUntilReady(t, cluster, nodes)
 	}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/examples/clients"
 	"github.com/bellhaven-pay/leasekv/internal/check/testcluster"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock/clocktest"
 )
 
 // storeOpener returns a store that has answered one read.
@@ -69,11 +68,11 @@ func abandonDebit(t *testing.T, s store) {
 
 func TestEachCallGetsItsOwnReplyWhileConnectionsFail(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		var handshakeCount, readCount atomic.Int64
 		node.setScript(func(command []string) string {
-			if command[0] == "READONLY" && handshakeCount.Add(1)%2 == 0 {
+			if slices.Equal(command, []string{"CLIENT", "DEADLINE", "0"}) && handshakeCount.Add(1)%2 == 0 {
 				return closeConnection
 			}
 			if time.Sleep(time.Millisecond); command[0] != "GET" {
@@ -102,7 +101,7 @@ func TestEachCallGetsItsOwnReplyWhileConnectionsFail(t *testing.T) {
 
 func TestAbandonedDebitIsNotSentAfterAnOutage(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		node.setResult(closeConnection)
 		for range 6 {
@@ -125,22 +124,9 @@ func TestAbandonedDebitIsNotSentAfterAnOutage(t *testing.T) {
 	})
 }
 
-// A reset shows that the client's kernel has stopped retransmitting the debit.
-func TestSilentConnectionOfAnAbandonedDebitIsReset(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
-		var hasArrived atomic.Bool
-		node.setDebitScript(func([]string) string { hasArrived.Store(true); return stopReplying })
-		for s := openStore(node); !hasArrived.Load(); {
-			abandonDebit(t, s)
-		}
-		clocktest.WaitUntil(t, testcluster.Timeout, "the connection is reset", func() bool { return node.resetCount.Load() > 0 })
-	})
-}
-
 func TestDebitEndsBeforeItsRequestIDCanExpire(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		getFirstAttemptTime := sync.OnceValue(time.Now)
 		node.setDebitScript(func([]string) string {
@@ -158,7 +144,7 @@ func TestDebitEndsBeforeItsRequestIDCanExpire(t *testing.T) {
 
 func TestDebitEndsWhileNoConnectionOpens(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		node.setResult(closeConnection)
 		const callerTimeout = 90 * time.Second
@@ -171,9 +157,9 @@ func TestDebitEndsWhileNoConnectionOpens(t *testing.T) {
 	})
 }
 
-func TestDebitHasANodeDeadlineUnlessTheNodeLacksTheCommand(t *testing.T) {
+func TestDebitHasADeadlineAtTheGateway(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node, olderNode := startMockShard(t, 1)[0], startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		var hasDeadline atomic.Bool
 		node.setScript(func(command []string) string {
 			if slices.Equal(command, []string{"CLIENT", "DEADLINE", fmt.Sprint(mockClockMilliseconds + 25_000)}) {
@@ -185,16 +171,12 @@ func TestDebitHasANodeDeadlineUnlessTheNodeLacksTheCommand(t *testing.T) {
 			return replyAsLeader
 		})
 		requireApproval(t, openStore(node), 90)
-		olderNode.setScript(func(command []string) string {
-			return map[string]string{"CLIENT": "-ERR unknown subcommand\r\n"}[command[0]]
-		})
-		requireApproval(t, openStore(olderNode), 90)
 	})
 }
 
 func TestCloseLeavesAPendingDebitUnknown(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		closeOnce := sync.OnceValue(func() error { return closeStore(s) })
 		node.setDebitScript(func([]string) string {
@@ -209,7 +191,7 @@ func TestCloseLeavesAPendingDebitUnknown(t *testing.T) {
 
 func TestOnlyRememberedErrorsSettleADebit(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		for code, isUnknown := range map[string]bool{"NOKEY": false, "BADVALUE": false, "IDCONFLICT": false, "OOM": true, "ERR": true} {
 			node.setDebitScript(func([]string) string { return "-" + code + " the cause\r\n" })
@@ -222,7 +204,7 @@ func TestOnlyRememberedErrorsSettleADebit(t *testing.T) {
 
 func TestRemainingBalanceIsExact(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		for _, expected := range []int64{0, 1<<53 - 3, 1<<53 + 1, 1e18 + 1, math.MaxInt64, math.MinInt64} {
 			node.setDebitScript(func([]string) string { return fmt.Sprintf("*2\r\n:1\r\n:%d\r\n", expected) })
@@ -233,7 +215,7 @@ func TestRemainingBalanceIsExact(t *testing.T) {
 
 func TestDebitSettlesOnASlowShard(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		node.setDebitScript(func([]string) string { time.Sleep(6 * time.Second); return approvalReply })
 		requireApproval(t, openStore(node), 90)
 	})
@@ -241,7 +223,7 @@ func TestDebitSettlesOnASlowShard(t *testing.T) {
 
 func TestRefusedDebitIsResentOnANewConnection(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		var hasRefused atomic.Bool
 		node.setDebitScript(func([]string) string {
 			if hasRefused.Swap(true) {
@@ -253,89 +235,26 @@ func TestRefusedDebitIsResentOnANewConnection(t *testing.T) {
 	})
 }
 
-func TestCallsLeaveAFailedLeaderThatTheSlotMapStillNames(t *testing.T) {
+func TestCallsLeaveAFailedGateway(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		for _, result := range []string{"-ERR max number of clients reached: the connection limit is 100\r\n", stopReplying} {
-			nodes := startMockShard(t, 2)
+		for _, result := range []string{"-ERR max number of clients reached: the connection limit is 100\r\n", stopReplying, closeConnection} {
+			nodes := startMockGateways(t, 2)
 			nodes[0].setResult(result)
-			requireApproval(t, openStore(nodes[1]), 90)
+			requireApproval(t, openStore(nodes...), 90)
 		}
 	})
 }
 
-func TestReadOnlyIsSentAgainAfterAnIdleConnectionCloses(t *testing.T) {
+func TestDeadlineIsSentAgainAfterAnIdleConnectionCloses(t *testing.T) {
 	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		node := startMockShard(t, 1)[0]
+		node := startMockGateways(t, 1)[0]
 		s := openStore(node)
 		for range 3 {
 			// The delays let the library see the end of the connection while no command is pending.
 			time.Sleep(100 * time.Millisecond)
 			node.closeSockets()
 			time.Sleep(100 * time.Millisecond)
-			requireRead(t, s)
+			requireApproval(t, s, 90)
 		}
-	})
-}
-
-func TestStoreStartsFromASeedThatIsCutOff(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		seed, other := startMockShard(t, 1)[0], startMockShard(t, 1)[0]
-		seed.setScript(func(command []string) string {
-			return map[string]string{"CLUSTER": "-CLUSTERDOWN node 1 is cut off\r\n", "EXISTS": "-MOVED 9000 " + other.address + "\r\n"}[command[0]]
-		})
-		openStore(seed)
-	})
-}
-
-func TestStoreStartsBesideFailedSeeds(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		failed, healthy := startMockShard(t, 2), startMockShard(t, 1)[0]
-		failed[0].setResult(stopReplying)
-		failed[1].slotMap.Store("-CLUSTERDOWN node 2 is cut off\r\n")
-		healthy.setScript(func([]string) string { time.Sleep(20 * time.Millisecond); return replyAsLeader })
-		openStore(failed[0], failed[1], healthy)
-	})
-}
-
-// replaceMember returns once the store has adopted a slot map that lists only the new node.
-func replaceMember(t *testing.T, old *mockNode) *mockNode {
-	replacement := startMockShard(t, 1)[0]
-	var isAsked atomic.Bool
-	replacement.setScript(func([]string) string { isAsked.Store(true); return replyAsLeader })
-	old.setMembers(replacement)
-	clocktest.WaitUntil(t, testcluster.Timeout, "the idle store asks the new node", isAsked.Load)
-	old.setResult(closeConnection)
-	return replacement
-}
-
-func TestIdleStoreFollowsReplacedMembers(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		seed := startMockShard(t, 1)[0]
-		s := openStore(seed)
-		member := replaceMember(t, replaceMember(t, seed))
-		member.setResult(closeConnection)
-		abandonDebit(t, s)
-		member.setResult(replyAsLeader)
-		requireRead(t, s)
-		requireApproval(t, s, 90)
-	})
-}
-
-func TestRestoredCopyAtASeedAddressIsNotUsed(t *testing.T) {
-	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
-		seed := startMockShard(t, 1)[0]
-		s := openStore(seed)
-		member := replaceMember(t, seed)
-		seed.setMembers(seed)
-		var fetchCount atomic.Int64
-		seed.setScript(func(command []string) string {
-			if command[0] == "CLUSTER" {
-				fetchCount.Add(1)
-			}
-			return map[string]string{"INFO": encodeBulk("cluster_id:blue\r\norigin_id:bb\r\n")}[command[0]]
-		})
-		member.setResult(closeConnection)
-		clocktest.WaitUntil(t, testcluster.Timeout, "the store asks the copy repeatedly", func() bool { return fetchCount.Load() > 2 })
-		abandonDebit(t, s)
 	})
 }

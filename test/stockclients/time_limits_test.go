@@ -59,7 +59,7 @@ func TestTimeLimitOfDebitsWithTheFastProfile(t *testing.T) {
 				time.Sleep(readInterval)
 			}
 			tasks.Wait()
-			assert.NoError(t, cluster.Faults.HealNodes(testcluster.NewContext(t), leader))
+			assert.NoError(t, healNodesAndGateways(testcluster.NewContext(t), cluster, leader))
 		})
 	}
 }

@@ -27,7 +27,7 @@ def run_payment(request_id: str, due_time: float) -> None:
     with contextlib.suppress(Exception):
         value = store.get(due_time + 2 - time.monotonic(), "other")
     read_results.append(value)
-    with contextlib.suppress(TimeoutError):
+    with contextlib.suppress(Exception):
         store.debit(due_time + 20 - time.monotonic(), "card", 1, request_id)
 
 print("ready", flush=True)
@@ -48,7 +48,10 @@ def check_reads(trial: Trial) -> str:
     for key in ("card", "other"):
         cluster.require_reply("OK", "SET", key, "1000000")
     module_path = get_source_directory() / "examples/clients/python/limit_store.py"
-    arguments = [module_path, PAYMENTS_PER_SECOND, PAYMENT_COUNT, *(cluster.get_port(node_id) for node_id in (1, 2, 3))]
+    seeds = ",".join(f"127.0.0.1:{cluster.get_port(node_id)}" for node_id in (1, 2, 3))
+    gateway = subprocess.Popen([trial.binary, "gateway", "--seeds", seeds, "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE, text=True)
+    trial.exit_stack.callback(kill_process, gateway)
+    arguments = [module_path, PAYMENTS_PER_SECOND, PAYMENT_COUNT, int(gateway.stdout.readline().rpartition(":")[2])]
     process = subprocess.Popen([get_python_path(), "-B", "-c", APPLICATION, *map(str, arguments)], stdout=subprocess.PIPE, text=True)
     trial.exit_stack.callback(kill_process, process)
     if (line := process.stdout.readline()) != "ready\n":
