@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 func TestOnlyDelaysAndRestartsAllowTheLongestElectionTimeout(t *testing.T) {
@@ -18,11 +20,12 @@ func TestOnlyDelaysAndRestartsAllowTheLongestElectionTimeout(t *testing.T) {
 		"cut":                  {Fault{Span: newSpan(20, 30)}, 1},
 		"delay":                {Fault{Span: newSpan(10, 18), DelaysMessages: true}, 10},
 		"earlier delay":        {Fault{Span: newSpan(10, 14), DelaysMessages: true}, 1},
-		"restart":              {Fault{Span: newSpan(10, 15), RestartsNodes: true}, 10},
-		"node that stays down": {Fault{Span: newSpan(20, 23), RestartsNodes: true}, 1},
+		"restart":              {Fault{Span: newSpan(10, 15), RestartsNodes: true, Nodes: []raft.NodeID{1, 2}}, 10},
+		"restart of one node":  {Fault{Span: newSpan(10, 15), RestartsNodes: true, Nodes: []raft.NodeID{1, 7}}, 1},
+		"node that stays down": {Fault{Span: newSpan(20, 23), RestartsNodes: true, Nodes: []raft.NodeID{1, 2}}, 1},
 	} {
 		test.fault.Shards = []int{0}
-		run := &Run{ElectionTimeout: time.Second, MaxElectionTimeout: 10 * time.Second, Faults: []Fault{test.fault}}
+		run := &Run{ElectionTimeout: time.Second, MaxElectionTimeout: 10 * time.Second, Shards: []Shard{{Nodes: []Node{{ID: 1}, {ID: 2}}}}, Faults: []Fault{test.fault}}
 		checker := shardChecker{report: &Report{Run: run}}
 		require.Equal(t, time.Duration(test.expectedSeconds)*time.Second, checker.findElectionTimeout(newSpan(20, 25)), name)
 	}

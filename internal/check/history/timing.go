@@ -156,18 +156,28 @@ func (c *shardChecker) checkLongGap(gap Span) {
 	}
 }
 
-// findElectionTimeout returns the election timeout that applies to gap. Adaptive promises are long while messages
-// are delayed and for a few seconds afterward, and a restarted node assumes the longest promise.
+// findElectionTimeout returns the election timeout that applies to gap. Adaptive promises are long while messages are delayed
+// and for a few seconds afterward. A restarted node assumes the longest promise, which matters only if another node has a fault too.
 func (c *shardChecker) findElectionTimeout(gap Span) time.Duration {
 	run := c.report.Run
+	isPossibleCause := func(start, end time.Duration) bool {
+		return start <= gap.Start+2*run.ElectionTimeout && gap.Start <= end
+	}
+	hasDelay, hasRestart, faultyNodes := false, false, map[raft.NodeID]bool{}
 	for _, fault := range run.Faults {
-		isPossibleCause := func(start, end time.Duration) bool {
-			return start <= gap.Start+2*run.ElectionTimeout && gap.Start <= end
+		if !fault.affectsShard(c.shard) {
+			continue
 		}
-		if fault.affectsShard(c.shard) && (fault.DelaysMessages && isPossibleCause(fault.Start, fault.End+5*run.ElectionTimeout) ||
-			fault.RestartsNodes && isPossibleCause(fault.End, fault.End+run.MaxElectionTimeout)) {
-			return max(run.ElectionTimeout, run.MaxElectionTimeout)
+		isRestart := fault.RestartsNodes && isPossibleCause(fault.End, fault.End+run.MaxElectionTimeout)
+		hasRestart, hasDelay = hasRestart || isRestart, hasDelay || fault.DelaysMessages && isPossibleCause(fault.Start, fault.End+5*run.ElectionTimeout)
+		for _, node := range run.Shards[c.shard].Nodes {
+			if slices.Contains(fault.Nodes, node.ID) && (isRestart || isPossibleCause(fault.Start, fault.End)) {
+				faultyNodes[node.ID] = true
+			}
 		}
+	}
+	if hasDelay || hasRestart && len(faultyNodes) > 1 {
+		return max(run.ElectionTimeout, run.MaxElectionTimeout)
 	}
 	return run.ElectionTimeout
 }
