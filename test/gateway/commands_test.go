@@ -48,25 +48,8 @@ func TestCommands(t *testing.T) {
 	})
 
 	t.Run("SCAN covers the cluster from alternating gateways", func(t *testing.T) {
-		connections := []*connection{dialServer(t, address), dialServer(t, startGateway(t, cluster).address)}
-		var script strings.Builder
-		expected, actual := map[string]bool{}, map[string]bool{}
-		for index := range 500 {
-			fmt.Fprintf(&script, "SET scan%d 1 => OK\n", index)
-			expected[fmt.Sprint("scan", index)] = true
-		}
-		connections[1].runScript(script.String())
-		for cursor, callCount := "0", 0; cursor != "0" || callCount == 0; callCount++ {
-			require.Less(t, callCount, 200)
-			words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(connections[callCount%2].executeCommand("SCAN " + cursor + " MATCH scan*")))
-			cursor = words[0]
-			_, err := strconv.ParseUint(cursor, 10, 53)
-			require.NoError(t, err)
-			for _, key := range words[1:] {
-				actual[key] = true
-			}
-		}
-		require.Equal(t, expected, actual)
+		c := dialServer(t, address)
+		require.Equal(t, createScannedKeys(c), scanKeys(t, c, dialServer(t, startGateway(t, cluster).address)))
 	})
 
 	t.Run("replies have the client's version", func(t *testing.T) {
@@ -142,4 +125,31 @@ func TestInvalidFlagsAreRefused(t *testing.T) {
 	} {
 		require.Contains(t, testcluster.RequireFailure(t, strings.Fields("gateway "+arguments)...), expected)
 	}
+}
+
+func createScannedKeys(c *connection) map[string]bool {
+	var script strings.Builder
+	expected := map[string]bool{}
+	for index := range 500 {
+		fmt.Fprintf(&script, "SET scan%d 1 => OK\n", index)
+		expected[fmt.Sprint("scan", index)] = true
+	}
+	c.runScript(script.String())
+	return expected
+}
+
+// scanKeys alternates between two connections.
+func scanKeys(t *testing.T, connections ...*connection) map[string]bool {
+	actual := map[string]bool{}
+	for cursor, callCount := "0", 0; cursor != "0" || callCount == 0; callCount++ {
+		require.Less(t, callCount, 200)
+		words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(connections[callCount%2].executeCommand("SCAN " + cursor + " MATCH scan*")))
+		cursor = words[0]
+		_, err := strconv.ParseUint(cursor, 10, 53)
+		require.NoError(t, err)
+		for _, key := range words[1:] {
+			actual[key] = true
+		}
+	}
+	return actual
 }

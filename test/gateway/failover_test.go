@@ -3,8 +3,10 @@ package gateway_test
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,4 +97,40 @@ func TestLeaseReadsFollowTheReadModeAndClientLease(t *testing.T) {
 			dialServer(t, nodes[0].GetClientAddress()).runScript("GET card => 100")
 		})
 	}
+}
+
+func TestScanEndsAlthoughOneGatewayHasMissedATransfer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
+	outdated := dialServer(t, startGateway(t, cluster).address)
+	expected := createScannedKeys(outdated)
+	_, err := cluster.Admin.TransferLeadership(testcluster.NewContext(t), 0, raft.None)
+	require.NoError(t, err)
+	current := dialServer(t, startGateway(t, cluster).address)
+	current.runScript("DEL missing => 0")
+	require.Equal(t, expected, scanKeys(t, outdated, current))
+}
+
+func TestWritesOfAClosedConnectionDoNotOutlastAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ReplicaCount: 1}), testcluster.NewContext(t)
+	address := startGateway(t, cluster).address
+	monitor := dialServer(t, address)
+	monitor.runScript("DBSIZE => 0")
+	require.NoError(t, cluster.Faults.KillAndHold(ctx, cluster.Topology.Nodes))
+	for _, commands := range [][]string{
+		slices.Repeat([]string{"INCR a"}, 4200),
+		{"WATCH b", "MULTI", "INCR b", "EXEC"},
+		{"MULTI", "INCR c", "PING", "EXEC", "INCR c"},
+		{"GET d", "INCR d"},
+	} {
+		c := dialServer(t, address)
+		c.runScript("PING => PONG")
+		c.sendCommands(commands...)
+		require.NoError(t, c.Close())
+	}
+	time.Sleep(time.Second)
+	require.NoError(t, cluster.Faults.HealNodes(ctx, cluster.Topology.Nodes))
+	testcluster.WaitForValue(t, "1", func() string { return strconv.Itoa(monitor.readCounter("connected_clients")) })
+	monitor.runScript("MGET a b c d => [nil nil nil nil]")
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
 
-// maxOrphanAge is the age from which a write is no longer sent if its client has stopped sending. That client has
-// probably timed out and resent it on a new connection, and both copies would execute when the outage ends.
+// maxOrphanAge is the wait without a reply after which a session sends no more writes if its client has closed. That client has
+// probably timed out and resent them on a new connection, and both copies would execute when the outage ends.
 const maxOrphanAge = 250 * time.Millisecond
 
 var (
@@ -19,6 +19,14 @@ var (
 	errPartFailed  = errors.New("another part of the request has failed")
 	errUnconfirmed = errors.New("its commit could not be confirmed")
 )
+
+// detectOrphan takes a request that has waited until now, and returns isOrphaned.
+func (s *session) detectOrphan(r *request) bool {
+	if now := s.backend.coarseTime; !s.isOrphaned && now-max(r.startTime, s.progressTime) >= maxOrphanAge {
+		s.isOrphaned = s.socket.HasRemoteClosed()
+	}
+	return s.isOrphaned
+}
 
 // isCancelled reports whether a router must return r instead of sending it.
 func (r *request) isCancelled() bool {
@@ -28,7 +36,7 @@ func (r *request) isCancelled() bool {
 		return true
 	case r.merger != nil && r.merger.failure != nil:
 		r.cancelCause = errPartFailed
-	case r.class.IsWrite() && s.socket.HasEndedInput() && s.backend.coarseTime-r.startTime >= maxOrphanAge:
+	case s.detectOrphan(r) && r.class.IsWrite():
 		r.cancelCause = errOrphaned
 	}
 	r.isOutOfOrder = r.class.IsWrite() && !r.queue.maySend(r)
@@ -56,6 +64,7 @@ func (r *request) handleReply(connection *nodeConnection, reply *resp.Reply, enc
 	if s.isClosed {
 		return
 	}
+	s.detectOrphan(r)
 	s.recordReply(len(encoding))
 	isAccepted := true
 	switch {

@@ -51,6 +51,9 @@ type session struct {
 	// changedSlots may have a request that can start.
 	changedSlots []int
 
+	// isOrphaned is explained at maxOrphanAge.
+	isOrphaned bool
+
 	hasHadReply, requiresQuorum, isScheduled, isClosed bool
 }
 

@@ -133,6 +133,9 @@ func (p *pipeline[P]) sendRequests(c *Connection[P], window int) {
 			if c.sendNextRequest(queue); isAcquiring && p.hasQueued() {
 				c.sendLeaseProbe(probe)
 			}
+			if p == &p.router.scans {
+				c.verifyLeader()
+			}
 		}
 	}
 }

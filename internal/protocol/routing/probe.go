@@ -72,3 +72,13 @@ func (c *Connection[P]) waitForLeader(handleResult func(probeResult)) {
 		}, "CLUSTER", "WAITLEADER", r.GetLeader())
 	})
 }
+
+// verifyLeader starts a search if the node redirects a key. It would never redirect a scan, and a cursor that
+// alternates between routers with different leaders never ends.
+func (c *Connection[P]) verifyLeader() {
+	c.sendCommand(func(reply resp.Reply) {
+		if redirect, isMoved := ParseMoved(reply.Bytes, c.address); isMoved && c.isActive {
+			c.router.search.reportFailure(c.address, redirect, nil)
+		}
+	}, "EXISTS", c.router.probeKey)
+}
