@@ -64,7 +64,8 @@ func TestOnlyRemovalOfAuthorityClosesConnection(t *testing.T) {
 	require.NoError(t, directory.RemoveOldAuthorities("blue", nil))
 	first.loadCertificates(t, directory, "m1")
 	first.waitForLog("no trusted authority signed the certificate")
-	second.waitForLog("unknown authority")
+	// The old authority has signed the new one, so second accepts first. It is first that refuses the new connection.
+	second.waitForLog("certificate required")
 	second.loadCertificates(t, directory, "m2")
 	expectDelivery(second, first, "with the new authority")
 }
