@@ -24,6 +24,8 @@ import (
 
 var errViolation = errors.New("a check failed; replay its seed with: leasekv-sim trace SEED")
 
+const serviceUsage = "run a machine service beside each node"
+
 func main() {
 	// Runs allocate quickly and keep little, so the default would collect garbage constantly.
 	const heapSizePerWorker = 32 << 20
@@ -50,6 +52,7 @@ func newRunCommand() *cobra.Command {
 	command.Flags().Uint64Var(&sweep.FirstSeed, "first-seed", 1, "first seed of the range")
 	command.Flags().Uint64Var(&sweep.SeedCount, "seeds", 10_000, "number of seeds")
 	command.Flags().IntVar(&sweep.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run in parallel")
+	command.Flags().BoolVar(&sweep.Options.UsesService, "service", false, serviceUsage)
 	command.Flags().StringVar(&reportPath, "report", "", "also write the report to this file, as JSON for merge")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if sweep.WorkerCount < 1 || sweep.SeedCount < 1 {
@@ -75,7 +78,8 @@ func newRunCommand() *cobra.Command {
 }
 
 func newTraceCommand() *cobra.Command {
-	return &cobra.Command{
+	var options sim.Options
+	command := &cobra.Command{
 		Use: "trace SEED", Short: "Replay one seed and print every fault, message, event and reply", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			seed, err := strconv.ParseUint(arguments[0], 10, 64)
@@ -83,7 +87,8 @@ func newTraceCommand() *cobra.Command {
 				return fmt.Errorf("SEED %q must be an unsigned 64-bit integer", arguments[0])
 			}
 			output := bufio.NewWriter(command.OutOrStdout())
-			result := sim.Run(seed, sim.Options{Trace: output})
+			options.Trace = output
+			result := sim.Run(seed, options)
 			fmt.Fprintf(output, "%d steps, fingerprint %016x\n", result.StepCount, result.Fingerprint)
 			if result.Violation != nil {
 				err = errors.New(result.Violation.String())
@@ -91,6 +96,8 @@ func newTraceCommand() *cobra.Command {
 			return errors.Join(output.Flush(), err)
 		},
 	}
+	command.Flags().BoolVar(&options.UsesService, "service", false, serviceUsage)
+	return command
 }
 
 func newMergeCommand() *cobra.Command {

@@ -50,7 +50,11 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 			if options.ThreadCount < 1 || options.ThreadCount > maxGatewayThreads {
 				return fmt.Errorf("--threads %d must be between 1 and %d", options.ThreadCount, maxGatewayThreads)
 			}
-			node.ConfigureRuntimeForLoops(options.ThreadCount)
+			loopCount := options.ThreadCount
+			if options.ServiceDirectory != "" {
+				loopCount++
+			}
+			node.ConfigureRuntimeForLoops(loopCount)
 			configure := source.configureFromSeeds
 			if source.clusterFile != "" {
 				configure = source.configureFromMachine

@@ -6,11 +6,20 @@ import (
 	"github.com/spf13/pflag"
 )
 
+// absolutePath is a pflag.Value.
+type absolutePath struct{ path *string }
+
+func (p absolutePath) String() string { return *p.path }
+
+func (absolutePath) Type() string { return "string" }
+
+func (p absolutePath) Set(value string) (err error) {
+	*p.path, err = filepath.Abs(value)
+	return err
+}
+
 // registerServiceFlag adds the flag that a supervisor passes under supervisor.ServiceVariable.
 func registerServiceFlag(flags *pflag.FlagSet, directory *string) {
-	flags.Func("service-dir", "`DIR` of the machine service", func(value string) (err error) {
-		*directory, err = filepath.Abs(value)
-		return err
-	})
+	flags.Var(absolutePath{directory}, "service-dir", "`DIR` of the machine service")
 	flags.Lookup("service-dir").Hidden = true
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
+	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -103,6 +104,8 @@ type node struct {
 	stopReservation stopReservation
 	stopper         *stopper // nil until the node is asked to stop
 
+	// sharedLog is nil without ServiceDirectory.
+	sharedLog *sharedlog.Client
 	// serviceAcceptors is filled by the steps before connectToService.
 	serviceAcceptors []servicelink.Acceptor
 
@@ -131,7 +134,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.connectToService, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.startSharedLogClient, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.connectToService, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -151,10 +154,12 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.meter = newMeter()
+	service := n.newSharedLogClient()
 	err = retryWhileHeld(func() (err error) {
 		n.store, err = storage.Open(storage.Options{
 			FS:                  vfs.OS,
 			Executor:            n.executor,
+			Service:             service,
 			WriteObserver:       n.meter,
 			MaxReplaySize:       n.computeMaxReplaySize(),
 			Directory:           n.options.DataDirectory,
@@ -188,7 +193,7 @@ func (n *node) openFaultInterceptor() (err error) {
 	if !n.options.EnableFaults {
 		return nil
 	}
-	n.faults, err = fault.NewInterceptor(fault.Options{Loop: n.loop, DataDirectory: n.options.DataDirectory, Disk: n.executor, Seed: rand.Uint64()})
+	n.faults, err = fault.NewInterceptor(fault.Options{Loop: n.loop, DataDirectory: n.options.DataDirectory, Disk: faultedDisk{n.executor, n.sharedLog}, Seed: rand.Uint64()})
 	if err == nil {
 		n.closeFunctions = append(n.closeFunctions, n.faults.Close)
 	}
@@ -320,6 +325,9 @@ func (n *node) processIteration() time.Duration {
 		if err := n.coalescer.updatePeriod(time.Now(), n.server.GetCounters()); err != nil {
 			n.stopCoalescer(err)
 		}
+	}
+	if n.sharedLog != nil && n.replica.IsLoaded() {
+		n.sharedLog.ReportReleasedLogs()
 	}
 	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
 }

@@ -49,6 +49,9 @@ func (n *node) beginStop() {
 	}
 	n.logger.Info("node is stopping")
 	n.replica.StopBalancing()
+	if n.sharedLog != nil {
+		n.sharedLog.IsStopping = true
+	}
 	n.stopper = &stopper{node: n, startTime: time.Now(), activityTime: time.Now(), redirectCount: n.server.GetCounters().Redirects}
 	n.stopper.timer = n.loop.NewTimer(n.stopper.advanceStop)
 	n.stopper.advanceStop()
@@ -73,7 +76,7 @@ func (s *stopper) advanceStop() {
 		s.node.replica.ResignLeadership()
 		s.deadline = now.Add(releaseDuration)
 	}
-	if !s.deadline.IsZero() && now.After(s.deadline) || !s.isNeeded(now) {
+	if !s.deadline.IsZero() && now.After(s.deadline) || !s.isNeeded(now) && !s.node.needsSharedLog() {
 		s.node.loop.Stop()
 	} else {
 		s.timer.Reset(stopCheckInterval)

@@ -17,6 +17,12 @@ var adaptiveDefects = []*bool{
 	&defect.WindowUnchecked, &defect.DelayedAppendShortens, &defect.NonceUnchecked, &defect.RoundKeepsOwnPromise, &defect.ShortPromiseStored,
 }
 
+// serviceDefects have no effect without Options.UsesService.
+var serviceDefects = []*bool{
+	&defect.GrantUnnamed, &defect.PublishBeforeSync, &defect.CheckpointOmitsEntries,
+	&defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored,
+}
+
 // TestEveryDefectIsDetected requires a random seed to violate a safety check for each planted
 // defect, and the same seed to pass without it. The switches are global, so nothing runs in parallel.
 func TestEveryDefectIsDetected(t *testing.T) {
@@ -36,10 +42,11 @@ func TestEveryDefectIsDetected(t *testing.T) {
 			if slices.Contains(adaptiveDefects, isPlanted) {
 				firstSeed = FirstAdaptiveSeed
 			}
-			violation := findViolation(t, Options{}, firstSeed, 20_000, Check.IsSafety)
+			options := Options{UsesService: slices.Contains(serviceDefects, isPlanted)}
+			violation := findViolation(t, options, firstSeed, 20_000, Check.IsSafety)
 			t.Log(violation)
 			*isPlanted = false
-			if actual := Run(violation.Seed, Options{}).Violation; actual != nil {
+			if actual := Run(violation.Seed, options).Violation; actual != nil {
 				t.Errorf("without the defect: %v", actual)
 			}
 		})

@@ -103,6 +103,9 @@ func newFaultGenerator(c *cluster) *faultGenerator {
 	if c.settings.Timing.IsAdaptive() {
 		candidates = slices.Concat(faults, adaptiveFaults)
 	}
+	if c.options.UsesService {
+		candidates = slices.Concat(candidates, serviceFaults)
+	}
 	for len(i.enabled) == 0 {
 		for _, candidate := range candidates {
 			if c.random.drawBool(enabledShare) {

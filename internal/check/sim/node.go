@@ -30,6 +30,8 @@ type node struct {
 	timing  raft.Timing
 	clock   nodeClock
 	disk    *vfs.Memory
+	// services holds the running processes of the machine service, oldest first.
+	services []*serviceProcess
 
 	// process is nil until startTime.
 	process    *process
@@ -72,6 +74,7 @@ type process struct {
 	node         *node
 	replica      *replica.Replica
 	store        *storage.Store
+	service      *serviceProcess
 	copyDetector *copycheck.Detector
 	inbox        []input
 	decoded      raft.Message
@@ -177,12 +180,12 @@ func (n *node) startProcess() {
 	} else if !n.keepsRecoverFlag || n.isForeign {
 		n.recoveryID = ""
 	}
-	store, err := storage.Open(storage.Options{
+	store, err := storage.Open(p.addServiceOptions(storage.Options{
 		FS: n.disk, Executor: p, Directory: dataDirectory, Identity: storage.Identity{ClusterID: "simulated", Node: n.id},
 		CheckDirectory: n.checkDirectory, RecoveryID: n.recoveryID, AllowsEmptyRecovery: !n.isUnmounted,
 		Random: c.random, SegmentSize: c.settings.SegmentSize, Logger: slog.New(storageLogHandler{n}),
 		FeatureVersion: new(n.getBuildVersion()), MaxReplaySize: 2 * int64(c.settings.RetainedLogSize),
-	})
+	}))
 	if errors.Is(err, storage.ErrNothingToRecover) {
 		n.endProcess(exitKill, c.scaleTimeout(0.2))
 		return
@@ -209,6 +212,7 @@ func (n *node) startProcess() {
 		FileCheckInterval: c.settings.FileCheckInterval,
 	})
 	p.startSessions()
+	n.connectToService()
 	c.reportConnections(n)
 }
 
@@ -233,8 +237,10 @@ func (n *node) endProcess(kind exitKind, downtime time.Duration) {
 		c.reportDisconnections(n)
 		return
 	case exitReboot:
+		n.endServices()
 		n.disk.Reboot()
 	case exitPowerLoss:
+		n.endServices()
 		n.disk.Crash()
 	}
 	n.clock.resetOrigin(c.random)

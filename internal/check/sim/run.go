@@ -51,6 +51,8 @@ type Options struct {
 	// ExceedsClockPause freezes clocks for longer than max_clock_pause. That is outside the
 	// fault model, so some seeds must then violate CheckLeaseOverlap.
 	ExceedsClockPause bool
+	// UsesService runs a machine service beside each node, and adds its faults.
+	UsesService bool
 }
 
 // Result describes one run.

@@ -118,7 +118,9 @@ func Run(ctx context.Context, options Options) error {
 	if err := g.openListener(runContext); err != nil {
 		return err
 	}
-	g.startService(runContext)
+	if err := g.startService(runContext); err != nil {
+		return err
+	}
 	options.Logger.Info("gateway started", "address", g.listener.GetAddress(), "tls", options.Security != nil)
 	if options.OnReady != nil {
 		options.OnReady(g.listener.GetAddress())

@@ -22,8 +22,8 @@ func (e *Entry) computeChecksum() wire.Checksum {
 	return wire.ComputeChecksum(wire.Checksum(fields^fields>>32), e.Data)
 }
 
-// ensureChecksum sets the checksum, unless the entry has one.
-func (e *Entry) ensureChecksum() {
+// EnsureChecksum sets the checksum, unless the entry has one.
+func (e *Entry) EnsureChecksum() {
 	if e.Checksum == 0 {
 		e.Checksum = e.computeChecksum()
 	}

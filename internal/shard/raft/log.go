@@ -107,7 +107,7 @@ func (l *raftLog) appendEntries(entries ...Entry) {
 		if previous := l.getEntry(entry.Index - 1); entry.Term < previous.Term {
 			panic(fmt.Sprintf("appended entry %d has term %d, after term %d", entry.Index, entry.Term, previous.Term))
 		}
-		entry.ensureChecksum()
+		entry.EnsureChecksum()
 		l.entries = append(l.entries, entry)
 		l.offsets = append(l.offsets, l.offsets[len(l.offsets)-1]+entryOverhead+len(entry.Data))
 		if entry.Type != EntryEmpty {

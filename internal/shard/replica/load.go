@@ -47,11 +47,18 @@ func (r *Replica) loadState() {
 		}
 		return r.checkLoadedSettings(contents.State, state)
 	}, func(err error) {
-		if r.checkDataFailure(err) {
-			state.Close()
-			return
+		finish := func(err error) {
+			if r.checkDataFailure(err) {
+				state.Close()
+				return
+			}
+			r.finishLoad(state, &contents, &hashes)
 		}
-		r.finishLoad(state, &contents, &hashes)
+		if store := r.options.Store; err == nil && store.NamesGrant() {
+			store.ReleaseGrant(finish)
+		} else {
+			finish(err)
+		}
 	})
 }
 

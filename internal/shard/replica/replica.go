@@ -230,6 +230,9 @@ func (r *Replica) Process() time.Duration {
 	maxSleep := r.handleClockStop()
 	now := r.options.Clock.Now()
 	r.now = now.Raw
+	if r.isLoaded {
+		r.options.Store.AdvanceGrant(now.Raw)
+	}
 	// The first pass answers what has been committed. Its callbacks may add reads and writes,
 	// whose round must start after them, so the second pass reads the clock again.
 	if r.completeRequests() {
@@ -316,7 +319,7 @@ func (r *Replica) advanceBackground() clock.Instant {
 	if !r.isLoaded {
 		return clock.Never
 	}
-	deadline := min(r.advanceSenders(), r.advanceReceiver(), r.advanceFileCheck())
+	deadline := min(r.advanceSenders(), r.advanceReceiver(), r.advanceFileCheck(), r.options.Store.GetGrantDeadline())
 	if r.now < r.stepTime {
 		return min(deadline, r.stepTime)
 	}

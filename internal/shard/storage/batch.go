@@ -20,6 +20,7 @@ type batch struct {
 	snapshot          raft.Position
 	discardsLog       bool
 	entries           []raft.Entry
+	grant             grantReference
 }
 
 func appendBatch(buffer []byte, b *batch) []byte {
@@ -27,7 +28,11 @@ func appendBatch(buffer []byte, b *batch) []byte {
 	buffer = wire.AppendUint(buffer, b.commit)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, b.snapshot.Index), b.snapshot.Term)
 	buffer = raft.AppendEntries(wire.AppendBool(buffer, b.discardsLog), b.entries)
-	return wire.AppendUint(raft.AppendChecksums(buffer, b.entries), b.commitAck)
+	buffer = wire.AppendUint(raft.AppendChecksums(buffer, b.entries), b.commitAck)
+	if b.grant.id == 0 {
+		return buffer
+	}
+	return grantReferenceFields.AppendFields(buffer, new(b.grant))
 }
 
 func decodeBatch(payload []byte) (batch, error) {
@@ -47,6 +52,9 @@ func decodeBatch(payload []byte) (batch, error) {
 	// Before version 5, it ends here.
 	if fields.Len() > 0 {
 		b.commitAck = raft.Index(fields.ReadUint())
+	}
+	if fields.Len() > 0 {
+		b.grant = readGrantReference(&fields)
 	}
 	return b, fields.Finish()
 }

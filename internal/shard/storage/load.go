@@ -56,6 +56,9 @@ func (s *Store) readContents(restoreChunk func(chunk []byte) error) (Contents, e
 		return Contents{}, err
 	}
 	contents := replay.buildContents(snapshot)
+	if err := s.replayGrant(replay, &contents); err != nil {
+		return Contents{}, err
+	}
 	if err := s.omitInvalidData(m, replay, &contents); err != nil {
 		return Contents{}, err
 	}
@@ -174,7 +177,7 @@ func (s *Store) resumeLog(replay *logReplay) error {
 	s.log.writeTime.Store(replay.writeTime)
 	s.logSize.Store(replay.logSize)
 	s.setRecoveryCause(replay.newest.recoveryCause)
-	return nil
+	return s.resumeGrant(replay)
 }
 
 // finishLoad disposes of the files that the log does not need, and records the synced end of the
@@ -204,6 +207,7 @@ func (s *Store) finishLoad(contents *Contents) error {
 		return err
 	}
 	s.log.startWriter(s, contents)
+	s.grants.startWriter(s, contents)
 	return nil
 }
 

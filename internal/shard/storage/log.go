@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -82,11 +83,23 @@ func (w *logWriter) startWriter(store *Store, contents *Contents) {
 // A snapshot counts once a Write that names it is durable; older files are then deleted or recycled
 // in the background. Any error, also from that work, is final: the caller must end the process.
 func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
+	if s.options.Service != nil {
+		s.grants.appendWrite(write, done)
+	} else {
+		s.appendOwnWrite(write, grantReference{}, done)
+	}
+}
+
+// appendOwnWrite is AppendWrite to the node's own log, in a batch that names openGrant.
+func (s *Store) appendOwnWrite(write *raft.Write, openGrant grantReference, done func(error)) {
 	w := &s.log
 	if w.store == nil || w.pending.done != nil {
 		panic("storage: AppendWrite was called before LoadContents returned or before the previous AppendWrite completed")
 	}
 	b := batch{state: write.State, commit: write.Commit, commitAck: write.CommitAck, snapshot: w.snapshot, discardsLog: write.DiscardsLog, entries: write.Entries}
+	if !defect.GrantUnnamed {
+		b.grant = openGrant
+	}
 	if w.err == nil {
 		w.err = s.wrapError(w.prepareBatch(&b, write.Snapshot))
 	}

@@ -109,6 +109,12 @@ type Options struct {
 	MaxReplaySize int64
 	// FeatureVersion is the highest that the node supports. nil selects raft.NewestFeatureVersion.
 	FeatureVersion *raft.FeatureVersion
+	// Service, unless nil, lets writes go to a shared log. A grant that the directory names is replayed without it too.
+	Service Service
+	// SharedLogFS holds the shared logs. nil selects FS.
+	SharedLogFS vfs.FS
+	// CheckpointSize is the size of the records in a shared log at which the own log gets their entries. 0 selects 64 KiB.
+	CheckpointSize int
 	// WriteObserver and Logger may be nil.
 	WriteObserver WriteObserver
 	Logger        *slog.Logger
@@ -136,8 +142,9 @@ type Store struct {
 
 	storedLabel         storedLabel
 	isRollbackSuspected bool
-	// log belongs to LoadContents, and afterwards to the event loop.
-	log logWriter
+	// log and grants belong to LoadContents, and afterwards to the event loop.
+	log    logWriter
+	grants grantWriter
 
 	// manifest points to an immutable copy of the file. manifestMutex serializes its updates and
 	// is held during I/O, so the event loop never takes it.

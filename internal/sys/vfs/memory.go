@@ -28,6 +28,7 @@ type Memory struct {
 	readSize    int64
 	// volatileBlocks lasts until a reboot.
 	volatileBlocks map[string][]byte
+	serviceVolume  *Memory
 
 	operationCount   int
 	stopOperation    int
@@ -69,6 +70,19 @@ func (m *Memory) LockDirectory(path string) (Directory, error) {
 	binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(history.current[:0], m.seed), uint64(m.advanceTime()))
 	directory.lockTokens = append(directory.lockTokens, history.current)
 	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, lockHistory: history, directory: directory}, nil
+}
+
+// OpenDirectory implements FS. A missing directory appears empty.
+func (m *Memory) OpenDirectory(path string) (Directory, error) {
+	return &directoryHandle{handle: handle{memory: m, processNumber: m.processNumber}, directory: m.findDirectory(path), isReader: true}, nil
+}
+
+// GetServiceVolume returns another volume of the same machine. It has its own process, which Kill does not end.
+func (m *Memory) GetServiceVolume() *Memory {
+	if m.serviceVolume == nil {
+		m.serviceVolume = NewMemory(^m.seed)
+	}
+	return m.serviceVolume
 }
 
 // link is one entry of a directory.
@@ -166,6 +180,7 @@ type directoryHandle struct {
 	handle
 	lockHistory
 	directory *memoryDirectory
+	isReader  bool
 }
 
 func (h *directoryHandle) MapVolatileBlock(name string) ([]byte, error) {
@@ -267,6 +282,6 @@ func (h *directoryHandle) Close() error {
 	if err := h.checkOpen(); err != nil {
 		return err
 	}
-	h.isClosed, h.directory.isLocked = true, false
+	h.isClosed, h.directory.isLocked = true, h.directory.isLocked && h.isReader
 	return nil
 }

@@ -21,6 +21,9 @@ func (m *Memory) Kill() {
 // Reboot kills the process, syncs everything, and forgets the lock tokens and the volatile blocks.
 func (m *Memory) Reboot() {
 	const rebootDuration = time.Second
+	if m.serviceVolume != nil {
+		m.serviceVolume.Reboot()
+	}
 	m.Kill()
 	clear(m.volatileBlocks)
 	m.AdvanceClock(rebootDuration)
@@ -43,6 +46,9 @@ func (d *memoryDirectory) syncAll() {
 // Crash is a power loss and a reboot. It keeps any subset of the unsynced sectors, timestamps
 // and directory operations.
 func (m *Memory) Crash() {
+	if m.serviceVolume != nil {
+		m.serviceVolume.Crash()
+	}
 	for _, directory := range m.directories {
 		directory.links = slices.Clone(directory.syncedLinks)
 		lossProbability := drawLossProbability(m.random)

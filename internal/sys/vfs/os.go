@@ -35,6 +35,25 @@ func (osFS) LockDirectory(path string) (Directory, error) {
 	if err := createDirectory(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
+	directory, err := openDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := directory.acquireLock(); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+func (osFS) OpenDirectory(path string) (Directory, error) {
+	directory, err := openDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	return directory, nil
+}
+
+func openDirectory(path string) (*osDirectory, error) {
 	root, err := os.OpenRoot(path)
 	if err != nil {
 		return nil, err
@@ -43,11 +62,7 @@ func (osFS) LockDirectory(path string) (Directory, error) {
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	directory := &osDirectory{root: root, lock: OSFile{file}}
-	if err := directory.acquireLock(); err != nil {
-		return nil, errors.Join(err, directory.Close())
-	}
-	return directory, nil
+	return &osDirectory{root: root, lock: OSFile{file}}, nil
 }
 
 // createDirectory creates path and its missing ancestors, and syncs the parent of each.

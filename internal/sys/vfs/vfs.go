@@ -27,6 +27,8 @@ type FS interface {
 	// LockDirectory durably creates the directory if it is missing, and locks it exclusively
 	// until Directory.Close or the end of the process.
 	LockDirectory(path string) (Directory, error)
+	// OpenDirectory opens an existing directory without locking it, for reading.
+	OpenDirectory(path string) (Directory, error)
 }
 
 // Directory is a locked directory. Its changes are durable only after Sync. An error for a

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+const pathSharedBatchSynced Path = "service/batch-synced"
+
+// serviceFaults join the other faults with Options.UsesService.
+var serviceFaults = []fault{
+	{"service-kill", 4, (*faultGenerator).killService},
+	{"service-pause", 4, (*faultGenerator).pauseService},
+	{"service-replacement", 3, (*faultGenerator).replaceService},
+	{"service-disk-error", 2, (*faultGenerator).failServiceDisk},
+	{"shared-log-damage", 8, (*faultGenerator).damageSharedLog},
+	{"crash-under-grants", 8, (*faultGenerator).crashUnderGrants},
+}
+
+// runIntoBurst starts writes that are close enough to keep grants open, and returns target's service amid them.
+func (i *faultGenerator) runIntoBurst(target *node) *serviceProcess {
+	span := 20 * (i.settings.LinkLatency + i.settings.DiskLatency)
+	i.scheduleWrites(12, span)
+	i.scheduleReads(4, 2*span)
+	i.runFor(i.random.drawUniform(span/4, span))
+	return target.getService()
+}
+
+func (i *faultGenerator) killService(target *node, duration time.Duration) bool {
+	s := i.runIntoBurst(target)
+	if s != nil {
+		s.killProcess(i.drawDowntime(duration))
+	}
+	return s != nil
+}
+
+// pauseService sometimes restarts the node meanwhile, so that a write completes after the replay.
+func (i *faultGenerator) pauseService(target *node, duration time.Duration) bool {
+	s := i.runIntoBurst(target)
+	if s == nil {
+		return false
+	}
+	if s.pausedUntil = i.now + duration; i.random.drawBool(0.5) {
+		i.killProcess(target, 0)
+	}
+	return true
+}
+
+func (i *faultGenerator) replaceService(target *node, duration time.Duration) bool {
+	if i.random.drawBool(0.5) {
+		i.pauseService(target, duration)
+	} else {
+		i.runIntoBurst(target)
+	}
+	target.startService()
+	return true
+}
+
+func (i *faultGenerator) failServiceDisk(target *node, _ time.Duration) bool {
+	s := i.runIntoBurst(target)
+	if s != nil {
+		s.volume.FailAtOperation(1+i.random.IntN(4), syscall.EIO)
+	}
+	return s != nil
+}
+
+// crashUnderGrants ends every node while only the shared logs hold the newest entries.
+func (i *faultGenerator) crashUnderGrants(target *node, duration time.Duration) bool {
+	i.runIntoBurst(target)
+	if i.random.drawBool(0.5) {
+		// Nothing that the services take during the stall may be acknowledged.
+		for _, n := range i.nodes {
+			n.stallDiskFor(20 * (i.settings.LinkLatency + i.settings.DiskLatency))
+		}
+		i.runIntoBurst(target)
+	}
+	for _, n := range i.nodes {
+		n.endProcess(drawElement(i.random, exitKill, exitPowerLoss, exitPowerLoss), i.drawDowntime(duration/4))
+	}
+	return true
+}
+
+// damageSharedLog erases records that target has acknowledged, while their other holders are cut off.
+func (i *faultGenerator) damageSharedLog(target *node, _ time.Duration) bool {
+	s, original := i.runIntoBurst(target), target.process
+	if s == nil || !target.isLoaded() || target.isForeign {
+		return false
+	}
+	volume, path := s.volume, s.log.GetReference().Path
+	image := volume.CaptureImage(path)
+	i.separateFromHolders(target)
+	if target.process != original || target.getService() != s || !i.beginDamage(target) {
+		return false
+	}
+	choice := i.random.IntN(5)
+	s.killProcess(0)
+	if choice == 0 {
+		// Only the boot record exposes this.
+		target.endProcess(exitKill, 0)
+		volume.RollBack(path, image)
+	} else {
+		target.endProcess(drawElement(i.random, exitKill, exitPowerLoss), 0)
+	}
+	switch choice {
+	case 1:
+		volume.Wipe(path)
+	case 2, 3:
+		volume.RestoreCopy(path, image, vfs.CopyOptions{IsInPlace: choice == 3, PreservesTimes: i.random.drawBool(0.5), SkipsEqualFiles: true})
+	case 4:
+		name := drawElement(i.random, volume.ListFiles(path)...)
+		block := i.random.IntN(len(volume.GetContents(path, name)) / vfs.BlockSize)
+		volume.FlipBit(path, name, 8*block*vfs.BlockSize+i.random.IntN(8*vfs.SectorSize))
+	}
+	i.runFor(i.scaleTimeout(drawElement(i.random, 0, 1.8)))
+	return true
+}

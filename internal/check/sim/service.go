@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"log/slog"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
+	"github.com/bellhaven-pay/leasekv/internal/shard/service"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// serviceProcess is one start of a machine's service. It can be paused or killed between any two of its steps.
+type serviceProcess struct {
+	node    *node
+	volume  *vfs.Memory
+	log     *storage.SharedLog
+	service *service.Service
+	// offers wait in the process's socket.
+	offers            []func()
+	isBusy, isWriting bool
+	pausedUntil       time.Duration
+}
+
+// getService returns the process that accepts nodes, or nil. The earlier ones of n.services are replaced, but still run.
+func (n *node) getService() *serviceProcess {
+	if len(n.services) == 0 {
+		return nil
+	}
+	return n.services[len(n.services)-1]
+}
+
+func (n *node) startService() {
+	c, s := n.cluster, &serviceProcess{node: n, volume: n.disk.GetServiceVolume()}
+	log, err := storage.CreateSharedLog(storage.SharedLogOptions{
+		FS: s.volume, ParentDirectory: "service", ID: c.random.Uint64() | 1, FileSize: drawElement[int64](c.random, 4, 6, 16) * vfs.BlockSize,
+	})
+	if err != nil {
+		// An injected error has reached this process instead of its predecessor.
+		return
+	}
+	c.writeTrace("%v starts a service with %s", n, log.GetReference().Path)
+	s.log, s.service, n.services = log, service.New(log, slog.New(storageLogHandler{n})), append(n.services, s)
+	n.attachService()
+}
+
+// attachService connects the node's process to the newest service, or tells it that none runs.
+func (n *node) attachService() {
+	s := n.getService()
+	n.postTask(func() {
+		var reference storage.SharedLogReference
+		if n.process.service = s; s != nil {
+			reference = s.log.GetReference()
+			reference.Path = path.Join("..", reference.Path)
+		}
+		n.process.store.AttachService(reference)
+	})
+}
+
+// addServiceOptions returns options unchanged without Options.UsesService.
+func (p *process) addServiceOptions(options storage.Options) storage.Options {
+	if c := p.node.cluster; c.options.UsesService {
+		options.Service, options.SharedLogFS, options.CheckpointSize = p, p.node.disk.GetServiceVolume(), drawElement(c.random, 1, 300, 0, 0)
+	}
+	return options
+}
+
+// connectToService follows the start of the node's process.
+func (n *node) connectToService() {
+	switch {
+	case !n.cluster.options.UsesService:
+	case n.getService() == nil:
+		n.startService()
+	default:
+		n.attachService()
+	}
+}
+
+// OfferGrant implements storage.Service.
+func (p *process) OfferGrant(terms grant.Terms) ([]byte, error) {
+	s, memory := p.service, make([]byte, grant.SegmentSize)
+	segment, err := grant.NewSegment(memory)
+	s.offers = append(s.offers, func() { s.service.AcceptGrant(terms, segment, p) })
+	return memory, err
+}
+
+// WakeService implements storage.Service.
+func (p *process) WakeService() { p.service.wakeProcess() }
+
+// AllowsGrants implements storage.Service.
+func (p *process) AllowsGrants() bool { return true }
+
+// IsAlive implements service.Grantor.
+func (p *process) IsAlive() bool { return p.node.process == p }
+
+// WakeNode implements service.Grantor.
+func (p *process) WakeNode() {
+	if p.IsAlive() {
+		p.node.postTask(p.store.HandleServiceSignal)
+	}
+}
+
+// ReleaseMemory implements service.Grantor.
+func (p *process) ReleaseMemory() {}
+
+// scheduleStep runs step after delay and any pause, unless the process has ended.
+func (s *serviceProcess) scheduleStep(delay time.Duration, step func()) {
+	n, c := s.node, s.node.cluster
+	c.scheduleTask(delay, func() {
+		switch {
+		case !slices.Contains(n.services, s):
+		case c.now < s.pausedUntil:
+			s.scheduleStep(min(s.pausedUntil-c.now, c.scaleTimeout(0.05)), step)
+		default:
+			step()
+		}
+	})
+}
+
+func (s *serviceProcess) wakeProcess() {
+	if c := s.node.cluster; !s.isBusy {
+		s.isBusy = true
+		s.scheduleStep(c.drawLatency(c.settings.DiskLatency/20), s.collectRecords)
+	}
+}
+
+func (s *serviceProcess) collectRecords() {
+	for _, accept := range s.offers {
+		accept()
+	}
+	s.offers, s.isBusy = nil, s.service.CollectRecords()
+	if c := s.node.cluster; s.isBusy {
+		s.isWriting = true
+		s.scheduleStep(s.node.getDiskDelay()+c.drawLatency(c.settings.DiskLatency/2), s.writeBatch)
+	}
+}
+
+func (s *serviceProcess) writeBatch() {
+	n, c := s.node, s.node.cluster
+	if c.now < n.diskStalledUntil {
+		s.scheduleStep(c.scaleTimeout(0.05), s.writeBatch)
+		return
+	}
+	s.isWriting = false
+	if err := s.log.WriteBatch(); err != nil {
+		c.writeTrace("the service of %v fails: %v", n, err)
+		s.service.CloseGrants()
+		s.killProcess(c.scaleTimeout(0.1))
+		return
+	}
+	c.countPath(pathSharedBatchSynced)
+	s.scheduleStep(c.drawLatency(c.settings.DiskLatency/3), func() {
+		s.service.PublishRecords()
+		s.collectRecords()
+	})
+}
+
+// interruptWrite usually leaves the batch in flight unsynced.
+func (s *serviceProcess) interruptWrite() {
+	if s.isWriting && s.node.cluster.random.drawBool(0.8) {
+		s.volume.StopAtOperation(2)
+		_ = s.log.WriteBatch()
+		s.volume.Kill()
+	}
+}
+
+func (s *serviceProcess) killProcess(downtime time.Duration) {
+	n := s.node
+	s.interruptWrite()
+	n.services = slices.DeleteFunc(n.services, func(other *serviceProcess) bool { return other == s })
+	n.attachService()
+	n.cluster.scheduleTask(downtime, func() {
+		if n.getService() == nil {
+			n.startService()
+		}
+	})
+}
+
+// endServices precedes a reboot or a power loss.
+func (n *node) endServices() {
+	for _, s := range n.services {
+		s.interruptWrite()
+	}
+	n.services = nil
+}

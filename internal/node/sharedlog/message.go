@@ -1,0 +1,70 @@
+// Package sharedlog runs the shared log of a machine on real processes: Server drives package service in the
+// machine service, and Client implements storage.Service in a node.
+package sharedlog
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+)
+
+const (
+	// kindLog tells a node the reference of a log, and passes the service's signal.
+	kindLog servicelink.Kind = 16 + iota
+	// kindGrant passes the terms of a grant, its segment and the node's signal.
+	kindGrant
+	// kindOnlyLog repeats the payload of kindLog once the node's directory names no other log.
+	kindOnlyLog
+)
+
+var referenceFields = wire.TaggedFields[storage.SharedLogReference]{
+	wire.NewUintField(1, math.MaxUint64, func(r *storage.SharedLogReference) *uint64 { return &r.ID }),
+	wire.NewUintField(2, math.MaxUint64, func(r *storage.SharedLogReference) *uint64 { return &r.Fingerprint }),
+	wire.NewStringField(3, func(r *storage.SharedLogReference) *string { return &r.Path }),
+}
+
+func encodeReference(reference storage.SharedLogReference) []byte {
+	return referenceFields.AppendFields(nil, &reference)
+}
+
+func decodeReference(payload []byte) (reference storage.SharedLogReference, err error) {
+	reader := wire.NewReader(payload)
+	referenceFields.ReadFields(&reader, &reference)
+	return reference, reader.Finish()
+}
+
+// signal is a nonblocking eventfd that wakes one event loop.
+type signal int
+
+func createSignal() (signal, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	return signal(fd), os.NewSyscallError("eventfd", err)
+}
+
+// receiveSignal duplicates the last of the fileCount files of message.
+func receiveSignal(message servicelink.Message, fileCount int) (signal, error) {
+	if len(message.Files) != fileCount {
+		return 0, fmt.Errorf("a message of kind %d has %d files, expected %d", message.Kind, len(message.Files), fileCount)
+	}
+	fd, err := unix.FcntlInt(message.Files[fileCount-1].Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	return signal(fd), os.NewSyscallError("fcntl", err)
+}
+
+// transferCounter ignores EAGAIN, which means that the signal already has the intended state.
+func (s signal) transferCounter(systemCall uintptr) {
+	counter := uint64(1)
+	_, _, _ = unix.RawSyscall(systemCall, uintptr(s), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
+}
+
+func (s signal) raiseSignal() { s.transferCounter(unix.SYS_WRITE) }
+
+func (s signal) clearSignal() { s.transferCounter(unix.SYS_READ) }
+
+func (s signal) closeSignal() { _ = unix.Close(int(s)) }

@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// maxSharedReadCount bounds the attempts to read a cycle before its writer overwrites it.
+const maxSharedReadCount = 8
+
+// sharedReader reads the items of one data directory. It takes no lock, because the writer may be paused.
+type sharedReader struct {
+	reference   SharedLogReference
+	directoryID string
+	directory   vfs.Directory
+	files       sharedFiles
+	stamps      sharedStamps
+	sectors     sectorReader
+}
+
+// sharedScan describes the consecutive complete batches with which a cycle starts.
+type sharedScan struct {
+	items []sharedItem
+	// lastBatch is 0 if there is none.
+	lastBatch uint64
+	writeTime int64
+	// isTorn is true if sectors of the next batch follow.
+	isTorn bool
+	// damage proves that synced items may be missing. isRollbackSuspected is evidence of that, as in checkWriteTimes.
+	damage              error
+	isRollbackSuspected bool
+}
+
+func (r *sharedReader) openLog(fileSystem vfs.FS, path string) (err error) {
+	if r.directory, err = fileSystem.OpenDirectory(path); err != nil {
+		return err
+	}
+	if err = r.files.openFiles(r.directory.Open); err == nil {
+		r.stamps, err = r.files.readStamps()
+	}
+	return err
+}
+
+func (r *sharedReader) closeLog() {
+	if r.files.closeFiles(); r.directory != nil {
+		_ = r.directory.Close()
+	}
+}
+
+// readItems returns at least the items that were synced before the call, or else reports damage.
+func (r *sharedReader) readItems() (sharedScan, error) {
+	for range maxSharedReadCount {
+		cycle, err := r.findNewestCycle()
+		if err != nil {
+			return sharedScan{}, err
+		}
+		var scan sharedScan
+		syncedBatch := r.readBootRecord()
+		if syncedBatch != 0 {
+			// A running writer changes nothing up to that batch until it has filled the other file.
+			scan, err = r.scanCycle(getCycle(syncedBatch), syncedBatch)
+			scan.requireBatch(syncedBatch)
+		} else {
+			scan, err = r.scanWithoutBootRecord(cycle)
+		}
+		laterCycle, cycleErr := r.findNewestCycle()
+		if err = errors.Join(err, cycleErr); err != nil || laterCycle == cycle || syncedBatch != 0 && scan.damage == nil {
+			if r.stamps.fingerprint != r.reference.Fingerprint {
+				scan.damage = formatDamage("its files have other inode numbers, birth times or sizes")
+			}
+			return scan, err
+		}
+	}
+	return sharedScan{}, fmt.Errorf("it was overwritten during each of %d attempts to read it", maxSharedReadCount)
+}
+
+// readBootRecord returns the last synced batch, or 0 if the log is from another boot.
+func (r *sharedReader) readBootRecord() (syncedBatch uint64) {
+	if word, err := mapSharedBootRecord(r.directory, r.reference.ID); err == nil && !defect.SharedBootRecordIgnored {
+		syncedBatch, _ = word.Load()
+	}
+	return syncedBatch
+}
+
+func (r *sharedReader) findNewestCycle() (cycle uint64, err error) {
+	for _, file := range r.files {
+		first, err := r.sectors.readSector(file, r.reference.ID, firstBatchOffset)
+		if err != nil {
+			return 0, err
+		}
+		cycle = max(cycle, getCycle(first.batchNumber))
+	}
+	return max(cycle, 1), nil
+}
+
+// scanWithoutBootRecord reads both files, in which only the batch after the last complete one may be torn.
+func (r *sharedReader) scanWithoutBootRecord(cycle uint64) (sharedScan, error) {
+	scan, err := r.scanCycle(cycle, 0)
+	if err != nil {
+		return scan, err
+	}
+	var next sharedScan
+	if scan.lastBatch == 0 {
+		next = scan
+		scan, err = r.scanCycle(cycle-1, 0)
+	} else {
+		next, err = r.scanCycle(cycle+1, 0)
+	}
+	scan.damage = cmp.Or(scan.damage, next.damage)
+	// A missing label reads as zeros.
+	label, _ := r.directory.GetLabel()
+	fields := wire.NewReader(label)
+	scan.requireBatch(max(fields.ReadUint(), getFirstBatch(1)))
+	explainedTime := max(int64(fields.ReadUint()), scan.writeTime)
+	scan.isRollbackSuspected = !scan.isTorn && !next.isTorn && r.stamps.modifyTime > explainedTime+writeTimeTolerance
+	if r.stamps.areTimesUnequal {
+		scan.damage = cmp.Or(scan.damage, formatDamage("the change time of a file differs from its modification time"))
+	}
+	return scan, err
+}
+
+func (s *sharedScan) requireBatch(number uint64) {
+	if s.lastBatch < number {
+		s.damage = cmp.Or(s.damage, describeMissingBatch(number))
+	}
+}
+
+// scanCycle stops after lastBatch, unless that is 0, and at the first damage.
+func (r *sharedReader) scanCycle(cycle, lastBatch uint64) (scan sharedScan, err error) {
+	var assembler batchAssembler
+	// The first block is unused, as parseSector requires.
+	nextBatch, nextOffset := getFirstBatch(cycle), int64(firstBatchOffset)
+	isDone := func() bool { return scan.damage != nil || lastBatch != 0 && scan.lastBatch == lastBatch }
+	visit := func(current sector, offset int64) {
+		if current.kind == sectorValid && getCycle(current.batchNumber) < cycle {
+			current = sector{kind: sectorBlank}
+		}
+		switch {
+		case isDone():
+		case current.kind == sectorCorrupt:
+			scan.damage = formatDamage("the sector at offset %d of cycle %d has a checksum mismatch, or cannot be read", offset, cycle)
+		case current.kind == sectorValid && (current.batchNumber != nextBatch || offset-current.index*vfs.SectorSize != nextOffset):
+			scan.damage = formatDamage("batch %d is at offset %d, but batch %d is incomplete", current.batchNumber, offset, nextBatch)
+		case assembler.addSector(current):
+			scan.lastBatch, scan.writeTime, scan.isTorn = nextBatch, current.getWriteTime(), false
+			nextBatch, nextOffset = nextBatch+1, vfs.RoundUpToBlock(offset+vfs.SectorSize)
+			r.selectItems(&scan, assembler.payload)
+		case current.kind == sectorValid:
+			scan.isTorn = true
+		}
+	}
+	for offset := int64(firstBatchOffset); offset < r.stamps.size && err == nil && !isDone(); offset += transferSize {
+		err = r.sectors.readSectors(r.files.getFile(cycle), r.reference.ID, offset, min(offset+transferSize, r.stamps.size), visit)
+	}
+	return scan, err
+}
+
+func (r *sharedReader) selectItems(scan *sharedScan, payload []byte) {
+	for fields := wire.NewReader(payload); fields.Len() > 0; {
+		if item := readSharedItem(&fields); fields.Err() != nil {
+			scan.damage = formatDamage("batch %d: %v", scan.lastBatch, fields.Err())
+		} else if item.directoryID == r.directoryID {
+			item.record = bytes.Clone(item.record)
+			scan.items = append(scan.items, item)
+		}
+	}
+}
