@@ -183,6 +183,18 @@ func TestCaptureDetectsEveryBitFlipInItsRecords(t *testing.T) {
 	}
 }
 
+func TestVoidInATransactionAffectsReadsAndWatchesOfTheKeysThatItDoesNotName(t *testing.T) {
+	state, hold := newUpgradedState(t), newHold(1, "order")
+	applyCommand(t, state, hold)
+	watches := []Watch{{Key: hold.Keys[1], Revision: state.AppendRevision(nil, hold.Keys[1])}}
+	applyCommand(t, state, hold)
+	require.True(t, state.CheckWatches(watches))
+	transaction := &Command{Op: OpTransaction, Transaction: &Transaction{Steps: [][]byte{AppendCommand(nil, newSettlement(OpVoid, hold))}}}
+	require.True(t, transaction.WritesWholeSlot())
+	applyCommand(t, state, transaction)
+	require.False(t, state.CheckWatches(watches))
+}
+
 func FuzzPayments(f *testing.F) {
 	hold := newHold(1, "order")
 	for _, command := range []*Command{newHold(1, "other"), newSettlement(OpCapture, hold), newSettlement(OpVoid, hold), newSettlement(OpSetLimit, hold)} {
