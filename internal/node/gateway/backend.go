@@ -33,6 +33,9 @@ type backend struct {
 	hosts        hostCache
 	handshakeLog admission.RefusalLog
 
+	// localTables holds, by shard number, the key tables that the machine's nodes have offered.
+	localTables map[int]*localTable
+
 	lastSessionID uint64
 	scheduled     fifo.Queue[*session]
 	awaitingTable map[*session]struct{}
@@ -50,7 +53,7 @@ func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
 	return &backend{
 		options: options, loop: loop, bootID: bootID, clock: clock.NewSuspendClock(clock.System{}.ReadBoot),
 		wrapHost:      func(s *shardRoute) routing.Host[*request] { return s },
-		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{},
+		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{}, localTables: map[int]*localTable{},
 	}
 }
 
@@ -112,6 +115,7 @@ func (b *backend) checkTimeouts() {
 			b.tracker.RequestRefresh() // The shard may have new members.
 		}
 	})
+	b.verifyLocalTables()
 	b.scheduleAwaitingSessions()
 }
 
@@ -142,5 +146,6 @@ func (b *backend) adoptTable(table *routing.Table) {
 		b.cursors = newCursorCodec(len(shards))
 	}
 	b.table, b.shards = table, shards
+	b.verifyLocalTables()
 	b.scheduleAwaitingSessions()
 }

@@ -10,6 +10,8 @@ type counters struct {
 	answeredReads, answeredWrites, refusedRequests, uncertainWrites uint64
 	// retries are the attempts and hedges of the routers. repeatedReads had a reply that was out of order or found no memory.
 	retries, repeatedReads uint64
+	// sharedReads is the part of answeredReads that came from shared memory.
+	sharedReads uint64
 }
 
 func (c *counters) countAnswer(class routing.Class) {
@@ -44,6 +46,7 @@ func (g *gateway) sumStatistics(caller *worker) (total statistics) {
 		total.requests.uncertainWrites += share.requests.uncertainWrites
 		total.requests.retries += share.requests.retries
 		total.requests.repeatedReads += share.requests.repeatedReads
+		total.requests.sharedReads += share.requests.sharedReads
 	}
 	return total
 }
@@ -65,7 +68,7 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 			{"shard_count", len(b.shards)}, {"shards_without_leader", searchingCount},
 			{"answered_reads", total.answeredReads}, {"answered_writes", total.answeredWrites},
 			{"refused_requests", total.refusedRequests}, {"uncertain_writes", total.uncertainWrites},
-			{"retries", total.retries}, {"repeated_reads", total.repeatedReads},
+			{"retries", total.retries}, {"repeated_reads", total.repeatedReads}, {"shared_reads", total.sharedReads},
 		}},
 	}
 }

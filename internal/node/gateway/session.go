@@ -70,6 +70,9 @@ func (s *session) QueueRequest(source *server.DataRequest) error {
 		r.class = routing.DeduplicatedWrite
 	} else if source.IsWrite() {
 		r.class = routing.PlainWrite
+	} else if len(s.backend.localTables) > 0 && source.GetName() == "get" {
+		end := len(r.data) - len("\r\n")
+		r.getKey = r.data[end-len(source.Keys[0]) : end]
 	}
 	s.pushRequest(r)
 	return nil
@@ -168,6 +171,9 @@ func (s *session) admitRequests() {
 			}
 			s.answerWithFailure(r, errNoSlotMap)
 		case s.mayAdmit(r):
+			if r.getKey != nil && s.answerLocally(r) {
+				break
+			}
 			r.weight = max(s.expectedReplySize, minReadWeight)
 			if r.class.IsWrite() {
 				r.weight = max(s.expectedReplySize, minWriteWeight)

@@ -35,6 +35,18 @@ var (
 	ShortPromiseStored bool
 	// ClockStopIgnored treats clocks that stand still as running.
 	ClockStopIgnored bool
+	// SharedLeaseKept leaves a lease published in shared memory after the node has given it up.
+	SharedLeaseKept bool
+	// SharedReadIgnoresLock reads a shared key table whose publication is withdrawn.
+	SharedReadIgnoresLock bool
+	// SharedReadIgnoresPending reads the keys of pending entries from shared memory.
+	SharedReadIgnoresPending bool
+	// SharedReadIgnoresExpiry reads from shared memory after the lease has expired.
+	SharedReadIgnoresExpiry bool
+	// SharedReadIgnoresStop reads from shared memory under a lease during which the clocks stood still.
+	SharedReadIgnoresStop bool
+	// SharedReadIgnoresOwner reads from the shared memory of a node that has ended.
+	SharedReadIgnoresOwner bool
 	// LogTimeUnconfirmed advances log time by the leader's clocks alone.
 	LogTimeUnconfirmed bool
 	// PromiseForgotten restarts a node without its stored promise.

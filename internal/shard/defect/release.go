@@ -81,3 +81,13 @@ const (
 	DeferredJoinsOldWait    = false
 	LeaseIgnoresPending     = false
 )
+
+// The switches of reads from shared memory.
+const (
+	SharedLeaseKept          = false
+	SharedReadIgnoresLock    = false
+	SharedReadIgnoresPending = false
+	SharedReadIgnoresExpiry  = false
+	SharedReadIgnoresStop    = false
+	SharedReadIgnoresOwner   = false
+)

@@ -54,11 +54,16 @@ type cellStore struct {
 	memoryUsage int64
 }
 
-// getCell returns the memory of a cell, valid until the next allocation or release.
+// getCell returns the memory of a cell, valid until the next allocation or release. It returns nil for a
+// reference outside the arrays, which a TableView can meet during a change.
 func (s *cellStore) getCell(cell reference) []byte {
-	size := cellSizes[cell.getClass()]
-	start := cell.getPosition() * size
-	return s.arrays[cell.getClass()].memory.data[start : start+size]
+	if class := cell.getClass(); class < len(s.arrays) {
+		size, data := cellSizes[class], s.arrays[class].memory.data
+		if start := cell.getPosition() * size; start+size <= len(data) {
+			return data[start : start+size]
+		}
+	}
+	return nil
 }
 
 func (s *cellStore) getLastCell(class int) reference {

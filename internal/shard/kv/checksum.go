@@ -93,7 +93,7 @@ func (t *keyTable) readValue(lookup *keyLookup) []byte {
 }
 
 func (t *keyTable) verifyChecksum(cell reference, offsetFromEnd int, hash uint64) {
-	if memory := t.cells.getCell(cell); !hasChecksum(memory[len(memory)-offsetFromEnd:], hash) {
+	if memory := t.cells.getCell(cell); memory == nil || !hasChecksum(memory[len(memory)-offsetFromEnd:], hash) {
 		t.isCorrupt = true
 	}
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/dchest/siphash"
 )
@@ -65,6 +66,8 @@ type hashIndex struct {
 	entryCounts []uint16
 	// isCorrupt is set by the first damage. The index then ignores changes, and finds no entry, because its reference may be stale.
 	isCorrupt bool
+	// directoryWindow holds directory if it is large enough. It is nil unless the table is shared.
+	directoryWindow []segmentPointer
 
 	// While isDeferring, inserted entries are only appended to deferred (index_build.go).
 	isDeferring   bool
@@ -75,8 +78,8 @@ type hashIndex struct {
 // locateHash returns the segment of hash and the home position of hash in it. After damage, that is an empty segment.
 func (x *hashIndex) locateHash(hash keyHash) (pointer segmentPointer, segment []indexEntry, home int) {
 	if !x.isCorrupt && x.depth.isIntact() && x.segmentSize.isIntact() {
-		if pointer = x.directory[hash>>(hashBits-x.depth.value)]; pointer.checksum == pointer.number^pointer.depth {
-			start := int(pointer.number) * x.segmentSize.value
+		pointer = x.directory[hash>>(hashBits-x.depth.value)]
+		if start := int(pointer.number) * x.segmentSize.value; pointer.checksum == pointer.number^pointer.depth && start+x.segmentSize.value <= len(x.entries) {
 			return pointer, x.entries[start : start+x.segmentSize.value], x.computeHome(hash, pointer.depth)
 		}
 	}
@@ -103,7 +106,7 @@ func (x *hashIndex) computeHome(hash keyHash, depth uint32) int {
 // skipSmaller returns the first position from home whose entry is empty or not below hash.
 func (x *hashIndex) skipSmaller(segment []indexEntry, home int, hash keyHash) int {
 	position := home
-	for x.verifyEntry(segment[position]) != 0 && segment[position].getHash() < hash {
+	for position < len(segment)-1 && x.verifyEntry(segment[position]) != 0 && segment[position].getHash() < hash {
 		position++
 	}
 	return position
@@ -135,7 +138,7 @@ func (x *hashIndex) insertEntry(entry indexEntry) {
 		return
 	}
 	if x.directory == nil {
-		x.directory, x.entryCounts = []segmentPointer{{}}, []uint16{0}
+		x.directory, x.entryCounts = x.allocateDirectory(1), []uint16{0}
 		x.segmentSize.setValue(minSegmentSize)
 		x.growMemory()
 	}
@@ -190,8 +193,8 @@ func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
 		panic(fmt.Sprintf("kv: too many index entries have hash %#x", hash))
 	}
 	if pointer.depth == x.depth.value {
-		directory := make([]segmentPointer, 2*len(x.directory))
-		for i := range directory {
+		directory := x.allocateDirectory(2 * len(x.directory))
+		for i := range slices.Backward(directory) {
 			directory[i] = x.directory[i/2]
 		}
 		x.directory = directory
@@ -204,6 +207,14 @@ func (x *hashIndex) addSegment(hash keyHash, pointer segmentPointer) {
 		x.directory[start+aliasCount/2+i] = newSegmentPointer(len(x.entryCounts), pointer.depth+1)
 	}
 	x.entryCounts = append(x.entryCounts, 0)
+}
+
+// allocateDirectory returns a directory that may begin with the memory of the present one.
+func (x *hashIndex) allocateDirectory(length int) []segmentPointer {
+	if length <= len(x.directoryWindow) {
+		return x.directoryWindow[:length]
+	}
+	return make([]segmentPointer, length)
 }
 
 func (x *hashIndex) growMemory() {

@@ -51,7 +51,7 @@ func (x *hashIndex) buildSegments(isDuplicate func(first, second reference) bool
 	deferred := x.deferred
 	defer deferred.freeMemory()
 	entries := viewEntries(&deferred)[:x.deferredCount]
-	*x = hashIndex{}
+	*x = hashIndex{memory: x.memory, directoryWindow: x.directoryWindow}
 	if len(entries) > computeEntryLimit(maxSegmentSize) {
 		entries = x.partitionEntries(entries)
 		for number := range x.entryCounts {
@@ -137,7 +137,7 @@ func (x *hashIndex) partitionEntries(entries []indexEntry) (remaining []indexEnt
 	for len(entries)>>x.depth.value > computeEntryLimit(maxSegmentSize) {
 		x.depth.setValue(x.depth.value + 1)
 	}
-	x.directory, x.entryCounts = make([]segmentPointer, 1<<x.depth.value), make([]uint16, 1<<x.depth.value)
+	x.directory, x.entryCounts = x.allocateDirectory(1<<x.depth.value), make([]uint16, 1<<x.depth.value)
 	x.segmentSize.setValue(maxSegmentSize)
 	for number := range x.directory {
 		x.directory[number] = newSegmentPointer(number, x.depth.value)

@@ -34,6 +34,8 @@ type keyTable struct {
 	isCorrupt bool
 	// checksumUsage is the part of getMemoryUsage that the checksums cause.
 	checksumUsage int64
+	// sharing is nil unless other processes may read the table. lockReaders must precede every change of a cell or the index.
+	sharing *tableSharing
 }
 
 // keyLookup is the result of a search. It is valid until the table changes.
@@ -101,6 +103,7 @@ func (t *keyTable) putRecord(lookup *keyLookup, key []byte, contents *keyContent
 }
 
 func (t *keyTable) addCell(hash keyHash, class int) reference {
+	t.lockReaders()
 	cell := t.cells.allocateCell(class)
 	t.index.insertEntry(newIndexEntry(hash, cell))
 	return cell
@@ -137,6 +140,7 @@ func (t *keyTable) removeRecord(lookup *keyLookup) {
 
 // retireRecord prepares a stored record for being overwritten.
 func (t *keyTable) retireRecord(lookup *keyLookup) {
+	t.lockReaders()
 	t.snapshot.preserveRecord(lookup.cell, &lookup.record)
 	summary := summarizeRecord(&lookup.record)
 	t.verifyChecksum(lookup.cell, checksumSize, summary.hash)
@@ -167,6 +171,7 @@ func (t *keyTable) updateTotals(cell reference, record *keyRecord, change totals
 }
 
 func (t *keyTable) advanceTime(now raft.LogTime) {
+	t.lockReaders()
 	if now > t.schedule.horizon.value && t.schedule.isRefilling {
 		t.refillSchedule(math.MaxInt)
 	}

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"math"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -77,6 +79,34 @@ func (p *PendingKeys) RemoveApplied(appliedIndex raft.Index) {
 func (p *PendingKeys) IsWrittenAfter(key []byte, index raft.Index) bool {
 	return max(p.lastIndexes[xxhash.Sum64(key)], p.invalidIndex) > index ||
 		p.slotWriteIndex > index && p.lastIndexes[uint64(slot.ComputeSlot(key))] > index
+}
+
+// pendingFilter is a Bloom filter with one hash function, over the hashes and slots of PendingKeys.
+type pendingFilter [pendingFilterBits / 64]uint64
+
+const pendingFilterBits = 1024
+
+// buildFilter covers the entries after appliedIndex, which RemoveApplied has been given. Its time is bounded.
+func (p *PendingKeys) buildFilter(appliedIndex raft.Index) (filter pendingFilter) {
+	if p.invalidIndex > appliedIndex || p.writes.GetLength() > pendingFilterBits {
+		for index := range filter {
+			filter[index] = math.MaxUint64
+		}
+		return filter
+	}
+	for index := range p.writes.GetLength() {
+		hash := p.writes.PeekAt(index).hash
+		filter[hash%pendingFilterBits/64] |= 1 << (hash % 64)
+	}
+	return filter
+}
+
+func (f *pendingFilter) containsHash(hash uint64) bool {
+	return f[hash%pendingFilterBits/64]>>(hash%64)&1 != 0
+}
+
+func (f *pendingFilter) mayContainKey(key []byte) bool {
+	return f.containsHash(xxhash.Sum64(key)) || f.containsHash(uint64(slot.ComputeSlot(key)))
 }
 
 // ExpiresBy reports whether key exists, and would not at the log time limit.

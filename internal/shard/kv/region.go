@@ -20,6 +20,8 @@ type region struct {
 	data []byte
 	// touchedSize is the length of the prefix of data that may be resident.
 	touchedSize int
+	// isWindow is true while data is a part of a SharedMemory. Growth beyond it copies data to private memory.
+	isWindow bool
 }
 
 // growMemory makes the first size bytes usable. Bytes that were never written are zero.
@@ -35,14 +37,17 @@ func (r *region) growCapacity(size int) {
 	for capacity < size {
 		capacity *= 2
 	}
-	if r.isMapped() {
+	if r.isMapped() && !r.isWindow {
 		data, err := unix.Mremap(r.data, capacity, unix.MREMAP_MAYMOVE)
 		checkMemoryCall("mremap", capacity, err)
 		r.data = data
 	} else {
 		data := allocateMemory(capacity)
 		copy(data, r.data)
-		r.data = data
+		if r.isMapped() {
+			r.releasePages(r.data)
+		}
+		r.data, r.isWindow = data, false
 	}
 }
 
@@ -53,14 +58,21 @@ func (r *region) shrinkMemory(size int) {
 	if !r.isMapped() || keptSize >= r.touchedSize {
 		return
 	}
-	unused := r.data[keptSize:roundUp(r.touchedSize, releaseSize)]
-	checkMemoryCall("madvise", len(unused), unix.Madvise(unused, unix.MADV_DONTNEED))
+	r.releasePages(r.data[keptSize:roundUp(r.touchedSize, releaseSize)])
 	r.touchedSize = keptSize
+}
+
+func (r *region) releasePages(unused []byte) {
+	advice := unix.MADV_DONTNEED
+	if r.isWindow {
+		advice = unix.MADV_REMOVE
+	}
+	checkMemoryCall("madvise", len(unused), unix.Madvise(unused, advice))
 }
 
 // freeMemory empties the region.
 func (r *region) freeMemory() {
-	if r.isMapped() {
+	if r.isMapped() && !r.isWindow {
 		checkMemoryCall("munmap", len(r.data), unix.Munmap(r.data))
 	}
 	*r = region{}

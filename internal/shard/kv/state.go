@@ -215,9 +215,12 @@ func (s *State) sweepExpired(budget int) {
 
 // Close frees the memory of s and leaves it empty. An open Snapshot may afterwards only be closed.
 func (s *State) Close() {
+	sharing := s.keys.sharing
+	sharing.releaseMemory()
 	for _, table := range s.listTables() {
 		table.freeMemory()
 	}
 	s.requests.freeMemory()
 	*s = *newState(s.keys.seed)
+	s.keys.sharing = sharing
 }

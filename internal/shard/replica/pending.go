@@ -29,14 +29,18 @@ func (r *Replica) IsKeyPending(key []byte) bool {
 	if !r.HasPendingEntries() {
 		return false
 	}
+	applied, commit := r.core.GetUnappliedRange()
+	return r.updatePendingKeys(applied, commit).IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time) && !defect.PendingIgnoresExpiry
+}
+
+func (r *Replica) updatePendingKeys(applied, commit raft.Index) *kv.PendingKeys {
 	pending := &r.pending
 	if pending.keys == nil {
 		pending.keys = new(kv.PendingKeys)
 	}
-	applied, commit := r.core.GetUnappliedRange()
 	pending.keys.RemoveApplied(applied)
 	for pending.addedIndex = max(pending.addedIndex, applied); pending.addedIndex < commit; pending.addedIndex++ {
 		pending.keys.AddEntry(r.core.GetEntry(pending.addedIndex + 1))
 	}
-	return pending.keys.IsWrittenAfter(key, applied) || r.state.ExpiresBy(key, r.core.GetEntry(commit).Time) && !defect.PendingIgnoresExpiry
+	return pending.keys
 }

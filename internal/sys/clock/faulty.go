@@ -73,6 +73,14 @@ func (f *Faulty) GetOffsets() (raw, boot time.Duration) {
 	return f.raw.convertReading(now.Raw).Sub(now.Raw), f.boot.convertReading(now.Boot).Sub(now.Boot)
 }
 
+// FindHostReading returns the host's reading at which this clock shows reading under the present distortions.
+// It fails while a source stands still.
+func (f *Faulty) FindHostReading(reading Reading) (host Reading, isFound bool) {
+	raw, isRawFound := f.raw.findHostInstant(reading.Raw, f.lastHostReading.Raw)
+	boot, isBootFound := f.boot.findHostInstant(reading.Boot, f.lastHostReading.Boot)
+	return Reading{Raw: raw, Boot: boot}, isRawFound && isBootFound
+}
+
 // distortedSource is a linear function of the host's source that maps hostOrigin to origin.
 // During a timed freeze, hostOrigin is its end, and the source stays at origin until then.
 type distortedSource struct {
@@ -82,6 +90,15 @@ type distortedSource struct {
 
 func (s *distortedSource) convertReading(host Instant) Instant {
 	return s.origin.Add(time.Duration(float64(max(0, host.Sub(s.hostOrigin))) * s.distortion.GetRate()))
+}
+
+func (s *distortedSource) findHostInstant(instant, hostNow Instant) (host Instant, isFound bool) {
+	rate := s.distortion.GetRate()
+	if rate == 0 || hostNow < s.hostOrigin {
+		return 0, false
+	}
+	const limit = float64(Never / 2)
+	return s.hostOrigin.Add(time.Duration(max(-limit, min(float64(instant.Sub(s.origin))/rate, limit)))), true
 }
 
 func (s *distortedSource) setDistortion(host Instant, distortion Distortion) {

@@ -1,0 +1,167 @@
+package kv
+
+import (
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// A shared key table lives in one sparse SharedMemory (journal/shared-memory-reads.md):
+//
+//	header      a grant.Word, and a publication
+//	window 0    the directory of the index
+//	window 1    the entries of the index
+//	window 2+c  the cells of size class c
+//
+// The position of the word is a sequence lock. It is odd while the publication describes the table and holds a
+// lease, and even otherwise. A change of this layout, or of that of the index or a record, takes a new message kind in package sharedread.
+const (
+	sharedHeaderSize = releaseSize
+	firstCellWindow  = 2
+)
+
+// SharedMemory is zeroed memory that other processes can map.
+type SharedMemory interface {
+	GetBytes() []byte
+	Close()
+}
+
+// ComputeSharedSize returns the size of a SharedMemory whose windows have windowSize bytes, a power of two.
+// A table that outgrows a window moves it to private memory, and is no longer published.
+func ComputeSharedSize(windowSize int) int {
+	return sharedHeaderSize + (firstCellWindow+len(cellSizes))*windowSize
+}
+
+// publication holds what a reader needs besides the windows.
+type publication struct {
+	checksum           uint64
+	seed               hashSeed
+	depth, segmentSize uint64
+	// now is the log time of the table, and pendingTime that of the last pending entry.
+	now, pendingTime raft.LogTime
+	pendingKeys      pendingFilter
+	lease            raft.SharedLease
+}
+
+func (p *publication) computeChecksum() uint64 {
+	return xxhash.Sum64(viewBytes(p)[unsafe.Sizeof(p.checksum):])
+}
+
+// sharedHeader points into a SharedMemory.
+type sharedHeader struct {
+	word      *grant.Word
+	published *publication
+}
+
+// attachWindows makes the empty table t use memory.
+func (t *keyTable) attachWindows(memory []byte) sharedHeader {
+	windowSize := (len(memory) - sharedHeaderSize) / (firstCellWindow + len(cellSizes))
+	getWindow := func(number int) region {
+		return region{data: memory[sharedHeaderSize+number*windowSize:][:windowSize:windowSize], isWindow: true}
+	}
+	t.index.directoryWindow = unsafe.Slice((*segmentPointer)(unsafe.Pointer(&getWindow(0).data[0])), windowSize/int(unsafe.Sizeof(segmentPointer{})))
+	t.index.memory, t.cells.arrays = getWindow(1), make([]cellArray, len(cellSizes))
+	for class := range t.cells.arrays {
+		t.cells.arrays[class].memory = getWindow(firstCellWindow + class)
+	}
+	return sharedHeader{grant.GetWord(memory, 0), (*publication)(unsafe.Pointer(&memory[grant.WordSize]))}
+}
+
+func (t *keyTable) fitsWindows() bool {
+	for class := range t.cells.arrays {
+		if !t.cells.arrays[class].memory.isWindow {
+			return false
+		}
+	}
+	return t.index.memory.isWindow && len(t.index.directory) <= len(t.index.directoryWindow)
+}
+
+// tableSharing is the writer's side of a shared table.
+type tableSharing struct {
+	allocate func() SharedMemory
+	// memory is nil until the first change or publication.
+	memory SharedMemory
+	sharedHeader
+	sequence uint64
+}
+
+func isPublished(sequence uint64) bool { return sequence%2 == 1 }
+
+func (s *tableSharing) advanceSequence() {
+	s.word.Publish(s.sequence, s.sequence+1)
+	s.sequence++
+	// The load also keeps a weakly ordered processor from making later stores visible before the new sequence.
+	if actual, _ := s.word.Load(); actual != s.sequence {
+		s.word.Close()
+	}
+}
+
+func (s *tableSharing) releaseMemory() {
+	if s != nil && s.memory != nil {
+		s.word.Close()
+		s.memory.Close()
+		*s = tableSharing{allocate: s.allocate}
+	}
+}
+
+// ShareKeys makes the empty state s keep its keys in the result of allocate. If that is nil, they stay private.
+func (s *State) ShareKeys(allocate func() SharedMemory) {
+	s.keys.sharing = &tableSharing{allocate: allocate}
+}
+
+// lockReaders makes every TableView fail until the next PublishKeys.
+func (t *keyTable) lockReaders() {
+	if t.sharing != nil {
+		t.lockSharedTable()
+	}
+}
+
+func (t *keyTable) lockSharedTable() {
+	switch sharing := t.sharing; {
+	case isPublished(sharing.sequence):
+		sharing.advanceSequence()
+	case sharing.memory == nil:
+		if sharing.memory = sharing.allocate(); sharing.memory == nil {
+			t.sharing = nil
+		} else {
+			sharing.sharedHeader = t.attachWindows(sharing.memory.GetBytes())
+		}
+	}
+}
+
+// WithdrawKeys ends the effect of PublishKeys, as every change of a key does.
+func (s *State) WithdrawKeys() { s.keys.lockReaders() }
+
+// PendingEntries describes the entries that are committed and not applied. The zero value means none.
+type PendingEntries struct {
+	// Keys holds exactly the entries after AppliedIndex.
+	Keys         *PendingKeys
+	AppliedIndex raft.Index
+	LastTime     raft.LogTime
+}
+
+// PublishKeys lets each TableView read, under lease, the keys that pending does not affect. It returns the
+// memory for NewTableView, or nil if the keys are private.
+func (s *State) PublishKeys(lease raft.SharedLease, pending PendingEntries) SharedMemory {
+	t := &s.keys
+	next := publication{
+		seed: t.seed, depth: uint64(t.index.depth.value), segmentSize: uint64(t.index.segmentSize.value),
+		now: t.now.value, pendingTime: pending.LastTime, lease: lease,
+	}
+	if pending.Keys != nil {
+		next.pendingKeys = pending.Keys.buildFilter(pending.AppliedIndex)
+	}
+	next.checksum = next.computeChecksum()
+	if sharing := t.sharing; sharing != nil && isPublished(sharing.sequence) && *sharing.published == next {
+		return sharing.memory
+	}
+	if t.lockReaders(); t.sharing == nil || !t.fitsWindows() || !t.index.depth.isIntact() || !t.index.segmentSize.isIntact() {
+		return nil
+	}
+	*t.sharing.published = next
+	t.sharing.advanceSequence()
+	return t.sharing.memory
+}
