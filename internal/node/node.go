@@ -329,7 +329,9 @@ func (n *node) processIteration() time.Duration {
 	if n.sharedLog != nil && n.replica.IsLoaded() {
 		n.sharedLog.ReportReleasedLogs()
 	}
-	return min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
+	sleep := min(n.replica.Process(), n.members.processChanges(), n.server.Process(), n.network.gossip.Process())
+	n.loop.MutePassiveConns(n.replica.GetBatchDelay())
+	return sleep
 }
 
 func (n *node) handleRouteChange() {

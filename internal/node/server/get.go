@@ -39,6 +39,7 @@ func (c *connection) serveGets(input []byte) (consumed int) {
 	}
 	c.SpendQuota(len(output) - len(c.socket.Output))
 	c.socket.Output = output
+	c.node.countDataRequest(false)
 	c.node.server.traffic.immediateReadCount += readCount
 	return consumed
 }

@@ -20,6 +20,9 @@ type nodeSession struct {
 	server     *NodeServer
 	connection *connection
 	leaderWait *leaderWait // may be nil
+	// writeOnlyCount is the number of writes before the first read.
+	writeOnlyCount int
+	hasRead        bool
 }
 
 // OpenSession implements Backend.
@@ -47,6 +50,8 @@ func (s *NodeServer) setRetention(write *kv.Command) {
 // QueueRequest implements Session. It redirects a request that belongs to another shard.
 func (n *nodeSession) QueueRequest(request *DataRequest) error {
 	s, keySlot := n.server, request.Slot
+	isWrite := request.write != nil || request.transaction != nil
+	n.countDataRequest(isWrite)
 	if keySlot == NoSlot {
 		keySlot = 0
 	} else if !s.slots.Contains(keySlot) {
@@ -58,7 +63,7 @@ func (n *nodeSession) QueueRequest(request *DataRequest) error {
 		n.connection.addReply(s.reply)
 		return nil
 	}
-	s.traffic.recordKeys(request.write != nil || request.transaction != nil, request.Keys)
+	s.traffic.recordKeys(isWrite, request.Keys)
 	err := n.queueInShard(request, keySlot)
 	if err == nil && request.FilterReply != nil {
 		n.FilterLastReply(request.FilterReply)

@@ -52,8 +52,9 @@ type writeQueue struct {
 	openTerm  raft.Term
 	openTime  clock.Instant
 
-	// lastTime is when the last entry was proposed.
+	// lastTime is when the last entry was proposed, and lastSize is its size.
 	lastTime clock.Instant
+	lastSize int
 	// commitLatency is a moving average of the time from proposing an entry to applying it.
 	commitLatency time.Duration
 	// syncLatency is a moving average of the duration of a log write. The last began at syncStart.
@@ -120,7 +121,7 @@ func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 		return clock.Never
 	}
 	dueTime := now.Raw
-	interval := min(max(commitLatencyFactor*queue.commitLatency, syncLatencyFactor*queue.syncLatency), r.options.MaxBatchInterval)
+	interval := r.getBatchInterval()
 	if queue.batches.GetLength() > 0 {
 		queue.isConcurrent = true
 		dueTime = max(queue.openTime.Add(pipelineDelay), queue.lastTime.Add(interval))
@@ -132,6 +133,20 @@ func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 	}
 	r.closeBatch(now)
 	return clock.Never
+}
+
+func (r *Replica) getBatchInterval() time.Duration {
+	return min(max(commitLatencyFactor*r.writes.commitLatency, syncLatencyFactor*r.writes.syncLatency), r.options.MaxBatchInterval)
+}
+
+// GetBatchDelay returns the time, from the last Process, for which further writes would only join the open
+// batch, so that the caller need not wake up for them. It is 0 if they are likely to fill that batch.
+func (r *Replica) GetBatchDelay() time.Duration {
+	queue := &r.writes
+	if queue.openCount == 0 || max(queue.lastSize, len(queue.open)+queue.openCopyWeight) >= fullBatchSize/2 {
+		return 0
+	}
+	return max(queue.lastTime.Add(r.getBatchInterval()).Sub(max(r.now, queue.lastTime)), 0)
 }
 
 // updateAverage adds sample to a moving average. The limit keeps one stall from outweighing many samples.
@@ -152,7 +167,7 @@ func (r *Replica) closeBatch(now clock.Reading) {
 	closed.copyWeight, queue.openCopyWeight = queue.openCopyWeight, 0
 	queue.copyWeight += closed.copyWeight
 	queue.batches.Push(closed)
-	queue.isConcurrent = queue.openCount > 1
+	queue.isConcurrent, queue.lastSize = queue.openCount > 1, closed.size+closed.copyWeight
 	queue.open, queue.openCount, queue.lastTime = queue.open[:0], 0, now.Raw
 	if cap(queue.open) > 4*fullBatchSize {
 		queue.open = nil

@@ -233,7 +233,7 @@ func (c *Conn) updateInterest() {
 		return
 	}
 	c.interest = interest
-	if err := c.loop.poller.controlDescriptor(unix.EPOLL_CTL_MOD, c.fd, interest); err != nil {
+	if err := c.loop.controlDescriptor(unix.EPOLL_CTL_MOD, c.fd, interest); err != nil {
 		c.closeWithCause(err)
 	}
 }
@@ -259,6 +259,7 @@ func (c *Conn) readInput() {
 	}
 	if size == len(buffer) {
 		c.loop.hasPendingWork = true // The socket probably holds more.
+		c.SetPassive(false)
 	}
 	switch {
 	case isRetryable(errno):

@@ -56,6 +56,7 @@ var ErrStopped = errors.New("event loop stopped")
 // source is a descriptor in the epoll set.
 type source struct {
 	priority    Priority
+	isPassive   bool
 	handleEvent func(events uint32)
 	// release frees the descriptor when the loop stops. It is nil if the loop does not own it.
 	release func()
@@ -65,8 +66,9 @@ type source struct {
 type Loop struct {
 	poller     *poller
 	sources    []source // indexed by descriptor
-	events     [maxEventCount]unix.EpollEvent
-	readBuffer []byte // shared by all connections
+	passive    passiveSet
+	events     [2 * maxEventCount]unix.EpollEvent // of both epoll sets
+	readBuffer []byte                             // shared by all connections
 	// clientReadSize bounds one read of a client connection in this iteration.
 	clientReadSize int
 	isLagging      bool
@@ -147,6 +149,10 @@ func New() (*Loop, error) {
 			return nil, err
 		}
 	}
+	if err := l.openPassiveSet(); err != nil {
+		l.Close()
+		return nil, fmt.Errorf("create the epoll set of passive connections: %w", err)
+	}
 	return l, nil
 }
 
@@ -157,7 +163,7 @@ func (l *Loop) Run(process func() time.Duration) error {
 	now := readMonotonic()
 	var lag time.Duration
 	for deadline := now; !l.isStopping.Load(); {
-		eventCount, err := l.poller.waitForEvents(l.events[:], now, deadline)
+		eventCount, err := l.collectEvents(now, deadline)
 		if err != nil {
 			return err
 		}
@@ -228,7 +234,7 @@ func (l *Loop) countClientEvents(events []unix.EpollEvent) (count int) {
 // dispatchEvents reports whether it has handled client events and nothing else.
 func (l *Loop) dispatchEvents(events []unix.EpollEvent) (isClientOnly bool) {
 	isClientOnly = len(events) > 0 && len(events) < maxEventCount && l.countClientEvents(events) == len(events)
-	if len(events) == maxEventCount {
+	if len(events) >= maxEventCount {
 		// The kernel may hold peer events behind a backlog of client events.
 		for _, conn := range l.peerConns {
 			conn.readInput()
@@ -349,6 +355,6 @@ func (l *Loop) registerDescriptor(fd int, events uint32, source source) error {
 // unregisterDescriptor removes fd from the epoll set explicitly, because closing it does not do so while
 // a forked child holds a copy.
 func (l *Loop) unregisterDescriptor(fd int) {
-	_ = l.poller.controlDescriptor(unix.EPOLL_CTL_DEL, fd, 0) // fails only if fd is not in the set
+	_ = l.controlDescriptor(unix.EPOLL_CTL_DEL, fd, 0) // fails only if fd is not in the set
 	l.sources[fd] = source{}
 }

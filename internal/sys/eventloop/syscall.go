@@ -61,6 +61,15 @@ func controlEpoll(epollFD, operation, fd int, events uint32) error {
 	return nil
 }
 
+// enableEpoll decides whether the set outerFD reports the events of the set innerFD, which it contains.
+func enableEpoll(outerFD, innerFD int, isEnabled bool) error {
+	var events uint32
+	if isEnabled {
+		events = unix.EPOLLIN
+	}
+	return controlEpoll(outerFD, unix.EPOLL_CTL_MOD, innerFD, events)
+}
+
 // setTimerFD also clears an earlier expiry, so the descriptor never has to be read.
 func setTimerFD(fd int, timeout time.Duration) error {
 	if err := unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(timeout))}, nil); err != nil {
