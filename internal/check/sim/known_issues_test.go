@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 // These are expected failures. Once one is fixed, require the opposite, and remove its row from docs/known-issues.md.
@@ -77,4 +78,50 @@ func TestKnownIssueEarlierFastClockDelaysLeaseUnderLag(t *testing.T) {
 			require.True(t, c.runUntil(c.scaleTimeout(0.6), leader.isServing), "seed %d", c.seed)
 		})
 	}
+}
+
+// journal/bugs/unmounted-majority-beside-leader.md
+func TestKnownIssueUnmountedMajorityIsSuperseded(t *testing.T) {
+	t.Parallel()
+	for unmountedCount, expectsService := range map[int]bool{1: true, 2: false} {
+		require.Nil(t, forkScenario{nodeCount: 3, run: func(f *fork) {
+			var volumes []*vfs.Memory
+			for _, n := range f.followers[:unmountedCount] {
+				n.endProcess(exitPowerLoss, time.Millisecond)
+				volumes = append(volumes, n.disk)
+				n.disk = vfs.NewMemory(f.seed)
+			}
+			f.runFor(f.scaleTimeout(0.3))
+			for index, n := range f.followers[:unmountedCount] {
+				n.endProcess(exitPowerLoss, time.Millisecond)
+				n.disk = volumes[index]
+			}
+			f.runFor(f.scaleTimeout(3))
+			require.Equal(t, expectsService, f.findLeader() != nil, "seed %d", f.seed)
+		}}.findViolation())
+	}
+}
+
+// journal/conflicting-histories.md
+func TestKnownIssueDirectoryOfACloneStopsItsShard(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, forkScenario{nodeCount: 3, run: func(f *fork) {
+		var common []vfs.Image
+		for _, n := range f.nodes {
+			common = append(common, n.disk.CaptureImage(dataDirectory))
+		}
+		f.writeErasedKey()
+		f.runFor(time.Second)
+		clone := f.leader.disk.CaptureImage(dataDirectory)
+		for index, n := range f.nodes {
+			n.endProcess(exitPowerLoss, f.scaleTimeout(0.1))
+			n.disk.RollBack(dataDirectory, common[index])
+		}
+		f.runFor(f.scaleTimeout(3))
+		require.NotNil(t, f.findLeader(), "seed %d", f.seed)
+		f.leader.endProcess(exitPowerLoss, time.Millisecond)
+		f.leader.disk.RollBack(dataDirectory, clone)
+		f.runFor(f.scaleTimeout(3))
+		require.Nil(t, f.findLeader(), "seed %d", f.seed)
+	}}.findViolation())
 }
