@@ -46,5 +46,7 @@ A client that always stated the reported window would get quorum reads whenever 
   needed 2 s. Storing the short duration would avoid that, and is one of the unsafe variants. The fixed timing remains as `fixed-1s`, which most tests use.
 - A leader that freezes for more than 0.7 of the promise can answer timed reads that began before a successor's first write. They are linearizable, but overlap its lease in the nodes' records. The client discards them.
 - A pause of 1 s causes an election.
+- When all nodes begin to lag by 300 ms, the replies in flight miss the short window and are repeated, although most were quorum reads. At 5,000 reads/s, 2,330 missed a deadline of 2 s, against 92 by default.
+  Announcing the longer window earlier gained nothing (2,766 and 3,325), and was undone. A reply that says whether the lease covered it would avoid the repetition; that was not built.
 
 The first Spin model, with four rounds, two restarts and a free choice of the disk image, did not finish in 150 s. Three rounds, one restart and the oldest image take 816,462 states.
