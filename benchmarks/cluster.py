@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -103,6 +104,19 @@ class Cluster:
     def admin_ports(self) -> list[int]:
         shards = tomllib.loads((self.data_directory / "cluster.toml").read_text())["shard"]
         return [node["admin_port"] for shard in shards for node in shard["nodes"]]
+
+    @cached_property
+    def gateway_ports(self) -> range:
+        first_port = tomllib.loads((self.data_directory / "cluster.toml").read_text())["gateway_port"]
+        return range(first_port, first_port + REPLICA_COUNT)
+
+    def sum_gateway_counter(self, name: str) -> int:
+        total = 0
+        for port in self.gateway_ports:
+            with socket.create_connection(("127.0.0.1", port)) as connection:
+                connection.sendall(b"INFO gateway\r\nQUIT\r\n")
+                total += sum(int(line.partition(":")[2]) for line in connection.makefile() if line.startswith(f"{name}:"))
+        return total
 
     def replace_with_empty_nodes(self, nodes: list[dict[str, Any]]) -> None:
         """Kills nodes and moves their directories away while the supervisor is paused."""

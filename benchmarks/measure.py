@@ -4,6 +4,7 @@
 A step is "NAME" or "NAME: flags of leasekv bench". These names are special:
 
   idle      CPU use and hint traffic without load
+  gateways  a load through the gateways of all machines
   memory    table memory of the nodes
   preload   a load that reports the creation of its keys separately
   restart   kills all nodes, and times the next start until every shard serves
@@ -121,6 +122,14 @@ def measure_load(cluster: Cluster, flags: list[str]) -> str:
     return summary + format_elections(sum_over_shards(cluster, "term") - previous_term_sum)
 
 
+def measure_gateways(cluster: Cluster, flags: list[str]) -> str:
+    names = ("shared_reads", "answered_reads")
+    previous_counts = [cluster.sum_gateway_counter(name) for name in names]
+    summary = measure_load(cluster, [*flags, "--gateways", ",".join(f"127.0.0.1:{port}" for port in cluster.gateway_ports)])
+    shared_count, read_count = (cluster.sum_gateway_counter(name) - previous for name, previous in zip(names, previous_counts, strict=True))
+    return f"{summary} shared {shared_count / max(read_count, 1):.1%}"
+
+
 def format_elections(election_count: int) -> str:
     return f" ELECTIONS {election_count}" if election_count else ""
 
@@ -236,6 +245,7 @@ def run_step(cluster: Cluster, step: str, common_flags: list[str], override_flag
         flags += ["--read-rate", name, "--write-rate", str(int(name) // 16)]
     special_steps: dict[str, Callable[[Cluster, list[str]], str]] = {
         "idle": measure_idle,
+        "gateways": measure_gateways,
         "memory": measure_memory,
         "preload": measure_preload,
         "restart": measure_restart,

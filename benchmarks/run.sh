@@ -35,7 +35,7 @@ compare_system() {
 }
 
 print_usage() {
-	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | tls | one-shard | quorum | client | overload | saturation | authorize" \
+	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | gateways | tls | one-shard | quorum | client | overload | saturation | authorize" \
 		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover | availability [--events EVENT,...]" >&2
 	exit 2
 }
@@ -57,6 +57,7 @@ main)
 	measure_system "$large_flags" "$@" leasekv preload 4000000 400000 4000000 400000 4000000 memory \
 		"transfer: --driver client" "kill: --driver client" restart
 	;;
+gateways) measure_repeatedly "--flags=--keys 10000000 --duration 10s" "$@" leasekv nodes gateways "gateways: --gateway-by-shard" ;;
 recovery) measure_system "$large_flags" "$@" leasekv "preload: $short" wipe restart wipe restart wipe restart ;;
 restart)
 	# Leaves the 90 million request IDs of an hour at peak load, the last 15 million written at ten times peak.

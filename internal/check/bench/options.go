@@ -70,6 +70,8 @@ type Options struct {
 	Addresses []string `json:"addresses"`
 	// Gateways, if set, receive the requests of each shard in turn. The preload and the read-back still use the nodes.
 	Gateways []string `json:"gateways,omitempty"`
+	// IsGatewayByShard sends all requests of shard n to Gateways[n mod len(Gateways)] instead.
+	IsGatewayByShard bool `json:"gateway_by_shard,omitempty"`
 	// GetCredentials is nil unless the cluster is secured.
 	GetCredentials credentials.Source `json:"-"`
 	// Store, if set, replaces Addresses and requires DriverClient. The caller closes it.
@@ -177,6 +179,7 @@ func (o *Options) Validate() error {
 	}
 	require(o.Store != nil || len(o.Addresses) > 0, "address", o.Addresses, "at least one host:port")
 	require(o.Driver == DriverClient || o.Driver == DriverLoop && o.Store == nil, "driver", o.Driver, "%q or %q", DriverLoop, DriverClient)
+	require(len(o.Gateways) > 0 || !o.IsGatewayByShard, "gateways", o.Gateways, "set with gateway-by-shard")
 	require(len(o.Gateways) == 0 || o.Driver == DriverLoop, "gateways", o.Gateways, "empty with driver %q", o.Driver)
 	require(slices.Contains(workloads, o.Workload), "workload", o.Workload, "one of %v", workloads)
 	require(!o.hasHolds() || o.ValueSize == 0 && o.Store == nil, "workload", o.Workload, "%q with value-size or another store", WorkloadDebit)

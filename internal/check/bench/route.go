@@ -19,7 +19,11 @@ type route struct {
 }
 
 func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *apportioner) *route {
-	readFraction, routerCount := readConnectionFraction, max(len(d.options.Gateways), 1)
+	gateways := d.options.Gateways
+	if d.options.IsGatewayByShard {
+		gateways = gateways[shard.Number%len(gateways):][:1]
+	}
+	readFraction, routerCount := readConnectionFraction, max(len(gateways), 1)
 	if d.options.ReadRate == 0 {
 		readFraction = 0
 	} else if !d.options.hasWrites() {
@@ -37,8 +41,8 @@ func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *a
 	}
 	r := &route{driver: d, backlogLimit: max(int(weight*maxBacklogCount), minBacklogLimit)}
 	for index := range routerCount {
-		if len(d.options.Gateways) > 0 {
-			shard.Addresses = d.options.Gateways[index : index+1]
+		if len(gateways) > 0 {
+			shard.Addresses = gateways[index : index+1]
 		}
 		r.routers = append(r.routers, routing.NewRouter(r, shard, routing.Options{
 			Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true,
