@@ -247,6 +247,7 @@ func (n *node) startReplica() error {
 		OnRouteChange:   n.handleRouteChange,
 		OnLeaseRead:     onLeaseRead,
 		OnEvent:         n.handleEvent,
+		SharedReads:     n.newSharedReadHost(),
 
 		IsShardCountConfirmed: n.options.IsShardCountConfirmed,
 		RebalanceDelay:        cluster.RebalanceDelay,

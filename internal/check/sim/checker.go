@@ -115,6 +115,7 @@ func (n *node) isServing() bool { return n.process != nil && n.process.replica.C
 // checkLease runs after every iteration of n. Only an iteration can begin a lease, so this finds
 // every overlap in true time (P3), and every lease that begins on a stale state.
 func (c *cluster) checkLease(n *node) {
+	c.checkSharedReads(n.process)
 	wasServing := n.process.wasServing
 	if n.process.wasServing = n.isServingInBounds(); !n.process.wasServing {
 		return
@@ -158,6 +159,7 @@ func (c *cluster) checkApplied(n *node, entry *raft.Entry) {
 		c.reportViolation(CheckDurability, "%v applies an entry of term %d at index %d, where another of term %d was committed", n, entry.Term, entry.Index, expected.Term)
 	}
 	c.checkState(n)
+	c.checkSharedReads(nil)
 	c.checkUnaffectedKeys(n, entry.Index)
 }
 

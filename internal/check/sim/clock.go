@@ -46,6 +46,8 @@ type nodeClock struct {
 	// gainEnd on. Its next interval of this clock is then faulty. gainTerm is 0 without such a leader.
 	gainTerm raft.Term
 	gainEnd  clock.Instant
+	// bootCount is the number of calls of resetOrigin.
+	bootCount int
 }
 
 func (c *nodeClock) Now() clock.Reading {
@@ -55,7 +57,7 @@ func (c *nodeClock) Now() clock.Reading {
 // resetOrigin gives the clocks the unrelated readings of a new boot.
 func (c *nodeClock) resetOrigin(random generator) {
 	origin := clock.Instant(random.drawLogUniform(time.Second, 1000*time.Hour))
-	c.observableUntil, c.gainTerm = 0, 0
+	c.observableUntil, c.gainTerm, c.bootCount = 0, 0, c.bootCount+1
 	c.raw = oscillator{baseTime: *c.now, baseReading: origin, rate: c.raw.rate}
 	c.boot = oscillator{baseTime: *c.now, baseReading: origin.Add(random.drawUniform(0, time.Hour)), rate: c.boot.rate}
 }

@@ -37,6 +37,8 @@ type cluster struct {
 	network
 	checker
 	paths map[Path]int
+	// sharedTables holds the last offers of processes whose machines have not rebooted since.
+	sharedTables []*sharedTable
 	// onEvent, if not nil, observes the events of all nodes.
 	onEvent func(*node, raft.Event)
 }

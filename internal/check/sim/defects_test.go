@@ -19,6 +19,8 @@ var adaptiveDefects = []*bool{
 
 // serviceDefects have no effect without Options.UsesService.
 var serviceDefects = []*bool{
+	&defect.SharedLeaseKept, &defect.SharedReadIgnoresLock, &defect.SharedReadIgnoresPending,
+	&defect.SharedReadIgnoresExpiry, &defect.SharedReadIgnoresStop, &defect.SharedReadIgnoresOwner,
 	&defect.GrantUnnamed, &defect.PublishBeforeSync, &defect.CheckpointOmitsEntries,
 	&defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored,
 }

@@ -208,6 +208,7 @@ func (n *node) startProcess() {
 		OnEvent: func(event raft.Event) { c.checkEvent(n, event) },
 
 		CheckJoin:         n.checkJoin,
+		SharedReads:       p.newSharedReadHost(),
 		OnRouteChange:     p.handleRouteChange,
 		FileCheckInterval: c.settings.FileCheckInterval,
 	})
@@ -279,6 +280,7 @@ func (n *node) runIteration() {
 	}
 	n.applyIdentityFile()
 	n.applyLoopLag()
+	c.checkSharedReads(nil)
 	if p.handleInputs(); c.now < p.pausedUntil {
 		return
 	}

@@ -85,7 +85,7 @@ func (p *process) closeReplica() {
 	if p.cancelPause != nil {
 		p.cancelPause()
 	}
-	p.replica.Close()
+	p.keepSharedTable(p.replica.Close)
 }
 
 // runWithLeaseCheckPause calls task, and pauses the process for duration inside its first lease check, or

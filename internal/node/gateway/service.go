@@ -22,7 +22,7 @@ func (g *gateway) startService(ctx context.Context) error {
 			g.options.Logger.Error("the shared log has stopped", "error", err)
 		}
 	})
-	options := servicelink.Options{Directory: g.options.ServiceDirectory, Logger: g.options.Logger}
+	options := servicelink.Options{Directory: g.options.ServiceDirectory, Acceptors: []servicelink.Acceptor{g.acceptTables}, Logger: g.options.Logger}
 	options.Acceptors = append(options.Acceptors, logServer.AcceptNode)
 	g.goroutines.Go(func() { servicelink.RunServer(ctx, options) })
 	return nil

@@ -239,6 +239,13 @@ var Switches = map[string]*bool{
 	"deferred-joins-old-wait":   &DeferredJoinsOldWait,
 	"lease-ignores-pending":     &LeaseIgnoresPending,
 
+	"shared-lease-kept":           &SharedLeaseKept,
+	"shared-read-ignores-lock":    &SharedReadIgnoresLock,
+	"shared-read-ignores-pending": &SharedReadIgnoresPending,
+	"shared-read-ignores-expiry":  &SharedReadIgnoresExpiry,
+	"shared-read-ignores-stop":    &SharedReadIgnoresStop,
+	"shared-read-ignores-owner":   &SharedReadIgnoresOwner,
+
 	"authorize-checks-first-key": &AuthorizeChecksFirstKey,
 	"init-ignores-lower-limit":   &InitIgnoresLowerLimit,
 	"void-does-not-block":        &VoidDoesNotBlock,

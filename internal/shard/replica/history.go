@@ -67,6 +67,7 @@ func (r *Replica) listRefusedPeers() []RefusedPeer {
 }
 
 // historyNetwork adds the history and the generation to the snapshot messages, which do not pass through the core.
+// Every message may disclose a commit or release the lease, so the readers of shared memory learn of those first.
 type historyNetwork struct {
 	Network
 	replica *Replica
@@ -76,6 +77,7 @@ func (n historyNetwork) Send(message *raft.Message) {
 	if message.Type == raft.MessageSnapshot || message.Type == raft.MessageSnapshotResponse {
 		message.History, message.Generation = n.replica.GetHistory(), n.replica.GetGeneration(message.From)
 	}
+	n.replica.publishSharedReads()
 	n.Network.Send(message)
 }
 

@@ -89,6 +89,9 @@ type Options struct {
 	// FileCheckInterval bounds how long the node runs without noticing that another program has changed its files.
 	FileCheckInterval time.Duration
 
+	// SharedReads is nil unless a machine service answers reads.
+	SharedReads SharedReadHost
+
 	// OnFatal reports a storage failure or ErrCorrupt. The replica does nothing afterwards.
 	OnFatal func(error)
 	// CheckJoin, unless nil, is identity.Machine.CheckJoin for this node.
@@ -180,7 +183,7 @@ func New(options Options) *Replica {
 	return r
 }
 
-func (r *Replica) newState() *kv.State { return kv.NewSeededState(r.random.Uint64()) }
+func (r *Replica) newState() *kv.State { return r.shareState(kv.NewSeededState(r.random.Uint64())) }
 
 // Close frees the state machine. The replica must not be used afterwards.
 func (r *Replica) Close() {
@@ -225,6 +228,7 @@ func (r *Replica) ReportConnected(peer raft.NodeID) {
 // which the caller may sleep. The caller runs it after every batch of calls and completions.
 func (r *Replica) Process() time.Duration {
 	if r.hasFailed {
+		r.withdrawSharedReads()
 		return time.Hour
 	}
 	maxSleep := r.handleClockStop()
@@ -263,6 +267,7 @@ func (r *Replica) Process() time.Duration {
 	}
 	sleep := min(max(0, deadline.Sub(now.Raw)), maxSleep)
 	r.writes.progress.wakeTime = now.Raw.Add(sleep)
+	r.publishSharedReads()
 	return sleep
 }
 
@@ -332,6 +337,7 @@ func (r *Replica) advanceBackground() clock.Instant {
 }
 
 func (r *Replica) reportEvent(event raft.Event) {
+	r.withdrawSharedReads()
 	logEvent(r.options.Logger, event)
 	r.logExclusion(event)
 	if r.options.OnEvent != nil {

@@ -1,0 +1,11 @@
+package fault
+
+import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+
+// ConvertLease is that of replica.SharedReadHost. It makes the faults of the node's clock and of its
+// client port act on the reads that the machine service answers for it.
+func (i *Interceptor) ConvertLease(lease raft.SharedLease) (converted raft.SharedLease, isShared bool) {
+	lease.Start, _ = i.clock.FindHostReading(lease.Start)
+	lease.Expiry, isShared = i.clock.FindHostReading(lease.Expiry)
+	return lease, isShared && !i.settings.AreClientsCut
+}

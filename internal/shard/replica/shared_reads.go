@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// SharedReadHost lets the machine service answer reads from a leader's memory (journal/shared-memory-reads.md).
+type SharedReadHost interface {
+	// AllocateTable is the argument of kv.State.ShareKeys. It may be called on any goroutine.
+	AllocateTable() kv.SharedMemory
+	// ConvertLease moves lease from Options.Clock to the clock of the service, or withholds it.
+	ConvertLease(lease raft.SharedLease) (converted raft.SharedLease, isShared bool)
+	// OfferTable follows each publication of a lease of term in memory.
+	OfferTable(memory kv.SharedMemory, term raft.Term)
+}
+
+func (r *Replica) shareState(state *kv.State) *kv.State {
+	if host := r.options.SharedReads; host != nil {
+		state.ShareKeys(host.AllocateTable)
+	}
+	return state
+}
+
+// publishSharedReads publishes the conditions of CheckLease and IsKeyPending, apart from the clock. It runs before
+// every message and after every Process. In between, each event of the core and each change of a key withdraws them.
+func (r *Replica) publishSharedReads() {
+	host := r.options.SharedReads
+	if host == nil {
+		return
+	}
+	lease, isShared := r.core.GetSharedLease()
+	if isShared {
+		lease.Start.Raw, lease.Expiry.Raw = lease.Start.Raw.Add(-r.clock.rawOffset), lease.Expiry.Raw.Add(-r.clock.rawOffset)
+		lease, isShared = host.ConvertLease(lease)
+	}
+	if !isShared || r.options.IsQuorumRead || !r.isStateIntact() {
+		r.withdrawSharedReads()
+		return
+	}
+	var pending kv.PendingEntries
+	if applied, commit := r.core.GetUnappliedRange(); r.HasPendingEntries() {
+		pending = kv.PendingEntries{Keys: r.updatePendingKeys(applied, commit), AppliedIndex: applied, LastTime: r.core.GetEntry(commit).Time}
+	}
+	if memory := r.state.PublishKeys(lease, pending); memory != nil {
+		host.OfferTable(memory, lease.Term)
+	}
+}
+
+func (r *Replica) withdrawSharedReads() {
+	if !defect.SharedLeaseKept {
+		r.state.WithdrawKeys()
+	}
+}
