@@ -38,15 +38,8 @@ func (c *Client) StartClient(loop *eventloop.Loop, store *storage.Store, dataDir
 	if c.dataDirectory, err = filepath.Abs(dataDirectory); err != nil {
 		return err
 	}
-	ownSignal, err := createSignal()
-	if err != nil {
-		return err
-	}
-	c.ownSignal = os.NewFile(uintptr(ownSignal), "node signal")
-	return loop.WatchReadable(int(ownSignal), func() {
-		ownSignal.clearSignal()
-		store.HandleServiceSignal()
-	})
+	c.ownSignal, err = watchSignal(loop, store.HandleServiceSignal)
+	return err
 }
 
 // OfferGrant implements storage.Service.

@@ -3,6 +3,7 @@
 package sharedlog
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 const (
@@ -43,9 +45,22 @@ func decodeReference(payload []byte) (reference storage.SharedLogReference, err 
 // signal is a nonblocking eventfd that wakes one event loop.
 type signal int
 
-func createSignal() (signal, error) {
-	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	return signal(fd), os.NewSyscallError("eventfd", err)
+// watchSignal returns the file of a new signal that makes loop call onSignal.
+func watchSignal(loop *eventloop.Loop, onSignal func()) (*os.File, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	// NewFile would add a nonblocking descriptor to the runtime's poller, and each signal would wake a second thread.
+	file := os.NewFile(uintptr(fd), "signal")
+	err = errors.Join(unix.SetNonblock(fd, true), loop.WatchReadable(fd, func() {
+		signal(fd).clearSignal()
+		onSignal()
+	}))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // receiveSignal duplicates the last of the fileCount files of message.

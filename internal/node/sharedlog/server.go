@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
@@ -18,6 +21,10 @@ import (
 )
 
 const (
+	// The more nodes are writing, the more records a sync waits for (journal/machine-service.md).
+	syncIntervalPerGrant = 30 * time.Microsecond
+	maxSyncDelay         = time.Millisecond
+
 	fileCheckInterval = time.Second
 	// creationRetryDelay follows the failure of a log.
 	creationRetryDelay = 5 * time.Second
@@ -46,12 +53,7 @@ func NewServer(directory string, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{directory: directory, logger: logger, loop: loop, conns: map[*servicelink.Conn]bool{}}
-	ownSignal, err := createSignal()
-	if err == nil {
-		s.ownSignal = os.NewFile(uintptr(ownSignal), "service signal")
-		err = loop.WatchReadable(int(ownSignal), ownSignal.clearSignal)
-	}
-	if err != nil {
+	if s.ownSignal, err = watchSignal(loop, func() {}); err != nil {
 		loop.Close()
 		return nil, err
 	}
@@ -67,8 +69,13 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 func (s *Server) writeBatch() time.Duration {
+	startTime := time.Now()
 	if s.log != nil && s.service.CollectRecords() && s.checkLog(s.log.WriteBatch()) {
 		s.service.PublishRecords()
+		// Unlike a wait in the loop, this sleep does not end at each signal. An interruption only shortens it.
+		if delay := time.Duration(s.service.CountGrants())*syncIntervalPerGrant - time.Since(startTime); delay > 0 {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(delay, maxSyncDelay)))), nil)
+		}
 	}
 	return time.Hour
 }
@@ -106,8 +113,11 @@ func (s *Server) createLog() (err error) {
 	for _, path := range s.earlierLogs {
 		removeUnusedLog(path)
 	}
-	s.log, err = storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: s.directory, ID: rand.Uint64() | 1, FileSize: storage.DefaultSharedFileSize})
+	id := rand.Uint64() | 1
+	s.log, err = storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: s.directory, ID: id, FileSize: storage.DefaultSharedFileSize})
 	if err != nil {
+		// On a full disk, the nodes need the space.
+		removeUnusedLog(filepath.Join(s.directory, storage.FormatSharedLogName(id)))
 		return err
 	}
 	s.logger.Info("created a shared log", "path", s.log.GetReference().Path)

@@ -83,7 +83,7 @@ func (w *logWriter) startWriter(store *Store, contents *Contents) {
 // A snapshot counts once a Write that names it is durable; older files are then deleted or recycled
 // in the background. Any error, also from that work, is final: the caller must end the process.
 func (s *Store) AppendWrite(write *raft.Write, done func(error)) {
-	if s.options.Service != nil {
+	if s.options.Service != nil || s.NamesGrant() {
 		s.grants.appendWrite(write, done)
 	} else {
 		s.appendOwnWrite(write, grantReference{}, done)
