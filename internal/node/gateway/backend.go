@@ -88,7 +88,11 @@ func (b *backend) runSessions() {
 // routeRequest gives r to the router of its shard.
 func (b *backend) routeRequest(r *request) {
 	if !r.hasStarted {
-		r.hasStarted, r.startTime = true, max(r.startTime, r.session.progressTime)
+		delay := max(r.session.progressTime-r.startTime, 0)
+		if r.class.IsWrite() { // Its attempts must end within MaxRetryTimeout of its arrival, or a request ID could expire.
+			delay = min(delay, MaxRetryTimeout-b.options.RetryTimeout)
+		}
+		r.hasStarted, r.startTime = true, r.startTime+delay
 	}
 	index := r.slot - slot.Count
 	if index < 0 {
