@@ -2,7 +2,6 @@ package diskio
 
 import (
 	"fmt"
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,15 +11,6 @@ import (
 // event loop. Waking a goroutine for it costs several times the call itself, in Go's scheduler and monitor thread.
 // The submitter therefore stays, for the runtime, inside one endless system call: it holds no processor, delays no
 // garbage collection, and is woken by the kernel alone (journal/log-write-submission.md).
-
-// The runtime keeps these two signatures stable for outside callers (go.dev/issue/67401). Between the calls,
-// code must not grow the stack, allocate or store a pointer.
-
-//go:linkname enterBlockingSyscall runtime.entersyscallblock
-func enterBlockingSyscall()
-
-//go:linkname exitSyscall runtime.exitsyscall
-func exitSyscall()
 
 // stopSlot is the request that ends the submitter, after those of all lower slots.
 const stopSlot = maxWriteCount
@@ -70,7 +60,7 @@ func (s *submitter) submitRequests() (slot int, errno unix.Errno) {
 	for errno == 0 {
 		if s.pendingSlots == 0 {
 			// The read fails only with EINTR.
-			_, _, _ = syscall.RawSyscall6(unix.SYS_READ, uintptr(s.requestFD), uintptr(unsafe.Pointer(&s.pendingSlots)), unsafe.Sizeof(s.pendingSlots), 0, 0, 0)
+			_, _, _ = makeSyscall(unix.SYS_READ, uintptr(s.requestFD), uintptr(unsafe.Pointer(&s.pendingSlots)), unsafe.Sizeof(s.pendingSlots), 0, 0, 0)
 			continue
 		}
 		for slot = 0; s.pendingSlots&(1<<uint(slot)) == 0; {
@@ -81,13 +71,13 @@ func (s *submitter) submitRequests() (slot int, errno unix.Errno) {
 		}
 		next := &s.requests[slot]
 		// This is vfs.OSFile.WaitUntilThawed.
-		_, _, _ = syscall.RawSyscall6(unix.SYS_PWRITE64, uintptr(next.block.descriptor), 0, 0, 0, 0, 0)
-		_, _, _ = syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0, 0, 0, 0)
+		_, _, _ = makeSyscall(unix.SYS_PWRITE64, uintptr(next.block.descriptor), 0, 0, 0, 0, 0)
+		_, _, _ = makeSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0, 0, 0, 0)
 		if now.Sec*1e9+now.Nsec > next.deadline {
 			break
 		}
 		blockAddress := uintptr(unsafe.Pointer(&next.block))
-		_, _, errno = syscall.RawSyscall6(unix.SYS_IO_SUBMIT, s.contextID, 1, uintptr(unsafe.Pointer(&blockAddress)), 0, 0, 0)
+		_, _, errno = makeSyscall(unix.SYS_IO_SUBMIT, s.contextID, 1, uintptr(unsafe.Pointer(&blockAddress)), 0, 0, 0)
 	}
 	exitSyscall()
 	return slot, errno

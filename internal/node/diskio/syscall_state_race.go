@@ -1,0 +1,14 @@
+//go:build race
+
+package diskio
+
+import "syscall"
+
+// In a race build, coverage counters call the race detector, which needs a processor. The
+// submitter therefore makes ordinary system calls there.
+
+var makeSyscall = syscall.Syscall6
+
+func enterBlockingSyscall() {}
+
+func exitSyscall() {}
