@@ -19,6 +19,17 @@ type labelWriter struct {
 	batchNumber uint64
 	writeCount  int
 	isBusy      bool
+	// intervalStart was the next batch number at the last call of VerifyFiles, and is 0 before the first.
+	intervalStart uint64
+}
+
+// beginInterval renews the limit of writes. A log with more than twice as many batches gets only one, because its
+// label would lag for most of the interval anyway.
+func (l *labelWriter) beginInterval(nextBatch uint64) {
+	if l.writeCount = 0; l.intervalStart != 0 && nextBatch-l.intervalStart > 2*maxLabelWriteCount {
+		l.writeCount = maxLabelWriteCount - 1
+	}
+	l.intervalStart = nextBatch
 }
 
 // labelContents holds the fields after the DirectoryID. announcedTime is that of AnnounceWrite.

@@ -374,3 +374,23 @@ func TestLabelOfRepairedDirectoryIsNotAhead(t *testing.T) {
 	require.NoError(t, node.restartIntact())
 	require.Equal(t, expected, node.store.GetDirectoryID())
 }
+
+func TestLabelFollowsEachBatchAgainAfterABusyInterval(t *testing.T) {
+	node := newMemoryNode(t, 1)
+	require.NoError(t, node.restartIntact())
+	measureLabelLag := func() uint64 {
+		node.executor.runUntilIdle()
+		return node.store.log.nextBatch - 1 - node.store.readLabel(node.store.GetDirectoryID()).batchNumber
+	}
+	node.store.VerifyFiles(func(err error) { require.NoError(t, err) })
+	node.executor.runUntilIdle()
+	for range 3 * maxLabelWriteCount {
+		require.NoError(t, node.appendEntries(10))
+	}
+	for _, expectedLag := range []uint64{1, 0} {
+		node.store.VerifyFiles(func(err error) { require.NoError(t, err) })
+		require.Zero(t, measureLabelLag())
+		require.NoError(t, node.appendEntries(10))
+		require.Equal(t, expectedLag, measureLabelLag())
+	}
+}

@@ -35,7 +35,7 @@ func (s *Store) VerifyFiles(done func(error)) {
 			w.err = s.wrapError(w.checkObservedFiles(observed))
 			w.startMaintenance()
 		}
-		w.label.writeCount = 0
+		w.label.beginInterval(w.nextBatch)
 		w.updateLabel()
 		done(w.err)
 	})
