@@ -58,7 +58,7 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 	registerRecoverFlag(flags, &options.RecoveryID)
 	flags.BoolVar(&options.AllowsEmptyRecovery, "allow-empty-recovery", false, "set by leasekv machine --recover, which has checked that the volume is mounted")
 	flags.Lookup("allow-empty-recovery").Hidden = true
-	flags.BoolVar(&options.PlacesByRole, "place-by-role", false, "use the lower two thirds of the CPUs while leading and the rest otherwise, for many nodes on one host")
+	flags.BoolVar(&options.PlacesByRole, "place-by-role", false, "use the lower five eighths of the CPUs while leading and the rest otherwise, for many nodes on one host")
 	flags.BoolVar(&options.LoadsOnAllCPUs, "load-on-all-cpus", false, "with --place-by-role, load the data on all CPUs of the host while the shard has no leader")
 	markFlagsRequired(command, "config", "id", "data-dir")
 	return command

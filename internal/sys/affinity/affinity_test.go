@@ -27,7 +27,7 @@ func FuzzParseList(f *testing.F) {
 }
 
 func TestSplitByRole(t *testing.T) {
-	for _, lists := range [][3]string{{"8-31", "8-23", "24-31"}, {"1,5,9", "1,5", "9"}, {"3", "3", "3"}} {
+	for _, lists := range [][3]string{{"8-31", "8-22", "23-31"}, {"1,5,9", "1,5", "9"}, {"3", "3", "3"}} {
 		cpus, _ := ParseList(lists[0])
 		expectedLeader, _ := ParseList(lists[1])
 		expectedFollower, _ := ParseList(lists[2])

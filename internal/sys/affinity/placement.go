@@ -12,13 +12,13 @@ func NeedsPlacement(cpus unix.CPUSet, nodeCount int) bool {
 	return cpus.Count() >= minPlacementCPUCount && nodeCount > cpus.Count()
 }
 
-// SplitByRole gives two thirds of cpus to leaders and the rest to followers, so that a read never
+// SplitByRole gives five eighths of cpus, rounded, to leaders and the rest to followers, so that a read never
 // waits for a CPU behind a follower's sync, snapshot or catch-up.
 func SplitByRole(cpus unix.CPUSet) (leaderCPUs, followerCPUs unix.CPUSet) {
 	if cpus.Count() == 1 {
 		return cpus, cpus
 	}
-	return SplitCPUs(cpus, cpus.Count()*2/3)
+	return SplitCPUs(cpus, (cpus.Count()*5+4)/8)
 }
 
 // ReserveClientCPUs confines this process, which is about to start nodeCount nodes, to the upper
