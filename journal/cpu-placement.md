@@ -33,8 +33,8 @@ Sleeping after each busy iteration, so that requests share a wake-up, did not pa
 
 ## Choice
 
-`local` leaves the lowest quarter of the CPUs to clients. Each node moves itself to two thirds of the rest while it leads, and
-to the last third otherwise.
+`local` leaves the lowest quarter of the CPUs to clients. Each node moves itself to five eighths of the rest while it leads, and
+to the others otherwise. The share was two thirds until [followers had more work](cost-of-fixes.md#cheap-forms).
 
 ## What it broke
 

@@ -93,8 +93,7 @@ the test. The loop now makes one ordinary system call after each 32 ms in which 
 
 ## Not tried
 
-io_uring, and reading the lease clocks through the vDSO: `clock.System.Now` is two raw system calls, 0.64 us on
-the busy machine.
+io_uring. [cost-of-fixes.md](cost-of-fixes.md#cheap-forms) has the later trials of raw waits and of the vDSO.
 
 ## Read size of a lagging loop
 

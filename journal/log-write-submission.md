@@ -52,3 +52,18 @@ AIO with `RWF_DSYNC | RWF_NOWAIT`. The goroutine reaches the disk's limit, but s
   a crashed leader. In exchange, the kernel waits for the write in flight before it releases the directory lock.
 
 io_uring was not tried.
+
+## A submitter outside the scheduler
+
+`io_submit` [can block](bugs/stalled-device-blocks-event-loop.md) after all, so it moved to a goroutine. Each write then woke Go's scheduler and its monitor thread.
+
+| Option | Verdict |
+|---|---|
+| A raw call on the loop, with a watchdog that takes the loop over | Not built: a blocked raw call stops the next garbage collection, and with it every goroutine |
+| io_uring with `IOSQE_ASYNC` | Not built: it also wakes a thread, containers often forbid it, and no code can run between the wait for a thaw and the write |
+| **A goroutine that stays in the runtime's system call state** | One kernel wake-up for each write. [Measurements](cost-of-fixes.md#cheap-forms) |
+
+That goroutine reads an eventfd, waits for a thaw, compares the clock with a deadline and submits, all with raw calls. It returns to the runtime only if the kernel refuses the write,
+or if the write is so late that the label must announce it. XFS refuses most writes, so it gains little.
+
+What went wrong: with `-race -cover`, the counters called the race detector without a processor, and crashed. Race builds make ordinary calls.

@@ -49,3 +49,12 @@ There the commit latency is mostly the round trip, since a sync took 0.5 ms, so 
 | 1 | 17 (14 to 51) | 2.2 |
 
 The factor stays at 3.
+
+## Writes wait in their socket
+
+A write that only joins the open batch woke the leader and caused a pass of the replica. Connections with 64 writes and no read now move to a second epoll set, which one
+system call mutes until the batch is due. [The gain](cost-of-fixes.md#cheap-forms) is about a fifth of the read p99 at peak. Three rules differ from the version in 8973abf, to bound the cost elsewhere:
+
+- One read excludes a connection permanently, so a pooled connection is delayed at most once, by at most the batch interval.
+- Muting needs an open batch, so a lone writer is never delayed. That costs one more wake-up for each entry.
+- A batch that is half full, or input that fills a read, prevents it. Otherwise a connection could send only 32 KiB in each interval.

@@ -15,6 +15,6 @@ It must answer from its lease in the first, and the majority must continue in th
 
 **Tests.** `TestPeerInputPrecedesLaterRequestWithinIteration` and `TestWallStepIsReportedOnce`. On real processes, the variants without a link fault pass, and those with a cut or a delay fail. A step of the wall clock was not tried on real processes.
 
-**Cost.** One `ppoll` for each read of a client's socket, and one reading of the wall clock for each lease check.
+**Cost.** One poll of an epoll set for each read of a client's socket, and one reading of the wall clock for each lease check.
 
 The expected failure `frozen_leader_stale_read` in test/knownissues shows what remains.
