@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/bellhaven-pay/leasekv/internal/node/diskio"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
@@ -21,23 +21,23 @@ import (
 )
 
 const (
-	// The more nodes are writing, the more records a sync waits for (journal/machine-service.md).
-	syncIntervalPerGrant = 30 * time.Microsecond
-	maxSyncDelay         = time.Millisecond
-
 	fileCheckInterval = time.Second
 	// creationRetryDelay follows the failure of a log.
 	creationRetryDelay = 5 * time.Second
 )
 
-// Server writes one log at a time, on an event loop of its own, which waits for the disk.
+// Server writes one log at a time, on an event loop of its own.
 type Server struct {
 	directory string
 	logger    *slog.Logger
 	loop      *eventloop.Loop
+	executor  *diskio.Executor
 	ownSignal *os.File
 	timer     *eventloop.Timer
 	conns     map[*servicelink.Conn]bool
+
+	isWriting   bool
+	deferredErr error
 
 	// These are nil while there is no log.
 	log     *storage.SharedLog
@@ -53,10 +53,14 @@ func NewServer(directory string, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{directory: directory, logger: logger, loop: loop, conns: map[*servicelink.Conn]bool{}}
-	if s.ownSignal, err = watchSignal(loop, func() {}); err != nil {
+	if s.ownSignal, err = watchSignal(loop, func() {}); err == nil {
+		s.executor, err = diskio.NewExecutor(loop)
+	}
+	if err != nil {
 		loop.Close()
 		return nil, err
 	}
+	s.executor.GetWriteDeadline = func() int64 { return math.MaxInt64 }
 	s.timer = loop.NewTimer(s.maintainLog)
 	return s, nil
 }
@@ -65,24 +69,30 @@ func NewServer(directory string, logger *slog.Logger) (*Server, error) {
 func (s *Server) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.loop.Stop)()
 	err := s.loop.Run(s.writeBatch)
-	return errors.Join(err, s.closeLog(), s.ownSignal.Close())
+	return errors.Join(err, s.executor.Close(), s.closeLog(), s.ownSignal.Close())
 }
 
 func (s *Server) writeBatch() time.Duration {
-	startTime := time.Now()
-	if s.log != nil && s.service.CollectRecords() && s.checkLog(s.log.WriteBatch()) {
-		s.service.PublishRecords()
-		// Unlike a wait in the loop, this sleep does not end at each signal. An interruption only shortens it.
-		if delay := time.Duration(s.service.CountGrants())*syncIntervalPerGrant - time.Since(startTime); delay > 0 {
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(delay, maxSyncDelay)))), nil)
-		}
+	if s.log == nil || s.isWriting || !s.service.CollectRecords() {
+		return time.Hour
+	}
+	if write, err := s.log.BeginBatch(); s.checkLog(err) {
+		s.isWriting = true
+		s.executor.WriteDurably(write.File, write.Data, write.Offset, func(err error) {
+			if s.isWriting = false; s.checkLog(s.log.FinishBatch(write, err)) {
+				s.service.PublishRecords()
+			}
+		})
 	}
 	return time.Hour
 }
 
-// checkLog reports whether err is nil. Otherwise it abandons the log, whose nodes then write checkpoints.
+// checkLog reports whether the log has had no error. Otherwise it abandons the log, after any write
+// in flight, and the nodes write checkpoints.
 func (s *Server) checkLog(err error) bool {
-	if err != nil {
+	if err, s.deferredErr = errors.Join(s.deferredErr, err), nil; s.isWriting {
+		s.deferredErr = err
+	} else if err != nil {
 		s.logger.Error("the shared log has failed, so the nodes use their own logs", "error", errors.Join(err, s.closeLog()), "retry_delay", creationRetryDelay)
 		s.timer.Reset(creationRetryDelay)
 	}

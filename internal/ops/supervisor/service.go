@@ -4,7 +4,7 @@ import "os"
 
 // ServiceVariable, if it is 1 in the environment of a supervisor, makes each machine's gateway the machine service of
 // its nodes. That saves syncs and wake-ups. It is off because the service is incomplete, and has not been through
-// the chaos scenarios or a real power loss. Turn it on only to measure or test it (journal/machine-service.md).
+// all chaos scenarios or a real power loss. Turn it on only to measure or test it (journal/machine-service.md).
 const ServiceVariable = "LEASEKV_MACHINE_SERVICE"
 
 // GetServiceDirectory returns the path of the directory of a machine's service.

@@ -122,9 +122,6 @@ func (s *Service) PublishRecords() {
 	}
 }
 
-// CountGrants returns the number of grants that were open at the last CollectRecords.
-func (s *Service) CountGrants() int { return len(s.grants) }
-
 // CloseGrants sends every node back to its own log without a timeout.
 func (s *Service) CloseGrants() {
 	for _, g := range s.grants {

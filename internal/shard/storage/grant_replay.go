@@ -14,7 +14,7 @@ import (
 func (s *Store) replayGrant(replay *logReplay, contents *Contents) error {
 	g, named := &s.grants, replay.last.grant
 	if named.id == 0 || replay.damage != nil {
-		return nil //nolint:nilerr // Damage causes a repair by itself.
+		return nil
 	}
 	logPath := path.Join(s.options.Directory, named.log.Path)
 	reader := sharedReader{reference: named.log, directoryID: named.directoryID}

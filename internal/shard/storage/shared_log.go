@@ -128,16 +128,33 @@ func (l *SharedLog) AddRecord(terms *grant.Terms, checkpoint grant.Checkpoint, l
 	return nil
 }
 
-// WriteBatch makes the added records durable. It blocks. After an error, the log must only be closed.
+// SharedWrite holds the arguments of the Executor.WriteDurably of one batch.
+type SharedWrite struct {
+	File   vfs.File
+	Data   []byte
+	Offset int64
+	number uint64
+}
+
+// WriteBatch makes the added records durable. It blocks. After an error of any step, the log must only be closed.
 func (l *SharedLog) WriteBatch() error {
+	write, err := l.BeginBatch()
+	if err == nil {
+		err = write.File.WriteDurably(write.Data, write.Offset)
+	}
+	return l.FinishBatch(write, err)
+}
+
+// BeginBatch is the part of WriteBatch before the write. No record may be added until FinishBatch.
+func (l *SharedLog) BeginBatch() (SharedWrite, error) {
 	number := l.syncedBatch + 1
 	if l.offset+getFramedSize(len(l.payload)) > l.options.FileSize {
 		number, l.offset = getFirstBatch(getCycle(l.syncedBatch)+1), firstBatchOffset
 		if err := l.repeatRetainedItems(); err != nil {
-			return err
+			return SharedWrite{}, err
 		}
 	}
-	size, file := getFramedSize(len(l.payload)), l.files.getFile(getCycle(number))
+	size := getFramedSize(len(l.payload))
 	if int64(len(l.blocks)) < size {
 		l.blocks = vfs.AllocateBlocks(int(size + size/4))
 	}
@@ -145,9 +162,15 @@ func (l *SharedLog) WriteBatch() error {
 	framePayload(blocks, l.payload, l.reference.ID, number, l.offset)
 	l.announceWrite()
 	setWriteTime(blocks, len(l.payload), l.offset, l.directory.GetTime())
-	if err := file.WriteDurably(blocks, l.offset); err != nil {
-		return err
+	return SharedWrite{l.files.getFile(getCycle(number)), blocks, l.offset, number}, nil
+}
+
+// FinishBatch is the part of WriteBatch after the write, whose result is writeErr.
+func (l *SharedLog) FinishBatch(write SharedWrite, writeErr error) error {
+	if writeErr != nil {
+		return writeErr
 	}
+	file, number, size := write.File, write.number, int64(len(write.Data))
 	if linkCount, err := file.CountLinks(); err != nil || linkCount == 0 {
 		return errors.Join(err, describeLostFile(l.reference.Path))
 	}
