@@ -32,6 +32,8 @@ Simulated seconds until a successor acknowledged a write, worst of 12 seeds. The
 
 In 6,000 runs with a slow leader or a faulty minority, neither policy missed a time limit. The old one held 10,651 terms and the new one 10,660.
 
+On real processes, pauses of 2 s and 3.4 s ended the leadership after 4.1 s and 6.9 s. `fixed-1s` keeps the limit of 2.4 s, and took 3.3 s with pauses of 340 ms. The limit of `fast` was not tried there.
+
 ## What failed
 
 | First version | Found by | Change |
