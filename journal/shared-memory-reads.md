@@ -34,6 +34,28 @@ So the read modes `client-lease` and `quorum`, and with them the profile `fast`,
 - A simulated read is atomic. Interleavings within one are tested in `kv/shared_test.go`, with a concurrent writer that grows the table, and with damaged memory.
   Seven mutants fail those tests: without the second load of the sequence, a mutator's lock, either kind of checksum, or one of the three bounds checks.
 - `test/gateway/shared_reads_test.go` pauses, kills, cuts off, freezes and transfers real leaders.
+- 3,000 seeds with `--service` checked 50 million shared reads without a violation. The chaos scenarios `random` (60 s), `transfer` and `f3-machine` passed once with `--gateways --read-mode lease --profile fixed-1s`. The others have not run.
+
+## Measurements
+
+The peak load on 64 x 5 nodes and 32 virtual CPUs, with the steps of `benchmarks/run.sh gateways`, but 2 million keys and 5 s each. d236c9e, without and with the switch, alternated with db021ba.
+Each cell lists three runs. Times are in milliseconds, lag is the generator's p99, and steal is in CPUs. Cores are those of the nodes and gateways.
+
+| Route | Service | Read p50 | Read p99 | Debit p99 | Cores | Lag | Steal |
+|---|---|---|---|---|---|---|---|
+| Nodes | Off | 0.36, 0.71, 0.34 | 3.9, 6.5, 3.7 | 33, 51, 37 | 15.7, 15.2, 16.6 | 2.3, 3.8, 2.1 | 5.3, 8.3, 4.4 |
+| Any gateway | Off | 4.9, 17, 14 | 23, 101, 76 | 40, 120, 101 | 20.7, 17.4, 18.0 | 1.8, 7.2, 7.5 | 1.4, 7.3, 7.1 |
+| Any gateway | Shared log | 14, 14, 7.7 | 112, 190, 93 | 112, 152, 84 | 17.5, 18.1, 20.2 | 3.1, 3.5, 0.8 | 5.5, 5.5, 0.4 |
+| Any gateway | Log and reads | 24, 17, 6.5 | 283, 504, 71 | 209, 213, 84 | 15.8, 16.8, 19.7 | 7.2, 4.4, 1.8 | 9.5, 6.9, 1.4 |
+| Leader's gateway | Off | 1.4, 2.6, 1.5 | 9.3, 23, 12 | 33, 50, 34 | 19.1, 18.1, 19.8 | 2.1, 4.0, 1.9 | 3.9, 6.9, 2.4 |
+| Leader's gateway | Shared log | 2.1, 1.6, 1.3 | 30, 22, 28 | 41, 36, 28 | 18.2, 19.3, 21.0 | 2.9, 2.0, 0.3 | 5.7, 3.5, 0.1 |
+| Leader's gateway | Log and reads | 2.6, 1.3, 0.26 | 49, 57, 5.9 | 73, 72, 27 | 14.2, 14.7, 18.5 | 7.9, 7.5, 0.7 | 11.9, 9.5, 0.6 |
+
+No request failed and no answer was wrong. **Every row misses the read p99 of 2 ms.** Steal dominates most runs, so the medians show no gain, and only the third runs with the service are comparable.
+In those, shared reads took the leader's gateway from 28 to 5.9 ms and saved 2.5 cores, with 96% of the reads shared. At any gateway only a fifth of the leaders are local: 16–18% were shared, which changed little.
+
+A lookup through the view takes 144 ns on a cached key. In the profile at any gateway, the gateways took 8.5 cores, 78% of that in the kernel. 31% was in `_raw_spin_unlock_irq*` and `finish_task_switch`, which suggests wake-ups, and no Go function reached 1%.
+So forwarding remains the limit. Next: one connection between each pair of gateways, whose receiver reads shared memory. A loop would then send to 4 peers instead of 51 leaders. The Go client should choose the leader's gateway.
 
 ## Open
 
