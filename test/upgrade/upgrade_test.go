@@ -150,12 +150,12 @@ func upgradeStoppedCluster(t *testing.T, released, current binaryPath) {
 
 func TestRestoreOfReleasedBackup(t *testing.T) { runForEachRelease(t, restoreReleasedBackup) }
 
-// removeGatewayPorts lets an earlier release parse the cluster file, so that its request reaches the nodes.
-func removeGatewayPorts(c *cluster) {
+// removeNewSettings lets an earlier release parse the cluster file, so that its request reaches the nodes.
+func removeNewSettings(c *cluster) {
 	path := c.getPath("cluster.toml")
 	content, err := os.ReadFile(path)
 	require.NoError(c.t, err)
-	require.NoError(c.t, os.WriteFile(path, regexp.MustCompile(`(?m)^gateway_port .*$`).ReplaceAll(content, nil), 0o600))
+	require.NoError(c.t, os.WriteFile(path, regexp.MustCompile(`(?m)^(gateway_port|min_election_timeout|read_mode) .*$`).ReplaceAll(content, nil), 0o600))
 }
 
 func restoreReleasedBackup(t *testing.T, released, current binaryPath) {
@@ -173,7 +173,7 @@ func restoreReleasedBackup(t *testing.T, released, current binaryPath) {
 
 	target := startCluster(t, current)
 	if releasedFeatureVersion == raft.FeatureVersionBase {
-		removeGatewayPorts(target)
+		removeNewSettings(target)
 		_, err := target.runCommand(released, "restore", "--input", backupDirectory)
 		require.ErrorContains(t, err, "need a leasekv program at least as new as this node")
 	}
