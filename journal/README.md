@@ -6,6 +6,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Leases, reads and clocks
 
 - [The client times the lease too](client-timed-lease.md)
+- [A promise that follows the round trip](adaptive-promise.md)
 - [Frozen clocks](frozen-clocks.md)
 - [What proves that a leader's process has ended](crash-release.md)
 - [Reads without a leader, and what they cost](leaderless-reads.md)
@@ -23,6 +24,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [With `fast`, two chaos scenarios miss P5 on overloaded CPUs](fast-profile-on-overloaded-cpus.md)
 - [Planned handovers, and leaders that spread out again](leader-balance.md)
 - [Handover from a slow leader](slow-leaders.md)
+- [One comparison for each voter](handover-score.md)
 - [Proof of working disks before a handover](disk-probe.md)
 - [A transfer can be won by another node](transfer-won-by-another-node.md)
 
@@ -30,6 +32,8 @@ Each entry records one decision: the problem, the options with their measurement
 
 - [Initialization that resumes but never repeats](initialization.md)
 - [History IDs](history-ids.md)
+- [Incarnations and the identity file](incarnations.md)
+- [Conflicting histories after a rollback](conflicting-histories.md)
 - [Shard epochs](shard-epochs.md)
 - [Detecting a restored copy of a data directory](copy-detection.md)
 - [Superseded directories](superseded-directories.md)
@@ -56,11 +60,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [The key table against Pebble](table-against-pebble.md)
 - [Remembering request IDs](request-ids.md)
 - [Freeing request IDs](request-id-expiry.md)
-- [Authorizations and holds](authorization.md)
-- [Checking that money is conserved](checking-payments.md)
-- [Import and export](import-export.md)
 - [One descriptor for each command](command-descriptors.md)
 - [The replicated feature version](feature-version.md)
+- [Transactions](transactions.md)
+- [Authorizations and holds](authorization.md)
 
 ## Connections and overload
 
@@ -69,6 +72,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [One connection for each pair of nodes](peer-connections.md)
 - [Admitting writes by their commit time](write-admission.md)
 - [Write overload](write-overload.md)
+- [Refusing writes that cannot meet their deadline](write-backpressure.md)
+- [A budget for probes and retries](probe-budget.md)
+- [Reads that wait for the writes of other keys](unordered-replies.md)
 - [Bulk work beside small reads](bulk-work.md)
 - [Memory limits of a machine](memory-limits.md)
 - [Reconnect storms](reconnect-storms.md)
@@ -85,6 +91,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [Three leads with stock libraries](stock-client-resends.md)
 - [Routing stock clients during an outage](substitute-routing.md)
 - [The examples route by themselves](example-routing.md)
+- [One slot map](slot-map.md)
+- [The gateway](gateway.md)
+- [Replacing a gateway](gateway-handover.md)
+- [Example clients on gateways](examples-on-gateways.md)
 
 ## Speed
 
@@ -99,6 +109,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [Ten times peak on 256 shards](shard-count.md)
 - [Timing every command](command-times.md)
 - [The fixes since a048044 cost the read target at peak](cost-of-fixes.md)
+- [The machine service](machine-service.md)
+- [Reads from shared memory](shared-memory-reads.md)
 - [Performance of the first release](first-release-performance.md)
 - [Earlier figures](earlier-figures.md)
 
@@ -111,6 +123,11 @@ Each entry records one decision: the problem, the options with their measurement
 - [Backup and restore](backup.md)
 - [Metrics and the status page](monitoring.md)
 - [The Debian package](packaging.md)
+- [Supervising the gateway](gateway-supervision.md)
+- [Zones](zones.md)
+- [One definition of health](health.md)
+- [Certificates that other TLS stacks accept](certificates-for-other-clients.md)
+- [Import and export](import-export.md)
 
 ## Testing
 
@@ -118,6 +135,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Checking every answer at four million requests a second](bench-checker.md)
 - [Checking histories from outside](history-checker.md)
 - [Checking reads that need no leader](checking-availability.md)
+- [Checking that money is conserved](checking-payments.md)
 - [Checking confirmed commits and leaderless reads](checking-confirmed-commits.md)
 - [The size of the lease model](lease-model.md)
 - [Models of the rollback rules and of leaderless reads](rollback-and-leaderless-models.md)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P5: a cluster that went back to a048044 through `restore` must serve after it is upgraded again.
 
-The cluster is upgraded, and its backup is restored on empty directories under LEASEKV_SECOND_RELEASE_BINARY. All nodes then
+The cluster is upgraded, and its earlier backup is restored on empty directories under LEASEKV_SECOND_RELEASE_BINARY. All nodes then
 stop together, and start under this build without a reboot.
 Control: the first upgrade is omitted.
 """
@@ -30,11 +30,11 @@ def run_scenario(trial: Trial) -> str:
         cluster.trial = build
         cluster.start_nodes(volume=volume)
 
+    backup_directory = trial.directory / "backup"
+    cluster.run_command("backup", f"--output={backup_directory}")
     if not trial.is_control:
         restart_cluster(trial, "original")
         cluster.require_reply("40", "GET", "card")
-    backup_directory = trial.directory / "backup"
-    cluster.run_command("backup", f"--output={backup_directory}")
     restart_cluster(released_trial, "restored")
     cluster.run_command("restore", f"--input={backup_directory}")
     cluster.require_reply([1, 30], "DEBIT", "card", "10", "id-2")
