@@ -22,8 +22,8 @@ type gatewayInputs struct {
 	address, listenAddress string
 	securityDirectory      string
 	electionTimeout        time.Duration
-	executableInode        uint64
-	executableTime         syscall.Timespec
+	// The kernel refuses writes to a running executable, so a new binary has another inode.
+	executableInode uint64
 }
 
 func (s *supervisor) readGatewayInputs(machineName string) (inputs gatewayInputs, err error) {
@@ -40,7 +40,7 @@ func (s *supervisor) readGatewayInputs(machineName string) (inputs gatewayInputs
 		return inputs, fmt.Errorf("executable %s: %w", s.Executable, err)
 	}
 	inputs = gatewayInputs{
-		securityDirectory: cluster.SecurityDirectory, electionTimeout: cluster.Timing.ElectionTimeout, executableInode: executable.Ino, executableTime: executable.Mtim,
+		securityDirectory: cluster.SecurityDirectory, electionTimeout: cluster.Timing.ElectionTimeout, executableInode: executable.Ino,
 	}
 	inputs.address, _ = cluster.FindGatewayAddress(machineName)
 	inputs.listenAddress, _ = cluster.RestoreListenHost(base, machineName).FindGatewayListenAddress(machineName)
