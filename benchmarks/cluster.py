@@ -32,11 +32,18 @@ class Cluster:
     work_directory: Path
     # The leasekv that runs the nodes, which may be older than the bench.
     server_program: str
+    # The servers get this many of the highest CPUs. With 0, leasekv local chooses the upper three quarters.
+    server_cpu_count: int = 0
     process: subprocess.Popen[bytes] | None = None
 
     @property
     def data_directory(self) -> Path:
         return self.work_directory / "data"
+
+    @property
+    def server_cpus(self) -> range:
+        cpu_count = os.cpu_count() or 1
+        return range(cpu_count - self.server_cpu_count if self.server_cpu_count else cpu_count // 4, cpu_count)
 
     def get_program(self, name: str) -> str:
         return str(self.program_directory / name)
@@ -45,9 +52,9 @@ class Cluster:
         return f"--shards {self.shard_count} --replicas {REPLICA_COUNT} --base-port {self.base_port}".split()
 
     def get_server_command(self) -> list[str]:
-        """The peers get the CPUs that leasekv local chooses by itself: the upper three quarters."""
-        local = [self.server_program, "local"]
-        peers = ["taskset", "-c", format_cpus(0.25, 1), self.get_program("peers")]
+        taskset = ["taskset", "-c", f"{self.server_cpus[0]}-{self.server_cpus[-1]}"]
+        local = [*(taskset if self.server_cpu_count else []), self.server_program, "local"]
+        peers = [*taskset, self.get_program("peers")]
         return {
             "leasekv": local,
             "leasekv-quorum": [*local, "--read-mode", "quorum"],
@@ -90,6 +97,11 @@ class Cluster:
         assert self.process is not None
         paths = Path(f"/proc/{self.process.pid}/task").glob("*/children")
         return [int(word) for path in paths for word in read_process_file(path).split()]
+
+    def list_gateway_process_ids(self) -> list[int]:
+        """Orders them by the name of their machine."""
+        commands = {process_id: read_process_file(Path(f"/proc/{process_id}/cmdline")) for process_id in self.list_process_ids()}
+        return sorted((process_id for process_id, command in commands.items() if "\0gateway\0" in command), key=commands.__getitem__)
 
     def get_status(self) -> dict[str, Any]:
         command = [self.server_program, "status", "--json", "--data-dir", str(self.data_directory)]
@@ -159,26 +171,46 @@ def read_process_file(path: Path) -> str:
 @dataclass
 class Usage:
     wall_time: float
-    cpu_seconds: float
+    process_seconds: dict[int, float]
     max_resident_bytes: int
     # The time for which this virtual machine's CPUs were runnable while its host ran something else.
     steal_seconds: float
+    # For each CPU, the time in which it was idle or withheld.
+    unused_seconds: list[float]
+    context_switch_count: int
+
+    @property
+    def cpu_seconds(self) -> float:
+        return sum(self.process_seconds.values())
 
 
 def read_usage(process_ids: list[int]) -> Usage:
-    """Sums the user and system time of the processes. Kernel threads are not included."""
-    tick_count, max_page_count, wall_time = 0, 0, time.time()
+    """Reads the user and system time of the processes, which excludes kernel threads, and the times of the CPUs."""
+    max_page_count, wall_time, tick_rate = 0, time.time(), os.sysconf("SC_CLK_TCK")
+    host_fields = {fields[0]: fields[1:] for fields in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    process_seconds = {}
     for process_id in process_ids:
         # These are the fields of proc_pid_stat(5) from the third on.
         if fields := read_process_file(Path(f"/proc/{process_id}/stat")).rpartition(")")[2].split():
-            tick_count += int(fields[11]) + int(fields[12])
+            process_seconds[process_id] = (int(fields[11]) + int(fields[12])) / tick_rate
             max_page_count = max(max_page_count, int(fields[21]))
-    steal_tick_count, tick_rate = int(Path("/proc/stat").read_text().split()[8]), os.sysconf("SC_CLK_TCK")
-    return Usage(wall_time, tick_count / tick_rate, max_page_count * os.sysconf("SC_PAGESIZE"), steal_tick_count / tick_rate)
+    idle, iowait, steal = 3, 4, 7
+    unused_seconds = [sum(int(host_fields[f"cpu{cpu}"][index]) for index in (idle, iowait, steal)) / tick_rate for cpu in range(os.cpu_count() or 1)]
+    resident_bytes, steal_seconds = max_page_count * os.sysconf("SC_PAGESIZE"), int(host_fields["cpu"][steal]) / tick_rate
+    return Usage(wall_time, process_seconds, resident_bytes, steal_seconds, unused_seconds, int(host_fields["ctxt"][0]))
 
 
 def compute_cores(first: Usage, last: Usage) -> float:
     return (last.cpu_seconds - first.cpu_seconds) / (last.wall_time - first.wall_time)
+
+
+def compute_process_cores(first: Usage, last: Usage, process_ids: list[int]) -> float:
+    return sum(last.process_seconds.get(key, 0) - first.process_seconds.get(key, 0) for key in process_ids) / (last.wall_time - first.wall_time)
+
+
+def compute_busy_cores(first: Usage, last: Usage, cpus: range) -> float:
+    """Includes everything that ran on cpus, such as interrupts and kernel threads."""
+    return len(cpus) - sum(last.unused_seconds[cpu] - first.unused_seconds[cpu] for cpu in cpus) / (last.wall_time - first.wall_time)
 
 
 def compute_stolen_cores(first: Usage, last: Usage) -> float:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Starts one system on an empty directory, runs steps on it, and prints one line for each.
 
-A step is "NAME" or "NAME: flags of leasekv bench". These names are special:
+A step is "NAME" or "NAME: flags of leasekv bench". A suffix such as "/label" only labels the line. These names are special:
 
   idle      CPU use and hint traffic without load
   gateways  a load through the gateways of all machines
@@ -11,10 +11,13 @@ A step is "NAME" or "NAME: flags of leasekv bench". These names are special:
   wipe      a load during which the nodes of one machine are killed and return empty
   transfer  a load during which a quarter of the shards hand over, once a second
   kill      a load during which a quarter of the leaders are killed, every six seconds
+  service-kill, service-pause
+            a load through the gateways of four machines, while the fifth's is killed, or paused for two seconds
   <number>  a load of that many reads a second, and a sixteenth as many writes
 """
 
 import argparse
+import contextlib
 import json
 import os
 import signal
@@ -29,13 +32,26 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from cluster import REPLICA_COUNT, SYSTEMS, Cluster, UsageSampler, compute_cores, compute_stolen_cores, format_cpus, read_usage, use_follower_cpus
+from cluster import (
+    REPLICA_COUNT,
+    SYSTEMS,
+    Cluster,
+    UsageSampler,
+    compute_busy_cores,
+    compute_cores,
+    compute_process_cores,
+    compute_stolen_cores,
+    format_cpus,
+    read_usage,
+    use_follower_cpus,
+)
 
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent.parent / "bin"
 IDLE_SECONDS = 5
 WIPE_DELAY_SECONDS = 4
 WIPED_MACHINE = "m1"
 ROUND_COUNT = 4
+SERVICE_FAULT_SECONDS = 2
 Result = dict[str, Any]
 
 
@@ -61,7 +77,7 @@ def run_load(cluster: Cluster, flags: list[str], inject_fault: Callable[[], None
     if not text:
         raise RuntimeError(f"the bench exited with status {bench.returncode}: {log_text[-300:]}")
     result = json.loads(text)
-    return result, summarize_load(result, sampler)
+    return result, summarize_load(cluster, result, sampler)
 
 
 def wait_for_debits(cluster: Cluster, bench: subprocess.Popen[bytes]) -> None:
@@ -75,7 +91,7 @@ def wait_for_debits(cluster: Cluster, bench: subprocess.Popen[bytes]) -> None:
         time.sleep(0.2)
 
 
-def summarize_load(result: Result, sampler: UsageSampler) -> str:
+def summarize_load(cluster: Cluster, result: Result, sampler: UsageSampler) -> str:
     start = datetime.fromisoformat(result["start_time"]).timestamp() + result["options"]["warm_up_ns"] / 1e9
     samples = [sample for sample in sampler.samples if start <= sample.wall_time <= start + result["duration_ns"] / 1e9]
     reads, writes = result["reads"], result["writes"]
@@ -86,9 +102,14 @@ def summarize_load(result: Result, sampler: UsageSampler) -> str:
     ]
     # A process that exits takes its CPU time out of the sum.
     if len(samples) > 1 and all(first.cpu_seconds <= second.cpu_seconds for first, second in zip(samples, samples[1:])):
-        parts.append(f"cores {compute_cores(samples[0], samples[-1]):.1f}")
-        parts.append(f"steal {compute_stolen_cores(samples[0], samples[-1]):.1f}")
+        first, last = samples[0], samples[-1]
+        gateway_cores = compute_process_cores(first, last, cluster.list_gateway_process_ids())
+        parts.append(f"cores {compute_busy_cores(first, last, cluster.server_cpus):.1f}")
+        parts.append(f"(nodes {compute_cores(first, last) - gateway_cores:.1f} gateways {gateway_cores:.1f})")
+        parts.append(f"switches {(last.context_switch_count - first.context_switch_count) / (last.wall_time - first.wall_time) / 1000:.0f}k/s")
         parts.append(f"rss {max(sample.max_resident_bytes for sample in samples) >> 20}M")
+    if len(samples) > 1:
+        parts.append(f"steal {compute_stolen_cores(samples[0], samples[-1]):.1f}")
     if (refusals := result["write_refusals"])["count"]:
         parts.append(f"{refusals['count']} refusals {format_milliseconds(refusals['p50_ns'], refusals['p99_ns'])}")
     if result["failures"]:
@@ -128,6 +149,23 @@ def measure_gateways(cluster: Cluster, flags: list[str]) -> str:
     summary = measure_load(cluster, [*flags, "--gateways", ",".join(f"127.0.0.1:{port}" for port in cluster.gateway_ports)])
     shared_count, read_count = (cluster.sum_gateway_counter(name) - previous for name, previous in zip(names, previous_counts, strict=True))
     return f"{summary} shared {shared_count / max(read_count, 1):.1%}"
+
+
+def measure_service_fault(cluster: Cluster, flags: list[str], fault_signal: signal.Signals) -> str:
+    def inject_fault() -> None:
+        time.sleep(SERVICE_FAULT_SECONDS)
+        descriptor = os.pidfd_open(cluster.list_gateway_process_ids()[0])
+        signal.pidfd_send_signal(descriptor, fault_signal)
+        time.sleep(SERVICE_FAULT_SECONDS)
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(descriptor, signal.SIGCONT)
+        os.close(descriptor)
+
+    previous_term_sum = sum_over_shards(cluster, "term")
+    gateways = ",".join(f"127.0.0.1:{port}" for port in cluster.gateway_ports[1:])
+    result, summary = run_load(cluster, [*flags, "--warm-up", "1s", "--gateways", gateways], inject_fault)
+    longest = format_milliseconds(result["reads"]["max_ns"], result["writes"]["max_ns"])
+    return f"longest read/write {longest}; {summary}{format_elections(sum_over_shards(cluster, 'term') - previous_term_sum)}"
 
 
 def format_elections(election_count: int) -> str:
@@ -239,7 +277,8 @@ def kill_leaders(cluster: Cluster, shards: list[int]) -> None:
 
 
 def run_step(cluster: Cluster, step: str, common_flags: list[str], override_flags: list[str]) -> str:
-    name, _, flag_text = step.partition(":")
+    label, _, flag_text = step.partition(":")
+    name = label.partition("/")[0]
     flags = common_flags + flag_text.split()
     if name.isdigit():
         flags += ["--read-rate", name, "--write-rate", str(int(name) // 16)]
@@ -252,8 +291,10 @@ def run_step(cluster: Cluster, step: str, common_flags: list[str], override_flag
         "wipe": measure_wipe,
         "transfer": partial(measure_leader_changes, change_leaders=transfer_leaders, period=1),
         "kill": partial(measure_leader_changes, change_leaders=kill_leaders, period=6),
+        "service-kill": partial(measure_service_fault, fault_signal=signal.SIGKILL),
+        "service-pause": partial(measure_service_fault, fault_signal=signal.SIGSTOP),
     }
-    return f"{name}: {special_steps.get(name, measure_load)(cluster, flags + override_flags)}"
+    return f"{label}: {special_steps.get(name, measure_load)(cluster, flags + override_flags)}"
 
 
 def main() -> int:
@@ -266,10 +307,11 @@ def main() -> int:
     parser.add_argument("--shards", type=int, default=64)
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--server", default=str(PROGRAM_DIRECTORY / "leasekv"), help="leasekv program of the nodes")
+    parser.add_argument("--server-cpus", type=int, default=0, help="confine all servers to this many CPUs")
     arguments = parser.parse_args()
     is_correct = True
     with tempfile.TemporaryDirectory(prefix="leasekv-measure-") as directory:
-        cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server)
+        cluster = Cluster(arguments.system, arguments.shards, arguments.base_port, PROGRAM_DIRECTORY, Path(directory), arguments.server, arguments.server_cpus)
         try:
             print(f"{cluster.system}, {cluster.shard_count} shards: ready in {cluster.start_servers():.1f} s", flush=True)
             for step in arguments.steps * arguments.rounds:

@@ -35,7 +35,7 @@ compare_system() {
 }
 
 print_usage() {
-	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | gateways | tls | one-shard | quorum | client | overload | saturation | authorize" \
+	echo "usage: $0 build | build-peers | touch-memory | main | recovery | restart | gateways | service | tls | one-shard | quorum | client | overload | saturation | authorize" \
 		"| compare | compare-once leasekv|valkey-everysec | sweep SYSTEM RATE... | scale SHARD_COUNT | leader-changes | failover | availability [--events EVENT,...]" >&2
 	exit 2
 }
@@ -58,6 +58,14 @@ main)
 		"transfer: --driver client" "kill: --driver client" restart
 	;;
 gateways) measure_repeatedly "--flags=--keys 10000000 --duration 10s" "$@" leasekv nodes gateways "gateways: --gateway-by-shard" ;;
+service)
+	measure_repeatedly "$large_flags" "$@" leasekv "gateways/leader: --gateway-by-shard" gateways/any 400000/nodes \
+		"gateways/10x: --gateway-by-shard --read-rate 4000000 --write-rate 250000" "gateways/debits: --gateway-by-shard --write-rate 200000" \
+		service-{kill,pause}": --duration 8s"
+	measure_repeatedly "$large_flags" "$@" leasekv-tls gateways/any
+	measure_repeatedly "$large_flags" "$@" --server-cpus 8 leasekv "gateways/leader: --gateway-by-shard"
+	measure_repeatedly "$large_flags" "$@" leasekv-quorum "gateways/leader: --gateway-by-shard"
+	;;
 recovery) measure_system "$large_flags" "$@" leasekv "preload: $short" wipe restart wipe restart wipe restart ;;
 restart)
 	# Leaves the 90 million request IDs of an hour at peak load, the last 15 million written at ten times peak.
