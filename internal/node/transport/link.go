@@ -85,6 +85,9 @@ func (l *link) handleDialResult(conn *eventloop.Conn, err error) eventloop.Handl
 		conn.Close()
 		return nil
 	}
+	if preamble := l.transport.options.Preamble; preamble != 0 {
+		conn.SendPreamble(preamble)
+	}
 	l.transport.startTLS(conn, l.peer.Address)
 	session := newSession(l.transport, conn, l)
 	l.outgoing = session

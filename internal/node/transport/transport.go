@@ -50,6 +50,8 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// RequestIDRetention is this node's setting, which it reports to its peers.
 	RequestIDRetention time.Duration
+	// Preamble, unless 0, is sent first on each dialed connection (eventloop.Diversion).
+	Preamble byte
 	// Certificates turns mutual TLS on. It may also be set with SetCertificates before the loop runs.
 	Certificates *security.Certificates
 	// FindMachine returns the machine of a node, or "" if it is unknown. It is needed only with Certificates.
@@ -124,6 +126,14 @@ func (t *Transport) RemovePeer(id raft.NodeID) {
 	if link := t.links[id]; link != nil {
 		delete(t.links, id)
 		link.close()
+	}
+}
+
+// SetClusterID replaces that of Options.Identity, and repeats every handshake.
+func (t *Transport) SetClusterID(clusterID string) {
+	t.options.Identity.ClusterID = clusterID
+	for _, link := range t.links {
+		link.closeSessions()
 	}
 }
 

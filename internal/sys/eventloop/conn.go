@@ -66,7 +66,8 @@ type Conn struct {
 	priority          Priority
 	remoteAddress     netip.AddrPort
 	handler           Handler
-	tls               *tlsLayer // nil for a plain connection
+	tls               *tlsLayer  // nil for a plain connection
+	diversion         *Diversion // nil after the first input
 	keptInput         []byte
 	sentSize          int    // the prefix of Output that is already in the socket, or encrypted
 	sendQueueSize     int    // an upper bound of the bytes that the socket has not transmitted
@@ -243,6 +244,9 @@ func (c *Conn) updateInterest() {
 func (c *Conn) readInput() {
 	iteration := c.loop.meter.iterationCount + 1
 	if c.state == stateClosed || !c.canRead() || c.readIteration == iteration || (c.isResumed && len(c.keptInput) > 0) {
+		return
+	}
+	if c.diversion != nil && !c.checkPreamble() {
 		return
 	}
 	c.readIteration = iteration
