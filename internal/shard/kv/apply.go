@@ -25,6 +25,7 @@ func (s *State) ApplyCommand(encoded []byte, result *Result) error {
 	}
 	s.sweepExpired(sweepBudgetPerKey * len(s.command.Keys))
 	*result = s.executeCommand(&s.command)
+	s.feed.finishRecord(&s.feed.recorder)
 	return nil
 }
 
@@ -32,7 +33,13 @@ func (s *State) executeCommand(command *Command) Result {
 	if command.Validate() != nil {
 		return Result{Kind: ResultInvalid}
 	}
-	return getOperation(command.Op).execute(s, command)
+	recorder := &s.feed.recorder
+	outer := recorder.command
+	recorder.command = command
+	result := getOperation(command.Op).execute(s, command)
+	recorder.endChange(&result)
+	recorder.command = outer
+	return result
 }
 
 func newIntegerResult(value int64) Result { return Result{Kind: ResultInteger, Integer: value} }

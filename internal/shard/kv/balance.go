@@ -77,12 +77,16 @@ func (b *Balance) appendAttributes(buffer []byte) []byte {
 
 // decodeBalance returns false, and a zero balance, unless r holds an integer.
 func (r *keyRecord) decodeBalance() (balance Balance, isInteger bool) {
-	available, isInteger := resp.ParseInteger(r.value)
-	if !isInteger {
+	return r.replaceExpiry(noExpiry).decodeBalance()
+}
+
+func (c *keyContents) decodeBalance() (balance Balance, isInteger bool) {
+	available, isInteger := resp.ParseInteger(c.value)
+	if !isInteger || c.valueType != typeString {
 		return Balance{}, false
 	}
 	balance = Balance{Limit: available, Available: available}
-	reader := wire.NewReader(r.getAttributes())
+	reader := wire.NewReader(c.attributes)
 	if reader.Len() > 0 {
 		balance.Limit = reader.ReadInt()
 	}

@@ -11,8 +11,9 @@ type batchCommand struct {
 }
 
 // ApplyBatch has the effect of ApplyCommand for each length-prefixed command of batch, but overlaps
-// their cache misses (journal/restart-time.md). If onResult is not nil, it runs after each command.
+// their cache misses (journal/restart-time.md). If onResult is not nil, it runs after each command, and not after an annotation.
 func (s *State) ApplyBatch(batch []byte, result *Result, onResult func()) error {
+	defer func() { s.feed.context.wallTime, s.feed.context.user = 0, nil }()
 	var buffer [prefetchBatchSize]batchCommand
 	for reader := wire.NewReader(batch); reader.Len() > 0; {
 		commands := buffer[:0]
@@ -21,18 +22,40 @@ func (s *State) ApplyBatch(batch []byte, result *Result, onResult func()) error 
 		}
 		s.prepareCommands(commands)
 		for i := range commands {
-			if commands[i].isRequest {
-				s.sweepExpired(sweepBudgetPerKey)
-				*result = s.executeRequest(&commands[i].request)
-			} else if err := s.ApplyCommand(commands[i].encoded, result); err != nil {
+			if err := s.applyElement(&commands[i], result, onResult); err != nil {
 				return err
-			}
-			if onResult != nil {
-				onResult()
 			}
 		}
 	}
 	return nil
+}
+
+func (s *State) applyElement(element *batchCommand, result *Result, onResult func()) (err error) {
+	switch {
+	case element.isRequest:
+		s.applyRequest(&element.request, result)
+	case IsAnnotation(element.encoded):
+		return s.applyAnnotation(element.encoded)
+	default:
+		err = s.ApplyCommand(element.encoded, result)
+	}
+	if err == nil && onResult != nil {
+		onResult()
+	}
+	return err
+}
+
+// applyRequest is ApplyCommand for a prepared debit or credit.
+func (s *State) applyRequest(prepared *preparedRequest, result *Result) {
+	s.sweepExpired(sweepBudgetPerKey)
+	command, recorder := &s.feed.requestCommand, &s.feed.recorder
+	if command.Op, command.Amount = OpCredit, prepared.change; prepared.change < 0 {
+		command.Op, command.Amount = OpDebit, -prepared.change
+	}
+	command.Keys, command.RequestID, recorder.command = append(command.Keys[:0], prepared.owner), prepared.id, command
+	*result = s.executeRequest(prepared)
+	recorder.endChange(result)
+	s.feed.finishRecord(recorder)
 }
 
 // prepareCommands prepares the requests, and prefetches their IDs and the first key of each command.
@@ -42,7 +65,7 @@ func (s *State) prepareCommands(commands []batchCommand) {
 	keyHashes := make([]keyHash, 0, prefetchBatchSize)
 	for i := range commands {
 		current := &commands[i]
-		if DecodeCommand(current.encoded, &s.command) != nil || len(s.command.Keys) == 0 {
+		if IsAnnotation(current.encoded) || DecodeCommand(current.encoded, &s.command) != nil || len(s.command.Keys) == 0 {
 			continue
 		}
 		if current.isRequest = s.command.isValidRequest(); current.isRequest {

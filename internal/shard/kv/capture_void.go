@@ -95,5 +95,6 @@ func (s *State) executeExpireHold(command *Command) Result {
 	}
 	s.current.resetFields(kindVoid)
 	s.settlePayment(hold, settlement{released: hold.Held, status: StatusExpired}, command)
-	return newIntegerResult(1)
+	s.reply = PaymentResult{Totals: s.current.Totals, Changes: s.reply.Changes[:0]}
+	return Result{Kind: ResultInteger, Integer: 1, Payment: &s.reply}
 }

@@ -17,20 +17,21 @@ const (
 	maxSmallValueSize = 256
 )
 
-var errChecksumMismatch = errors.New("a stored key, value, request ID, hold, index entry or expiry time does not match its checksum")
+var errChecksumMismatch = errors.New("a stored key, value, request ID, hold, feed record, index entry or expiry time does not match its checksum")
 
 // CheckIntegrity returns an error once a lookup has found corrupt memory. The caller must call it after
 // it has read values or results, and must discard them if it fails.
 func (s *State) CheckIntegrity() error {
 	if !s.keys.isIntact() || !s.requests.isIntact() || s.keys.seed != s.requests.seed ||
-		!s.holds.isIntact() || !s.payments.isIntact() || s.holds.seed != s.payments.seed {
+		!s.holds.isIntact() || !s.payments.isIntact() || s.holds.seed != s.payments.seed || s.feed.ring.isCorrupt {
 		return errChecksumMismatch
 	}
 	return nil
 }
 
 func (t *keyTable) isIntact() bool {
-	return !t.isCorrupt && !t.index.isCorrupt && t.now.isIntact() && t.schedule.isIntact() && t.live.count+t.expired.count == t.cells.cellCount
+	return !t.isCorrupt && !t.index.isCorrupt && t.now.isIntact() && t.retentionStart.isIntact() && t.schedule.isIntact() &&
+		t.live.count+t.expired.count+t.retained.count == t.cells.cellCount
 }
 
 func (t *requestTable) isIntact() bool {

@@ -44,7 +44,7 @@ func (s *State) executeRequest(prepared *preparedRequest) Result {
 	if !prepared.hasExactRetention {
 		expiry = max(expiry, s.requests.getLastExpiry())
 	}
-	s.putRequest(&current, expiry)
+	s.putRequest(&prepared.requestName, &current, expiry)
 	return current.getResult()
 }
 

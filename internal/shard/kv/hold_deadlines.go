@@ -12,8 +12,8 @@ const (
 	boundsPerStep = 2048
 )
 
-// deadlineBounds finds the leaves of a holdTable that are due, with half a byte for each. It has a lower bound of the
-// expiry times in each block of cellsPerBound cells. Only a pass of VisitDueHolds raises a bound, so the bounds differ between
+// deadlineBounds finds the records of a table that are due, with half a byte for each. It has a lower bound of the
+// expiry times in each block of cellsPerBound cells. Only a pass of visitDueRecords raises a bound, so the bounds differ between
 // replicas and never affect a result.
 type deadlineBounds struct {
 	// blocks is indexed by size class.
@@ -22,6 +22,10 @@ type deadlineBounds struct {
 	earliest, passEarliest mirrored[raft.LogTime]
 	// The pass has yet to visit the first pendingClassCount classes, and the first pendingBlockCount blocks of the next.
 	pendingClassCount, pendingBlockCount int
+}
+
+func newDeadlineBounds() *deadlineBounds {
+	return &deadlineBounds{earliest: newMirrored[raft.LogTime](math.MaxInt64)}
 }
 
 // addRecord must be called when a record with expiry is stored in cell or moved there.
@@ -51,11 +55,22 @@ func (s *State) GetNextHoldDeadline() (raft.LogTime, bool) {
 
 // VisitDueHolds makes one step of a pass over the holds, in some microseconds, and returns false if that was the last. It
 // calls visit for the holds whose deadline is at most now. visit must not keep its arguments or use the holds of s.
-//
-// A pass runs from the last cell to the first. The removal of a leaf moves the last cell into its gap, so the
-// expiries that follow from a pass move no leaf that it has yet to visit.
 func (s *State) VisitDueHolds(now raft.LogTime, visit func(key, holdID []byte)) (hasMore bool) {
-	t, bounds := &s.holds, s.holds.deadlines
+	t := &s.holds
+	return t.visitDueRecords(now, func(node *keyRecord) {
+		owner, isValid := getOwner(node.key)
+		for _, entry := range t.readEntries(node) {
+			if isValid && entry.deadline <= now {
+				visit(owner, entry.id.unpackID(&t.uuidText))
+			}
+		}
+	})
+}
+
+// visitDueRecords makes one step of a pass, which runs from the last cell to the first. The removal of a record moves
+// the last cell into its gap, so the expiries that follow from a pass move no record that it has yet to visit.
+func (t *keyTable) visitDueRecords(now raft.LogTime, visit func(*keyRecord)) (hasMore bool) {
+	bounds := t.deadlines
 	if !bounds.isInPass() {
 		bounds.pendingClassCount = len(bounds.blocks)
 		bounds.passEarliest.setValue(math.MaxInt64)
@@ -82,20 +97,16 @@ func (s *State) VisitDueHolds(now raft.LogTime, visit func(key, holdID []byte)) 
 
 func (b *deadlineBounds) isInPass() bool { return b.pendingClassCount+b.pendingBlockCount > 0 }
 
-// visitBlock visits the due holds of a block, and returns its earliest deadline.
-func (t *holdTable) visitBlock(class, index int, now raft.LogTime, visit func(key, holdID []byte)) (earliest raft.LogTime) {
+// visitBlock visits the due records of a block, and returns its earliest expiry time.
+func (t *keyTable) visitBlock(class, index int, now raft.LogTime, visit func(*keyRecord)) (earliest raft.LogTime) {
 	earliest = math.MaxInt64
-	var node keyRecord
+	record := &t.dueRecord
 	for position := min((index+1)*cellsPerBound, t.cells.arrays[class].cellCount) - 1; position >= index*cellsPerBound; position-- {
-		if t.readVerifiedRecord(newCellReference(class, position), &node); node.expiry != noExpiry {
-			earliest = min(earliest, node.expiry)
+		if t.readVerifiedRecord(newCellReference(class, position), record); record.expiry != noExpiry {
+			earliest = min(earliest, record.expiry)
 		}
-		if owner, isValid := getOwner(node.key); isValid && node.isExpired(now) {
-			for _, entry := range t.readEntries(&node) {
-				if entry.deadline <= now {
-					visit(owner, entry.id.unpackID(&t.uuidText))
-				}
-			}
+		if record.isExpired(now) {
+			visit(record)
 		}
 	}
 	return earliest

@@ -10,18 +10,23 @@ import (
 )
 
 // keyTable maps keys to values. An expired record stays stored, but invisible, until it is
-// overwritten or swept.
+// overwritten, swept or removed by OpExpireKeys.
 type keyTable struct {
 	seed  hashSeed
 	now   mirrored[raft.LogTime]
 	index hashIndex
 	cells cellStore
 
-	// live and expired partition the stored records.
-	live, expired totals
-	schedule      expirySchedule
-	// deadlines replaces schedule in a holdTable, and is otherwise nil.
-	deadlines   *deadlineBounds
+	// live, expired and retained partition the stored records. A record that has expired after retentionStart is retained.
+	live, expired, retained totals
+	retentionStart          mirrored[raft.LogTime]
+	schedule                expirySchedule
+	// isUnscheduled is true in a holdTable, whose records log time does not expire.
+	isUnscheduled bool
+	// deadlines is nil unless commands remove the records that are due.
+	deadlines *deadlineBounds
+	// dueRecord is reused by visitDueRecords.
+	dueRecord   keyRecord
 	isSweeping  bool
 	sweepCursor reference
 
@@ -156,17 +161,19 @@ func (t *keyTable) updateTotals(cell reference, record *keyRecord, change totals
 	if record.descriptor != 0 {
 		t.descriptorCount += change.count
 	}
-	if record.isExpired(t.now.value) {
-		t.expired.addTotals(change)
-		return
-	}
-	t.live.addTotals(change)
-	switch {
-	case record.expiry == noExpiry:
-	case t.deadlines == nil:
-		t.schedule.addTotals(cell, record.expiry, change, t.computeMaxGroupCount())
-	case change.count > 0:
+	if record.expiry != noExpiry && t.deadlines != nil && change.count > 0 {
 		t.deadlines.addRecord(cell, record.expiry)
+	}
+	switch {
+	case record.expiry == noExpiry || t.isUnscheduled:
+		t.live.addTotals(change)
+	case record.expiry > t.now.value:
+		t.live.addTotals(change)
+		t.schedule.addTotals(cell, record.expiry, change, t.computeMaxGroupCount())
+	case record.expiry > t.retentionStart.value:
+		t.retained.addTotals(change)
+	default:
+		t.expired.addTotals(change)
 	}
 }
 
@@ -185,7 +192,11 @@ func (t *keyTable) advanceTime(now raft.LogTime) {
 
 func (t *keyTable) markExpired(expired totals) {
 	t.live.addTotals(expired.negateTotals())
-	t.expired.addTotals(expired)
+	if t.now.value > t.retentionStart.value {
+		t.retained.addTotals(expired)
+	} else {
+		t.expired.addTotals(expired)
+	}
 }
 
 // needsSweep reports whether a pass over the cells is in progress or worthwhile. The ratio
@@ -210,7 +221,7 @@ func (t *keyTable) sweepExpired(budget int) {
 			t.sweepCursor = newCellReference(class+1, 0)
 		default:
 			lookup := keyLookup{cell: t.sweepCursor}
-			if t.readVerifiedRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.now.value) {
+			if t.readVerifiedRecord(lookup.cell, &lookup.record); lookup.record.isExpired(t.getSweepTime()) {
 				lookup.hash = t.seed.computeHash(lookup.record.key)
 				t.removeRecord(&lookup)
 				remaining -= removalCost + cellSizes[class]

@@ -3,42 +3,87 @@ package kv
 import (
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// A command changes the replicated state only through the five methods of this file, so an observer of changes needs no
-// code for any command. Restores and the sweeps of expired records use the tables directly: they change nothing visible.
+// A command changes the replicated state only through the methods of this file, which record each effect in the feed.
+// Restores and the sweeps of expired records use the tables directly: they change nothing visible.
 
 // putKey creates or overwrites a key. lookup is the result of findKey for key. contents may alias the old record.
 func (s *State) putKey(lookup *keyLookup, key []byte, contents *keyContents) {
+	if f := &s.feed; f.isActive() && lookup.isLive {
+		f.recorder.recordKey(&f.context, EffectPutKey, key, &lookup.record, contents)
+	} else if f.isActive() {
+		if !defect.FeedOmitsOverwrittenExpiry {
+			s.reportExpiry(lookup)
+		}
+		f.recorder.recordKey(&f.context, EffectPutKey, key, nil, contents)
+	}
 	s.changes.recordChange(key)
 	s.keys.putRecord(lookup, key, contents)
 }
 
 // deleteKey deletes a live key.
 func (s *State) deleteKey(lookup *keyLookup) {
+	if f := &s.feed; f.isActive() {
+		f.recorder.recordKey(&f.context, EffectDeleteKey, lookup.record.key, &lookup.record, nil)
+	}
 	s.changes.recordChange(lookup.record.key)
 	s.keys.removeRecord(lookup)
 }
 
+// reportExpiry adds the record of an expired key that the feed has yet to report. The caller must then remove or overwrite it.
+func (s *State) reportExpiry(lookup *keyLookup) (isReported bool) {
+	if !lookup.isStored || lookup.isLive || lookup.record.isExpired(s.keys.getSweepTime()) {
+		return false
+	}
+	f := &s.feed
+	f.beginEvent(OpExpireKeys, 0, lookup.record.key)
+	f.eventRecorder.recordKey(&f.context, EffectExpireKey, lookup.record.key, &lookup.record, nil)
+	f.endEvent()
+	return true
+}
+
 // putRequest remembers a debit or a credit until expiry.
-func (s *State) putRequest(r *request, expiry raft.LogTime) { s.requests.addRequest(r, expiry) }
+func (s *State) putRequest(name *requestName, r *request, expiry raft.LogTime) {
+	if f := &s.feed; f.isActive() && (r.outcome == outcomeApproved || !defect.FeedOmitsDeclines) {
+		f.recorder.recordRequest(&f.context, name, r, expiry)
+	}
+	s.requests.addRequest(r, expiry)
+}
 
 // putHold creates or overwrites an open hold.
-func (s *State) putHold(hold *storedPayment) {
-	s.encoding = appendPayment(s.encoding[:0], &hold.payment, hold.owner)
-	s.holds.putEntry(hold.owner, hold.digest.getPosition(), hold.id, holdEntry{deadline: hold.expiry, payment: s.encoding})
-}
+func (s *State) putHold(hold *storedPayment) { s.changePayment(EffectPutHold, hold) }
 
 // putPayment remembers a request that is no open hold for at least retention. If it was an open hold, that ends.
 func (s *State) putPayment(stored *storedPayment, retention time.Duration) {
+	kind := EffectPutPayment
 	if stored.isOpenHold {
-		s.holds.removeEntry(stored.owner, stored.digest.getPosition(), stored.id)
-		stored.isOpenHold, stored.expiry = false, noExpiry
+		kind, stored.isOpenHold, stored.expiry = EffectEndHold, false, noExpiry
 	}
 	stored.expiry = max(stored.expiry, s.computeRequestExpiry(retention))
+	s.changePayment(kind, stored)
+}
+
+func (s *State) changePayment(kind EffectKind, stored *storedPayment) {
 	s.encoding = appendPayment(s.encoding[:0], &stored.payment, stored.owner)
-	key := stored.computeRecordKey()
+	if f := &s.feed; f.isActive() {
+		f.recorder.recordPayment(&f.context, kind, stored, s.encoding)
+	}
+	s.storePayment(kind, &stored.requestName, stored.expiry, s.encoding)
+}
+
+// storePayment changes the tables for an effect whose payment is encoded.
+func (s *State) storePayment(kind EffectKind, name *requestName, expiry raft.LogTime, encoded []byte) {
+	if kind == EffectPutHold {
+		s.holds.putEntry(name.owner, name.digest.getPosition(), name.id, holdEntry{deadline: expiry, payment: encoded})
+		return
+	}
+	if kind == EffectEndHold {
+		s.holds.removeEntry(name.owner, name.digest.getPosition(), name.id)
+	}
+	key := name.computeRecordKey()
 	lookup := s.payments.findKey(key[:])
-	s.payments.putRecord(&lookup, key[:], &keyContents{value: s.encoding, expiry: stored.expiry})
+	s.payments.putRecord(&lookup, key[:], &keyContents{value: encoded, expiry: expiry})
 }

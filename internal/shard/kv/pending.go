@@ -42,9 +42,16 @@ func (p *PendingKeys) AddEntry(entry *raft.Entry) {
 
 func (p *PendingKeys) addCommands(entry *raft.Entry) {
 	for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-		if DecodeCommand(reader.ReadBytes(), &p.command) != nil {
+		element := reader.ReadBytes()
+		if IsAnnotation(element) {
+			continue
+		}
+		if DecodeCommand(element, &p.command) != nil {
 			p.invalidIndex = entry.Index
 			return
+		}
+		if p.command.Op == OpExpireKeys {
+			continue // It changes nothing visible.
 		}
 		writesWholeSlot := p.command.WritesWholeSlot()
 		for _, key := range p.command.Keys {

@@ -16,10 +16,12 @@ import (
 // A chunk can be decoded without the chunks before it.
 func DecodeSnapshotChunk(chunk []byte, visit func(Record) error) error {
 	return decodeChunk(chunk, func(record *Record) error {
-		if record.Kind == recordChangeLog {
+		switch record.Kind {
+		case recordChangeLog, recordFeedHeader, recordFeedData, recordExpiredKey:
 			return nil
+		default:
+			return visit(*record)
 		}
-		return visit(*record)
 	})
 }
 
@@ -57,7 +59,7 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 			reader.Fail("snapshot version %d is not one of the supported versions %d and %d", version, baseSnapshotVersion, snapshotVersion)
 		}
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
-	case RecordKey, RecordHolds, RecordPayment:
+	case RecordKey, RecordHolds, RecordPayment, recordExpiredKey:
 		record.readTableRecord(reader, unread)
 	case RecordRequest:
 		record.Time = raft.LogTime(reader.ReadBounded(math.MaxInt64))
@@ -70,6 +72,10 @@ func readElement(reader *wire.Reader, unread []byte, record *Record) (count int)
 		}
 	case recordChangeLog:
 		record.changes = readChangeLog(reader)
+	case recordFeedHeader:
+		record.feedHeader = readFeedHeader(reader)
+	case recordFeedData:
+		record.Value = reader.ReadBytes()
 	default:
 		reader.Fail("snapshot record kind %d is unknown", record.Kind)
 	}
@@ -99,10 +105,15 @@ func (s *State) restoreRecord(record *Record) error {
 		if record.hash != s.GetHash() {
 			return fmt.Errorf("%w: restored state has hash %#x, but the snapshot has %#x", wire.ErrMalformed, s.GetHash(), record.hash)
 		}
+		s.feedParser = frameParser{}
 		return s.buildIndexes()
 	case recordChangeLog:
 		s.changes = *record.changes
-	case RecordKey, RecordHolds, RecordPayment:
+	case recordFeedHeader:
+		s.restoreFeedHeader(record.feedHeader)
+	case recordFeedData:
+		return s.feedParser.parseFrames(record.Value, func(encoded []byte, _ uint64) { s.feed.ring.appendRecord(encoded) })
+	case RecordKey, RecordHolds, RecordPayment, recordExpiredKey:
 		table := s.getTable(record.Kind)
 		table.storeRecord(table.addCell(table.seed.computeHash(record.stored.key), record.stored.findCellClass()), &record.stored)
 		s.holds.holdCount += record.holdCount
@@ -112,8 +123,11 @@ func (s *State) restoreRecord(record *Record) error {
 	return nil
 }
 
-// getTable returns the table of one of tableKinds.
+// getTable returns the table of one of tableKinds, or of recordExpiredKey.
 func (s *State) getTable(kind RecordKind) *keyTable {
+	if kind == recordExpiredKey {
+		return &s.keys
+	}
 	return s.listTables()[slices.Index(tableKinds[:], kind)]
 }
 

@@ -36,10 +36,10 @@ func (s *State) BeginSnapshot() *Snapshot {
 		header:   wire.AppendUint([]byte{byte(RecordHeader), s.selectSnapshotVersion()}, s.keys.now.value),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
-	snapshot.header = s.changes.appendElement(snapshot.header)
+	snapshot.header = s.changes.appendElement(s.beginFeedSnapshot(snapshot.header))
 	for index, table := range s.listTables() {
 		table.snapshot = &snapshot.tables[index]
-		*table.snapshot = keySnapshot{kind: tableKinds[index], now: table.now.value, ranges: make([]cellRange, len(table.cells.arrays))}
+		*table.snapshot = keySnapshot{kind: tableKinds[index], now: table.now.value, sweepTime: table.getSweepTime(), ranges: make([]cellRange, len(table.cells.arrays))}
 		for class, array := range table.cells.arrays {
 			table.snapshot.ranges[class].end = array.cellCount
 		}
@@ -51,7 +51,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 
 // selectSnapshotVersion returns the oldest version that can hold s, because members of release 0.3.0 may receive the snapshot.
 func (s *State) selectSnapshotVersion() byte {
-	if s.IsTrackingChanges() || s.keys.descriptorCount > 0 || s.hasPayments() || s.requests.hasGenerations {
+	if s.IsTrackingChanges() || s.feed.isActive() || s.keys.descriptorCount > 0 || s.hasPayments() || s.requests.hasGenerations {
 		return snapshotVersion
 	}
 	return baseSnapshotVersion
@@ -66,6 +66,9 @@ func (s *Snapshot) AppendChunk(buffer []byte) (extended []byte, isLast bool) {
 	isHeaderLarge := len(s.header) > snapshotStepSize/2
 	if buffer, s.header = append(buffer, s.header...), nil; isHeaderLarge {
 		return buffer, false
+	}
+	if ring := &s.state.feed.ring; ring.isPinned() {
+		return ring.appendPinned(buffer), false
 	}
 	if table := s.findNextTable(); table != nil {
 		buffer = table.snapshot.appendRecords(buffer, table)
@@ -92,7 +95,8 @@ func (s *Snapshot) findNextTable() *keyTable {
 // GetRetainedSize returns the bytes of expired, deleted and overwritten data that the snapshot has yet
 // to copy. State.GetMemoryUsage excludes them.
 func (s *Snapshot) GetRetainedSize() int64 {
-	var size int64
+	ring := &s.state.feed.ring
+	size := ring.start.offset - ring.getNeededOffset()
 	for index := range s.tables {
 		size += int64(s.tables[index].preservedSize)
 	}
@@ -111,6 +115,7 @@ func (s *Snapshot) Close() {
 			table.snapshot = nil
 		}
 		s.requests.unpinQueues()
+		s.state.feed.ring.unpinUpTo(s.state.feed.ring.pinnedEnd)
 	}
 }
 
@@ -118,7 +123,8 @@ func (s *Snapshot) Close() {
 // copied at that moment instead, so each cell is copied once, with its original contents.
 type keySnapshot struct {
 	kind RecordKind
-	now  raft.LogTime
+	// The records that have expired after sweepTime are copied as recordExpiredKey.
+	now, sweepTime raft.LogTime
 	// ranges is indexed by size class. The classes before nextClass are complete.
 	ranges    []cellRange
 	nextClass int
@@ -161,8 +167,11 @@ func (s *keySnapshot) preserveRecord(cell reference, record *keyRecord) {
 }
 
 func (s *keySnapshot) appendRecord(buffer []byte, record *keyRecord) []byte {
-	if record.isExpired(s.now) {
+	switch {
+	case record.isExpired(s.sweepTime):
 		return buffer
+	case record.isExpired(s.now):
+		return append(append(buffer, byte(recordExpiredKey)), record.encoded...)
 	}
 	return append(append(buffer, byte(s.kind)), record.encoded...)
 }

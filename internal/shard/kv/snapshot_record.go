@@ -13,7 +13,7 @@ const (
 	snapshotVersion     = 3
 )
 
-// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any change log, the keys, the holds and
+// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any feed and change log, the keys, the holds and
 // the payments, each in any order, the requests in order of expiry, and a trailer. A chunk holds whole elements.
 type RecordKind uint8
 
@@ -53,10 +53,11 @@ type Record struct {
 
 	request request
 	// stored is set for each of tableKinds. For a RecordRequest, only its encoded is. It aliases the chunk.
-	stored    keyRecord
-	holdCount int
-	hash      uint64
-	changes   *changeLog
+	stored     keyRecord
+	holdCount  int
+	hash       uint64
+	changes    *changeLog
+	feedHeader *feedHeader
 }
 
 // GetSlot returns the hash slot of the key that a record other than the header and the trailer belongs to.
@@ -109,7 +110,7 @@ func (r *Record) readTableRecord(reader *wire.Reader, unread []byte) {
 	isValid := stored.decodeRecord(unread)
 	switch r.Time = stored.expiry; {
 	case !isValid:
-	case r.Kind == RecordKey:
+	case r.Kind == RecordKey || r.Kind == recordExpiredKey:
 		r.Key, r.Value, isValid = stored.key, stored.value, len(stored.key) <= MaxKeySize && len(stored.value) <= MaxValueSize
 	case r.Kind == RecordPayment:
 		isValid = len(stored.key) == len(paymentKey{}) && r.GetSlot() < slot.Count

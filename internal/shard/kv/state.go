@@ -1,4 +1,4 @@
-// Package kv is the replicated state machine: keys, their expiry, request IDs and holds.
+// Package kv is the replicated state machine: keys, their expiry, request IDs, holds and the change feed.
 //
 // A State is single-threaded and reads no clock. Its results, counts and hash depend only on the
 // sequence of AdvanceTime and ApplyCommand calls. The hash seed, RunMaintenance and snapshots affect only the
@@ -35,8 +35,10 @@ type State struct {
 	// payments maps a paymentKey to a payment.
 	payments keyTable
 	changes  changeLog
+	feed     feed
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
 	lastRestored   RecordKind
+	feedParser     frameParser
 	maxIndexGrowth int64
 	copiedSize     int
 	observer       TransactionObserver
@@ -74,15 +76,17 @@ func newState(seed hashSeed) *State {
 	s := &State{requests: requestTable{seed: seed}, maxIndexGrowth: math.MaxInt64}
 	for _, table := range s.listTables() {
 		table.seed = seed
+		table.retainExpiredKeys(math.MaxInt64)
 		table.schedule.setHorizon(math.MaxInt64)
 	}
-	s.holds.deadlines = &deadlineBounds{earliest: newMirrored[raft.LogTime](math.MaxInt64)}
+	s.keys.deadlines, s.holds.deadlines, s.holds.isUnscheduled = newDeadlineBounds(), newDeadlineBounds(), true
 	return s
 }
 
 // AdvanceTime sets the log time, which expires keys and request IDs. It ignores an earlier time.
 func (s *State) AdvanceTime(now raft.LogTime) {
 	if now > s.keys.now.value {
+		s.feed.context.logTime = now
 		s.keys.advanceTime(now)
 		s.payments.advanceTime(now)
 		s.requests.advanceTime(now)
@@ -182,8 +186,11 @@ func (s *State) GetNextRequestExpiry() (raft.LogTime, bool) {
 	return s.requests.getNextExpiry(), s.requests.live.count > 0
 }
 
-// GetHash returns a checksum of the keys, values, request IDs, holds and expiry times, in constant time.
-func (s *State) GetHash() uint64 {
+// GetHash returns a checksum of the keys, values, request IDs, holds, expiry times and feed, in constant time.
+func (s *State) GetHash() uint64 { return s.GetDataHash() + s.keys.retained.hash + s.feed.getHash() }
+
+// GetDataHash is GetHash without the feed and the expired keys that it has yet to report.
+func (s *State) GetDataHash() uint64 {
 	return s.keys.live.hash + s.holds.live.hash + s.payments.live.hash + s.requests.live.hash
 }
 
@@ -221,6 +228,7 @@ func (s *State) Close() {
 		table.freeMemory()
 	}
 	s.requests.freeMemory()
+	s.feed.ring.freeMemory()
 	*s = *newState(s.keys.seed)
 	s.keys.sharing = sharing
 }

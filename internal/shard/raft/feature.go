@@ -33,6 +33,8 @@ const (
 const (
 	// FeatureVersionPayments means that every member applies authorizations, and keeps limits and holds.
 	FeatureVersionPayments = FeatureVersionTransactions
+	// FeatureVersionFeed means that every member keeps the change feed.
+	FeatureVersionFeed = FeatureVersionTransactions
 	// FeatureVersionAdaptivePromise means that every member accepts promises shorter than the election timeout.
 	FeatureVersionAdaptivePromise = FeatureVersionTransactions
 	// PreviousReleaseFeatureVersion is the newest version of the release from which a rolling upgrade is supported.

@@ -1,0 +1,55 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// ApplyFeedRecord repeats the effects of record on a copy of its source, and advances the log time to record.LogTime. It adds
+// nothing to the feed of s. Unless includesKey is nil, it selects the keys, with the holds and request IDs that they own.
+// The caller must apply each record once, in order. Adding to record.LogTime shifts every time in the record.
+func (s *State) ApplyFeedRecord(record *FeedRecord, includesKey func(key []byte) bool) {
+	s.AdvanceTime(record.LogTime)
+	for changeIndex := range record.Changes {
+		effects := record.Changes[changeIndex].Effects
+		s.sweepExpired(sweepBudgetPerKey * len(effects))
+		for index := range effects {
+			if effect := &effects[index]; includesKey == nil || includesKey(effect.Key) {
+				s.applyEffect(effect, effect.computeExpiry(record.LogTime))
+			}
+		}
+	}
+}
+
+// ReplayFeedRecord is ApplyFeedRecord for a State that was restored from a whole snapshot. It also continues the feed
+// of s, and refuses a record that is not the next of the same history.
+func (s *State) ReplayFeedRecord(record *FeedRecord) error {
+	f := &s.feed
+	if !f.isActive() || record.ID != (FeedID{History: f.historyStarts[len(f.historyStarts)-1].History, Number: f.ring.end.recordCount + 1}) {
+		return fmt.Errorf("feed record %v does not follow %v", record.ID, s.GetFeedEnd())
+	}
+	s.ApplyFeedRecord(record, nil)
+	f.addRecord(record.Encoded)
+	return nil
+}
+
+func (s *State) applyEffect(effect *FeedEffect, expiry raft.LogTime) {
+	if effect.Kind.IsKeyEffect() {
+		s.changes.recordChange(effect.Key)
+		if lookup := s.keys.findKey(effect.Key); effect.Kind == EffectPutKey {
+			s.keys.putRecord(&lookup, effect.Key, effect.getContents(expiry))
+		} else if lookup.isStored {
+			s.keys.removeRecord(&lookup)
+		}
+		return
+	}
+	name := newRequestName(effect.Key, effect.RequestID)
+	if effect.Kind != EffectPutRequest {
+		s.storePayment(effect.Kind, &name, expiry, effect.payment)
+	} else if stored := effect.request; expiry > s.GetTime() {
+		stored.digest, stored.slot = name.digest, uint16(slot.ComputeSlot(name.owner))
+		s.requests.addRequest(&stored, expiry)
+	}
+}
