@@ -95,7 +95,7 @@ func (c *cluster) runStep(deadline time.Duration) (hasRun bool) {
 	}
 	if nextNode != nil {
 		nextNode.runIteration()
-	} else if next := heap.Pop(&c.events).(*event); next.receiver != nil {
+	} else if next := heap.Pop(&c.events).(*event); next.run == nil {
 		next.receiver.postInput(next.input)
 	} else {
 		next.run()

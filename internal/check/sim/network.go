@@ -65,10 +65,8 @@ func (n *node) Send(message *raft.Message) {
 		c.countPath(pathSnapshotOfSeveralChunks)
 	}
 	route := &c.links[n.id][message.To]
-	isLost := c.now < route.cutUntil || c.now < route.filteredUntil && route.isDropped(message) ||
-		c.now < route.unreliableUntil && c.random.drawBool(route.lossProbability)
 	// A receiver drops a message that it cannot decode.
-	if isLost || isDamaged && raft.DecodeMessage(c.buffer, new(raft.Message), raft.NewestProtocolVersion) != nil {
+	if c.isMessageLost(route, message) || isDamaged && raft.DecodeMessage(c.buffer, new(raft.Message), raft.NewestProtocolVersion) != nil {
 		if c.options.Trace != nil {
 			c.writeTrace("lost %v", message)
 		}
@@ -93,12 +91,21 @@ func (n *node) Send(message *raft.Message) {
 	}
 }
 
-// transmitMessage delivers to whichever process runs at the arrival, even after a restart.
+func (c *cluster) isMessageLost(route *link, message *raft.Message) bool {
+	return c.now < route.cutUntil || c.now < route.filteredUntil && route.isDropped(message) ||
+		c.now < route.unreliableUntil && c.random.drawBool(route.lossProbability)
+}
+
 func (c *cluster) transmitMessage(route *link, receiver *node, encoded []byte) {
+	c.transmitInput(route, receiver, input{message: encoded})
+}
+
+// transmitInput delivers to whichever process runs at the arrival, even after a restart.
+func (c *cluster) transmitInput(route *link, receiver *node, delivered input) {
 	if route.busyUntil > c.now+route.maxQueueDelay {
 		return
 	}
-	route.busyUntil = max(c.now, route.busyUntil) + time.Duration(len(encoded))*route.byteDuration
+	route.busyUntil = max(c.now, route.busyUntil) + time.Duration(len(delivered.message))*route.byteDuration
 	arrival := max(route.busyUntil, route.heldUntil) + c.drawLatency(c.settings.LinkLatency)
 	if c.now < route.delayedUntil {
 		arrival += route.delay
@@ -109,7 +116,7 @@ func (c *cluster) transmitMessage(route *link, receiver *node, encoded []byte) {
 		arrival = max(arrival, route.lastArrival)
 		route.lastArrival = arrival
 	}
-	c.pushEvent(&event{input: input{message: encoded}, receiver: receiver, time: arrival})
+	c.pushEvent(&event{input: delivered, receiver: receiver, time: arrival})
 }
 
 // forEachLink calls visit for both directions between all nodes.

@@ -14,7 +14,7 @@ type input struct {
 	run     func()
 }
 
-// event runs a task at a true time, or delivers a message to receiver.
+// event runs a task at a true time, or delivers a message to receiver. A message between services has both a task and a receiver.
 type event struct {
 	input
 	receiver *node

@@ -18,10 +18,14 @@ type serviceProcess struct {
 	volume  *vfs.Memory
 	log     *storage.SharedLog
 	service *service.Service
-	// offers wait in the process's socket.
-	offers            []func()
-	isBusy, isWriting bool
-	pausedUntil       time.Duration
+	commits *grant.CommitTable
+	// inputs wait in the process's sockets.
+	inputs []func()
+	isBusy bool
+	// write is the batch in flight, which has reached the disk if isWriteSynced.
+	write         *storage.SharedWrite
+	isWriteSynced bool
+	pausedUntil   time.Duration
 }
 
 // getService returns the process that accepts nodes, or nil. The earlier ones of n.services are replaced, but still run.
@@ -42,7 +46,8 @@ func (n *node) startService() {
 		return
 	}
 	c.writeTrace("%v starts a service with %s", n, log.GetReference().Path)
-	s.log, s.service, n.services = log, service.New(log, slog.New(storageLogHandler{n})), append(n.services, s)
+	s.log, s.commits, n.services = log, new(grant.CommitTable), append(n.services, s)
+	s.service = service.New(service.Options{Log: log, Network: s, Commits: s.commits, Logger: slog.New(storageLogHandler{n})})
 	n.attachService()
 }
 
@@ -82,7 +87,7 @@ func (n *node) connectToService() {
 func (p *process) OfferGrant(terms grant.Terms) ([]byte, error) {
 	s, memory := p.service, make([]byte, grant.SegmentSize)
 	segment, err := grant.NewSegment(memory)
-	s.offers = append(s.offers, func() { s.service.AcceptGrant(terms, segment, p) })
+	s.postInput(func() { s.service.AcceptGrant(terms, segment, p) })
 	return memory, err
 }
 
@@ -119,20 +124,36 @@ func (s *serviceProcess) scheduleStep(delay time.Duration, step func()) {
 	})
 }
 
+func (s *serviceProcess) postInput(run func()) {
+	s.inputs = append(s.inputs, run)
+	s.wakeProcess()
+}
+
 func (s *serviceProcess) wakeProcess() {
-	if c := s.node.cluster; !s.isBusy {
+	if !s.isBusy {
 		s.isBusy = true
-		s.scheduleStep(c.drawLatency(c.settings.DiskLatency/20), s.collectRecords)
+		s.scheduleStep(s.drawStepLatency(), s.handleInputs)
 	}
 }
 
-func (s *serviceProcess) collectRecords() {
-	for _, accept := range s.offers {
-		accept()
+func (s *serviceProcess) drawStepLatency() time.Duration {
+	c := s.node.cluster
+	return c.drawLatency(c.settings.DiskLatency / 20)
+}
+
+func (s *serviceProcess) handleInputs() {
+	for _, run := range s.inputs {
+		run()
 	}
-	s.offers, s.isBusy = nil, s.service.CollectRecords()
-	if c := s.node.cluster; s.isBusy {
-		s.isWriting = true
+	s.inputs, s.isBusy = nil, false
+	s.service.CollectRecords()
+	s.scheduleStep(s.drawStepLatency(), s.service.FlushOutput)
+	if s.write != nil || !s.service.HasRecords() {
+		return
+	}
+	if write, err := s.service.BeginBatch(); s.checkLog(err) {
+		c := s.node.cluster
+		s.write, s.isWriteSynced = &write, false
 		s.scheduleStep(s.node.getDiskDelay()+c.drawLatency(c.settings.DiskLatency/2), s.writeBatch)
 	}
 }
@@ -143,26 +164,31 @@ func (s *serviceProcess) writeBatch() {
 		s.scheduleStep(c.scaleTimeout(0.05), s.writeBatch)
 		return
 	}
-	s.isWriting = false
-	if err := s.log.WriteBatch(); err != nil {
-		c.writeTrace("the service of %v fails: %v", n, err)
+	err := s.write.File.WriteDurably(s.write.Data, s.write.Offset)
+	s.isWriteSynced = true
+	s.scheduleStep(c.drawLatency(c.settings.DiskLatency/3), func() {
+		if s.checkLog(s.service.FinishBatch(*s.write, err)) {
+			c.countPath(pathSharedBatchSynced)
+			s.write = nil
+			s.wakeProcess()
+		}
+	})
+}
+
+// checkLog ends the process unless err is nil, and reports whether it still runs.
+func (s *serviceProcess) checkLog(err error) bool {
+	if c := s.node.cluster; err != nil {
+		c.writeTrace("the service of %v fails: %v", s.node, err)
 		s.service.CloseGrants()
 		s.killProcess(c.scaleTimeout(0.1))
-		return
 	}
-	c.countPath(pathSharedBatchSynced)
-	s.scheduleStep(c.drawLatency(c.settings.DiskLatency/3), func() {
-		s.service.PublishRecords()
-		s.collectRecords()
-	})
+	return err == nil
 }
 
 // interruptWrite usually leaves the batch in flight unsynced.
 func (s *serviceProcess) interruptWrite() {
-	if s.isWriting && s.node.cluster.random.drawBool(0.8) {
-		s.volume.StopAtOperation(2)
-		_ = s.log.WriteBatch()
-		s.volume.Kill()
+	if s.write != nil && !s.isWriteSynced && s.node.cluster.random.drawBool(0.8) {
+		_ = s.write.File.WriteAt(s.write.Data, s.write.Offset)
 	}
 }
 

@@ -73,15 +73,18 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 func (s *Server) writeBatch() time.Duration {
-	if s.log == nil || s.isWriting || !s.service.CollectRecords() {
+	if s.log == nil {
 		return time.Hour
 	}
-	if write, err := s.log.BeginBatch(); s.checkLog(err) {
+	s.service.CollectRecords()
+	if s.service.FlushOutput(); s.isWriting || !s.service.HasRecords() {
+		return time.Hour
+	}
+	if write, err := s.service.BeginBatch(); s.checkLog(err) {
 		s.isWriting = true
 		s.executor.WriteDurably(write.File, write.Data, write.Offset, func(err error) {
-			if s.isWriting = false; s.checkLog(s.log.FinishBatch(write, err)) {
-				s.service.PublishRecords()
-			}
+			s.isWriting = false
+			s.checkLog(s.service.FinishBatch(write, err))
 		})
 	}
 	return time.Hour
@@ -114,6 +117,7 @@ func (s *Server) maintainLog() {
 	if s.log == nil {
 		s.checkLog(s.createLog())
 	} else {
+		s.service.EndAbandonedGrants()
 		s.checkLog(s.log.VerifyFiles())
 	}
 }
@@ -131,7 +135,7 @@ func (s *Server) createLog() (err error) {
 		return err
 	}
 	s.logger.Info("created a shared log", "path", s.log.GetReference().Path)
-	s.service = service.New(s.log, s.logger)
+	s.service = service.New(service.Options{Log: s.log, Commits: new(grant.CommitTable), Logger: s.logger})
 	for conn := range s.conns {
 		if err := s.offerLog(conn); err != nil {
 			return err

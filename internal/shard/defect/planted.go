@@ -47,6 +47,38 @@ var (
 	SharedReadIgnoresStop bool
 	// SharedReadIgnoresOwner reads from the shared memory of a node that has ended.
 	SharedReadIgnoresOwner bool
+	// GrantUnnamed omits the open grant from the batches of a node's own log.
+	GrantUnnamed bool
+	// PublishBeforeSync lets the machine service publish records before it has synced them.
+	PublishBeforeSync bool
+	// CheckpointOmitsEntries writes a batch without the entries that the node has consumed from a grant.
+	CheckpointOmitsEntries bool
+	// SharedRecordsDropped discards records of the shared log that no checkpoint covers.
+	SharedRecordsDropped bool
+	// SharedBootRecordIgnored accepts a shared log that ends before the batch in its boot record.
+	SharedBootRecordIgnored bool
+	// LostSharedLogIgnored starts without a recovery although the named shared log is missing or damaged.
+	LostSharedLogIgnored bool
+	// ClosedGrantAcknowledges lets the machine service acknowledge entries, commits and rounds under a closed grant.
+	ClosedGrantAcknowledges bool
+	// ServiceCommitUnpublished lets the machine service announce and acknowledge a commit that its node cannot see.
+	ServiceCommitUnpublished bool
+	// ServiceIgnoresOwner lets the machine service acknowledge for a node that has ended.
+	ServiceIgnoresOwner bool
+	// ServiceAcksBeforeSync lets a follower's machine service acknowledge entries that it has not synced.
+	ServiceAcksBeforeSync bool
+	// ServiceCountsUnsynced lets a leader's machine service count its own machine before the sync.
+	ServiceCountsUnsynced bool
+	// GrantKeptInNewTerm leaves the grant of a node open when it votes or adopts a term.
+	GrantKeptInNewTerm bool
+	// CloseDropsRecords closes a grant without passing its last records to the core.
+	CloseDropsRecords bool
+	// QuerySkipsConsumption answers a query without the commits that the machine service has acknowledged.
+	QuerySkipsConsumption bool
+	// ReadIgnoresServiceCommit answers a leader's reads without the commits that its machine service has announced.
+	ReadIgnoresServiceCommit bool
+	// ServiceAckRenewsLease counts a round that a machine service has answered as a promise.
+	ServiceAckRenewsLease bool
 	// LogTimeUnconfirmed advances log time by the leader's clocks alone.
 	LogTimeUnconfirmed bool
 	// PromiseForgotten restarts a node without its stored promise.
@@ -238,6 +270,13 @@ var Switches = map[string]*bool{
 	"read-overtakes-deferred":   &ReadOvertakesDeferred,
 	"deferred-joins-old-wait":   &DeferredJoinsOldWait,
 	"lease-ignores-pending":     &LeaseIgnoresPending,
+
+	"grant-unnamed":              &GrantUnnamed,
+	"publish-before-sync":        &PublishBeforeSync,
+	"checkpoint-omits-entries":   &CheckpointOmitsEntries,
+	"shared-records-dropped":     &SharedRecordsDropped,
+	"shared-boot-record-ignored": &SharedBootRecordIgnored,
+	"lost-shared-log-ignored":    &LostSharedLogIgnored,
 
 	"shared-lease-kept":           &SharedLeaseKept,
 	"shared-read-ignores-lock":    &SharedReadIgnoresLock,

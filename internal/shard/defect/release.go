@@ -91,3 +91,23 @@ const (
 	SharedReadIgnoresStop    = false
 	SharedReadIgnoresOwner   = false
 )
+
+// The switches of the machine service's write path.
+const (
+	GrantUnnamed             = false
+	PublishBeforeSync        = false
+	CheckpointOmitsEntries   = false
+	SharedRecordsDropped     = false
+	SharedBootRecordIgnored  = false
+	LostSharedLogIgnored     = false
+	ClosedGrantAcknowledges  = false
+	ServiceCommitUnpublished = false
+	ServiceIgnoresOwner      = false
+	ServiceAcksBeforeSync    = false
+	ServiceCountsUnsynced    = false
+	GrantKeptInNewTerm       = false
+	CloseDropsRecords        = false
+	QuerySkipsConsumption    = false
+	ReadIgnoresServiceCommit = false
+	ServiceAckRenewsLease    = false
+)

@@ -41,10 +41,12 @@ func (r *Ring) PublishRecord(record []byte) bool {
 }
 
 // IsEmpty reports whether the reader has consumed every published record.
-func (r *Ring) IsEmpty() bool {
-	start, _ := r.start.Load()
-	end, _ := r.end.Load()
-	return start == end
+func (r *Ring) IsEmpty() bool { return r.GetUsedSize() == 0 }
+
+// GetUsedSize returns the size of the records that the reader has not consumed.
+func (r *Ring) GetUsedSize() uint64 {
+	start := r.start.GetPosition()
+	return r.end.GetPosition() - start
 }
 
 // ConsumeRecord copies the next record of a ring that is not empty into buffer. It trusts nothing in the shared memory.

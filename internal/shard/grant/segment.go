@@ -9,7 +9,7 @@ import (
 )
 
 // ID is random, and never 0.
-type ID uint64
+type ID = raft.GrantID
 
 // Terms are the constants of a grant, which accompany its memory.
 type Terms struct {
@@ -22,7 +22,7 @@ type Terms struct {
 	DirectoryID string
 	// OpeningBatch is the number of the synced batch of that directory that first names the grant.
 	OpeningBatch uint64
-	// The grant covers the commands of Term that follow StartIndex.
+	// The grant covers the delegable entries of Term that follow StartIndex.
 	Term       raft.Term
 	StartIndex raft.Index
 }
@@ -48,38 +48,50 @@ func DecodeTerms(data []byte) (terms Terms, err error) {
 	return terms, reader.Finish()
 }
 
-// CoversEntries reports whether entries, which are consecutive, are commands of the granted term that directly follow lastIndex.
+// CoversEntries reports whether entries, which are consecutive, are delegable entries of the granted term
+// that leave no gap after lastIndex. They may begin before it.
 func (t *Terms) CoversEntries(lastIndex raft.Index, entries []raft.Entry) bool {
 	for index := range entries {
-		if entries[index].Term != t.Term || entries[index].Type != raft.EntryCommands {
+		if entries[index].Term != t.Term || !entries[index].IsDelegable() {
 			return false
 		}
 	}
-	return len(entries) > 0 && entries[0].Index == lastIndex+1
+	return len(entries) > 0 && entries[0].Index <= lastIndex+1
 }
 
-// The layout of a segment. The words of each writer share a cache line.
+// The layout of a segment. The words of each writer share cache lines.
 const (
 	publishedEndOffset    = 0
 	submittedStartOffset  = 8
+	commitOffset          = 16
+	leaderAckOffset       = 24
 	submittedEndOffset    = 64
 	publishedStartOffset  = 72
 	checkpointIndexOffset = 80
 	checkpointBatchOffset = 88
-	headerSize            = 128
-	ringSize              = 2 * MaxRecordSize
+	quietOffset           = 96
+	followersOffset       = 128
+	followerSize          = 4 * WordSize
+	headerSize            = followersOffset + raft.MaxMemberCount*followerSize
+	ringSize              = 4 * MaxRecordSize
 
-	// SegmentSize is the size of the memory of a grant.
+	// SegmentSize is the size of the memory of a grant. Both sides require it, so it must change with the layout.
 	SegmentSize = headerSize + 2*ringSize
 )
 
 // Segment is one process's view of the memory of a grant.
 type Segment struct {
-	// Submitted carries the records that the node wants synced.
+	// Submitted carries the node's submissions.
 	Submitted Ring
 	// Published carries the synced records to the node. Its end is the grant word.
-	Published                        Ring
-	checkpointIndex, checkpointBatch *Word
+	Published Ring
+	// Commit is at least every commit index that the service has announced or acknowledged for the node.
+	Commit *Word
+	// LeaderAck is the highest raft.LeaderAck.Index that a follower's service has received.
+	LeaderAck *Word
+
+	checkpointIndex, checkpointBatch, quiet *Word
+	followers                               []byte
 }
 
 // NewSegment interprets memory, which is zero when the grant opens.
@@ -90,16 +102,55 @@ func NewSegment(memory []byte) (*Segment, error) {
 	return &Segment{
 		Submitted:       Ring{memory[headerSize:][:ringSize], GetWord(memory, submittedEndOffset), GetWord(memory, submittedStartOffset)},
 		Published:       Ring{memory[headerSize+ringSize:], GetWord(memory, publishedEndOffset), GetWord(memory, publishedStartOffset)},
+		Commit:          GetWord(memory, commitOffset),
+		LeaderAck:       GetWord(memory, leaderAckOffset),
 		checkpointIndex: GetWord(memory, checkpointIndexOffset),
 		checkpointBatch: GetWord(memory, checkpointBatchOffset),
+		quiet:           GetWord(memory, quietOffset),
+		followers:       memory[followersOffset:headerSize],
 	}, nil
 }
 
-// Close ends the grant. The node then consumes the rest of Published.
-func (s *Segment) Close() { s.Published.end.Close() }
+// Close ends the grant. The node then consumes Commit and the rest of Published.
+func (s *Segment) Close() {
+	s.Commit.Close()
+	s.Published.end.Close()
+}
 
-// IsClosed reports whether either side has called Close.
+// IsClosed reports whether either side has completed Close.
 func (s *Segment) IsClosed() bool { return s.Published.end.IsClosed() }
+
+// SetQuiet is that of raft.Grant.
+func (s *Segment) SetQuiet(isQuiet bool) {
+	if isQuiet {
+		s.quiet.Publish(0, 1)
+	} else {
+		s.quiet.Publish(1, 0)
+	}
+}
+
+// IsQuiet returns the last argument of SetQuiet.
+func (s *Segment) IsQuiet() bool { return s.quiet.GetPosition() != 0 }
+
+func (s *Segment) getFollowerWord(slot, number int) *Word {
+	return GetWord(s.followers, slot*followerSize+number*WordSize)
+}
+
+// RaiseFollower is called by a leader's service. Each field is a fact of its own, so a reader may see only some of them rise.
+func (s *Segment) RaiseFollower(slot int, progress *raft.ServiceProgress) {
+	s.getFollowerWord(slot, 0).RaisePosition(uint64(progress.Match))
+	s.getFollowerWord(slot, 1).RaisePosition(uint64(progress.CommitAck))
+	s.getFollowerWord(slot, 2).RaisePosition(uint64(progress.Round))
+	s.getFollowerWord(slot, 3).RaisePosition(progress.RefusalCount)
+}
+
+// GetFollower returns what RaiseFollower has stored.
+func (s *Segment) GetFollower(slot int) raft.ServiceProgress {
+	return raft.ServiceProgress{
+		Match: raft.Index(s.getFollowerWord(slot, 0).GetPosition()), CommitAck: raft.Index(s.getFollowerWord(slot, 1).GetPosition()),
+		Round: raft.Round(s.getFollowerWord(slot, 2).GetPosition()), RefusalCount: s.getFollowerWord(slot, 3).GetPosition(),
+	}
+}
 
 // Checkpoint states that the node's directory has synced Batch, and holds the log up to Index.
 type Checkpoint struct {
@@ -109,14 +160,12 @@ type Checkpoint struct {
 
 // SetCheckpoint is called by the node.
 func (s *Segment) SetCheckpoint(next Checkpoint) {
-	previous := s.GetCheckpoint()
-	s.checkpointBatch.Publish(previous.Batch, next.Batch)
-	s.checkpointIndex.Publish(uint64(previous.Index), uint64(next.Index))
+	s.checkpointBatch.RaisePosition(next.Batch)
+	s.checkpointIndex.RaisePosition(uint64(next.Index))
 }
 
 // GetCheckpoint is zero before the first SetCheckpoint. Its Batch may be newer than its Index, but never older.
 func (s *Segment) GetCheckpoint() Checkpoint {
-	index, _ := s.checkpointIndex.Load()
-	batch, _ := s.checkpointBatch.Load()
-	return Checkpoint{raft.Index(index), batch}
+	index := s.checkpointIndex.GetPosition()
+	return Checkpoint{raft.Index(index), s.checkpointBatch.GetPosition()}
 }

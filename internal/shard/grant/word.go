@@ -33,6 +33,15 @@ func (w *Word) Load() (position uint64, isClosed bool) {
 	return value >> 1, value&closedBit != 0
 }
 
+// GetPosition is Load without the closed bit.
+func (w *Word) GetPosition() uint64 { return w.value.Load() >> 1 }
+
+// RaisePosition reports whether the position is now at least next. A word has only one caller of it.
+func (w *Word) RaisePosition(next uint64) bool {
+	previous := w.GetPosition()
+	return previous >= next || w.Publish(previous, next)
+}
+
 // IsClosed reports whether either side has called Close.
 func (w *Word) IsClosed() bool { return w.value.Load()&closedBit != 0 }
 

@@ -28,6 +28,16 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 
 // ReadEntries reads a value of AppendEntries and appends it to entries. It copies the data.
 func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
+	previousCount := len(entries)
+	entries = ViewEntries(reader, entries)
+	for i := previousCount; i < len(entries); i++ {
+		entries[i].Data = bytes.Clone(entries[i].Data)
+	}
+	return entries
+}
+
+// ViewEntries is ReadEntries with data that aliases the reader's.
+func ViewEntries(reader *wire.Reader, entries []Entry) []Entry {
 	const minEntrySize = 4
 	entryCount := reader.ReadCount(minEntrySize)
 	if entryCount == 0 {
@@ -40,7 +50,7 @@ func ReadEntries(reader *wire.Reader, entries []Entry) []Entry {
 			Term:  readTerm(reader),
 			Time:  LogTime(reader.ReadBounded(math.MaxInt64)),
 			Type:  EntryType(reader.ReadBounded(uint64(entryTypeCount - 1))),
-			Data:  bytes.Clone(reader.ReadBytes()),
+			Data:  reader.ReadBytes(),
 		}
 		if entry.Type == EntryMembership {
 			if _, err := DecodeMembership(entry.Data); err != nil {

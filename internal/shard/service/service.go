@@ -1,8 +1,9 @@
-// Package service is the deterministic part of the machine service. It syncs the records of all open grants to
-// one shared log, and publishes them. It has no clock, and never rejects or truncates an entry: it closes a grant
-// on anything unexpected, and leaves the decision to the node (journal/machine-service.md).
+// Package service is the deterministic part of the machine service. It syncs the entries of all open grants to one shared
+// log, replicates them between machines, and counts the acknowledgements. It has no clock, and never truncates or resends:
+// it closes a grant or refuses a message on anything unexpected, and leaves the decision to the nodes (journal/machine-service.md).
 //
-// The caller repeats CollectRecords, SharedLog.WriteBatch and PublishRecords.
+// The host passes in any number of inputs: AcceptGrant, CollectRecords, ReceiveMessage and FinishBatch. It then calls
+// FlushOutput, and BeginBatch whenever it chooses.
 package service
 
 import (
@@ -10,7 +11,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -25,107 +25,212 @@ type Grantor interface {
 	ReleaseMemory()
 }
 
+// Network connects the services of different machines.
+type Network interface {
+	// Send copies message, and passes it to ReceiveMessage on the machine of the node to. It may lose, delay, repeat or
+	// reorder it, and must apply the injected faults of the link between the two nodes. It must not call the Service.
+	Send(from, to raft.NodeID, message []byte)
+}
+
+// Options configures a Service.
+type Options struct {
+	Log     *storage.SharedLog
+	Network Network
+	// Commits is shared with the readers of the leaders' memory.
+	Commits *grant.CommitTable
+	Logger  *slog.Logger
+}
+
+// Statistics counts the work of a Service.
+type Statistics struct {
+	OpenGrantCount                                           int
+	AcceptedGrantCount, RecordCount, RefusalCount, WakeCount uint64
+}
+
 // Service is not safe for concurrent use.
 type Service struct {
-	log    *storage.SharedLog
-	logger *slog.Logger
-	grants []*openGrant
+	options Options
+	// grants is in the order of acceptance, and grantsByID indexes it.
+	grants     []*openGrant
+	grantsByID map[grant.ID]*openGrant
 	// members holds the only node of each shard that may use the log, whose loss then costs a shard one replica.
-	members map[int]raft.NodeID
-	record  grant.Record
+	members map[int]*member
+	// changed lists the grants that FlushOutput must visit.
+	changed []*openGrant
+	// added holds the records for the next batch, and writing those of the batch in flight.
+	added, writing recordQueue
+	statistics     Statistics
+
+	// The remaining fields only save allocations.
+	submission    raft.Submission
+	entries       []raft.Entry
+	input, output []byte
+}
+
+type member struct {
+	node       raft.NodeID
+	commitSlot int
+	newest     *openGrant
 }
 
 type openGrant struct {
-	terms   grant.Terms
-	segment *grant.Segment
-	grantor Grantor
-	// lastIndex includes the records in unsynced.
-	lastIndex raft.Index
-	unsynced  [][]byte
+	terms      grant.Terms
+	segment    *grant.Segment
+	grantor    Grantor
+	commitSlot int
+
+	// lastIndex is the last entry that was added to the log, syncedIndex the last that was published,
+	// and submittedIndex the last that the node waits for.
+	lastIndex, syncedIndex, submittedIndex raft.Index
+	// commit and confirmed may exceed lastIndex. commitAck is the last synced index whose commit was published.
+	commit, confirmed, commitAck raft.Index
+
+	isChanged, needsWake, hasEnded bool
+
+	follower followerState
+	leader   leaderState
 }
 
 // New returns a service without grants.
-func New(log *storage.SharedLog, logger *slog.Logger) *Service {
-	return &Service{log: log, logger: logger, members: map[int]raft.NodeID{}}
+func New(options Options) *Service {
+	return &Service{options: options, grantsByID: map[grant.ID]*openGrant{}, members: map[int]*member{}}
 }
 
-// AcceptGrant starts to serve a grant, or closes it.
+// GetStatistics returns the current counts.
+func (s *Service) GetStatistics() Statistics {
+	s.statistics.OpenGrantCount = len(s.grantsByID)
+	return s.statistics
+}
+
+// AcceptGrant starts to serve a grant, or ends it.
 func (s *Service) AcceptGrant(terms grant.Terms, segment *grant.Segment, grantor Grantor) {
-	offered := &openGrant{terms: terms, segment: segment, grantor: grantor, lastIndex: terms.StartIndex}
-	s.grants = append(s.grants, offered)
-	switch member, logID := s.members[terms.Shard], s.log.GetReference().ID; {
+	if err := s.checkTerms(&terms); err != nil {
+		s.options.Logger.Warn("the service has closed a grant", "node", terms.Node, "reason", err)
+		segment.Close()
+	}
+	if segment.IsClosed() || !grantor.IsAlive() {
+		EndGrant(segment, grantor)
+		return
+	}
+	owner := s.members[terms.Shard]
+	if owner == nil {
+		owner = &member{node: terms.Node, commitSlot: len(s.members)}
+		s.members[terms.Shard] = owner
+	} else {
+		s.endGrant(owner.newest)
+	}
+	g := &openGrant{terms: terms, segment: segment, grantor: grantor, commitSlot: owner.commitSlot, lastIndex: terms.StartIndex, syncedIndex: terms.StartIndex}
+	g.leader.sharedCommit = s.options.Commits.AddCommit(terms.ID)
+	s.grants, s.grantsByID[terms.ID], owner.newest = append(s.grants, g), g, g
+	s.statistics.AcceptedGrantCount++
+}
+
+func (s *Service) checkTerms(terms *grant.Terms) error {
+	switch owner, logID := s.members[terms.Shard], s.options.Log.GetReference().ID; {
 	case terms.LogID != logID:
-		s.refuseGrant(offered, fmt.Errorf("it is for the shared log %x, expected %x", terms.LogID, logID))
-	case member != raft.None && member != terms.Node:
-		s.refuseGrant(offered, fmt.Errorf("node %d of shard %d already uses this shared log", member, terms.Shard))
-	default:
-		s.members[terms.Shard] = terms.Node
+		return fmt.Errorf("it is for the shared log %x, expected %x", terms.LogID, logID)
+	case owner != nil && owner.node != terms.Node:
+		return fmt.Errorf("node %d of shard %d already uses this shared log", owner.node, terms.Shard)
+	case owner == nil && len(s.members) == storage.CommitSlotCount:
+		return fmt.Errorf("the shared log has reached its limit of %d nodes", storage.CommitSlotCount)
+	case s.grantsByID[terms.ID] != nil:
+		return fmt.Errorf("its ID %x is in use", terms.ID)
 	}
-}
-
-func (s *Service) refuseGrant(g *openGrant, cause error) {
-	s.logger.Warn("the service has closed a grant", "node", g.terms.Node, "reason", cause)
-	g.segment.Close()
-}
-
-// CollectRecords adds the submitted records to the log's next batch, and reports whether there were any.
-// It also forgets the grants that have ended.
-func (s *Service) CollectRecords() (hasRecords bool) {
-	s.grants = slices.DeleteFunc(s.grants, func(g *openGrant) bool {
-		for !g.segment.Submitted.IsEmpty() && !g.segment.IsClosed() {
-			if err := s.collectRecord(g); err != nil {
-				s.refuseGrant(g, err)
-			}
-		}
-		hasRecords = hasRecords || len(g.unsynced) > 0
-		hasEnded := g.segment.IsClosed() || !g.grantor.IsAlive()
-		if hasEnded {
-			EndGrant(g.segment, g.grantor)
-		}
-		return hasEnded
-	})
-	if defect.PublishBeforeSync {
-		s.PublishRecords()
-	}
-	return hasRecords
-}
-
-func (s *Service) collectRecord(g *openGrant) error {
-	data, err := g.segment.Submitted.ConsumeRecord(nil)
-	if err != nil {
-		return err
-	}
-	if err := g.terms.DecodeNextRecord(data, g.lastIndex, &s.record); err != nil {
-		return err
-	}
-	g.lastIndex += raft.Index(len(s.record.Entries))
-	if err := s.log.AddRecord(&g.terms, g.segment.GetCheckpoint(), g.lastIndex, data); err != nil {
-		return err
-	}
-	g.unsynced = append(g.unsynced, data)
 	return nil
 }
 
-// PublishRecords follows the sync of the records that CollectRecords has added.
-func (s *Service) PublishRecords() {
-	for _, g := range s.grants {
-		if len(g.unsynced) == 0 {
-			continue
-		}
-		for _, record := range g.unsynced {
-			if !g.segment.Published.PublishRecord(record) {
-				g.segment.Close()
-			}
-		}
-		g.unsynced = g.unsynced[:0]
-		g.grantor.WakeNode()
+func (s *Service) refuseGrant(g *openGrant, cause error) {
+	s.options.Logger.Warn("the service has closed a grant", "node", g.terms.Node, "reason", cause)
+	s.endGrant(g)
+}
+
+// endGrant may be repeated. Every list skips a grant that has ended, because its memory is gone.
+func (s *Service) endGrant(g *openGrant) {
+	if !g.hasEnded {
+		g.hasEnded = true
+		delete(s.grantsByID, g.terms.ID)
+		s.options.Commits.RemoveCommit(g.terms.ID)
+		EndGrant(g.segment, g.grantor)
 	}
 }
 
-// CloseGrants sends every node back to its own log without a timeout.
+func (s *Service) markChanged(g *openGrant) {
+	if !g.isChanged {
+		g.isChanged, s.changed = true, append(s.changed, g)
+	}
+}
+
+// CollectRecords takes the submissions of all nodes, and forgets the grants that are closed. It follows each signal
+// of a node, and reads two cache lines of a grant that has submitted nothing.
+func (s *Service) CollectRecords() {
+	s.grants = slices.DeleteFunc(s.grants, func(g *openGrant) bool {
+		if !g.hasEnded && g.segment.IsClosed() {
+			s.endGrant(g)
+		}
+		for !g.hasEnded && !g.segment.Submitted.IsEmpty() {
+			if err := s.collectSubmission(g); err != nil {
+				s.refuseGrant(g, err)
+			}
+		}
+		return g.hasEnded
+	})
+}
+
+// EndAbandonedGrants frees the memory of the grants whose nodes have exited. The host calls it occasionally.
+func (s *Service) EndAbandonedGrants() {
+	for _, g := range s.grants {
+		if !g.hasEnded && !g.grantor.IsAlive() {
+			s.endGrant(g)
+		}
+	}
+}
+
+// ReceiveMessage handles an argument of Network.Send, and does not keep it. It returns an error only for a malformed message.
+func (s *Service) ReceiveMessage(from, to raft.NodeID, data []byte) error {
+	var message grant.Message
+	if err := grant.DecodeMessage(data, &message); err != nil {
+		return fmt.Errorf("service message from node %d to node %d: %w", from, to, err)
+	}
+	if message.Kind == grant.MessageAppend {
+		s.receiveAppend(from, to, &message)
+	} else {
+		s.receiveAnswer(from, &message)
+	}
+	return nil
+}
+
+func (s *Service) sendMessage(from, to raft.NodeID, message *grant.Message) {
+	s.output = grant.AppendMessage(s.output[:0], message)
+	s.options.Network.Send(from, to, s.output)
+}
+
+// FlushOutput publishes commits, sends acknowledgements and commit notices, and wakes nodes, once for all inputs since the last call.
+func (s *Service) FlushOutput() {
+	for _, g := range s.changed {
+		if g.isChanged = false; g.hasEnded {
+			continue
+		}
+		var isOpen bool
+		if g.leader.quorum != 0 {
+			isOpen = s.flushLeader(g)
+		} else {
+			isOpen = s.flushFollower(g)
+		}
+		if !isOpen {
+			s.endGrant(g)
+		} else if g.needsWake {
+			g.needsWake = false
+			s.statistics.WakeCount++
+			g.grantor.WakeNode()
+		}
+	}
+	s.changed = s.changed[:0]
+}
+
+// CloseGrants sends every node back to its own log and sockets without a timeout.
 func (s *Service) CloseGrants() {
 	for _, g := range s.grants {
-		EndGrant(g.segment, g.grantor)
+		s.endGrant(g)
 	}
 	s.grants = nil
 }

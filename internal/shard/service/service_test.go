@@ -38,7 +38,7 @@ func newTestMachine(t *testing.T, seed uint64) *testMachine {
 	var err error
 	m.log, err = storage.CreateSharedLog(storage.SharedLogOptions{FS: m.disk.GetServiceVolume(), ParentDirectory: "service", ID: 77, FileSize: testFileSize})
 	require.NoError(t, err)
-	m.logPath, m.service = m.log.GetReference().Path, New(m.log, slog.New(slog.DiscardHandler))
+	m.logPath, m.service = m.log.GetReference().Path, New(Options{Log: m.log, Commits: new(grant.CommitTable), Logger: slog.New(slog.DiscardHandler)})
 	return m
 }
 
@@ -66,17 +66,28 @@ func (m *testMachine) appendEntries(size int, nodes ...*testNode) error {
 			m.jobs = m.jobs[1:]
 			job()
 		}
-		if !m.isPaused && m.service.CollectRecords() {
-			if err := m.log.WriteBatch(); err != nil {
-				return err
-			}
-			m.service.PublishRecords()
+		if err := m.runService(); err != nil {
+			return err
 		}
 		for _, n := range nodes {
 			n.store.AdvanceGrant(m.now)
 		}
 	}
 	return nil
+}
+
+func (m *testMachine) runService() error {
+	if m.isPaused {
+		return nil
+	}
+	if m.service.CollectRecords(); !m.service.HasRecords() {
+		return nil
+	}
+	write, err := m.service.BeginBatch()
+	if err == nil {
+		err = write.File.WriteDurably(write.Data, write.Offset)
+	}
+	return m.service.FinishBatch(write, err)
 }
 
 func newTestEntry(index raft.Index, data []byte) raft.Entry {

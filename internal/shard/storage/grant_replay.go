@@ -31,6 +31,7 @@ func (s *Store) replayGrant(replay *logReplay, contents *Contents) error {
 			return err
 		}
 	}
+	g.commitAck = max(g.commitAck, min(reader.bootRecord.findCommit(named.id), g.lastIndex))
 	if len(g.consumed) > 0 {
 		s.options.Logger.Info("replaying entries of the shared log", "entry_count", len(g.consumed))
 	}

@@ -107,7 +107,7 @@ func (g *grantWriter) submitWrite() bool {
 	if write.State != g.store.log.state || write.Snapshot != nil || !g.terms.CoversEntries(g.lastIndex, write.Entries) || !fitsRecord(write.Entries) {
 		return false
 	}
-	g.buffer = grant.AppendRecord(g.buffer[:0], g.terms.ID, &grant.Record{Commit: write.Commit, CommitAck: write.CommitAck, Entries: write.Entries})
+	g.buffer = grant.AppendSubmission(g.buffer[:0], g.terms.ID, &raft.Submission{Commit: write.CommitAck, Confirmed: write.Commit, Entries: write.Entries})
 	if !g.segment.Submitted.PublishRecord(g.buffer) {
 		return false
 	}

@@ -26,14 +26,6 @@ func getCycle(batchNumber uint64) uint64 { return batchNumber >> ordinalBitCount
 
 func getFirstBatch(cycle uint64) uint64 { return cycle << ordinalBitCount }
 
-func mapSharedBootRecord(directory vfs.Directory, logID uint64) (*grant.Word, error) {
-	block, err := directory.MapVolatileBlock(FormatSharedLogName(logID))
-	if err != nil {
-		return nil, err
-	}
-	return grant.GetWord(block, 0), nil
-}
-
 // FormatSharedLogName returns the name of the directory and of the volatile block of a shared log.
 func FormatSharedLogName(logID uint64) string { return fmt.Sprintf("%s%016x", SharedLogPrefix, logID) }
 
@@ -81,9 +73,6 @@ type sharedItem struct {
 	lastIndex       raft.Index
 	record          []byte
 }
-
-// maxItemOverhead exceeds the encoded size of a sharedItem without its record.
-const maxItemOverhead = 64
 
 func appendSharedItem(buffer []byte, item *sharedItem) []byte {
 	buffer = wire.AppendUint(wire.AppendBytes(buffer, item.directoryID), item.grantID)

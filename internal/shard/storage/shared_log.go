@@ -34,7 +34,7 @@ type SharedLog struct {
 	reference  SharedLogReference
 	directory  vfs.Directory
 	files      sharedFiles
-	bootRecord *grant.Word
+	bootRecord sharedBootRecord
 
 	// grants holds the newest grant of each data directory. retainedSize bounds the payload that repeats them.
 	grants       map[string]*retainedGrant
@@ -51,12 +51,14 @@ type retainedGrant struct {
 	id           grant.ID
 	openingBatch uint64
 	items        []retainedItem
+	// encoded holds the items back to back.
+	encoded []byte
 }
 
 // retainedItem has a checksum, because a bit that flips before the next cycle could hide the item from its node.
 type retainedItem struct {
 	lastIndex raft.Index
-	encoded   []byte
+	size      int
 	checksum  wire.Checksum
 }
 
@@ -110,23 +112,28 @@ func (l *SharedLog) AddRecord(terms *grant.Terms, checkpoint grant.Checkpoint, l
 		return fmt.Errorf("the grant of batch %d is superseded by that of batch %d", terms.OpeningBatch, retained.openingBatch)
 	}
 	item := sharedItem{terms.DirectoryID, terms.ID, max(terms.OpeningBatch, checkpoint.Batch), lastIndex, record}
-	encoded := appendSharedItem(make([]byte, 0, maxItemOverhead+len(record)), &item)
+	payload := appendSharedItem(l.payload, &item)
+	encoded := payload[len(l.payload):]
 	// The new item names the checkpoint that replaces the obsolete ones, and so exposes a directory that lacks it.
-	obsoleteCount, size := 0, l.retainedSize+int64(len(encoded))
+	obsoleteCount, obsoleteSize := 0, 0
 	for _, earlier := range retained.items {
 		if retained.id == terms.ID && earlier.lastIndex > checkpoint.Index && !defect.SharedRecordsDropped {
 			break
 		}
-		obsoleteCount, size = obsoleteCount+1, size-int64(len(earlier.encoded))
+		obsoleteCount, obsoleteSize = obsoleteCount+1, obsoleteSize+earlier.size
 	}
+	size := l.retainedSize + int64(len(encoded)-obsoleteSize)
 	if limit := l.options.FileSize / 2; size > limit {
 		return fmt.Errorf("the records without a checkpoint would have %d bytes, above the limit of %d", size, limit)
 	}
-	retained.id, retained.openingBatch, l.retainedSize = terms.ID, terms.OpeningBatch, size
-	retained.items = append(slices.Delete(retained.items, 0, obsoleteCount), retainedItem{lastIndex, encoded, wire.ComputeChecksum(0, encoded)})
-	l.payload = append(l.payload, encoded...)
+	retained.id, retained.openingBatch, l.retainedSize, l.payload = terms.ID, terms.OpeningBatch, size, payload
+	retained.items = append(slices.Delete(retained.items, 0, obsoleteCount), retainedItem{lastIndex, len(encoded), wire.ComputeChecksum(0, encoded)})
+	retained.encoded = append(slices.Delete(retained.encoded, 0, obsoleteSize), encoded...)
 	return nil
 }
+
+// GetAddedSize returns the size of the records that wait for BeginBatch.
+func (l *SharedLog) GetAddedSize() int { return len(l.payload) }
 
 // SharedWrite holds the arguments of the Executor.WriteDurably of one batch.
 type SharedWrite struct {
@@ -145,7 +152,7 @@ func (l *SharedLog) WriteBatch() error {
 	return l.FinishBatch(write, err)
 }
 
-// BeginBatch is the part of WriteBatch before the write. No record may be added until FinishBatch.
+// BeginBatch is the part of WriteBatch before the write. Later records belong to the next batch, which must follow FinishBatch.
 func (l *SharedLog) BeginBatch() (SharedWrite, error) {
 	number := l.syncedBatch + 1
 	if l.offset+getFramedSize(len(l.payload)) > l.options.FileSize {
@@ -162,6 +169,7 @@ func (l *SharedLog) BeginBatch() (SharedWrite, error) {
 	framePayload(blocks, l.payload, l.reference.ID, number, l.offset)
 	l.announceWrite()
 	setWriteTime(blocks, len(l.payload), l.offset, l.directory.GetTime())
+	l.payload = l.payload[:0]
 	return SharedWrite{l.files.getFile(getCycle(number)), blocks, l.offset, number}, nil
 }
 
@@ -174,10 +182,10 @@ func (l *SharedLog) FinishBatch(write SharedWrite, writeErr error) error {
 	if linkCount, err := file.CountLinks(); err != nil || linkCount == 0 {
 		return errors.Join(err, describeLostFile(l.reference.Path))
 	}
-	if !l.bootRecord.Publish(l.syncedBatch, number) {
+	if !l.bootRecord.getBatchWord().Publish(l.syncedBatch, number) {
 		return fmt.Errorf("the boot record of %s no longer holds batch %#x", l.reference.Path, l.syncedBatch)
 	}
-	l.syncedBatch, l.offset, l.payload = number, l.offset+size, l.payload[:0]
+	l.syncedBatch, l.offset = number, l.offset+size
 	// A pause may have made the write later than both recorded times.
 	l.announceWrite()
 	return nil
@@ -187,11 +195,14 @@ func (l *SharedLog) FinishBatch(write SharedWrite, writeErr error) error {
 func (l *SharedLog) repeatRetainedItems() error {
 	l.payload = l.payload[:0]
 	for _, directoryID := range slices.Sorted(maps.Keys(l.grants)) {
-		for _, item := range l.grants[directoryID].items {
-			if wire.ComputeChecksum(0, item.encoded) != item.checksum {
+		retained := l.grants[directoryID]
+		l.payload = append(l.payload, retained.encoded...)
+		encoded := l.payload[len(l.payload)-len(retained.encoded):]
+		for _, item := range retained.items {
+			if wire.ComputeChecksum(0, encoded[:item.size]) != item.checksum {
 				return fmt.Errorf("the record that ends at index %d of directory %x was damaged in memory", item.lastIndex, directoryID)
 			}
-			l.payload = append(l.payload, item.encoded...)
+			encoded = encoded[item.size:]
 		}
 	}
 	return nil

@@ -22,6 +22,8 @@ type sharedReader struct {
 	files       sharedFiles
 	stamps      sharedStamps
 	sectors     sectorReader
+	// bootRecord is nil if it cannot be mapped.
+	bootRecord sharedBootRecord
 }
 
 // sharedScan describes the consecutive complete batches with which a cycle starts.
@@ -41,6 +43,7 @@ func (r *sharedReader) openLog(fileSystem vfs.FS, path string) (err error) {
 	if r.directory, err = fileSystem.OpenDirectory(path); err != nil {
 		return err
 	}
+	r.bootRecord, _ = mapSharedBootRecord(r.directory, r.reference.ID)
 	if err = r.files.openFiles(r.directory.Open); err == nil {
 		r.stamps, err = r.files.readStamps()
 	}
@@ -82,8 +85,8 @@ func (r *sharedReader) readItems() (sharedScan, error) {
 
 // readBootRecord returns the last synced batch, or 0 if the log is from another boot.
 func (r *sharedReader) readBootRecord() (syncedBatch uint64) {
-	if word, err := mapSharedBootRecord(r.directory, r.reference.ID); err == nil && !defect.SharedBootRecordIgnored {
-		syncedBatch, _ = word.Load()
+	if r.bootRecord != nil && !defect.SharedBootRecordIgnored {
+		syncedBatch = r.bootRecord.getBatchWord().GetPosition()
 	}
 	return syncedBatch
 }
