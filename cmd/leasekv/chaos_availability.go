@@ -14,7 +14,7 @@ func newChaosAvailabilityCommand() *cobra.Command {
 	f := chaosFlags{checkTimeout: history.DefaultTimeout}
 	command := &cobra.Command{
 		Use:   "availability",
-		Short: "Measure what the Go client loses when a machine fails or turns slow",
+		Short: "Measure what clients lose when a machine fails or turns slow",
 		Long: `Start a cluster on this host, and run trials of each event under a checked load with a deadline
 of 2 s. Print the failed requests, read gaps, latencies and elections of the median and the worst trial.
 The exit status is 1 after a wrong answer, but not after a failed request.`,
@@ -37,6 +37,9 @@ The exit status is 1 after a wrong answer, but not after a failed request.`,
 	flags := command.Flags()
 	f.registerLoadFlags(flags)
 	f.registerClusterFlags(flags)
+	flags.Lookup("gateways").Usage = "send the load to the gateways of the machines that do not fail, instead of through the Go client"
+	flags.IntVar(&f.options.Load.ClientCount, "clients", 1, "number of Go clients that share the load")
+	flags.StringVar(&f.options.LeaderZone, "leader-zone", "", "prefer leaders in this `ZONE`: z1, z2 or z3")
 	flags.IntVar(&f.options.TrialCount, "trials", 10, "trials of each event")
 	flags.StringSliceVar(&f.options.Events, "events", nil, "events (default all): "+strings.Join(chaos.ListAvailabilityEvents(), ", "))
 	return command

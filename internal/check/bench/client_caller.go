@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/client"
@@ -26,11 +28,26 @@ var (
 // clientCaller submits requests to the public client. A client has one retry timeout, so reads and
 // writes share a client only if their timeouts are equal.
 type clientCaller struct {
-	clients [operationCount]*client.Client
+	clients [operationCount][]*client.Client
 }
 
-// dialClientCaller also opens the read connections, so that no read gap includes a dial.
-func dialClientCaller(ctx context.Context, options *Options, table *routing.Table) (c *clientCaller, err error) {
+func dialClientCaller(ctx context.Context, options *Options, table *routing.Table) (*clientCaller, error) {
+	s := &clientCaller{}
+	for range max(options.ClientCount, 1) {
+		clients, err := dialClients(ctx, options, table)
+		if err != nil {
+			s.closeCaller()
+			return nil, err
+		}
+		for op, added := range clients {
+			s.clients[op] = append(s.clients[op], added)
+		}
+	}
+	return s, nil
+}
+
+// dialClients returns a client for each operation. It also opens the read connections, so that no read gap includes a dial.
+func dialClients(ctx context.Context, options *Options, table *routing.Table) ([]*client.Client, error) {
 	dialClient := func(timeout time.Duration) (*client.Client, error) {
 		return client.Dial(ctx, client.Options{
 			Addresses: options.Addresses, RetryTimeout: timeout, MaxPendingCount: maxClientPendingCount, MaxPendingSize: maxClientPendingSize,
@@ -57,12 +74,12 @@ func dialClientCaller(ctx context.Context, options *Options, table *routing.Tabl
 			return nil, err
 		}
 	}
-	return &clientCaller{[operationCount]*client.Client{reader, writer}}, nil
+	return []*client.Client{reader, writer}, nil
 }
 
 func (s *clientCaller) startCall(_ context.Context, c *call) {
 	var err error
-	switch target, load := s.clients[c.op], c.driver.worker.load; {
+	switch target, load := s.clients[c.op][rand.IntN(len(s.clients[c.op]))], c.driver.worker.load; {
 	case c.op == opRead:
 		err = target.Submit(c, getCommand, c.name[:])
 	case load.options.hasHolds():
@@ -85,7 +102,7 @@ func (c *call) HandleReply(reply resp.Reply, err error) {
 }
 
 func (s *clientCaller) closeCaller() {
-	for _, current := range s.clients {
+	for _, current := range slices.Concat(s.clients[:]...) {
 		current.Close()
 	}
 }

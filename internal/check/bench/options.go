@@ -120,6 +120,9 @@ type Options struct {
 	ConnectionCount int `json:"connection_count"`
 	PipelineDepth   int `json:"pipeline_depth"`
 
+	// ClientCount Go clients share the requests of DriverClient at random. 0 means 1.
+	ClientCount int `json:"client_count,omitempty"`
+
 	// SeriesInterval is the resolution of the Timeline.
 	SeriesInterval time.Duration `json:"series_interval_ns"`
 	// MinGap is the duration of the shortest read gap that is recorded.
@@ -213,6 +216,8 @@ func (o *Options) Validate() error {
 	require(o.ThreadCount >= 1 && o.ThreadCount <= maxThreadCount, "threads", o.ThreadCount, "from 1 to %d", maxThreadCount)
 	require(o.ConnectionCount >= 0 && o.ConnectionCount <= maxConnectionCount, "connections", o.ConnectionCount, "from 0 to %d", maxConnectionCount)
 	require(o.ConnectionCount == 0 || o.Driver == DriverLoop, "connections", o.ConnectionCount, "0 with driver %q", o.Driver)
+	require(o.ClientCount >= 0 && o.ClientCount <= maxConnectionCount, "clients", o.ClientCount, "from 1 to %d", maxConnectionCount)
+	require(o.ClientCount <= 1 || len(o.Gateways) == 0, "clients", o.ClientCount, "1 with gateways")
 	require(o.PipelineDepth >= 1 && o.PipelineDepth <= routing.MaxWindow, "pipeline-depth", o.PipelineDepth, "from 1 to %d", routing.MaxWindow)
 	require(o.PipelineDepth <= 1 || o.ConnectionCount != 0, "pipeline-depth", o.PipelineDepth, "1 unless connections is set")
 	require(o.SeriesInterval >= time.Millisecond, "series-interval", o.SeriesInterval, "at least 1ms")

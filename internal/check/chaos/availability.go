@@ -9,8 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
-	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
@@ -21,51 +22,19 @@ const (
 	// requestDeadline is that of a card authorization.
 	requestDeadline = 2 * time.Second
 	steadyDuration  = 2 * time.Second
-	settleDuration  = time.Second
+	// settleDuration makes the last steadyDuration begin within 2 s of the end of an event.
+	settleDuration = 1750 * time.Millisecond
 	// handoverTimeout, beyond one election timeout, ends the wait for leaders that do not move.
 	handoverTimeout = 10 * time.Second
 	trialResolution = 250 * time.Millisecond
 )
 
-// availabilityEvent is one row of the measurement.
-type availabilityEvent struct {
-	name         string
-	kind         faultKind
-	machineCount int
-	// leaderFaultDuration, unless 0, limits the fault to this time and to the machine's leaders.
-	leaderFaultDuration time.Duration
-}
-
-func listAvailabilityEvents() []availabilityEvent {
-	slowLinks := faultapi.LinkRule{Direction: faultapi.DirectionOut, Delay: 150 * time.Millisecond, Loss: 0.05}
-	return []availabilityEvent{
-		{name: "machine-killed", kind: keepDown(), machineCount: 1},
-		{name: "machine-paused", kind: pauseProcess(), machineCount: 1},
-		{name: "machine-cut", kind: cutPeersAndClients(), machineCount: 1},
-		{name: "two-machines-killed", kind: keepDown(), machineCount: 2},
-		{name: "two-machines-cut", kind: cutPeersAndClients(), machineCount: 2},
-		{name: "two-machines-paused", kind: pauseProcess(), machineCount: 2},
-		{name: "inbound-cut", kind: cutLinks(faultapi.DirectionIn), machineCount: 2},
-		{name: "outbound-cut", kind: cutLinks(faultapi.DirectionOut), machineCount: 2},
-		{name: "disk-stalled", kind: stallDisk(), machineCount: 1},
-		{name: "machine-lags", kind: lagLoop(reportedLoopLag), machineCount: 1},
-		{name: "repeated-pauses", kind: repeatPauses(leaderPauseDuration), machineCount: 1},
-		{name: "leaders-paused", kind: pauseProcess(), machineCount: 1, leaderFaultDuration: leaderPauseDuration},
-		{name: "slow-links", kind: disturbLinks("delay and loss", slowLinks), machineCount: 1},
-		{name: "slow-loops", kind: lagLoop(500 * time.Millisecond), machineCount: 1},
-	}
-}
-
-// ListAvailabilityEvents returns the values of Options.Events that MeasureAvailability accepts.
-func ListAvailabilityEvents() (names []string) {
-	for _, event := range listAvailabilityEvents() {
-		names = append(names, event.name)
-	}
-	return names
-}
-
 // availabilityTrial holds the measurements of one trial, over all shards.
 type availabilityTrial struct {
+	// machine is the first that the event affects, and leaders are those before the event.
+	machine string
+	leaders []topology.Node
+
 	duration      time.Duration
 	reads, writes *bench.Statistics
 	// readsBefore covers the first steadyDuration, and readsAfter and writesAfter cover the last.
@@ -75,25 +44,33 @@ type availabilityTrial struct {
 	handoverDuration time.Duration
 	// electionCount is the sum of the increases of all terms. A handover is an election too.
 	electionCount int64
+	// quorumReadCount covers the nodes that led before the event.
+	quorumReadCount int64
+	// stealFraction is the part of all CPUs' time for which the hypervisor withheld them.
+	stealFraction float64
+	// secondLoad is nil unless the event runs one.
+	secondLoad *bench.Result
 }
 
 // MeasureAvailability starts a cluster, runs the trials of each event under a checked load through the Go
-// client, and writes a table to output. It runs no probes, whose reads would make followers exchange
+// client or the gateways, and writes a table to output. It runs no probes, whose reads would make followers exchange
 // commits. A wrong answer is an error, and a failed request is not.
 func MeasureAvailability(ctx context.Context, options Options, output io.Writer) (err error) {
 	if err := errors.Join(options.validateEvents(ListAvailabilityEvents()), options.validateCluster()); err != nil {
 		return err
 	}
-	local, err := startLocalCluster(ctx, &options, 0)
+	arguments := []string{"--zones", "3"}
+	if options.LeaderZone != "" {
+		arguments = append(arguments, "--leader-zone", options.LeaderZone)
+	}
+	local, err := startLocalCluster(ctx, &options, 0, arguments...)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	defer func() { err = errors.Join(err, local.removeCluster()) }()
 	s := newSession("availability", local.Topology, options)
 	s.local = local
-	load := s.getLoadOptions()
-	load.Driver, load.ReadTimeout, load.WriteTimeout, load.SeriesInterval = bench.DriverClient, requestDeadline, requestDeadline, trialResolution
-	load.GetCredentials = adminclient.GetCredentialSource(s.cluster)
+	load := s.getTrialLoadOptions()
 	options.Logger.Info("creating the keys of the load", "keys", load.KeyCount, "seed", options.Seed)
 	if s.load, err = bench.PrepareLoad(ctx, load); err != nil {
 		return err
@@ -113,6 +90,21 @@ func MeasureAvailability(ctx context.Context, options Options, output io.Writer)
 	cancelTrials()
 	trials.Wait()
 	return errors.Join(trialErr, err, writeAvailabilityReport(output, s.cluster, rows, result), result.Check(true))
+}
+
+func (s *session) getTrialLoadOptions() bench.Options {
+	load := s.getLoadOptions()
+	load.Driver, load.ReadTimeout, load.WriteTimeout, load.SeriesInterval = bench.DriverClient, requestDeadline, requestDeadline, trialResolution
+	load.GetCredentials = adminclient.GetCredentialSource(s.cluster)
+	if s.options.UsesGateways {
+		// The load cannot switch gateways, so it uses those of the machines that never fail.
+		load.Driver = bench.DriverLoop
+		for _, name := range s.cluster.GetMachineNames()[s.cluster.ReplicaCount/2:] {
+			address, _ := s.cluster.FindGatewayAddress(name)
+			load.Gateways = append(load.Gateways, address)
+		}
+	}
+	return load
 }
 
 func (s *script) measureEvents() (rows []availabilityRow) {
@@ -136,27 +128,22 @@ func (s *script) measureEvents() (rows []availabilityRow) {
 	return rows
 }
 
-// runTrial applies event to the machine that leads shard. Its result is invalid after an error.
+// runTrial applies event to the machine that leads shard, or with gateways to the first machine. Its result is invalid after an error.
 func (s *script) runTrial(event availabilityEvent, shard int) (trial availabilityTrial) {
 	s.restorePreferredLeaders()
 	leaders, firstTerms := s.findLeaders()
-	nodes := s.selectMachineNodes(leaders[shard].Machine, event.machineCount)
-	if event.leaderFaultDuration > 0 {
-		nodes = slices.DeleteFunc(nodes, func(node topology.Node) bool { return node.ID != leaders[node.Shard].ID })
+	if trial.leaders, trial.machine = leaders, leaders[shard].Machine; s.options.UsesGateways {
+		trial.machine = s.cluster.Machines[0].Name
 	}
+	firstReadCounts, firstStealTime, stealStart := s.listQuorumReadCounts(leaders), s.readStealTime(), s.readClock()
 	start := s.sleepUntilInterval(settleDuration)
 	// The random part varies the phase of the fault against the heartbeats that began with the transfers.
 	s.sleepFor(steadyDuration + time.Duration(s.random.Int64N(int64(trialResolution))))
-	fault := s.beginFault(event.kind, nodes...)
-	if event.leaderFaultDuration > 0 {
-		s.sleepFor(event.leaderFaultDuration)
-		s.endFault(fault)
-	} else {
-		trial.handoverDuration = s.measureHandover(nodes, fault.record.Start)
-	}
+	event.run(s, &trial)
 	end := s.sleepUntilInterval(settleDuration + steadyDuration)
 	s.sleepFor(trialResolution) // The timeline shows an interval only once a later request has ended.
-	s.endFault(fault)
+	trial.stealFraction = float64(s.readStealTime()-firstStealTime) / float64(s.readClock()-stealStart)
+	s.endAllFaults()
 	if s.waitForReads(s.listShards(), end) != nil {
 		return trial
 	}
@@ -175,7 +162,31 @@ func (s *script) runTrial(event availabilityEvent, shard int) (trial availabilit
 	for shard, term := range lastTerms {
 		trial.electionCount += int64(term - firstTerms[shard])
 	}
+	for index, count := range s.listQuorumReadCounts(leaders) {
+		trial.quorumReadCount += max(0, count-firstReadCounts[index]) // A restart resets the counter.
+	}
 	return trial
+}
+
+func (s *script) listQuorumReadCounts(nodes []topology.Node) (counts []int64) {
+	for _, node := range nodes {
+		counts = append(counts, int64(s.getStatus(node).Counters["quorum_reads"]))
+	}
+	return counts
+}
+
+// readStealTime returns the mean steal time of the host's CPUs since its boot.
+func (s *script) readStealTime() (stealTime time.Duration) {
+	s.runStep("read the steal time", func(context.Context) error {
+		files, err := procfs.NewDefaultFS()
+		if err != nil {
+			return err
+		}
+		statistics, err := files.Stat()
+		stealTime = time.Duration(statistics.CPUTotal.Steal / float64(max(len(statistics.CPU), 1)) * float64(time.Second))
+		return err
+	})
+	return stealTime
 }
 
 func (s *script) restorePreferredLeaders() {

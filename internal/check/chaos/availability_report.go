@@ -65,7 +65,7 @@ func formatTrialDuration(duration time.Duration) string {
 }
 
 const availabilityHeader = "event\ttrials\tfailed reads\tfailed debits\tlongest read gap\tslowest read\tslowest debit\tread p99 of the minute\t" +
-	"elections\tleaders moved in\tread p99 before\tread p99 after\tdebit p99 after"
+	"elections\tleaders moved in\tread p99 before\tread p99 after\tdebit p99 after\tquorum reads\tsteal"
 
 func (r availabilityRow) formatCells() []string {
 	type trial = availabilityTrial
@@ -82,7 +82,20 @@ func (r availabilityRow) formatCells() []string {
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.readsBefore.Latency.GetPercentile(99) }),
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.readsAfter.Latency.GetPercentile(99) }),
 		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.writesAfter.Latency.GetPercentile(99) }),
+		summarizeTrials(r, formatPercentage, func(t trial) float64 { return float64(t.quorumReadCount) / float64(max(t.reads.CountSuccesses(), 1)) }),
+		summarizeTrials(r, formatPercentage, func(t trial) float64 { return t.stealFraction }),
 	}
+}
+
+func formatPercentage(fraction float64) string { return fmt.Sprintf("%.1f%%", 100*fraction) }
+
+func (r availabilityRow) describeSecondLoad() string {
+	type trial = availabilityTrial
+	return fmt.Sprintf("second load of %s: failed reads %s, failed debits %s, read p99 %s, generator lag p99 %s", r.event,
+		summarizeTrials(r, console.FormatCount, func(t trial) int64 { return t.secondLoad.Reads.FailedCount }),
+		summarizeTrials(r, console.FormatCount, func(t trial) int64 { return t.secondLoad.Writes.FailedCount }),
+		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.secondLoad.Reads.P99 }),
+		summarizeTrials(r, formatTrialDuration, func(t trial) time.Duration { return t.secondLoad.Lag.P99 }))
 }
 
 func writeAvailabilityReport(output io.Writer, cluster *topology.Cluster, rows []availabilityRow, result *bench.Result) error {
@@ -98,6 +111,11 @@ func writeAvailabilityReport(output io.Writer, cluster *topology.Cluster, rows [
 		}
 	}
 	fmt.Fprintf(table, "\nbetween trials, while machines and leaders returned, %s reads and %s debits failed\n", console.FormatCount(otherReadCount), console.FormatCount(otherWriteCount))
+	for _, row := range rows {
+		if row.trials[0].secondLoad != nil {
+			fmt.Fprintln(table, row.describeSecondLoad())
+		}
+	}
 	console.WriteChecks(table, result)
 	return table.Flush()
 }

@@ -49,6 +49,7 @@ type Options struct {
 	DataDirectory            string   // a new subdirectory holds the nodes' data, and is removed afterwards
 	ShardCount, ReplicaCount int
 	Profile, ReadMode        string
+	LeaderZone               string // applies to the availability measurement
 	UsesTLS, UsesGateways    bool
 	RequestIDRetention       time.Duration // 0 selects the default of the scenario
 }
