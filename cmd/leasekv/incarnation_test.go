@@ -108,6 +108,26 @@ func TestInitAddsTheIncarnationToTheFileOfAServingCluster(t *testing.T) {
 	})
 }
 
+func TestInterruptedInitIsNotResumedWithAStaleFile(t *testing.T) {
+	t.Parallel()
+	d, ctx := newDeployment(t), testcluster.NewContext(t)
+	stale, nodes := d.copyClusterFile(), d.client.GetCluster().Nodes
+	require.NoError(t, topology.SaveIncarnation(stale.clusterFile, 1))
+	d.startMachinesByName()
+	statuses, err := d.client.WaitForNodes(ctx, nodes)
+	require.NoError(t, err)
+	require.NoError(t, d.client.PrepareShards(ctx, statuses))
+	for index := range len(nodes) - 1 {
+		statuses[index].Replica.IsEmpty = false // Only the last node is activated.
+	}
+	_, err = d.client.ActivateShards(ctx, statuses)
+	require.NoError(t, err)
+	_, err = d.client.WithIncarnation(1).InitializeCluster(ctx)
+	require.ErrorContains(t, err, "from another init or restore")
+	testcluster.RequireSubstrings(t, testcluster.RequireFailure(t, "init", "--config", stale.clusterFile), "from another init or restore")
+	d.runCommand("init")
+}
+
 // moveMachine moves the nodes of machine c to the new machine d, and waits until c has stopped them.
 func (d *deployment) moveMachine(machineFiles *deployment, machines map[string]*supervisor.Process) (spare *supervisor.Process) {
 	spare = machineFiles.startMachine("d", "--join")

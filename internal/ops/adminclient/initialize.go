@@ -32,6 +32,12 @@ func (c *Client) InitializeCluster(ctx context.Context) (shardCount int, err err
 	if err != nil {
 		return 0, fmt.Errorf("init needs every node to be running: %w", err)
 	}
+	for _, status := range statuses {
+		if actual := status.Replica.GetHistory().Origin; !status.Replica.IsEmpty && !c.cluster.AcceptsIncarnation(actual) {
+			return 0, fmt.Errorf("%w: it has incarnation %v, but node %d has %v. Use the file that the last init or restore has written",
+				ErrOtherIncarnation, c.cluster.Incarnation, status.Replica.ID, actual)
+		}
+	}
 	if err := c.PrepareShards(ctx, statuses); err != nil {
 		return 0, err
 	}
