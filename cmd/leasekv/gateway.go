@@ -76,6 +76,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	flags := command.Flags()
 	flags.StringSliceVar(&source.seeds, "seeds", nil, "client `ADDRESSES` of some nodes")
 	flags.StringVar(&options.ClusterID, "cluster-id", "", "with --seeds, use only the nodes that have this cluster_id")
+	flags.StringVar(&options.Incarnation, "incarnation", "", "with --seeds, use only the nodes that have this incarnation of the cluster file")
 	flags.StringVar(&source.securityDirectory, "security-dir", "", "with --seeds, `DIR` that has ca.pem, users.toml and the secret of $"+security.UserVariable)
 	flags.StringVar(&source.certificateFile, "certificate", "", "with --security-dir, `FILE` with the certificate and key that clients verify")
 	flags.StringVar(&source.clusterFile, "config", "", "cluster `FILE`")
@@ -94,7 +95,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	command.MarkFlagsRequiredTogether("config", "machine")
 	command.MarkFlagsRequiredTogether("security-dir", "certificate")
 	command.MarkFlagsMutuallyExclusive("seeds", "members")
-	for _, name := range []string{"seeds", "cluster-id", "security-dir"} {
+	for _, name := range []string{"seeds", "cluster-id", "incarnation", "security-dir"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return command

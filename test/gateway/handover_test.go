@@ -32,18 +32,21 @@ func TestReplacementKeepsEveryConnectionAndRequest(t *testing.T) {
 	})
 	defer load.stopWorkers()
 	idle, transaction, watcher := dialServer(t, address), dialServer(t, address), dialServer(t, address)
+	failedWatcher := dialServer(t, address)
 	idle.runScript("HELLO 3 SETNAME till => [server...")
 	_, err := io.WriteString(idle, "*2\r\n$4\r\nECHO\r\n$4\r\nha")
 	require.NoError(t, err)
 
 	for range 3 {
-		transaction.runScript("WATCH a => OK\nMULTI => OK")
+		transaction.runScript("WATCH a => OK\nMULTI => OK\nSET a 0 => QUEUED\nCLIENT GETNAME => QUEUED")
+		failedWatcher.runScript("WATCH a b => CROSSSLOT...")
 		watcher.runScript("WATCH a => OK")
 		successor := startGateway(t, cluster, "--listen", address, "--replace")
-		transaction.runScript("SET a 1 => QUEUED\nEXEC => [OK]\nGET a => 1")
+		require.NoError(t, current.WaitForExit(ctx))
+		transaction.runScript("INCR a => QUEUED\nEXEC => [OK nil 1]\nGET a => 1")
+		failedWatcher.runScript("MULTI => OK\nSET a 2 => QUEUED\nEXEC => EXECABORT...")
 		testcluster.WaitForValue(t, strconv.Itoa(successor.GetProcessID()), func() string { return strconv.Itoa(transaction.readCounter("process_id")) })
 		watcher.runScript("MULTI => OK\nSET a 2 => QUEUED\nEXEC => nil")
-		require.NoError(t, current.WaitForExit(ctx))
 		current = successor
 		load.waitForProgress()
 	}

@@ -82,3 +82,21 @@ func newRueidisTransaction(t *testing.T, cluster *testcluster.Cluster, key strin
 		})
 	}
 }
+
+func TestClusterClientsGetNoOKForASeparateMulti(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 1}), testcluster.NewContext(t)
+	for _, isAnonymous := range []bool{false, true} {
+		client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: cluster.GetAddresses(), DisableIdentity: isAnonymous})
+		require.ErrorContains(t, client.Do(ctx, "multi").Err(), "MULTI is not supported")
+		require.Equal(t, "OK", client.Set(ctx, "card", 1, 0).Val())
+		require.NoError(t, client.Close())
+	}
+	// Nodes accept it from redis-py, whose cluster client cannot send it.
+	for _, installed := range findInstalledLibraries(t) {
+		if installed.name == "redis-py" {
+			const program = "import redis, sys; redis.RedisCluster('127.0.0.1', int(sys.argv[1])).execute_command('MULTI')"
+			output, _ := exec.CommandContext(ctx, installed.probe[0], "-c", program, strconv.Itoa(cluster.Topology.Nodes[0].ClientPort)).CombinedOutput()
+			require.Contains(t, string(output), "No way to dispatch this command")
+		}
+	}
+}

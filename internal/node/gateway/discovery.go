@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
@@ -37,15 +38,22 @@ func (g *gateway) discoverCluster(ctx context.Context) (*discovery.Tracker, *rou
 	if err != nil {
 		return nil, nil, err
 	}
-	return discovery.DiscoverCluster(ctx, discovery.Options{
-		Addresses: seeds, ClusterID: g.options.ClusterID, RetryTimeout: g.options.RetryTimeout,
+	tracker, table, err := discovery.DiscoverCluster(ctx, discovery.Options{
+		Addresses: seeds, ClusterID: g.options.ClusterID, Incarnation: g.options.Incarnation, RetryTimeout: g.options.RetryTimeout,
 		DialConnection: respconn.NewSecureDialer(respconn.DialTCP, g.options.GetCredentials),
 	})
+	if err == nil && tracker.GetIncarnation() == "" {
+		err = errors.New("the nodes have not joined a cluster yet")
+	}
+	return tracker, table, err
 }
 
 // AdoptTable implements discovery.Observer.
 func (g *gateway) AdoptTable(table *routing.Table) {
-	g.postToWorkers(func(w *worker) { w.backend.adoptTable(table) })
+	g.postToWorkers(func(w *worker) {
+		w.server.SetIncarnation(w.backend.tracker.GetIncarnation())
+		w.backend.adoptTable(table)
+	})
 }
 
 // GetLeader implements discovery.Observer.
@@ -59,6 +67,7 @@ func (g *gateway) GetLeader(shardIndex int) (address string) {
 // CloseConnections implements discovery.Observer.
 func (g *gateway) CloseConnections(cause error) {
 	g.postToWorkers(func(w *worker) {
+		w.server.SetIncarnation(w.backend.tracker.GetIncarnation())
 		w.backend.visitRouters(func(_ int, router *router) { router.CloseConnections(cause) })
 	})
 }

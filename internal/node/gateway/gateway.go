@@ -35,8 +35,8 @@ type Options struct {
 	ListenAddress string
 	// ListSeeds returns the client addresses of some nodes. It is called again until one of them has answered.
 	ListSeeds func() ([]string, error)
-	// ClusterID, if set, makes the gateway ignore the nodes of other clusters.
-	ClusterID string
+	// ClusterID and Incarnation, if set, make the gateway ignore the nodes that have others.
+	ClusterID, Incarnation string
 	// MachineName is empty unless this is the gateway of one of the cluster's machines.
 	MachineName string
 	// ServiceDirectory, unless empty, makes the gateway the machine service of the nodes that have the same absolute path.
@@ -57,7 +57,7 @@ type Options struct {
 	server.Settings
 }
 
-func (o *Options) applyDefaults() error {
+func (o *Options) applyDefaults() (err error) {
 	o.Logger, o.MaxConnections = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.MaxConnections, DefaultMaxConnections)
 	if o.RetryTimeout = cmp.Or(o.RetryTimeout, routing.DefaultRetryTimeout); o.RetryTimeout < time.Second || o.RetryTimeout > MaxRetryTimeout {
 		return fmt.Errorf("the retry timeout %v must be between 1s and %v", o.RetryTimeout, MaxRetryTimeout)
@@ -65,7 +65,8 @@ func (o *Options) applyDefaults() error {
 	if o.GetCredentials != nil && o.Security == nil {
 		return errors.New("a gateway with credentials needs a certificate and users, or its clients would have its rights")
 	}
-	return nil
+	o.Incarnation, err = routing.ParseIncarnation(o.Incarnation)
+	return err
 }
 
 // gateway holds the parts of a running gateway.

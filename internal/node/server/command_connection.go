@@ -38,7 +38,7 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.endTransaction()
-	c.version, c.name = resp.Version2, ""
+	c.version, c.name, c.pinnedIncarnation = resp.Version2, "", ""
 	c.deadlineMilliseconds, c.refusesLease = 0, false
 	c.setFollowerReads(false)
 	c.session.ResetLeaseReads()

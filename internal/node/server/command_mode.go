@@ -29,7 +29,9 @@ func (c *connection) checkMode(command *command) error {
 	case c.mode == modeNormal || command != nil && command.allowedModes&c.mode != 0:
 		return nil
 	case c.mode == modeCaching:
-		c.mode = modeNormal
+		if c.mode = modeNormal; command != nil && command.name == "watch" {
+			c.ensureTransaction().isAborted = true
+		}
 		return errCaching
 	case command == nil || c.transaction.refusal == nil:
 		return c.transaction.refusal

@@ -23,6 +23,8 @@ type connection struct {
 	mode    connectionMode
 	// deadlineMilliseconds is the argument of the last CLIENT DEADLINE, or 0.
 	deadlineMilliseconds int64
+	// pinnedIncarnation is the reply to the last CLIENT INCARNATION, or empty.
+	pinnedIncarnation string
 
 	// role is valid while users equals the server's. Both are nil unless the cluster is secured.
 	users   *security.Users
@@ -41,9 +43,7 @@ type connection struct {
 	isEvicted bool
 	// libraryEvidence is the strength of the evidence for the present library.
 	libraryEvidence libraryEvidence
-	// hasInputAfterRequest is true if more input had arrived behind the last dispatched request.
-	hasInputAfterRequest bool
-	// followingInput is that input, during the dispatch.
+	// followingInput is the input behind the request that is being dispatched.
 	followingInput []byte
 	lookahead      lookahead
 	// requestCount is the number of dispatched requests.
@@ -116,7 +116,7 @@ func (c *connection) parseRequest(input []byte) (consumed int) {
 			c.ensureTransaction().isAborted = true
 		}
 	} else if len(arguments) > 0 {
-		c.server.arguments, c.hasInputAfterRequest = arguments, consumed < len(input)
+		c.server.arguments = arguments
 		c.requestCount++
 		c.followingInput = input[consumed:]
 		err := c.runCommand(arguments)

@@ -15,6 +15,9 @@ type connectionState struct {
 	name, keptInput      string
 	deadlineMilliseconds int64
 	refusesLease         bool
+	pinnedIncarnation    string
+	mode                 connectionMode
+	transaction          *transaction
 }
 
 // connectionStateFields is read by the next release during an upgrade.
@@ -24,10 +27,13 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewStringField(3, func(s *connectionState) *string { return &s.keptInput }),
 	wire.NewUintField(4, math.MaxInt64, func(s *connectionState) *int64 { return &s.deadlineMilliseconds }),
 	wire.NewBoolField(5, func(s *connectionState) *bool { return &s.refusesLease }),
+	wire.NewStringField(6, func(s *connectionState) *string { return &s.pinnedIncarnation }),
+	wire.NewUintField(7, modeCaching, func(s *connectionState) *connectionMode { return &s.mode }),
+	wire.NewEncodedField(8, func(s *connectionState) **transaction { return &s.transaction }, appendTransaction, readTransaction),
 }
 
-// HandOverConnections makes each connection without TLS leave through handOver, as soon as it is outside a transaction
-// and its replies are sent. handOver gets the arguments of AdoptConnection, and must not block.
+// HandOverConnections makes each connection without TLS leave through handOver, as soon as its replies are sent.
+// handOver gets the arguments of AdoptConnection, and must not block.
 func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
 	s.handOver = handOver
 	for c := range s.connections {
@@ -37,12 +43,7 @@ func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
 
 // isLeaving reports whether the connection's next request is for the successor.
 func (c *connection) isLeaving() bool {
-	return c.server.handOver != nil && !c.isEnding && c.socket.CanDetach() && c.isBetweenRequests()
-}
-
-// isBetweenRequests reports whether connectionState describes all that the next request depends on.
-func (c *connection) isBetweenRequests() bool {
-	return c.mode == modeNormal && c.transaction == nil && !c.parser.IsDiscarding()
+	return c.server.handOver != nil && !c.isEnding && c.socket.CanDetach() && !c.parser.IsDiscarding()
 }
 
 // leaveServer does nothing until the connection's replies are sent. It must not run inside HandleInput.
@@ -51,7 +52,7 @@ func (c *connection) leaveServer() {
 		return
 	}
 	if fd, keptInput, err := c.socket.DetachSocket(); err == nil { // Otherwise the poll tries again.
-		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease}
+		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction}
 		c.dropRequests()
 		c.server.handOver(fd, connectionStateFields.AppendFields(nil, &state))
 	}
@@ -64,11 +65,12 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 	connectionStateFields.ReadFields(&reader, &state)
 	stateErr := reader.Finish()
 	return errors.Join(stateErr, loop.AdoptConn(fd, []byte(state.keptInput), func(socket *eventloop.Conn) eventloop.Handler {
-		if stateErr != nil || s.admission != nil {
+		if stateErr != nil || s.admission != nil || s.contradictsIncarnation(state.pinnedIncarnation) {
 			return nil
 		}
 		c := s.addConnection(socket)
 		c.version, c.name, c.deadlineMilliseconds, c.refusesLease = state.version, state.name, state.deadlineMilliseconds, state.refusesLease
+		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
 		c.session.SetLeaseReads(!c.refusesLease)
 		c.ScheduleAdvance() // This server may have a successor already.
 		return c
@@ -78,7 +80,7 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 // CloseIdleConnections closes the connections that have had no request since its last call.
 func (s *Server) CloseIdleConnections() {
 	for c := range s.connections {
-		isIdle := c.session.IsEmpty() && c.keptInputSize == 0 && c.pending == nil && c.isBetweenRequests()
+		isIdle := c.session.IsEmpty() && c.keptInputSize == 0 && c.pending == nil && c.mode == modeNormal && c.transaction == nil && !c.parser.IsDiscarding()
 		if isIdle && c.wasIdle {
 			c.endConnection()
 		}

@@ -28,8 +28,8 @@ func FuzzCommands(f *testing.F) {
 	}
 	client := startCommittingHarness(f).connectClient()
 	f.Fuzz(func(t *testing.T, text string) {
-		if strings.Contains(strings.ToLower(text), "quit") {
-			t.Skip("QUIT closes the shared connection")
+		if lower := strings.ToLower(text); strings.Contains(lower, "quit") || strings.Contains(lower, "incarnation") {
+			t.Skip("QUIT and a refused CLIENT INCARNATION close the shared connection")
 		}
 		client.t = t
 		client.resetDeadline()

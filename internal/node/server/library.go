@@ -9,13 +9,13 @@ import (
 // libraries is indexed by the lower-case argument of CLIENT SETINFO LIB-NAME, without its suffix in parentheses.
 var libraries = map[string]session.Library{
 	"node-redis":      {ResendsSeparately: true, RoutesMultiSeparately: true},
-	"go-redis":        {SplitsAtClose: true, SplitsAtTimeout: true},
+	"go-redis":        {SplitsAtClose: true, SplitsAtTimeout: true, RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true},
 	"rueidis":         {SplitsAtSelfRedirect: true, RefreshesMapLate: true, RoutesMultiSeparately: true},
 	"redis-py":        {KeepsFormerMasters: true, SharesConnectionAtRetry: true},
 	"ioredis":         {DemotesMasterLate: true, RoutesMultiSeparately: true},
 	"leasekv-gateway": {ResendsUncertainWrites: true},
-	"jedis":           {ResumesWrites: true},
-	"se.redis":        {ResumesWrites: true},
+	"jedis":           {ResumesWrites: true, RoutesMultiSeparately: true},
+	"se.redis":        {ResumesWrites: true, RoutesMultiSeparately: true},
 }
 
 // libraryEvidence ranks the signs of a library. None replaces a stronger one.
@@ -44,7 +44,7 @@ func answerSetInfo(c *connection, output []byte, arguments [][]byte) ([]byte, er
 	if library, isKnown := libraries[strings.ToLower(name)]; isKnown && isKeyword(arguments[2], "lib-name") {
 		c.setLibrary(library, evidenceKnownName)
 	} else {
-		c.setLibrary(session.Library{}, evidenceOtherName)
+		c.setLibrary(session.Library{RoutesMultiSeparately: true, StopsReadingAtRefusedMulti: true}, evidenceOtherName)
 	}
 	return answerOK(c, output, arguments)
 }
@@ -55,7 +55,7 @@ var libraryNamesByHello = map[string]string{"hello": "go-redis", "HELLO": "rueid
 // inferLibrary omits the rules that would fail requests of other clients with the same HELLO, such as ioredis and redis-cli.
 func (c *connection) inferLibrary(helloSpelling []byte) {
 	library := libraries[libraryNamesByHello[string(helloSpelling)]]
-	library.SplitsAtTimeout, library.RoutesMultiSeparately = false, false
+	library.SplitsAtTimeout, library.RoutesMultiSeparately = false, library.StopsReadingAtRefusedMulti
 	c.setLibrary(library, evidenceSpelling)
 }
 

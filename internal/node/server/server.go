@@ -60,6 +60,8 @@ type Server struct {
 	evictionLog  admission.RefusalLog
 
 	connections map[*connection]struct{}
+	// incarnation is empty on a node, and until SetIncarnation.
+	incarnation string
 	// handOver is nil until HandOverConnections.
 	handOver func(fd int, state []byte)
 	// scheduled connections advance in the next Process, and polled ones at nextPollTime.

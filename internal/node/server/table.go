@@ -149,6 +149,7 @@ func init() {
 			{name: "info", arity: 2, answer: answerClientInfo},
 			{name: "lease", arity: -3, answer: answerClientLease, onQueued: refreshClientLease},
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
+			{name: "incarnation", arity: -2, run: runClientIncarnation},
 			{name: "unordered", arity: 2, answer: answerClientUnordered},
 			{name: "backpressure", arity: 2, answer: answerClientBackpressure},
 			{name: "tracking", arity: -3, answer: answerTracking},

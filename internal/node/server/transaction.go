@@ -77,7 +77,7 @@ func runMulti(c *connection, _ [][]byte) error {
 		t.refusal = errCaching
 	}
 	if c.mode = modeTransaction; refusal != nil {
-		t.refusal = refusal
+		t.refusal, c.isEnding = refusal, c.node.MayLeaveRepliesUnread()
 		return refusal
 	}
 	c.addReply([]byte("+OK\r\n"))
@@ -137,7 +137,7 @@ func runExec(c *connection, _ [][]byte) error {
 		return errors.New("EXEC without MULTI")
 	}
 	t, version := c.transaction, c.version
-	if c.endTransaction(); t.isAborted || t.refusal != nil {
+	if c.endTransaction(); t.isAborted || t.refusal != nil || t.watches.hasFailedKey() {
 		return errExecAborted
 	}
 	localCommands := t.localCommands

@@ -128,12 +128,21 @@ func TestPipelinedExecWaitsForItsWatch(t *testing.T) {
 	client.expectReplies("nil", "+OK", "+OK", "nil", "+OK", "+QUEUED", "*[:1]")
 }
 
-func TestFailedWatchAbortsOnlyTheTransactionThatWasSentWithIt(t *testing.T) {
-	client := startCommittingHarness(t).connectClient()
+func TestFailedWatchAbortsTheNextTransaction(t *testing.T) {
+	h := startCommittingHarness(t)
+	client := h.connectClient()
 	const watch, transaction = "WATCH b => -ERR unsupported feature version...\n", "MULTI => +OK\nINCR b => +QUEUED\nEXEC => "
 	client.runScript(watch + transaction + "-EXECABORT ...")
+	// The server cannot tell this from a pipeline whose end the network has delayed.
 	client.runScript(watch)
-	client.runScript(transaction + "*[:1]")
+	client.runScript(transaction + "-EXECABORT ...")
+	client.runScript(watch + "UNWATCH => +OK\n" + transaction + "*[:1]")
+	client.runScript(watch)
+	h.trackChanges()
+	client.runScript("WATCH b => +OK\n" + transaction + "*[:2]")
+	client.runScript("WATCH b c => -CROSSSLOT ...")
+	client.runScript("WATCH b => +OK\n" + transaction + "-EXECABORT ...")
+	client.runScript("CLIENT CACHING YES => -ERR ...\nWATCH b => -ERR ...\n" + transaction + "-EXECABORT ...")
 }
 
 func TestWatchBeyondTheRequestLimitsAbortsTheNextTransaction(t *testing.T) {
@@ -181,7 +190,7 @@ func TestSeparateMultiIsRefusedOnlyToLibrariesThatCanBypassIt(t *testing.T) {
 	for handshake, isRefused := range map[string]bool{
 		"CLIENT SETINFO LIB-NAME ioredis": true, "CLIENT SETINFO LIB-NAME node-redis": true, "CLIENT SETINFO LIB-NAME rueidis": true,
 		"info": true, "CLIENT TRACKING ON OPTIN": true,
-		"CLIENT SETINFO LIB-NAME go-redis": false, "CLIENT SETINFO LIB-NAME unknown": false, "HELLO 3": false, "INFO": false,
+		"CLIENT SETINFO LIB-NAME jedis": true, "CLIENT SETINFO LIB-NAME redis-py": false, "HELLO 3": false, "INFO": false,
 	} {
 		t.Run(handshake, func(t *testing.T) {
 			t.Parallel()
@@ -202,5 +211,15 @@ func TestSeparateMultiIsRefusedOnlyToLibrariesThatCanBypassIt(t *testing.T) {
 			client.runScript("INCR b => " + refusal + "\nEXEC => -EXECABORT ...\nMULTI => " + refusal)
 			client.runScript("UNSUBSCRIBE => " + refusal + "\nPING => " + refusal + "'ping'\nDISCARD => +OK\nGET b => 1")
 		})
+	}
+}
+
+func TestSeparateMultiClosesTheConnectionOfALibraryThatMayStopReading(t *testing.T) {
+	h := startCommittingHarness(t)
+	for _, handshake := range []string{"CLIENT SETINFO LIB-NAME go-redis", "hello 3", "CLIENT SETINFO LIB-NAME unknown"} {
+		client := h.connectClient()
+		client.runScript(handshake + " => ...\nMULTI => +OK\nSET b 1 => +QUEUED\nEXEC => *[+OK]")
+		client.runScript("MULTI => -ERR MULTI is not supported as a separate request...")
+		client.expectReplies("EOF")
 	}
 }

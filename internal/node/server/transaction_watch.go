@@ -12,34 +12,36 @@ import (
 
 // watchSet holds the watched keys of a connection.
 type watchSet struct {
-	// revisions is indexed by the key. A value is nil until it has been read, and then fails the transaction.
+	// revisions is indexed by the key. A value is nil until a WATCH has read it.
 	revisions map[string][]byte
 	size      int
 	// pendingCount is the number of unanswered WATCH requests.
 	pendingCount int
 }
 
-// addKeys returns the indexes of the keys that were not watched yet. The others keep their first revision.
-func (w *watchSet) addKeys(keys [][]byte) map[int]string {
+// addKeys returns copies of keys.
+func (w *watchSet) addKeys(keys [][]byte) (copies []string) {
 	if w.revisions == nil {
 		w.revisions = map[string][]byte{}
 	}
-	added := map[int]string{}
 	for index, key := range keys {
-		if _, isWatched := w.revisions[string(key)]; !isWatched {
-			added[index] = string(key)
-			w.revisions[added[index]] = nil
+		copies = append(copies, string(key))
+		if _, isWatched := w.revisions[copies[index]]; !isWatched {
+			w.revisions[copies[index]] = nil
 			w.size += len(key) + watchOverhead
 		}
 	}
-	return added
+	return copies
 }
 
-func (w *watchSet) removeKeys(added map[int]string) {
-	for _, key := range added {
-		delete(w.revisions, key)
-		w.size -= len(key) + watchOverhead
+// hasFailedKey reports whether every WATCH of some key has failed. The client may not have awaited those errors.
+func (w *watchSet) hasFailedKey() bool {
+	for _, revision := range w.revisions {
+		if revision == nil {
+			return true
+		}
 	}
+	return false
 }
 
 // appendArguments appends each key and its revision. They are sorted, so that a session recognizes a resent request.
@@ -52,39 +54,33 @@ func (w *watchSet) appendArguments(arguments [][]byte) [][]byte {
 
 func runWatch(c *connection, arguments [][]byte) (err error) {
 	t := c.ensureTransaction()
-	watches, requestCount := &t.watches, c.requestCount
-	added := watches.addKeys(arguments[1:])
-	// As in Redis, a failed WATCH watches nothing. But a client that has sent more may not have seen the error,
-	// and its transaction must not run unconditionally.
-	failWatch := func() {
-		watches.removeKeys(added)
-		t.isAborted = t.isAborted || c.requestCount > requestCount || c.hasInputAfterRequest
+	watches := &t.watches
+	keys := watches.addKeys(arguments[1:])
+	if len(watches.revisions) > maxWatchedKeys || t.getSize() > maxTransactionSize {
+		t.isAborted, watches.revisions, watches.size = true, nil, 0
+		return errTransactionSize
 	}
 	arguments[0] = []byte("REVISION")
-	if err = c.locateKeys(commandsByName["revision"], arguments); err == nil && (len(watches.revisions) > maxWatchedKeys || t.getSize() > maxTransactionSize) {
-		err = errTransactionSize
+	if err = c.locateKeys(commandsByName["revision"], arguments); err != nil {
+		return err
 	}
 	c.server.request.FilterReply = func(output, reply []byte) []byte {
 		watches.pendingCount--
 		revisions, _, _ := resp.ParseReply(reply)
 		if revisions.Kind != resp.KindArray {
-			failWatch()
 			return append(output, reply...)
 		}
-		for index := range revisions.Count {
+		for _, key := range keys {
 			revision := revisions.PopElement().Bytes
-			if key, isAdded := added[index]; isAdded {
+			if first, isWatched := watches.revisions[key]; isWatched && first == nil {
 				watches.revisions[key] = slices.Clone(revision)
 			}
 		}
 		return resp.AppendSimpleString(output, "OK")
 	}
-	if watches.pendingCount++; err == nil {
-		err = c.session.QueueRequest(&c.server.request)
-	}
-	if err != nil {
+	watches.pendingCount++
+	if err = c.session.QueueRequest(&c.server.request); err != nil {
 		watches.pendingCount--
-		failWatch()
 	}
 	return err
 }

@@ -60,6 +60,9 @@ func (t *Tracker) VerifyIdentity(node routing.Identity, shard int) error {
 	return t.verifier.VerifyIdentity(node, shard)
 }
 
+// GetIncarnation returns the incarnation of the tracker's cluster, or "" if it has seen only empty nodes.
+func (t *Tracker) GetIncarnation() string { return t.verifier.GetIncarnation() }
+
 // RequestRefresh asks for a new slot map, without blocking.
 func (t *Tracker) RequestRefresh() {
 	select {

@@ -116,6 +116,16 @@ func (v *IdentityVerifier) PinIncarnation(incarnation string) *IdentityVerifier 
 	return v
 }
 
+// GetIncarnation returns the accepted incarnation, or "" if no node has stated one yet.
+func (v *IdentityVerifier) GetIncarnation() string {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if len(v.origins) == 0 {
+		return ""
+	}
+	return v.origins[len(v.origins)-1]
+}
+
 // ParseIncarnation returns text as nodes state it. An empty text stays empty.
 func ParseIncarnation(text string) (string, error) {
 	if _, err := strconv.ParseUint(text, 16, 64); text != "" && (err != nil || len(text) != len(zeroOrigin)) {

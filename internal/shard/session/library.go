@@ -32,6 +32,8 @@ type Library struct {
 	DemotesMasterLate bool
 	// RoutesMultiSeparately is true if the library can send MULTI to another node than the commands of that transaction.
 	RoutesMultiSeparately bool
+	// StopsReadingAtRefusedMulti is true if it can reuse the connection without having read the replies behind that error.
+	StopsReadingAtRefusedMulti bool
 }
 
 func (l Library) acceptsSelfRedirect() bool {
@@ -71,6 +73,9 @@ func (s *Session) IsDemotionPending() bool {
 
 // MayBypassTransaction reports whether the client could have another node execute the commands behind an accepted MULTI.
 func (s *Session) MayBypassTransaction() bool { return s.library.RoutesMultiSeparately }
+
+// MayLeaveRepliesUnread reports whether a refusal of MULTI must close the connection.
+func (s *Session) MayLeaveRepliesUnread() bool { return s.library.StopsReadingAtRefusedMulti }
 
 // MarkReadsIndependent declares that no write will depend on earlier reads, so that refused reads alone close no connection.
 func (s *Session) MarkReadsIndependent() { s.hasIndependentReads = true }
