@@ -21,6 +21,7 @@ type pool struct {
 	idle         chan connection
 	addressIndex atomic.Int64
 	isClosed     atomic.Bool
+	verifier     incarnationVerifier
 }
 
 const maxIdleCount = 64
@@ -39,7 +40,7 @@ func (p *pool) attemptCommand(ctx context.Context, timeout time.Duration, comman
 	case c = <-p.idle:
 	default:
 		if c, err = p.connect(ctx, p.addresses[int(index)%len(p.addresses)]); err == nil {
-			err = c.limitLifetime(ctx)
+			err = p.prepareConnection(ctx, c, int(index))
 		}
 	}
 	if err == nil {
@@ -60,8 +61,15 @@ func (p *pool) attemptCommand(ctx context.Context, timeout time.Duration, comman
 	return reply, err
 }
 
-// limitLifetime makes the gateway refuse a debit that the network has delayed.
-func (c connection) limitLifetime(ctx context.Context) error {
+// prepareConnection verifies the cluster, and makes the gateway refuse a debit that the network has delayed.
+func (p *pool) prepareConnection(ctx context.Context, c connection, addressIndex int) error {
+	incarnation, err := c.executeCommand(ctx, "CLIENT", "INCARNATION")
+	if err != nil {
+		return err
+	}
+	if err := p.verifier.verifyGateway(addressIndex, len(p.addresses), fmt.Sprint(incarnation)); err != nil {
+		return err
+	}
 	now, err := c.executeCommand(ctx, "CLIENT", "DEADLINE", "0")
 	if milliseconds, _ := now.(int64); err == nil {
 		_, err = c.executeCommand(ctx, "CLIENT", "DEADLINE", fmt.Sprint(milliseconds+connectionLifetime.Milliseconds()))

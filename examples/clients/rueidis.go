@@ -10,9 +10,12 @@ import (
 )
 
 // NewRueidisStore takes the addresses of one or more gateways.
-func NewRueidisStore(addresses []string) Store {
+func NewRueidisStore(addresses []string) (Store, error) {
+	if len(addresses) == 0 {
+		return Store{}, errors.New("addresses is empty")
+	}
 	isErrorReply := func(err error) bool { return errors.As(err, new(*rueidis.RedisError)) }
-	return Store{&pool{addresses: addresses, connect: connectRueidis, isErrorReply: isErrorReply, idle: make(chan connection, maxIdleCount)}}
+	return Store{&pool{addresses: addresses, connect: connectRueidis, isErrorReply: isErrorReply, idle: make(chan connection, maxIdleCount)}}, nil
 }
 
 func connectRueidis(ctx context.Context, address string) (connection, error) {

@@ -108,7 +108,7 @@ func createCards(t *testing.T, cluster *testcluster.Cluster, cardCount int) (car
 // openCallers returns a caller for each library, after one successful round.
 func openCallers(t *testing.T, libraries []library, cluster *testcluster.Cluster, cards []*card) (callers []*caller) {
 	for _, entry := range libraries {
-		opened := entry.open(t, listGateways(cluster))
+		opened := entry.openStore(t, listGateways(cluster))
 		t.Cleanup(func() { opened.Close() })
 		callers = append(callers, &caller{t: t, name: entry.name, store: opened, cards: cards})
 	}

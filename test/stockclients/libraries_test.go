@@ -6,7 +6,10 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/examples/clients"
 )
@@ -27,20 +30,26 @@ type library struct {
 	// probe is a command that fails if the runtime or the library is absent. It is empty for Go.
 	probe       []string
 	installHint string
-	open        func(t *testing.T, addresses []string) store
+	openPinned  func(t *testing.T, incarnation string, addresses []string) store
 }
 
 func listLibraries() []library {
 	python := cmp.Or(os.Getenv("LEASEKV_TEST_PYTHON"), "python3")
 	return []library{
-		{name: "go-redis", open: func(_ *testing.T, addresses []string) store { return clients.NewGoRedisStore(addresses) }},
-		{name: "rueidis", open: func(_ *testing.T, addresses []string) store { return clients.NewRueidisStore(addresses) }},
+		{name: "go-redis", openPinned: func(_ *testing.T, incarnation string, addresses []string) store {
+			return clients.NewGoRedisStore(addresses).PinIncarnation(incarnation)
+		}},
+		{name: "rueidis", openPinned: func(t *testing.T, incarnation string, addresses []string) store {
+			opened, err := clients.NewRueidisStore(addresses)
+			require.NoError(t, err)
+			return opened.PinIncarnation(incarnation)
+		}},
 		newNodeLibrary("ioredis"),
 		newNodeLibrary("node-redis"),
 		{
 			name: "redis-py", probe: []string{python, "-B", pythonDirectory + "/limit_store.py"},
 			installHint: "install redis-py 7.4 or later for python3, or for the interpreter in LEASEKV_TEST_PYTHON",
-			open:        newProcessOpener(python, "-B", "testdata/driver.py", pythonDirectory+"/limit_store.py"),
+			openPinned:  newProcessOpener(python, "-B", "testdata/driver.py", pythonDirectory+"/limit_store.py"),
 		},
 	}
 }
@@ -50,14 +59,18 @@ func newNodeLibrary(name string) library {
 	return library{
 		name: name, probe: []string{"node", module},
 		installHint: "install Node.js 20 and run npm ci in examples/clients/node",
-		open:        newProcessOpener("node", "testdata/driver.mjs", module),
+		openPinned:  newProcessOpener("node", "testdata/driver.mjs", module),
 	}
 }
 
-func newProcessOpener(program string, arguments ...string) func(*testing.T, []string) store {
-	return func(t *testing.T, addresses []string) store {
-		return startProcessStore(t, program, append(arguments, addresses...)...)
+func newProcessOpener(program string, arguments ...string) func(*testing.T, string, []string) store {
+	return func(t *testing.T, incarnation string, addresses []string) store {
+		return startProcessStore(t, program, slices.Concat(arguments, []string{incarnation}, addresses)...)
 	}
+}
+
+func (l library) openStore(t *testing.T, addresses []string) store {
+	return l.openPinned(t, "", addresses)
 }
 
 // findInstalledLibraries reports each absent library as a skipped subtest, or as a failed one if CI=true.

@@ -24,7 +24,10 @@ const (
 
 const approvalReply = "*2\r\n:1\r\n:90\r\n"
 
-const mockClockMilliseconds = 1_000_000
+const (
+	mockClockMilliseconds = 1_000_000
+	mockIncarnation       = "00000000000000aa"
+)
 
 // script takes a command with its name in upper case.
 type script func(command []string) string
@@ -36,6 +39,7 @@ type mockNode struct {
 	port                int
 	script              atomic.Value
 	sockets             sync.Map // the keys are net.Conn, and the value is true once a firewall discards its data
+	openSocketCount     atomic.Int64
 	discardedDebitCount atomic.Int64
 }
 
@@ -94,6 +98,8 @@ func (n *mockNode) acceptConnections(listener net.Listener) {
 func (n *mockNode) serveConnection(socket net.Conn) {
 	defer socket.Close()
 	n.sockets.Store(socket, false)
+	n.openSocketCount.Add(1)
+	defer n.openSocketCount.Add(-1)
 	var reader respconn.Reader
 	var isSilent, hasRefused, hasDeadline bool
 	for {
@@ -140,8 +146,8 @@ func (n *mockNode) executeCommand(command []string) string {
 		return approvalReply
 	case command[0] == "GET":
 		return encodeBulk(command[1])
-	case command[0] == "INFO":
-		return encodeBulk("cluster_enabled:1\r\ncluster_id:blue\r\norigin_id:aa\r\n")
+	case command[0] == "CLIENT" && command[1] == "INCARNATION":
+		return encodeBulk(mockIncarnation)
 	case command[0] == "CLIENT" && command[1] == "DEADLINE":
 		return fmt.Sprintf(":%d\r\n", mockClockMilliseconds)
 	case command[0] == "HELLO":

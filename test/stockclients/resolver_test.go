@@ -71,3 +71,18 @@ func TestStoreTriesEachAddressOfAHost(t *testing.T) {
 		requireApproval(t, openStore(node.mockNode), 90)
 	})
 }
+
+// The host moves, and another cluster takes its address before the lookups change.
+func TestForeignClusterAtAStaleAddressIsNotUsed(t *testing.T) {
+	runWithEachLibrary(t, func(t *testing.T, openStore storeOpener) {
+		node, moved := startNamedNode(t), startMockGateways(t, 1)[0]
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.78:", node.port))
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		go moved.acceptConnections(listener)
+		s := openStore(node.mockNode)
+		node.becomeForeign(t, 10, func() { node.lookup.Store(func() string { return "127.0.0.78" }) })
+		requireApproval(t, s, 90)
+		requireRead(t, s)
+	})
+}

@@ -21,27 +21,34 @@ import (
 // storeOpener returns a store that has answered one read.
 type storeOpener func(seeds ...*mockNode) store
 
-// runWithEachLibrary runs the subtests together whatever -parallel is, because they mostly wait.
-func runWithEachLibrary(t *testing.T, test func(t *testing.T, openStore storeOpener)) {
+// forEachLibrary runs the subtests together whatever -parallel is, because they mostly wait.
+func forEachLibrary(t *testing.T, test func(t *testing.T, entry library)) {
 	t.Parallel()
 	var subtests sync.WaitGroup
 	for _, entry := range findInstalledLibraries(t) {
-		subtests.Go(func() {
-			t.Run(entry.name, func(t *testing.T) {
-				test(t, func(seeds ...*mockNode) store {
-					var addresses []string
-					for _, seed := range seeds {
-						addresses = append(addresses, seed.address)
-					}
-					opened := entry.open(t, addresses)
-					t.Cleanup(func() { opened.Close() })
-					requireRead(t, opened)
-					return opened
-				})
-			})
-		})
+		subtests.Go(func() { t.Run(entry.name, func(t *testing.T) { test(t, entry) }) })
 	}
 	subtests.Wait()
+}
+
+func runWithEachLibrary(t *testing.T, test func(t *testing.T, openStore storeOpener)) {
+	forEachLibrary(t, func(t *testing.T, entry library) {
+		test(t, func(seeds ...*mockNode) store {
+			opened := entry.openOnMocks(t, "", seeds...)
+			requireRead(t, opened)
+			return opened
+		})
+	})
+}
+
+func (l library) openOnMocks(t *testing.T, incarnation string, seeds ...*mockNode) store {
+	var addresses []string
+	for _, seed := range seeds {
+		addresses = append(addresses, seed.address)
+	}
+	opened := l.openPinned(t, incarnation, addresses)
+	t.Cleanup(func() { opened.Close() })
+	return opened
 }
 
 func requireRead(t *testing.T, s store) {

@@ -13,5 +13,8 @@ function connect(address) {
   };
 }
 
-/** @param {import("./store.js").Address[]} addresses one or more gateways */
-export const createStore = (addresses) => openStore(addresses, connect, ReplyError);
+/**
+ * @param {import("./store.js").Address[]} addresses one or more gateways
+ * @param {string} [incarnation] that of the cluster file
+ */
+export const createStore = (addresses, incarnation) => openStore(addresses, incarnation, connect, ReplyError);

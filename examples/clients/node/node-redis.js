@@ -13,5 +13,8 @@ function connect(address) {
   return { opening: client.connect(), executeCommand: (command) => client.sendCommand(command), close: () => closing.abort() };
 }
 
-/** @param {import("./store.js").Address[]} addresses one or more gateways */
-export const createStore = (addresses) => openStore(addresses, connect, ErrorReply);
+/**
+ * @param {import("./store.js").Address[]} addresses one or more gateways
+ * @param {string} [incarnation] that of the cluster file
+ */
+export const createStore = (addresses, incarnation) => openStore(addresses, incarnation, connect, ErrorReply);

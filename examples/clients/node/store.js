@@ -17,21 +17,37 @@ export class UnknownOutcomeError extends Error {}
 /**
  * Each attempt has a connection of its own, so that no read waits behind a held write.
  * @param {Address[]} addresses one or more gateways
+ * @param {string | undefined} incarnation by default that of a majority of addresses, or of half if the others are silent
  * @param {(address: Address) => Connection} connect
  * @param {Function} ErrorReply the library's class
  */
-export function openStore(addresses, connect, ErrorReply) {
+export function openStore(addresses, incarnation, connect, ErrorReply) {
   /** @type {Connection[]} */
   const idle = [];
   let addressIndex = 0;
   let isClosed = false;
   const closeIdleConnections = () => idle.splice(0).forEach((connection) => connection.close());
 
+  /** @type {string[]} */
+  const statedIncarnations = [];
+
+  /** @type {(index: number, actual: string) => void} */
+  function verifyGateway(index, actual) {
+    statedIncarnations[index % addresses.length] = actual;
+    const excessCount = 2 * statedIncarnations.filter((stated) => stated === actual).length - addresses.length;
+    if (excessCount > 0 || (excessCount === 0 && index >= addresses.length && statedIncarnations.every((stated) => stated === actual))) incarnation ||= actual;
+    if (actual !== incarnation) throw new Error(`the gateway has the incarnation ${actual}, but the store has pinned ${incarnation}`);
+  }
+
   /** CLIENT DEADLINE makes the gateway refuse a debit that the network has delayed. */
   function openConnection() {
-    const connection = connect(addresses[addressIndex % addresses.length]);
+    const [index, connection] = [addressIndex, connect(addresses[addressIndex % addresses.length])];
     const setDeadline = (/** @type {number} */ time) => connection.executeCommand(["CLIENT", "DEADLINE", String(time)]);
-    return { ...connection, opening: connection.opening.then(async () => setDeadline(Number(await setDeadline(0)) + CONNECTION_LIFETIME_MS)) };
+    const opening = connection.opening.then(async () => {
+      verifyGateway(index, await connection.executeCommand(["CLIENT", "INCARNATION"]));
+      await setDeadline(Number(await setDeadline(0)) + CONNECTION_LIFETIME_MS);
+    });
+    return { ...connection, opening };
   }
 
   /** An attempt may take as long as all before it, so a slow reply is used too. @type {(signal: AbortSignal, command: string[]) => Promise<any>} */

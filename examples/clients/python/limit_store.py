@@ -24,20 +24,15 @@ class UnknownOutcomeError(Exception):
     """The debit may have been applied. Repeating its request ID returns the outcome."""
 
 
-def prepare_connection(connection: Any) -> None:
-    """CLIENT DEADLINE makes the gateway refuse a debit that the network has delayed."""
-    connection.on_connect()
-    connection.send_command("CLIENT", "DEADLINE", 0)
-    connection.send_command("CLIENT", "DEADLINE", connection.read_response() + CONNECTION_LIFETIME_MS)
-    connection.read_response()
-
-
 class LimitStore:
-    """Takes the addresses of one or more gateways. Threads may share it."""
+    """Takes the addresses of one or more gateways, and the incarnation of the cluster file. Threads may share it."""
 
-    def __init__(self, addresses: list[tuple[str, int]]) -> None:
-        options: dict[str, Any] = {"socket_timeout": MIN_ATTEMPT_TIMEOUT_SECONDS, "decode_responses": True, "redis_connect_func": prepare_connection}
+    def __init__(self, addresses: list[tuple[str, int]], incarnation: str | None = None) -> None:
+        options: dict[str, Any] = {"socket_timeout": MIN_ATTEMPT_TIMEOUT_SECONDS, "decode_responses": True, "redis_connect_func": self._prepare_connection}
         self._pools = [redis.ConnectionPool(host=host, port=port, max_connections=10_000, **options) for host, port in addresses]
+        self._incarnation = incarnation
+        self._stated_incarnations: dict[tuple[str, int], str] = {}
+        self._address_count = len(set(addresses))
         self._pool_index = 0
         self._is_closed = False
 
@@ -59,6 +54,25 @@ class LimitStore:
         self._is_closed = True
         for pool in self._pools:
             pool.disconnect(inuse_connections=False)
+
+    def _prepare_connection(self, connection: Any) -> None:
+        """CLIENT DEADLINE makes the gateway refuse a debit that the network has delayed."""
+        connection.on_connect()
+        connection.send_command("CLIENT", "INCARNATION")
+        self._verify_gateway((connection.host, connection.port), connection.read_response())
+        connection.send_command("CLIENT", "DEADLINE", 0)
+        connection.send_command("CLIENT", "DEADLINE", connection.read_response() + CONNECTION_LIFETIME_MS)
+        connection.read_response()
+
+    def _verify_gateway(self, address: tuple[str, int], actual: str) -> None:
+        """Pins the incarnation of a majority of the addresses, or of half if the others were silent."""
+        self._stated_incarnations[address] = actual
+        stated = list(self._stated_incarnations.values())
+        excess_count = 2 * stated.count(actual) - self._address_count
+        if excess_count > 0 or (excess_count == 0 and set(stated) == {actual} and self._pool_index >= len(self._pools)):
+            self._incarnation = self._incarnation or actual
+        if actual != self._incarnation:
+            raise redis.ConnectionError(f"the gateway has the incarnation {actual}, but the store has pinned {self._incarnation}")
 
     def _retry_command(self, timeout_seconds: float, *command: str | int) -> Any:
         """An attempt may take as long as all before it, so a slow reply is used too."""

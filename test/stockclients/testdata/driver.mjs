@@ -1,6 +1,6 @@
 // @ts-check
 // Runs the calls on standard input concurrently; process_test.go defines the format.
-// Arguments: the store's module, then the addresses.
+// Arguments: the store's module, the incarnation or an empty string, then the addresses.
 import dns from "node:dns";
 import { connect } from "node:net";
 import { createInterface } from "node:readline";
@@ -17,9 +17,9 @@ dns.promises.lookup = async (host) => {
 };
 dns.lookup = callbackify(dns.promises.lookup);
 
-const [modulePath, ...addresses] = process.argv.slice(2);
+const [modulePath, incarnation, ...addresses] = process.argv.slice(2);
 const { createStore } = await import(pathToFileURL(modulePath).href);
-const store = await createStore(addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) })));
+const store = await createStore(addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) })), incarnation);
 
 for await (const line of createInterface({ input: process.stdin })) {
   const { id, key, amount, requestID, timeoutSeconds, isClose } = JSON.parse(line);

@@ -1,6 +1,6 @@
 """Runs the calls on standard input concurrently; process_test.go defines the format.
 
-Arguments: the store's module, then the addresses.
+Arguments: the store's module, the incarnation or an empty string, then the addresses.
 """
 
 import json
@@ -22,8 +22,8 @@ def resolve_host(host: str, port: int, *_arguments: Any, **_options: Any) -> lis
 
 
 socket.getaddrinfo = resolve_host
-module_path, *addresses = sys.argv[1:]
-store = runpy.run_path(module_path)["LimitStore"]([(host, int(port)) for host, port in (address.split(":") for address in addresses)])
+module_path, incarnation, *addresses = sys.argv[1:]
+store = runpy.run_path(module_path)["LimitStore"]([(host, int(port)) for host, port in (address.split(":") for address in addresses)], incarnation)
 output_lock = threading.Lock()
 
 
