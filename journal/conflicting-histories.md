@@ -32,6 +32,9 @@ The record is a second pair in the same list, which 0.3.0 passes on. The list th
 
 The price: a directory from a block-level clone of the whole cluster that ran elsewhere has the same identity and contradicting commits, and stops the shard until `recover`. Neither side can prove that the other departed.
 
+A shard that mixes 0.3.0 and 0.4.0 keeps the old behavior, because both halves of the rule need the old binary. A fork on 0.3.0 has its own majority and ignores summaries. A holder on 0.3.0 falls silent at the first contradicting append, which looks like a crash.
+`mixed_releases_keep_fork` in test/knownissues shows both on real processes, and its control on 0.4.0 stops the fork.
+
 ## Remembering commits
 
 Syncing the commit index before each reply would add a second sync to every write. Instead the boot record holds it (two stores to mapped memory), and the next batch. A batch of its own follows after 200 ms, which

@@ -17,4 +17,10 @@ An attempt's timeout is the time that its call has taken, at least 500 ms. That 
 ## Cost
 
 With the client's own gateway paused, the longest read rose from about 210 ms to between 550 and 760 ms, and from 410 ms to 1.2 s with two. The earlier examples hedged after 200 ms.
-The examples no longer survive failed lookups or check the cluster's identity; a gateway on the application's host does both. They no longer reset an abandoned connection, because `CLIENT DEADLINE` already refuses a late debit.
+The examples no longer survive failed lookups; a gateway on the application's host does. They no longer reset an abandoned connection, because `CLIENT DEADLINE` already refuses a late debit.
+
+## Identity
+
+The first version trusted its addresses, and so used a foreign cluster at a retired one. `CLIENT INCARNATION` restores the check. Fields in `INFO` would have needed a parser in each language, and could not stop a pipelined request.
+
+A limit on pending debits was considered and not built. The examples do not know the shards, so the debits of one stalled shard would use up the limit and fail those of the others.

@@ -31,11 +31,12 @@ Redis answers a queued command with `MOVED`. Here only `EXEC` gets it, so that n
 
 ioredis, node-redis and rueidis can [route a separate `MULTI` elsewhere](bugs/cluster-client-bypasses-transaction.md), so a node looks ahead for their `EXEC`. A first version refused as soon as the input ended between two commands.
 That refused a transaction of 200 KB from node-redis, which pauses there. The node now waits 250 ms.
+The rule first covered only those three, so go-redis and unknown libraries got `OK`. It now covers every named library but redis-py. go-redis 9.21 reads no further reply after that error, so its connection is closed too.
 
 ## Tests
 
 2,000 seeded pipelines on three connections get the same bytes as from Valkey, on a node and through a gateway. Known differences: a watched key of another slot gives `CROSSSLOT`, `EXEC` with arguments does not end the transaction,
-and a failed `WATCH` aborts a transaction that was pipelined behind it.
+and a failed `WATCH` aborts the next transaction. At first it did so only if more input had arrived, but a pipeline whose end is delayed looks like an awaited error, and then ran unconditionally.
 
 The simulator's model decides each watch exactly, so a needless nil is a violation too. Its five planted defects were found at seeds 1, 1, 1, 27 and 322.
 Two of 6,000 seeds failed at first: a fault had written an unread key outside the log on the leader, which shifted the positions in its revisions, and the other replicas failed those watches.

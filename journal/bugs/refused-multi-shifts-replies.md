@@ -16,4 +16,4 @@ ioredis, node-redis and rueidis share connections and read every reply, so they 
 **Cost.** An ioredis that sends no name, such as 5.4.1, can still get `OK` for an awaited `MULTI`. Beside concurrent reads, 1 to 8 of 30 transactions were [executed](cluster-client-bypasses-transaction.md), and none by a048044.
 
 **Limit.** go-redis sends `MULTI` and the start of the next command in one write. A proxy or a `WriteBufferSize` that splits it exactly after those 15 bytes brought the error back.
-The node then had the same input as for an awaited `MULTI`, which needed the error. [Transactions](../transactions.md) removed that: go-redis always gets `OK`.
+The node then had the same input as for an awaited `MULTI`, which needed the error. [Transactions](../transactions.md) removed that: the node waits 250 ms for the rest, and closes the connection with the error.

@@ -3,6 +3,8 @@ package knownissues
 // knownIssues follows the order of the README.
 var knownIssues = []knownIssue{
 	{script: "block_rollback_across_reboot", variant: "reboot"},
+	{script: "mixed_releases_keep_fork", variant: "old_holder"},
+	{script: "mixed_releases_keep_fork", variant: "old_fork"},
 	{script: "block_copies_vote_twice", variant: "two_machines"},
 	{script: "frozen_leader_stale_read", variant: "cut"},
 	{script: "node_client_reorders_pipeline", variant: "default", isRace: true},
