@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -203,7 +204,9 @@ func (c *cluster) recordCommit(n *node, entry *raft.Entry) {
 	c.payments.isUpgraded = n.process.replica.GetState().IsTrackingChanges()
 	if entry.Type == raft.EntryCommands {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
-			c.recordExecution(entry, reader.ReadBytes())
+			if element := reader.ReadBytes(); !kv.IsAnnotation(element) {
+				c.recordExecution(entry, element)
+			}
 		}
 	}
 	c.checkLogTime(entry)

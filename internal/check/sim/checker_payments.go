@@ -81,11 +81,14 @@ func (c *cluster) recordPayment(request *write, logTime raft.LogTime) {
 	request.executions = append(request.executions, execution{request.lastVersion, c.appendLedger().ExecuteCommand(request.payment, time.Duration(logTime))})
 }
 
-// recordExpiry handles a command that no client sent. Only the expiry of a hold is one.
+// recordExpiry handles a command that no client sent. Only the expiry of a hold or of keys is one.
 func (c *cluster) recordExpiry(encoded []byte, logTime raft.LogTime) {
 	var command kv.Command
-	if kv.DecodeCommand(encoded, &command) != nil || command.Op != kv.OpExpireHold {
+	if kv.DecodeCommand(encoded, &command) != nil || command.Op != kv.OpExpireHold && command.Op != kv.OpExpireKeys {
 		c.reportViolation(CheckLinearizability, "the log holds the command %q, which no client sent", encoded)
+	}
+	if command.Op == kv.OpExpireKeys {
+		return
 	}
 	if c.appendLedger().ExpireHold(ledger.Request{Key: string(command.Keys[0]), ID: string(command.TargetID)}, time.Duration(logTime)) {
 		c.countPath(pathHoldExpired)

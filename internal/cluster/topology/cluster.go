@@ -36,6 +36,8 @@ type Cluster struct {
 	RebalanceDelay time.Duration
 	// MemoryLimit is the size of a shard's data, in bytes, from which writes that add data are refused.
 	MemoryLimit int64
+	// FeedSize is the size of the feed records that each shard retains, in bytes, or 0 for the default.
+	FeedSize int64
 	// AllowInsecure permits addresses other than loopback without certificates. It is off because every host
 	// that reaches a port can then read and write all data. Turn it on only in a network of trusted hosts
 	// (journal/switches.md).

@@ -52,6 +52,11 @@ const gatewayComment = `# Each machine runs a gateway on gateway_port, which any
 # Machines that share a host take consecutive ports. Without the key, no gateway runs.
 `
 
+const feedTemplate = `# Each node keeps this size of its shard's newest change records in memory, besides memory_limit_mib.
+%sfeed_size_mib = %d
+
+`
+
 const leaderZoneTemplate = `# leasekv member and leasekv drain keep the preferred leaders in this zone.
 leader_zone = %q
 
@@ -93,6 +98,11 @@ func (c *Cluster) Format() []byte {
 		data = fmt.Appendf(data, "gateway_port = %d\n", c.GatewayPort)
 	}
 	data = append(data, '\n')
+	if c.FeedSize != 0 {
+		data = fmt.Appendf(data, feedTemplate, "", c.FeedSize/mebibyte)
+	} else {
+		data = fmt.Appendf(data, feedTemplate, "# ", DefaultFeedSizeMiB)
+	}
 	if c.LeaderZone != "" {
 		data = fmt.Appendf(data, leaderZoneTemplate, c.LeaderZone)
 	}

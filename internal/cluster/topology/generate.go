@@ -37,7 +37,9 @@ const (
 	MaxMachineCount = 4096
 	// MaxMemoryLimitMiB is the maximum and the default of memory_limit_mib.
 	MaxMemoryLimitMiB = kv.MaxMemoryUsage / mebibyte
-	mebibyte          = 1 << 20
+	// DefaultFeedSizeMiB and MaxFeedSizeMiB are values of feed_size_mib.
+	DefaultFeedSizeMiB, MaxFeedSizeMiB = kv.DefaultFeedCapacity / mebibyte, kv.MaxFeedCapacity / mebibyte
+	mebibyte                           = 1 << 20
 	// PortsPerNode counts the client, peer and admin ports, and space for a machine's monitor port.
 	PortsPerNode = 4
 	maxPort      = 65535
@@ -55,6 +57,7 @@ type Plan struct {
 	RequestIDRetention time.Duration
 	RebalanceDelay     time.Duration
 	MemoryLimitMiB     int64
+	FeedSizeMiB        int64
 	AllowInsecure      bool
 	// UsesTLS sets security_directory to DefaultSecurityDirectory.
 	UsesTLS bool
@@ -107,6 +110,9 @@ func GenerateCluster(plan Plan) (*Cluster, error) {
 	file.RequestIDRetention = cmp.Or(plan.RequestIDRetention, DefaultRequestIDRetention).String()
 	file.RebalanceDelay = cmp.Or(plan.RebalanceDelay, DefaultRebalanceDelay).String()
 	file.MemoryLimitMiB = cmp.Or(plan.MemoryLimitMiB, MaxMemoryLimitMiB)
+	if plan.FeedSizeMiB != 0 {
+		file.FeedSizeMiB = &plan.FeedSizeMiB
+	}
 	file.AllowInsecure = plan.AllowInsecure
 	if plan.UsesTLS {
 		file.SecurityDirectory = DefaultSecurityDirectory
@@ -245,6 +251,7 @@ func (p Plan) CheckMatch(cluster *Cluster) error {
 		compareSetting("request ID retention", p.RequestIDRetention, cluster.RequestIDRetention),
 		compareSetting("rebalance delay", p.RebalanceDelay, cluster.RebalanceDelay),
 		compareSetting("memory_limit_mib", p.MemoryLimitMiB, cluster.MemoryLimit/mebibyte),
+		compareSetting("feed_size_mib", p.FeedSizeMiB, cmp.Or(cluster.FeedSize/mebibyte, DefaultFeedSizeMiB)),
 	}
 	if p.Profile != "" {
 		failures = append(failures, checkProfile(p.Profile, cluster.Timing))

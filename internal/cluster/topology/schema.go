@@ -28,6 +28,7 @@ type clusterFile struct {
 	RequestIDRetention string         `toml:"request_id_retention"`
 	RebalanceDelay     string         `toml:"rebalance_delay"`
 	MemoryLimitMiB     int64          `toml:"memory_limit_mib"`
+	FeedSizeMiB        *int64         `toml:"feed_size_mib"`
 	AllowInsecure      bool           `toml:"allow_insecure"`
 	MonitorPort        int            `toml:"monitor_port"`
 	GatewayPort        int            `toml:"gateway_port"`
@@ -202,6 +203,10 @@ func (b *builder) addSettings(f *clusterFile) {
 		MonitorPort:         f.MonitorPort,
 		GatewayPort:         f.GatewayPort,
 		LeaderZone:          f.LeaderZone,
+	}
+	if f.FeedSizeMiB != nil {
+		b.checkRange("feed_size_mib", *f.FeedSizeMiB, 1, MaxFeedSizeMiB)
+		b.cluster.FeedSize = *f.FeedSizeMiB * mebibyte
 	}
 	if f.LeaderZone != "" {
 		b.checkName("leader_zone", f.LeaderZone)

@@ -137,7 +137,7 @@ func TestSnapshotAndFeedReproduceTheState(t *testing.T) {
 			},
 			"expire": func(t *rapid.T) {
 				command := &Command{Op: OpExpireKeys}
-				for h.sources[0].VisitExpiredKeys(func(key []byte) { command.Keys = append(command.Keys, bytes.Clone(key)) }) {
+				for h.sources[0].VisitExpiredKeys(func(key []byte, _ int) { command.Keys = append(command.Keys, bytes.Clone(key)) }) {
 				}
 				h.sources[0].RunMaintenance()
 				h.applyEntry(t, 0, command)

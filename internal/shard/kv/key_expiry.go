@@ -20,6 +20,7 @@ func (s *State) executeExpireKeys(command *Command) Result {
 		}
 		if lookup := s.keys.findKey(key); s.reportExpiry(&lookup) {
 			s.keys.removeRecord(&lookup)
+			s.copiedSize += len(lookup.record.value)
 			removedCount++
 		}
 	}
@@ -35,11 +36,14 @@ func (t *keyTable) getSweepTime() raft.LogTime { return min(t.now.value, t.reten
 // CountUnreportedExpiries returns the number of expired keys that await OpExpireKeys.
 func (s *State) CountUnreportedExpiries() int { return s.keys.retained.count }
 
+// IsVisitingExpiredKeys returns the last result of VisitExpiredKeys.
+func (s *State) IsVisitingExpiredKeys() bool { return s.keys.deadlines.isInPass() }
+
 // VisitExpiredKeys is VisitDueHolds for the keys that await OpExpireKeys.
-func (s *State) VisitExpiredKeys(visit func(key []byte)) (hasMore bool) {
+func (s *State) VisitExpiredKeys(visit func(key []byte, valueSize int)) (hasMore bool) {
 	return s.keys.visitDueRecords(s.GetTime(), func(record *keyRecord) {
 		if !record.isExpired(s.keys.getSweepTime()) {
-			visit(record.key)
+			visit(record.key, len(record.value))
 		}
 	})
 }

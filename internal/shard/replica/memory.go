@@ -92,7 +92,7 @@ type memoryReport struct {
 func (r *Replica) ReclaimMemory(limits []MemoryLimit) (isCollectionDue bool) {
 	guard, now := &r.memoryGuard, r.options.Clock.Now().Raw
 	var measured memoryGuard
-	measured.updateLevel(limits, r.state.GetMemoryUsage())
+	measured.updateLevel(limits, r.measureCopySize())
 	// A load and a received snapshot both replace the state, and leave garbage.
 	isCollectionDue = measured.level > guard.pressure || measured.level > memoryNormal && (now >= guard.collectionTime || guard.state != r.state)
 	if guard.pressure = measured.level; isCollectionDue {
@@ -100,6 +100,11 @@ func (r *Replica) ReclaimMemory(limits []MemoryLimit) (isCollectionDue bool) {
 		r.compactLog()
 	}
 	return isCollectionDue
+}
+
+// measureCopySize returns the memory of a second copy of the state. The feed has a bound of its own, so it does not count as growth.
+func (r *Replica) measureCopySize() int64 {
+	return r.state.GetMemoryUsage() + r.state.GetFeedStatus().RetainedBytes
 }
 
 func (r *Replica) compactLog() {
@@ -115,13 +120,13 @@ func (r *Replica) compactLog() {
 func (r *Replica) SetMemoryLimits(limits []MemoryLimit) (marginSize int64) {
 	guard, stateSize := &r.memoryGuard, r.state.GetMemoryUsage()
 	previousLevel := guard.level
-	marginSize = guard.updateLevel(limits, stateSize)
+	marginSize = guard.updateLevel(limits, r.measureCopySize())
 	// The log that ReclaimMemory can drop is no reason to refuse writes.
 	limits = slices.Clone(limits)
 	for index := range limits {
 		limits[index].AvailableSize += int64(r.core.GetReclaimableSize(r.options.RetainedLogSize))
 	}
-	guard.updateLevel(limits, stateSize)
+	guard.updateLevel(limits, r.measureCopySize())
 	if guard.state != r.state {
 		guard.abandonCount = 0
 	}

@@ -89,6 +89,9 @@ type Options struct {
 	// FileCheckInterval bounds how long the node runs without noticing that another program has changed its files.
 	FileCheckInterval time.Duration
 
+	// FeedCapacity is the size of the feed records that the shard retains while this node leads. With 0, it stamps no entry.
+	FeedCapacity int64
+
 	// SharedReads is nil unless a machine service answers reads.
 	SharedReads SharedReadHost
 
@@ -100,6 +103,8 @@ type Options struct {
 	//
 	// GetRetention returns for how long the ID of an expired hold is remembered.
 	GetRetention func() time.Duration
+	// GetWallTime returns the time of the feed records of an entry that is proposed now.
+	GetWallTime func() kv.WallTime
 	// IsClockRunning reports whether Clock advances during the call.
 	IsClockRunning func() bool
 	// OnRouteChange reports that GetRoute has changed.
@@ -133,6 +138,8 @@ type Replica struct {
 	writes  writeQueue
 	result  kv.Result
 	expirer holdExpirer
+
+	keyExpirer keyExpirer
 
 	// write is the batch in flight to storage; onWritten completes it.
 	write     raft.Write
@@ -246,7 +253,7 @@ func (r *Replica) Process() time.Duration {
 		r.recordDiskProgress(r.options.ID, now.Raw)
 		r.core.ReportDiskProgress(now)
 	}
-	deadline := min(r.expireDueHolds(now), r.proposeBatch(now), r.proposeTick(now))
+	deadline := min(r.expireDueHolds(now), r.removeExpiredKeys(now), r.proposeBatch(now), r.proposeTick(now))
 	r.policy.ApplyRules(now)
 	deadline = min(deadline, r.core.AdvanceTimers(now))
 	if r.isLoaded {

@@ -155,7 +155,7 @@ func (r *Replica) startPacing(task *snapshotTask) {
 	store := r.options.Store
 	maxThreshold := r.computeThreshold(store.GetSnapshotSize(), maxThresholdFactor)
 	task.isPaced, task.startTime, task.startLogSize = true, r.now, min(r.getReplaySize(), maxThreshold)
-	dataThreshold := r.computeThreshold(r.state.GetMemoryUsage(), maxThresholdFactor)
+	dataThreshold := r.computeThreshold(r.measureCopySize(), maxThresholdFactor)
 	task.maxLogSize = max(r.getLogSize(), maxThreshold, dataThreshold, frequentSnapshotFactor*r.options.SnapshotLogSize) + maxWindowSize
 }
 
@@ -185,7 +185,7 @@ func (r *Replica) getChunkTime(task *snapshotTask) clock.Instant {
 // isRetainingTooMuch reports whether task must ignore its pace to free memory. Deletes and expiry
 // make much data obsolete with little log.
 func (r *Replica) isRetainingTooMuch(task *snapshotTask) bool {
-	return task.source.GetRetainedSize() > r.state.GetMemoryUsage()/retainedSizeDivisor
+	return task.source.GetRetainedSize() > r.measureCopySize()/retainedSizeDivisor
 }
 
 // advanceSnapshot encodes the next few records, and returns when it can encode more.

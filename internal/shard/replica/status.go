@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
@@ -66,9 +67,10 @@ type Status struct {
 	LeasePromise     time.Duration `json:"lease_promise_ns"`
 	ServingRemaining time.Duration `json:"serving_remaining_ns"`
 
-	KeyCount       int   `json:"key_count"`
-	RequestIDCount int   `json:"request_id_count"`
-	MemoryBytes    int64 `json:"memory_bytes"`
+	KeyCount       int           `json:"key_count"`
+	RequestIDCount int           `json:"request_id_count"`
+	MemoryBytes    int64         `json:"memory_bytes"`
+	Feed           kv.FeedStatus `json:"feed,omitzero"`
 	// MachineMemory is zero if the node cannot read any limit.
 	MachineMemory MemoryStatus `json:"machine_memory,omitzero"`
 	// StateHash is equal on replicas with the same AppliedIndex.
@@ -99,7 +101,7 @@ func (r *Replica) GetStatus() Status {
 		status.HasConflict, status.ConflictCause = true, err.Error()
 		status.ConflictingPeers, status.LacksCommit = r.core.ListConflictingPeers(), r.core.CheckMissingCommit() != nil
 	}
-	status.MachineMemory = r.getMemoryStatus()
+	status.MachineMemory, status.Feed = r.getMemoryStatus(), r.state.GetFeedStatus()
 	// While loading, the store belongs to another goroutine.
 	if store := r.options.Store; r.isLoaded {
 		status.IsEmpty, status.DirectoryID, status.InitRecord = r.core.IsEmpty(), store.GetDirectoryID(), store.GetInitRecord()

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -40,22 +40,19 @@ func (r *Replica) canDiscardEntry(entry raft.Entry) bool {
 	return entry.Type != raft.EntryCommands || !r.options.Store.MayHaveLostCommit(&entry) || defect.TruncationUnsaved
 }
 
-var operationNames = map[kv.Op]string{
-	kv.OpSet: "SET", kv.OpSetOnce: "SET", kv.OpMSet: "MSET", kv.OpDel: "DEL", kv.OpDelIfEq: "DELIFEQ", kv.OpIncrBy: "INCRBY", kv.OpExpire: "EXPIRE",
-	kv.OpPersist: "PERSIST", kv.OpDebit: "DEBIT", kv.OpCredit: "CREDIT", kv.OpTransaction: "EXEC",
-	kv.OpAuthorize: "AUTHORIZE", kv.OpCapture: "CAPTURE", kv.OpVoid: "VOID", kv.OpSetLimit: "SETLIMIT",
-}
-
 // formatCommands returns one line for each command of entries. Its encoding holds the fields that the line omits.
 func formatCommands(entries []raft.Entry) (text []byte) {
 	for _, entry := range entries {
 		for reader := wire.NewReader(entry.Data); reader.Len() > 0; {
+			encoded := reader.ReadBytes()
+			if kv.IsAnnotation(encoded) {
+				continue
+			}
 			text = fmt.Appendf(text, "index=%d term=%d", entry.Index, entry.Term)
 			var command kv.Command
-			encoded := reader.ReadBytes()
 			if kv.DecodeCommand(encoded, &command) == nil {
 				text = fmt.Appendf(text, " operation=%v keys=%q values=%q amount=%d request_id=%q",
-					cmp.Or(operationNames[command.Op], fmt.Sprint(command.Op)), command.Keys, command.Values, command.Amount, command.RequestID)
+					strings.ToUpper(command.Op.GetName()), command.Keys, command.Values, command.Amount, command.RequestID)
 			}
 			text = fmt.Appendf(text, " encoding=%q\n", encoded)
 		}

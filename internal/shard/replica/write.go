@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
@@ -51,6 +50,9 @@ type writeQueue struct {
 	openCount int
 	openTerm  raft.Term
 	openTime  clock.Instant
+	// isAnnotated is true if the open batch describes its commands for the feed. openUser has sent the last of them.
+	isAnnotated bool
+	openUser    string
 
 	// lastTime is when the last entry was proposed, and lastSize is its size.
 	lastTime clock.Instant
@@ -87,14 +89,29 @@ func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, wai
 	if err := r.checkCommandVersion(command); err != nil {
 		return err
 	}
-	if queue.openCount == 0 {
-		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw
-	}
+	r.openBatch()
 	copyWeight := kv.ComputeCopyCost(r.EstimateCopySize(command))
 	if err := r.admitWrite(max(r.now, queue.openTime), len(command)+copyWeight, precedingSize); err != nil {
 		return err
 	}
+	r.keyExpirer.addCredit(len(command))
+	r.addCommand(command, copyWeight, waiter)
+	return nil
+}
+
+// openBatch begins a batch, unless one has commands.
+func (r *Replica) openBatch() {
+	if queue := &r.writes; queue.openCount == 0 {
+		queue.openTerm, queue.openTime = r.core.GetTerm(), r.options.Clock.Now().Raw
+		queue.isAnnotated, queue.openUser = r.canAnnotate(), ""
+	}
+}
+
+// addCommand adds an admitted command to the open batch.
+func (r *Replica) addCommand(command []byte, copyWeight int, waiter WriteWaiter) {
+	queue := &r.writes
 	r.extendTimeoutForSize(queue.openTime, len(command))
+	queue.annotateCommand(waiter)
 	queue.open = wire.AppendBytes(queue.open, command)
 	queue.openCount++
 	queue.openCopyWeight += copyWeight
@@ -103,7 +120,6 @@ func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, wai
 	if len(queue.open)+queue.openCopyWeight >= fullBatchSize {
 		r.closeBatch(r.options.Clock.Now())
 	}
-	return nil
 }
 
 // EstimateCopySize returns the size of the stored value that command would copy if it were proposed now.
@@ -159,7 +175,7 @@ func (r *Replica) closeBatch(now clock.Reading) {
 	closed := batch{count: queue.openCount, size: len(queue.open), proposalTime: now.Raw, deadline: queue.openTime.Add(r.options.RequestTimeout)}
 	if r.core.GetTerm() == queue.openTerm {
 		// The only error is ErrNotLeader, which the zero position records.
-		closed.position, _ = r.core.ProposeEntry(now, bytes.Clone(queue.open))
+		closed.position, _ = r.core.ProposeEntry(now, r.buildEntryData())
 	}
 	if closed.position == (raft.Position{}) {
 		closed.deadline = min(closed.deadline, now.Raw)

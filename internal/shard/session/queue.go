@@ -36,6 +36,7 @@ type Request struct {
 	slot            int
 	sequence        uint64
 	arrivalTime     clock.Instant
+	user            string
 	// data holds the encoded kv.Command of a write, or the arguments of a read.
 	data []byte
 	// Arguments excludes the command name.
@@ -67,6 +68,9 @@ const (
 var requestPool = sync.Pool{New: func() any { return new(Request) }}
 
 func (r *Request) isWrite() bool { return r.command != nil && r.command.AppendResult != nil }
+
+// GetUser implements replica.UserWriteWaiter.
+func (r *Request) GetUser() string { return r.user }
 
 func (r *Request) getSize() int {
 	return len(r.data) + len(r.reply) + len(r.Arguments)*sliceHeaderSize + r.retainedSize

@@ -64,7 +64,9 @@ type Session struct {
 	connection Connection
 	output     *[]byte
 	queue      requestQueue
-	isClosed   bool
+	// user has sent the requests that are queued from now on.
+	user     string
+	isClosed bool
 	// isTruncated implies isClosed.
 	isTruncated bool
 
@@ -184,6 +186,9 @@ func (s *Session) QueueWrite(command *Command, version resp.Version, keySlot int
 	return nil
 }
 
+// SetUser sets the user to whom the feed attributes the writes that are queued from now on.
+func (s *Session) SetUser(user string) { s.user = user }
+
 // AddReply answers a request that needs no replica, after the requests before it.
 func (s *Session) AddReply(reply []byte) {
 	if s.IsEmpty() {
@@ -205,7 +210,7 @@ func (s *Session) newRequest(command *Command, version resp.Version, keySlot int
 	s.measureArrival()
 	r := requestPool.Get().(*Request)
 	r.session, r.command, r.Version, r.slot = s, command, version, keySlot
-	r.arrivalTime, r.acceptsFollower = s.arrivalTime, s.acceptsFollower
+	r.arrivalTime, r.acceptsFollower, r.user = s.arrivalTime, s.acceptsFollower, s.user
 	if command != nil {
 		s.lastRequestTime = s.arrivalTime
 	}
