@@ -71,6 +71,9 @@ func (s *State) executeSet(command *Command) Result {
 
 func (s *State) setKey(command *Command) (result Result, isStored bool) {
 	lookup := s.keys.findKey(command.Keys[0])
+	if (command.ReturnsPrevious || command.Condition == ConditionIfEqual) && lookup.getType() == TypeHash {
+		return Result{Kind: ResultWrongType}, false
+	}
 	_, expiry := lookup.getVisible()
 	isAllowed := command.Condition == ConditionNone ||
 		command.Condition == ConditionIfAbsent && !lookup.isLive ||
@@ -92,6 +95,12 @@ func (s *State) setKey(command *Command) (result Result, isStored bool) {
 	}
 	if !isAllowed {
 		return result, false
+	}
+	if command.Op == OpSetExpired {
+		if lookup.isLive {
+			s.deleteKey(&lookup)
+		}
+		return result, true
 	}
 	if command.TTL > 0 {
 		expiry = s.computeKeyExpiry(command.TTL)
@@ -136,6 +145,9 @@ func (s *State) executeDel(command *Command) Result {
 
 func (s *State) executeDelIfEq(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
+	if lookup.getType() == TypeHash {
+		return Result{Kind: ResultWrongType}
+	}
 	if !s.keys.hasValue(&lookup, command.Expected) {
 		return newIntegerResult(0)
 	}
@@ -152,6 +164,9 @@ func (s *State) deleteUnlessHeld(lookup *keyLookup) Result {
 
 func (s *State) executeIncrBy(command *Command) Result {
 	lookup := s.keys.findKey(command.Keys[0])
+	if lookup.getType() == TypeHash {
+		return Result{Kind: ResultWrongType}
+	}
 	balance, found := lookup.readBalance()
 	if found == outcomeNotInteger {
 		return Result{Kind: ResultNotInteger}

@@ -2,6 +2,9 @@ package kv
 
 import (
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
+	"github.com/bellhaven-pay/leasekv/internal/sys/fifo"
 )
 
 // Some short commands copy a stored value, and can do so any number of times. Every limit on the size of
@@ -20,7 +23,7 @@ func ComputeCopyCost(size int) int { return size / copiedBytesPerUnit }
 
 // CopiesValue reports whether the command may copy the value of its key, into its record or into its reply.
 func (c *Command) CopiesValue() bool {
-	return c.Op == OpExpire && c.TTL > 0 || c.Op == OpPersist || c.ReturnsPrevious
+	return c.Op == OpExpire && c.TTL > 0 || c.Op == OpPersist || c.ReturnsPrevious || getOperation(c.Op).copiesValue
 }
 
 // GetCopiedSize returns the size of the stored values that commands have rewritten since the last BeginSnapshot.
@@ -30,56 +33,107 @@ func (s *State) GetCopiedSize() int { return s.copiedSize }
 type CopyEstimator struct {
 	// addedCount numbers the commands.
 	addedCount int
-	buckets    [estimateBucketCount]struct{ lastNumber, maxSize int }
+	buckets    [estimateBucketCount]sizeBucket
+	// extensions holds the terms of each sizeBucket.addedSize.
+	extensions fifo.Queue[extension]
 	command    Command
+	// state is the last argument of EstimateCopySize, or nil.
+	state *State
 }
+
+// sizeBucket describes the unapplied commands on some keys. The last that sets a large value is lastNumber.
+type sizeBucket struct{ lastNumber, maxSize, addedSize int }
+
+// extension is a command that may add size bytes to a value.
+type extension struct {
+	bucket       *sizeBucket
+	number, size int
+}
+
+// sizeRecorder takes the size of a value that a command sets, or else by which it may extend one.
+type sizeRecorder = func(key []byte, size int, isExtension bool)
 
 // AddCommand records the next command, a value of AppendCommand. The last pendingCount before it are not applied.
 func (e *CopyEstimator) AddCommand(encoded []byte, pendingCount int) {
-	appliedCount := e.addedCount - pendingCount
+	reader := wire.NewReader(encoded)
+	if op := readOp(&reader); len(encoded) >= minTrackedSize || getOperation(op).copiesValue || op == OpTransaction {
+		e.estimateCommand(encoded, pendingCount, func(key []byte, size int, isExtension bool) {
+			bucket := e.findBucket(key, pendingCount)
+			if isExtension {
+				bucket.addedSize += size
+				e.extensions.Push(extension{bucket, e.addedCount + 1, size})
+			} else {
+				bucket.lastNumber, bucket.maxSize = e.addedCount+1, max(bucket.maxSize, size)
+			}
+		})
+	}
 	e.addedCount++
-	if len(encoded) < minTrackedSize || DecodeCommand(encoded, &e.command) != nil {
-		return
-	}
-	e.addValues(&e.command, appliedCount)
-	if transaction := e.command.Transaction; transaction != nil {
-		for step := range transaction.decodeSteps() {
-			e.addValues(step, appliedCount)
-		}
-	}
-}
-
-func (e *CopyEstimator) addValues(command *Command, appliedCount int) {
-	for index := range min(len(command.Keys), len(command.Values)) {
-		bucket := &e.buckets[xxhash.Sum64(command.Keys[index])%estimateBucketCount]
-		if bucket.lastNumber <= appliedCount {
-			bucket.maxSize = 0
-		}
-		if size := len(command.Values[index]); size >= minTrackedSize {
-			bucket.lastNumber, bucket.maxSize = e.addedCount, max(bucket.maxSize, size)
-		}
-	}
 }
 
 // EstimateCopySize returns the bytes that encoded would copy after the last pendingCount commands are applied to state.
 func (e *CopyEstimator) EstimateCopySize(encoded []byte, state *State, pendingCount int) int {
-	switch {
-	case DecodeCommand(encoded, &e.command) != nil || len(e.command.Keys) == 0:
-		return 0
-	case e.command.Transaction != nil:
-		return e.estimateTransaction(e.command.Transaction, state, pendingCount)
-	case e.command.CopiesValue():
-		return e.estimateValueSize(&e.command, state, pendingCount)
-	}
-	return 0
+	e.state = state
+	return e.estimateCommand(encoded, pendingCount, func([]byte, int, bool) {})
 }
 
-func (e *CopyEstimator) estimateValueSize(command *Command, state *State, pendingCount int) int {
-	key := command.Keys[0]
-	size, _ := state.GetValueSize(key)
-	size = max(size, state.getRememberedSize(command))
-	if bucket := e.buckets[xxhash.Sum64(key)%estimateBucketCount]; bucket.lastNumber > e.addedCount-pendingCount {
-		return max(size, bucket.maxSize)
+// estimateCommand is EstimateCopySize. It calls recordSize for each value that later estimates must allow for.
+func (e *CopyEstimator) estimateCommand(encoded []byte, pendingCount int, recordSize sizeRecorder) (copySize int) {
+	if DecodeCommand(encoded, &e.command) != nil {
+		return 0
 	}
-	return size
+	if e.command.Transaction == nil {
+		return e.estimateStep(&e.command, pendingCount, nil, recordSize)
+	}
+	// A step can copy the values of earlier steps.
+	writtenSizes := map[string]int{}
+	for step := range e.command.Transaction.decodeSteps() {
+		copySize += e.estimateStep(step, pendingCount, writtenSizes, func(key []byte, size int, isExtension bool) {
+			if recordSize(key, size, isExtension); isExtension {
+				size += writtenSizes[string(key)]
+			}
+			writtenSizes[string(key)] = max(writtenSizes[string(key)], size)
+		})
+	}
+	return copySize
+}
+
+func (e *CopyEstimator) estimateStep(step *Command, pendingCount int, writtenSizes map[string]int, recordSize sizeRecorder) (copySize int) {
+	if step.CopiesValue() && len(step.Keys) > 0 {
+		copySize = max(e.estimateValueSize(step, pendingCount), writtenSizes[string(step.Keys[0])])
+	}
+	switch {
+	case step.Op == OpSetRange:
+		copySize = max(copySize, int(min(step.Amount, MaxValueSize)))
+	case (step.Op == OpCopy || step.Op == OpRename) && len(step.Keys) == 2 && copySize >= minTrackedSize:
+		recordSize(step.Keys[1], copySize, false)
+	}
+	for index := range min(len(step.Keys), len(step.Values)) {
+		if size, isExtension := len(step.Values[index]), getOperation(step.Op).copiesValue; isExtension || size >= minTrackedSize {
+			recordSize(step.Keys[index], size, isExtension)
+		}
+	}
+	return copySize
+}
+
+func (e *CopyEstimator) estimateValueSize(command *Command, pendingCount int) (size int) {
+	key := command.Keys[0]
+	if e.state != nil {
+		size, _ = e.state.GetValueSize(key)
+		size = max(size, e.state.getRememberedSize(command))
+	}
+	bucket := e.findBucket(key, pendingCount)
+	return max(size, bucket.maxSize) + bucket.addedSize
+}
+
+// findBucket returns the bucket of key, without the commands that are applied.
+func (e *CopyEstimator) findBucket(key []byte, pendingCount int) *sizeBucket {
+	bucket, appliedCount := &e.buckets[xxhash.Sum64(key)%estimateBucketCount], e.addedCount-pendingCount
+	for e.extensions.GetLength() > 0 && e.extensions.Peek().number <= appliedCount {
+		applied := e.extensions.Pop()
+		applied.bucket.addedSize -= applied.size
+	}
+	if bucket.lastNumber <= appliedCount {
+		bucket.maxSize = 0
+	}
+	return bucket
 }

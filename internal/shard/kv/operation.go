@@ -14,6 +14,8 @@ type operation struct {
 	isMultiKey, hasValues bool
 	// writesWholeSlot is the result of Command.WritesWholeSlot.
 	writesWholeSlot bool
+	// copiesValue means that the operation may copy the stored value of Keys[0].
+	copiesValue bool
 	// fields follow the keys and values in the encoding. Their order is part of the log format.
 	fields []field
 	// validate, if not nil, checks the ranges of fields.

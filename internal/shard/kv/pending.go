@@ -50,17 +50,21 @@ func (p *PendingKeys) addCommands(entry *raft.Entry) {
 			p.invalidIndex = entry.Index
 			return
 		}
-		if p.command.Op == OpExpireKeys {
-			continue // It changes nothing visible.
-		}
-		writesWholeSlot := p.command.WritesWholeSlot()
-		for _, key := range p.command.Keys {
-			if writesWholeSlot {
-				p.addWrite(uint64(slot.ComputeSlot(key)), entry.Index)
-				p.slotWriteIndex = entry.Index
-			} else {
-				p.addWrite(xxhash.Sum64(key), entry.Index)
-			}
+		p.addCommand(&p.command, entry.Index)
+	}
+}
+
+func (p *PendingKeys) addCommand(command *Command, index raft.Index) {
+	if command.Op == OpExpireKeys {
+		return // It changes nothing visible.
+	}
+	writesWholeSlot := command.WritesWholeSlot()
+	for _, key := range command.Keys {
+		if writesWholeSlot {
+			p.addWrite(uint64(slot.ComputeSlot(key)), index)
+			p.slotWriteIndex = index
+		} else {
+			p.addWrite(xxhash.Sum64(key), index)
 		}
 	}
 }

@@ -15,6 +15,7 @@ type valueType uint8
 
 const (
 	typeString valueType = iota
+	typeHash
 	valueTypeLimit
 )
 
@@ -61,7 +62,7 @@ func (r *keyRecord) getAttributes() []byte {
 
 // replaceExpiry returns the contents of r, which they alias, with another expiry time.
 func (r *keyRecord) replaceExpiry(expiry raft.LogTime) *keyContents {
-	return &keyContents{value: r.value, attributes: r.getAttributes(), valueType: valueType(r.descriptor / attributeSizeLimit), expiry: expiry}
+	return &keyContents{value: r.value, attributes: r.getAttributes(), valueType: r.getValueType(), expiry: expiry}
 }
 
 func (c *keyContents) computeDescriptor() byte {

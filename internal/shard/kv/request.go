@@ -37,6 +37,7 @@ const (
 	outcomeUntrackedDebit
 	outcomeHeld
 	outcomeNil
+	outcomeWrongType
 	outcomeLimit
 
 	// outcomeCount is the number of outcomes that a request can have.
@@ -46,6 +47,7 @@ const (
 var errorKinds = [outcomeLimit]ResultKind{
 	outcomeNoKey: ResultNoKey, outcomeNotInteger: ResultNotInteger, outcomeOverflow: ResultOverflow, outcomeNoHold: ResultNoHold,
 	outcomeOtherKeys: ResultOtherKeys, outcomeNotVoidable: ResultNotVoidable, outcomeUntrackedDebit: ResultUntrackedDebit, outcomeHeld: ResultHeld,
+	outcomeWrongType: ResultWrongType,
 }
 
 // getErrorKind returns ResultOK unless o is an error.

@@ -39,6 +39,19 @@ const (
 	ResultUntrackedDebit
 	// ResultInvalid means that Command.Validate refuses the command.
 	ResultInvalid
+	// ResultWrongType means that the key has another type than the command needs.
+	ResultWrongType
+	// ResultNotFloat means that the stored value or the increment is no number, and ResultNotFinite that their sum is none.
+	ResultNotFloat
+	ResultNotFinite
+	// ResultFieldNotInteger and ResultFieldNotFloat describe the value of a hash's field.
+	ResultFieldNotInteger
+	ResultFieldNotFloat
+	// ResultValueTooLarge and ResultHashTooLarge mean that the new value would exceed a limit.
+	ResultValueTooLarge
+	ResultHashTooLarge
+	// ResultConflict means that a key of OpEffects is not as the leader has predicted.
+	ResultConflict
 )
 
 // Result is the outcome of one Command.

@@ -47,6 +47,8 @@ func (s *State) setAndRemember(command *Command) {
 		current.outcome = outcomeNil
 	case ResultHeld:
 		current.outcome = outcomeHeld
+	case ResultWrongType:
+		current.outcome = outcomeWrongType
 	default:
 	}
 	s.putPayment(current, command.Retention)

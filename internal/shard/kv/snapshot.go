@@ -21,7 +21,7 @@ type Snapshot struct {
 	// tables corresponds to State.listTables.
 	tables   [tableCount]keySnapshot
 	requests requestSnapshot
-	// header includes the change log, and is nil once it has been written.
+	// header includes the change log and the scripts, and is nil once it has been written.
 	header, trailer []byte
 }
 
@@ -36,7 +36,7 @@ func (s *State) BeginSnapshot() *Snapshot {
 		header:   wire.AppendUint([]byte{byte(RecordHeader), s.selectSnapshotVersion()}, s.keys.now.value),
 		trailer:  binary.LittleEndian.AppendUint64([]byte{byte(RecordTrailer)}, s.GetHash()),
 	}
-	snapshot.header = s.changes.appendElement(s.beginFeedSnapshot(snapshot.header))
+	snapshot.header = s.scripts.appendElements(s.changes.appendElement(s.beginFeedSnapshot(snapshot.header)))
 	for index, table := range s.listTables() {
 		table.snapshot = &snapshot.tables[index]
 		*table.snapshot = keySnapshot{kind: tableKinds[index], now: table.now.value, sweepTime: table.getSweepTime(), ranges: make([]cellRange, len(table.cells.arrays))}

@@ -13,7 +13,7 @@ const (
 	snapshotVersion     = 3
 )
 
-// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any feed and change log, the keys, the holds and
+// RecordKind is the first byte of an element of a snapshot. A snapshot is a header, any feed, change log and scripts, the keys, the holds and
 // the payments, each in any order, the requests in order of expiry, and a trailer. A chunk holds whole elements.
 type RecordKind uint8
 

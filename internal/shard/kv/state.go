@@ -36,6 +36,9 @@ type State struct {
 	payments keyTable
 	changes  changeLog
 	feed     feed
+	scripts  scriptStore
+	// conflictCount is the number of times that OpEffects has returned Conflict.
+	conflictCount int
 	// lastRestored is the kind of the last record that RestoreChunk has seen.
 	lastRestored   RecordKind
 	feedParser     frameParser
@@ -93,11 +96,13 @@ func (s *State) AdvanceTime(now raft.LogTime) {
 	}
 }
 
-// GetValue returns the value of key without allocating. The caller must not modify value, which is
+// GetValue returns the value of a string without allocating. The caller must not modify value, which is
 // valid until the next call of ApplyCommand, RunMaintenance or Close.
 func (s *State) GetValue(key []byte) (value []byte, found bool) {
-	lookup := s.keys.findKey(key)
-	return s.keys.readValue(&lookup), lookup.isLive
+	if value, keyType := s.GetTypedValue(key); keyType == TypeString {
+		return value, true
+	}
+	return nil, false
 }
 
 // GetValueSize returns the length of the value of key, in a time that does not grow with that length.

@@ -112,19 +112,3 @@ func getTransactionVersion(encoded []byte) raft.FeatureVersion {
 	}
 	return version
 }
-
-// estimateTransaction is EstimateCopySize for a transaction, whose steps can copy the values of earlier steps.
-func (e *CopyEstimator) estimateTransaction(transaction *Transaction, state *State, pendingCount int) (copySize int) {
-	writtenSizes := map[string]int{}
-	for step := range transaction.decodeSteps() {
-		if step.CopiesValue() && len(step.Keys) > 0 {
-			copySize += max(e.estimateValueSize(step, state, pendingCount), writtenSizes[string(step.Keys[0])])
-		}
-		for index := range min(len(step.Keys), len(step.Values)) {
-			if key, size := step.Keys[index], len(step.Values[index]); size >= minTrackedSize {
-				writtenSizes[string(key)] = max(writtenSizes[string(key)], size)
-			}
-		}
-	}
-	return copySize
-}

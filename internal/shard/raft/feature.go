@@ -33,6 +33,8 @@ const (
 const (
 	// FeatureVersionPayments means that every member applies authorizations, and keeps limits and holds.
 	FeatureVersionPayments = FeatureVersionTransactions
+	// FeatureVersionRedisCommands means that every member stores hashes, and applies the effects of scripts.
+	FeatureVersionRedisCommands = FeatureVersionTransactions
 	// FeatureVersionFeed means that every member keeps the change feed.
 	FeatureVersionFeed = FeatureVersionTransactions
 	// FeatureVersionAdaptivePromise means that every member accepts promises shorter than the election timeout.
