@@ -70,7 +70,11 @@ func (b adminBackend) GetFaults(ctx context.Context) (faultapi.Status, error) {
 }
 
 func (b adminBackend) SetFaults(ctx context.Context, settings faultapi.Settings) error {
-	return b.node.faults.SetSettings(ctx, settings)
+	err := b.node.faults.SetSettings(ctx, settings)
+	if err == nil {
+		b.node.reportFaults(settings)
+	}
+	return err
 }
 
 // fetchResult calls start on the loop, and waits for the result that it passes to done.

@@ -82,6 +82,7 @@ func (m *members) publishOrigin() {
 	origin := m.node.replica.GetHistory().Origin
 	if published := m.origin.Load(); (published == nil || *published != origin) && m.node.replica.GetRoute().Term > 0 {
 		m.origin.Store(new(origin))
+		m.node.reportIncarnation(origin)
 		m.node.historyTracker.updateSuspension()
 		for peer := range m.node.network.connectionTimes {
 			m.node.network.announceOrigin(peer)

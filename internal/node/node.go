@@ -193,7 +193,7 @@ func (n *node) openFaultInterceptor() (err error) {
 	if !n.options.EnableFaults {
 		return nil
 	}
-	n.faults, err = fault.NewInterceptor(fault.Options{Loop: n.loop, DataDirectory: n.options.DataDirectory, Disk: faultedDisk{n.executor, n.sharedLog}, Seed: rand.Uint64()})
+	n.faults, err = fault.NewInterceptor(fault.Options{Loop: n.loop, DataDirectory: n.options.DataDirectory, Disk: n.executor, Seed: rand.Uint64()})
 	if err == nil {
 		n.closeFunctions = append(n.closeFunctions, n.faults.Close)
 	}

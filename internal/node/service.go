@@ -17,6 +17,9 @@ func (n *node) connectToService() error {
 	if err != nil {
 		return err
 	}
+	if n.faults != nil {
+		n.reportFaults(n.faults.GetStatus().Settings)
+	}
 	options := servicelink.Options{Directory: n.options.ServiceDirectory, Acceptors: n.serviceAcceptors, Logger: n.logger}
 	ctx, cancel := context.WithCancel(context.Background())
 	var client sync.WaitGroup

@@ -3,8 +3,9 @@ package node
 import (
 	"fmt"
 
-	"github.com/bellhaven-pay/leasekv/internal/node/diskio"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
@@ -27,7 +28,7 @@ func (n *node) startSharedLogClient() error {
 		return err
 	}
 	n.closeFunctions = append(n.closeFunctions, n.sharedLog.Close)
-	n.serviceAcceptors = append(n.serviceAcceptors, n.sharedLog.AcceptService)
+	n.serviceAcceptors = append(n.serviceAcceptors, n.sharedLog.Reporter.AcceptService, n.sharedLog.AcceptService)
 	return nil
 }
 
@@ -47,14 +48,15 @@ func (n *node) checkServiceFileSystem() error {
 // needsSharedLog is false once the data directory is complete, and may be moved.
 func (n *node) needsSharedLog() bool { return n.replica.IsLoaded() && n.store.NamesGrant() }
 
-// faultedDisk keeps a node with an injected disk fault on its own log, where the fault acts on every write.
-type faultedDisk struct {
-	*diskio.Executor
-	sharedLog *sharedlog.Client
+// reportFaults makes the faults of the node act on what the service does for it. It may wait for the service.
+func (n *node) reportFaults(settings faultapi.Settings) {
+	if n.sharedLog != nil {
+		n.sharedLog.Reporter.SetFaults(settings)
+	}
 }
 
-func (d faultedDisk) SetFaults(faults diskio.Faults) {
-	if d.Executor.SetFaults(faults); d.sharedLog != nil {
-		d.sharedLog.HasDiskFault = faults != diskio.Faults{}
+func (n *node) reportIncarnation(incarnation raft.HistoryID) {
+	if n.sharedLog != nil {
+		n.sharedLog.Reporter.SetIncarnation(incarnation)
 	}
 }

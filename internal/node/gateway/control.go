@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"os"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // serveSupervisor exchanges the messages that adminapi.GatewayReport describes. The gateway outlasts
@@ -14,6 +16,7 @@ import (
 func (g *gateway) serveSupervisor(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { g.options.Supervisor.Close() })()
 	encoder, decoder := json.NewEncoder(g.options.Supervisor), json.NewDecoder(g.options.Supervisor)
+	g.goroutines.Go(func() { g.sendHeartbeats(ctx) })
 	var faults faultapi.GatewayFaults
 	for {
 		var report adminapi.GatewayReport
@@ -25,10 +28,26 @@ func (g *gateway) serveSupervisor(ctx context.Context) {
 				return
 			}
 		}
-		if encoder.Encode(report) != nil {
+		if g.addServiceReport(ctx, faults, &report) != nil || encoder.Encode(report) != nil {
 			return
 		}
 		if faults = (faultapi.GatewayFaults{}); decoder.Decode(&faults) != nil {
+			return
+		}
+	}
+}
+
+// sendHeartbeats writes white space between the reports while all event loops run.
+func (g *gateway) sendHeartbeats(ctx context.Context) {
+	for ; ctx.Err() == nil; clock.SleepUntilDone(ctx, adminapi.GatewayHeartbeatInterval) {
+		// These calls fail only for a loop that has stopped, which is no stall.
+		for _, w := range g.workers {
+			_ = w.loop.Call(ctx, func() {})
+		}
+		if g.service != nil {
+			_ = g.service.WaitForIteration(ctx)
+		}
+		if _, err := io.WriteString(g.options.Supervisor, "\n"); err != nil {
 			return
 		}
 	}

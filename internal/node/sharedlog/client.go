@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/machinelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -13,8 +14,10 @@ import (
 
 // Client is the storage.Service of a node. It belongs to the event loop.
 type Client struct {
-	// IsStopping and HasDiskFault each keep the node on its own log.
-	IsStopping, HasDiskFault bool
+	// IsStopping keeps the node on its own log.
+	IsStopping bool
+	// Reporter needs an acceptor of its own. Unlike the rest, it is safe on any goroutine.
+	Reporter machinelink.Reporter
 
 	loop          *eventloop.Loop
 	store         *storage.Store
@@ -61,7 +64,7 @@ func (c *Client) closeSegment() {
 func (c *Client) WakeService() { c.attached.serviceSignal.raiseSignal() }
 
 // AllowsGrants implements storage.Service.
-func (c *Client) AllowsGrants() bool { return !c.IsStopping && !c.HasDiskFault }
+func (c *Client) AllowsGrants() bool { return !c.IsStopping }
 
 // ReportReleasedLogs lets the service delete earlier logs. It runs in each iteration once the replica has loaded.
 func (c *Client) ReportReleasedLogs() {

@@ -53,10 +53,7 @@ func watchSignal(loop *eventloop.Loop, onSignal func()) (*os.File, error) {
 	}
 	// NewFile would add a nonblocking descriptor to the runtime's poller, and each signal would wake a second thread.
 	file := os.NewFile(uintptr(fd), "signal")
-	err = errors.Join(unix.SetNonblock(fd, true), loop.WatchReadable(fd, func() {
-		signal(fd).clearSignal()
-		onSignal()
-	}))
+	err = errors.Join(unix.SetNonblock(fd, true), loop.WatchSignals(fd, onSignal))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -72,14 +69,10 @@ func receiveSignal(message servicelink.Message, fileCount int) (signal, error) {
 	return signal(fd), os.NewSyscallError("fcntl", err)
 }
 
-// transferCounter ignores EAGAIN, which means that the signal already has the intended state.
-func (s signal) transferCounter(systemCall uintptr) {
+// raiseSignal fails only after 2^64 calls.
+func (s signal) raiseSignal() {
 	counter := uint64(1)
-	_, _, _ = unix.RawSyscall(systemCall, uintptr(s), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(s), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
 }
-
-func (s signal) raiseSignal() { s.transferCounter(unix.SYS_WRITE) }
-
-func (s signal) clearSignal() { s.transferCounter(unix.SYS_READ) }
 
 func (s signal) closeSignal() { _ = unix.Close(int(s)) }

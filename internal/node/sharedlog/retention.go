@@ -37,6 +37,9 @@ func removeUser(logPaths []string, node raft.NodeID) {
 	}
 }
 
+// ForgetNode lets the logs in directory be deleted although node, which has been removed from its shard, may name them.
+func ForgetNode(directory string, node raft.NodeID) { removeUser(listLogs(directory), node) }
+
 func listLogs(directory string) (paths []string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {

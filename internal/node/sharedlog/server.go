@@ -5,58 +5,63 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/node/diskio"
+	"github.com/bellhaven-pay/leasekv/internal/node/machinelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/service"
-	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
-	"github.com/bellhaven-pay/leasekv/internal/sys/shm"
-	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-const (
-	fileCheckInterval = time.Second
-	// creationRetryDelay follows the failure of a log.
-	creationRetryDelay = 5 * time.Second
-)
+// Options configure a Server.
+type Options struct {
+	// Directory receives the logs.
+	Directory string
+	// Commits is that of service.Options.
+	Commits *grant.CommitTable
+	machinelink.Options
+}
 
-// Server writes one log at a time, on an event loop of its own.
+// Server writes one log at a time, and exchanges messages with the servers of other machines, on an event loop of its own.
 type Server struct {
-	directory string
+	options   Options
 	logger    *slog.Logger
 	loop      *eventloop.Loop
 	executor  *diskio.Executor
+	links     *machinelink.Links
 	ownSignal *os.File
-	timer     *eventloop.Timer
-	conns     map[*servicelink.Conn]bool
+	// timer runs maintainLog.
+	timer *eventloop.Timer
+	conns map[*servicelink.Conn]bool
 
-	isWriting   bool
-	deferredErr error
+	// active is nil while there is no log.
+	active         *activeLog
+	isCreating     bool
+	hasSubmissions bool
+	// loopLag is an injected fault.
+	loopLag time.Duration
 
-	// These are nil while there is no log.
-	log     *storage.SharedLog
-	service *service.Service
-	// earlierLogs holds the paths of the logs that existed before log.
-	earlierLogs []string
+	// totals holds the counts of the earlier logs.
+	totals                  service.Statistics
+	syncCount, failureCount uint64
+	invalidMessageLog       admission.RefusalLog
 }
 
-// NewServer returns a server that keeps its logs in directory. The caller must call Run.
-func NewServer(directory string, logger *slog.Logger) (*Server, error) {
+// NewServer blocks. The caller must call Run.
+func NewServer(options Options) (*Server, error) {
 	loop, err := eventloop.New()
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{directory: directory, logger: logger, loop: loop, conns: map[*servicelink.Conn]bool{}}
-	if s.ownSignal, err = watchSignal(loop, func() {}); err == nil {
-		s.executor, err = diskio.NewExecutor(loop)
-	}
-	if err != nil {
+	s := &Server{options: options, logger: options.Logger, loop: loop, conns: map[*servicelink.Conn]bool{}}
+	if err := s.openResources(); err != nil {
 		loop.Close()
 		return nil, err
 	}
@@ -65,178 +70,97 @@ func NewServer(directory string, logger *slog.Logger) (*Server, error) {
 	return s, nil
 }
 
+func (s *Server) openResources() (err error) {
+	if err = s.loop.DisableParking(); err != nil {
+		return err
+	}
+	if s.links, err = machinelink.New(s.options.Options, s.loop, (*linkReceiver)(s)); err != nil {
+		return err
+	}
+	if s.ownSignal, err = watchSignal(s.loop, func() { s.hasSubmissions = true }); err != nil {
+		return err
+	}
+	s.executor, err = diskio.NewExecutor(s.loop)
+	return err
+}
+
 // Run serves grants until ctx is done.
 func (s *Server) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.loop.Stop)()
-	err := s.loop.Run(s.writeBatch)
-	return errors.Join(err, s.executor.Close(), s.closeLog(), s.ownSignal.Close())
+	err := s.loop.Run(s.processIteration)
+	s.abandonLog()
+	return errors.Join(err, s.executor.Close(), s.ownSignal.Close())
 }
 
-func (s *Server) writeBatch() time.Duration {
-	if s.log == nil {
-		return time.Hour
-	}
-	s.service.CollectRecords()
-	if s.service.FlushOutput(); s.isWriting || !s.service.HasRecords() {
-		return time.Hour
-	}
-	if write, err := s.service.BeginBatch(); s.checkLog(err) {
-		s.isWriting = true
-		s.executor.WriteDurably(write.File, write.Data, write.Offset, func(err error) {
-			s.isWriting = false
-			s.checkLog(s.service.FinishBatch(write, err))
-		})
-	}
-	return time.Hour
+// NewDiversion is that of machinelink.Links.
+func (s *Server) NewDiversion() *eventloop.Diversion { return s.links.NewDiversion() }
+
+// SetCertificates is safe on any goroutine. In a secured cluster, it must precede Run.
+func (s *Server) SetCertificates(certificates *security.Certificates) {
+	s.loop.Post(func() { s.links.SetCertificates(certificates) })
 }
 
-// checkLog reports whether the log has had no error. Otherwise it abandons the log, after any write
-// in flight, and the nodes write checkpoints.
-func (s *Server) checkLog(err error) bool {
-	if err, s.deferredErr = errors.Join(s.deferredErr, err), nil; s.isWriting {
-		s.deferredErr = err
-	} else if err != nil {
-		s.logger.Error("the shared log has failed, so the nodes use their own logs", "error", errors.Join(err, s.closeLog()), "retry_delay", creationRetryDelay)
-		s.timer.Reset(creationRetryDelay)
+// ExchangeReport applies faults, and returns the counters of adminapi.GatewayReport. It waits for the loop.
+func (s *Server) ExchangeReport(ctx context.Context, faults faultapi.GatewayFaults) (map[string]uint64, error) {
+	var counters map[string]uint64
+	if err := s.loop.Call(ctx, func() { s.links.IsCut, s.loopLag, counters = faults.IsCut, faults.LoopLag, s.getCounters() }); err != nil {
+		return nil, err
 	}
-	return err == nil
+	return counters, nil
 }
 
-func (s *Server) closeLog() error {
-	log := s.log
-	if log == nil {
-		return nil
-	}
-	s.service.CloseGrants()
-	s.log, s.service = nil, nil
-	return log.Close()
-}
+// WaitForIteration returns nil once the loop has proved that it runs.
+func (s *Server) WaitForIteration(ctx context.Context) error { return s.loop.Call(ctx, func() {}) }
 
-func (s *Server) maintainLog() {
-	s.timer.Reset(fileCheckInterval)
-	if s.log == nil {
-		s.checkLog(s.createLog())
-	} else {
-		s.service.EndAbandonedGrants()
-		s.checkLog(s.log.VerifyFiles())
+func (s *Server) getCounters() map[string]uint64 {
+	totals, links := s.sumStatistics(), s.links.GetCounters()
+	return map[string]uint64{
+		"service_nodes": uint64(len(s.conns)), "service_open_grants": uint64(totals.OpenGrantCount), "service_grants": totals.AcceptedGrantCount,
+		"service_records": totals.RecordCount, "service_refusals": totals.RefusalCount, "service_wakes": totals.WakeCount,
+		"service_syncs": s.syncCount, "service_log_failures": s.failureCount,
+		"service_links": uint64(links.PeerCount), "service_connected_links": uint64(links.ConnectedPeerCount), "service_received_frames": links.ReceivedFrames,
 	}
 }
 
-func (s *Server) createLog() (err error) {
-	s.earlierLogs = listLogs(s.directory)
-	for _, path := range s.earlierLogs {
-		removeUnusedLog(path)
+func (s *Server) sumStatistics() service.Statistics {
+	if s.active == nil {
+		return s.totals
 	}
-	id := rand.Uint64() | 1
-	s.log, err = storage.CreateSharedLog(storage.SharedLogOptions{FS: vfs.OS, ParentDirectory: s.directory, ID: id, FileSize: storage.DefaultSharedFileSize})
-	if err != nil {
-		// On a full disk, the nodes need the space.
-		removeUnusedLog(filepath.Join(s.directory, storage.FormatSharedLogName(id)))
-		return err
-	}
-	s.logger.Info("created a shared log", "path", s.log.GetReference().Path)
-	s.service = service.New(service.Options{Log: s.log, Commits: new(grant.CommitTable), Logger: s.logger})
-	for conn := range s.conns {
-		if err := s.offerLog(conn); err != nil {
-			return err
+	sum := s.active.service.GetStatistics()
+	sum.AcceptedGrantCount, sum.RecordCount = sum.AcceptedGrantCount+s.totals.AcceptedGrantCount, sum.RecordCount+s.totals.RecordCount
+	sum.RefusalCount, sum.WakeCount = sum.RefusalCount+s.totals.RefusalCount, sum.WakeCount+s.totals.WakeCount
+	return sum
+}
+
+func (s *Server) processIteration() time.Duration {
+	time.Sleep(s.loopLag)
+	if log := s.active; log != nil {
+		if s.hasSubmissions {
+			s.hasSubmissions = false
+			log.service.CollectRecords()
+		}
+		// The write starts first, because waking nodes takes longer.
+		if !log.isWriting && log.service.HasRecords() {
+			s.writeBatch()
 		}
 	}
-	return nil
-}
-
-func (s *Server) offerLog(conn *servicelink.Conn) error {
-	reference := s.log.GetReference()
-	if err := addUser(reference.Path, conn.Node); err != nil {
-		return err
+	if s.active != nil {
+		s.active.service.FlushOutput()
 	}
-	// A failure ends only that connection.
-	_ = conn.SendMessage(servicelink.Message{Kind: kindLog, Payload: encodeReference(reference), Files: []*os.File{s.ownSignal}})
-	return nil
+	s.links.FlushMessages()
+	return eventloop.Forever
 }
 
-// AcceptNode is a servicelink.Acceptor. The first node starts the log, because the predecessor has then stopped listening.
-func (s *Server) AcceptNode(conn *servicelink.Conn) servicelink.Handler {
-	s.loop.Post(func() {
-		s.conns[conn] = true
-		if s.log != nil {
-			s.checkLog(s.offerLog(conn))
-		} else if !s.timer.IsScheduled() {
-			s.maintainLog()
-		}
-	})
-	return nodeHandler{s, conn}
-}
+// linkReceiver implements machinelink.Receiver.
+type linkReceiver Server
 
-type nodeHandler struct {
-	server *Server
-	conn   *servicelink.Conn
-}
-
-func (h nodeHandler) HandleMessage(message servicelink.Message) error {
-	switch message.Kind {
-	case kindGrant:
-		return h.receiveGrant(message)
-	case kindOnlyLog:
-		return h.releaseEarlierLogs(message)
-	default:
-		return nil
+func (r *linkReceiver) ReceiveMessage(from, to raft.NodeID, payload []byte) {
+	if r.active == nil {
+		return
+	}
+	if err := r.active.service.ReceiveMessage(from, to, payload); err != nil {
+		r.invalidMessageLog.LogRefusal(r.logger, "dropped an invalid message", "error", err)
 	}
 }
 
-func (h nodeHandler) HandleClose() { h.server.loop.Post(func() { delete(h.server.conns, h.conn) }) }
-
-func (h nodeHandler) receiveGrant(message servicelink.Message) error {
-	terms, err := grant.DecodeTerms(message.Payload)
-	if err != nil {
-		return err
-	}
-	node := grantor{OwnerView: h.conn.Owner}
-	if node.signal, err = receiveSignal(message, 2); err != nil {
-		return err
-	}
-	if node.memory, err = shm.MapSegment(message.Files[0], true); err != nil {
-		node.signal.closeSignal()
-		return err
-	}
-	segment, err := grant.NewSegment(node.memory.Data)
-	if err != nil {
-		node.ReleaseMemory()
-		return err
-	}
-	h.server.loop.Post(func() {
-		if h.server.log != nil {
-			h.server.service.AcceptGrant(terms, segment, node)
-		} else {
-			service.EndGrant(segment, node)
-		}
-	})
-	return nil
-}
-
-func (h nodeHandler) releaseEarlierLogs(message servicelink.Message) error {
-	s := h.server
-	reference, err := decodeReference(message.Payload)
-	if err != nil {
-		return err
-	}
-	s.loop.Post(func() {
-		if s.log != nil && s.log.GetReference() == reference {
-			go removeUser(s.earlierLogs, h.conn.Node)
-		}
-	})
-	return nil
-}
-
-// grantor implements service.Grantor.
-type grantor struct {
-	*shm.OwnerView
-	signal signal
-	memory *shm.Segment
-}
-
-func (g grantor) WakeNode() { g.signal.raiseSignal() }
-
-func (g grantor) ReleaseMemory() {
-	g.signal.closeSignal()
-	g.memory.Close()
-}
+func (r *linkReceiver) SetDiskFaults(faults diskio.Faults) { r.executor.SetFaults(faults) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +24,8 @@ type gatewayProcess struct {
 	inputs  gatewayInputs
 	control *os.File
 	reports chan adminapi.GatewayReport
+	// silentCheckCount is reset by all output on control.
+	silentCheckCount atomic.Int64
 	// hasExited is closed once exit is set.
 	hasExited chan struct{}
 	exit      processExit
@@ -69,7 +72,7 @@ func (s *supervisor) startGatewayProcess(ctx context.Context, machineName string
 }
 
 func (p *gatewayProcess) receiveReports() {
-	for decoder := json.NewDecoder(p.control); ; {
+	for decoder := json.NewDecoder(controlReader{p}); ; {
 		var report adminapi.GatewayReport
 		if decoder.Decode(&report) != nil {
 			return

@@ -137,6 +137,7 @@ func (r *gatewayRunner) updateProcess(ctx context.Context) error {
 	}
 	process, err := r.supervisor.startGatewayProcess(ctx, r.machineName, inputs)
 	if err == nil {
+		go r.killIfStalled(ctx, process)
 		r.runLocked(func() {
 			r.process, r.exitErr = process, nil
 			r.applyFaults(r.faults.IsHeld)

@@ -120,7 +120,10 @@ func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) e
 	for id, stop := range s.stopFunctions {
 		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.ID == id }) {
 			s.Logger.Info("stopping a removed node; its directory may be deleted", "node", id, "data_dir", s.Directory.GetNodeDirectory(id))
-			time.AfterFunc(removalDelay, stop)
+			time.AfterFunc(removalDelay, func() {
+				stop()
+				s.Directory.releaseSharedLogs(id)
+			})
 			delete(s.stopFunctions, id)
 		}
 	}

@@ -1,6 +1,11 @@
 package supervisor
 
-import "os"
+import (
+	"os"
+
+	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
 
 // ServiceVariable, if it is 1 in the environment of a supervisor, makes each machine's gateway the machine service of
 // its nodes. That saves syncs and wake-ups. It is off because the service is incomplete, and has not been through
@@ -10,6 +15,14 @@ const ServiceVariable = "LEASEKV_MACHINE_SERVICE"
 // GetServiceDirectory returns the path of the directory of a machine's service.
 func (d Directory) GetServiceDirectory(machineName string) string {
 	return d.joinPath("service", machineName)
+}
+
+// releaseSharedLogs follows the removal of a node.
+func (d Directory) releaseSharedLogs(id raft.NodeID) {
+	machines, _ := os.ReadDir(d.GetServiceDirectory("")) // It is missing if no service has run.
+	for _, machine := range machines {
+		sharedlog.ForgetNode(d.GetServiceDirectory(machine.Name()), id)
+	}
 }
 
 // listServiceFlags returns the flags that the gateway and the nodes of a machine share.

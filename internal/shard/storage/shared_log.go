@@ -6,6 +6,9 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -28,7 +31,8 @@ type SharedLogOptions struct {
 	FileSize int64
 }
 
-// SharedLog makes the records of a machine's nodes durable with one sync. It is not safe for concurrent use.
+// SharedLog makes the records of a machine's nodes durable with one sync. Only RenewLabel and VerifyFiles may run
+// beside other calls.
 type SharedLog struct {
 	options    SharedLogOptions
 	reference  SharedLogReference
@@ -42,8 +46,11 @@ type SharedLog struct {
 
 	syncedBatch     uint64
 	offset          int64
-	announcedTime   int64
 	payload, blocks []byte
+
+	// labelMutex keeps the times of the label in order.
+	labelMutex    sync.Mutex
+	announcedTime atomic.Int64
 }
 
 // retainedGrant holds encoded items: those whose records no checkpoint covers, and always the newest.
@@ -210,11 +217,27 @@ func (l *SharedLog) repeatRetainedItems() error {
 
 // announceWrite keeps the label recent enough to explain the timestamp of an interrupted write.
 func (l *SharedLog) announceWrite() {
-	if now := l.directory.GetTime(); now > l.announcedTime+writeTimeTolerance/2 {
-		// Every node on a file system without labels warns of that.
-		_ = l.directory.SetLabel(wire.AppendUint(wire.AppendUint(nil, l.syncedBatch), now))
-		l.announcedTime = now
+	if l.GetLabelLifetime() < 0 {
+		l.RenewLabel()
 	}
+}
+
+// SharedLabelLifetime is the result of GetLabelLifetime directly after RenewLabel.
+const SharedLabelLifetime = time.Duration(writeTimeTolerance / 2)
+
+// GetLabelLifetime returns the time after which BeginBatch and FinishBatch call RenewLabel.
+func (l *SharedLog) GetLabelLifetime() time.Duration {
+	return SharedLabelLifetime - time.Duration(l.directory.GetTime()-l.announcedTime.Load())
+}
+
+// RenewLabel records the present and the last synced batch. It blocks.
+func (l *SharedLog) RenewLabel() {
+	l.labelMutex.Lock()
+	defer l.labelMutex.Unlock()
+	now := l.directory.GetTime()
+	// Every node on a file system without labels warns of that.
+	_ = l.directory.SetLabel(wire.AppendUint(wire.AppendUint(nil, l.bootRecord.getBatchWord().GetPosition()), now))
+	l.announcedTime.Store(now)
 }
 
 // VerifyFiles returns an error if a restarted node could take the log for lost or copied, as after mv or chmod -R. It blocks.
@@ -224,7 +247,7 @@ func (l *SharedLog) VerifyFiles() error {
 	if err := reader.openLog(l.options.FS, l.reference.Path); err != nil {
 		return err
 	}
-	if stamps := reader.stamps; stamps.fingerprint != l.reference.Fingerprint || stamps.areTimesUnequal || stamps.modifyTime > l.announcedTime+writeTimeTolerance {
+	if stamps := reader.stamps; stamps.fingerprint != l.reference.Fingerprint || stamps.areTimesUnequal || stamps.modifyTime > l.announcedTime.Load()+writeTimeTolerance {
 		return describeLostFile(l.reference.Path)
 	}
 	return nil
