@@ -19,8 +19,10 @@ type nodeAction func(ctx context.Context, cluster *localCluster, node topology.N
 
 // faultKind describes a fault. begin returns nil only once it has observed the fault's effect.
 type faultKind struct {
-	description                   string
-	begin, end                    nodeAction // end may be nil
+	description string
+	begin, end  nodeAction // end may be nil
+	// changeService, unless nil, acts on each machine all of whose nodes have the fault.
+	changeService                 serviceChange
 	isOutage, replacesDisk        bool
 	delaysMessages, restartsNodes bool
 	loopLag                       time.Duration
@@ -109,7 +111,9 @@ func cutPeersAndClients() faultKind {
 			settings.AreClientsCut = areClientsCut
 		}
 	}
-	return newSettingsFault("cut from peers and clients", combineChanges(injector.AddLinkRule(rule), true), combineChanges(removeLinkRule(rule), false), getLinkCounters)
+	kind := newSettingsFault("cut from peers and clients", combineChanges(injector.AddLinkRule(rule), true), combineChanges(removeLinkRule(rule), false), getLinkCounters)
+	kind.changeService = func(faults *faultapi.GatewayFaults, isActive bool) { faults.IsCut = isActive }
+	return kind
 }
 
 func delayLinks(direction faultapi.Direction, delay time.Duration) faultKind {
@@ -219,7 +223,8 @@ func pauseProcess() faultKind {
 	end := func(_ context.Context, cluster *localCluster, node topology.Node) error {
 		return cluster.Faults.ResumeNodes([]topology.Node{node})
 	}
-	return faultKind{description: "paused", begin: begin, end: end}
+	changeService := func(faults *faultapi.GatewayFaults, isActive bool) { faults.IsPaused = isActive }
+	return faultKind{description: "paused", begin: begin, end: end, changeService: changeService}
 }
 
 func waitForProcess(ctx context.Context, cluster *localCluster, node topology.Node) error {
@@ -234,7 +239,8 @@ func killProcess() faultKind {
 	begin := func(ctx context.Context, cluster *localCluster, node topology.Node) error {
 		return cluster.Faults.KillNodes(ctx, []topology.Node{node})
 	}
-	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess, restartsNodes: true}
+	changeService := func(faults *faultapi.GatewayFaults, isActive bool) { faults.IsKilled = isActive }
+	return faultKind{description: "killed and restarted", begin: begin, end: waitForProcess, changeService: changeService, restartsNodes: true}
 }
 
 // keepDown kills the node, and lets it restart only when the fault ends.
@@ -248,7 +254,10 @@ func keepDown() faultKind {
 		}
 		return waitForProcess(ctx, cluster, node)
 	}
-	return faultKind{description: "killed and kept down", begin: begin, end: end, restartsNodes: true}
+	changeService := func(faults *faultapi.GatewayFaults, isActive bool) {
+		faults.IsKilled, faults.IsHeld = isActive, isActive
+	}
+	return faultKind{description: "killed and kept down", begin: begin, end: end, changeService: changeService, restartsNodes: true}
 }
 
 // receiveLeadership transfers the leadership of the node's shard to it.

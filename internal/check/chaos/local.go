@@ -25,6 +25,7 @@ type localCluster struct {
 	*launcher.Cluster
 	rootDirectory   string // holds Directory, and the copies that scenarios make
 	outputDirectory string
+	hasServices     bool
 	newNodePorts    *supervisor.PortRange // nil until a scenario adds nodes
 	// clockOrigin pairs the raw clock of the serving intervals with Go's monotonic clock.
 	clockOrigin clock.Instant
@@ -36,6 +37,7 @@ func startLocalCluster(ctx context.Context, options *Options, rebalanceDelay tim
 	if c.rootDirectory, err = os.MkdirTemp(options.DataDirectory, "leasekv-chaos-"); err != nil {
 		return nil, err
 	}
+	c.hasServices = supervisor.IsServiceEnabled(slices.Concat(os.Environ(), options.Environment))
 	arguments := []string{
 		"--rebalance-delay", cmp.Or(rebalanceDelay, disabledRebalanceDelay).String(),
 		"--request-id-retention", cmp.Or(options.RequestIDRetention, topology.DefaultRequestIDRetention).String(),

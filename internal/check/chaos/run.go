@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
@@ -109,6 +111,9 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	if scenario.isSoak && options.RequestIDRetention == 0 {
 		options.RequestIDRetention = max(options.Duration/soakRetentionCount, minRequestIDRetention)
 	}
+	if scenario.needsService && !supervisor.IsServiceEnabled(slices.Concat(os.Environ(), options.Environment)) {
+		options.Environment = append(slices.Clip(options.Environment), supervisor.ServiceVariable+"=1")
+	}
 	local, err := startLocalCluster(ctx, &options, scenario.rebalanceDelay, scenario.localArguments...)
 	if err != nil {
 		return fmt.Errorf("start the cluster: %w", err)
@@ -124,6 +129,10 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (err e
 	s.local, s.run.HasServingIntervals = local, !local.Topology.IsQuorumRead
 	s.isPlanned = scenario.isPlanned
 	return s.recordHistory(ctx, func() error {
+		start := &script{session: s, ctx: ctx}
+		if start.waitForGrants(s.cluster.GetMachineNames()); start.err != nil {
+			return start.err
+		}
 		s.workload.areWritesPaused.Store(scenario.isIdle)
 		defer s.workload.areWritesPaused.Store(false)
 		if options.UsesGateways && !scenario.isPlanned {

@@ -21,6 +21,7 @@ type Scenario struct {
 	// isIdle stops all writes, because Raft's log comparison otherwise hides most election defects.
 	isIdle            bool
 	needsClientDriver bool
+	needsService      bool
 	// keepsProcesses means that shardSteps restarts no node.
 	keepsProcesses bool
 	isSoak         bool
@@ -43,7 +44,7 @@ func (c Scenario) runSteps(ctx context.Context, s *session) error {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listZoneScenarios())
+	scenarios := slices.Concat(listStandardScenarios(), listSlowMachineScenarios(), listMaintenanceScenarios(), listZoneScenarios(), listServiceScenarios())
 	for index := range scenarios {
 		scenarios[index].IsStandard = true
 	}

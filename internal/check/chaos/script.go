@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/bellhaven-pay/leasekv/internal/check/history"
 	"github.com/bellhaven-pay/leasekv/internal/check/injector"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
@@ -32,10 +34,11 @@ type script struct {
 	targetNodes []topology.Node
 
 	// For a script of one shard: the leader when the script began, its term, and the others in random order.
-	shard     int
-	leader    topology.Node
-	term      raft.Term
-	followers []topology.Node
+	isShardScript bool
+	shard         int
+	leader        topology.Node
+	term          raft.Term
+	followers     []topology.Node
 }
 
 // activeFault is a fault that has begun.
@@ -57,6 +60,7 @@ func (s *session) runOnShards(ctx context.Context, shards []int, steps func(*scr
 }
 
 func (s *script) runOnShard(shard int, steps func(*script)) error {
+	s.isShardScript = true
 	s.shard, s.leader, s.followers = shard, s.cluster.GetShardNodes(shard)[0], s.cluster.GetShardNodes(shard)[1:]
 	if s.findRoles(); s.err == nil {
 		steps(s)
@@ -175,19 +179,26 @@ func (s *script) waitUntilHealthy(shard int) {
 
 // beginFault injects a fault and waits until it has been observed on every node.
 func (s *script) beginFault(kind faultKind, nodes ...topology.Node) *activeFault {
+	return s.beginFaultWithServices(kind, nodes, s.listWholeMachines(nodes))
+}
+
+func (s *script) beginFaultWithServices(kind faultKind, nodes []topology.Node, machineNames []string) *activeFault {
+	applyToAll := func(ctx context.Context, action nodeAction, isActive bool) (err error) {
+		var services errgroup.Group
+		services.Go(func() error { return s.local.changeServices(ctx, machineNames, kind.changeService, isActive) })
+		if action != nil {
+			err = adminclient.ForEachNode(nodes, func(node topology.Node) error { return action(ctx, s.local, node) })
+		}
+		return errors.Join(err, services.Wait())
+	}
 	record := history.Fault{Description: kind.description, Nodes: injector.GetNodeIDs(nodes), IsOutage: kind.isOutage, ReplacesDisk: kind.replacesDisk}
 	record.Shards, record.LoopLag = listNodeShards(nodes), kind.loopLag
 	record.DelaysMessages, record.RestartsNodes = kind.delaysMessages, kind.restartsNodes
-	current := &activeFault{record: record, end: func(ctx context.Context) error {
-		if kind.end == nil {
-			return nil
-		}
-		return adminclient.ForEachNode(nodes, func(node topology.Node) error { return kind.end(ctx, s.local, node) })
-	}}
+	current := &activeFault{record: record, end: func(ctx context.Context) error { return applyToAll(ctx, kind.end, false) }}
 	s.runStep(kind.description, func(ctx context.Context) error {
 		current.record.Start = s.readClock()
 		s.active = append(s.active, current)
-		err := adminclient.ForEachNode(nodes, func(node topology.Node) error { return kind.begin(ctx, s.local, node) })
+		err := applyToAll(ctx, kind.begin, true)
 		current.record.TookEffect = err == nil
 		return err
 	})

@@ -36,16 +36,18 @@ func killMinority(s *script) {
 	s.holdFault(2.2, keepDown(), minority...)
 }
 
-// killAll pauses the nodes first, so that none outlives the others to replicate what it holds.
+// cutPower pauses the nodes first, so that none outlives the others to replicate what it holds.
+func (s *script) cutPower(nodes []topology.Node) *activeFault {
+	pause := markOutage(pauseProcess())
+	pause.end = nil
+	defer s.endFault(s.beginFault(pause, nodes...))
+	return s.beginFault(markOutage(keepDown()), nodes...)
+}
+
 func killAll(s *script) {
 	dropping := s.beginFault(dropUnsyncedWrites(), s.targetNodes...)
 	s.sleepFor(200 * time.Millisecond)
-	pause := markOutage(pauseProcess())
-	pause.end = nil
-	paused := s.beginFault(pause, s.targetNodes...)
-	down := s.beginFault(markOutage(keepDown()), s.targetNodes...)
-	s.endFault(paused)
-	s.endFault(down)
+	s.endFault(s.cutPower(s.targetNodes))
 	s.endFault(dropping)
 }
 

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"os"
+	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -11,6 +12,16 @@ import (
 // its nodes. That saves syncs and wake-ups. It is off because the service is incomplete, and has not been through
 // all chaos scenarios or a real power loss. Turn it on only to measure or test it (journal/machine-service.md).
 const ServiceVariable = "LEASEKV_MACHINE_SERVICE"
+
+// IsServiceEnabled interprets the last ServiceVariable of the NAME=VALUE pairs in environment.
+func IsServiceEnabled(environment []string) (isEnabled bool) {
+	for _, pair := range environment {
+		if value, found := strings.CutPrefix(pair, ServiceVariable+"="); found {
+			isEnabled = value == "1"
+		}
+	}
+	return isEnabled
+}
 
 // GetServiceDirectory returns the path of the directory of a machine's service.
 func (d Directory) GetServiceDirectory(machineName string) string {
@@ -27,7 +38,7 @@ func (d Directory) releaseSharedLogs(id raft.NodeID) {
 
 // listServiceFlags returns the flags that the gateway and the nodes of a machine share.
 func (d Directory) listServiceFlags(machineName string) []string {
-	if os.Getenv(ServiceVariable) != "1" {
+	if !IsServiceEnabled(os.Environ()) {
 		return nil
 	}
 	return []string{"--service-dir", d.GetServiceDirectory(machineName)}
