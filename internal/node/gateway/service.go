@@ -45,6 +45,14 @@ func (g *gateway) startService(ctx context.Context) (err error) {
 	return nil
 }
 
+// newAcceptFunction returns that of a new connection, which may be a client's or a link.
+func (g *gateway) newAcceptFunction(w *worker) func(*eventloop.Conn) eventloop.Handler {
+	return func(socket *eventloop.Conn) eventloop.Handler {
+		socket.SetDiversion(g.linkDiversion)
+		return w.server.AcceptConnection(socket)
+	}
+}
+
 func (g *gateway) updateServiceCertificates() {
 	if store := g.options.Security; store != nil && g.service != nil {
 		g.service.SetCertificates(store.GetState().Certificates)

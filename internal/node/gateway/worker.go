@@ -82,9 +82,9 @@ func (g *gateway) acceptConnection(socket *eventloop.Conn) eventloop.Handler {
 	if w := g.assignConnection(); w != g.workers[0] {
 		if fd, _, err := socket.DetachSocket(); err == nil {
 			// It fails only if the client has gone.
-			w.loop.Post(func() { _ = w.loop.AdoptConn(fd, nil, w.server.AcceptConnection) })
+			w.loop.Post(func() { _ = w.loop.AdoptConn(fd, nil, g.newAcceptFunction(w)) })
 			return nil
 		}
 	}
-	return g.workers[0].server.AcceptConnection(socket)
+	return g.newAcceptFunction(g.workers[0])(socket)
 }
