@@ -95,6 +95,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 	command.MarkFlagsRequiredTogether("config", "machine")
 	command.MarkFlagsRequiredTogether("security-dir", "certificate")
 	command.MarkFlagsMutuallyExclusive("seeds", "members")
+	command.MarkFlagsMutuallyExclusive("seeds", "service-dir")
 	for _, name := range []string{"seeds", "cluster-id", "incarnation", "security-dir"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
@@ -148,7 +149,7 @@ func (f *gatewayFlags) configureFromMachine(options *gateway.Options) error {
 	}
 	options.ClusterID, options.AnnouncedHost = cluster.ID, cmp.Or(options.AnnouncedHost, machine.Host)
 	options.RetryTimeout = cmp.Or(options.RetryTimeout, min(max(2*cluster.Timing.ElectionTimeout, routing.DefaultRetryTimeout), gateway.MaxRetryTimeout))
-	options.MachineName, options.ListSeeds = machine.Name, f.listMachineSeeds
+	options.MachineName, options.ListSeeds, options.LoadCluster = machine.Name, f.listMachineSeeds, f.loadCluster
 	if cluster.IsSecured() {
 		options.Security, err = adminapi.OpenSecurityStore(cluster, topology.Node{Machine: machine.Name, Host: machine.Host})
 		options.GetCredentials = options.Security.GetGatewayCredentials

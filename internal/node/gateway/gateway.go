@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -41,6 +42,8 @@ type Options struct {
 	MachineName string
 	// ServiceDirectory, unless empty, makes the gateway the machine service of the nodes that have the same absolute path.
 	ServiceDirectory string
+	// LoadCluster is that of machinelink.Options, and is required with ServiceDirectory.
+	LoadCluster func() (*topology.Cluster, error)
 	// ThreadCount is the number of event loops. Each needs a processor of the Go runtime to itself.
 	ThreadCount int
 	// RetryTimeout is how long a request is held for a leader.
@@ -73,6 +76,7 @@ func (o *Options) applyDefaults() (err error) {
 type gateway struct {
 	options Options
 	workers []*worker
+	serviceParts
 	// loop is that of the first worker. It runs the listener, and owns the fields below.
 	loop       *eventloop.Loop
 	listener   *eventloop.Listener
@@ -114,7 +118,12 @@ func Run(ctx context.Context, options Options) error {
 		for _, w := range g.workers {
 			applySecurity(w)
 		}
-		g.goroutines.Go(func() { store.WatchFiles(runContext, options.Logger, func() { g.postToWorkers(applySecurity) }) })
+		g.goroutines.Go(func() {
+			store.WatchFiles(runContext, options.Logger, func() {
+				g.postToWorkers(applySecurity)
+				g.loop.Post(g.updateServiceCertificates)
+			})
+		})
 	}
 	if err := g.openListener(runContext); err != nil {
 		return err

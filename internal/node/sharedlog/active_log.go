@@ -110,7 +110,7 @@ func (s *Server) abandonLog() {
 func (s *Server) closeIfUnused(log *activeLog) {
 	if log.operationCount == 0 {
 		// Close writes nothing, so its error loses nothing.
-		go log.Close() //nolint:errcheck
+		go log.Close()
 	}
 }
 
