@@ -167,6 +167,7 @@ func (c *Core) AdoptSnapshot(snapshot SnapshotMetadata) {
 // InstallSnapshot replaces the log with a complete snapshot from the leader of senderTerm. If it returns
 // true, the caller replaces its state too. It returns false if the log has reached the snapshot.
 func (c *Core) InstallSnapshot(snapshot SnapshotMetadata, senderTerm Term) bool {
+	c.delegation.closeGrant()
 	if c.leader != nil || c.election.isCandidate || c.log.containsPosition(snapshot.Position) {
 		return false
 	}

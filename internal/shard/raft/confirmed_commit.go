@@ -58,7 +58,7 @@ func (c *Core) GetUnappliedRange() (applied, commit Index) {
 	if c.leader == nil {
 		return c.log.applied, c.log.commit
 	}
-	return c.log.applied, max(c.log.applied, c.disclosedCommit, min(c.log.commit, c.leader.firstIndex-1))
+	return c.log.applied, max(c.log.applied, c.disclosedCommit, c.delegation.getServiceCommit(), min(c.log.commit, c.leader.firstIndex-1))
 }
 
 func (c *Core) updateConfirmed() {

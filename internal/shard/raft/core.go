@@ -39,6 +39,8 @@ type Config struct {
 	// DeferInterval is the time for which the leader batches entries for followers that the
 	// commit quorum does not need. With 0, every follower receives each entry at once.
 	DeferInterval time.Duration
+	// Grant is nil without a machine service.
+	Grant Grant
 	// OnEvent, if not nil, observes events. It must not call the Core.
 	OnEvent func(Event)
 }
@@ -80,6 +82,8 @@ type Core struct {
 	query     queryState
 	ping      pingState
 	reports   []peerReport
+
+	delegation delegation
 	// formerVoterDeadline, unless nil, ends the wait of awaitFormerVoters.
 	formerVoterDeadline *clock.Instant
 	// restart is nil once this node is known to hold everything that it ever acknowledged.
@@ -106,6 +110,7 @@ func New(config Config, state HardState, now clock.Reading) *Core {
 		log:         newLog(SnapshotMetadata{}, config.Members),
 		restart:     &restartCheck{processStart: now.Raw, logs: map[NodeID]Position{}},
 	}
+	c.delegation = delegation{core: c, grant: config.Grant, busyUntil: beginning}
 	c.renewNonce()
 	c.promise.until = now.Raw
 	c.contact.leaderlessSince = now.Raw
@@ -141,6 +146,7 @@ func (c *Core) RestoreState(now clock.Reading, state HardState, snapshot Snapsho
 // HandleMessage handles a message. The caller must read now after the message arrived.
 func (c *Core) HandleMessage(now clock.Reading, message *Message) {
 	c.now = now
+	c.delegation.prepareMessage(message)
 	if message.To != c.config.ID || message.From == c.config.ID || message.From == None || !c.IsPermitted(message) || !c.admitCommits(message) {
 		return
 	}
@@ -209,6 +215,7 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 	deadline := clock.Never
 	if c.isLoaded {
 		c.resolveSuspectedRollback()
+		c.delegation.advanceGrant()
 		if c.leader == nil {
 			c.advanceFollower()
 			deadline = min(c.advanceElection(), c.getDiskTestTime())
@@ -221,6 +228,12 @@ func (c *Core) AdvanceTimers(now clock.Reading) clock.Instant {
 		c.checkInvariants()
 	}
 	return min(deadline, c.advanceRelease())
+}
+
+// ConsumeGrant lets GetCommitted return what the machine service has confirmed, without waiting for AdvanceTimers.
+func (c *Core) ConsumeGrant(now clock.Reading) {
+	c.now = now
+	c.delegation.consumeProgress()
 }
 
 // ReportConnected resends at once whatever peer may have missed while it had no connection.
@@ -296,6 +309,7 @@ func (c *Core) adoptTerm(term Term) {
 	if term <= c.state.Term || c.leader != nil {
 		c.failInvariant("term %d is not higher, or a leader has not stepped down for it", term)
 	}
+	c.delegation.prepareTerm()
 	c.recordCommitTerm(c.getCommitTerm())
 	c.state.Term, c.state.Vote = term, None
 	c.follower = followerState{}

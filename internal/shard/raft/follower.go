@@ -92,9 +92,7 @@ func (c *Core) acceptEntries(message *Message) {
 	if !c.hasLogSpace() {
 		entries = nil
 	}
-	if c.log.mergeEntries(entries) {
-		c.emitEvent(EventLogTruncated, message.From)
-	}
+	c.mergeEntries(message.From, entries)
 	state.received = max(state.received, message.Position.Index+Index(len(entries)))
 	c.log.advanceCommit(min(message.Commit, state.received))
 	c.log.advanceConfirmed(message.Confirmed)
@@ -133,7 +131,7 @@ func (c *Core) advanceFollower() {
 	response := Message{
 		Type: MessageAppendResponse, To: state.leader, Round: state.round, Match: match, Received: state.received,
 		Nonce: c.nonce, IsRecovering: c.state.IsRecovering || c.stableState.IsRecovering, SenderTime: c.now.Raw,
-		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck,
+		FeatureVersion: c.config.FeatureVersion, CommitAck: commitAck, Grant: c.delegation.id,
 	}
 	// A rejection requests entries, which a node without space for them would get in every round trip.
 	if state.isRejecting && state.hint.Index >= c.log.base.Index && c.hasLogSpace() {

@@ -40,5 +40,40 @@ type ServiceProgress struct {
 	RefusalCount     uint64
 }
 
+// Grant is what the core needs of the node's open grant, if there is one. Storage opens grants, and may close them at any time.
+type Grant interface {
+	// TakeProgress returns what the service has published since the last call, also under a grant that has closed
+	// meanwhile. The result is valid until the next call.
+	TakeProgress() *GrantProgress
+	// GetCommit returns the GrantProgress.Commit of the next TakeProgress.
+	GetCommit() Index
+	// CloseGrant never waits. The service vouches for nothing that the next TakeProgress lacks.
+	CloseGrant()
+	// SubmitEntries copies submission, and reports whether the grant had space for it.
+	SubmitEntries(submission *Submission) bool
+	// SetQuiet lets the service wake a leader only for a confirmation, a confirmed round or a refusal.
+	SetQuiet(isQuiet bool)
+}
+
+// GrantProgress is the result of Grant.TakeProgress.
+type GrantProgress struct {
+	// ID is that of the open grant, or 0. The grant continues the synced log after Start, in that term.
+	ID    GrantID
+	Start Position
+	// Entries are synced.
+	Entries           []Entry
+	Commit, LeaderAck Index
+	// Followers is indexed by Target.Slot.
+	Followers []ServiceProgress
+}
+
 // GetDelegatedRange returns the grant, if any, whose service may commit this leader's entries up to lastIndex.
-func (c *Core) GetDelegatedRange() (id GrantID, lastIndex Index) { return 0, c.log.getLastIndex() }
+func (c *Core) GetDelegatedRange() (id GrantID, lastIndex Index) {
+	if c.leader == nil {
+		return 0, 0
+	}
+	return c.delegation.id, c.log.getLastIndex()
+}
+
+// IsCommitDelegated reports whether this node leads, and a new entry would need neither a follower's process nor a sync of its own.
+func (c *Core) IsCommitDelegated() bool { return c.delegation.routing.hasQuorum }

@@ -16,6 +16,8 @@ type leaderState struct {
 	followers []*progress
 	// firstIndex is the first entry of the term.
 	firstIndex Index
+	// undelegableIndex is the last entry that no machine service may carry.
+	undelegableIndex Index
 	// followsTransfer is true if the previous leader named a successor.
 	followsTransfer bool
 	// isStateUnconfirmed is set by SetStateConfirmed.
@@ -38,6 +40,8 @@ type leaderState struct {
 	heartbeatTime clock.Instant
 	// requestedRound is the round that waiting reads need; heartbeatRound is the last one sent to all.
 	requestedRound, heartbeatRound Round
+	// readRound is requestedRound for the reads whose round need not renew the lease.
+	readRound Round
 
 	logClock logClock
 
@@ -117,7 +121,9 @@ func (c *Core) IsFirstEntryUnapplied() bool {
 func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 	c.advanceLogClock()
 	index := c.log.getLastIndex() + 1
-	c.log.appendEntries(Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data})
+	entry := Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data}
+	c.delegation.prepareEntries(entry)
+	c.log.appendEntries(entry)
 	return index
 }
 
@@ -151,6 +157,7 @@ func (c *Core) recordProgress(peer NodeID) {
 // updateCommit commits what a majority has synced, if it ends in an entry of this term.
 func (c *Core) updateCommit() {
 	index := computeQuorumValue(c, c.log.getDurableIndex(), func(follower *progress) Index { return follower.match })
+	index = max(index, c.delegation.routing.serviceCommit)
 	if c.log.confirmed == c.log.commit {
 		c.leader.confirmationStart = c.now.Raw
 	}

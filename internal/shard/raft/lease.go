@@ -72,6 +72,24 @@ func (c *Core) GetConfirmedRound() Round {
 	return c.leader.confirmedRound
 }
 
+// RequestReadRound is RequestRound for a round that renews no lease, so that machine services may answer it.
+// A service answers only under an open grant, which proves that its node has not voted in a later term.
+func (c *Core) RequestReadRound() (Round, error) {
+	if c.leader == nil {
+		return 0, ErrNotLeader
+	}
+	c.leader.readRound = c.leader.round + 1
+	return c.leader.readRound, nil
+}
+
+// GetConfirmedReadRound is GetConfirmedRound for the results of both RequestRound and RequestReadRound.
+func (c *Core) GetConfirmedReadRound() Round {
+	if !c.isStateCurrent() {
+		return 0
+	}
+	return c.delegation.getAnsweredRound()
+}
+
 // sendTime holds the clock reading and the logClock.elapsed before a round was sent.
 type sendTime struct {
 	clock.Reading

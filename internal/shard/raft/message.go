@@ -131,6 +131,8 @@ type Message struct {
 	// Received is the highest index, durable or not, at which the follower matches the leader.
 	Received     Index
 	IsRecovering bool
+	// Grant, unless 0, lets the leader send entries to the machine service of the follower.
+	Grant GrantID
 	// SenderTime is the follower's raw clock, from which the leader measures drift.
 	SenderTime clock.Instant
 	// StateHash is the hash of the follower's state at index Applied or, in an Append, of a majority's.

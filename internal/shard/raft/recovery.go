@@ -12,6 +12,7 @@ func (c *Core) beginRecovery() {
 	if c.state.IsRecovering {
 		return
 	}
+	c.delegation.closeGrant()
 	c.state.IsRecovering = true
 	c.restart, c.follower.recoveryIndex, c.election.pendingGrant.To = nil, 0, None
 	c.renewNonce()

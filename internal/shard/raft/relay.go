@@ -94,9 +94,7 @@ func (c *Core) acceptCommitted(message *Message) {
 	// Entries from a peer would hide from the leader that a rollback has erased them.
 	if len(message.Entries) > 0 && c.query.hasCommitFloor && c.hasLogSpace() {
 		last := c.log.getLastPosition()
-		if c.log.mergeEntries(message.Entries) {
-			c.emitEvent(EventLogTruncated, message.From)
-		}
+		c.mergeEntries(message.From, message.Entries)
 		if c.log.getLastPosition() != last {
 			// A vote counts only for the log that it was granted to.
 			c.election.isCandidate = false

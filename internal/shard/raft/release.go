@@ -17,6 +17,7 @@ type releaseState struct {
 
 // stepDown is every exit from leadership. The lease ends here, before any release is sent.
 func (c *Core) stepDown(successor NodeID, cause EventKind) {
+	c.delegation.closeGrant()
 	if defect.LeaseKeptOnRelease && cause == EventReleaseForTransfer {
 		c.keptLease = c.leader.lease
 	}

@@ -45,6 +45,8 @@ type progress struct {
 	isImmediate bool
 	deferUntil  clock.Instant
 
+	route route
+
 	followerHealth
 
 	isRecovering  bool
@@ -102,15 +104,16 @@ func (c *Core) isResponsive(follower *progress) bool {
 // next are.
 func (c *Core) replicateLog() clock.Instant {
 	state := c.leader
+	c.raiseFeatureVersion()
+	beginsRound := c.delegation.advanceRoutes()
 	// Waiting reads share a round: the next one starts when the previous one is confirmed.
 	isReadWaiting := state.requestedRound > state.heartbeatRound && state.confirmedRound >= state.heartbeatRound
 	isHeartbeatDue := c.now.Raw >= state.heartbeatTime || isReadWaiting
-	c.raiseFeatureVersion()
 	c.advanceApplyProbe(isHeartbeatDue)
 	c.advanceHedgeTimers()
 	c.selectImmediateFollowers()
 	messageCount, deadline := len(c.outbox), clock.Never
-	if overdueTime := c.getHedgeDeadline(); c.now.Raw < overdueTime {
+	if overdueTime := c.getHedgeDeadline(); c.now.Raw < overdueTime && (c.delegation.id == 0 || c.delegation.routing.activeCount < len(state.followers)) {
 		deadline = overdueTime
 	}
 	for _, follower := range state.followers {
@@ -122,14 +125,14 @@ func (c *Core) replicateLog() clock.Instant {
 			follower.needsHeartbeat = false
 		}
 	}
-	if isHeartbeatDue || len(c.outbox) > messageCount || state.round == 0 {
+	if isHeartbeatDue || beginsRound || len(c.outbox) > messageCount || state.round == 0 {
 		c.beginRound()
 	}
 	if isHeartbeatDue {
 		c.timeHeartbeat()
 		state.heartbeatTime, state.heartbeatRound = c.now.Raw.Add(c.config.Timing.HeartbeatInterval), state.round
 	}
-	return min(deadline, state.heartbeatTime)
+	return min(deadline, state.heartbeatTime, c.delegation.awaitRoutes())
 }
 
 // selectImmediateFollowers marks the followers that complete a quorum with the leader: those that
@@ -138,12 +141,16 @@ func (c *Core) selectImmediateFollowers() {
 	followers := c.leader.followers
 	// The sort is stable, so a tie keeps the current choice.
 	slices.SortStableFunc(followers, func(a, b *progress) int { return cmp.Compare(b.match, a.match) })
-	neededCount := c.log.getMembership().CountQuorum() - c.countOwnVote()
+	neededCount := c.log.getMembership().CountQuorum() - c.countOwnVote() - c.delegation.routing.activeCount
 	if c.isOwnDiskSlow() {
 		neededCount++
 	}
 	isUrgent := c.log.confirmed < c.leader.firstIndex || c.leader.transfer.target != None || c.now.Raw >= c.getHedgeDeadline()
 	for _, follower := range followers {
+		if follower.route.isActive {
+			follower.isNeeded, follower.isImmediate = true, false
+			continue
+		}
 		follower.isNeeded = neededCount > 0 && follower.isCounted()
 		follower.isImmediate = isUrgent || follower.isNeeded
 		if follower.isNeeded {
@@ -170,9 +177,14 @@ func (c *Core) sendEntries(follower *progress) clock.Instant {
 
 // sendAppend sends entries in the round that the call in progress is about to begin.
 func (c *Core) sendAppend(follower *progress, entries []Entry) {
+	previous := follower.sent
+	if follower.route.isActive {
+		// A heartbeat may overtake the routed entries.
+		previous = follower.match
+	}
 	message := Message{
 		Type: MessageAppend, To: follower.id, Round: c.leader.round + 1, Duration: c.config.Timing.ElectionTimeout,
-		Position: c.log.getPosition(max(follower.sent, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
+		Position: c.log.getPosition(max(previous, c.log.base.Index)), Entries: entries, Commit: c.log.commit, Match: follower.match,
 		Confirmed:      c.log.confirmed,
 		LeaderAck:      c.newLeaderAck(),
 		Latency:        c.getRequestedLatency(follower),
@@ -216,12 +228,11 @@ func (c *Core) handleAppendResponse(message *Message) {
 		follower.lastSync = c.now.Raw
 	}
 	if message.Match > follower.match {
-		c.recordDelivery(follower, c.log.measureSize(min(follower.windowStart, message.Match), message.Match))
-		c.recordProgress(follower.id)
-		follower.match = message.Match
+		c.raiseMatch(follower, message.Match)
 	} else if follower.match == c.log.getLastIndex() {
 		follower.lastProgress = c.now.Raw
 	}
+	c.delegation.recordFollowerGrant(follower, message.Grant)
 	follower.sent, follower.commitAck = max(follower.sent, message.Received), max(follower.commitAck, message.CommitAck)
 	follower.windowStart = max(follower.windowStart, follower.match)
 	if message.IsRejected && message.Round >= follower.rewindRound {
@@ -235,4 +246,10 @@ func (c *Core) handleAppendResponse(message *Message) {
 	// After an election, this brings the followers to one applied index, at which their state hashes are comparable.
 	c.log.advanceConfirmed(min(message.Applied, message.CommitAck))
 	c.updateLease()
+}
+
+func (c *Core) raiseMatch(follower *progress, match Index) {
+	c.recordDelivery(follower, c.log.measureSize(min(follower.windowStart, match), match))
+	c.recordProgress(follower.id)
+	follower.match = match
 }

@@ -139,9 +139,7 @@ func (c *Core) copyEntries(answer *Message) {
 }
 
 func (c *Core) mergeCopy(peer NodeID, entries []Entry) {
-	if c.log.mergeEntries(entries) {
-		c.emitEvent(EventLogTruncated, peer)
-	}
+	c.mergeEntries(peer, entries)
 	// A suspected rollback has a stricter check, and after an append this process has acknowledged entries itself.
 	if check := c.restart; check != nil && c.follower.leader == None && !c.state.IsRollbackSuspected {
 		check.firstCopiedIndex = min(cmp.Or(check.firstCopiedIndex, entries[0].Index), entries[0].Index)

@@ -36,7 +36,7 @@ func (c *Core) getCommitWriteTime() clock.Instant {
 	if c.isWriting || min(c.getCommitAck(), c.log.lastChangeIndex) <= c.log.storedCommit || defect.IdleCommitUnstored {
 		return clock.Never
 	}
-	return c.writeStart.Add(commitWriteDelay)
+	return max(c.writeStart.Add(commitWriteDelay), c.delegation.busyUntil)
 }
 
 // recordTruncation adds the entries after index to the next Write.Truncated.

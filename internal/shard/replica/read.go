@@ -52,20 +52,28 @@ func (r *Replica) CheckLease() bool {
 // entries are applied. Without a lease, a majority must also acknowledge a round sent after this call,
 // which needs no clock and renews the lease (L4).
 func (r *Replica) WaitForRead(waiter ReadWaiter) error {
-	return r.queueLeaderRead(waiter, !r.CheckLease())
+	switch {
+	case r.options.IsQuorumRead:
+		return r.WaitForQuorumRead(waiter)
+	case r.CheckLease():
+		return r.queueLeaderRead(waiter, nil)
+	}
+	return r.queueLeaderRead(waiter, (*raft.Core).RequestRound)
 }
 
 // WaitForQuorumRead is WaitForRead without a lease.
-func (r *Replica) WaitForQuorumRead(waiter ReadWaiter) error { return r.queueLeaderRead(waiter, true) }
+func (r *Replica) WaitForQuorumRead(waiter ReadWaiter) error {
+	return r.queueLeaderRead(waiter, (*raft.Core).RequestReadRound)
+}
 
 // ReportClientLease answers the probe of a client-timed lease.
 func (r *Replica) ReportClientLease() clientlease.Report { return r.core.ReportClientLease() }
 
-func (r *Replica) queueLeaderRead(waiter ReadWaiter, needsRound bool) (err error) {
+func (r *Replica) queueLeaderRead(waiter ReadWaiter, requestRound func(*raft.Core) (raft.Round, error)) (err error) {
 	read := pendingRead{waiter: waiter, term: r.core.GetTerm(), deadline: r.options.Clock.Now().Raw.Add(r.options.RequestTimeout)}
 	_, read.index = r.core.GetUnappliedRange()
-	if needsRound {
-		if read.round, err = r.core.RequestRound(); err != nil {
+	if requestRound != nil {
+		if read.round, err = requestRound(r.core); err != nil {
 			return err
 		}
 	}
@@ -107,7 +115,7 @@ func (r *Replica) decideRead(reads *fifo.Queue[pendingRead]) (isDecided bool, er
 		return r.now >= read.deadline, ErrNoLease
 	case !r.core.IsLeader() || r.core.GetTerm() != read.term:
 		return true, ErrNotLeader
-	case r.core.GetConfirmedRound() >= max(read.round, 1) && r.core.GetStatus().AppliedIndex >= read.index:
+	case r.core.GetConfirmedReadRound() >= max(read.round, 1) && r.core.GetStatus().AppliedIndex >= read.index:
 		return true, nil
 	default:
 		return r.now >= read.deadline, ErrNoLease

@@ -179,7 +179,7 @@ func New(options Options) *Replica {
 	r.core = raft.New(raft.Config{
 		ID: options.ID, Members: options.Members, PreferredLeader: options.PreferredLeader, Timing: options.Timing, Settings: options.Settings,
 		Lock: options.Store.GetLockID(), EarlierLocks: options.Store.ListEarlierLocks(),
-		Seed: options.Seed, DeferInterval: options.DeferInterval, OnEvent: r.reportEvent,
+		Seed: options.Seed, DeferInterval: options.DeferInterval, Grant: r.newGrant(), OnEvent: r.reportEvent,
 		FeatureVersion: options.Store.GetSupportedFeatureVersion(), RequestTimeout: options.RequestTimeout,
 	}, options.Store.GetHardState(), options.Clock.Now())
 	r.options.Network = historyNetwork{r.options.Network, r}
@@ -243,6 +243,7 @@ func (r *Replica) Process() time.Duration {
 	r.now = now.Raw
 	if r.isLoaded {
 		r.options.Store.AdvanceGrant(now.Raw)
+		r.core.ConsumeGrant(now)
 	}
 	// The first pass answers what has been committed. Its callbacks may add reads and writes,
 	// whose round must start after them, so the second pass reads the clock again.

@@ -144,7 +144,7 @@ func (r *Replica) proposeBatch(now clock.Reading) clock.Instant {
 	} else if queue.isConcurrent {
 		dueTime = queue.lastTime.Add(interval)
 	}
-	if now.Raw < dueTime && r.core.IsAcceptingWrites() {
+	if now.Raw < dueTime && r.core.IsAcceptingWrites() && !r.isBatchDelegated() {
 		return dueTime
 	}
 	r.closeBatch(now)

@@ -17,6 +17,10 @@ const (
 	// repeats, or after checkpointInterval, which keeps the label and the peers' batch reports recent.
 	defaultCheckpointSize = 64 << 10
 	checkpointInterval    = time.Second
+	// maxConsumedSize closes a grant whose checkpoints stall, before it fills the shared log.
+	maxConsumedSize = 1 << 20
+	// grantIdleTimeout closes an unused grant, so that an idle node depends on no shared log.
+	grantIdleTimeout = 2 * time.Second
 )
 
 // Service connects a store to the machine service. Its methods run on the event loop, and never block.
@@ -39,6 +43,9 @@ type grantSchedule struct {
 	observer                                   WriteObserver
 	checkpointSize                             int
 	now, submitTime, checkpointTime, retryTime clock.Instant
+	// useTime is that of the last submission, or of the AdvanceGrant that cleared hasNewRecords.
+	useTime       clock.Instant
+	hasNewRecords bool
 }
 
 func (g *grantSchedule) applyOptions(options *Options) {
@@ -81,7 +88,14 @@ func (s *Store) AdvanceGrant(now clock.Instant) {
 }
 
 // GetGrantDeadline returns the instant by which AdvanceGrant must be called again.
-func (s *Store) GetGrantDeadline() clock.Instant { return s.grants.getTimeoutTime() }
+// The core must then take the progress too.
+func (s *Store) GetGrantDeadline() clock.Instant {
+	g := &s.grants
+	if s.options.Service != nil && (g.isSubmissionSynced() || !g.isWriting && g.isOwnBatchDue() || g.segment == nil && g.taken.ID != 0) {
+		return g.now
+	}
+	return g.getTimeoutTime()
+}
 
 // NamesGrant reports whether a restart would need a shared log, now or after the batch in flight.
 func (s *Store) NamesGrant() bool { return s.grants.named.id != 0 || s.grants.naming.id != 0 }

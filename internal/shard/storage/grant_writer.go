@@ -20,8 +20,8 @@ const (
 	phaseInOwnLog
 )
 
-// grantWriter passes a write to the service if an open grant covers it. Any other write closes the grant first. Every
-// batch of the node's own log holds all consumed entries, and names the open grant or none.
+// grantWriter passes the entries of a write to the service if an open grant covers them. A write of other entries or of
+// another hard state closes the grant first. Every batch of the node's own log holds all consumed entries, and names the open grant or none.
 type grantWriter struct {
 	store *Store
 	grantSchedule
@@ -29,9 +29,14 @@ type grantWriter struct {
 	// named is in the last synced batch of the own log, and naming in the one in flight.
 	named, naming grantReference
 	isWriting     bool
-	// segment is nil unless the grant with terms is open.
+	// segment is nil unless the grant with terms is open. terms lasts until the next own batch.
 	segment *grant.Segment
 	terms   grant.Terms
+	// submittedIndex is the last entry, and slotCount bounds the targets, of the submissions under that grant.
+	submittedIndex raft.Index
+	slotCount      int
+	// taken is the result of the last TakeProgress, and untaken collects that of the next.
+	taken, untaken raft.GrantProgress
 
 	// consumed holds the entries that only the shared log has. The indexes include them.
 	consumed                     []raft.Entry
@@ -52,7 +57,7 @@ type grantWriter struct {
 func (g *grantWriter) startWriter(s *Store, contents *Contents) {
 	g.store, g.lastIndex, g.commit, g.commitAck = s, contents.getLastIndex(), contents.Commit, s.commitAck
 	if !s.NamesGrant() {
-		g.consumed, g.consumedSize = nil, 0
+		g.consumed, g.consumedSize, g.terms = nil, 0, grant.Terms{}
 	}
 }
 
@@ -72,47 +77,82 @@ func (g *grantWriter) appendWrite(write *raft.Write, done func(error)) {
 // advanceWrite takes every step that is possible without waiting.
 func (g *grantWriter) advanceWrite() {
 	if g.segment != nil {
-		g.consumeRecords()
-		if g.segment.IsClosed() {
-			g.postponeGrants()
-		}
-		if !g.canUseService() || g.named.log != g.log {
-			g.closeGrant()
-		}
-	}
-	if g.phase == phaseSubmitted && g.lastIndex >= g.pending.Entries[0].Index {
-		g.finishWrite(g.store.log.err)
-	} else if g.phase == phaseSubmitted && g.segment == nil {
-		g.phase = phaseQueued
+		g.checkGrant()
 	}
 	if g.phase == phaseQueued && g.segment != nil && !g.submitWrite() {
-		g.closeGrant()
+		g.CloseGrant()
+	}
+	if isSynced := g.isSubmissionSynced(); isSynced && g.pending.Snapshot == nil {
+		g.commit, g.commitAck = max(g.commit, g.pending.Commit), max(g.commitAck, g.pending.CommitAck)
+		g.finishWrite(g.store.log.err)
+	} else if isSynced || g.phase == phaseSubmitted && g.segment == nil {
+		g.phase = phaseQueued
+	}
+	if g.phase == phaseQueued {
+		g.dropSyncedEntries()
 	}
 	switch {
 	case g.isWriting:
 	case g.phase == phaseQueued && g.canMergeWrite():
 		g.phase = phaseInOwnLog
 		g.writeOwnBatch(g.pending)
-	case g.segment == nil && g.named.id != 0 || g.isCheckpointDue(g.consumedSize):
+	case g.isOwnBatchDue():
 		g.writeOwnBatch(raft.Write{State: g.store.log.state, Commit: g.commit, CommitAck: g.commitAck})
 	}
 }
+
+// checkGrant consumes the open grant, and closes it if it is of no more use.
+func (g *grantWriter) checkGrant() {
+	if g.consumeRecords(); g.hasNewRecords || g.phase == phaseQueued && len(g.pending.Entries) > 0 {
+		g.hasNewRecords, g.useTime = false, g.now
+	}
+	if g.segment.IsClosed() {
+		g.postponeGrants()
+	}
+	if !g.canUseService() || g.named.log != g.log || g.now.Sub(g.useTime) >= grantIdleTimeout || g.consumedSize > maxConsumedSize {
+		g.CloseGrant()
+	}
+}
+
+func (g *grantWriter) isSubmissionSynced() bool {
+	return g.phase == phaseSubmitted && g.lastIndex >= getEndIndex(g.pending.Entries)
+}
+
+func (g *grantWriter) isOwnBatchDue() bool {
+	return g.segment == nil && g.named.id != 0 || g.isCheckpointDue(g.consumedSize)
+}
+
+// dropSyncedEntries removes the entries that the last grant has stored from the pending write.
+// They would replace the later ones, which the service may have acknowledged.
+func (g *grantWriter) dropSyncedEntries() {
+	if g.terms.ID != 0 && !g.pending.DiscardsLog {
+		g.pending.Entries = slices.DeleteFunc(g.pending.Entries, func(entry raft.Entry) bool { return entry.Term == g.terms.Term && entry.Index <= g.lastIndex })
+	}
+}
+
+func getEndIndex(entries []raft.Entry) raft.Index { return (&batch{entries: entries}).getLastIndex() }
 
 func fitsRecord(entries []raft.Entry) bool {
 	return (&batch{entries: entries}).estimateSize()+headerReserve <= grant.MaxRecordSize
 }
 
+// submitWrite reports whether the grant can stay open across the pending write. A write without entries stays queued for the own log.
 func (g *grantWriter) submitWrite() bool {
 	write := &g.pending
-	if write.State != g.store.log.state || write.Snapshot != nil || !g.terms.CoversEntries(g.lastIndex, write.Entries) || !fitsRecord(write.Entries) {
+	if write.State != g.store.log.state && (!defect.GrantKeptInNewTerm || len(write.Entries) > 0) || write.DiscardsLog {
 		return false
 	}
-	g.buffer = grant.AppendSubmission(g.buffer[:0], g.terms.ID, &raft.Submission{Commit: write.CommitAck, Confirmed: write.Commit, Entries: write.Entries})
-	if !g.segment.Submitted.PublishRecord(g.buffer) {
+	if len(write.Entries) == 0 {
+		return true
+	}
+	if !g.terms.CoversEntries(g.lastIndex, write.Entries) {
+		return false
+	}
+	isSubmitted := getEndIndex(write.Entries) <= max(g.submittedIndex, g.lastIndex)
+	if !isSubmitted && !(fitsRecord(write.Entries) && g.SubmitEntries(&raft.Submission{Entries: write.Entries, Commit: write.CommitAck, Confirmed: write.Commit})) {
 		return false
 	}
 	g.phase, g.submitTime = phaseSubmitted, g.now
-	g.store.options.Service.WakeService()
 	return true
 }
 
@@ -125,36 +165,9 @@ func (g *grantWriter) finishWrite(err error) {
 	g.done(err)
 }
 
-func (g *grantWriter) closeGrant() {
-	g.segment.Close()
-	g.consumeRecords()
-	g.segment = nil
-}
-
 // recordFailure makes err, unless it is nil, the final error of the log. The next start replays the shared log.
 func (g *grantWriter) recordFailure(err error) {
 	g.store.log.err = cmp.Or(g.store.log.err, g.store.wrapError(err))
-}
-
-func (g *grantWriter) consumeRecords() {
-	for ring := &g.segment.Published; g.store.log.err == nil && !ring.IsEmpty(); {
-		var err error
-		if g.buffer, err = ring.ConsumeRecord(g.buffer); err == nil {
-			err = g.consumeRecord(g.buffer)
-		}
-		g.recordFailure(err)
-	}
-}
-
-func (g *grantWriter) consumeRecord(data []byte) error {
-	record := &g.record
-	if err := g.terms.DecodeNextRecord(data, g.lastIndex, record); err != nil {
-		return err
-	}
-	g.consumed, g.consumedSize = append(g.consumed, record.Entries...), g.consumedSize+len(data)
-	g.lastIndex += raft.Index(len(record.Entries))
-	g.commit, g.commitAck = max(g.commit, record.Commit), max(g.commitAck, record.CommitAck)
-	return nil
 }
 
 // canMergeWrite reports whether one batch can hold the consumed entries and the pending write. A log that
@@ -165,8 +178,12 @@ func (g *grantWriter) canMergeWrite() bool {
 }
 
 func (g *grantWriter) writeOwnBatch(write raft.Write) {
+	if g.terms.ID != 0 && !write.DiscardsLog {
+		// The core may not have taken the service's last commit.
+		write.Commit, write.CommitAck = max(write.Commit, g.commit), max(write.CommitAck, g.commitAck)
+	}
 	if g.segment == nil {
-		g.naming = g.drawGrant(&write)
+		g.naming, g.terms = g.drawGrant(&write), grant.Terms{}
 	}
 	kept := g.consumed
 	if len(write.Entries) > 0 {
@@ -189,7 +206,7 @@ func (g *grantWriter) writeOwnBatch(write raft.Write) {
 // drawGrant returns the grant that write opens, if later writes are likely to be covered by one.
 func (g *grantWriter) drawGrant(write *raft.Write) grantReference {
 	state, entries := write.State, write.Entries
-	if !g.canUseService() || state.IsRecovering || state.IsRollbackSuspected || len(entries) == 0 || !fitsRecord(entries) ||
+	if !g.canUseService() || state.IsRecovering || state.IsRollbackSuspected || len(entries) == 0 || entries[0].Type != raft.EntryCommands || !fitsRecord(entries) ||
 		!(&grant.Terms{Term: state.Term}).CoversEntries(entries[0].Index-1, entries) {
 		return grantReference{}
 	}
@@ -205,7 +222,7 @@ func (g *grantWriter) finishOwnBatch(err error) {
 		// No later batch can be written, so none is due.
 		g.named = grantReference{}
 	}
-	if g.phase == phaseInOwnLog {
+	if g.terms.ID == 0 {
 		g.lastIndex = own.lastIndex
 	}
 	switch {
@@ -231,6 +248,7 @@ func (g *grantWriter) openGrant() {
 		ID: g.named.id, LogID: g.log.ID, Shard: options.Identity.Shard, Node: options.Identity.Node,
 		DirectoryID: g.named.directoryID, OpeningBatch: own.nextBatch - 1, Term: own.state.Term, StartIndex: own.lastIndex,
 	}
+	g.submittedIndex, g.slotCount, g.useTime = 0, 0, g.now
 	memory, err := options.Service.OfferGrant(g.terms)
 	if err == nil {
 		g.segment, err = grant.NewSegment(memory)

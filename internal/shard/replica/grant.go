@@ -1,0 +1,32 @@
+package replica
+
+import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+
+// maxDelegatedBatchCount bounds the entries in flight through the machine service. Further writes share the next entry.
+const maxDelegatedBatchCount = 8
+
+// isDelegationEnabled is false until services have links, and shared reads check their commits.
+const isDelegationEnabled = false
+
+// replicaGrant does for a submission what Process and historyNetwork do for a message.
+type replicaGrant struct {
+	raft.Grant
+	replica *Replica
+}
+
+func (r *Replica) newGrant() raft.Grant {
+	if grant := r.options.Store.GetGrant(); grant != nil && isDelegationEnabled {
+		return replicaGrant{grant, r}
+	}
+	return nil
+}
+
+func (g replicaGrant) SubmitEntries(submission *raft.Submission) bool {
+	g.replica.publishSharedReads()
+	return g.replica.verifyEntries(submission.Entries) && g.Grant.SubmitEntries(submission)
+}
+
+// isBatchDelegated reports whether the open batch need not wait, because the machine service shares its syncs among all shards.
+func (r *Replica) isBatchDelegated() bool {
+	return r.core.IsCommitDelegated() && r.writes.batches.GetLength() < maxDelegatedBatchCount
+}
