@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -27,6 +28,8 @@ type LayoutResponse struct {
 	Origin *raft.HistoryID `json:"origin_id,omitempty"`
 	// RelayedOrigin is the origin of the layouts that an empty node has added after a RelayLayoutsRequest, or 0.
 	RelayedOrigin raft.HistoryID `json:"relayed_origin_id,omitzero"`
+	// DocumentRevision is that of the node's configuration document, if it has one.
+	DocumentRevision configuration.Revision `json:"document_revision,omitzero"`
 	PeerReport
 }
 

@@ -31,6 +31,8 @@ type NodeStatus struct {
 	IsDiskStalled bool `json:"is_disk_stalled,omitempty"`
 	// Identity is nil from release 0.3.0.
 	Identity *IdentityStatus `json:"identity,omitempty"`
+	// Configuration is zero from release 0.3.0.
+	Configuration ConfigurationStatus `json:"configuration,omitzero"`
 	// Security is nil unless the cluster is secured.
 	Security *security.Status `json:"security,omitempty"`
 	// Counters holds totals since the start of the process, by name.

@@ -103,11 +103,17 @@ func (g *Guard) AuthorizeRequest(header http.Header, request *http.Request, requ
 	return http.StatusOK, nil
 }
 
+// IsFromMachine reports whether request has a machine's certificate as its only credentials.
+func (g *Guard) IsFromMachine(request *http.Request) bool {
+	_, _, hasSecret := request.BasicAuth()
+	return !hasSecret && request.TLS != nil && g.store.GetState().Certificates.CheckPeer(request.TLS.VerifiedChains, "") == nil
+}
+
 // authenticateRequest accepts a user's secret, or a machine's certificate, which may only read.
 func (g *Guard) authenticateRequest(request *http.Request) security.Role {
 	user, secret, hasSecret := request.BasicAuth()
 	if !hasSecret {
-		if request.TLS != nil && g.store.GetState().Certificates.CheckPeer(request.TLS.VerifiedChains, "") == nil {
+		if g.IsFromMachine(request) {
 			return security.RoleReadOnly
 		}
 		return security.RoleNone

@@ -33,6 +33,10 @@ type Store struct {
 	readCertificates func() (*Certificates, error)
 	state            atomic.Pointer[State]
 	versions         [3]fileVersion
+	// loadedUsers is the value of sharedUsers at the last loadState.
+	sharedUsers    atomic.Pointer[string]
+	loadedUsers    string
+	reloadRequests chan struct{}
 }
 
 // fileVersion changes with a file's content or permissions. It is zero for a missing file.
@@ -48,7 +52,8 @@ func OpenStore(directory Directory, clusterID string, machine Machine) (*Store, 
 }
 
 func openStore(directory Directory, certificateFile string, readCertificates func() (*Certificates, error)) (*Store, error) {
-	s := &Store{directory: directory, certificateFile: certificateFile, readCertificates: readCertificates}
+	s := &Store{directory: directory, certificateFile: certificateFile, readCertificates: readCertificates, reloadRequests: make(chan struct{}, 1)}
+	s.sharedUsers.Store(new(""))
 	s.versions = s.readVersions()
 	return s, s.loadState(&State{})
 }
@@ -73,8 +78,10 @@ func (s *Store) loadState(previous *State) error {
 	if usersErr != nil {
 		users = nil
 	}
+	s.loadedUsers = *s.sharedUsers.Load()
+	users = SelectUsers(cmp.Or(users, previous.Users), s.loadedUsers)
 	err := errors.Join(certificatesErr, usersErr)
-	state := &State{Certificates: cmp.Or(certificates, previous.Certificates), Users: cmp.Or(users, previous.Users)}
+	state := &State{Certificates: cmp.Or(certificates, previous.Certificates), Users: users}
 	if state.Certificates == nil || state.Users == nil {
 		return err
 	}
@@ -90,7 +97,7 @@ func (s *Store) loadState(previous *State) error {
 // Only one goroutine may call it.
 func (s *Store) ReloadFiles(logger *slog.Logger) (hasChanged bool) {
 	previous, versions := s.GetState(), s.readVersions()
-	if versions == s.versions && previous.Status.ReloadError == "" && time.Now().Before(previous.Status.CertificateExpiry) {
+	if versions == s.versions && s.loadedUsers == *s.sharedUsers.Load() && previous.Status.ReloadError == "" && time.Now().Before(previous.Status.CertificateExpiry) {
 		return false
 	}
 	s.versions = versions
@@ -127,9 +134,10 @@ func (s *Store) WatchFiles(ctx context.Context, logger *slog.Logger, onChange fu
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if s.ReloadFiles(logger) {
-				onChange()
-			}
+		case <-s.reloadRequests:
+		}
+		if s.ReloadFiles(logger) {
+			onChange()
 		}
 	}
 }

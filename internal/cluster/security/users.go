@@ -39,7 +39,11 @@ type User struct {
 }
 
 // Users is the content of a users file. It is immutable once it is shared.
-type Users struct{ byName map[string]User }
+type Users struct {
+	byName map[string]User
+	// revision orders the versions of shared users. It is 0 otherwise, because release 0.3.0 refuses the key.
+	revision uint64
+}
 
 // FindRole returns RoleNone unless hash belongs to a secret of the named user. Its duration reveals
 // neither whether the user exists nor how much of hash matches.
@@ -66,7 +70,8 @@ func (u *Users) ListUsers() []User {
 }
 
 type usersFile struct {
-	FormatVersion int `toml:"format_version"`
+	FormatVersion int    `toml:"format_version"`
+	Revision      uint64 `toml:"revision"`
 	// UserCount detects a file that is only partly copied.
 	UserCount int `toml:"user_count"`
 	Users     []struct {
@@ -105,7 +110,7 @@ func ParseUsers(data []byte) (*Users, error) {
 	case file.UserCount != len(file.Users):
 		return nil, fmt.Errorf("user_count is %d, but the file has %d [[user]] tables", file.UserCount, len(file.Users))
 	}
-	users := &Users{byName: map[string]User{}}
+	users := &Users{byName: map[string]User{}, revision: file.Revision}
 	for index, table := range file.Users {
 		if err := users.addParsedUser(table.Name, table.Role, table.SecretHashes); err != nil {
 			return nil, fmt.Errorf("[[user]] table %d: %w", index+1, err)
@@ -151,6 +156,9 @@ func (u *Users) validateUsers() error {
 func (u *Users) Format() []byte {
 	data := fmt.Appendf(nil, "# Written by leasekv user. Every machine needs the same content.\nformat_version = %d\nuser_count = %d\n",
 		usersFormatVersion, len(u.byName))
+	if u.IsShared() {
+		data = fmt.Appendf(data, "revision = %d\n", u.revision)
+	}
 	for _, user := range u.ListUsers() {
 		data = fmt.Appendf(data, "\n[[user]]\nname = %q\nrole = %q\nsecret_sha256 = [\n", user.Name, user.Role)
 		for _, hash := range user.SecretHashes {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -60,6 +61,8 @@ type Cluster struct {
 	// PreferredLeaders and Revisions are indexed by shard.
 	PreferredLeaders []raft.NodeID
 	Revisions        []Revision
+	// Slots is indexed by shard. It is nil in a cluster file, whose shards own even ranges.
+	Slots []slot.Set
 	// Incarnation identifies the init or full restore to which the layouts belong. It is 0 if that is
 	// unknown, and in a cluster that release 0.1.0 created.
 	Incarnation raft.HistoryID

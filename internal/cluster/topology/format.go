@@ -82,9 +82,7 @@ heartbeat_interval = "%v"
 # Adding a machine moves no node: only the [[shard]] tables assign nodes to machines.
 `
 
-// Format returns the commented cluster file from which ParseCluster returns an equal cluster.
-// Validated names and hosts are ASCII without escapes, so Go's quoting is valid TOML.
-func (c *Cluster) Format() []byte {
+func (c *Cluster) formatSettings() []byte {
 	data := fmt.Appendf(nil, settingsTemplate, formatVersion, c.ID, c.ShardCount, c.ReplicaCount,
 		c.GetReadMode(), c.RequestTimeout, c.RequestIDRetention, c.RebalanceDelay,
 		MaxMemoryLimitMiB, c.MemoryLimit/mebibyte, c.SecurityDirectory, c.AllowInsecure)
@@ -110,8 +108,14 @@ func (c *Cluster) Format() []byte {
 	if c.Timing.IsAdaptive() {
 		minTimeoutLine = fmt.Sprintf(`min_election_timeout = "%v"`, c.Timing.MinElectionTimeout)
 	}
-	data = fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, minTimeoutLine, c.Timing.LeaseDuration,
+	return fmt.Appendf(data, timingTemplate, c.Timing.ElectionTimeout, minTimeoutLine, c.Timing.LeaseDuration,
 		strconv.FormatFloat(c.Timing.MaxClockDrift, 'f', -1, 64), c.Timing.MaxClockPause, c.Timing.HeartbeatInterval)
+}
+
+// Format returns the commented cluster file from which ParseCluster returns an equal cluster.
+// Validated names and hosts are ASCII without escapes, so Go's quoting is valid TOML.
+func (c *Cluster) Format() []byte {
+	data := c.formatSettings()
 	for _, machine := range c.Machines {
 		data = fmt.Appendf(data, "[[machine]]\nname = %q\nhost = %q\n", machine.Name, machine.Host)
 		if machine.Zone != "" {

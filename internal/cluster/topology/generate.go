@@ -167,7 +167,7 @@ func (p Plan) getNodeCount() int { return p.ShardCount * p.ReplicaCount }
 func (p Plan) getMonitorPort() int { return p.BasePort + (PortsPerNode-1)*p.getNodeCount() }
 
 func (p Plan) getGatewayPort() int {
-	return p.getMonitorPort() + max(p.getNodeCount(), len(p.Machines)+minMonitorPortGap)
+	return p.getMonitorPort() + max(p.getNodeCount(), len(p.Machines)+MinMonitorPortGap)
 }
 
 func (p Plan) validatePlan() error {

@@ -11,10 +11,11 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// Format versions of raft.Member.Location. A node without a zone has the first, which 0.3.0 can decode.
+// Format versions of raft.Member.Location. A node without a zone or GroupEpoch has the first, which 0.3.0 can decode.
 const (
-	locationVersion      = 1
-	zonedLocationVersion = 2
+	locationVersion       = 1
+	zonedLocationVersion  = 2
+	markedLocationVersion = 3
 )
 
 // Revision identifies one layout of a shard. The zero value stands for the generated layout.
@@ -32,6 +33,9 @@ type Layout struct {
 	Revision        Revision    `json:"revision"`
 	PreferredLeader raft.NodeID `json:"preferred_leader"`
 	Nodes           []Node      `json:"nodes"`
+	// GroupEpoch is the epoch of the configuration group that has planned this layout, or 0. The shard
+	// refuses the steps of earlier epochs. A Cluster does not keep it.
+	GroupEpoch uint64 `json:"group_epoch,omitzero"`
 }
 
 // GetLayout returns the layout of shard. The caller may modify it.
@@ -108,6 +112,21 @@ func (c *Cluster) ReplaceLayouts(newer map[int]Layout) *Cluster {
 	}
 	merged.copyZonesToNodes()
 	return &merged
+}
+
+// WithMachines returns a copy of c that has machines, in their order, and then its other ones. Addresses that c knows stay.
+func (c *Cluster) WithMachines(machines []Machine) *Cluster {
+	result := *c
+	result.Machines, result.Nodes = slices.Clone(machines), slices.Clone(c.Nodes)
+	for index, machine := range machines {
+		if known, found := c.FindMachine(machine.Name); found {
+			known.Zone = cmp.Or(machine.Zone, known.Zone)
+			result.Machines[index] = known
+		}
+	}
+	extended := result.AppendMachines(c.Machines)
+	extended.copyZonesToNodes()
+	return extended
 }
 
 func (c *Cluster) copyZonesToNodes() {
@@ -270,7 +289,9 @@ func (l Layout) GetMembership() raft.Membership {
 	var membership raft.Membership
 	for _, node := range l.Nodes {
 		location := wire.AppendUint(nil, locationVersion)
-		if node.Zone != "" {
+		if l.GroupEpoch != 0 {
+			location = wire.AppendUint(wire.AppendBytes(wire.AppendUint(nil, markedLocationVersion), node.Zone), l.GroupEpoch)
+		} else if node.Zone != "" {
 			location = wire.AppendBytes(wire.AppendUint(nil, zonedLocationVersion), node.Zone)
 		}
 		location = wire.AppendUint(wire.AppendUint(location, l.Revision.Number), l.Revision.LastNodeID)
@@ -310,10 +331,14 @@ func decodeLocations(shard int, membership raft.Membership) (Layout, error) {
 	for replica, member := range membership {
 		reader := wire.NewReader([]byte(member.Location))
 		var zone string
-		if version := reader.ReadUint(); version == zonedLocationVersion {
+		switch version := reader.ReadUint(); version {
+		case locationVersion:
+		case zonedLocationVersion:
 			zone = string(reader.ReadBytes())
-		} else if version != locationVersion {
-			reader.Fail("format version is %d, expected %d or %d", version, locationVersion, zonedLocationVersion)
+		case markedLocationVersion:
+			zone, layout.GroupEpoch = string(reader.ReadBytes()), reader.ReadUint()
+		default:
+			reader.Fail("format version is %d, expected %d to %d", version, locationVersion, markedLocationVersion)
 		}
 		layout.Revision, layout.PreferredLeader = Revision{Number: reader.ReadUint(), LastNodeID: raft.ReadNodeID(&reader)}, raft.ReadNodeID(&reader)
 		layout.Nodes = append(layout.Nodes, Node{

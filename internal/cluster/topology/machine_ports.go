@@ -10,9 +10,9 @@ const (
 	// SpareMonitorPortCount is the number of monitor ports that are reserved for machines that may join on the same host.
 	SpareMonitorPortCount = 64
 	spareGatewayPortCount = 16
-	// minMonitorPortGap is the number of machines that can join on one host of a generated cluster before
+	// MinMonitorPortGap is the number of machines that can join on one host of a generated cluster before
 	// their monitor ports reach gateway_port. With this value, a cluster of the default size fits into 100 ports.
-	minMonitorPortGap = 30
+	MinMonitorPortGap = 30
 )
 
 // FindMonitorPort returns the port of the named machine's metrics and status page. Machines that

@@ -97,10 +97,14 @@ func (d *directory) findMember(shard int, id raft.NodeID) *endpoint {
 	return nil
 }
 
-// SetCluster replaces the node addresses after a change of members. If this node has been removed,
+// SetCluster replaces the node addresses and the memory limit. If this node has been removed,
 // it redirects every request from then on.
 func (s *NodeServer) SetCluster(cluster *topology.Cluster) {
 	s.directory.setCluster(cluster)
+	if s.options.Cluster.MemoryLimit != cluster.MemoryLimit {
+		s.options.Cluster = new(*s.options.Cluster)
+		s.options.Cluster.MemoryLimit = cluster.MemoryLimit
+	}
 	s.slotMaps = slotMapCache{}
 	self := s.directory.findNode(s.self.id)
 	s.self = cmp.Or(self, s.self)

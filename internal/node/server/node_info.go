@@ -14,7 +14,7 @@ func (s *NodeServer) ListInfoSections() []InfoSection {
 	gatewayPort, _ := s.directory.cluster.FindGatewayPort(self.Machine)
 	bootID, _ := vfs.ReadBootID() // A gateway takes an empty one for its own.
 	return []InfoSection{
-		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}, {"gateway_port", gatewayPort}}},
+		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}, {"gateway_port", gatewayPort}, {"admin_port", self.AdminPort}}},
 		{"Memory", []InfoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
 		{"Stats", []InfoField{
 			{"lease_reads", counters.LeaseReads}, {"quorum_reads", counters.QuorumReads}, {"refused_reads", counters.RefusedReads},

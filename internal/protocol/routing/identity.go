@@ -51,7 +51,7 @@ func ParseIdentity(reply resp.Reply) (Identity, error) {
 	if reply.Kind == resp.KindError {
 		return Identity{}, fmt.Errorf("the server replied %.200q to INFO", reply.Bytes)
 	}
-	fields := parseInfoFields(reply.Bytes)
+	fields := ParseInfoFields(reply.Bytes)
 	identity := Identity{clusterID: fields["cluster_id"], shard: fields["shard"], origin: cmp.Or(fields["origin_id"], zeroOrigin)}
 	if identity.origin == zeroOrigin && fields["term"] == "0" {
 		identity.origin = ""
@@ -71,7 +71,8 @@ func ParseIdentity(reply resp.Reply) (Identity, error) {
 	return identity, nil
 }
 
-func parseInfoFields(text []byte) map[string]string {
+// ParseInfoFields returns the fields in a reply to INFO, by name.
+func ParseInfoFields(text []byte) map[string]string {
 	fields := map[string]string{}
 	for line := range strings.SplitSeq(string(text), "\r\n") {
 		name, value, _ := strings.Cut(line, ":")

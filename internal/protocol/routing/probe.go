@@ -35,7 +35,7 @@ func (c *Connection[P]) sendProbe(handleResult func(probeResult)) {
 		}
 		c.sendCommand(func(reply resp.Reply) {
 			if isAnswered && reply.Kind != resp.KindError {
-				role, isLeaseKV := parseInfoFields(reply.Bytes)["raft_role"]
+				role, isLeaseKV := ParseInfoFields(reply.Bytes)["raft_role"]
 				result.isLeader, result.isLinearizable = role == "leader" || !isLeaseKV, isLeaseKV
 			}
 			result.latency = c.router.host.ReadClock() - sendTime

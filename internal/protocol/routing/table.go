@@ -159,7 +159,7 @@ func (t *Table) FindSuccessor(previous Shard) (index int, isFound bool) {
 // ListKeysOfOtherShards returns a key of each shard that node does not hold, if the slots are divided evenly. Otherwise
 // some keys share a shard. clusterInfo is the node's reply to CLUSTER INFO.
 func ListKeysOfOtherShards(node Identity, clusterInfo resp.Reply) (keys []string) {
-	shardCount, err := strconv.Atoi(parseInfoFields(clusterInfo.Bytes)["cluster_size"])
+	shardCount, err := strconv.Atoi(ParseInfoFields(clusterInfo.Bytes)["cluster_size"])
 	if err != nil || shardCount < 1 || shardCount > slot.Count {
 		return nil
 	}

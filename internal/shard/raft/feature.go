@@ -39,6 +39,8 @@ const (
 	FeatureVersionFeed = FeatureVersionTransactions
 	// FeatureVersionAdaptivePromise means that every member accepts promises shorter than the election timeout.
 	FeatureVersionAdaptivePromise = FeatureVersionTransactions
+	// FeatureVersionConfiguration means that every member decodes layouts that name a configuration group.
+	FeatureVersionConfiguration = FeatureVersionTransactions
 	// PreviousReleaseFeatureVersion is the newest version of the release from which a rolling upgrade is supported.
 	PreviousReleaseFeatureVersion = FeatureVersionConfirmedCommits
 )

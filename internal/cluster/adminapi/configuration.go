@@ -1,0 +1,51 @@
+package adminapi
+
+import (
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+const (
+	// ConfigurationPath answers GET with a ConfigurationResponse. With ?epoch=E&index=I it includes the document if that is newer,
+	// with ?confirm a leader of the configuration group first asks a majority, and ?details adds NodeDetails.
+	// POST takes a DocumentRequest, and is the group's compare-and-set.
+	ConfigurationPath = "/v1/configuration"
+	// OfferPath takes a DocumentRequest. Any node keeps the document if it is newer, and its supervisor then stores it.
+	OfferPath = "/v1/configuration/offer"
+)
+
+// DocumentRequest holds a result of configuration.EncodeDocument.
+type DocumentRequest struct {
+	Document []byte `json:"document"`
+}
+
+// ConfigurationStatus describes the document of a node.
+type ConfigurationStatus struct {
+	// HasCache is true if the node's supervisor stores documents, and runs nodes of the configuration group.
+	HasCache bool `json:"has_cache,omitempty"`
+	// Revision is zero without a document.
+	Revision configuration.Revision `json:"revision,omitzero"`
+	// NeedsRestart is true if the document has settings that only a new process takes.
+	NeedsRestart bool `json:"needs_restart,omitempty"`
+}
+
+// ConfigurationResponse is what one node knows of the configuration.
+type ConfigurationResponse struct {
+	ConfigurationStatus
+	NodeDetails
+	// Document has no users for the role read-only.
+	Document []byte `json:"document,omitempty"`
+	// Incarnation is that of the node's data, or nil if it is empty.
+	Incarnation *raft.HistoryID `json:"incarnation,omitempty"`
+	// IsLeader is set only in the configuration group. With ?confirm, it proves that no newer revision was committed before the request.
+	IsLeader bool `json:"is_leader,omitempty"`
+}
+
+// NodeDetails holds the state that the reconciler compares with the document.
+type NodeDetails struct {
+	// Layout is the newest that the node's own log has committed, or nil.
+	Layout *topology.Layout `json:"layout,omitempty"`
+	// Settings are those in effect.
+	Settings topology.Settings `json:"settings,omitempty"`
+}

@@ -1,0 +1,83 @@
+package configuration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+// CacheVariable names the CacheFile of a supervisor's children. It is an environment variable because
+// the executable may have been replaced by an earlier release, which would reject a flag.
+const CacheVariable = "LEASEKV_CONFIGURATION_FILE"
+
+// CacheFile is the path of the newest document that a machine has seen. Only its supervisor writes it.
+type CacheFile string
+
+// GetInheritedCache returns the CacheFile of this process's supervisor, or "".
+func GetInheritedCache() CacheFile { return CacheFile(os.Getenv(CacheVariable)) }
+
+// GetNodeDirectory returns the data directory of a node of document's group, which is beside the file.
+func (f CacheFile) GetNodeDirectory(document *Document, id raft.NodeID) string {
+	return filepath.Join(filepath.Dir(string(f)), fmt.Sprintf("%v-node-%d", document.GetGroupID(), id))
+}
+
+// LoadDocument returns nil if there is no file.
+func (f CacheFile) LoadDocument() (*Document, error) {
+	data, err := os.ReadFile(string(f))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	document, err := DecodeDocument(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f, err)
+	}
+	return document, nil
+}
+
+// SaveDocument durably replaces the file.
+func (f CacheFile) SaveDocument(document *Document) error {
+	directory := filepath.Dir(string(f))
+	if err := os.Mkdir(directory, 0o700); err == nil {
+		if err := vfs.SyncDirectory(filepath.Dir(directory)); err != nil {
+			return err
+		}
+	}
+	return vfs.ReplaceFile(string(f), EncodeDocument(document), 0o600)
+}
+
+// ShareUsers gives store the users of the file now, and those of each later version until ctx is done. Call it before store.WatchFiles.
+func (f CacheFile) ShareUsers(ctx context.Context, store *security.Store, logger *slog.Logger) {
+	var loaded fs.FileInfo
+	loadUsers := func() {
+		info, err := os.Stat(string(f))
+		if err != nil || loaded != nil && os.SameFile(info, loaded) && info.ModTime().Equal(loaded.ModTime()) {
+			return
+		}
+		if document, _ := f.LoadDocument(); document != nil { // The supervisor reports a damaged file.
+			loaded = info
+			store.SetSharedUsers(document.Users)
+		}
+	}
+	loadUsers()
+	store.ReloadFiles(logger)
+	go func() {
+		for clock.SleepUntilDone(ctx, UsersPollInterval) {
+			loadUsers()
+		}
+	}()
+}
+
+// UsersPollInterval is the period at which ShareUsers checks the file.
+const UsersPollInterval = 100 * time.Millisecond

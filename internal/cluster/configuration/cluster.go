@@ -1,0 +1,85 @@
+package configuration
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
+
+// BuildCluster returns the cluster of a host that has no cluster file.
+func (d *Document) BuildCluster() (*topology.Cluster, error) {
+	cluster := &topology.Cluster{Incarnation: d.Incarnation}
+	for _, shard := range d.Shards {
+		appendLayout(cluster, shard.Layout)
+		cluster.Slots = append(cluster.Slots, shard.Slots)
+	}
+	return cluster.WithMachines(d.Machines).WithSettings(d.ListSettings(false))
+}
+
+func appendLayout(cluster *topology.Cluster, layout topology.Layout) {
+	cluster.Nodes = append(cluster.Nodes, layout.Nodes...)
+	cluster.Revisions, cluster.PreferredLeaders = append(cluster.Revisions, layout.Revision), append(cluster.PreferredLeaders, layout.PreferredLeader)
+}
+
+// ApplyToCluster returns base with the document's incarnation, machines, slots and shared settings, and with its layouts unless
+// base has newer ones. The incarnation of base does not count, because a cluster file may be from before a restore. d may be nil.
+func (d *Document) ApplyToCluster(base *topology.Cluster) (*topology.Cluster, error) {
+	switch {
+	case d == nil:
+		return base, nil
+	case d.ClusterID != base.ID:
+		return nil, fmt.Errorf("the stored configuration is that of cluster %q, but the cluster file has the cluster_id %q", d.ClusterID, base.ID)
+	case len(d.Shards) != base.ShardCount:
+		return nil, fmt.Errorf("the cluster file differs from the stored configuration: shard_count is %d instead of %d", base.ShardCount, len(d.Shards))
+	}
+	cluster := base.AdoptIncarnation(d.Incarnation)
+	layouts, slots := map[int]topology.Layout{}, make([]slot.Set, len(d.Shards))
+	for index, shard := range d.Shards {
+		if slots[index] = shard.Slots; shard.Layout.Revision.Number > cluster.Revisions[index].Number || cluster.IsUnconfirmed(index) {
+			layouts[index] = shard.Layout
+		}
+	}
+	cluster = cluster.ReplaceLayouts(layouts).WithMachines(d.Machines)
+	cluster.Slots = slots
+	if shared := d.ListSettings(true); len(shared) > 0 {
+		return cluster.WithSettings(shared)
+	}
+	return cluster, nil
+}
+
+// BuildGroup returns the configuration group as a cluster of one shard, on which the code for nodes, init, status and
+// changes of members works unchanged. cluster supplies the settings, and the hosts until the group's log holds them.
+func (d *Document) BuildGroup(cluster *topology.Cluster) *topology.Cluster {
+	group := *cluster
+	group.ShardCount, group.Incarnation, group.MemoryLimit = 1, d.GetGroupID(), kv.MaxMemoryUsage
+	group.MonitorPort, group.GatewayPort, group.LeaderZone = 0, 0, ""
+	group.Nodes, group.Revisions, group.PreferredLeaders, group.Slots, group.Unconfirmed = nil, nil, nil, nil, nil
+	appendLayout(&group, d.Group)
+	for index, node := range group.Nodes {
+		if machine, found := cluster.FindMachine(node.Machine); found && (d.Group.Revision.Number == 0 || machine.Host == node.Host) {
+			group.Nodes[index].Host, group.Nodes[index].ListenHost = machine.Host, machine.ListenHost
+		}
+	}
+	return &group
+}
+
+// GetGroupID returns the incarnation of the group's nodes. It differs from that of the shards and of every other epoch.
+func (d *Document) GetGroupID() raft.HistoryID {
+	return raft.ComputeHistoryID(fmt.Appendf(nil, "%s/%v/%d", d.ClusterID, d.Incarnation, d.Revision.Epoch))
+}
+
+// ConcernsNodes reports whether a node that has previous needs d. Every node decodes the whole document, so progress
+// does not count, and drains and preferred leaders of other shards count only once no plan changes them any more.
+func (d *Document) ConcernsNodes(previous *Document) bool {
+	isChanging := slices.ContainsFunc(d.Plans, func(plan Plan) bool { return len(plan.Changes) > 0 })
+	hasEqualShards := slices.EqualFunc(d.Shards, previous.Shards, func(a, b Shard) bool {
+		hasEqualMembers := HasReached(a.Layout, b.Layout) && HasReached(b.Layout, a.Layout)
+		return slices.Equal(a.Slots, b.Slots) && hasEqualMembers && (isChanging || a.Layout.Revision == b.Layout.Revision)
+	})
+	return !hasEqualShards || d.GetGroupID() != previous.GetGroupID() || d.Group.Revision != previous.Group.Revision || previous.Revision.Index == 0 && d.Revision.Index > 0 ||
+		d.Users != previous.Users || !slices.Equal(d.Settings, previous.Settings) || !slices.Equal(d.Machines, previous.Machines)
+}
