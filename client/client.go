@@ -1,7 +1,8 @@
 // Package client is the Go client of leasekv.
 //
 // A [Client] is safe for concurrent use. It routes each request to the leader of the key's shard,
-// pipelines concurrent requests, and keeps reads and writes on separate connections. While the leader
+// pipelines concurrent requests, and keeps reads and writes on separate connections. Where the gateway of the leader's machine
+// answers reads from the leader's memory, all shards of that machine share one connection to it for those. While the leader
 // is overdue, another replica answers the reads, which stay linearizable, and writes wait for a leader.
 // It resends only reads, writes that were refused, and DEBIT and CREDIT, which the cluster
 // deduplicates by request ID.
@@ -99,6 +100,7 @@ type Client struct {
 	layout  atomic.Pointer[layout]
 	// dialShard opens the connections that carry requests.
 	dialShard respconn.DialFunc
+	links     linkSet
 
 	ctx        context.Context // ends on Close
 	cancel     context.CancelFunc

@@ -150,21 +150,23 @@ func (c *connection) readReplies(socket net.Conn) error {
 func (c *connection) matchReplies(replies []Reply, completions []completion) []completion {
 	for index := range replies {
 		reply := &replies[index]
-		routed, hasResult := c.route.HandleReply(reply)
-		if !hasResult || !c.shard.releaseRequest(routed.Payload) {
-			continue
+		if routed, hasResult := c.route.HandleReply(reply); hasResult && c.shard.releaseRequest(routed.Payload) {
+			completions = append(completions, newCompletion(routed, reply))
 		}
-		result := completion{request: routed.Payload, reply: *reply}
-		if reply.Kind == resp.KindError {
-			// One of decidedErrors holds for every attempt. Any other error
-			// may have been raised before the log, and then says nothing about an earlier attempt.
-			cause := &ServerError{Message: string(reply.Bytes)}
-			result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil
-			result.reply, result.err = Reply{}, result.request.describeFailure(cause)
-		}
-		completions = append(completions, result)
 	}
 	return completions
+}
+
+func newCompletion(routed routedRequest, reply *Reply) completion {
+	result := completion{request: routed.Payload, reply: *reply}
+	if reply.Kind == resp.KindError {
+		// One of decidedErrors holds for every attempt. Any other error
+		// may have been raised before the log, and then says nothing about an earlier attempt.
+		cause := &ServerError{Message: string(reply.Bytes)}
+		result.request.mayBeExecuted = routed.IsUncertain && cause.Unwrap() == nil
+		result.reply, result.err = Reply{}, result.request.describeFailure(cause)
+	}
+	return result
 }
 
 func (c *connection) SendRequest(routed *routedRequest) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
@@ -42,6 +43,7 @@ const maxPooledSize = 4 << 10
 type request struct {
 	data      []byte // the encoded command
 	class     routing.Class
+	operation readlink.Operation
 	requestID []byte // within data, for routing.DeduplicatedWrite
 	handler   Handler
 	timeout   time.Duration // of a write's context, or 0
@@ -62,7 +64,7 @@ func encodeRequest[T resp.Text](r *request, arguments []T) (key []byte, err erro
 	if err != nil {
 		return nil, err
 	}
-	*r = request{data: slices.Grow(r.data[:0], estimateRequestSize(arguments)), class: syntax.class}
+	*r = request{data: slices.Grow(r.data[:0], estimateRequestSize(arguments)), class: syntax.class, operation: readlink.FindOperation(arguments[0])}
 	r.data = resp.AppendBulk(resp.AppendArrayHeader(r.data, len(arguments)), arguments[0])
 	for index := 1; index < len(arguments); index++ {
 		r.data = resp.AppendBulk(r.data, arguments[index])

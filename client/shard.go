@@ -42,6 +42,7 @@ func newShard(client *Client, description routing.Shard) *shard {
 		ConnectionCount: 1, Window: routing.MaxWindow, RetryTimeout: client.options.RetryTimeout, DeduplicatedRetryTimeout: client.debitRetryTimeout,
 	}
 	s.router = routing.NewRouter(s, description, routing.Options{Reads: pipeline, Scans: pipeline, Writes: pipeline})
+	s.router.UseLinks(s)
 	return s
 }
 

@@ -29,7 +29,7 @@ func (b adminBackend) GetStatus(ctx context.Context) (adminapi.NodeStatus, error
 		status.Conditions, status.Metrics.Latencies = n.getConditions(), n.server.GetRecorder().Latencies
 		status.LeaderTenure = n.server.GetLeaderTenure()
 		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount, "memory_limit_bytes": uint64(n.options.Cluster.MemoryLimit)}
-		counterSets = map[string]any{"": n.server.GetCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
+		counterSets = map[string]any{"": n.server.GetTotalCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
 	}); err != nil {
 		return adminapi.NodeStatus{}, err
 	}

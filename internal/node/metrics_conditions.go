@@ -49,9 +49,9 @@ func (n *node) getConditions() adminapi.Conditions {
 }
 
 func (b adminBackend) ListHotKeys(ctx context.Context) ([]traffic.HotKey, error) {
-	recorder, err := fetchResult(ctx, b, func(done func(*traffic.Recorder, error)) { done(new(*b.node.server.GetRecorder()), nil) })
+	recorders, err := fetchResult(ctx, b, func(done func([]*traffic.Recorder, error)) { done(b.node.server.CopyRecorders(), nil) })
 	if err != nil {
 		return nil, err
 	}
-	return traffic.ListHotKeys(recorder), nil
+	return traffic.ListHotKeys(recorders...), nil
 }

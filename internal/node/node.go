@@ -28,6 +28,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/affinity"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -104,6 +105,8 @@ type node struct {
 	stopReservation stopReservation
 	stopper         *stopper // nil until the node is asked to stop
 
+	// sharedReads is nil unless the gateway may answer reads for the node.
+	sharedReads *traffic.SharedReads
 	// sharedLog is nil without ServiceDirectory.
 	sharedLog *sharedlog.Client
 	// serviceAcceptors is filled by the steps before connectToService.
@@ -259,6 +262,7 @@ func (n *node) startReplica() error {
 		n.replica.AwaitOrigin()
 	}
 	n.server = server.New(server.Options{
+		SharedReads:   n.sharedReads,
 		Cluster:       cluster,
 		ID:            n.self.ID,
 		Replica:       n.replica,

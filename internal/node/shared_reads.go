@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/sharedread"
 	"github.com/bellhaven-pay/leasekv/internal/sys/shm"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // tableWindowSize bounds the index, and the records of one size class, of a shared key table. Only touched pages
@@ -21,6 +22,8 @@ type sharedReadHost struct {
 	node *node
 	conn atomic.Pointer[servicelink.Conn]
 	last sentOffer
+	// usage holds a traffic.SharedReads.
+	usage *shm.Segment
 }
 
 type sentOffer struct {
@@ -36,12 +39,18 @@ func (s tableSegment) GetBytes() []byte { return s.Data }
 // newSharedReadHost returns nil without a machine service. With one, the gateway answers a GET for a leader of its own
 // machine without waking it. That is off by default (supervisor.ServiceVariable), because it has not been through the chaos
 // scenarios. Turn it on only to measure or test it (journal/shared-memory-reads.md).
-// The service freezes with its nodes, so it cannot be the second clock that the read mode client-lease requires.
 func (n *node) newSharedReadHost() replica.SharedReadHost {
-	if cluster := n.options.Cluster; n.options.ServiceDirectory == "" || cluster.RequiresClientLease || cluster.IsQuorumRead {
+	if n.options.ServiceDirectory == "" || n.options.Cluster.IsQuorumRead {
 		return nil
 	}
-	host := &sharedReadHost{node: n}
+	usage, err := shm.CreateSegment("leasekv-reads", traffic.SharedReadsSize)
+	if err != nil {
+		n.logger.Warn("the machine service will forward this node's reads", "error", err)
+		return nil
+	}
+	n.closeFunctions = append(n.closeFunctions, func() error { usage.Close(); return nil })
+	host := &sharedReadHost{node: n, usage: usage}
+	n.sharedReads = traffic.MapSharedReads(usage.Data)
 	n.serviceAcceptors = append(n.serviceAcceptors, func(conn *servicelink.Conn) servicelink.Handler {
 		host.conn.Store(conn)
 		return host
@@ -75,8 +84,12 @@ func (h *sharedReadHost) OfferTable(memory kv.SharedMemory, term raft.Term) {
 		return
 	}
 	h.last = next
+	files := []*os.File{memory.(tableSegment).File, h.usage.File}
+	if faults := h.node.faults; faults != nil {
+		files = append(files, faults.GetSharedRecordFile())
+	}
 	// After an error the node connects again, and repeats the offer.
 	_ = next.conn.SendMessage(servicelink.Message{
-		Kind: sharedread.OfferKind, Payload: h.node.server.NewTableOffer(term).EncodeOffer(), Files: []*os.File{memory.(tableSegment).File},
+		Kind: sharedread.OfferKind, Payload: h.node.server.NewTableOffer(term).EncodeOffer(), Files: files,
 	})
 }

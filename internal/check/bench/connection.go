@@ -95,17 +95,17 @@ func (c *connection) SendRequest(routed *routedRequest) {
 	output := c.socket.Output
 	switch {
 	case req.op == opRead:
-		output = c.appendKey(append(output, getHeader...), req.key)
+		output = d.appendKey(append(output, getHeader...), req.key)
 	case d.options.hasHolds():
 		output = resp.AppendCommand(output, d.encoder.buildArguments(d.worker, req)...)
 	case d.options.ValueSize > 0:
 		d.argument = d.appendArgument(d.argument[:0], req)
-		output = resp.AppendBulk(c.appendKey(append(output, setHeader...), req.key), d.argument)
+		output = resp.AppendBulk(d.appendKey(append(output, setHeader...), req.key), d.argument)
 	case d.load.hasRequestIDs:
 		d.argument = d.appendArgument(d.argument[:0], req)
-		output = resp.AppendBulk(append(c.appendKey(append(output, debitHeader...), req.key), debitAmount...), d.argument)
+		output = resp.AppendBulk(append(d.appendKey(append(output, debitHeader...), req.key), debitAmount...), d.argument)
 	default:
-		output = append(c.appendKey(append(output, decrbyHeader...), req.key), debitAmount...)
+		output = append(d.appendKey(append(output, decrbyHeader...), req.key), debitAmount...)
 	}
 	c.socket.Output = output
 	c.socket.MarkDirty()
@@ -114,9 +114,9 @@ func (c *connection) SendRequest(routed *routedRequest) {
 	}
 }
 
-func (c *connection) appendKey(output []byte, key keyID) []byte {
+func (d *loopDriver) appendKey(output []byte, key keyID) []byte {
 	var name keyName
-	c.driver.load.keys.formatName(&name, key)
+	d.load.keys.formatName(&name, key)
 	return append(append(output, name[:]...), "\r\n"...)
 }
 
@@ -149,20 +149,22 @@ func (c *connection) handleReply(reply *resp.Reply, now time.Duration) {
 			d.writeRefusals.Record(now - sendTime)
 		}
 	}
-	routed, hasResult := c.route.HandleReply(reply)
-	if !hasResult {
-		return
+	if routed, hasResult := c.route.HandleReply(reply); hasResult {
+		d.finishRequest(&routed.Payload, reply, c.route.GetAddress(), now)
 	}
-	d.pendingCount--
-	if req := &routed.Payload; isError {
-		c.handleFinalError(req, reply.Bytes, now)
+}
+
+// finishRequest ends req with the reply of the server at address.
+func (d *loopDriver) finishRequest(req *request, reply *resp.Reply, address string, now time.Duration) {
+	if d.pendingCount--; reply.Kind == resp.KindError {
+		d.handleFinalError(req, reply.Bytes, address, now)
 	} else if d.completeReply(req, reply, now) {
 		d.routes[req.shard].submitRequest(req, now)
 	}
 }
 
-func (c *connection) handleFinalError(req *request, text []byte, now time.Duration) {
-	switch d := c.driver; {
+func (d *loopDriver) handleFinalError(req *request, text []byte, address string, now time.Duration) {
+	switch {
 	case bytes.HasPrefix(text, []byte("NOKEY")):
 		d.rejectAnswer(req, LostWrite, ErrKeyMissing.Error(), now)
 	case bytes.HasPrefix(text, []byte("NOHOLD")):
@@ -171,7 +173,7 @@ func (c *connection) handleFinalError(req *request, text []byte, now time.Durati
 		d.rejectAnswer(req, WrongValue, errIDConflict.Error(), now)
 	default:
 		req.isUncertain = req.op == opWrite // an unknown error promises nothing
-		d.recordError(fmt.Errorf("%s replied %.200q", c.route.GetAddress(), text))
+		d.recordError(fmt.Errorf("%s replied %.200q", address, text))
 		d.failRequest(req, FailureError, now)
 	}
 }

@@ -35,9 +35,11 @@ const (
 // those of its routes and connections run on that loop.
 type loopDriver struct {
 	*worker
-	loop    *eventloop.Loop
-	routes  []*route // by shard; nil for the shards of other threads
-	monitor *eventloop.Timer
+	loop           *eventloop.Loop
+	routes         []*route // by shard; nil for the shards of other threads
+	distinctRoutes []*route
+	links          *linkHost
+	monitor        *eventloop.Timer
 	// The routers' clock starts at createTime, and reads loadStartTime when the load's clock starts.
 	createTime    time.Time
 	loadStartTime time.Duration
@@ -100,8 +102,14 @@ func startLoopDriver(w *worker, index int, table *routing.Table, connections *ap
 		issued:    make([]request, 0, maxIssueCount),
 		connected: make(chan struct{}), stopped: make(chan struct{}),
 	}
+	d.links = newLinkHost(d)
 	for index, shard := range w.shards {
-		d.routes[shard] = newRoute(d, table.Shards[shard], w.weights[index], connections)
+		if len(w.options.Gateways) == 0 {
+			d.distinctRoutes = append(d.distinctRoutes, newRoute(d, table.Shards[shard], w.weights[index], connections))
+		} else if index == 0 {
+			d.distinctRoutes = append(d.distinctRoutes, newRoute(d, table.Shards[shard], w.weight, connections))
+		}
+		d.routes[shard] = d.distinctRoutes[len(d.distinctRoutes)-1]
 	}
 	d.monitor = loop.NewTimer(d.checkRoutes)
 	d.monitor.Reset(0)
@@ -204,8 +212,8 @@ func (d *loopDriver) issueRequests() (sleep time.Duration) {
 
 func (d *loopDriver) checkRoutes() {
 	isConnected := true
-	for _, shard := range d.shards {
-		for _, router := range d.routes[shard].routers {
+	for _, route := range d.distinctRoutes {
+		for _, router := range route.routers {
 			router.CheckTimeouts()
 			isConnected = isConnected && router.IsConnected()
 		}

@@ -72,6 +72,8 @@ type Options struct {
 	Gateways []string `json:"gateways,omitempty"`
 	// IsGatewayByShard sends all requests of shard n to Gateways[n mod len(Gateways)] instead.
 	IsGatewayByShard bool `json:"gateway_by_shard,omitempty"`
+	// IsDirect makes DriverLoop send its reads to the nodes, as a cluster client does, and not over read links.
+	IsDirect bool `json:"direct,omitempty"`
 	// GetCredentials is nil unless the cluster is secured.
 	GetCredentials credentials.Source `json:"-"`
 	// Store, if set, replaces Addresses and requires DriverClient. The caller closes it.
@@ -184,6 +186,7 @@ func (o *Options) Validate() error {
 	require(o.Driver == DriverClient || o.Driver == DriverLoop && o.Store == nil, "driver", o.Driver, "%q or %q", DriverLoop, DriverClient)
 	require(len(o.Gateways) > 0 || !o.IsGatewayByShard, "gateways", o.Gateways, "set with gateway-by-shard")
 	require(len(o.Gateways) == 0 || o.Driver == DriverLoop, "gateways", o.Gateways, "empty with driver %q", o.Driver)
+	require(!o.IsDirect || o.Driver == DriverLoop && len(o.Gateways) == 0, "direct", o.IsDirect, "false with gateways or driver %q", DriverClient)
 	require(slices.Contains(workloads, o.Workload), "workload", o.Workload, "one of %v", workloads)
 	require(!o.hasHolds() || o.ValueSize == 0 && o.Store == nil, "workload", o.Workload, "%q with value-size or another store", WorkloadDebit)
 	require(o.CardsPerAccount >= 1 && o.CardsPerAccount <= MaxKeyCount, "cards-per-account", o.CardsPerAccount, "from 1 to %d", MaxKeyCount)

@@ -9,7 +9,8 @@ import (
 
 type routedRequest = routing.Request[request]
 
-// route runs one loopDriver's routers of one shard, as its routing.Host.
+// route runs one loopDriver's router of one shard, as its routing.Host. With Options.Gateways, one route serves all
+// shards, as a plain client does.
 type route struct {
 	driver *loopDriver
 	// routers holds one for each gateway, or else one for the nodes.
@@ -20,9 +21,6 @@ type route struct {
 
 func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *apportioner) *route {
 	gateways := d.options.Gateways
-	if d.options.IsGatewayByShard {
-		gateways = gateways[shard.Number%len(gateways):][:1]
-	}
 	readFraction, routerCount := readConnectionFraction, max(len(gateways), 1)
 	if d.options.ReadRate == 0 {
 		readFraction = 0
@@ -48,6 +46,9 @@ func newRoute(d *loopDriver, shard routing.Shard, weight float64, connections *a
 			Reads: configurePipeline(opRead, readFraction), Writes: configurePipeline(opWrite, 1-readFraction), IsEager: true,
 		}))
 	}
+	if d.options.usesReadLinks() {
+		r.routers[0].UseLinks(d.links)
+	}
 	return r
 }
 
@@ -57,6 +58,9 @@ func (r *route) submitRequest(req *request, now time.Duration) {
 		class = routing.Read
 	} else if d.load.hasRequestIDs && d.options.ValueSize == 0 {
 		class = routing.DeduplicatedWrite
+	}
+	if d.options.IsGatewayByShard {
+		r.nextIndex = int(req.shard) % len(r.routers)
 	}
 	router := r.routers[r.nextIndex]
 	if r.nextIndex++; r.nextIndex == len(r.routers) {

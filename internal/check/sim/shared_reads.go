@@ -3,7 +3,10 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -13,7 +16,9 @@ import (
 )
 
 const (
-	pathSharedRead Path = "service/read-from-shared-memory"
+	pathSharedRead      Path = "service/read-from-shared-memory"
+	pathHeldSharedRead  Path = "service/read-held-for-a-pending-entry-or-a-lock"
+	pathTimedSharedRead Path = "service/read-under-a-client-timed-lease"
 	// tableWindowSize is small enough for some tables to outgrow.
 	tableWindowSize     = 4 << 10
 	maxSharedTableCount = 4
@@ -33,14 +38,33 @@ type sharedTable struct {
 	memory    kv.SharedMemory
 	term      raft.Term
 	reader    *sharedread.Reader
+	service   *serviceProcess
 	bootCount int
+	queue     *sharedread.Queue[sharedRead]
+	// isQueued has an element for each of modelKeys, and isProbing is that of the probe.
+	isQueued  []bool
+	isProbing bool
+	// timer and lastProbe belong to a client on another machine, whose clock is the slowest that the fault model allows.
+	timer     clientlease.Timer
+	lastProbe clientlease.Probe
+	// runCount numbers the calls of RunQueue.
+	runCount             int
+	isPublicationCurrent bool
+}
+
+// sharedRead is a request of a sharedTable.
+type sharedRead struct {
+	keyIndex, startRunCount int
+	startVersion            version
+	window                  time.Duration
+	probe                   *clientlease.Probe
 }
 
 func (p *process) newSharedReadHost() replica.SharedReadHost {
-	if c := p.node.cluster; !c.options.UsesService || c.settings.RequiresClientLease {
+	if !p.node.cluster.options.UsesService {
 		return nil
 	}
-	return &sharedTable{process: p, bootCount: p.node.clock.bootCount}
+	return &sharedTable{process: p, bootCount: p.node.clock.bootCount, isQueued: make([]bool, len(modelKeys))}
 }
 
 func (*sharedTable) AllocateTable() kv.SharedMemory {
@@ -50,12 +74,21 @@ func (*sharedTable) AllocateTable() kv.SharedMemory {
 func (*sharedTable) ConvertLease(lease raft.SharedLease) (raft.SharedLease, bool) { return lease, true }
 
 func (t *sharedTable) OfferTable(memory kv.SharedMemory, term raft.Term) {
-	if memory == t.memory && term == t.term {
+	n, c := t.process.node, t.process.node.cluster
+	if memory == t.memory && term == t.term && n.getService() == t.service {
 		return
 	}
-	n, c := t.process.node, t.process.node.cluster
-	options := sharedread.Options{Clock: &n.clock, IsClockRunning: n.clock.isRunning, IsOwnerAlive: func() bool { return n.process == t.process }}
-	reader, err := sharedread.NewReader(sharedread.NewOffer(term, allSlots, ""), memory.GetBytes(), options)
+	commits := new(grant.CommitTable)
+	if t.service = n.getService(); t.service != nil {
+		commits = t.service.commits
+	}
+	if t.reader != nil {
+		t.queue.RemoveReader(t.reader)
+	}
+	t.queue = sharedread.NewQueue(sharedread.Options[sharedRead]{Clock: &n.clock, IsClockRunning: n.clock.isRunning, FinishRequest: t.finishRead})
+	offer := &sharedread.Offer{Term: term, RequiresClientLease: c.settings.RequiresClientLease}
+	offer.SetSlots(allSlots)
+	reader, err := sharedread.NewReader(offer, memory.GetBytes(), func() bool { return n.process == t.process }, commits)
 	if err != nil {
 		c.reportViolation(CheckProcessFailure, "%v offers an invalid table: %v", n, err)
 	}
@@ -78,31 +111,68 @@ func (p *process) keepSharedTable(closeReplica func()) {
 // every applied entry and around every iteration. publisher, unless nil, has just brought its publication up to date.
 func (c *cluster) checkSharedReads(publisher *process) {
 	for _, table := range c.sharedTables {
-		if table.reader.ProbeClock(); table.process.node.clock.bootCount != table.bootCount {
-			continue
-		}
-		for index, key := range modelKeys {
-			if result, isServed := table.reader.ReadValue([]byte(key)); isServed {
-				c.checkSharedRead(table, index, string(result.Value), table.process == publisher)
-			}
+		if table.queue.ProbeClock(); table.process.node.clock.bootCount == table.bootCount {
+			table.isPublicationCurrent = table.process == publisher
+			table.runReads()
 		}
 	}
 }
 
-func (c *cluster) checkSharedRead(table *sharedTable, keyIndex int, actual string, isPublicationCurrent bool) {
-	n, key, owner := table.process.node, modelKeys[keyIndex], table.process.replica
-	c.countPath(pathSharedRead)
-	if !n.clock.isRunning() || isPublicationCurrent &&
-		(!owner.IsStateReadable() || owner.GetStatus().LeaseRemaining == 0 || !owner.IsWindowCovered(0) || owner.IsKeyPending([]byte(key))) {
+// runReads alternates between the two kinds of reader.
+func (t *sharedTable) runReads() {
+	c := t.process.node.cluster
+	if probe, isDue := t.timer.PrepareRead(t.readClientClock()); isDue {
+		if t.lastProbe = probe; !t.isProbing {
+			t.isProbing = t.queue.AddRequest(t.reader, nil, 0, sharedRead{probe: new(probe)})
+		}
+	}
+	t.runCount++
+	for index, key := range modelKeys {
+		read := sharedRead{keyIndex: index, startVersion: c.observedVersion, startRunCount: t.runCount, window: sharedread.Untimed}
+		if t.lastProbe.AcceptsLease && (t.runCount+index)%2 == 0 {
+			read.window = t.lastProbe.Window
+		}
+		t.isQueued[index] = t.isQueued[index] || t.queue.AddRequest(t.reader, [][]byte{[]byte(key)}, read.window, read)
+	}
+	t.queue.RunQueue()
+}
+
+func (t *sharedTable) readClientClock() time.Duration {
+	return scaleDuration(t.process.node.cluster.now, 1-raft.MaxClientClockDrift)
+}
+
+func (t *sharedTable) finishRead(read *sharedRead, result *sharedread.Result) {
+	isAnswered := result.Status == readlink.StatusAnswered
+	if read.probe != nil {
+		if t.isProbing = false; isAnswered {
+			t.timer.HandleReport(*read.probe, result.Lease.Report)
+		}
+	} else if t.isQueued[read.keyIndex] = false; isAnswered && (read.window <= 0 || t.timer.AcceptReply(read.window, t.readClientClock())) {
+		t.checkRead(read, string(result.Values[0].GetValue()))
+	}
+}
+
+func (t *sharedTable) checkRead(read *sharedRead, actual string) {
+	n, key, owner, wasHeld := t.process.node, modelKeys[read.keyIndex], t.process.replica, read.startRunCount != t.runCount
+	c := n.cluster
+	if c.countPath(pathSharedRead); wasHeld {
+		c.countPath(pathHeldSharedRead)
+	}
+	if read.window != sharedread.Untimed {
+		c.countPath(pathTimedSharedRead)
+	}
+	if !n.clock.isRunning() || t.isPublicationCurrent && (!owner.IsStateReadable() || owner.GetStatus().LeaseRemaining == 0 ||
+		!owner.IsWindowCovered(max(read.window, 0)) || !wasHeld && owner.IsKeyPending([]byte(key))) {
 		c.reportViolation(CheckLinearizability, "the service of %v serves %s, which the node itself would not", n, key)
 	}
 	if n.isForeign || c.hasForked {
 		return
 	}
-	if c.newestTerm > table.term {
-		c.reportViolation(CheckLeaseOverlap, "the service of %v serves under a lease of term %d, but term %d has been won", n, table.term, c.newestTerm)
+	// A read without a window relies only on having begun within the client's lease, and an unbounded freeze can hold it beyond that.
+	if c.newestTerm > t.term && (!wasHeld || read.window != 0 || n.isServingInBounds()) {
+		c.reportViolation(CheckLeaseOverlap, "the service of %v serves under a lease of term %d, but term %d has been won", n, t.term, c.newestTerm)
 	}
-	if !slices.ContainsFunc(c.states[c.observedVersion:], func(state modelState) bool { return state[keyIndex] == actual }) {
-		c.reportViolation(CheckLinearizability, "the service of %v serves %s = %q, expected %q or a later value", n, key, actual, c.states[c.observedVersion][keyIndex])
+	if !slices.ContainsFunc(c.states[read.startVersion:], func(state modelState) bool { return state[read.keyIndex] == actual }) {
+		c.reportViolation(CheckLinearizability, "the service of %v serves %s = %q, expected %q or a later value", n, key, actual, c.states[read.startVersion][read.keyIndex])
 	}
 }

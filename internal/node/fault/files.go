@@ -18,6 +18,10 @@ func getSettingsPath(dataDirectory string) string { return getSiblingPath(dataDi
 
 func getRecordPath(dataDirectory string) string { return getSiblingPath(dataDirectory, ".served") }
 
+func getSharedRecordPath(dataDirectory string) string {
+	return getSiblingPath(dataDirectory, ".shared.served")
+}
+
 func getSiblingPath(dataDirectory, suffix string) string {
 	if absolute, err := filepath.Abs(dataDirectory); err == nil {
 		dataDirectory = absolute

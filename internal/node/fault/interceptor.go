@@ -4,6 +4,8 @@ package fault
 
 import (
 	"context"
+	"errors"
+	"os"
 	"sync"
 	"time"
 
@@ -39,7 +41,8 @@ type Interceptor struct {
 	settings          faultapi.Settings
 	clock             *clock.Faulty
 	inbound, outbound *linkFilter
-	record            *servingRecord
+	record            *ServingRecord
+	sharedRecordFile  *os.File
 	laggedIterations  uint64
 	// updateMutex keeps the stored and the applied settings in the same order.
 	updateMutex sync.Mutex
@@ -55,19 +58,23 @@ func NewInterceptor(options Options) (*Interceptor, error) {
 	if err != nil {
 		return nil, err
 	}
+	sharedRecordFile, err := openRecordFile(getSharedRecordPath(options.DataDirectory))
+	if err != nil {
+		return nil, errors.Join(err, record.Close())
+	}
 	interceptor := &Interceptor{
 		options:  options,
 		clock:    clock.NewFaulty(clock.System{}, settings.RawClock, settings.BootClock),
 		inbound:  newLinkFilter(options.Loop, faultapi.DirectionIn, options.Seed),
 		outbound: newLinkFilter(options.Loop, faultapi.DirectionOut, ^options.Seed),
-		record:   record,
+		record:   record, sharedRecordFile: sharedRecordFile,
 	}
 	interceptor.applySettings(settings)
 	return interceptor, nil
 }
 
 // Close releases the serving record. The loop must have stopped.
-func (i *Interceptor) Close() error { return i.record.close() }
+func (i *Interceptor) Close() error { return errors.Join(i.record.Close(), i.sharedRecordFile.Close()) }
 
 // SetSettings validates, stores and applies settings. It must not be called on the event loop.
 func (i *Interceptor) SetSettings(ctx context.Context, settings faultapi.Settings) error {
@@ -142,5 +149,5 @@ func (i *Interceptor) IsLagging() bool { return i.settings.LoopLag > 0 }
 // RecordLeaseRead records that a lease check of term passed on the last reading of GetClock.
 // The clock must not be read between that check and this call.
 func (i *Interceptor) RecordLeaseRead(term raft.Term) {
-	i.record.addCheck(term, i.clock.GetLastHostReading().Raw)
+	i.record.AddCheck(term, i.clock.GetLastHostReading().Raw)
 }

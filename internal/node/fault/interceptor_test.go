@@ -206,9 +206,9 @@ func TestRecordSurvivesKillAndRestart(t *testing.T) {
 	const variable = "LEASEKV_TEST_RECORD_DIRECTORY"
 	if dataDirectory := os.Getenv(variable); dataDirectory != "" {
 		record := startInterceptor(t, dataDirectory).record
-		record.addCheck(2, 10)
-		record.addCheck(2, 20)
-		record.addCheck(5, 30)
+		record.AddCheck(2, 10)
+		record.AddCheck(2, 20)
+		record.AddCheck(5, 30)
 		t.Fatal(syscall.Kill(os.Getpid(), syscall.SIGKILL))
 	}
 	dataDirectory := newDataDirectory(t)
@@ -217,7 +217,7 @@ func TestRecordSurvivesKillAndRestart(t *testing.T) {
 	if err := child.Run(); err == nil || !strings.Contains(err.Error(), "killed") {
 		t.Fatalf("expected the child to be killed, actual %v", err)
 	}
-	startInterceptor(t, dataDirectory).record.addCheck(6, 40)
+	startInterceptor(t, dataDirectory).record.AddCheck(6, 40)
 	expected := []ServingInterval{{2, 10, 20, 2}, {5, 30, 30, 1}, {6, 40, 40, 1}}
 	if actual, err := ReadServingIntervals(dataDirectory); err != nil || !slices.Equal(expected, actual) {
 		t.Errorf("expected %v, actual %v, error %v", expected, actual, err)
@@ -228,7 +228,7 @@ func TestIncompleteRecordIsAnError(t *testing.T) {
 	dataDirectory := newDataDirectory(t)
 	record := startInterceptor(t, dataDirectory).record
 	for term := range raft.Term(maxIntervalCount + 2) {
-		record.addCheck(term+1, 1)
+		record.AddCheck(term+1, 1)
 	}
 	if _, err := ReadServingIntervals(dataDirectory); err == nil || !strings.Contains(err.Error(), "incomplete") {
 		t.Errorf("expected an error for the overflow, actual %v", err)

@@ -1,9 +1,12 @@
 package fault
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -45,23 +48,36 @@ type recordLayout struct {
 	}
 }
 
-// servingRecord is a mapped record file.
-type servingRecord struct {
+// ServingRecord is a mapped record file.
+type ServingRecord struct {
 	mapping []byte
 	layout  *recordLayout
 }
 
-// openServingRecord opens the record for writing, and keeps the intervals of earlier processes.
-func openServingRecord(path string) (*servingRecord, error) {
+// openRecordFile opens a record for writing, and keeps the intervals of earlier processes.
+func openRecordFile(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	// A store to an unallocated page of a full disk would raise SIGBUS.
 	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(recordSize)); err != nil {
-		return nil, fmt.Errorf("allocate %d bytes for %s: %w", recordSize, path, err)
+		return nil, errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", recordSize, path, err), file.Close())
 	}
+	return file, nil
+}
+
+func openServingRecord(path string) (*ServingRecord, error) {
+	file, err := openRecordFile(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return MapServingRecord(file)
+}
+
+// MapServingRecord maps the result of Interceptor.GetSharedRecordFile for writing.
+func MapServingRecord(file *os.File) (*ServingRecord, error) {
 	record, err := mapServingRecord(file, unix.PROT_READ|unix.PROT_WRITE)
 	if err != nil {
 		return nil, err
@@ -70,7 +86,7 @@ func openServingRecord(path string) (*servingRecord, error) {
 	return record, nil
 }
 
-func mapServingRecord(file *os.File, protection int) (*servingRecord, error) {
+func mapServingRecord(file *os.File, protection int) (*ServingRecord, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -82,24 +98,27 @@ func mapServingRecord(file *os.File, protection int) (*servingRecord, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
 	}
-	record := &servingRecord{mapping: mapping, layout: (*recordLayout)(unsafe.Pointer(&mapping[0]))}
+	record := &ServingRecord{mapping: mapping, layout: (*recordLayout)(unsafe.Pointer(&mapping[0]))}
 	// The format of a new file is 0.
 	if format := record.layout.format.Load(); format != recordFormat && format != 0 {
-		return nil, errors.Join(fmt.Errorf("serving record %s has format %#x, expected %#x", file.Name(), format, uint64(recordFormat)), record.close())
+		return nil, errors.Join(fmt.Errorf("serving record %s has format %#x, expected %#x", file.Name(), format, uint64(recordFormat)), record.Close())
 	}
 	return record, nil
 }
 
-func (r *servingRecord) close() error { return unix.Munmap(r.mapping) }
+// Close unmaps the record.
+func (r *ServingRecord) Close() error { return unix.Munmap(r.mapping) }
 
-func (r *servingRecord) addCheck(term raft.Term, instant clock.Instant) {
+// AddCheck records a passed lease check. It is not safe for concurrent use.
+func (r *ServingRecord) AddCheck(term raft.Term, instant clock.Instant) {
 	count := r.layout.intervalCount.Load()
 	if count > maxIntervalCount {
 		return
 	}
 	if count > 0 {
 		if last := &r.layout.intervals[count-1]; last.term.Load() == uint64(term) {
-			last.end.Store(int64(instant))
+			last.start.Store(min(last.start.Load(), int64(instant)))
+			last.end.Store(max(last.end.Load(), int64(instant)))
 			last.checkCount.Add(1)
 			return
 		}
@@ -115,10 +134,32 @@ func (r *servingRecord) addCheck(term raft.Term, instant clock.Instant) {
 }
 
 // ReadServingIntervals returns, oldest first, the serving intervals of the node with the given
-// data directory, whether it is running or dead. The error matches fs.ErrNotExist if the node
+// data directory, whether it is running or dead. They include the reads that its machine's gateway answered for it.
+// The error matches fs.ErrNotExist if the node
 // never ran with faults enabled. An incomplete record is an error.
 func ReadServingIntervals(dataDirectory string) ([]ServingInterval, error) {
-	file, err := os.Open(getRecordPath(dataDirectory))
+	intervals, err := readIntervals(getRecordPath(dataDirectory))
+	if err != nil {
+		return nil, err
+	}
+	sharedIntervals, err := readIntervals(getSharedRecordPath(dataDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A node of 0.3.0 has none.
+		return nil, err
+	}
+	for _, shared := range sharedIntervals {
+		if index := slices.IndexFunc(intervals, func(own ServingInterval) bool { return own.Term == shared.Term }); index < 0 {
+			intervals = append(intervals, shared)
+		} else {
+			own := &intervals[index]
+			own.Start, own.End, own.CheckCount = min(own.Start, shared.Start), max(own.End, shared.End), own.CheckCount+shared.CheckCount
+		}
+	}
+	slices.SortStableFunc(intervals, func(left, right ServingInterval) int { return cmp.Compare(left.Start, right.Start) })
+	return intervals, nil
+}
+
+func readIntervals(path string) ([]ServingInterval, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +170,7 @@ func ReadServingIntervals(dataDirectory string) ([]ServingInterval, error) {
 	}
 	count := record.layout.intervalCount.Load()
 	if count > maxIntervalCount {
-		return nil, errors.Join(fmt.Errorf("serving record %s is incomplete: the node served in more than %d terms", file.Name(), maxIntervalCount), record.close())
+		return nil, errors.Join(fmt.Errorf("serving record %s is incomplete: the node served in more than %d terms", file.Name(), maxIntervalCount), record.Close())
 	}
 	intervals := make([]ServingInterval, count)
 	for index := range intervals {
@@ -141,5 +182,5 @@ func ReadServingIntervals(dataDirectory string) ([]ServingInterval, error) {
 			CheckCount: stored.checkCount.Load(),
 		}
 	}
-	return intervals, record.close()
+	return intervals, record.Close()
 }

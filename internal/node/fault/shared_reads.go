@@ -1,6 +1,10 @@
 package fault
 
-import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
+import (
+	"os"
+
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+)
 
 // ConvertLease is that of replica.SharedReadHost. It makes the faults of the node's clock and of its
 // client port act on the reads that the machine service answers for it.
@@ -9,3 +13,6 @@ func (i *Interceptor) ConvertLease(lease raft.SharedLease) (converted raft.Share
 	lease.Expiry, isShared = i.clock.FindHostReading(lease.Expiry)
 	return lease, isShared && !i.settings.AreClientsCut
 }
+
+// GetSharedRecordFile returns the serving record in which the machine's gateway records the reads that it answers for the node.
+func (i *Interceptor) GetSharedRecordFile() *os.File { return i.sharedRecordFile }

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/admission"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/discovery"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/looplink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -33,8 +34,8 @@ type backend struct {
 	hosts        hostCache
 	handshakeLog admission.RefusalLog
 
-	// localTables holds, by shard number, the key tables that the machine's nodes have offered.
-	localTables map[int]*localTable
+	local *localReads
+	links *looplink.Pool[*request]
 
 	lastSessionID uint64
 	scheduled     fifo.Queue[*session]
@@ -50,11 +51,13 @@ type backend struct {
 }
 
 func newBackend(options Options, loop *eventloop.Loop, bootID string) *backend {
-	return &backend{
+	b := &backend{
 		options: options, loop: loop, bootID: bootID, clock: clock.NewSuspendClock(clock.System{}.ReadBoot),
 		wrapHost:      func(s *shardRoute) routing.Host[*request] { return s },
-		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{}, localTables: map[int]*localTable{},
+		awaitingTable: map[*session]struct{}{}, slotQueues: map[uint64]*slotQueue{},
 	}
+	b.local, b.links = newLocalReads(), looplink.NewPool[*request](b)
+	return b
 }
 
 // OpenSession implements server.Backend.
@@ -85,7 +88,7 @@ func (b *backend) runSessions() {
 	}
 }
 
-// routeRequest gives r to the router of its shard.
+// routeRequest gives r to the queue of local reads, or to the router of its shard.
 func (b *backend) routeRequest(r *request) {
 	if !r.hasStarted {
 		delay := max(r.session.progressTime-r.startTime, 0)
@@ -94,6 +97,12 @@ func (b *backend) routeRequest(r *request) {
 		}
 		r.hasStarted, r.startTime = true, r.startTime+delay
 	}
+	if !b.readLocally(r) {
+		b.submitRequest(r)
+	}
+}
+
+func (b *backend) submitRequest(r *request) {
 	index := r.slot - slot.Count
 	if index < 0 {
 		index = b.table.FindShardBySlot(r.slot)
@@ -144,6 +153,7 @@ func (b *backend) adoptTable(table *routing.Table) {
 	for index, shard := range table.Shards {
 		if shards[index].main == nil {
 			shards[index] = shardRoutes{main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true)}
+			shards[index].main.router.UseLinks(b)
 		}
 	}
 	if len(shards) != len(b.shards) {

@@ -10,8 +10,10 @@ type counters struct {
 	answeredReads, answeredWrites, refusedRequests, uncertainWrites uint64
 	// retries are the attempts and hedges of the routers. repeatedReads had a reply that was out of order or found no memory.
 	retries, repeatedReads uint64
-	// sharedReads is the part of answeredReads that came from shared memory.
+	// sharedReads had a reply from the memory of a leader, on this machine or over a read link.
 	sharedReads uint64
+	// linkReads arrived over read links. They are no part of answeredReads.
+	linkReads uint64
 }
 
 func (c *counters) countAnswer(class routing.Class) {
@@ -30,6 +32,7 @@ type statistics struct {
 
 func (w *worker) publishStatistics() *statistics {
 	current := &statistics{w.server.GetCounters(), w.backend.counters}
+	current.requests.linkReads = w.backend.local.linkReadCount
 	w.published.Store(current)
 	return current
 }
@@ -47,6 +50,7 @@ func (g *gateway) sumStatistics(caller *worker) (total statistics) {
 		total.requests.retries += share.requests.retries
 		total.requests.repeatedReads += share.requests.repeatedReads
 		total.requests.sharedReads += share.requests.sharedReads
+		total.requests.linkReads += share.requests.linkReads
 	}
 	return total
 }
@@ -69,6 +73,7 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 			{"answered_reads", total.answeredReads}, {"answered_writes", total.answeredWrites},
 			{"refused_requests", total.refusedRequests}, {"uncertain_writes", total.uncertainWrites},
 			{"retries", total.retries}, {"repeated_reads", total.repeatedReads}, {"shared_reads", total.sharedReads},
+			{"link_reads", total.linkReads},
 		}},
 	}
 }

@@ -34,10 +34,9 @@ type nodeConnection struct {
 	isOutdated bool
 }
 
-// OpenSocket implements routing.Host. Names and credentials may block, so a goroutine looks them up.
-func (s *shardRoute) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
-	b, c := s.backend, &nodeConnection{shard: s, route: route}
-	go func(address string) {
+// DialServer implements looplink.Host. Names and credentials may block, so a goroutine looks them up.
+func (b *backend) DialServer(address string, finishDial func(*eventloop.Conn, credentials.Credentials, error) eventloop.Handler) {
+	go func() {
 		var login credentials.Credentials
 		address, err := b.hosts.resolveAddress(address)
 		if err == nil && b.options.GetCredentials != nil {
@@ -45,37 +44,51 @@ func (s *shardRoute) OpenSocket(route *routing.Connection[*request]) routing.Soc
 		}
 		b.loop.Post(func() {
 			if err != nil {
-				c.failHandshake(err)
-			} else if !c.isClosed {
-				c.dialNode(address, login)
+				finishDial(nil, login, err)
+				return
 			}
+			b.loop.Dial(address, dialTimeout, eventloop.PriorityClient, func(socket *eventloop.Conn, err error) eventloop.Handler {
+				if err != nil {
+					err = connectError{err}
+				}
+				return finishDial(socket, login, err)
+			})
 		})
-	}(route.GetAddress())
+	}()
+}
+
+// connectError is the failure of a dial that is usual, and therefore not logged.
+type connectError struct{ error }
+
+// OpenSocket implements routing.Host.
+func (s *shardRoute) OpenSocket(route *routing.Connection[*request]) routing.Socket[*request] {
+	c := &nodeConnection{shard: s, route: route}
+	s.backend.DialServer(route.GetAddress(), c.finishDial)
 	return c
 }
 
-func (c *nodeConnection) dialNode(address string, login credentials.Credentials) {
-	c.shard.backend.loop.Dial(address, dialTimeout, eventloop.PriorityClient, func(socket *eventloop.Conn, err error) eventloop.Handler {
-		if err != nil {
-			c.route.HandleClose(err)
-		}
-		if c.isClosed {
-			return nil
-		}
-		c.socket, c.handshakeCount = socket, 3
-		if login.TLS != nil {
-			socket.ConnectTLS(login.ConfigureTLS(c.route.GetAddress()))
-		}
-		if login.Secret != "" {
-			c.handshakeCount++
-			c.SendCommand(respconn.ListAuthArguments(login)...)
-		}
-		c.SendCommand(helloCommand, "3")
-		c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
-		c.SendCommand(routing.ListIdentityArguments()...)
-		c.route.HandleProgress()
-		return c
-	})
+func (c *nodeConnection) finishDial(socket *eventloop.Conn, login credentials.Credentials, err error) eventloop.Handler {
+	if _, isUsual := errors.AsType[connectError](err); isUsual {
+		c.route.HandleClose(err)
+	} else if err != nil {
+		c.failHandshake(err)
+	}
+	if c.isClosed {
+		return nil
+	}
+	c.socket, c.handshakeCount = socket, 3
+	if login.TLS != nil {
+		socket.ConnectTLS(login.ConfigureTLS(c.route.GetAddress()))
+	}
+	if login.Secret != "" {
+		c.handshakeCount++
+		c.SendCommand(respconn.ListAuthArguments(login)...)
+	}
+	c.SendCommand(helloCommand, "3")
+	c.SendCommand("CLIENT", "SETINFO", "LIB-NAME", "leasekv-gateway")
+	c.SendCommand(routing.ListIdentityArguments()...)
+	c.route.HandleProgress()
+	return c
 }
 
 // HandleInput implements eventloop.Handler.
@@ -94,7 +107,7 @@ func (c *nodeConnection) HandleInput(input []byte) (consumed int) {
 			}
 		} else if routed, hasResult := c.route.HandleReply(&reply); hasResult {
 			routed.Payload.isUncertain = routed.IsUncertain
-			routed.Payload.handleReply(c, &reply, input[consumed:][:size])
+			routed.Payload.handleReply(c, input[consumed:][:size])
 		}
 		consumed += size
 	}

@@ -58,8 +58,8 @@ func (r *request) handleFailure(cause error) {
 	r.session.answerWithFailure(r, cmp.Or(r.cancelCause, cause))
 }
 
-// handleReply takes r back from its router with the reply of connection, and its encoding in RESP3.
-func (r *request) handleReply(connection *nodeConnection, reply *resp.Reply, encoding []byte) {
+// handleReply takes r back from its router with the reply of source in RESP3.
+func (r *request) handleReply(source readSource, encoding []byte) {
 	s, q := r.session, r.queue
 	if s.isClosed {
 		return
@@ -72,14 +72,14 @@ func (r *request) handleReply(connection *nodeConnection, reply *resp.Reply, enc
 	case len(encoding) > minReadWeight && !r.isPostponed && !s.hasReplySpace():
 		isAccepted, r.isPostponed = false, true
 	default:
-		isAccepted = q.acceptRead(r, connection)
+		isAccepted = q.acceptRead(r, source)
 	}
 	switch q.leaveRouter(r, isAccepted); {
 	case !isAccepted:
 		r.hasStarted = false
 		s.backend.counters.repeatedReads++
-	case r.isUncertain && reply.Kind == resp.KindError && isRaisedBeforeLog(reply.Bytes):
-		s.answerWithFailure(r, fmt.Errorf("a later attempt failed with %s", reply.Bytes))
+	case r.isUncertain && encoding[0] == byte(resp.KindError) && isRaisedBeforeLog(encoding[1:]):
+		s.answerWithFailure(r, fmt.Errorf("a later attempt failed with %s", bytes.TrimSpace(encoding[1:])))
 	default:
 		s.backend.counters.countAnswer(r.class)
 		r.reply = resp.AppendConverted(r.reply, r.version, encoding)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
@@ -23,8 +24,8 @@ type request struct {
 
 	// data is the encoded command, and reply its reply in the client's version.
 	data, reply []byte
-	// getKey is the part of data that holds the key of a GET, if the gateway is a machine service.
-	getKey []byte
+	// operation is set for a read that a leader's memory may answer.
+	operation readlink.Operation
 	// slot is that of the keys. A read of a whole shard has slot.Count plus the index of that shard.
 	slot        int
 	class       routing.Class

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
@@ -70,9 +71,8 @@ func (s *session) QueueRequest(source *server.DataRequest) error {
 		r.class = routing.DeduplicatedWrite
 	} else if source.IsWrite() {
 		r.class = routing.PlainWrite
-	} else if len(s.backend.localTables) > 0 && source.GetName() == "get" {
-		end := len(r.data) - len("\r\n")
-		r.getKey = r.data[end-len(source.Keys[0]) : end]
+	} else {
+		r.operation = readlink.FindOperation(source.GetName())
 	}
 	s.pushRequest(r)
 	return nil
@@ -171,9 +171,6 @@ func (s *session) admitRequests() {
 			}
 			s.answerWithFailure(r, errNoSlotMap)
 		case s.mayAdmit(r):
-			if r.getKey != nil && s.answerLocally(r) {
-				break
-			}
 			r.weight = max(s.expectedReplySize, minReadWeight)
 			if r.class.IsWrite() {
 				r.weight = max(s.expectedReplySize, minWriteWeight)

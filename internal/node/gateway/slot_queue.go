@@ -12,7 +12,7 @@ var errFollowsRefusal = errors.New("an earlier write of this connection to the s
 // keeps none when it resends or hedges (journal/gateway.md). Only the first run of reads, or of writes, is in a router:
 //
 //   - A write is sent alone, or directly behind its predecessor on one connection, whose order the node keeps.
-//   - A read's reply counts if it follows that of its predecessor on one connection. Otherwise it is read again.
+//   - A read's reply counts if it follows that of its predecessor from one readSource. Otherwise it is read again.
 type slotQueue struct {
 	// nextStarted is the first request that has not been given to a router.
 	head, tail, nextStarted *request
@@ -24,9 +24,15 @@ type slotQueue struct {
 	isBulk bool
 	// lastSent is the write of the newest attempt, until it is answered.
 	lastSent *request
-	// connection carries lastSent, or has answered the last read.
+	// connection carries lastSent.
 	connection *nodeConnection
+	// source has answered the last read.
+	source readSource
 }
+
+// readSource identifies something that executes the reads of one slot in their order: a *nodeConnection, a
+// *routing.Channel or the *localReads.
+type readSource any
 
 func (s *session) getQueueKey(keySlot int) uint64 { return s.id*2*slot.Count + uint64(keySlot) }
 
@@ -62,7 +68,7 @@ func (q *slotQueue) startRequests() {
 		q.nextStarted = r.nextInSlot
 		q.routedCount++
 		if r == q.head {
-			q.lastSent, q.connection, q.isBulk = nil, nil, r.session.isBulk(r.class)
+			q.lastSent, q.connection, q.source, q.isBulk = nil, nil, nil, r.session.isBulk(r.class)
 		}
 		r.session.backend.routeRequest(r)
 	}
@@ -85,12 +91,12 @@ func (q *slotQueue) beginAttempt(write *request, connection *nodeConnection) {
 	q.lastSent, q.connection = write, connection
 }
 
-// acceptRead reports whether the reply of connection to the read r is at least as new as those before it.
-func (q *slotQueue) acceptRead(r *request, connection *nodeConnection) bool {
-	if r != q.head || q.connection != nil && q.connection != connection {
+// acceptRead reports whether the reply of source to the read r is at least as new as those before it.
+func (q *slotQueue) acceptRead(r *request, source readSource) bool {
+	if r != q.head || q.source != nil && q.source != source {
 		return false
 	}
-	q.connection = connection
+	q.source = source
 	return true
 }
 

@@ -16,6 +16,7 @@ type worker struct {
 	loop    *eventloop.Loop
 	backend *backend
 	server  *server.Server
+	pacer   pacer
 	// loopLag is an injected fault.
 	loopLag time.Duration
 
@@ -36,6 +37,7 @@ func (g *gateway) addWorker(bootID string) error {
 	w.server, g.workers = server.NewServer(w.backend, settings), append(g.workers, w)
 	w.repeatTask(routing.MonitorInterval, func() {
 		w.backend.checkTimeouts()
+		w.updateTickPeriod()
 		w.connectionCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
 	})
 	return loop.DisableParking()
@@ -43,9 +45,10 @@ func (g *gateway) addWorker(bootID string) error {
 
 func (w *worker) processIteration() time.Duration {
 	time.Sleep(w.loopLag)
+	w.backend.local.runQueue()
 	w.backend.runSessions()
 	if sleep := w.server.Process(); w.backend.scheduled.GetLength() == 0 {
-		return sleep
+		return min(sleep, w.backend.local.getMaxSleep())
 	}
 	return 0
 }

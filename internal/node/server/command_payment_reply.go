@@ -95,11 +95,16 @@ func appendBalance(output []byte, balance *kv.Balance) []byte {
 }
 
 func readBalance(output []byte, state *kv.State, r *session.Request) []byte {
-	switch balance, kind := state.GetBalance(r.Arguments[0]); kind {
+	balance, kind := state.GetBalance(r.Arguments[0])
+	return appendBalanceReply(output, r.Version, &balance, kind)
+}
+
+func appendBalanceReply(output []byte, version resp.Version, balance *kv.Balance, kind kv.ResultKind) []byte {
+	switch kind {
 	case kv.ResultBalance:
-		return appendBalance(output, &balance)
+		return appendBalance(output, balance)
 	case kv.ResultNoKey:
-		return resp.AppendNull(output, r.Version)
+		return resp.AppendNull(output, version)
 	default:
 		return appendError(output, errNotInteger)
 	}

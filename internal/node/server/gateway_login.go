@@ -5,12 +5,12 @@ package server
 // gatewayLogin cannot be the login of a user, whose name has no spaces.
 var gatewayLogin = login{user: "of a machine's gateway"}
 
-// authenticateGateway reports whether it has authenticated a pending connection of a node by its certificate.
+// authenticateGateway reports whether it has authenticated a pending connection by its certificate.
 func (c *connection) authenticateGateway() bool {
-	if c.node == nil || len(c.socket.GetVerifiedChains()) == 0 || c.findRole(gatewayLogin) == roleConnect {
+	if len(c.socket.GetVerifiedChains()) == 0 || c.findRole(gatewayLogin) == roleConnect {
 		return false
 	}
-	c.finishLogin(gatewayLogin, roleWrite)
+	c.finishLogin(gatewayLogin, c.findRole(gatewayLogin))
 	return true
 }
 
@@ -21,6 +21,9 @@ func (c *connection) findRole(attempt login) role {
 	}
 	if c.server.certificates.CheckPeer(c.socket.GetVerifiedChains(), "") != nil {
 		return roleConnect
+	}
+	if c.node == nil { // Gateways send each other only reads.
+		return roleRead
 	}
 	return roleWrite
 }

@@ -8,13 +8,13 @@ import (
 
 // ListInfoSections implements Backend.
 func (s *NodeServer) ListInfoSections() []InfoSection {
-	status, counters, hintCounters := s.replica.GetStatus(), s.counters, s.options.Hints.GetCounters()
+	status, counters, hintCounters := s.replica.GetStatus(), s.GetTotalCounters(), s.options.Hints.GetCounters()
 	keys := s.replica.GetState().GetKeyStatistics()
 	self, _ := s.directory.cluster.FindNode(s.self.id)
 	gatewayPort, _ := s.directory.cluster.FindGatewayPort(self.Machine)
 	bootID, _ := vfs.ReadBootID() // A gateway takes an empty one for its own.
 	return []InfoSection{
-		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}, {"gateway_port", gatewayPort}, {"admin_port", self.AdminPort}}},
+		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}, {"gateway_port", gatewayPort}, {"read_link_token", s.linkToken}, {"admin_port", self.AdminPort}}},
 		{"Memory", []InfoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
 		{"Stats", []InfoField{
 			{"lease_reads", counters.LeaseReads}, {"quorum_reads", counters.QuorumReads}, {"refused_reads", counters.RefusedReads},

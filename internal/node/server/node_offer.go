@@ -5,7 +5,25 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/sharedread"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
+
+// GetTotalCounters is GetCounters with the lease reads that the gateway has answered.
+func (s *NodeServer) GetTotalCounters() Counters {
+	counters := s.counters
+	if s.options.SharedReads != nil {
+		counters.LeaseReads += s.options.SharedReads.ReadCount.Load()
+	}
+	return counters
+}
+
+// CopyRecorders returns the key samples of the node, and those of the gateway for it.
+func (s *NodeServer) CopyRecorders() []*traffic.Recorder {
+	if s.options.SharedReads == nil {
+		return []*traffic.Recorder{new(s.traffic.recorder)}
+	}
+	return []*traffic.Recorder{new(s.traffic.recorder), new(s.options.SharedReads.Keys)}
+}
 
 // NewTableOffer describes this node, which leads term, to the machine service. Its slots must not shrink within term.
 func (s *NodeServer) NewTableOffer(term raft.Term) *sharedread.Offer {
@@ -18,5 +36,7 @@ func (s *NodeServer) NewTableOffer(term raft.Term) *sharedread.Offer {
 			info = fmt.Appendf(info, "\r\n%s:%v", field[0], field[1])
 		}
 	}
-	return sharedread.NewOffer(term, s.slots, string(info))
+	offer := &sharedread.Offer{Term: term, Token: s.linkToken, RequiresClientLease: s.options.Cluster.RequiresClientLease, Info: string(info)}
+	offer.SetSlots(s.slots)
+	return offer
 }

@@ -3,16 +3,19 @@ package server
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/hints"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
 )
 
 // Replica is the part of *replica.Replica that the server uses.
@@ -38,6 +41,8 @@ type Options struct {
 	GetRetention func() time.Duration
 	// Security is nil unless the cluster is secured. SetSecurity replaces it.
 	Security *security.State
+	// SharedReads, unless nil, tells clients that the machine's gateway answers reads for this process.
+	SharedReads *traffic.SharedReads
 	// Logger, MaxConnections and MaxBufferMemory have defaults.
 	Logger          *slog.Logger
 	MaxConnections  int
@@ -64,6 +69,8 @@ type NodeServer struct {
 	slotMaps   slotMapCache
 	getBatch   getBatch
 	traffic    trafficMeter
+	// linkToken is 0 without Options.SharedReads.
+	linkToken readlink.ProcessToken
 }
 
 // New returns a NodeServer without connections.
@@ -75,6 +82,9 @@ func New(options Options) *NodeServer {
 	s.Server = NewServer(s, Settings{Logger: options.Logger, MaxConnections: options.MaxConnections, MaxBufferMemory: options.MaxBufferMemory})
 	if s.self = s.directory.findNode(options.ID); s.self == nil {
 		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
+	}
+	if options.SharedReads != nil {
+		s.linkToken = readlink.ProcessToken(max(rand.Uint64(), 1))
 	}
 	s.setSlotMap(options.Cluster.BuildSlotMap())
 	s.sessions.Options = session.Options{

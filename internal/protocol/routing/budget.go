@@ -72,7 +72,7 @@ func addJitter(delay, now time.Duration) time.Duration {
 }
 
 func (r *Router[P]) countResults() int {
-	return r.reads.resultCount + r.scans.resultCount + r.writes.resultCount
+	return r.reads.resultCount + r.scans.resultCount + r.writes.resultCount + r.links.resultCount
 }
 
 // admitAttempt reports whether budget allows an attempt now, and if so records it.

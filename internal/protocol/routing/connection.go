@@ -24,6 +24,7 @@ type Connection[P any] struct {
 	pipeline *pipeline[P] // nil while it has carried only probes
 	address  string
 	socket   Socket[P]
+	gateway  gatewayRoute
 
 	inFlight      fifo.Queue[Request[P]]
 	answeredCount int // requests that have left inFlight

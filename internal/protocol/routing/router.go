@@ -40,6 +40,7 @@ type Router[P any] struct {
 	reads, scans, writes pipeline[P]
 	fallback             readFallback[P]
 	search               leaderSearch[P]
+	links                routerLinks[P]
 	locator              *Locator
 	connections          []*Connection[P] // all that are not closed
 	lastFailure          error            // explains a retry timeout
@@ -58,8 +59,14 @@ func NewRouter[P any](host Host[P], shard Shard, options Options) *Router[P] {
 	return r
 }
 
+// UseLinks lets reads take the read link to the leader's machine, if that has one.
+func (r *Router[P]) UseLinks(host LinkHost[P]) { r.links.host = host }
+
 // SubmitRequest queues request, and sends it if a connection takes it.
 func (r *Router[P]) SubmitRequest(request Request[P]) {
+	if request.Class == Read && r.links.sendRead(request) {
+		return
+	}
 	p := r.selectPipeline(request.Class)
 	p.pendingCount++
 	p.unsent.Push(request)
@@ -121,6 +128,7 @@ func (r *Router[P]) CheckTimeouts() {
 		p.dispatchRequests()
 		isSuspected = isSuspected || p.refusalCount > 0 && p.pendingCount > 0
 	}
+	r.checkChannel()
 	r.reads.hedges.updateBudget()
 	r.locator.SetSuspected(isSuspected)
 	r.locator.SetTimedOut(isTimedOut)
@@ -133,6 +141,7 @@ func (r *Router[P]) CheckTimeouts() {
 
 // CloseConnections closes the present connections, and retries or fails their requests.
 func (r *Router[P]) CloseConnections(cause error) {
+	r.links.closeChannel()
 	for _, c := range slices.Backward(slices.Clone(r.connections)) {
 		c.HandleClose(cause)
 	}

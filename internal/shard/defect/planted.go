@@ -45,6 +45,10 @@ var (
 	SharedReadIgnoresExpiry bool
 	// SharedReadIgnoresStop reads from shared memory under a lease during which the clocks stood still.
 	SharedReadIgnoresStop bool
+	// SharedReadIgnoresMode gives a reader on the leader's machine lease reads in the read mode client-lease.
+	SharedReadIgnoresMode bool
+	// SharedReadIgnoresWindow reads from shared memory although the promises do not cover the reader's window.
+	SharedReadIgnoresWindow bool
 	// SharedReadIgnoresOwner reads from the shared memory of a node that has ended.
 	SharedReadIgnoresOwner bool
 	// GrantUnnamed omits the open grant from the batches of a node's own log.
@@ -283,6 +287,8 @@ var Switches = map[string]*bool{
 	"shared-read-ignores-pending": &SharedReadIgnoresPending,
 	"shared-read-ignores-expiry":  &SharedReadIgnoresExpiry,
 	"shared-read-ignores-stop":    &SharedReadIgnoresStop,
+	"shared-read-ignores-mode":    &SharedReadIgnoresMode,
+	"shared-read-ignores-window":  &SharedReadIgnoresWindow,
 	"shared-read-ignores-owner":   &SharedReadIgnoresOwner,
 
 	"authorize-checks-first-key": &AuthorizeChecksFirstKey,

@@ -89,6 +89,8 @@ const (
 	SharedReadIgnoresPending = false
 	SharedReadIgnoresExpiry  = false
 	SharedReadIgnoresStop    = false
+	SharedReadIgnoresMode    = false
+	SharedReadIgnoresWindow  = false
 	SharedReadIgnoresOwner   = false
 )
 

@@ -40,10 +40,38 @@ type publication struct {
 	checksum           uint64
 	seed               hashSeed
 	depth, segmentSize uint64
-	// now is the log time of the table, and pendingTime that of the last pending entry.
-	now, pendingTime raft.LogTime
-	pendingKeys      pendingFilter
-	lease            raft.SharedLease
+	// now is the log time of the table.
+	now raft.LogTime
+	// pending covers the entries up to CommitIndex, and proposed those from there to DelegatedIndex.
+	pending, proposed entrySummary
+	PublishedState
+}
+
+// PublishedState is the Raft state that a table reflects.
+type PublishedState struct {
+	Lease raft.SharedLease
+	// The entries after AppliedIndex, up to CommitIndex, are pending.
+	AppliedIndex, CommitIndex raft.Index
+	// The service of GrantID, unless that is 0, may commit the entries up to DelegatedIndex without the node.
+	GrantID        raft.GrantID
+	DelegatedIndex raft.Index
+}
+
+// entrySummary is the published form of PendingEntries.
+type entrySummary struct {
+	keys     pendingFilter
+	lastTime raft.LogTime
+}
+
+func summarizeEntries(entries PendingEntries, previousIndex raft.Index) (summary entrySummary) {
+	if summary.lastTime = entries.LastTime; entries.Keys != nil {
+		summary.keys = entries.Keys.buildFilter(previousIndex)
+	}
+	return summary
+}
+
+func (s *entrySummary) mayAffectKey(key []byte, lookup *keyLookup) bool {
+	return s.keys.mayContainKey(key) || lookup.isLive && lookup.record.isExpired(s.lastTime)
 }
 
 func (p *publication) computeChecksum() uint64 {
@@ -135,24 +163,21 @@ func (t *keyTable) lockSharedTable() {
 // WithdrawKeys ends the effect of PublishKeys, as every change of a key does.
 func (s *State) WithdrawKeys() { s.keys.lockReaders() }
 
-// PendingEntries describes the entries that are committed and not applied. The zero value means none.
+// PendingEntries describes a range of entries that are not applied. The zero value means none.
 type PendingEntries struct {
-	// Keys holds exactly the entries after AppliedIndex.
-	Keys         *PendingKeys
-	AppliedIndex raft.Index
-	LastTime     raft.LogTime
+	// Keys holds exactly those entries.
+	Keys     *PendingKeys
+	LastTime raft.LogTime
 }
 
-// PublishKeys lets each TableView read, under lease, the keys that pending does not affect. It returns the
+// PublishKeys lets each TableView read, under state.Lease, the keys that pending, and proposed once committed, do not affect. It returns the
 // memory for NewTableView, or nil if the keys are private.
-func (s *State) PublishKeys(lease raft.SharedLease, pending PendingEntries) SharedMemory {
+func (s *State) PublishKeys(state PublishedState, pending, proposed PendingEntries) SharedMemory {
 	t := &s.keys
 	next := publication{
 		seed: t.seed, depth: uint64(t.index.depth.value), segmentSize: uint64(t.index.segmentSize.value),
-		now: t.now.value, pendingTime: pending.LastTime, lease: lease,
-	}
-	if pending.Keys != nil {
-		next.pendingKeys = pending.Keys.buildFilter(pending.AppliedIndex)
+		now: t.now.value, PublishedState: state,
+		pending: summarizeEntries(pending, state.AppliedIndex), proposed: summarizeEntries(proposed, state.CommitIndex),
 	}
 	next.checksum = next.computeChecksum()
 	if sharing := t.sharing; sharing != nil && isPublished(sharing.sequence) && *sharing.published == next {

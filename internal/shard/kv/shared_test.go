@@ -26,8 +26,10 @@ func (s testSegment) GetBytes() []byte { return s.Data }
 // sharedState is a State, and a view of it through a second, read-only mapping.
 type sharedState struct {
 	*State
-	view    *TableView
-	segment *shm.Segment
+	view       *TableView
+	segment    *shm.Segment
+	values     SharedValues
+	prefetcher ViewPrefetcher
 }
 
 func newSharedState(t testing.TB, windowSize int) *sharedState {
@@ -53,16 +55,30 @@ func (s *sharedState) storeValue(key, value []byte, expiry raft.LogTime) {
 	}
 }
 
-func (s *sharedState) publishAll() { s.PublishKeys(raft.SharedLease{Term: 1}, PendingEntries{}) }
+func (s *sharedState) publishAll() {
+	s.PublishKeys(PublishedState{}, PendingEntries{}, PendingEntries{})
+}
+
+const maxSharedValueSize = 4000
+
+// readValue returns nil for a missing key.
+func (s *sharedState) readValue(key []byte) (value []byte, isValid bool) {
+	s.prefetcher.AddKey(s.view, key)
+	s.prefetcher.LoadRecords()
+	if s.values.ClearValues(); s.view.ReadValues([][]byte{key}, maxSharedValueSize, &s.values) != ViewCurrent {
+		return nil, false
+	}
+	return s.values.Values[0].GetValue(), true
+}
 
 func (s *sharedState) describeRead(key string) string {
-	switch result, isValid := s.view.ReadValue([]byte(key)); {
+	switch value, isValid := s.readValue([]byte(key)); {
 	case !isValid:
 		return "refused"
-	case !result.IsFound:
+	case value == nil:
 		return "missing"
 	default:
-		return string(result.Value)
+		return string(value)
 	}
 }
 
@@ -85,20 +101,20 @@ func TestViewReadsOnlyPublishedAndUnaffectedKeys(t *testing.T) {
 	requireReads("[missing missing missing]")
 	s.storeValue([]byte("plain"), []byte("1"), noExpiry)
 	s.storeValue([]byte("expiring"), []byte("2"), 5e9)
-	s.storeValue([]byte("large"), make([]byte, MaxSharedValueSize+1), noExpiry)
+	s.storeValue([]byte("large"), make([]byte, maxSharedValueSize+1), noExpiry)
 	requireReads("[refused refused refused]")
 	s.publishAll()
 	requireReads("[1 2 refused]")
-	s.PublishKeys(raft.SharedLease{}, PendingEntries{LastTime: 5e9})
+	s.PublishKeys(PublishedState{CommitIndex: 2}, PendingEntries{LastTime: 5e9}, PendingEntries{})
 	requireReads("[1 refused refused]")
 
 	var pending PendingKeys
 	command := Command{Op: OpDel, Keys: [][]byte{[]byte("plain")}}
 	pending.addCommands(&raft.Entry{Index: 1, Data: wire.AppendBytes(nil, AppendCommand(nil, &command))})
-	s.PublishKeys(raft.SharedLease{}, PendingEntries{Keys: &pending})
+	s.PublishKeys(PublishedState{CommitIndex: 2}, PendingEntries{Keys: &pending}, PendingEntries{})
 	requireReads("[refused 2 refused]")
 	pending.addCommands(&raft.Entry{Index: 2, Data: []byte{1, 255}})
-	s.PublishKeys(raft.SharedLease{}, PendingEntries{Keys: &pending})
+	s.PublishKeys(PublishedState{CommitIndex: 2}, PendingEntries{Keys: &pending}, PendingEntries{})
 	requireReads("[refused refused refused]")
 
 	s.publishAll()
@@ -227,12 +243,12 @@ func TestViewIsLinearizableDuringChangesAndGrowth(t *testing.T) {
 	for random := rand.New(rand.NewPCG(2, 2)); isRunning(); {
 		number := drawNumber(random)
 		version := finished[number].Load()
-		result, isValid := s.view.ReadValue([]byte(strconv.Itoa(number)))
+		value, isValid := s.readValue([]byte(strconv.Itoa(number)))
 		if !isValid {
 			continue
 		}
-		for lastVersion := started[number].Load(); !bytes.Equal(result.Value, buildVersionedValue(number, version)); version++ {
-			require.Less(t, version, lastVersion, "key %d has the value %x", number, result.Value)
+		for lastVersion := started[number].Load(); !bytes.Equal(value, buildVersionedValue(number, version)); version++ {
+			require.Less(t, version, lastVersion, "key %d has the value %x", number, value)
 		}
 		servedCount.Add(1)
 	}
@@ -243,6 +259,6 @@ func BenchmarkViewReadValue(b *testing.B) {
 	s := newSharedState(b, 1<<26)
 	s.storeNumbers(1000)
 	for key := []byte("500"); b.Loop(); {
-		s.view.ReadValue(key)
+		s.readValue(key)
 	}
 }

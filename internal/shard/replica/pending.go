@@ -11,11 +11,19 @@ import (
 // served its values, so a lease or a bounded query covers only reads that no pending entry affects.
 
 type pendingEntries struct {
+	entryKeys
+	// proposed follows the entries that the service of grantID may commit.
+	proposed entryKeys
+	grantID  raft.GrantID
+	// reads holds the reads without a leader that a pending entry affects, so that they delay no others.
+	reads fifo.Queue[pendingRead]
+}
+
+// entryKeys holds the keys of a range of entries that only moves forward.
+type entryKeys struct {
 	keys *kv.PendingKeys
 	// addedIndex is the last entry that keys holds.
 	addedIndex raft.Index
-	// reads holds the reads without a leader that a pending entry affects, so that they delay no others.
-	reads fifo.Queue[pendingRead]
 }
 
 // HasPendingEntries reports whether a read that depends on the whole state, or on log time, needs WaitForRead.
@@ -34,13 +42,17 @@ func (r *Replica) IsKeyPending(key []byte) bool {
 }
 
 func (r *Replica) updatePendingKeys(applied, commit raft.Index) *kv.PendingKeys {
-	pending := &r.pending
-	if pending.keys == nil {
-		pending.keys = new(kv.PendingKeys)
+	return r.pending.updateKeys(r.core, applied, commit)
+}
+
+// updateKeys returns the keys of the entries after previousIndex, up to lastIndex.
+func (e *entryKeys) updateKeys(core *raft.Core, previousIndex, lastIndex raft.Index) *kv.PendingKeys {
+	if e.keys == nil {
+		e.keys = new(kv.PendingKeys)
 	}
-	pending.keys.RemoveApplied(applied)
-	for pending.addedIndex = max(pending.addedIndex, applied); pending.addedIndex < commit; pending.addedIndex++ {
-		pending.keys.AddEntry(r.core.GetEntry(pending.addedIndex + 1))
+	e.keys.RemoveApplied(previousIndex)
+	for e.addedIndex = max(e.addedIndex, previousIndex); e.addedIndex < lastIndex; e.addedIndex++ {
+		e.keys.AddEntry(core.GetEntry(e.addedIndex + 1))
 	}
-	return pending.keys
+	return e.keys
 }

@@ -39,13 +39,26 @@ func (r *Replica) publishSharedReads() {
 		r.withdrawSharedReads()
 		return
 	}
-	var pending kv.PendingEntries
-	if applied, commit := r.core.GetUnappliedRange(); r.HasPendingEntries() {
-		pending = kv.PendingEntries{Keys: r.updatePendingKeys(applied, commit), AppliedIndex: applied, LastTime: r.core.GetEntry(commit).Time}
+	state := kv.PublishedState{Lease: lease}
+	var pending, proposed kv.PendingEntries
+	if state.AppliedIndex, state.CommitIndex = r.core.GetUnappliedRange(); state.AppliedIndex < state.CommitIndex {
+		pending = r.describeEntries(&r.pending.entryKeys, state.AppliedIndex, state.CommitIndex)
 	}
-	if memory := r.state.PublishKeys(lease, pending); memory != nil {
+	if state.GrantID, state.DelegatedIndex = r.core.GetDelegatedRange(); state.GrantID != r.pending.grantID {
+		r.pending.proposed, r.pending.grantID = entryKeys{}, state.GrantID // Between grants, entries can be replaced.
+	}
+	if state.GrantID == 0 {
+		state.DelegatedIndex = state.CommitIndex
+	} else if state.CommitIndex < state.DelegatedIndex {
+		proposed = r.describeEntries(&r.pending.proposed, state.CommitIndex, state.DelegatedIndex)
+	}
+	if memory := r.state.PublishKeys(state, pending, proposed); memory != nil {
 		host.OfferTable(memory, lease.Term)
 	}
+}
+
+func (r *Replica) describeEntries(keys *entryKeys, previousIndex, lastIndex raft.Index) kv.PendingEntries {
+	return kv.PendingEntries{Keys: keys.updateKeys(r.core, previousIndex, lastIndex), LastTime: r.core.GetEntry(lastIndex).Time}
 }
 
 func (r *Replica) withdrawSharedReads() {

@@ -1,61 +1,90 @@
 // Package sharedread decides whether the machine service may answer a read from a leader's memory
-// (journal/shared-memory-reads.md). After any refusal, the service forwards the read to the node.
+// (journal/shared-memory-reads.md). After any refusal, the read goes to the node.
 package sharedread
 
 import (
-	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"time"
+
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
-// Options connect a Reader to its machine.
-type Options struct {
-	Clock clock.Clock
-	// IsClockRunning is that of replica.Options.
-	IsClockRunning func() bool
-	// IsOwnerAlive reports whether the node still holds its directory. Its successor releases the lease at once.
-	IsOwnerAlive func() bool
-}
-
-// Reader reads the keys of one Offer. It is not safe for concurrent use.
+// Reader reads the keys of one Offer for one Queue.
 type Reader struct {
-	options Options
-	offer   *Offer
-	view    *kv.TableView
-	// lastStopTime is the last raw time at which the clocks may have lost time. A lease must start after it.
-	lastStopTime clock.Instant
+	offer *Offer
+	view  *kv.TableView
+	// isOwnerAlive reports whether the node still holds its directory. Its successor releases the lease at once.
+	isOwnerAlive func() bool
+	// commit is that of grantID in commits, or nil.
+	commits *grant.CommitTable
+	commit  *grant.Commit
+	grantID raft.GrantID
+	// Reads have waited for the successor of awaitedSequence since waitStartTime.
+	awaitedSequence uint64
+	waitStartTime   clock.Instant
 }
 
-// NewReader takes the memory that came with offer. It knows nothing of earlier stops of the clocks, so it
-// serves from the next renewal of the lease.
-func NewReader(offer *Offer, memory []byte, options Options) (*Reader, error) {
+// NewReader takes the memory that came with offer, and the commits of the service of this process.
+func NewReader(offer *Offer, memory []byte, isOwnerAlive func() bool, commits *grant.CommitTable) (*Reader, error) {
 	view, err := kv.NewTableView(memory)
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{options: options, offer: offer, view: view, lastStopTime: options.Clock.Now().Raw}, nil
+	return &Reader{offer: offer, view: view, isOwnerAlive: isOwnerAlive, commits: commits}, nil
 }
 
-// ReadValue is a linearizable read of key, if isServed. The clock and the owner are checked after the value
-// is read, because the process can pause between any two steps.
-func (r *Reader) ReadValue(key []byte) (result kv.SharedValue, isServed bool) {
-	if !r.offer.ownsSlot(slot.ComputeSlot(key)) {
-		return result, false
+// resolvePending takes the status of a valid lookup, and returns kv.ViewCurrent unless the read must wait. On its
+// first success for a read, it sets requiredIndex to the highest commit index that anyone may have learned.
+func (r *Reader) resolvePending(status kv.ViewStatus, requiredIndex *raft.Index) kv.ViewStatus {
+	published := r.view.GetPublished()
+	if *requiredIndex == 0 {
+		commitIndex := published.CommitIndex
+		if published.GrantID != 0 {
+			if r.commit == nil || r.grantID != published.GrantID {
+				r.commit, r.grantID = r.commits.FindCommit(published.GrantID), published.GrantID
+			}
+			if r.commit == nil {
+				return kv.ViewLocked // Only the service of that grant knows what it has announced.
+			}
+			// An entry after DelegatedIndex was proposed after the lookup.
+			commitIndex = max(commitIndex, min(r.commit.LoadIndex(), published.DelegatedIndex))
+		}
+		*requiredIndex = commitIndex
 	}
-	result, isValid := r.view.ReadValue(key)
-	return result, isValid && result.Lease.Term == r.offer.Term &&
-		(result.Lease.IsValidAt(r.options.Clock.Now()) || defect.SharedReadIgnoresExpiry) &&
-		(r.ProbeClock() && result.Lease.Start.Raw > r.lastStopTime || defect.SharedReadIgnoresStop) &&
-		!r.view.IsClosed() && (r.options.IsOwnerAlive() || defect.SharedReadIgnoresOwner)
+	// Later commits are concurrent with the read, so a key that is always pending is read too.
+	switch {
+	case *requiredIndex <= published.AppliedIndex || defect.SharedReadIgnoresPending:
+	case *requiredIndex <= published.CommitIndex && status <= kv.ViewProposed:
+	case *requiredIndex <= published.DelegatedIndex && status == kv.ViewCurrent:
+	default:
+		return kv.ViewPending
+	}
+	return kv.ViewCurrent
 }
 
-// ProbeClock reports whether the clocks run. If they do not, every lease that has started is void.
-// A service also calls it periodically, as a node does in each iteration.
-func (r *Reader) ProbeClock() bool {
-	isRunning := r.options.IsClockRunning()
-	if !isRunning {
-		r.lastStopTime = r.options.Clock.Now().Raw
+// Untimed is the window of a reader that does not time the lease on a clock of another machine.
+const Untimed time.Duration = -1
+
+// coversWindow reports whether lease may answer a reader that relies on window.
+func (r *Reader) coversWindow(lease *raft.SharedLease, window time.Duration) bool {
+	if window == Untimed {
+		return (!r.offer.RequiresClientLease || defect.SharedReadIgnoresMode) && lease.IsWindowCovered(0)
 	}
-	return isRunning
+	return lease.IsWindowCovered(window) || defect.SharedReadIgnoresWindow
+}
+
+// isOpen must follow the clock reading of a read, because the process can pause between any two steps.
+func (r *Reader) isOpen() bool {
+	return !r.view.IsClosed() && (r.isOwnerAlive() || defect.SharedReadIgnoresOwner)
+}
+
+// detectStall is called for a read that must wait. It reports whether the node has published nothing for MaxHoldTime.
+func (r *Reader) detectStall(now clock.Instant) bool {
+	if sequence := r.view.LoadSequence(); sequence != r.awaitedSequence {
+		r.awaitedSequence, r.waitStartTime = sequence, now
+	}
+	return now.Sub(r.waitStartTime) >= MaxHoldTime
 }

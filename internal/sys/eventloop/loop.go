@@ -112,8 +112,8 @@ type Loop struct {
 	hasPendingWork bool
 	areClientsCut  bool
 	// canSkipProcess is nil unless SkipProcessWhile has set it.
-	canSkipProcess   func() bool
-	coalescingPeriod time.Duration
+	canSkipProcess               func() bool
+	coalescingPeriod, tickPeriod time.Duration
 
 	hasTasks     atomic.Bool
 	isStopping   atomic.Bool
@@ -193,6 +193,8 @@ func (l *Loop) Run(process func() time.Duration) error {
 		deadline = min(deadline, l.timers.getNextDeadline())
 		if l.hasPendingWork {
 			l.hasPendingWork, deadline = false, now
+		} else if sleep > 0 {
+			now = l.waitForTick(eventCount, startTime, now)
 		}
 		now = l.coalesceEvents(l.events[:eventCount], startTime, now, deadline)
 	}

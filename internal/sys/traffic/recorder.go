@@ -4,7 +4,9 @@ package traffic
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -29,7 +31,7 @@ const (
 
 // Recorder holds the measurements of one thread. The zero value is empty. It contains no pointer, so an assignment copies it.
 type Recorder struct {
-	skipCount   int64
+	sampler     Sampler
 	sampleCount uint64
 	Latencies   Latencies
 	samples     [sampleCapacity]keySample
@@ -46,14 +48,39 @@ func (r *Recorder) RecordLatency(kind Kind, latency time.Duration, requestCount 
 
 // RecordKey counts one access to key. Most calls only decrement a counter.
 func (r *Recorder) RecordKey(kind Kind, key []byte) {
-	if r.skipCount--; r.skipCount < 0 {
-		r.sampleKey(kind, key)
+	if r.sampler.CountAccess() {
+		r.SampleKey(kind, key)
 	}
 }
 
-func (r *Recorder) sampleKey(kind Kind, key []byte) {
-	r.skipCount = rand.Int64N(2*meanSampleInterval - 1)
-	r.addSample(kind, key, readWallClock())
+// SampleKey records an access that a Sampler has selected.
+func (r *Recorder) SampleKey(kind Kind, key []byte) { r.addSample(kind, key, readWallClock()) }
+
+// Sampler selects the key accesses that are recorded. The zero value selects the first.
+type Sampler struct{ skipCount int64 }
+
+// CountAccess reports whether this access is selected.
+func (s *Sampler) CountAccess() bool {
+	if s.skipCount--; s.skipCount >= 0 {
+		return false
+	}
+	s.skipCount = rand.Int64N(2*meanSampleInterval - 1)
+	return true
+}
+
+// SharedReads describes, in shared memory, the reads that a machine's gateway has answered for one node.
+type SharedReads struct {
+	ReadCount atomic.Uint64
+	// Keys is written while the node copies it, which can garble one sample.
+	Keys Recorder
+}
+
+// SharedReadsSize is the size of the memory of a SharedReads.
+const SharedReadsSize = int(unsafe.Sizeof(SharedReads{}))
+
+// MapSharedReads requires aligned memory of SharedReadsSize bytes.
+func MapSharedReads(memory []byte) *SharedReads {
+	return (*SharedReads)(unsafe.Pointer((*[SharedReadsSize]byte)(memory)))
 }
 
 // readWallClock returns a time that all processes share and that needs no system call. A step of it

@@ -70,7 +70,7 @@ func TestKeyNameIsPrintableAndSurvivesJSON(t *testing.T) {
 func TestRecorderWithArbitraryContentIsUsable(t *testing.T) {
 	recorder := new(Recorder)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(unsafe.Slice((*byte)(unsafe.Pointer(recorder)), unsafe.Sizeof(*recorder)))
-	recorder.sampleKey(Read, []byte("key"))
+	recorder.SampleKey(Read, []byte("key"))
 	require.Empty(t, ListHotKeys(recorder))
 }
 

@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/node/server"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
+	"github.com/bellhaven-pay/leasekv/internal/shard/sharedread"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
+	"github.com/bellhaven-pay/leasekv/internal/sys/traffic"
+)
+
+// heldReadInterval is the period at which reads that wait for a leader are tried again.
+const heldReadInterval = 50 * time.Microsecond
+
+// localReads answers the reads of one worker's clients and read links from the memory of the machine's leaders.
+type localReads struct {
+	queue         *sharedread.Queue[readWaiter]
+	tablesByShard map[int]*localTable
+	tablesByToken map[readlink.ProcessToken]*localTable
+	// hasNewReads is true if queue has requests that have not been tried.
+	hasNewReads   bool
+	linkReadCount uint64
+
+	parser  server.SharedReadParser
+	sampler traffic.Sampler
+	reply   []byte
+	// These have had a reply during runQueue.
+	usedTables []*localTable
+	usedLinks  []*incomingLink
+}
+
+// readWaiter has either a request, or a link and a tag.
+type readWaiter struct {
+	table     *localTable
+	request   *request
+	link      *incomingLink
+	tag       readlink.Tag
+	operation readlink.Operation
+}
+
+// incomingLink is the read link of a Go client or of another gateway.
+type incomingLink struct {
+	client server.Client
+	socket *eventloop.Conn
+	isUsed bool // is in usedLinks
+}
+
+func newLocalReads() *localReads {
+	l := &localReads{tablesByShard: map[int]*localTable{}, tablesByToken: map[readlink.ProcessToken]*localTable{}}
+	detector := clock.NewWallStepDetector()
+	l.queue = sharedread.NewQueue(sharedread.Options[readWaiter]{
+		Clock: clock.System{}, IsClockRunning: func() bool { return !detector.DetectStep() && clock.System{}.IsRunning() }, FinishRequest: l.finishRead,
+	})
+	return l
+}
+
+func (l *localReads) addTable(table *localTable) {
+	l.tablesByShard[table.shard], l.tablesByToken[table.offer.Token] = table, table
+}
+
+func (l *localReads) removeTable(table *localTable) {
+	if l.tablesByShard[table.shard] == table {
+		delete(l.tablesByShard, table.shard)
+	}
+	if l.tablesByToken[table.offer.Token] == table {
+		delete(l.tablesByToken, table.offer.Token)
+	}
+	l.queue.RemoveReader(table.reader)
+}
+
+// readLocally reports whether it has queued r for the memory of a leader. That counts as being in a router.
+func (b *backend) readLocally(r *request) bool {
+	if r.operation == readlink.OperationNone || r.requiresQuorum || r.queue.isBulk || len(r.data) > readlink.MaxCommandSize {
+		return false
+	}
+	table := b.local.tablesByShard[b.table.Shards[b.table.FindShardBySlot(r.slot)].Number]
+	return table != nil && table.isVerified && b.local.addRead(readWaiter{table: table, request: r, operation: r.operation}, r.data, sharedread.Untimed)
+}
+
+func (l *localReads) addRead(waiter readWaiter, command []byte, window time.Duration) bool {
+	var keys [][]byte
+	if waiter.operation != readlink.OperationProbe {
+		if keys = l.parser.ParseKeys(waiter.operation, command); keys == nil {
+			return false
+		}
+	}
+	l.hasNewReads = true
+	return l.queue.AddRequest(waiter.table.reader, keys, window, waiter)
+}
+
+// OpenLink implements server.LinkBackend. The sender has verified the identity of the node that its token names.
+func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn) func(*readlink.Request) {
+	l, link := b.local, &incomingLink{client: client, socket: socket}
+	return func(r *readlink.Request) {
+		if table := l.tablesByToken[r.Token]; table == nil {
+			link.sendReply(r.Tag, readlink.StatusUnavailable, nil)
+		} else if !l.addRead(readWaiter{table: table, link: link, tag: r.Tag, operation: r.Operation}, r.Command, r.Window) {
+			link.sendReply(r.Tag, readlink.StatusDeclined, nil)
+		}
+	}
+}
+
+func (link *incomingLink) sendReply(tag readlink.Tag, status readlink.Status, payload []byte) {
+	if status == readlink.StatusAnswered && link.socket.CountUnsent() >= readlink.MaxUnsentSize {
+		status, payload = readlink.StatusDeclined, nil
+	}
+	link.socket.Output = readlink.AppendReply(link.socket.Output, &readlink.Reply{Tag: tag, Status: status, Payload: payload})
+}
+
+func (l *localReads) runQueue() {
+	if l.hasNewReads = false; !l.queue.IsEmpty() {
+		l.queue.RunQueue()
+	}
+	for _, table := range l.usedTables {
+		table.usage.ReadCount.Add(table.unreportedCount)
+		table.unreportedCount = 0
+	}
+	for _, link := range l.usedLinks {
+		link.isUsed = false
+		link.client.FinishCallback()
+	}
+	clear(l.usedLinks)
+	l.usedTables, l.usedLinks = l.usedTables[:0], l.usedLinks[:0]
+}
+
+// getMaxSleep returns the time until the next runQueue is due.
+func (l *localReads) getMaxSleep() time.Duration {
+	switch {
+	case l.queue.IsEmpty():
+		return eventloop.Forever
+	case l.hasNewReads:
+		return 0
+	}
+	return heldReadInterval
+}
+
+func (l *localReads) finishRead(waiter *readWaiter, result *sharedread.Result) {
+	switch l.reply = l.reply[:0]; {
+	case result.Status != readlink.StatusAnswered:
+	case waiter.operation == readlink.OperationProbe:
+		l.reply = clientlease.AppendReport(l.reply, result.Lease.Report)
+	default:
+		l.reply = server.AppendSharedReply(l.reply, waiter.operation, result.Values)
+		l.recordRead(waiter, result)
+	}
+	switch r, link := waiter.request, waiter.link; {
+	case link != nil:
+		if link.sendReply(waiter.tag, result.Status, l.reply); !link.isUsed {
+			link.isUsed, l.usedLinks = true, append(l.usedLinks, link)
+		}
+	case r.session.isClosed:
+	case len(l.reply) == 0:
+		r.session.backend.submitRequest(r)
+	default:
+		r.session.backend.counters.sharedReads++
+		r.handleReply(l, l.reply)
+	}
+}
+
+// recordRead adds a read to the node's counters, its busiest keys and its serving intervals.
+func (l *localReads) recordRead(waiter *readWaiter, result *sharedread.Result) {
+	table := waiter.table
+	if table.unreportedCount++; table.unreportedCount == 1 {
+		l.usedTables = append(l.usedTables, table)
+	}
+	if waiter.link != nil {
+		l.linkReadCount++
+	}
+	for _, key := range result.Keys {
+		if l.sampler.CountAccess() {
+			table.mutex.Lock()
+			table.usage.Keys.SampleKey(traffic.Read, key)
+			table.mutex.Unlock()
+		}
+	}
+	if table.record != nil && result.CheckTime != table.lastCheckTime {
+		table.lastCheckTime = result.CheckTime
+		table.mutex.Lock()
+		table.record.AddCheck(result.Lease.Term, result.CheckTime)
+		table.mutex.Unlock()
+	}
+}

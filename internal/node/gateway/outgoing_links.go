@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
+)
+
+// OpenChannel implements routing.LinkHost.
+func (b *backend) OpenChannel(channel *routing.Channel[*request]) routing.ChannelSocket {
+	return b.links.OpenChannel(channel)
+}
+
+// EncodeRead implements routing.LinkHost.
+func (*backend) EncodeRead(r *request) (readlink.Operation, []byte) { return r.operation, r.data }
+
+// ReadClock implements looplink.Host.
+func (b *backend) ReadClock() time.Duration { return b.readClock() }
+
+// FinishRead implements looplink.Host.
+func (b *backend) FinishRead(channel *routing.Channel[*request], routed routedRequest, _ *resp.Reply, encoding []byte) {
+	b.counters.sharedReads++
+	routed.Payload.handleReply(channel, encoding)
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"time"
+)
+
+const (
+	tickPeriod = 200 * time.Microsecond
+	// minPacedRate requests a second give a tick about three. Fewer would share no wake-up.
+	minPacedRate = 15_000
+	// Pacing ends for pacingBackOff if the request rate falls to this fraction when it begins.
+	minRateFraction = 0.7
+	pacingBackOff   = 2 * time.Second
+)
+
+// pacer decides whether a worker handles its input once in each tickPeriod instead of at once. That saves system calls
+// and wake-ups, but would limit the throughput of clients that wait for each reply (journal/read-links.md).
+type pacer struct {
+	last loadSample
+	isOn bool
+	// unpacedRate is the request rate before the first paced interval, and 0 after it.
+	unpacedRate float64
+	resumeTime  time.Duration
+}
+
+// loadSample holds the totals of a worker at one time.
+type loadSample struct {
+	time         time.Duration
+	requestCount uint64
+}
+
+func (w *worker) updateTickPeriod() {
+	b := w.backend
+	requestCount := b.counters.answeredReads + b.counters.answeredWrites + b.local.linkReadCount
+	w.loop.SetTickPeriod(w.pacer.selectPeriod(loadSample{b.coarseTime, requestCount}))
+}
+
+// selectPeriod returns the tick period, or 0, until the next call.
+func (p *pacer) selectPeriod(sample loadSample) time.Duration {
+	rate := float64(sample.requestCount-p.last.requestCount) / max(sample.time-p.last.time, 1).Seconds()
+	switch p.last = sample; {
+	case !p.isOn:
+		p.isOn, p.unpacedRate = rate >= minPacedRate && sample.time >= p.resumeTime, rate
+	case rate < minRateFraction*p.unpacedRate:
+		p.isOn, p.resumeTime = false, sample.time+pacingBackOff
+	default:
+		p.isOn, p.unpacedRate = rate >= minRateFraction*minPacedRate, 0
+	}
+	if !p.isOn {
+		return 0
+	}
+	return tickPeriod
+}

@@ -1,0 +1,108 @@
+package routing
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+)
+
+// The delay before another channel doubles from MonitorInterval with each that has had no report, up to this many times.
+const maxChannelDelayShift = 7
+
+// LinkHost gives a Router the read links of its Host, whose rules apply.
+type LinkHost[P any] interface {
+	// OpenChannel adds channel to the link to channel.GetAddress(), which it dials if necessary. The host later calls
+	// HandleClose if the link fails.
+	OpenChannel(channel *Channel[P]) ChannelSocket
+	// EncodeRead returns readlink.OperationNone for a read that must go to the node. command is valid until the next call.
+	EncodeRead(payload P) (operation readlink.Operation, command []byte)
+}
+
+// ChannelSocket is the sending side of a Channel. No method blocks.
+type ChannelSocket interface {
+	// SendRequest sets request.Channel, and reports whether it has buffered request. It always buffers a probe.
+	SendRequest(request readlink.Request) bool
+	// CloseLink makes the link fail for all its channels.
+	CloseLink()
+	Close()
+}
+
+// gatewayRoute says which gateway answers reads for a node process. Its token is 0 if none does.
+type gatewayRoute struct {
+	address     string
+	token       readlink.ProcessToken
+	isRequested bool
+}
+
+// requestGateway asks the node of c, an open connection, for its gatewayRoute.
+func (c *Connection[P]) requestGateway() {
+	c.gateway.isRequested = true
+	c.sendCommand(func(reply resp.Reply) {
+		// A missing field, as in release 0.3.0, gives 0.
+		fields := ParseInfoFields(reply.Bytes)
+		port, _ := strconv.ParseInt(fields["gateway_port"], 10, 32)
+		token, _ := strconv.ParseUint(fields["read_link_token"], 10, 64)
+		if address, isValid := joinAddress("", port, c.address); isValid {
+			c.gateway.address, c.gateway.token = address, readlink.ProcessToken(token)
+		}
+	}, "INFO", "server")
+}
+
+// routerLinks opens the Channel of a Router.
+type routerLinks[P any] struct {
+	host    LinkHost[P] // may be nil
+	channel *Channel[P] // may be nil
+	// resultCount is the number of reads that channels have ended.
+	resultCount int
+	// isChannelNeeded is true if a read has found no channel since the last check. None opens until delay has passed.
+	isChannelNeeded bool
+	delay           time.Duration
+	failureCount    int
+}
+
+// sendRead reports whether a channel has taken request.
+func (l *routerLinks[P]) sendRead(request Request[P]) bool {
+	if l.channel == nil {
+		l.isChannelNeeded = l.host != nil
+		return false
+	}
+	return l.channel.sendRead(request)
+}
+
+// checkChannel runs every MonitorInterval.
+func (r *Router[P]) checkChannel() {
+	l := &r.links
+	if l.channel != nil {
+		l.channel.checkTimeouts()
+		return
+	}
+	isNeeded := l.isChannelNeeded
+	if l.isChannelNeeded, l.delay = false, max(l.delay-MonitorInterval, 0); !isNeeded || l.delay > 0 {
+		return
+	}
+	for _, c := range r.connections {
+		if !c.isActive || c.pipeline != &r.reads || c.lease.support != leaseSupported || c.lease.isDisabled {
+			continue
+		}
+		if !c.gateway.isRequested {
+			c.requestGateway()
+		} else if c.gateway.token != 0 {
+			l.channel = &Channel[P]{router: r, connection: c, detector: overdueDetector{interval: minCheckInterval}}
+			l.channel.timer, l.channel.socket = r.host.NewTimer(l.channel.checkReads), l.host.OpenChannel(l.channel)
+		}
+		return
+	}
+}
+
+func (l *routerLinks[P]) closeChannel() {
+	if l.channel != nil {
+		l.channel.HandleClose()
+	}
+}
+
+func (l *routerLinks[P]) removeChannel() {
+	l.channel, l.delay = nil, MonitorInterval<<min(l.failureCount, maxChannelDelayShift)
+	l.failureCount++
+}

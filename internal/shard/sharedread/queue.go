@@ -1,0 +1,225 @@
+package sharedread
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+const (
+	// MaxHoldTime is how long a read waits for the node to unlock its table or to apply an entry. It is half
+	// of the time after which a router regards a read as overdue.
+	MaxHoldTime = 10 * time.Millisecond
+	// MaxRecordSize bounds the records of one read together.
+	MaxRecordSize = 16 << 10
+	// After runBudgetSize bytes of records in one RunQueue, scarceRecordSize replaces MaxRecordSize.
+	runBudgetSize, scarceRecordSize = 2 << 20, 256
+	// maxQueuedCount bounds the requests of a Queue and their keys, and maxQueuedSize the bytes of those keys.
+	maxQueuedCount, maxQueuedSize = 1 << 15, 2 << 20
+	minPrefetchCount              = 4
+)
+
+// Options connect a Queue to its machine. W identifies a request to the caller.
+type Options[W any] struct {
+	Clock clock.Clock
+	// IsClockRunning is that of replica.Options.
+	IsClockRunning func() bool
+	// FinishRequest ends a request. Its arguments are valid only during the call, which must not call the Queue.
+	FinishRequest func(waiter *W, result *Result)
+}
+
+// Result is the outcome of a request. The other fields are valid if Status is readlink.StatusAnswered.
+type Result struct {
+	Status readlink.Status
+	Keys   [][]byte
+	// Values has an element for each of Keys. Together they are one linearizable read, if the reader's own lease stands.
+	Values []kv.SharedValue
+	// Lease was published after the request was added, and stood at CheckTime.
+	Lease     raft.SharedLease
+	CheckTime clock.Instant
+}
+
+// Queue answers reads from the tables of any number of leaders. A read waits while its table is locked, or for the
+// pending entries of its keys, without waking the node. The answered reads of one slot execute in the order in which
+// they were added. A Queue is not safe for concurrent use.
+type Queue[W any] struct {
+	options  Options[W]
+	requests []request[W]
+	// keys holds those of requests. RunQueue copies those of the held ones to spareKeys, and exchanges both.
+	keys, spareKeys keyBuffer
+	// lastStopTime is the last raw time at which the clocks may have lost time. A lease must start after it.
+	lastStopTime clock.Instant
+
+	// The remaining fields are valid during RunQueue.
+	heldSlots  [slot.Count / 64]uint64
+	prefetcher kv.ViewPrefetcher
+	values     kv.SharedValues
+	attempts   [kv.ViewPrefetchCount]attempt
+}
+
+type request[W any] struct {
+	waiter W
+	reader *Reader
+	keys   [][]byte
+	slot   int
+	window time.Duration
+	// requiredIndex, unless 0, covers every entry that was committed when the request was added.
+	requiredIndex raft.Index
+	// deadline is 0 until the request is held.
+	deadline clock.Instant
+}
+
+// attempt is a lookup that awaits its clock reading.
+type attempt struct {
+	Result
+	viewStatus kv.ViewStatus
+}
+
+type keyBuffer struct {
+	keys [][]byte
+	data []byte
+}
+
+// copyKeys returns a copy of keys that stays valid when the buffer grows.
+func (b *keyBuffer) copyKeys(keys [][]byte) [][]byte {
+	for _, key := range keys {
+		b.data = append(b.data, key...)
+		b.keys = append(b.keys, b.data[len(b.data)-len(key):])
+	}
+	return b.keys[len(b.keys)-len(keys):]
+}
+
+// NewQueue returns a Queue that knows nothing of earlier stops of the clocks, and so serves from the next renewal of each lease.
+func NewQueue[W any](options Options[W]) *Queue[W] {
+	return &Queue[W]{options: options, lastStopTime: options.Clock.Now().Raw}
+}
+
+// IsEmpty reports whether RunQueue has nothing to do.
+func (q *Queue[W]) IsEmpty() bool { return len(q.requests) == 0 }
+
+// AddRequest reports whether it has queued a read of keys, which it copies. window is that of
+// clientlease.Timer, or Untimed. A request without keys is the probe of a client-timed lease.
+func (q *Queue[W]) AddRequest(reader *Reader, keys [][]byte, window time.Duration, waiter W) bool {
+	if max(len(q.requests), len(q.keys.keys)) >= maxQueuedCount || len(q.keys.data) >= maxQueuedSize {
+		return false
+	}
+	sharedSlot := 0
+	for index, key := range keys {
+		keySlot := slot.ComputeSlot(key)
+		if len(key) > kv.MaxKeySize || !reader.offer.ownsSlot(keySlot) || index > 0 && keySlot != sharedSlot {
+			return false
+		}
+		sharedSlot = keySlot
+	}
+	q.requests = append(q.requests, request[W]{waiter: waiter, reader: reader, keys: q.keys.copyKeys(keys), slot: sharedSlot, window: window})
+	return true
+}
+
+// RemoveReader ends the requests of reader, whose memory may then be unmapped.
+func (q *Queue[W]) RemoveReader(reader *Reader) {
+	q.requests = slices.DeleteFunc(q.requests, func(r request[W]) bool {
+		if r.reader == reader {
+			q.options.FinishRequest(&r.waiter, &Result{Status: readlink.StatusUnavailable})
+		}
+		return r.reader == reader
+	})
+}
+
+// ProbeClock reports whether the clocks run. If they do not, every lease that has started is void.
+// A service also calls it periodically, as a node does in each iteration.
+func (q *Queue[W]) ProbeClock() bool {
+	isRunning := q.options.IsClockRunning()
+	if !isRunning {
+		q.lastStopTime = q.options.Clock.Now().Raw
+	}
+	return isRunning
+}
+
+// RunQueue tries each request once. Nothing signals the end of a wait, so the caller repeats it until IsEmpty.
+func (q *Queue[W]) RunQueue() {
+	heldCount, budgetSize := 0, runBudgetSize
+	for batch := range slices.Chunk(q.requests, len(q.attempts)) {
+		q.prefetchKeys(batch)
+		q.values.ClearValues()
+		for index := range batch {
+			q.readValues(&batch[index], &q.attempts[index], min(max(budgetSize, scarceRecordSize), MaxRecordSize))
+		}
+		budgetSize -= q.values.GetSize()
+		// One reading covers the batch, because it follows all of its lookups.
+		now, isClockRunning := q.options.Clock.Now(), q.ProbeClock()
+		for index := range batch {
+			if r, current := &batch[index], &q.attempts[index]; q.decideAttempt(r, current, now, isClockRunning) {
+				q.options.FinishRequest(&r.waiter, &current.Result)
+			} else {
+				r.keys = q.spareKeys.copyKeys(r.keys)
+				q.requests[heldCount] = *r
+				heldCount++
+			}
+		}
+	}
+	clear(q.requests[heldCount:])
+	clear(q.heldSlots[:])
+	q.requests, q.keys, q.spareKeys = q.requests[:heldCount], q.spareKeys, keyBuffer{q.keys.keys[:0], q.keys.data[:0]}
+}
+
+func (q *Queue[W]) prefetchKeys(batch []request[W]) {
+	if len(batch) < minPrefetchCount {
+		return
+	}
+	for index := range batch {
+		if r := &batch[index]; len(r.keys) > 0 && r.deadline == 0 {
+			q.prefetcher.AddKey(r.reader.view, r.keys[0])
+		}
+	}
+	q.prefetcher.LoadRecords()
+}
+
+func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
+	view, start := r.reader.view, len(q.values.Values)
+	heldWord, heldBit := &q.heldSlots[r.slot/64], uint64(min(len(r.keys), 1))<<(r.slot%64)
+	current.viewStatus = view.ReadValues(r.keys, maxSize, &q.values)
+	published := view.GetPublished()
+	if current.viewStatus <= kv.ViewPending {
+		current.viewStatus = r.reader.resolvePending(current.viewStatus, &r.requiredIndex)
+	}
+	if current.viewStatus == kv.ViewCurrent && *heldWord&heldBit != 0 {
+		current.viewStatus = kv.ViewPending
+	}
+	switch current.viewStatus {
+	case kv.ViewCurrent:
+		current.Keys, current.Values, current.Lease = r.keys, q.values.Values[start:], published.Lease
+	case kv.ViewPending, kv.ViewLocked:
+		*heldWord |= heldBit
+	case kv.ViewUnsupported:
+	}
+}
+
+// decideAttempt sets current.Status, or returns false if r must wait.
+func (q *Queue[W]) decideAttempt(r *request[W], current *attempt, now clock.Reading, isClockRunning bool) (isDecided bool) {
+	current.Status, current.CheckTime = readlink.StatusUnavailable, now.Raw
+	switch lease := &current.Lease; {
+	case !r.reader.isOpen():
+	case current.viewStatus == kv.ViewUnsupported:
+		current.Status = readlink.StatusDeclined
+	case current.viewStatus != kv.ViewCurrent:
+		if r.deadline == 0 {
+			r.deadline = now.Raw.Add(MaxHoldTime)
+		}
+		isStalled := r.reader.detectStall(now.Raw) || !isClockRunning
+		if !isStalled || current.viewStatus == kv.ViewPending && len(r.keys) > 0 {
+			current.Status = readlink.StatusDeclined
+		}
+		return isStalled || now.Raw >= r.deadline
+	case lease.Term == r.reader.offer.Term && (len(r.keys) == 0 || r.reader.coversWindow(lease, r.window)) &&
+		(lease.IsValidAt(now) || defect.SharedReadIgnoresExpiry) &&
+		(isClockRunning && lease.Start.Raw > q.lastStopTime || defect.SharedReadIgnoresStop):
+		current.Status = readlink.StatusAnswered
+	}
+	return true
+}
