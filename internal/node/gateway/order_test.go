@@ -26,6 +26,7 @@ type simulatedClient struct {
 func (c *simulatedClient) IsOutputFull() bool {
 	return c.session.socket.CountUnsent() >= c.GetUnsentLimit()
 }
+func (*simulatedClient) GetUser() string     { return "" }
 func (*simulatedClient) GetUnsentLimit() int { return 2 * minReadWeight }
 func (*simulatedClient) FinishCallback()     {}
 

@@ -177,7 +177,7 @@ func (c *connection) checkAuthenticated(command *command) error {
 }
 
 func (c *connection) checkRole(command *command, name []byte) error {
-	if c.role >= command.role {
+	if c.role.Includes(command.role) || command.role == roleFeed && c.login == gatewayLogin {
 		return nil
 	}
 	c.server.counters.ForbiddenRequests++
@@ -225,4 +225,7 @@ func (c *connection) finishLogin(accepted login, role role) {
 	c.endAuthentication()
 	c.role, c.users, c.login = role, c.server.users, accepted
 	c.server.admission.authenticated[c] = struct{}{}
+	if c.node != nil && accepted != gatewayLogin {
+		c.node.SetUser(accepted.user)
+	}
 }

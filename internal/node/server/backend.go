@@ -22,6 +22,8 @@ type Backend interface {
 	ListInfoSections() []InfoSection
 	// ListSettings does the same for CONFIG GET.
 	ListSettings() []InfoField
+	// ListFeedKeys returns the reply to FEEDS, or nil if the cluster is not known yet.
+	ListFeedKeys() []string
 }
 
 // Client is what a Session needs of its connection.
@@ -30,6 +32,8 @@ type Client interface {
 	IsOutputFull() bool
 	// GetUnsentLimit returns the size of the unsent replies that the connection may have now.
 	GetUnsentLimit() int
+	// GetUser returns the name of the authenticated user, or "" if the server is not secured.
+	GetUser() string
 	// FinishCallback ends an event outside the server, which may have added output. Unless the session
 	// is empty, the next Server.Process calls Session.RunQueue. It may close the session.
 	FinishCallback()

@@ -127,19 +127,23 @@ func answerCommandInfo(c *connection, output []byte, arguments [][]byte) ([]byte
 	return output, nil
 }
 
-var roleCategories = [...]string{roleConnect: "@connection", roleRead: "@read", roleWrite: "@write", roleAdmin: "@admin"}
+var roleCategories = [...]string{roleConnect: "@connection", roleRead: "@read", roleFeed: "@stream", roleWrite: "@write", roleAdmin: "@admin"}
 
 // appendDescription appends the ten fields of Redis 7. The last three (tips, key specifications and
 // subcommands) are empty.
 func (c *command) appendDescription(output []byte) []byte {
 	flag := "fast"
-	if c.read != nil {
+	if c.read != nil || c.role == roleFeed {
 		flag = "readonly"
 	} else if c.parseWrite != nil {
 		flag = "write"
 	}
 	output = resp.AppendInteger(resp.AppendBulk(resp.AppendArrayHeader(output, 10), c.name), int64(c.arity))
-	output = resp.AppendSimpleString(resp.AppendArrayHeader(output, 1), flag)
+	if c.keys == streamKeys {
+		output = resp.AppendSimpleString(resp.AppendSimpleString(resp.AppendArrayHeader(output, 2), flag), "movablekeys")
+	} else {
+		output = resp.AppendSimpleString(resp.AppendArrayHeader(output, 1), flag)
+	}
 	for _, position := range [...]int{c.keys.first, c.keys.last, c.keys.step} {
 		output = resp.AppendInteger(output, int64(position))
 	}

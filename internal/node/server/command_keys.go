@@ -11,9 +11,12 @@ type keyPositions struct {
 	// isCounted means that the argument before first is the number of keys. last is then first: one key suffices
 	// for routing, and the flag movablekeys would make redis-py send COMMAND GETKEYS before each request.
 	isCounted bool
+	// followsStreams replaces the other fields in XREAD.
+	followsStreams bool
 }
 
 var (
+	streamKeys    = keyPositions{followsStreams: true}
 	singleKey     = keyPositions{first: 1, last: 1, step: 1}
 	allKeys       = keyPositions{first: 1, last: -1, step: 1}
 	keyValuePairs = keyPositions{first: 1, last: -1, step: 2}
@@ -22,6 +25,10 @@ var (
 )
 
 func (p keyPositions) appendKeys(keys, arguments [][]byte) ([][]byte, error) {
+	if p.followsStreams {
+		streams, _, err := findStreamKeys(arguments)
+		return append(keys, streams...), err
+	}
 	last := p.last
 	if p.isCounted {
 		count, err := parseBoundedInteger("numkeys", arguments[p.first-1], 1, int64(len(arguments)-p.first))

@@ -53,6 +53,9 @@ type connection struct {
 	transaction         *transaction
 	awaitsLocalCommands bool
 
+	// streamRead is the unanswered XREAD, or nil.
+	streamRead *streamRead
+
 	// quota is the cost that the connection may still incur in the iteration quotaIteration.
 	quota          int
 	quotaIteration uint64
@@ -169,7 +172,7 @@ func (c *connection) resumeInput() {
 }
 
 func (c *connection) isFull() bool {
-	return c.session.IsFull() || c.IsOutputFull() || c.hasWriteBacklog() || c.isAwaitingTransaction() || c.isLeaving()
+	return c.session.IsFull() || c.IsOutputFull() || c.hasWriteBacklog() || c.isAwaitingTransaction() || c.isLeaving() || c.streamRead != nil
 }
 
 // GetInputDelay implements session.Connection.

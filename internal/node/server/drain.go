@@ -48,7 +48,7 @@ func (c *connection) isLeaving() bool {
 
 // leaveServer does nothing until the connection's replies are sent. It must not run inside HandleInput.
 func (c *connection) leaveServer() {
-	if !c.session.IsEmpty() || c.socket.CountUnsent() > 0 {
+	if !c.session.IsEmpty() || c.streamRead != nil || c.socket.CountUnsent() > 0 {
 		return
 	}
 	if fd, keptInput, err := c.socket.DetachSocket(); err == nil { // Otherwise the poll tries again.

@@ -73,6 +73,7 @@ type Server struct {
 	inputWaiters      fifo.Queue[*connection]
 	reservedInputSize int
 	largeBufferTime   time.Time
+	feed              nodeFeed
 	// iteration numbers the calls of Process.
 	iteration uint64
 
@@ -132,6 +133,9 @@ func (s *Server) hasWaitingConnections() bool {
 // Process continues the connections that were waiting. It returns the longest permitted sleep.
 func (s *Server) Process() time.Duration {
 	s.iteration++
+	if len(s.feed.waits) > 0 {
+		s.feed.wakeStreamReads()
+	}
 	if !s.hasWaitingConnections() {
 		return eventloop.Forever
 	}

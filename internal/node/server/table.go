@@ -9,12 +9,13 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
 
-// role is the permission that a command needs. Each role includes those before it.
+// role is the permission that a command needs.
 type role = security.Role
 
 const (
 	roleConnect = security.RoleNone
 	roleRead    = security.RoleReadOnly
+	roleFeed    = security.RoleFeed
 	roleWrite   = security.RoleReadWrite
 	roleAdmin   = security.RoleAdmin
 )
@@ -96,6 +97,9 @@ func init() {
 		{name: "pttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(milliseconds)},
 		{name: "scan", arity: -2, role: roleRead, cost: scanCost, read: readScan},
 		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount, isSummedOverShards: true},
+		{name: "feeds", arity: 1, role: roleFeed, cost: scanCost, answer: answerFeeds},
+		{name: "feedread", arity: 5, role: roleFeed, keys: singleKey, run: runFeedRead},
+		{name: "xread", arity: -4, role: roleFeed, keys: streamKeys, run: runStreamRead},
 
 		{name: "set", arity: -3, role: roleWrite, keys: singleKey, parseWrite: parseSet},
 		{name: "setnx", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseSetNX, repliesWithInteger: true},
@@ -139,6 +143,7 @@ func init() {
 		{name: "watch", arity: -2, role: roleRead, keys: allKeys, run: runWatch},
 		{name: "unwatch", arity: 1, answer: answerUnwatch},
 		{name: "revision", arity: -2, role: roleRead, keys: allKeys, read: readRevisions, readsOnlyValues: true, isInternal: true},
+		{name: "asuser", arity: 2, role: roleRead, run: runAsUser, isInternal: true},
 		{name: "execbatch", arity: -2, role: roleRead, run: runBatch, isInternal: true},
 		{name: "info", arity: -1, role: roleRead, cost: formattingCost, answer: answerInfo, describesNode: true},
 		{name: "client", arity: -2, subcommands: []command{

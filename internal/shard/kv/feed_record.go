@@ -257,6 +257,9 @@ func (c *FeedChange) readResult(reader *wire.Reader, flags byte) {
 	c.Settled, c.Released, c.Held = readAmount(reader), readAmount(reader), readAmount(reader)
 }
 
+// IsHash reports whether Value is a Hash.
+func (e *FeedEffect) IsHash() bool { return e.valueType == typeHash }
+
 // DecodeTotals returns the state of the hold after an EffectPutHold or an EffectEndHold.
 func (e *FeedEffect) DecodeTotals() (Totals, error) {
 	var decoded payment

@@ -1,6 +1,9 @@
 package kv
 
-import "strconv"
+import (
+	"slices"
+	"strconv"
+)
 
 var operationNames = [len(operations)]string{
 	OpSet: "set", OpSetOnce: "set", OpSetBalance: "set", OpMSet: "mset", OpDel: "del", OpDelIfEq: "delifeq", OpIncrBy: "incrby",
@@ -10,6 +13,17 @@ var operationNames = [len(operations)]string{
 	OpGetDel: "getdel", OpGetEx: "getex", OpMSetIfAbsent: "msetnx", OpAppend: "append", OpSetRange: "setrange", OpIncrByFloat: "incrbyfloat",
 	OpSetExpired: "set", OpCopy: "copy", OpRename: "rename", OpEffects: "eval", OpStoreScript: "script", OpFlushScripts: "script",
 	OpExpireHold: "hold-expired", OpExpireKeys: "expired", OpFeedStart: "start",
+}
+
+// IsEvent reports whether no client sends op.
+func (op Op) IsEvent() bool {
+	return op == OpExpireHold || op == OpExpireKeys || getOperation(op).execute == nil
+}
+
+// HasAmount reports whether the command has an amount, which may be 0.
+func (c *FeedChange) HasAmount() bool {
+	fields := getOperation(c.Op).fields
+	return c.Amount != 0 || c.Op == OpFeedStart || slices.Contains(fields, fieldAmount) && !slices.Contains(fields, fieldHasLimit)
 }
 
 // GetName returns the name that the feed gives to op: that of a client's command in lower case, or of an event.

@@ -40,6 +40,9 @@ func (l Library) acceptsSelfRedirect() bool {
 	return !l.SplitsAtSelfRedirect && !l.SharesConnectionAtRetry
 }
 
+// GetLibrary returns the argument of the last SetLibrary.
+func (s *Session) GetLibrary() Library { return s.library }
+
 // SetLibrary has no effect after a refusal, because that must end by the rule under which it began.
 func (s *Session) SetLibrary(library Library) {
 	if !s.refusal.isActive {
