@@ -18,7 +18,9 @@ type connection struct {
 	parser  resp.RequestParser
 	session Session
 	// node is the same session on a node, and nil on a gateway.
-	node    *nodeSession
+	node *nodeSession
+	// link is nil until CLIENT READLINK.
+	link    *readLink
 	version resp.Version
 	mode    connectionMode
 	// deadlineMilliseconds is the argument of the last CLIENT DEADLINE, or 0.
@@ -111,6 +113,9 @@ func (c *connection) HandleInput(input []byte) (consumed int) {
 
 // parseRequest parses and dispatches one request. It returns 0 if input holds no complete request.
 func (c *connection) parseRequest(input []byte) (consumed int) {
+	if c.link != nil {
+		return c.parseFrames(input)
+	}
 	arguments, consumed, err := c.parser.ParseRequest(input, c.server.arguments)
 	if err != nil {
 		c.addError(err)

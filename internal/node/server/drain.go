@@ -37,6 +37,7 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
 	s.handOver = handOver
 	for c := range s.connections {
+		c.isEnding = c.isEnding || c.link != nil // Its reads go to the nodes until it has reached the successor.
 		c.ScheduleAdvance()
 	}
 }
