@@ -32,6 +32,8 @@ type nodeConnection struct {
 	isClosed       bool
 	// isOutdated is true for a node of 0.3.0, which can execute a write although the uncertain one before it was dropped.
 	isOutdated bool
+	// user is the one that the feed attributes the next write to.
+	user string
 }
 
 // DialServer implements looplink.Host. Names and credentials may block, so a goroutine looks them up.
@@ -165,6 +167,7 @@ func (c *nodeConnection) SendRequest(routed *routedRequest) {
 	r := routed.Payload
 	if routed.Class.IsWrite() {
 		r.queue.beginAttempt(r, c)
+		c.announceUser(r.session.client.GetUser())
 	}
 	c.socket.Output = append(c.socket.Output, r.data...)
 	c.socket.MarkDirty()
