@@ -22,20 +22,21 @@ type readLink struct {
 	request       readlink.Request
 }
 
-func answerClientReadLink(c *connection, output []byte, arguments [][]byte) ([]byte, error) {
+func runClientReadLink(c *connection, arguments [][]byte) error {
 	backend, isSupported := c.server.backend.(LinkBackend)
 	switch {
 	case !isSupported:
-		return nil, errors.New("CLIENT READLINK needs a connection to a gateway")
+		return errors.New("CLIENT READLINK needs a connection to a gateway")
 	case c.server.handOver != nil:
-		return nil, codedError("TRYAGAIN this gateway is being replaced")
+		return codedError("TRYAGAIN this gateway is being replaced")
 	case string(arguments[2]) != readlink.Version:
-		return nil, fmt.Errorf("version %s of CLIENT READLINK must be %s", quoteArgument(arguments[2]), readlink.Version)
+		return fmt.Errorf("version %s of CLIENT READLINK must be %s", quoteArgument(arguments[2]), readlink.Version)
 	case !c.session.IsEmpty() || c.mode != modeNormal || c.transaction != nil:
-		return nil, errors.New("CLIENT READLINK needs a connection without unanswered requests or a transaction")
+		return errors.New("CLIENT READLINK needs a connection without unanswered requests or a transaction")
 	}
 	c.link = &readLink{handleRequest: backend.OpenLink(c, c.socket)}
-	return resp.AppendSimpleString(output, "OK"), nil
+	c.addReply(resp.AppendSimpleString(nil, "OK"))
+	return nil
 }
 
 // parseFrames is parseRequest for a read link. A frame has no error reply, so any failure closes the link.

@@ -156,7 +156,7 @@ func init() {
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "incarnation", arity: -2, run: runClientIncarnation},
 			{name: "unordered", arity: 2, answer: answerClientUnordered},
-			{name: "readlink", arity: 3, role: roleRead, answer: answerClientReadLink},
+			{name: "readlink", arity: 3, role: roleRead, run: runClientReadLink},
 			{name: "backpressure", arity: 2, answer: answerClientBackpressure},
 			{name: "tracking", arity: -3, answer: answerTracking},
 			{name: "caching", arity: 3, answer: answerCaching},
