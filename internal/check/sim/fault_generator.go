@@ -135,6 +135,9 @@ func (i *faultGenerator) injectFaults() {
 			if i.settings.ChangesMembership && i.random.drawBool(0.6) {
 				i.changeMembership()
 			}
+			if i.options.UsesService && i.random.drawBool(0.7) {
+				i.openGrants()
+			}
 			target = i.pickTarget()
 		}
 		i.injectFault(drawElement(i.random, i.enabled...), target)

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
@@ -17,6 +19,10 @@ var serviceFaults = []fault{
 	{"service-disk-error", 2, (*faultGenerator).failServiceDisk},
 	{"shared-log-damage", 8, (*faultGenerator).damageSharedLog},
 	{"crash-under-grants", 8, (*faultGenerator).crashUnderGrants},
+	{"service-links-cut", 3, (*faultGenerator).cutServiceLinks},
+	{"only-service-links", 4, (*faultGenerator).cutNodeLinks},
+	{"full-ring", 1, (*faultGenerator).fillRing},
+	{"election-past-service", 6, (*faultGenerator).electPastService},
 }
 
 // runIntoBurst starts writes that are close enough to keep grants open, and returns target's service amid them.
@@ -26,6 +32,71 @@ func (i *faultGenerator) runIntoBurst(target *node) *serviceProcess {
 	i.scheduleReads(4, 2*span)
 	i.runFor(i.random.drawUniform(span/4, span))
 	return target.getService()
+}
+
+// startSteadyWrites spreads count writes and some reads evenly over span, so that grants and routes stay open.
+func (i *faultGenerator) startSteadyWrites(count int, span time.Duration) {
+	for number := range count {
+		i.scheduleRequest(span*time.Duration(number)/time.Duration(count), func() { i.sendPipeline(i.drawPipeline(1), 0) })
+	}
+}
+
+// openGrants lets the next fault, of any kind, happen amid delegated writes.
+func (i *faultGenerator) openGrants() {
+	span := 3 * i.computeCommitTime()
+	i.startSteadyWrites(10, span)
+	i.scheduleReads(2, span)
+	i.runFor(i.random.drawUniform(span/3, span))
+}
+
+func (i *faultGenerator) cutServiceLinks(target *node, duration time.Duration) bool {
+	i.runIntoBurst(target)
+	i.forRandomLinks(target, func(route *link) { route.filteredUntil, route.isDropped = i.now+duration, isServiceMessage })
+	return true
+}
+
+// cutNodeLinks lets the leader commit through the services while the promises to it expire.
+func (i *faultGenerator) cutNodeLinks(*node, time.Duration) bool {
+	i.openGrants()
+	leader, duration := i.findLeader(), i.scaleTimeout(1.5)
+	i.forEachLink(func(from, to *node, route *link) {
+		if from == leader || to == leader {
+			route.filteredUntil, route.isDropped = i.now+duration, func(message *raft.Message) bool { return !isServiceMessage(message) }
+		}
+	})
+	i.startSteadyWrites(20, duration)
+	return leader != nil
+}
+
+// fillRing sends a paused node more entries than its grant holds.
+func (i *faultGenerator) fillRing(target *node, duration time.Duration) bool {
+	const writeCount, valueSize = 12, 30 << 10
+	i.openGrants()
+	span := writeCount * i.computeCommitTime()
+	target.pauseFor(max(span, duration))
+	for number := range writeCount {
+		i.scheduleRequest(span*time.Duration(number)/writeCount, func() {
+			value := fmt.Appendf(make([]byte, valueSize), "%d", len(i.writes))
+			i.sendPipeline([]request{i.newAttempt(i.registerWrite(newSetCommand(fillerPrefix+"0", value)), 0)}, 0)
+		})
+	}
+	return true
+}
+
+// electPastService restarts the leader, and sometimes target, while the service of target holds unanswered messages.
+func (i *faultGenerator) electPastService(target *node, _ time.Duration) bool {
+	i.openGrants()
+	s, leader, span := target.getService(), i.findLeader(), i.computeCommitTime()
+	if s == nil || leader == nil {
+		return false
+	}
+	s.pausedUntil = i.now + i.random.drawUniform(0, 8*span)
+	i.runFor(i.random.drawUniform(0, span/2))
+	leader.endProcess(exitKill, 0)
+	if i.random.drawBool(0.3) {
+		target.endProcess(exitKill, 0)
+	}
+	return true
 }
 
 func (i *faultGenerator) killService(target *node, duration time.Duration) bool {

@@ -58,6 +58,7 @@ func (n *node) Send(message *raft.Message) {
 	c.buffer = raft.AppendMessage(c.buffer[:0], message, raft.NewestProtocolVersion)
 	c.fingerprint = (c.fingerprint+uint64(c.now))*0x9e3779b97f4a7c15 ^ xxhash.Sum64(c.buffer)
 	c.checkCommitReport(n, message)
+	c.checkServiceClaims(n, message)
 	c.checkSharedReads(n.process)
 	n.maxSentTerm = max(n.maxSentTerm, message.Term)
 	n.maxSentIndex = max(n.maxSentIndex, message.Match, message.Position.Index+raft.Index(len(message.Entries)))

@@ -31,7 +31,8 @@ type node struct {
 	clock   nodeClock
 	disk    *vfs.Memory
 	// services holds the running processes of the machine service, oldest first.
-	services []*serviceProcess
+	services      []*serviceProcess
+	offeredGrants map[raft.GrantID]offeredGrant
 
 	// process is nil until startTime.
 	process    *process
@@ -75,6 +76,7 @@ type process struct {
 	replica      *replica.Replica
 	store        *storage.Store
 	service      *serviceProcess
+	claims       serviceClaims
 	copyDetector *copycheck.Detector
 	inbox        []input
 	decoded      raft.Message

@@ -84,6 +84,9 @@ func Run(seed uint64, options Options) Result {
 		result.ResumeTime = c.checkReadsResume()
 		c.checkConvergence()
 		c.checkHoldsExpire()
+		if options.UsesService {
+			c.checkGrantsReopen()
+		}
 		if c.random.drawBool(0.1) {
 			c.checkReadsUnderLag()
 		}

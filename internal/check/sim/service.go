@@ -87,6 +87,10 @@ func (n *node) connectToService() {
 func (p *process) OfferGrant(terms grant.Terms) ([]byte, error) {
 	s, memory := p.service, make([]byte, grant.SegmentSize)
 	segment, err := grant.NewSegment(memory)
+	if p.node.offeredGrants == nil {
+		p.node.offeredGrants = map[grant.ID]offeredGrant{}
+	}
+	p.node.offeredGrants[terms.ID] = offeredGrant{p, terms.Term}
 	s.postInput(func() { s.service.AcceptGrant(terms, segment, p) })
 	return memory, err
 }
@@ -103,6 +107,7 @@ func (p *process) IsAlive() bool { return p.node.process == p }
 // WakeNode implements service.Grantor.
 func (p *process) WakeNode() {
 	if p.IsAlive() {
+		p.claims.wakeCount++
 		p.node.postTask(p.store.HandleServiceSignal)
 	}
 }

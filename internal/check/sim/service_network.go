@@ -56,15 +56,21 @@ func (s *serviceProcess) observeMessage(message *grant.Message) {
 		*commitAck = max(*commitAck, message.CommitAck)
 	}
 	n.maxSentIndex = max(n.maxSentIndex, message.Match, message.Commit)
+	c.checkServiceMessage(n, message)
 	c.checkSharedReads(nil)
-	switch {
-	case message.Kind == grant.MessageRefusal:
+	switch message.Kind {
+	case grant.MessageRefusal:
 		c.countPath(pathServiceRefusal)
-	case message.Kind == grant.MessageAck && message.Round != 0:
-		c.countPath(pathServiceRound)
-	case message.Kind == grant.MessageAck:
-		c.countPath(pathServiceAck)
+	case grant.MessageAck:
+		if c.countPath(pathServiceAck); message.Round != 0 {
+			c.countPath(pathServiceRound)
+		}
 	}
+}
+
+// isServiceMessage reports whether message stands for one between services, which have no term.
+func isServiceMessage(message *raft.Message) bool {
+	return message.Term == 0 && message.Type <= raft.MessageAppendResponse
 }
 
 // receiveServiceMessage sometimes reaches a replaced service, as through a connection that it still holds.

@@ -5,9 +5,6 @@ import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
 // maxDelegatedBatchCount bounds the entries in flight through the machine service. Further writes share the next entry.
 const maxDelegatedBatchCount = 8
 
-// isDelegationEnabled is false until services have links, and shared reads check their commits.
-const isDelegationEnabled = false
-
 // replicaGrant does for a submission what Process and historyNetwork do for a message.
 type replicaGrant struct {
 	raft.Grant
@@ -15,7 +12,7 @@ type replicaGrant struct {
 }
 
 func (r *Replica) newGrant() raft.Grant {
-	if grant := r.options.Store.GetGrant(); grant != nil && isDelegationEnabled {
+	if grant := r.options.Store.GetGrant(); grant != nil {
 		return replicaGrant{grant, r}
 	}
 	return nil
