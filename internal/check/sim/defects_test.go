@@ -23,6 +23,9 @@ var serviceDefects = []*bool{
 	&defect.SharedReadIgnoresExpiry, &defect.SharedReadIgnoresStop, &defect.SharedReadIgnoresOwner,
 	&defect.GrantUnnamed, &defect.PublishBeforeSync, &defect.CheckpointOmitsEntries,
 	&defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored,
+	&defect.ClosedGrantAcknowledges, &defect.ServiceCommitUnpublished, &defect.ServiceIgnoresOwner, &defect.ServiceAcksBeforeSync,
+	&defect.ServiceCountsUnsynced, &defect.GrantKeptInNewTerm, &defect.CloseDropsRecords, &defect.QuerySkipsConsumption,
+	&defect.ReadIgnoresServiceCommit, &defect.ServiceAckRenewsLease, &defect.SharedReadIgnoresService, &defect.EarlierReaderRoundCounts,
 }
 
 // TestEveryDefectIsDetected requires a random seed to violate a safety check for each planted

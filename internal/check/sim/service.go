@@ -14,11 +14,13 @@ import (
 
 // serviceProcess is one start of a machine's service. It can be paused or killed between any two of its steps.
 type serviceProcess struct {
-	node    *node
-	volume  *vfs.Memory
-	log     *storage.SharedLog
-	service *service.Service
-	commits *grant.CommitTable
+	node        *node
+	volume      *vfs.Memory
+	log         *storage.SharedLog
+	service     *service.Service
+	commits     *grant.CommitTable
+	newestGrant grant.ID
+	awaited     awaitedRound
 	// inputs wait in the process's sockets.
 	inputs []func()
 	isBusy bool
@@ -39,7 +41,7 @@ func (n *node) getService() *serviceProcess {
 func (n *node) startService() {
 	c, s := n.cluster, &serviceProcess{node: n, volume: n.disk.GetServiceVolume()}
 	log, err := storage.CreateSharedLog(storage.SharedLogOptions{
-		FS: s.volume, ParentDirectory: "service", ID: c.random.Uint64() | 1, FileSize: drawElement[int64](c.random, 4, 6, 16) * vfs.BlockSize,
+		FS: s.volume, ParentDirectory: "service", ID: c.random.Uint64() | 1, FileSize: drawElement[int64](c.random, 4, 16, 64, 192) * vfs.BlockSize,
 	})
 	if err != nil {
 		// An injected error has reached this process instead of its predecessor.
@@ -90,7 +92,7 @@ func (p *process) OfferGrant(terms grant.Terms) ([]byte, error) {
 	if p.node.offeredGrants == nil {
 		p.node.offeredGrants = map[grant.ID]offeredGrant{}
 	}
-	p.node.offeredGrants[terms.ID] = offeredGrant{p, terms.Term}
+	p.node.offeredGrants[terms.ID], s.newestGrant = offeredGrant{p, terms.Term}, terms.ID
 	s.postInput(func() { s.service.AcceptGrant(terms, segment, p) })
 	return memory, err
 }
@@ -151,6 +153,7 @@ func (s *serviceProcess) handleInputs() {
 		run()
 	}
 	s.inputs, s.isBusy = nil, false
+	s.checkReaderRounds()
 	s.service.CollectRecords()
 	s.scheduleStep(s.drawStepLatency(), s.service.FlushOutput)
 	if s.write != nil || !s.service.HasRecords() {

@@ -8,7 +8,10 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-const pathGrantsReopened Path = "service/grants-reopened-under-load"
+const (
+	pathGrantsReopened Path = "service/grants-reopened-under-load"
+	pathReaderRound    Path = "service/reader-round-confirmed"
+)
 
 // offeredGrant is what the checker knows of a grant.
 type offeredGrant struct {
@@ -58,6 +61,28 @@ func (c *cluster) checkServiceClaims(n *node, message *raft.Message) {
 	case raft.MessageQueryResponse:
 		if message.Committed.Index < claims.commitAck {
 			c.reportViolation(CheckConfirmation, "%v answers with commit %d, but its service has acknowledged commit %d", n, message.Committed.Index, claims.commitAck)
+		}
+	}
+}
+
+// awaitedRound is a grant.ReaderRound that was requested when newestTerm was the highest that had been won.
+type awaitedRound struct {
+	rounds           *grant.ReaderRounds
+	round            grant.ReaderRound
+	term, newestTerm raft.Term
+}
+
+// checkReaderRounds requires that no round confirms a leader that had a successor at the request. It sometimes requests the next.
+func (s *serviceProcess) checkReaderRounds() {
+	n, c := s.node, s.node.cluster
+	if commit := s.commits.FindCommit(s.newestGrant); commit != nil && s.awaited.rounds != &commit.Rounds && !n.isForeign && c.random.drawBool(0.1) {
+		round, _ := commit.Rounds.RequestRound()
+		s.awaited = awaitedRound{&commit.Rounds, max(round, 1), n.offeredGrants[s.newestGrant].term, c.newestTerm}
+	}
+	if awaited := s.awaited; awaited.rounds != nil && awaited.rounds.GetConfirmedRound() >= awaited.round {
+		c.countPath(pathReaderRound)
+		if s.awaited.rounds = nil; awaited.newestTerm > awaited.term && awaited.newestTerm.GetEpoch() == awaited.term.GetEpoch() && !c.hasForked {
+			c.reportViolation(CheckLinearizability, "the service of %v confirms term %d for a read that arrived after term %d was won", n, awaited.term, awaited.newestTerm)
 		}
 	}
 }

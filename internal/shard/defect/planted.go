@@ -4,6 +4,7 @@ package defect
 
 import (
 	"fmt"
+	"maps"
 	"os"
 )
 
@@ -83,6 +84,10 @@ var (
 	ReadIgnoresServiceCommit bool
 	// ServiceAckRenewsLease counts a round that a machine service has answered as a promise.
 	ServiceAckRenewsLease bool
+	// SharedReadIgnoresService reads from shared memory without the commits that the machine service has announced.
+	SharedReadIgnoresService bool
+	// EarlierReaderRoundCounts confirms a read from shared memory with a round that was sent before its arrival.
+	EarlierReaderRoundCounts bool
 	// LogTimeUnconfirmed advances log time by the leader's clocks alone.
 	LogTimeUnconfirmed bool
 	// PromiseForgotten restarts a node without its stored promise.
@@ -282,6 +287,19 @@ var Switches = map[string]*bool{
 	"shared-boot-record-ignored": &SharedBootRecordIgnored,
 	"lost-shared-log-ignored":    &LostSharedLogIgnored,
 
+	"closed-grant-acknowledges":   &ClosedGrantAcknowledges,
+	"service-commit-unpublished":  &ServiceCommitUnpublished,
+	"service-ignores-owner":       &ServiceIgnoresOwner,
+	"service-acks-before-sync":    &ServiceAcksBeforeSync,
+	"service-counts-unsynced":     &ServiceCountsUnsynced,
+	"grant-kept-in-new-term":      &GrantKeptInNewTerm,
+	"close-drops-records":         &CloseDropsRecords,
+	"query-skips-consumption":     &QuerySkipsConsumption,
+	"read-ignores-service-commit": &ReadIgnoresServiceCommit,
+	"service-ack-renews-lease":    &ServiceAckRenewsLease,
+	"shared-read-ignores-service": &SharedReadIgnoresService,
+	"earlier-reader-round-counts": &EarlierReaderRoundCounts,
+
 	"shared-lease-kept":           &SharedLeaseKept,
 	"shared-read-ignores-lock":    &SharedReadIgnoresLock,
 	"shared-read-ignores-pending": &SharedReadIgnoresPending,
@@ -299,6 +317,12 @@ var Switches = map[string]*bool{
 	"set-ignores-holds":          &SetIgnoresHolds,
 	"expiry-ignores-deadline":    &ExpiryIgnoresDeadline,
 	"pending-ignores-hold-keys":  &PendingIgnoresHoldKeys,
+}
+
+// addSwitches is for the initializer of a variable, which runs before init.
+func addSwitches(added map[string]*bool) bool {
+	maps.Copy(Switches, added)
+	return true
 }
 
 func init() {

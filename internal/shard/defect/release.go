@@ -111,5 +111,7 @@ const (
 	CloseDropsRecords        = false
 	QuerySkipsConsumption    = false
 	ReadIgnoresServiceCommit = false
+	SharedReadIgnoresService = false
+	EarlierReaderRoundCounts = false
 	ServiceAckRenewsLease    = false
 )

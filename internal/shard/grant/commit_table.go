@@ -9,7 +9,11 @@ import (
 
 // Commit is the highest commit index that the service has announced under one grant. Unlike Segment.Commit,
 // it may be read on any goroutine of the service, also after the end of the grant.
-type Commit struct{ index atomic.Uint64 }
+type Commit struct {
+	index atomic.Uint64
+	// Rounds lets readers do without the leader's lease.
+	Rounds ReaderRounds
+}
 
 // LoadIndex is one atomic load.
 func (c *Commit) LoadIndex() raft.Index { return raft.Index(c.index.Load()) }

@@ -29,8 +29,9 @@ type Message struct {
 	LeaderGrant, FollowerGrant ID
 	// Slot is that of the follower's raft.Target.
 	Slot int
-	// Round is the newest that the sender has seen.
-	Round raft.Round
+	// Round is the newest of the leader that the sender has seen, and ReaderRound the newest of the readers under LeaderGrant.
+	Round       raft.Round
+	ReaderRound ReaderRound
 	// Commit is the leader's commit index in an append. Match is the follower's last synced index in an acknowledgement.
 	Commit, Match raft.Index
 	// CommitAck is the last index that the sender has synced and knows to be committed.
@@ -42,7 +43,7 @@ type Message struct {
 func AppendMessage(buffer []byte, message *Message) []byte {
 	start := len(buffer)
 	buffer = appendID(appendID(wire.AppendUint(buffer, message.Kind), message.LeaderGrant), message.FollowerGrant)
-	buffer = wire.AppendUint(wire.AppendUint(buffer, message.Slot), message.Round)
+	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, message.Slot), message.Round), message.ReaderRound)
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, message.Commit), message.Match), message.CommitAck)
 	return sealFields(append(buffer, message.EncodedEntries...), start, 0)
 }
@@ -52,7 +53,8 @@ func DecodeMessage(data []byte, message *Message) error {
 	fields := openFields(data, 0)
 	*message = Message{
 		Kind: MessageKind(fields.ReadBounded(uint64(MessageRefusal))), LeaderGrant: readID(&fields), FollowerGrant: readID(&fields),
-		Slot: readSlot(&fields), Round: readRound(&fields), Commit: readIndex(&fields), Match: readIndex(&fields), CommitAck: readIndex(&fields),
+		Slot: readSlot(&fields), Round: readRound(&fields), ReaderRound: ReaderRound(fields.ReadUint()),
+		Commit: readIndex(&fields), Match: readIndex(&fields), CommitAck: readIndex(&fields),
 	}
 	message.EncodedEntries = fields.ReadFixed(fields.Len())
 	return fields.Finish()
@@ -60,6 +62,6 @@ func DecodeMessage(data []byte, message *Message) error {
 
 // String describes the message on one line.
 func (m *Message) String() string {
-	return fmt.Sprintf("%s grants=%04x/%04x round=%d commit=%d match=%d commit-ack=%d entry-bytes=%d", [...]string{"Append", "Ack", "Refusal"}[m.Kind],
-		uint16(m.LeaderGrant), uint16(m.FollowerGrant), m.Round, m.Commit, m.Match, m.CommitAck, len(m.EncodedEntries))
+	return fmt.Sprintf("%s grants=%04x/%04x rounds=%d/%d commit=%d match=%d commit-ack=%d entry-bytes=%d", [...]string{"Append", "Ack", "Refusal"}[m.Kind],
+		uint16(m.LeaderGrant), uint16(m.FollowerGrant), m.Round, m.ReaderRound, m.Commit, m.Match, m.CommitAck, len(m.EncodedEntries))
 }

@@ -236,6 +236,7 @@ func (c *Core) handleAppendResponse(message *Message) {
 	follower.sent, follower.commitAck = max(follower.sent, message.Received), max(follower.commitAck, message.CommitAck)
 	follower.windowStart = max(follower.windowStart, follower.match)
 	if message.IsRejected && message.Round >= follower.rewindRound {
+		c.delegation.failRoute(follower, refusalRetryDelay)
 		follower.sent = max(c.log.findLastPossibleMatch(message.Position), follower.match)
 		follower.windowStart, follower.rewindRound, follower.deferUntil = follower.sent, state.round+1, 0
 		c.emitEvent(EventAppendRejected, follower.id)

@@ -5,7 +5,7 @@ import "github.com/bellhaven-pay/leasekv/internal/shard/raft"
 // maxDelegatedBatchCount bounds the entries in flight through the machine service. Further writes share the next entry.
 const maxDelegatedBatchCount = 8
 
-// replicaGrant does for a submission what Process and historyNetwork do for a message.
+// replicaGrant does for a submission what historyNetwork does for a message. The service verifies the checksums of the entries.
 type replicaGrant struct {
 	raft.Grant
 	replica *Replica
@@ -20,7 +20,7 @@ func (r *Replica) newGrant() raft.Grant {
 
 func (g replicaGrant) SubmitEntries(submission *raft.Submission) bool {
 	g.replica.publishSharedReads()
-	return g.replica.verifyEntries(submission.Entries) && g.Grant.SubmitEntries(submission)
+	return g.Grant.SubmitEntries(submission)
 }
 
 // isBatchDelegated reports whether the open batch need not wait, because the machine service shares its syncs among all shards.

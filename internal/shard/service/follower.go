@@ -14,6 +14,7 @@ type followerState struct {
 	leaderGrant grant.ID
 	slot        int
 	round       raft.Round
+	readerRound grant.ReaderRound
 	isAckDue    bool
 }
 
@@ -33,7 +34,7 @@ func (s *Service) receiveAppend(from, to raft.NodeID, message *grant.Message) {
 	// New entries are acknowledged once, after their sync. Neither a commit nor a round waits for that.
 	state := &g.follower
 	isAckDue := state.isAckDue || endIndex <= g.syncedIndex || message.Round > state.round || min(message.Commit, g.syncedIndex) > g.commitAck
-	*state = followerState{from, message.LeaderGrant, message.Slot, max(state.round, message.Round), isAckDue}
+	*state = followerState{from, message.LeaderGrant, message.Slot, max(state.round, message.Round), message.ReaderRound, isAckDue}
 	g.commit = max(g.commit, message.Commit)
 	g.segment.LeaderAck.RaisePosition(uint64(message.CommitAck))
 	s.markChanged(g)
@@ -58,7 +59,7 @@ func (s *Service) flushFollower(g *openGrant) (isOpen bool) {
 	state.isAckDue = false
 	s.sendMessage(g.terms.Node, state.leader, &grant.Message{
 		Kind: grant.MessageAck, LeaderGrant: state.leaderGrant, FollowerGrant: g.terms.ID, Slot: state.slot,
-		Round: state.round, Match: match, CommitAck: g.commitAck,
+		Round: state.round, ReaderRound: state.readerRound, Match: match, CommitAck: g.commitAck,
 	})
 	return true
 }

@@ -26,6 +26,7 @@ type follower struct {
 	// isRefusing is true from a refusal until the node names the follower again.
 	isRefusing      bool
 	announcedCommit raft.Index
+	readerRound     grant.ReaderRound
 }
 
 // forwardSubmission needs no check of the grant, because the message holds only what the node could have sent itself.
@@ -48,7 +49,8 @@ func (s *Service) sendAppend(g *openGrant, receiver *follower, encodedEntries []
 	receiver.announcedCommit = g.leader.sharedCommit.LoadIndex()
 	s.sendMessage(g.terms.Node, receiver.Node, &grant.Message{
 		Kind: grant.MessageAppend, LeaderGrant: g.terms.ID, FollowerGrant: receiver.Grant, Slot: receiver.Slot,
-		Round: g.leader.round, Commit: receiver.announcedCommit, CommitAck: g.commitAck, EncodedEntries: encodedEntries,
+		Round: g.leader.round, ReaderRound: g.leader.sharedCommit.Rounds.GetSentRound(),
+		Commit: receiver.announcedCommit, CommitAck: g.commitAck, EncodedEntries: encodedEntries,
 	})
 }
 
@@ -66,7 +68,7 @@ func (s *Service) receiveAnswer(from raft.NodeID, message *grant.Message) {
 		sender.RefusalCount++
 	}
 	sender.Match, sender.CommitAck = max(sender.Match, message.Match), max(sender.CommitAck, message.CommitAck)
-	sender.Round = max(sender.Round, message.Round)
+	sender.Round, sender.readerRound = max(sender.Round, message.Round), max(sender.readerRound, message.ReaderRound)
 	g.segment.RaiseFollower(message.Slot, &sender.ServiceProgress)
 	// The node clears the quiet flag before it reads the progress, so this load must follow the stores.
 	g.needsWake = g.needsWake || !g.segment.IsQuiet()
@@ -88,8 +90,13 @@ func (s *Service) flushLeader(g *openGrant) (isOpen bool) {
 	if g.commit > state.sharedCommit.LoadIndex() {
 		state.sharedCommit.StoreIndex(g.commit)
 	}
+	rounds := &state.sharedCommit.Rounds
+	if rounds.ConfirmRound(computeQuorumValue(state, rounds.GetSentRound(), func(f *follower) grant.ReaderRound { return f.readerRound })) {
+		s.statistics.ReaderRoundCount++
+	}
+	beginsRound := rounds.BeginRound()
 	for index := range state.followers {
-		if receiver := &state.followers[index]; receiver.Node != raft.None && !receiver.isRefusing && receiver.announcedCommit < g.commit {
+		if receiver := &state.followers[index]; receiver.Node != raft.None && !receiver.isRefusing && (beginsRound || receiver.announcedCommit < g.commit) {
 			s.sendAppend(g, receiver, nil)
 		}
 	}
@@ -101,7 +108,7 @@ func (s *Service) flushLeader(g *openGrant) (isOpen bool) {
 }
 
 // computeQuorumValue returns the highest value that a majority has reached.
-func computeQuorumValue[T raft.Index | raft.Round](state *leaderState, own T, getValue func(*follower) T) T {
+func computeQuorumValue[T raft.Index | raft.Round | grant.ReaderRound](state *leaderState, own T, getValue func(*follower) T) T {
 	var buffer [raft.MaxMemberCount + 1]T
 	values := append(buffer[:0], own)
 	for index := range state.followers {

@@ -45,6 +45,8 @@ type Options struct {
 type Statistics struct {
 	OpenGrantCount                                           int
 	AcceptedGrantCount, RecordCount, RefusalCount, WakeCount uint64
+	// ReaderRoundCount rises when FlushOutput confirms a grant.ReaderRound.
+	ReaderRoundCount uint64
 }
 
 // Service is not safe for concurrent use.
@@ -161,7 +163,7 @@ func (s *Service) markChanged(g *openGrant) {
 }
 
 // CollectRecords takes the submissions of all nodes, and forgets the grants that are closed. It follows each signal
-// of a node, and reads two cache lines of a grant that has submitted nothing.
+// of a node or a reader, and reads two cache lines of a grant that has submitted nothing.
 func (s *Service) CollectRecords() {
 	s.grants = slices.DeleteFunc(s.grants, func(g *openGrant) bool {
 		if !g.hasEnded && g.segment.IsClosed() {
@@ -171,6 +173,9 @@ func (s *Service) CollectRecords() {
 			if err := s.collectSubmission(g); err != nil {
 				s.refuseGrant(g, err)
 			}
+		}
+		if g.leader.quorum != 0 && g.leader.sharedCommit.Rounds.IsRoundDue() {
+			s.markChanged(g)
 		}
 		return g.hasEnded
 	})

@@ -42,7 +42,7 @@ func (r *Reader) resolvePending(status kv.ViewStatus, requiredIndex *raft.Index)
 	published := r.view.GetPublished()
 	if *requiredIndex == 0 {
 		commitIndex := published.CommitIndex
-		if published.GrantID != 0 {
+		if published.GrantID != 0 && !defect.SharedReadIgnoresService {
 			if r.commit == nil || r.grantID != published.GrantID {
 				r.commit, r.grantID = r.commits.FindCommit(published.GrantID), published.GrantID
 			}

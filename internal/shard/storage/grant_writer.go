@@ -149,7 +149,7 @@ func (g *grantWriter) submitWrite() bool {
 		return false
 	}
 	isSubmitted := getEndIndex(write.Entries) <= max(g.submittedIndex, g.lastIndex)
-	if !isSubmitted && !(fitsRecord(write.Entries) && g.SubmitEntries(&raft.Submission{Entries: write.Entries, Commit: write.CommitAck, Confirmed: write.Commit})) {
+	if !isSubmitted && (!fitsRecord(write.Entries) || !g.SubmitEntries(&raft.Submission{Entries: write.Entries, Commit: write.CommitAck, Confirmed: write.Commit})) {
 		return false
 	}
 	g.phase, g.submitTime = phaseSubmitted, g.now
