@@ -84,7 +84,7 @@ func New(options Options) *NodeServer {
 		panic(fmt.Sprintf("node %d is not in cluster %s", options.ID, options.Cluster.ID))
 	}
 	if options.SharedReads != nil {
-		s.linkToken = readlink.ProcessToken(max(rand.Uint64(), 1))
+		s.linkToken = readlink.ProcessToken(max(rand.Int64(), 1))
 	}
 	s.setSlotMap(options.Cluster.BuildSlotMap())
 	s.sessions.Options = session.Options{
