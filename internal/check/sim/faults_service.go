@@ -23,6 +23,7 @@ var serviceFaults = []fault{
 	{"only-service-links", 4, (*faultGenerator).cutNodeLinks},
 	{"full-ring", 1, (*faultGenerator).fillRing},
 	{"election-past-service", 6, (*faultGenerator).electPastService},
+	{"leader-loses-unsynced", 3, (*faultGenerator).loseUnsyncedEntries},
 }
 
 // runIntoBurst starts writes that are close enough to keep grants open, and returns target's service amid them.
@@ -96,6 +97,25 @@ func (i *faultGenerator) electPastService(target *node, _ time.Duration) bool {
 	if i.random.drawBool(0.3) {
 		target.endProcess(exitKill, 0)
 	}
+	return true
+}
+
+// loseUnsyncedEntries gives entries to a set that only the leader's stalled disk would make a majority. After a power loss,
+// the leader holds an election with the other nodes.
+func (i *faultGenerator) loseUnsyncedEntries(*node, time.Duration) bool {
+	i.openGrants()
+	leader, span := i.findLeader(), i.computeCommitTime()
+	if leader == nil {
+		return false
+	}
+	voters, _ := i.splitFollowers(leader)
+	side := voters[:len(voters)/2]
+	i.partitionSide(side, span)
+	leader.stallDiskFor(span)
+	i.startSteadyWrites(2, span/2)
+	i.runFor(span)
+	leader.endProcess(exitPowerLoss, 0)
+	i.partitionSide(append(side, leader), i.scaleTimeout(1.8))
 	return true
 }
 

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -166,7 +167,7 @@ func (s *Service) markChanged(g *openGrant) {
 // of a node or a reader, and reads two cache lines of a grant that has submitted nothing.
 func (s *Service) CollectRecords() {
 	s.grants = slices.DeleteFunc(s.grants, func(g *openGrant) bool {
-		if !g.hasEnded && g.segment.IsClosed() {
+		if !g.hasEnded && g.segment.IsClosed() && !defect.ClosedGrantAcknowledges {
 			s.endGrant(g)
 		}
 		for !g.hasEnded && !g.segment.Submitted.IsEmpty() {
