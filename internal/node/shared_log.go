@@ -4,13 +4,14 @@ import (
 	"fmt"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
+	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
 func (n *node) newSharedLogClient() storage.Service {
-	if n.options.ServiceDirectory == "" {
+	if n.options.ServiceDirectory == "" || !servicelink.IsLogEnabled() {
 		return nil
 	}
 	n.sharedLog = &sharedlog.Client{}

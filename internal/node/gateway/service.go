@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
-// serviceParts are set before the event loops run. The pointers are nil without Options.ServiceDirectory.
+// serviceParts are set before the event loops run. The pointers are nil without the shared log.
 type serviceParts struct {
 	service *sharedlog.Server
 	// linkDiversion passes the connections of other machines' services to service.
@@ -23,11 +23,23 @@ type serviceParts struct {
 }
 
 // startService accepts the machine's nodes until cancelService. They then connect to the successor.
-func (g *gateway) startService(ctx context.Context) (err error) {
+func (g *gateway) startService(ctx context.Context) error {
 	ctx, g.cancelService = context.WithCancel(ctx)
 	if g.options.ServiceDirectory == "" {
 		return nil
 	}
+	options := servicelink.Options{Directory: g.options.ServiceDirectory, Acceptors: []servicelink.Acceptor{g.acceptTables}, Logger: g.options.Logger}
+	if servicelink.IsLogEnabled() {
+		if err := g.startSharedLog(ctx); err != nil {
+			return err
+		}
+		options.Acceptors = append(options.Acceptors, g.service.ListAcceptors()...)
+	}
+	g.goroutines.Go(func() { servicelink.RunServer(ctx, options) })
+	return nil
+}
+
+func (g *gateway) startSharedLog(ctx context.Context) (err error) {
 	linkOptions := machinelink.Options{MachineName: g.options.MachineName, LoadCluster: g.options.LoadCluster, Logger: g.options.Logger}
 	if g.service, err = sharedlog.NewServer(sharedlog.Options{Directory: g.options.ServiceDirectory, Commits: &g.commits, Options: linkOptions}); err != nil {
 		return err
@@ -39,9 +51,6 @@ func (g *gateway) startService(ctx context.Context) (err error) {
 			g.options.Logger.Error("the shared log has stopped", "error", err)
 		}
 	})
-	options := servicelink.Options{Directory: g.options.ServiceDirectory, Acceptors: []servicelink.Acceptor{g.acceptTables}, Logger: g.options.Logger}
-	options.Acceptors = append(options.Acceptors, g.service.ListAcceptors()...)
-	g.goroutines.Go(func() { servicelink.RunServer(ctx, options) })
 	return nil
 }
 

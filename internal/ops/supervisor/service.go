@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -11,7 +12,8 @@ import (
 // ServiceVariable, if it is 1 in the environment of a supervisor, makes each machine's gateway the machine service of
 // its nodes. That saves syncs and wake-ups. It is off because the service is incomplete, and has not been through
 // all chaos scenarios or a real power loss. Turn it on only to measure or test it (journal/machine-service.md).
-const ServiceVariable = "LEASEKV_MACHINE_SERVICE"
+// With the value "reads", the gateway only answers reads from the memory of its leaders.
+const ServiceVariable = servicelink.Variable
 
 // IsServiceEnabled interprets the last ServiceVariable of the NAME=VALUE pairs in environment.
 func IsServiceEnabled(environment []string) (isEnabled bool) {
@@ -38,7 +40,7 @@ func (d Directory) releaseSharedLogs(id raft.NodeID) {
 
 // listServiceFlags returns the flags that the gateway and the nodes of a machine share.
 func (d Directory) listServiceFlags(machineName string) []string {
-	if !IsServiceEnabled(os.Environ()) {
+	if !IsServiceEnabled(os.Environ()) && os.Getenv(ServiceVariable) != "reads" {
 		return nil
 	}
 	return []string{"--service-dir", d.GetServiceDirectory(machineName)}
