@@ -40,7 +40,7 @@ func (s tableSegment) GetBytes() []byte { return s.Data }
 // machine without waking it. That is off by default (supervisor.ServiceVariable), because it has not been through the chaos
 // scenarios. Turn it on only to measure or test it (journal/shared-memory-reads.md).
 func (n *node) newSharedReadHost() replica.SharedReadHost {
-	if n.options.ServiceDirectory == "" || n.options.Cluster.IsQuorumRead {
+	if n.options.ServiceDirectory == "" {
 		return nil
 	}
 	usage, err := shm.CreateSegment("leasekv-reads", traffic.SharedReadsSize)

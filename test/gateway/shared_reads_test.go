@@ -91,14 +91,18 @@ func TestSharedReadsKeepOrderAndOutlastRestarts(t *testing.T) {
 	}
 }
 
-func TestOtherReadModesUseNoSharedMemory(t *testing.T) {
+func TestOtherReadModesConfirmSharedReadsWithRounds(t *testing.T) {
 	t.Setenv(supervisor.ServiceVariable, "1")
 	for _, readMode := range []string{topology.ReadModeClientLease, topology.ReadModeQuorum} {
-		cluster := testcluster.Start(t, testcluster.Options{Arguments: []string{"--read-mode", readMode}})
-		c := dialMachineGateway(t, cluster, cluster.WaitForLeader(0))
-		for range 100 {
-			c.runScript("SET card 1 => OK")
-			require.False(t, c.usesSharedMemory("GET card => 1"), readMode)
-		}
+		cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault, Arguments: []string{"--read-mode", readMode}})
+		nodes := []topology.Node{cluster.WaitForLeader(0)}
+		c := dialMachineGateway(t, cluster, nodes[0])
+		// Only writes open grants.
+		c.waitForSharedRead("SET {other}card 1 => OK\nGET card => nil")
+		isolation := injector.IsolateNodes(cluster.Topology, nodes, faultapi.DirectionBoth)
+		require.NoError(t, cluster.Faults.ApplyChanges(testcluster.NewContext(t), nodes, isolation))
+		expected := c.readCounter("shared_reads")
+		c.executeCommand("GET card")
+		require.Equal(t, expected, c.readCounter("shared_reads"), "%s must not use the lease, which still stands", readMode)
 	}
 }

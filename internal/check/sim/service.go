@@ -48,7 +48,7 @@ func (n *node) startService() {
 		return
 	}
 	c.writeTrace("%v starts a service with %s", n, log.GetReference().Path)
-	s.log, s.commits, n.services = log, new(grant.CommitTable), append(n.services, s)
+	s.log, s.commits, n.services = log, &grant.CommitTable{WakeService: s.wakeProcess}, append(n.services, s)
 	s.service = service.New(service.Options{Log: log, Network: s, Commits: s.commits, Logger: slog.New(storageLogHandler{n})})
 	n.attachService()
 }

@@ -15,7 +15,7 @@ func TestMachineServiceKeepsPromises(t *testing.T) {
 		t.Errorf("%v\nreplay: go run ./cmd/leasekv-sim trace --service %d", violation, violation.Seed)
 	}
 	paths := []Path{
-		pathServiceAck, pathServiceRound, pathServiceRefusal, pathGrantsReopened, pathReaderRound,
+		pathServiceAck, pathServiceRound, pathServiceRefusal, pathGrantsReopened, pathReaderRound, pathQuorumSharedRead,
 		pathSharedBatchSynced, "storage/replaying-entries-of-the-shared-log", "storage/the-machine-service-has-not-synced-a-write-in-time",
 	}
 	for _, injected := range serviceFaults {

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	pathSharedRead      Path = "service/read-from-shared-memory"
-	pathHeldSharedRead  Path = "service/read-held-for-a-pending-entry-or-a-lock"
-	pathTimedSharedRead Path = "service/read-under-a-client-timed-lease"
+	pathSharedRead       Path = "service/read-from-shared-memory"
+	pathHeldSharedRead   Path = "service/read-held-for-a-pending-entry-or-a-lock"
+	pathTimedSharedRead  Path = "service/read-under-a-client-timed-lease"
+	pathQuorumSharedRead Path = "service/read-confirmed-by-a-round"
 	// tableWindowSize is small enough for some tables to outgrow.
 	tableWindowSize     = 4 << 10
 	maxSharedTableCount = 4
@@ -148,20 +149,22 @@ func (t *sharedTable) finishRead(read *sharedRead, result *sharedread.Result) {
 			t.timer.HandleReport(*read.probe, result.Lease.Report)
 		}
 	} else if t.isQueued[read.keyIndex] = false; isAnswered && (read.window <= 0 || t.timer.AcceptReply(read.window, t.readClientClock())) {
-		t.checkRead(read, string(result.Values[0].GetValue()))
+		t.checkRead(read, result)
 	}
 }
 
-func (t *sharedTable) checkRead(read *sharedRead, actual string) {
+func (t *sharedTable) checkRead(read *sharedRead, result *sharedread.Result) {
 	n, key, owner, wasHeld := t.process.node, modelKeys[read.keyIndex], t.process.replica, read.startRunCount != t.runCount
-	c := n.cluster
+	c, actual := n.cluster, string(result.Values[0].GetValue())
 	if c.countPath(pathSharedRead); wasHeld {
 		c.countPath(pathHeldSharedRead)
 	}
 	if read.window != sharedread.Untimed {
 		c.countPath(pathTimedSharedRead)
 	}
-	if !n.clock.isRunning() || t.isPublicationCurrent && (!owner.IsStateReadable() || owner.GetStatus().LeaseRemaining == 0 ||
+	if result.IsQuorumRead {
+		c.countPath(pathQuorumSharedRead)
+	} else if c.settings.IsQuorumRead || !n.clock.isRunning() || t.isPublicationCurrent && (!owner.IsStateReadable() || owner.GetStatus().LeaseRemaining == 0 ||
 		!owner.IsWindowCovered(max(read.window, 0)) || !wasHeld && owner.IsKeyPending([]byte(key))) {
 		c.reportViolation(CheckLinearizability, "the service of %v serves %s, which the node itself would not", n, key)
 	}
@@ -169,7 +172,7 @@ func (t *sharedTable) checkRead(read *sharedRead, actual string) {
 		return
 	}
 	// A read without a window relies only on having begun within the client's lease, and an unbounded freeze can hold it beyond that.
-	if c.newestTerm > t.term && (!wasHeld || read.window != 0 || n.isServingInBounds()) {
+	if c.newestTerm > t.term && !result.IsQuorumRead && (!wasHeld || read.window != 0 || n.isServingInBounds()) {
 		c.reportViolation(CheckLeaseOverlap, "the service of %v serves under a lease of term %d, but term %d has been won", n, t.term, c.newestTerm)
 	}
 	if !slices.ContainsFunc(c.states[read.startVersion:], func(state modelState) bool { return state[read.keyIndex] == actual }) {

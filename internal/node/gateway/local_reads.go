@@ -73,11 +73,15 @@ func (l *localReads) removeTable(table *localTable) {
 
 // readLocally reports whether it has queued r for the memory of a leader. That counts as being in a router.
 func (b *backend) readLocally(r *request) bool {
-	if r.operation == readlink.OperationNone || r.requiresQuorum || r.queue.isBulk || len(r.data) > readlink.MaxCommandSize {
+	if r.operation == readlink.OperationNone || r.queue.isBulk || len(r.data) > readlink.MaxCommandSize {
 		return false
 	}
 	table := b.local.tablesByShard[b.table.Shards[b.table.FindShardBySlot(r.slot)].Number]
-	return table != nil && table.isVerified && b.local.addRead(readWaiter{table: table, request: r, operation: r.operation}, r.data, sharedread.Untimed)
+	window := sharedread.Untimed
+	if r.requiresQuorum {
+		window = sharedread.NoLease
+	}
+	return table != nil && table.isVerified && b.local.addRead(readWaiter{table: table, request: r, operation: r.operation}, r.data, window)
 }
 
 func (l *localReads) addRead(waiter readWaiter, command []byte, window time.Duration) bool {
@@ -163,7 +167,9 @@ func (l *localReads) finishRead(waiter *readWaiter, result *sharedread.Result) {
 // recordRead adds a read to the node's counters, its busiest keys and its serving intervals.
 func (l *localReads) recordRead(waiter *readWaiter, result *sharedread.Result) {
 	table := waiter.table
-	if table.unreportedCount++; table.unreportedCount == 1 {
+	if result.IsQuorumRead {
+		table.usage.QuorumReadCount.Add(1)
+	} else if table.unreportedCount++; table.unreportedCount == 1 {
 		l.usedTables = append(l.usedTables, table)
 	}
 	if waiter.link != nil {
@@ -176,7 +182,7 @@ func (l *localReads) recordRead(waiter *readWaiter, result *sharedread.Result) {
 			table.mutex.Unlock()
 		}
 	}
-	if table.record != nil && result.CheckTime != table.lastCheckTime {
+	if table.record != nil && !result.IsQuorumRead && result.CheckTime != table.lastCheckTime {
 		table.lastCheckTime = result.CheckTime
 		table.mutex.Lock()
 		table.record.AddCheck(result.Lease.Term, result.CheckTime)

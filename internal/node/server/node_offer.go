@@ -13,6 +13,7 @@ func (s *NodeServer) GetTotalCounters() Counters {
 	counters := s.counters
 	if s.options.SharedReads != nil {
 		counters.LeaseReads += s.options.SharedReads.ReadCount.Load()
+		counters.QuorumReads += s.options.SharedReads.QuorumReadCount.Load()
 	}
 	return counters
 }

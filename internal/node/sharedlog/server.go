@@ -77,7 +77,9 @@ func (s *Server) openResources() (err error) {
 	if s.links, err = machinelink.New(s.options.Options, s.loop, (*linkReceiver)(s)); err != nil {
 		return err
 	}
-	if s.ownSignal, err = watchSignal(s.loop, func() { s.hasSubmissions = true }); err != nil {
+	onSignal := func() { s.hasSubmissions = true }
+	s.options.Commits.WakeService = func() { s.loop.Post(onSignal) }
+	if s.ownSignal, err = watchSignal(s.loop, onSignal); err != nil {
 		return err
 	}
 	s.executor, err = diskio.NewExecutor(s.loop)

@@ -22,7 +22,11 @@ func (c *Commit) LoadIndex() raft.Index { return raft.Index(c.index.Load()) }
 func (c *Commit) StoreIndex(index raft.Index) { c.index.Store(uint64(index)) }
 
 // CommitTable holds the Commit of each open grant of one process. It is safe for concurrent use.
-type CommitTable struct{ commits sync.Map }
+type CommitTable struct {
+	// WakeService makes the service run CollectRecords and FlushOutput. Its host sets it before the first grant.
+	WakeService func()
+	commits     sync.Map
+}
 
 // FindCommit returns nil unless this process serves the grant id.
 func (t *CommitTable) FindCommit(id ID) *Commit {

@@ -14,7 +14,7 @@ type ReaderRound uint64
 // A round may never be confirmed, so readers need a timeout. It is safe for concurrent use.
 type ReaderRounds struct{ requested, sent, confirmed atomic.Uint64 }
 
-// RequestRound returns a round that has not been sent yet. If needsSignal, the caller must have the service run CollectRecords.
+// RequestRound returns a round that has not been sent yet. If needsSignal, the caller must call CommitTable.WakeService.
 func (r *ReaderRounds) RequestRound() (round ReaderRound, needsSignal bool) {
 	sent := r.sent.Load()
 	// requested is sent or sent+1, so a failed swap means that the round is requested.

@@ -35,9 +35,13 @@ func (r *Replica) publishSharedReads() {
 		lease.Start.Raw, lease.Expiry.Raw = lease.Start.Raw.Add(-r.clock.rawOffset), lease.Expiry.Raw.Add(-r.clock.rawOffset)
 		lease, isShared = host.ConvertLease(lease)
 	}
-	if !isShared || r.options.IsQuorumRead || !r.isStateIntact() {
+	if !isShared || !r.isStateIntact() {
 		r.withdrawSharedReads()
 		return
+	}
+	if r.options.IsQuorumRead {
+		// The lease covers no window, so every read needs a round.
+		lease.MinWindow, lease.MaxWindow = 1, 0
 	}
 	state := kv.PublishedState{Lease: lease}
 	var pending, proposed kv.PendingEntries

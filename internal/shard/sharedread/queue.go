@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/protocol/readlink"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
+	"github.com/bellhaven-pay/leasekv/internal/shard/grant"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
@@ -40,13 +41,15 @@ type Result struct {
 	Keys   [][]byte
 	// Values has an element for each of Keys. Together they are one linearizable read, if the reader's own lease stands.
 	Values []kv.SharedValue
-	// Lease was published after the request was added, and stood at CheckTime.
-	Lease     raft.SharedLease
-	CheckTime clock.Instant
+	// Lease was published after the request was added. It stood at CheckTime, unless a round has confirmed the read instead.
+	Lease        raft.SharedLease
+	CheckTime    clock.Instant
+	IsQuorumRead bool
 }
 
 // Queue answers reads from the tables of any number of leaders. A read waits while its table is locked, or for the
-// pending entries of its keys, without waking the node. The answered reads of one slot execute in the order in which
+// pending entries of its keys, without waking the node. One that the lease does not cover also waits for a
+// grant.ReaderRound. The answered reads of one slot execute in the order in which
 // they were added. A Queue is not safe for concurrent use.
 type Queue[W any] struct {
 	options  Options[W]
@@ -57,6 +60,8 @@ type Queue[W any] struct {
 	lastStopTime clock.Instant
 
 	// The remaining fields are valid during RunQueue.
+	// roundTable, unless nil, has a requested round that its service does not know of.
+	roundTable *grant.CommitTable
 	heldSlots  [slot.Count / 64]uint64
 	prefetcher kv.ViewPrefetcher
 	values     kv.SharedValues
@@ -71,6 +76,7 @@ type request[W any] struct {
 	window time.Duration
 	// requiredIndex, unless 0, covers every entry that was committed when the request was added.
 	requiredIndex raft.Index
+	round         awaitedRound
 	// deadline is 0 until the request is held.
 	deadline clock.Instant
 }
@@ -78,7 +84,8 @@ type request[W any] struct {
 // attempt is a lookup that awaits its clock reading.
 type attempt struct {
 	Result
-	viewStatus kv.ViewStatus
+	viewStatus      kv.ViewStatus
+	isAwaitingRound bool
 }
 
 type keyBuffer struct {
@@ -163,6 +170,10 @@ func (q *Queue[W]) RunQueue() {
 			}
 		}
 	}
+	if q.roundTable != nil {
+		q.roundTable.WakeService()
+		q.roundTable = nil
+	}
 	clear(q.requests[heldCount:])
 	clear(q.heldSlots[:])
 	q.requests, q.keys, q.spareKeys = q.requests[:heldCount], q.spareKeys, keyBuffer{q.keys.keys[:0], q.keys.data[:0]}
@@ -183,12 +194,23 @@ func (q *Queue[W]) prefetchKeys(batch []request[W]) {
 func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
 	view, start := r.reader.view, len(q.values.Values)
 	heldWord, heldBit := &q.heldSlots[r.slot/64], uint64(min(len(r.keys), 1))<<(r.slot%64)
+	if current.isAwaitingRound = r.round.isUnconfirmed(); current.isAwaitingRound {
+		current.viewStatus, *heldWord = kv.ViewPending, *heldWord|heldBit
+		return
+	}
 	current.viewStatus = view.ReadValues(r.keys, maxSize, &q.values)
 	published := view.GetPublished()
 	if current.viewStatus <= kv.ViewPending {
+		isFirstLookup := r.requiredIndex == 0
 		current.viewStatus = r.reader.resolvePending(current.viewStatus, &r.requiredIndex)
+		if isFirstLookup && r.requiredIndex != 0 && len(r.keys) > 0 && !r.reader.coversWindow(&published.Lease, r.window) {
+			round, needsSignal := r.reader.requestRound()
+			if r.round, current.isAwaitingRound = round, round.rounds != nil; needsSignal {
+				q.roundTable = r.reader.commits
+			}
+		}
 	}
-	if current.viewStatus == kv.ViewCurrent && *heldWord&heldBit != 0 {
+	if current.viewStatus == kv.ViewCurrent && (*heldWord&heldBit != 0 || current.isAwaitingRound) {
 		current.viewStatus = kv.ViewPending
 	}
 	switch current.viewStatus {
@@ -202,7 +224,7 @@ func (q *Queue[W]) readValues(r *request[W], current *attempt, maxSize int) {
 
 // decideAttempt sets current.Status, or returns false if r must wait.
 func (q *Queue[W]) decideAttempt(r *request[W], current *attempt, now clock.Reading, isClockRunning bool) (isDecided bool) {
-	current.Status, current.CheckTime = readlink.StatusUnavailable, now.Raw
+	current.Status, current.CheckTime, current.IsQuorumRead = readlink.StatusUnavailable, now.Raw, r.round.rounds != nil
 	switch lease := &current.Lease; {
 	case !r.reader.isOpen():
 	case current.viewStatus == kv.ViewUnsupported:
@@ -211,12 +233,19 @@ func (q *Queue[W]) decideAttempt(r *request[W], current *attempt, now clock.Read
 		if r.deadline == 0 {
 			r.deadline = now.Raw.Add(MaxHoldTime)
 		}
+		if current.isAwaitingRound && isClockRunning {
+			if now.Raw >= r.deadline {
+				r.reader.overdueRound = r.round
+			}
+			return now.Raw >= r.deadline
+		}
 		isStalled := r.reader.detectStall(now.Raw) || !isClockRunning
 		if !isStalled || current.viewStatus == kv.ViewPending && len(r.keys) > 0 {
 			current.Status = readlink.StatusDeclined
 		}
 		return isStalled || now.Raw >= r.deadline
-	case lease.Term == r.reader.offer.Term && (len(r.keys) == 0 || r.reader.coversWindow(lease, r.window)) &&
+	case lease.Term != r.reader.offer.Term:
+	case current.IsQuorumRead || (len(r.keys) == 0 || r.reader.coversWindow(lease, r.window)) &&
 		(lease.IsValidAt(now) || defect.SharedReadIgnoresExpiry) &&
 		(isClockRunning && lease.Start.Raw > q.lastStopTime || defect.SharedReadIgnoresStop):
 		current.Status = readlink.StatusAnswered

@@ -22,6 +22,8 @@ type Reader struct {
 	commits *grant.CommitTable
 	commit  *grant.Commit
 	grantID raft.GrantID
+	// overdueRound, unless its rounds is nil, was not confirmed within MaxHoldTime.
+	overdueRound awaitedRound
 	// Reads have waited for the successor of awaitedSequence since waitStartTime.
 	awaitedSequence uint64
 	waitStartTime   clock.Instant
@@ -65,15 +67,40 @@ func (r *Reader) resolvePending(status kv.ViewStatus, requiredIndex *raft.Index)
 	return kv.ViewCurrent
 }
 
-// Untimed is the window of a reader that does not time the lease on a clock of another machine.
-const Untimed time.Duration = -1
+const (
+	// Untimed is the window of a reader that does not time the lease on a clock of another machine.
+	Untimed time.Duration = -1
+	// NoLease is the window of a reader that accepts no lease.
+	NoLease time.Duration = -2
+)
+
+// awaitedRound replaces the lease for a read. The zero value is no round.
+type awaitedRound struct {
+	rounds *grant.ReaderRounds
+	number grant.ReaderRound
+}
+
+func (a *awaitedRound) isUnconfirmed() bool {
+	return a.rounds != nil && a.rounds.GetConfirmedRound() < a.number
+}
+
+// requestRound follows the resolvePending that has set a read's requiredIndex. It returns no round if the leader has no grant,
+// or while an earlier round is overdue.
+func (r *Reader) requestRound() (round awaitedRound, needsSignal bool) {
+	if r.view.GetPublished().GrantID == 0 || r.commit == nil || r.overdueRound.rounds == &r.commit.Rounds && r.overdueRound.isUnconfirmed() {
+		return round, false
+	}
+	round.rounds = &r.commit.Rounds
+	round.number, needsSignal = round.rounds.RequestRound()
+	return round, needsSignal
+}
 
 // coversWindow reports whether lease may answer a reader that relies on window.
 func (r *Reader) coversWindow(lease *raft.SharedLease, window time.Duration) bool {
 	if window == Untimed {
 		return (!r.offer.RequiresClientLease || defect.SharedReadIgnoresMode) && lease.IsWindowCovered(0)
 	}
-	return lease.IsWindowCovered(window) || defect.SharedReadIgnoresWindow
+	return window != NoLease && (lease.IsWindowCovered(window) || defect.SharedReadIgnoresWindow)
 }
 
 // isOpen must follow the clock reading of a read, because the process can pause between any two steps.

@@ -70,7 +70,8 @@ func (s *Sampler) CountAccess() bool {
 
 // SharedReads describes, in shared memory, the reads that a machine's gateway has answered for one node.
 type SharedReads struct {
-	ReadCount atomic.Uint64
+	// ReadCount counts the reads under a lease.
+	ReadCount, QuorumReadCount atomic.Uint64
 	// Keys is written while the node copies it, which can garble one sample.
 	Keys Recorder
 }
