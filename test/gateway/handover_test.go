@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"io"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -78,5 +79,16 @@ func TestRollingRestartFailsAndReordersNoRequest(t *testing.T) {
 	address, _ := cluster.Topology.FindGatewayAddress("m1")
 	load := startWorkload(t, true, func() *connection { return dialServer(t, address) })
 	testcluster.RequireSuccess(t, "restart", "--all", "--data-dir", string(cluster.Directory))
+	load.waitForProgress()
+}
+
+func TestHandoverOfALaggingLeaderFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Profile: topology.ProfileDefault})
+	address := startGateway(t, cluster).address
+	load := startWorkload(t, true, func() *connection { return dialServer(t, address) })
+	for _, command := range []string{"fault lag --leader 0 --delay 300ms", "transfer --shard 0", "fault heal"} {
+		testcluster.RequireSuccess(t, append(strings.Fields(command), "--data-dir", string(cluster.Directory))...)
+	}
 	load.waitForProgress()
 }

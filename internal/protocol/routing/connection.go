@@ -38,6 +38,8 @@ type Connection[P any] struct {
 	onOpen        func() // may be nil
 	// silence counts monitor intervals and not elapsed time, so a pause of this process adds little.
 	silence time.Duration
+	// nodeSilence is silence, but any connection to the same address resets it.
+	nodeSilence time.Duration
 
 	isOpen      bool
 	isActive    bool // leads to the leader and takes new requests
@@ -135,6 +137,7 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 // reply, or replies that HandleReply has just taken.
 func (c *Connection[P]) HandleProgress() {
 	c.silence, c.lease.arrivalTime = 0, 0
+	c.resetNodeSilence()
 	if c.isRetired {
 		c.retireConnection()
 	}
@@ -226,13 +229,14 @@ func (c *Connection[P]) checkSilence() {
 	if !c.isWaiting() {
 		return
 	}
-	c.silence += MonitorInterval
+	c.silence, c.nodeSilence = c.silence+MonitorInterval, c.nodeSilence+MonitorInterval
 	switch {
 	case c.hasExpiredWrite():
 		c.HandleClose(errWriteExpired)
 	case c.isRetired:
 		c.retireConnection()
 	case !c.isTimedOut():
+		c.pingSilentNode()
 	case c.silence >= c.getMaxSilence():
 		c.closeAfterSilence()
 	default:
@@ -279,7 +283,7 @@ func (c *Connection[P]) retireConnection() {
 		c.pipeline.deactivateConnection(c)
 	}
 	switch {
-	case c.countUnanswered() == 0 || c.isSilent() && c.router.GetLeader() != c.address:
+	case c.countUnanswered() == 0 || c.isSilent() && c.router.GetLeader() != c.address && !c.mayAnswerPlainWrite():
 		c.HandleClose(errLeaderChanged)
 	case c.silence >= c.pipeline.replyTimeout: // a leader may hold the writes behind a refused one
 		c.closeAfterSilence()
