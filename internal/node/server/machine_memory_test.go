@@ -2,6 +2,8 @@ package server
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,12 +12,14 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 )
 
 // limitedReplica overrides the machine's memory and the feature version of a Replica.
 type limitedReplica struct {
 	Replica
 	isLowOnMemory  atomic.Bool
+	isExhausted    atomic.Bool
 	featureVersion raft.FeatureVersion
 }
 
@@ -26,6 +30,9 @@ func (r *limitedReplica) wrapReplica(options *Options) {
 func (r *limitedReplica) GetFeatureVersion() raft.FeatureVersion { return r.featureVersion }
 
 func (r *limitedReplica) CheckMachineMemory() error {
+	if r.isExhausted.Load() {
+		return replica.ErrMemoryExhausted
+	}
 	if r.isLowOnMemory.Load() {
 		return errors.New("low on memory")
 	}
@@ -45,6 +52,50 @@ func TestLowMachineMemoryRefusesOnlyWritesThatAddData(t *testing.T) {
 		DEBIT b 60 first => *[:1 :40]
 		EXISTS b => :1
 		DEL b => :1`)
+}
+
+func TestLowMachineMemoryAdmitsTheSettlementOfApprovedPayments(t *testing.T) {
+	limited := limitedReplica{featureVersion: raft.NewestFeatureVersion}
+	client := startCommittingHarness(t, limited.wrapReplica).trackChanges().connectClient()
+	client.runScript(`
+		SET b 100 => +OK
+		DEBIT b 10 debit => *[:1 :90]
+		DEBIT b 500 declined => *[:0 :90]
+		AUTHORIZE 1 b 30 order HOLD 600 => *[:1 ...`)
+	limited.isExhausted.Store(true)
+	client.runScript("CAPTURE b order 5 first MORE => -OOM ...")
+	limited.isLowOnMemory.Store(true)
+	limited.isExhausted.Store(false)
+	client.runScript(`
+		CAPTURE b order 5 first MORE => *[...
+		VOID b order second => *[...
+		VOID b debit third => *[...
+		VOID b declined fourth => -OOM ...
+		VOID b unknown fifth => -OOM ...
+		AUTHORIZE 1 b 30 sixth => -OOM ...
+		BALANCE b => *[:100 :5 :0 :95]`)
+}
+
+func TestShardThatIsFullOfHoldsCapturesThemAll(t *testing.T) {
+	const memoryLimit = 256 << 10
+	h := startCommittingHarness(t, func(options *Options) { options.Cluster.MemoryLimit = memoryLimit }).trackChanges()
+	client := h.connectClient()
+	countUntilOOM := func(format string, maxCount int) (count int) {
+		for ; count < maxCount; count++ {
+			client.resetDeadline()
+			client.sendCommands(fmt.Sprintf(format, count))
+			if reply := client.readReply(); strings.HasPrefix(reply, "-") {
+				require.Regexp(t, "^-OOM", reply)
+				break
+			}
+		}
+		h.callOnLoop(func() { t.Logf("%d commands leave %d bytes", count, h.replica.state.GetDataSize()) })
+		return count
+	}
+	client.runScript("MSET {b}card 1000000 {b}account 1000000 {b}day 1000000 => +OK")
+	holdCount := countUntilOOM("AUTHORIZE 3 {b}card {b}account {b}day 10 order%d HOLD 600", memoryLimit)
+	require.Equal(t, holdCount, countUntilOOM("CAPTURE {b}card order%d 10 capture%[1]d", holdCount))
+	require.Less(t, countUntilOOM("CAPTURE {b}card order0 1 forced%d", 10*holdCount), 10*holdCount)
 }
 
 func TestExactRetentionFollowsTheFeatureVersion(t *testing.T) {

@@ -1,12 +1,16 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
+
+// settlementLimitFactor times the memory limit holds the captures of a shard that is full of open holds.
+const settlementLimitFactor = 3
 
 // sessionHost implements session.Host.
 type sessionHost struct{ *NodeServer }
@@ -22,12 +26,13 @@ func (h sessionHost) GuessLeader() string { return h.guessLeader().getAddress() 
 func (h sessionHost) CheckMemory(command []byte) error {
 	state, limit := h.replica.GetState(), h.options.Cluster.MemoryLimit
 	err := h.replica.CheckMachineMemory()
+	hasSettlementSpace := !errors.Is(err, replica.ErrMemoryExhausted) && state.GetDataSize()/settlementLimitFactor < limit
 	if state.GetDataSize() >= limit {
 		state.BeginSweep()
 		err = fmt.Errorf("the data of this shard is at the memory limit of %d bytes (memory_limit_mib)", limit)
 	}
-	if err != nil && !state.IsDuplicateRequest(command) {
-		return err
+	if err == nil || state.IsDuplicateRequest(command) || hasSettlementSpace && state.IsSettlement(command) {
+		return nil
 	}
-	return nil
+	return err
 }

@@ -64,6 +64,8 @@ func TestNodeServesItsOwnMetricsOnItsAdminPort(t *testing.T) {
 	node := cluster.WaitForLeader(0)
 	executeCommand(t, node, "SET", "key", "value")
 	waitForResponse(t, "http://"+node.GetAdminAddress()+"/metrics", http.StatusOK, `leasekv_keys{machine="m1",node="1",shard="0"} 1`)
+	executeCommand(t, node, "AUTHORIZE", "1", "card", "60", "swipe", "HOLD", "600", "INIT", "1", "100", "0")
+	waitForResponse(t, "http://"+node.GetAdminAddress()+"/metrics", http.StatusOK, `leasekv_open_holds{machine="m1",node="1",shard="0"} 1`)
 }
 
 func TestElectionsAreCountedByCause(t *testing.T) {

@@ -37,6 +37,7 @@ var (
 	pendingSync   = newGauge("sync_pending_seconds", "Age of the log write in flight, or 0.")
 
 	keyCount       = newGauge("keys", "Number of keys.")
+	holdCount      = newGauge("open_holds", "Number of holds that are not captured, voided or expired.")
 	requestIDCount = newGauge("request_ids", "Number of remembered request IDs.")
 	stateMemory    = newGauge("state_memory_bytes", "Memory of the keys, values and request IDs.")
 	residentMemory = newGauge("resident_memory_bytes", "Resident memory of the node's process.")
@@ -117,6 +118,7 @@ func (w metricWriter) writeReplica(status *adminapi.NodeStatus) {
 	w.writeValue(commitIndex, float64(state.CommitIndex))
 	w.writeValue(applyLag, float64(computeLag(state.CommitIndex, state.AppliedIndex)))
 	w.writeValue(keyCount, float64(state.KeyCount))
+	w.writeValue(holdCount, float64(state.HoldCount))
 	w.writeValue(requestIDCount, float64(state.RequestIDCount))
 	w.writeValue(stateMemory, float64(state.MemoryBytes))
 	w.writeHistogram(readTime, &status.Metrics.Latencies.Reads)

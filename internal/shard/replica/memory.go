@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -198,14 +199,21 @@ func (r *Replica) receiveMemoryReport(response *raft.Message) {
 	}
 }
 
+// ErrMemoryExhausted is part of the error of CheckMachineMemory if this node has nearly used up its reserve.
+var ErrMemoryExhausted = errors.New("memory is exhausted")
+
 // CheckMachineMemory returns an error if the machine of a member lacks the memory for more data. The
 // caller should then refuse the writes that add data.
 func (r *Replica) CheckMachineMemory() error {
 	const remedy = "delete keys, add memory, or move nodes to another machine"
 	guard := &r.memoryGuard
 	if r.isOutOfMemory() {
-		return fmt.Errorf("the machine of node %d is low on memory: %d of %d bytes (%s) are available, and %d must remain; %s",
+		err := fmt.Errorf("the machine of node %d is low on memory: %d of %d bytes (%s) are available, and %d must remain; %s",
 			r.options.ID, guard.limit.AvailableSize, guard.limit.TotalSize, guard.limit.Name, guard.requiredSize, remedy)
+		if guard.level == memoryExhausted {
+			err = fmt.Errorf("%w (%w)", err, ErrMemoryExhausted)
+		}
+		return err
 	}
 	for _, report := range guard.fullFollowers {
 		if r.now < report.deadline {

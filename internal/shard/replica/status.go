@@ -68,6 +68,7 @@ type Status struct {
 	ServingRemaining time.Duration `json:"serving_remaining_ns"`
 
 	KeyCount       int           `json:"key_count"`
+	HoldCount      int           `json:"hold_count,omitzero"`
 	RequestIDCount int           `json:"request_id_count"`
 	MemoryBytes    int64         `json:"memory_bytes"`
 	Feed           kv.FeedStatus `json:"feed,omitzero"`
@@ -89,7 +90,7 @@ func (r *Replica) GetStatus() Status {
 		KnownCommitIndex: core.KnownCommit.Index, LeaseRemaining: r.core.GetLeaseRemaining(r.options.Clock.Now()),
 		LeasePromise:     r.core.GetLeasePromise(),
 		ServingRemaining: r.core.GetServingRemaining(r.options.Clock.Now()),
-		KeyCount:         r.state.CountKeys(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetDataSize(),
+		KeyCount:         r.state.CountKeys(), HoldCount: r.state.CountHolds(), RequestIDCount: r.state.CountRequestIDs(), MemoryBytes: r.state.GetDataSize(),
 		StateHash: r.state.GetHash(), Divergences: r.listDivergences(), Peers: r.core.GetPeers(),
 		Epoch: core.Term.GetEpoch(), IsLogObsolete: r.isLoaded && r.core.IsLogObsolete(),
 		IsRollbackSuspected: r.core.IsRollbackSuspected(), IsSuperseded: r.core.IsDirectorySuperseded(),

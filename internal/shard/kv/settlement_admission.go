@@ -1,0 +1,13 @@
+package kv
+
+// IsSettlement reports whether encoded, a value of AppendCommand, captures or voids a payment that has been approved.
+// A void of an unknown ID is none: those follow every refused authorization, and would keep a full shard full.
+func (s *State) IsSettlement(encoded []byte) bool {
+	var command Command
+	if DecodeCommand(encoded, &command) != nil || command.Validate() != nil || command.Op != OpCapture && command.Op != OpVoid {
+		return false
+	}
+	var target storedPayment
+	return s.loadRequestID(newRequestName(command.Keys[0], command.TargetID), &target) &&
+		target.kind != kindBlocked && target.kind.isVoidable() && target.outcome.isApproval()
+}
