@@ -16,25 +16,38 @@ import (
 
 // A batch ends once it has reached either limit. That bounds the memory, and the records that a resumption repeats.
 const (
-	batchRecordCount = 32 << 10
-	batchSize        = 4 << 20
+	batchRecordCount = 16 << 10
+	batchSize        = 2 << 20
+	// concurrentBatchCount batches are submitted on goroutines of their own, and overlap each other's commits.
+	concurrentBatchCount = 6
 )
 
 type batch struct {
 	records []Record
 	next    Position
+	// outcomes is parallel to records after a comparison.
+	outcomes  []Outcome
+	processed chan struct{}
 }
 
-// forEachBatch reads the next batch of source while process handles one.
-func forEachBatch(ctx context.Context, source Source, start Position, process func(context.Context, batch) error) error {
+// forEachBatch runs process for several batches of source at once, and then finish for each of them in order.
+func forEachBatch(ctx context.Context, source Source, start Position, process func(context.Context, *batch) error, finish func(*batch) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	batches := make(chan batch)
+	// The goroutine of finish holds one more.
+	batches := make(chan *batch, concurrentBatchCount-1)
 	group.Go(func() error {
 		defer close(batches)
 		current, size := batch{next: start}, 0
 		sendBatch := func() error {
+			full := &batch{records: current.records, next: current.next, processed: make(chan struct{})}
 			select {
-			case batches <- current:
+			case batches <- full:
+				group.Go(func() (err error) {
+					if err = process(ctx, full); err == nil {
+						close(full.processed)
+					}
+					return err
+				})
 				current.records, size = make([]Record, 0, len(current.records)), 0
 				return nil
 			case <-ctx.Done():
@@ -58,7 +71,12 @@ func forEachBatch(ctx context.Context, source Source, start Position, process fu
 	})
 	group.Go(func() error {
 		for current := range batches {
-			if err := process(ctx, current); err != nil {
+			select {
+			case <-current.processed:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+			if err := finish(current); err != nil {
 				return err
 			}
 		}

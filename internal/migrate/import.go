@@ -134,10 +134,8 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 			}
 		},
 	}
-	return forEachBatch(ctx, r.source, r.state.Next, func(ctx context.Context, current batch) error {
-		if err := writer.executeAll(ctx, current.records); err != nil {
-			return err
-		}
+	writeBatch := func(ctx context.Context, current *batch) error { return writer.executeAll(ctx, current.records) }
+	return forEachBatch(ctx, r.source, r.state.Next, writeBatch, func(current *batch) error {
 		addProgress(len(current.records))
 		r.state.Next, r.result.CreatedCount = current.next, createdCount.Load()
 		return SaveState(r.result.StatePath, r.state)
@@ -146,8 +144,8 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 
 func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 	addProgress := r.BeginPhase("compared", totalCount)
-	return forEachBatch(ctx, r.source, Position{}, func(ctx context.Context, current batch) error {
-		outcomes := make([]Outcome, len(current.records))
+	compareBatch := func(ctx context.Context, current *batch) error {
+		current.outcomes = make([]Outcome, len(current.records))
 		reader := executor{
 			store: r.Store, timeout: r.Timeout,
 			appendArguments: func(arguments [][]byte, record *Record) [][]byte {
@@ -159,12 +157,14 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 				}
 				return append(arguments, wordGet, []byte(record.Key))
 			},
-			handleReply: func(index int, reply client.Reply) { outcomes[index] = r.compareValue(&current.records[index], reply) },
+			handleReply: func(index int, reply client.Reply) {
+				current.outcomes[index] = r.compareValue(&current.records[index], reply)
+			},
 		}
-		if err := reader.executeAll(ctx, current.records); err != nil {
-			return err
-		}
-		for index, outcome := range outcomes {
+		return reader.executeAll(ctx, current.records)
+	}
+	return forEachBatch(ctx, r.source, Position{}, compareBatch, func(current *batch) error {
+		for index, outcome := range current.outcomes {
 			if current.records[index].Unsupported != "" {
 				outcome = OutcomeUnsupported
 			}
@@ -172,7 +172,7 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 				r.OnMismatch(current.records[index], outcome)
 			}
 		}
-		addProgress(len(outcomes))
+		addProgress(len(current.records))
 		return nil
 	})
 }

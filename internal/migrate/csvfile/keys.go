@@ -69,7 +69,7 @@ func (s *keyStatistics) checkKey(key string, line int) error {
 	if slices.ContainsFunc(placeholderKeys, func(label string) bool { return strings.EqualFold(strings.TrimSuffix(key, ":"), label) }) {
 		return fmt.Errorf("key %q marks a total or a missing value; delete the row, or set --verbatim-keys", key)
 	}
-	if 'a' <= key[0] && key[0] <= 'z' { // No pattern matches, and trying them would take most of the time.
+	if 'a' <= key[0] && key[0] <= 'z' || key[0] == '{' { // No pattern matches, and trying them would take most of the time.
 		return nil
 	}
 	for _, altered := range alteredKeyPatterns {
