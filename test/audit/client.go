@@ -57,6 +57,12 @@ func sendPipeline(ctx context.Context, client redis.Cmdable, requests [][]any) [
 	pipeline := client.Pipeline()
 	replies := make([]*redis.Cmd, len(requests))
 	for i, request := range requests {
+		if steps, isTransaction := request[0].(transactionRequest); isTransaction {
+			for _, step := range append([][]any{{"MULTI"}}, steps...) {
+				pipeline.Do(ctx, step...)
+			}
+			request = []any{"EXEC"}
+		}
 		replies[i] = pipeline.Do(ctx, request...)
 	}
 	if _, err := pipeline.Exec(ctx); err != nil {
@@ -81,7 +87,7 @@ func (a *audit) resolveRequests(ctx context.Context, client redis.Cmdable, reque
 		var lastErr error
 		for i, reply := range sendPipeline(ctx, client, requests) {
 			if err := reply.Err(); err != nil {
-				if class, isRetryable := classifyError(err, !slices.Contains([]string{"get", "mget", "ttl"}, reply.Name())); isRetryable {
+				if class, isRetryable := classifyError(err, !slices.Contains([]string{"get", "mget", "ttl", "balance"}, reply.Name())); isRetryable {
 					a.report.countError("resent after " + class)
 					retryIndexes, retryRequests, lastErr = append(retryIndexes, pendingIndexes[i]), append(retryRequests, requests[i]), err
 					continue

@@ -40,6 +40,7 @@ type rememberedOutcome struct {
 type modelState struct {
 	values   [modelKeyCount]modelValue
 	outcomes [modelKeyCount][modelIDCount]rememberedOutcome
+	card     modelCard
 }
 
 type modelKeys [modelKeyCount]string
@@ -62,6 +63,13 @@ func formatReply(reply *redis.Cmd) string {
 	if ttl, _ := reply.Val().(int64); reply.Name() == "ttl" && ttl > 0 {
 		return positiveTTL
 	}
+	if elements, isArray := reply.Val().([]any); isArray {
+		for i, element := range elements {
+			if err, isError := element.(error); isError {
+				elements[i], _ = classifyError(err, false)
+			}
+		}
+	}
 	return fmt.Sprint(reply.Val())
 }
 
@@ -75,7 +83,39 @@ func formatCount(conditions ...bool) string {
 	return fmt.Sprint(count)
 }
 
+// transactionRequest is the only element of a request that sendPipeline sends between MULTI and EXEC.
+type transactionRequest [][]any
+
 func (keys modelKeys) drawCommand(random *rand.Rand) command {
+	switch random.IntN(8) {
+	case 0:
+		return keys.drawTransaction(random)
+	case 1, 2:
+		return keys.drawPayment(random)
+	default:
+		return keys.drawKeyCommand(random)
+	}
+}
+
+// drawTransaction omits TTL, whose reply formatReply would not recognize.
+func (keys modelKeys) drawTransaction(random *rand.Rand) (transaction command) {
+	var steps []command
+	for len(steps) < 3 {
+		if step := keys.drawKeyCommand(random); step.request[0] != "TTL" {
+			steps, transaction.isWrite = append(steps, step), transaction.isWrite || step.isWrite
+		}
+	}
+	transaction.request, transaction.apply = []any{transactionRequest(getRequests(steps))}, func(s *modelState) string {
+		var replies []string
+		for _, step := range steps {
+			replies = append(replies, step.apply(s))
+		}
+		return fmt.Sprint(replies)
+	}
+	return transaction
+}
+
+func (keys modelKeys) drawKeyCommand(random *rand.Rand) command {
 	key, number := random.IntN(modelKeyCount), random.IntN(modelValueCount)
 	other := (key + 1) % modelKeyCount
 	newWrite := func(apply func(value, otherValue *modelValue) string, request ...any) command {

@@ -124,7 +124,7 @@ func (a *audit) readSequences(ctx context.Context, client redis.Cmdable, sequenc
 		var commands []command
 		var owners []*sequence
 		for _, s := range batch {
-			commands = append(commands, s.keys.newMultipleGet(), s.keys.newTTL(0), s.keys.newTTL(1), s.keys.newTTL(2))
+			commands = append(commands, s.keys.newMultipleGet(), s.keys.newTTL(0), s.keys.newTTL(1), s.keys.newTTL(2), s.keys.newBalance())
 			commands = append(commands, s.rememberedCommands...)
 			owners = append(owners, slices.Repeat([]*sequence{s}, len(commands)-len(owners))...)
 			a.report.addEvidence(getPromise(s), 1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
@@ -17,9 +18,10 @@ import (
 
 // gatewayPool is a plain client that never resends. It keeps enough idle connections to spread calls over the gateways.
 type gatewayPool struct {
-	session *session
-	mutex   sync.Mutex
-	idle    []*respconn.Conn
+	session   *session
+	callCount atomic.Int64
+	mutex     sync.Mutex
+	idle      []*respconn.Conn
 }
 
 // takeConnection returns the longest idle connection, or a new one to a random gateway.
@@ -35,16 +37,19 @@ func (p *gatewayPool) takeConnection() (connection *respconn.Conn) {
 	return &respconn.Conn{Address: address, Dial: respconn.NewSecureDialer(respconn.DialTCP, adminclient.GetCredentialSource(cluster))}
 }
 
-// executeCommand returns the errors of client.Execute.
-func (p *gatewayPool) executeCommand(ctx context.Context, arguments ...string) (resp.Reply, error) {
+// runCall returns the errors of client.Execute.
+func (p *gatewayPool) runCall(ctx context.Context, call func(context.Context, *respconn.Conn) (resp.Reply, error)) (resp.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.session.scaleTimeout(2))
 	defer cancel()
 	connection := p.takeConnection()
 	if err := connection.Connect(ctx); err != nil {
 		return resp.Reply{}, errors.Join(client.ErrNotExecuted, err)
 	}
-	reply, err := connection.Execute(ctx, arguments...)
+	reply, err := call(ctx, connection)
 	if err != nil {
+		if connection.Close(); !errors.Is(err, client.ErrNotExecuted) {
+			err = errors.Join(client.ErrUnknownOutcome, err)
+		}
 		return resp.Reply{}, err
 	}
 	reply.Bytes = append([]byte(nil), reply.Bytes...)
@@ -53,8 +58,11 @@ func (p *gatewayPool) executeCommand(ctx context.Context, arguments ...string) (
 	if p.idle = append(p.idle, connection); reply.Kind != resp.KindError {
 		return reply, nil
 	}
-	if err = (&client.ServerError{Message: string(reply.Bytes)}); routing.ClassifyError(reply.Bytes) == routing.Refused {
+	err = &client.ServerError{Message: string(reply.Bytes)}
+	if class := routing.ClassifyError(reply.Bytes); class == routing.Refused {
 		err = errors.Join(client.ErrNotExecuted, err)
+	} else if class == routing.Uncertain {
+		err = errors.Join(client.ErrUnknownOutcome, err)
 	}
 	return resp.Reply{}, err
 }

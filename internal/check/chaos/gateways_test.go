@@ -17,7 +17,7 @@ func TestGatewaysKeepThePromises(t *testing.T) {
 				options.ReadMode = topology.ReadModeClientLease // Otherwise the probes of the nodes read stale values.
 			}
 			report := runAndCheck(t, name, options)
-			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P4, history.P7)
+			checkStatus(t, report, history.Passed, history.P1, history.P2, history.P4, history.P7, history.P8)
 			require.Empty(t, report.Run.Errors)
 		})
 	}

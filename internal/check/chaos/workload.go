@@ -42,12 +42,10 @@ const (
 
 // workload runs concurrent readers and writers on a few keys of each shard, and records every operation.
 type workload struct {
-	session  *session
-	recorder *history.Recorder
-	client   *client.Client
-	gateways gatewayPool
-	// executeCommand is client.Execute, or its equivalent for the gateways.
-	executeCommand  func(ctx context.Context, arguments ...string) (resp.Reply, error)
+	session         *session
+	recorder        *history.Recorder
+	client          *client.Client
+	gateways        gatewayPool
 	shards          []*shardWorkload
 	areWritesPaused atomic.Bool
 	// readOnlyAnswers maps each raft.NodeID to the start of the last READONLY probe that it answered.
@@ -86,9 +84,6 @@ func newWorkload(ctx context.Context, s *session, recorder *history.Recorder, ad
 		return nil, fmt.Errorf("the cluster has %d shards, but the cluster file has %d", actual, s.cluster.ShardCount)
 	}
 	w := &workload{session: s, recorder: recorder, client: connection, gateways: gatewayPool{session: s}, shards: make([]*shardWorkload, s.cluster.ShardCount)}
-	if w.executeCommand = connection.Execute; s.options.UsesGateways {
-		w.executeCommand = w.gateways.executeCommand
-	}
 	nonce := cryptorand.Text()[:6]
 	for tag, missingCount := 0, len(w.shards); missingCount > 0; tag++ {
 		prefix := fmt.Sprintf("chaos:%s{%d}", nonce, tag)
@@ -242,6 +237,8 @@ func formatCommand(operation *history.Operation) []string {
 		return []string{"SET", key, argument, "IFEQ", strconv.FormatInt(operation.Expected, 10), "GET"}
 	case history.Create:
 		return []string{"SET", key, argument, "NX", "GET"}
+	case history.Pay:
+		return operation.Payment.ListArguments()
 	case history.Debit:
 		return []string{"DEBIT", key, argument, operation.RequestID}
 	}
@@ -251,7 +248,7 @@ func formatCommand(operation *history.Operation) []string {
 func (w *shardWorkload) executeOperation(ctx context.Context, operation history.Operation) history.Operation {
 	operation.Value, operation.IsApproved, operation.Error = 0, false, ""
 	operation.Start = w.session.readClock()
-	reply, err := w.executeCommand(ctx, formatCommand(&operation)...)
+	reply, err := w.sendOperation(ctx, &operation)
 	operation.End = w.session.readClock()
 	serverError, isServerError := errors.AsType[*client.ServerError](err)
 	switch {

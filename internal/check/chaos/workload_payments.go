@@ -131,7 +131,7 @@ func (g paymentGroup) newOperation(command ledger.Command) history.Operation {
 // executePayment records every final error as a reply, which the model must explain.
 func (w *paymentWorkload) executePayment(ctx context.Context, operation history.Operation) history.Outcome {
 	operation.Start = w.session.readClock()
-	reply, err := w.client.Execute(ctx, operation.Payment.ListArguments()...)
+	reply, err := w.sendOperation(ctx, &operation)
 	operation.End, operation.Outcome = w.session.readClock(), history.Answered
 	serverError, isServerError := errors.AsType[*client.ServerError](err)
 	switch {
