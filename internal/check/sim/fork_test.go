@@ -35,7 +35,7 @@ var forkScenarios = map[string]forkScenario{
 	"minority of an earlier membership": {3, (*fork).meetIntactMajority, []string{"conflict-adopts-term", "fork-keeps-serving"}},
 	"contact with one follower":         {5, (*fork).meetThroughOneFollower, []string{"conflict-not-relayed"}},
 	"batch report of a lagging peer":    {3, (*fork).reportErasedBatch, []string{"batch-report-ignored"}},
-	"rollback of all other voters":      {5, (*fork).meetRolledBackMajority, nil},
+	"rollback of all other voters":      {5, (*fork).meetRolledBackMajority, []string{"fork-keeps-serving"}},
 	"fork from an uncommitted entry":    {3, (*fork).meetForkOfLongerLog, []string{"uncommitted-tail-trusted"}},
 	"holders killed":                    {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"restart-forgets-commit"}},
 	"power loss of idle holders":        {5, func(f *fork) { f.meetRestartedHolders(exitPowerLoss, 400*time.Millisecond) }, []string{"idle-commit-unstored"}},

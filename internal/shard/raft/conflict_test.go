@@ -55,6 +55,9 @@ func TestHolderKeepsItsLogAndTheForkStops(t *testing.T) {
 			network.runScript("heal all all", "advance 30s")
 			require.Equal(t, expected, holder.entries)
 			require.ErrorIs(t, holder.core.CheckConflict(), ErrConflict)
+			query := holder.core.RequestQuery(network.readClock(holder))
+			network.runScript("advance 1s")
+			require.Less(t, holder.core.GetAnsweredQuery(), query, "the stopped nodes must not complete a quorum read of a holder")
 			for _, node := range network.nodes[2:5] {
 				require.ErrorIs(t, node.core.CheckMissingCommit(), ErrConflict)
 				require.False(t, node.core.CanQuery() || node.core.IsLeader())

@@ -17,17 +17,20 @@ PAYMENT_COUNT = 25 * PAYMENTS_PER_SECOND
 
 APPLICATION = """
 import contextlib, runpy, sys, threading, time
+import redis
 
 rate, payment_count, *ports = map(int, sys.argv[2:])
-store = runpy.run_path(sys.argv[1])["LimitStore"]([("127.0.0.1", port) for port in ports])
+module = runpy.run_path(sys.argv[1])
+store = module["LimitStore"]([("127.0.0.1", port) for port in ports])
 read_results = []
+threading.excepthook = lambda failure: print(repr(failure.exc_value), flush=True)  # The check cannot parse it as a count.
 
 def run_payment(request_id: str, due_time: float) -> None:
     value = None
-    with contextlib.suppress(Exception):
+    with contextlib.suppress(redis.TimeoutError):
         value = store.get(due_time + 2 - time.monotonic(), "other")
     read_results.append(value)
-    with contextlib.suppress(Exception):
+    with contextlib.suppress(module["UnknownOutcomeError"]):
         store.debit(due_time + 20 - time.monotonic(), "card", 1, request_id)
 
 print("ready", flush=True)
