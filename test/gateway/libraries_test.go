@@ -37,7 +37,9 @@ func connectLibraries(t *testing.T, selectAddress func() string) map[string]call
 	listNodeProbe := func(name string) []string {
 		return []string{"node", "-e", "require('../../examples/clients/node/node_modules/" + name + "/package.json')"}
 	}
-	libraries := map[string]callFunc{"go-redis": connectGoRedis(t, selectAddress()), "rueidis": connectRueidis(t, selectAddress())}
+	libraries := map[string]callFunc{
+		"go-redis": connectGoRedis(t, selectAddress()), "go-redis-full-duplex": connectFullDuplex(t, selectAddress()), "rueidis": connectRueidis(t, selectAddress()),
+	}
 	for name, driver := range map[string]struct{ probe, command []string }{
 		"ioredis":          {listNodeProbe("ioredis"), []string{"node", "testdata/driver.mjs", "ioredis"}},
 		"node-redis":       {listNodeProbe("redis"), []string{"node", "testdata/driver.mjs", "node-redis"}},
@@ -67,11 +69,7 @@ func connectGoRedis(t *testing.T, address string) callFunc {
 			pipeline = client.TxPipeline()
 		}
 		for _, command := range call.Commands {
-			arguments := make([]any, len(command))
-			for index, argument := range command {
-				arguments[index] = argument
-			}
-			pipeline.Do(ctx, arguments...)
+			pipeline.Do(ctx, convertArguments(command)...)
 		}
 		results, err := pipeline.Exec(ctx)
 		if err != nil {
@@ -84,6 +82,37 @@ func connectGoRedis(t *testing.T, address string) callFunc {
 	}
 }
 
+func convertArguments(command []string) (arguments []any) {
+	for _, argument := range command {
+		arguments = append(arguments, argument)
+	}
+	return arguments
+}
+
+// connectFullDuplex ignores IsAtomic, because the autopipeline has no transactions.
+func connectFullDuplex(t *testing.T, address string) callFunc {
+	client := redis.NewClient(&redis.Options{Addr: address})
+	t.Cleanup(func() { client.Close() })
+	pipeline, err := client.AsyncAutoPipelineWithOptions(&redis.AutoPipelineOptions{FullDuplex: true})
+	require.NoError(t, err)
+	return func(ctx context.Context, call libraryCall) (replies []any) {
+		var results []*redis.Cmd
+		for index, command := range call.Commands {
+			results = append(results, redis.NewCmd(ctx, convertArguments(command)...))
+			if err := pipeline.Process(ctx, results[index]); err != nil {
+				return []any{err}
+			}
+		}
+		for _, result := range results {
+			reply, err := result.Result()
+			if replies = append(replies, reply); err != nil {
+				return []any{err}
+			}
+		}
+		return replies
+	}
+}
+
 func connectRueidis(t *testing.T, address string) callFunc {
 	client, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, ForceSingleClient: true})
 	require.NoError(t, err)
@@ -91,7 +120,11 @@ func connectRueidis(t *testing.T, address string) callFunc {
 	return func(ctx context.Context, call libraryCall) (replies []any) {
 		var commands rueidis.Commands
 		for _, command := range call.Commands {
-			commands = append(commands, client.B().Arbitrary(command...).Build())
+			built := client.B().Arbitrary(command...).Build()
+			if command[0] == "CREDIT" {
+				built = built.ToRetryable()
+			}
+			commands = append(commands, built)
 		}
 		if call.IsAtomic {
 			commands = append(append(rueidis.Commands{client.B().Multi().Build()}, commands...), client.B().Exec().Build())

@@ -22,11 +22,15 @@ var counterTags = []string{"a", "b"}
 
 // startLibraryWorkload sends the kinds of call in which the libraries' cluster clients give wrong answers (docs/known-issues.md):
 // unawaited writes, pipelines of reads and writes on a shared client, transactions, and scans and counts of all keys.
-func startLibraryWorkload(t *testing.T, cluster *testcluster.Cluster, usesIncrements bool) *workload {
+// network may be nil.
+func startLibraryWorkload(t *testing.T, cluster *testcluster.Cluster, usesIncrements bool, network *stallingNetwork) *workload {
 	machines, selectionCount := cluster.Topology.GetMachineNames(), 0
 	selectAddress := func() string {
 		address, _ := cluster.Topology.FindGatewayAddress(machines[selectionCount%len(machines)])
 		selectionCount++
+		if network != nil {
+			return network.startProxy(address)
+		}
 		return address
 	}
 	libraries, owner := connectLibraries(t, selectAddress), dialServer(t, selectAddress())
@@ -82,6 +86,9 @@ func (w *libraryWorker) checkPipeline(random *rand.Rand) {
 		if key == "" || !isAtomic {
 			key = fmt.Sprintf("{%s}%d", counterTags[random.IntN(len(counterTags))], w.index)
 		}
+		if w.usesIncrements && random.IntN(8) == 0 { // A library that repeats it after the next write deletes the key.
+			commands, expected = append(commands, fmt.Sprint("DELIFEQ ", key, " ", w.balances[key]+1)), append(expected, "0")
+		}
 		command, reply := predictCommand(w.balances, key, random.IntN(3), w.usesIncrements)
 		commands, expected = append(commands, command), append(expected, reply)
 	}
@@ -106,7 +113,7 @@ func (w *libraryWorker) checkKeyspace() {
 
 func TestMaintenanceFailsAndReordersNoCallOfAPlainClient(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, Profile: topology.ProfileDefault, Arguments: []string{"--machines", "4"}})
-	load := startLibraryWorkload(t, cluster, true)
+	load := startLibraryWorkload(t, cluster, true, nil)
 	defer load.stopWorkers()
 	commands := []string{"restart --all", "drain m1", "drain m1 --undo"}
 	for index := range 12 {
@@ -121,11 +128,48 @@ func TestMaintenanceFailsAndReordersNoCallOfAPlainClient(t *testing.T) {
 
 func TestDeadLeaderFailsAndReordersNoReadOrCreditOfAPlainClient(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 5})
-	load := startLibraryWorkload(t, cluster, false)
+	load := startLibraryWorkload(t, cluster, false, nil)
 	defer load.stopWorkers()
 	for shard := range 2 {
 		load.waitForProgress()
 		require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{cluster.WaitForLeader(shard)}))
 		load.waitForProgress()
+	}
+}
+
+// Each step has the trigger of the scripts of test/knownissues that it names, which fail with cluster clients.
+// replica_read_overtakes_pipelined_write and cluster_client_bypasses_transaction need only the workload.
+func TestTriggersOfClusterClientBugsAffectNoPlainClient(t *testing.T) {
+	cluster, network := testcluster.Start(t, testcluster.Options{ShardCount: 2, ReplicaCount: 5, Profile: topology.ProfileDefault}), &stallingNetwork{t: t}
+	runCommands := func(commands ...string) {
+		for _, command := range commands {
+			testcluster.RequireSuccess(t, append(strings.Fields(command), "--data-dir", string(cluster.Directory))...)
+		}
+	}
+	const transfer = "transfer --all --to-machine "
+	runCommands(transfer + "m1")
+	load := startLibraryWorkload(t, cluster, true, network)
+	defer load.stopWorkers()
+	for _, step := range []struct {
+		scripts   string
+		isStalled bool
+		commands  []string
+	}{
+		{"node_client_reorders_pipeline, redis_py_pipeline_split_by_thread, go_redis_full_duplex_reorders, rueidis_splits_retried_call", false, []string{transfer + "m2", transfer + "m1"}},
+		{"stalled_pipeline_reordered", true, []string{transfer + "m2", transfer + "m3"}},
+		{"rueidis_redirected_to_first_node", true, []string{transfer + "m2", transfer + "m3"}},
+		{"ioredis_lists_wrong_masters", false, []string{"fault isolate --machine m5", transfer + "m1", "fault heal"}},
+		{"redis_py_dbsize_counts_shard_twice, redis_py_asyncio_keeps_old_roles", false, []string{"fault kill --node 2", "restart m1"}},
+		{"redis_py_asyncio_repeats_answered_commands, redis_py_asyncio_shifts_pipeline_replies", false, []string{"fault pause --leader 1 --for 1s"}},
+	} {
+		func() {
+			if step.isStalled {
+				network.stall.Lock()
+				defer network.stall.Unlock()
+			}
+			runCommands(step.commands...)
+		}()
+		load.waitForProgress()
+		require.False(t, t.Failed(), step.scripts)
 	}
 }

@@ -28,7 +28,10 @@ const connectFunctions = {
     Logger.init("off"); // It would write to standard output.
     // Its default timeout of 250 ms is shorter than a commit on a busy host.
     const client = await GlideClient.createClient({ addresses: [address], requestTimeout: 30_000 });
-    return (commands, isAtomic) => client.exec(commands.reduce((/** @type {any} */ batch, command) => batch.customCommand(command), new Batch(isAtomic)), true);
+    return async (commands, isAtomic) => {
+      const replies = await client.exec(commands.reduce((/** @type {any} */ batch, command) => batch.customCommand(command), new Batch(isAtomic)), true);
+      return replies.map((/** @type {unknown} */ reply) => (typeof reply === "boolean" ? Number(reply) : reply)); // It converts the reply to DELIFEQ.
+    };
   },
 };
 
