@@ -2,9 +2,9 @@ package gateway_test
 
 import (
 	"crypto/tls"
-	"strconv"
+	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,21 +49,35 @@ func TestUsersAndRolesApplyAsOnNodes(t *testing.T) {
 			FCALL debit 1 a 1 id => NOPERM...
 			MGET a b => [1 2]`)
 	}
-	// A replaced gateway answers each request that it executes, and then closes a TLS connection.
+	// TLS connections keep their requests, users and roles through replacements.
 	arguments := []string{"--config", cluster.Directory.GetClusterFile(), "--machine", machine}
-	address := runGateway(t, arguments...).address
-	busy, answeredCount := dialTLS(address), 0
-	busy.runScript("AUTH admin " + admin.Secret + " => OK\nSET counter 0 => OK")
-	runGateway(t, append(arguments, "--listen", address, "--replace")...)
-	for busy.executeCommand("INCR counter") == strconv.Itoa(answeredCount+1) {
-		answeredCount++
-		time.Sleep(time.Duration(answeredCount) * time.Millisecond)
+	first := runGateway(t, arguments...)
+	var admins []*connection
+	dialAdmin := func() *connection {
+		admins = append(admins, dialTLS(first.address))
+		admins[len(admins)-1].runScript("AUTH admin " + admin.Secret + " => OK")
+		return admins[len(admins)-1]
 	}
-	dialTLS(address).runScript("AUTH admin " + admin.Secret + " => OK\nGET counter => " + strconv.Itoa(answeredCount))
+	load, transaction, relayedReader := startWorkload(t, true, dialAdmin), dialAdmin(), dialTLS(first.address)
+	relayedReader.runScript("AUTH reader " + reader.Secret + " => OK")
+	slotMap, largeValue := relayedReader.executeCommand("CLUSTER SLOTS"), strings.Repeat("x", 1<<20)
+	for range 2 {
+		transaction.runScript("MULTI => OK\nSET large " + largeValue + " => QUEUED")
+		successor := runGateway(t, append(arguments, "--listen", first.address, "--replace")...)
+		testcluster.WaitForOutput(t, successor.Process, fmt.Sprint("adopted_connections=", len(admins)+1))
+		transaction.runScript("EXEC => [OK]\nGET large => " + largeValue)
+		relayedReader.runScript("GET a => 1\nSET a 2 => NOPERM...\nCLUSTER SLOTS => " + slotMap)
+		load.waitForProgress()
+	}
+	load.stopWorkers()
+	for _, c := range admins {
+		c.Close()
+	}
 
 	dialTLS(cluster.GetAddresses()[0], "leasekv-gateway").runScript("GET a => closed: ...")
 	testcluster.RequireSuccess(t, "user", "remove", "reader", "--data-dir", string(cluster.Directory))
-	for _, c := range readers {
+	for _, c := range append(readers, relayedReader) {
 		require.Regexp(t, "^closed: .*EOF", c.readReply())
 	}
+	require.NoError(t, first.WaitForExit(testcluster.NewContext(t)))
 }

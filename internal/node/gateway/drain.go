@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
 // drainSchedule ends the connections that no successor takes. A close can cross a request, which is then not executed
@@ -45,4 +47,17 @@ func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
 			clock.SleepUntilDone(ctx, drainCheckInterval)
 		}
 	})
+}
+
+// waitForRelays keeps a replaced gateway running for its TLS sessions. After ctx is done, a stopping successor may still answer them.
+func waitForRelays(ctx context.Context) {
+	relayContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	go func() {
+		eventloop.WaitForRelays()
+		cancel()
+	}()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopSchedule.exitTimeout, cancel) })()
+	debug.FreeOSMemory()
+	<-relayContext.Done()
 }

@@ -99,6 +99,7 @@ func Run(ctx context.Context, options Options) error {
 	g := &gateway{options: options, foundCluster: make(chan struct{})}
 	// The goroutines outlast ctx, because draining needs them.
 	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer waitForRelays(ctx)
 	defer g.goroutines.Wait()
 	defer cancel()
 	defer func() {

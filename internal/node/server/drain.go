@@ -18,6 +18,8 @@ type connectionState struct {
 	pinnedIncarnation    string
 	mode                 connectionMode
 	transaction          *transaction
+	// relay is nil without TLS.
+	relay *relayState
 }
 
 // connectionStateFields is read by the next release during an upgrade.
@@ -30,9 +32,10 @@ var connectionStateFields = wire.TaggedFields[connectionState]{
 	wire.NewStringField(6, func(s *connectionState) *string { return &s.pinnedIncarnation }),
 	wire.NewUintField(7, modeCaching, func(s *connectionState) *connectionMode { return &s.mode }),
 	wire.NewEncodedField(8, func(s *connectionState) **transaction { return &s.transaction }, appendTransaction, readTransaction),
+	wire.NewEncodedField(9, func(s *connectionState) **relayState { return &s.relay }, appendRelayState, readRelayState),
 }
 
-// HandOverConnections makes each connection without TLS leave through handOver, as soon as its replies are sent.
+// HandOverConnections makes each connection leave through handOver, as soon as its replies are sent.
 // handOver gets the arguments of AdoptConnection, and must not block.
 func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
 	s.handOver = handOver
@@ -44,7 +47,7 @@ func (s *Server) HandOverConnections(handOver func(fd int, state []byte)) {
 
 // isLeaving reports whether the connection's next request is for the successor.
 func (c *connection) isLeaving() bool {
-	return c.server.handOver != nil && !c.isEnding && c.socket.CanDetach() && !c.parser.IsDiscarding()
+	return c.server.handOver != nil && !c.isEnding && c.pending == nil && c.socket.CanDetach() && !c.parser.IsDiscarding()
 }
 
 // leaveServer does nothing until the connection's replies are sent. It must not run inside HandleInput.
@@ -52,8 +55,9 @@ func (c *connection) leaveServer() {
 	if !c.session.IsEmpty() || c.streamRead != nil || c.socket.CountUnsent() > 0 {
 		return
 	}
+	relay := c.describeRelay()
 	if fd, keptInput, err := c.socket.DetachSocket(); err == nil { // Otherwise the poll tries again.
-		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction}
+		state := connectionState{c.version, c.name, string(keptInput), c.deadlineMilliseconds, c.refusesLease, c.pinnedIncarnation, c.mode, c.transaction, relay}
 		c.dropRequests()
 		c.server.handOver(fd, connectionStateFields.AppendFields(nil, &state))
 	}
@@ -66,12 +70,13 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 	connectionStateFields.ReadFields(&reader, &state)
 	stateErr := reader.Finish()
 	return errors.Join(stateErr, loop.AdoptConn(fd, []byte(state.keptInput), func(socket *eventloop.Conn) eventloop.Handler {
-		if stateErr != nil || s.admission != nil || s.contradictsIncarnation(state.pinnedIncarnation) {
+		if stateErr != nil || !s.acceptsRelay(state.relay) || s.contradictsIncarnation(state.pinnedIncarnation) {
 			return nil
 		}
 		c := s.addConnection(socket)
 		c.version, c.name, c.deadlineMilliseconds, c.refusesLease = state.version, state.name, state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
+		c.adoptRelay(state.relay)
 		c.session.SetLeaseReads(!c.refusesLease)
 		c.ScheduleAdvance() // This server may have a successor already.
 		return c

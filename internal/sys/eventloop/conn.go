@@ -61,10 +61,12 @@ type Conn struct {
 	// at the end of an iteration, so an offset into it is valid only within one iteration.
 	Output []byte
 
-	loop              *Loop
-	fd                int
-	priority          Priority
-	remoteAddress     netip.AddrPort
+	loop          *Loop
+	fd            int
+	priority      Priority
+	remoteAddress netip.AddrPort
+	// relayAddress is the local address after MarkRelayed.
+	relayAddress      *netip.AddrPort
 	handler           Handler
 	tls               *tlsLayer  // nil for a plain connection
 	diversion         *Diversion // nil after the first input
@@ -123,6 +125,9 @@ func (c *Conn) GetRemoteAddress() netip.AddrPort { return c.remoteAddress }
 func (c *Conn) GetLocalAddress() netip.AddrPort {
 	if c.state == stateClosed {
 		return netip.AddrPort{}
+	}
+	if c.relayAddress != nil {
+		return *c.relayAddress
 	}
 	address, _ := unix.Getsockname(c.fd) // It fails only for an invalid descriptor.
 	return convertSocketAddress(address)
@@ -336,7 +341,7 @@ func (c *Conn) writeOutput(maxSize int) sendResult {
 		return sendFinished
 	}
 	hadOutput := c.CountUnsent() > 0 || c.hasTLSSession() && len(c.tls.output) > 0
-	if c.usesBudgets {
+	if c.usesBudgets && c.relayAddress == nil {
 		c.watchReachability()
 	}
 	result, err := c.sendOutput(maxSize)

@@ -31,13 +31,16 @@ func (l *Loop) AdoptListener(fd int, priority Priority, accept func(*Conn) Handl
 	return s, nil
 }
 
-// CanDetach reports whether the connection is open and has no TLS session, whose keys crypto/tls does not export.
-func (c *Conn) CanDetach() bool { return c.state == stateOpen && c.tls == nil }
+// CanDetach reports whether the connection is open and not in a TLS handshake.
+func (c *Conn) CanDetach() bool { return c.state == stateOpen && (c.tls == nil || c.hasTLSSession()) }
 
 // DetachSocket closes the Conn but not its socket, and returns the arguments of AdoptConn. The caller owns fd.
 // It requires CanDetach, and that Output is sent.
 func (c *Conn) DetachSocket() (fd int, keptInput []byte, err error) {
-	if fd, err = duplicateDescriptor(c.fd); err != nil {
+	if fd, err = duplicateDescriptor(c.fd); err == nil && c.tls != nil {
+		fd, err = c.startRelay(fd)
+	}
+	if err != nil {
 		return -1, nil, err
 	}
 	c.Close()

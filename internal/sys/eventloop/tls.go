@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,8 @@ type tlsLayer struct {
 	handshake      *handshake
 	hasClosedWrite bool
 	verifiedChains [][]*x509.Certificate
+	// relayedSocket, unless nil, replaces the loop as the source of input and the target of output.
+	relayedSocket *os.File
 }
 
 // wouldBlockError is temporary, which is the only kind of error that a tls.Conn survives.
@@ -52,6 +55,11 @@ func (t *tlsLayer) hasInput() bool {
 // Read stops at the end of a record. So the session buffers no complete record, and hasInput
 // tells whether reading from it can succeed, without the allocation of a failing attempt.
 func (t *tlsLayer) Read(buffer []byte) (int, error) {
+	if t.relayedSocket != nil && len(t.input) == 0 {
+		return t.relayedSocket.Read(buffer)
+	} else if t.relayedSocket != nil {
+		t.missingRecordSize = len(t.input)
+	}
 	for !t.hasInput() {
 		if t.handshake == nil {
 			return 0, wouldBlockError{}
@@ -69,6 +77,9 @@ func (t *tlsLayer) Read(buffer []byte) (int, error) {
 }
 
 func (t *tlsLayer) Write(data []byte) (int, error) {
+	if t.relayedSocket != nil {
+		return t.relayedSocket.Write(data)
+	}
 	t.output = append(t.output, data...)
 	return len(data), nil
 }

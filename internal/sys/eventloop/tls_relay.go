@@ -1,0 +1,70 @@
+package eventloop
+
+import (
+	"io"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// crypto/tls cannot export a session. So a detached TLS connection stays in this process, whose goroutines relay
+// its plaintext through a pair of Unix sockets (journal/gateway-handover.md).
+
+const (
+	relayBufferSize = 4 << 10
+	// relayLingerTimeout lets the last replies arrive before unread input causes a reset.
+	relayLingerTimeout = time.Second
+)
+
+// relays outlast their loops.
+var relays sync.WaitGroup
+
+// startRelay takes the session from c, and returns the other end of its plaintext. It takes the ownership of socketFD, also if it fails.
+func (c *Conn) startRelay(socketFD int) (fd int, err error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		closeDescriptor(socketFD)
+		return -1, err
+	}
+	layer := c.tls
+	c.tls, layer.relayedSocket = nil, os.NewFile(uintptr(socketFD), "ciphertext")
+	relays.Go(func() { layer.relayPlaintext(pair[0]) })
+	return pair[1], nil
+}
+
+// relayPlaintext ignores errors, which both sides see as the end of the connection.
+func (t *tlsLayer) relayPlaintext(plaintextFD int) {
+	plaintext := os.NewFile(uintptr(plaintextFD), "plaintext")
+	defer plaintext.Close()
+	defer t.relayedSocket.Close()
+	if _, err := t.relayedSocket.Write(t.output); err != nil {
+		return
+	}
+	t.output = nil
+	var requests sync.WaitGroup
+	requests.Go(func() {
+		copyStream(plaintext, t.session)
+		_ = unix.Shutdown(plaintextFD, unix.SHUT_WR)
+	})
+	copyStream(t.session, plaintext)
+	_ = t.relayedSocket.SetDeadline(time.Now().Add(relayLingerTimeout))
+	_ = plaintext.SetDeadline(time.Now())
+	_ = t.session.CloseWrite()
+	requests.Wait()
+}
+
+// copyStream hides the methods for which io.CopyBuffer would allocate a larger buffer.
+func copyStream(target io.Writer, source io.Reader) {
+	_, _ = io.CopyBuffer(struct{ io.Writer }{target}, struct{ io.Reader }{source}, make([]byte, relayBufferSize))
+}
+
+// WaitForRelays returns once the detached TLS connections have ended. All loops must have stopped.
+func WaitForRelays() { relays.Wait() }
+
+// MarkRelayed gives an adopted connection the addresses of the TLS connection whose plaintext it carries.
+func (c *Conn) MarkRelayed(localAddress, remoteAddress netip.AddrPort) {
+	c.relayAddress, c.remoteAddress = &localAddress, remoteAddress
+}
