@@ -36,6 +36,7 @@ type checker struct {
 	logTime      logTimeChecker
 	confirmation confirmationChecker
 	transactions transactionChecker
+	programs     programChecker
 	payments     paymentChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
@@ -229,6 +230,8 @@ func (c *cluster) recordExecution(entry *raft.Entry, encoded []byte) {
 	request.lastVersion = c.getLastVersion() + 1
 	if request.executionCount++; request.transaction != nil {
 		request.firstVersion, request.expected = request.lastVersion, c.executeTransaction(request.transaction, entry, &state)
+	} else if request.program != nil {
+		request.firstVersion, request.expected = request.lastVersion, c.executeProgram(request.program, entry, &state)
 	} else if request.payment != nil {
 		c.recordPayment(request, entry.Time)
 	} else if request.executionCount == 1 {

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 )
@@ -30,6 +31,8 @@ type write struct {
 	attemptCount, refusalCount, executionCount int
 	// transaction is set for kv.OpTransaction.
 	transaction *transaction
+	// program is set for kv.OpEffects.
+	program *program
 	// payment, unless nil, is the command for package ledger, whose replies are in executions.
 	payment    *ledger.Command
 	executions []execution
@@ -84,6 +87,8 @@ func (a *writeAttempt) queueOn(k *connection) {
 	var err error
 	if a.write.transaction != nil {
 		err = a.write.transaction.queueOn(k, a)
+	} else if a.write.program != nil {
+		err = a.write.program.queueOn(k, a)
 	} else {
 		err = k.session.QueueWrite(command, resp.Version2, 0, &a.write.command)
 	}
@@ -105,10 +110,11 @@ func (a *writeAttempt) checkReply(k *connection, actual result, err error) {
 	default:
 		a.write.refusalCount++
 		c.checkExecutionCount(a.write)
-		if a.write.payment != nil && strings.Contains(err.Error(), replica.ErrFeatureVersion.Error()) {
-			c.countPath(pathPaymentNeedsUpgrade) // The error is not retryable, so no order is promised.
-		} else {
+		// ErrFeatureVersion is not retryable, so no order is promised.
+		if kv.GetRequiredVersion(a.write.encoded) <= raft.PreviousReleaseFeatureVersion || !strings.Contains(err.Error(), replica.ErrFeatureVersion.Error()) {
 			k.recordRefusal()
+		} else if a.write.payment != nil {
+			c.countPath(pathPaymentNeedsUpgrade)
 		}
 	}
 	if a.onReply != nil {

@@ -37,7 +37,7 @@ type outcome struct {
 	kind       kv.ResultKind
 	integer    int64
 	isApproved bool
-	// transactionReply is the only field that a transaction sets.
+	// transactionReply is the only field that a transaction or a program sets.
 	transactionReply string
 }
 
@@ -51,6 +51,15 @@ func (s *modelState) executeCommand(command *kv.Command) outcome {
 		for index, key := range command.Keys {
 			*s.findValue(key) = string(command.Values[index])
 		}
+		return outcome{kind: kv.ResultOK}
+	case kv.OpAppend:
+		*value += string(command.Values[0])
+		return outcome{kind: kv.ResultInteger, integer: int64(len(*value))}
+	case kv.OpMSetIfAbsent:
+		if *value != "" {
+			return outcome{kind: kv.ResultNil}
+		}
+		*value = string(command.Values[0])
 		return outcome{kind: kv.ResultOK}
 	case kv.OpIncrBy:
 		*value = strconv.FormatInt(number+command.Amount, 10)

@@ -73,6 +73,7 @@ type Result struct {
 // Some seeds then lose their majority, start a new epoch, and repeat the last three phases.
 func Run(seed uint64, options Options) Result {
 	c := newCluster(seed, drawSettings(seed), options)
+	c.programs = drawProgramChecker(seed)
 	defer c.closeNodes()
 	var result Result
 	result.Violation = c.catchViolation(func() {

@@ -39,7 +39,7 @@ func (p *process) startSessions() {
 	p.group.Options = session.Options{
 		ID: p.node.id, IsQuorumRead: c.settings.IsQuorumRead, RequestTimeout: c.settings.RequestTimeout,
 		Replica: observedReplica{p.replica, p}, Host: sessionHost{p.node}, Counters: &session.Counters{},
-		RequiresClientLease: c.settings.RequiresClientLease,
+		RequiresClientLease: c.settings.RequiresClientLease, RunInBackground: p.runInBackground,
 	}
 	p.handleRouteChange()
 }

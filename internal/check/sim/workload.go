@@ -59,6 +59,7 @@ func (w *workload) scheduleReads(count int, span time.Duration) {
 // scheduleWrites spreads count writes over span. Some share a pipeline.
 func (w *workload) scheduleWrites(count int, span time.Duration) {
 	w.scheduleTransactions(count, span)
+	w.schedulePrograms(count, span)
 	for count > 0 {
 		writeCount := drawElement(w.random, 1, 1+w.random.IntN(count))
 		count -= writeCount

@@ -8,3 +8,8 @@ var (
 	// EffectsIgnoreExpiry lets the entry of a script's effects have a time at which a key that it has read has expired.
 	EffectsIgnoreExpiry bool
 )
+
+var _ = addSwitches(map[string]*bool{
+	"effects-are-unconditional": &EffectsAreUnconditional,
+	"effects-ignore-expiry":     &EffectsIgnoreExpiry,
+})

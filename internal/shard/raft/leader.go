@@ -121,7 +121,7 @@ func (c *Core) IsFirstEntryUnapplied() bool {
 func (c *Core) appendEntry(entryType EntryType, data []byte) Index {
 	c.advanceLogClock()
 	index := c.log.getLastIndex() + 1
-	entry := Entry{Index: index, Term: c.state.Term, Time: c.GetLogTime(c.now), Type: entryType, Data: data}
+	entry := Entry{Index: index, Term: c.state.Term, Time: min(c.GetLogTime(c.now), c.GetEntryTimeLimit()), Type: entryType, Data: data}
 	c.delegation.prepareEntries(entry)
 	c.log.appendEntries(entry)
 	return index

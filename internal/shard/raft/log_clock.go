@@ -19,6 +19,9 @@ type logClock struct {
 	start   LogTime
 	elapsed time.Duration
 	reading clock.Reading
+	// entryTimeLimit is valid if hasEntryTimeLimit.
+	entryTimeLimit    LogTime
+	hasEntryTimeLimit bool
 	// maxConfirmed bounds what a follower can have confirmed at reading. It advances no faster than the leader's clocks
 	// or those of a majority, so a follower's clock cannot keep a gain for a later fault of other clocks.
 	maxConfirmed time.Duration
@@ -61,6 +64,31 @@ func (c *Core) filterInterval(interval time.Duration) time.Duration {
 func (c *Core) GetLogTime(now clock.Reading) LogTime {
 	state := c.computeLogClock(now)
 	return state.start + LogTime(float64(state.elapsed)/(1+c.config.Timing.MaxClockDrift))
+}
+
+// AdvanceLogTime is GetLogTime, and ensures that no later result is lower, even after a pause.
+func (c *Core) AdvanceLogTime(now clock.Reading) LogTime {
+	c.now = now
+	c.advanceLogClock()
+	return c.GetLogTime(now)
+}
+
+// NoEntryTimeLimit is the limit with which each term begins.
+const NoEntryTimeLimit LogTime = math.MaxInt64
+
+// SetEntryTimeLimit bounds the time of the entries that this leader appends from now on. limit must not precede GetLogTime.
+func (c *Core) SetEntryTimeLimit(limit LogTime) {
+	if c.leader != nil {
+		c.leader.logClock.entryTimeLimit, c.leader.logClock.hasEntryTimeLimit = limit, true
+	}
+}
+
+// GetEntryTimeLimit returns the argument of SetEntryTimeLimit.
+func (c *Core) GetEntryTimeLimit() LogTime {
+	if c.leader == nil || !c.leader.logClock.hasEntryTimeLimit {
+		return NoEntryTimeLimit
+	}
+	return c.leader.logClock.entryTimeLimit
 }
 
 func (c *Core) advanceLogClock() { c.leader.logClock = c.computeLogClock(c.now) }

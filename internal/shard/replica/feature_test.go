@@ -11,7 +11,7 @@ import (
 )
 
 func TestLeaderRefusesCommandAboveFeatureVersion(t *testing.T) {
-	const laterOp = 100
+	const laterOp = 254
 	shard := startTestNodes(t, 3)
 	runShard(shard, time.Second)
 	err := shard[0].ProposeCommand(kv.AppendCommand(nil, &kv.Command{Op: laterOp, Keys: [][]byte{[]byte("key")}}), shard[0])

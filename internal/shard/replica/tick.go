@@ -37,6 +37,7 @@ func (r *Replica) proposeTick(now clock.Reading) clock.Instant {
 	if now.Raw < dueTime {
 		return dueTime
 	}
+	r.closeOverdueBatch(now)
 	// The node accepts writes, so it leads and ProposeEntry cannot fail.
 	_, _ = r.core.ProposeEntry(now, nil)
 	r.writes.lastTime = now.Raw

@@ -41,6 +41,10 @@ type writeQueue struct {
 	batches   fifo.Queue[batch]
 	admission admissionControl
 	copies    kv.CopyEstimator
+	effects   effectsProposer
+	// completedCount batches have been removed. lastExpired is the last that timed out in the log.
+	completedCount uint64
+	lastExpired    raft.Position
 	// copyWeight is the sum of kv.ComputeCopyCost over the batches, and openCopyWeight over the open one.
 	copyWeight, openCopyWeight int
 	// applyingCount is the number of waiters that remain of the entry being applied.
@@ -82,10 +86,17 @@ func (r *Replica) ProposeCommand(command []byte, waiter WriteWaiter) error {
 
 // ProposePipelinedCommand is ProposeCommand for a sender whose commands of precedingSize bytes await their outcome.
 func (r *Replica) ProposePipelinedCommand(command []byte, precedingSize int, waiter WriteWaiter) error {
-	queue := &r.writes
 	if !r.core.IsAcceptingWrites() || r.hasFailed {
 		return ErrNotLeader
 	}
+	if r.core.GetEntryTimeLimit() != raft.NoEntryTimeLimit {
+		r.closeOverdueBatch(r.options.Clock.Now())
+	}
+	return r.admitCommand(command, precedingSize, waiter)
+}
+
+func (r *Replica) admitCommand(command []byte, precedingSize int, waiter WriteWaiter) error {
+	queue := &r.writes
 	if err := r.checkCommandVersion(command); err != nil {
 		return err
 	}
@@ -116,6 +127,7 @@ func (r *Replica) addCommand(command []byte, copyWeight int, waiter WriteWaiter)
 	queue.openCount++
 	queue.openCopyWeight += copyWeight
 	queue.copies.AddCommand(command, queue.waiters.GetLength())
+	queue.effects.addCommand(command)
 	queue.waiters.Push(waiter)
 	if len(queue.open)+queue.openCopyWeight >= fullBatchSize {
 		r.closeBatch(r.options.Clock.Now())
@@ -177,6 +189,7 @@ func (r *Replica) closeBatch(now clock.Reading) {
 		// The only error is ErrNotLeader, which the zero position records.
 		closed.position, _ = r.core.ProposeEntry(now, r.buildEntryData())
 	}
+	r.core.SetEntryTimeLimit(raft.NoEntryTimeLimit)
 	if closed.position == (raft.Position{}) {
 		closed.deadline = min(closed.deadline, now.Raw)
 	}
@@ -193,8 +206,12 @@ func (r *Replica) closeBatch(now clock.Reading) {
 func (q *writeQueue) popBatch() batch {
 	oldest := q.batches.Pop()
 	q.copyWeight -= oldest.copyWeight
+	q.completedCount++
 	return oldest
 }
+
+// CountCompletedBatches returns a number that changes whenever a write gets its outcome.
+func (r *Replica) CountCompletedBatches() uint64 { return r.writes.completedCount }
 
 // popCommittedBatch removes the oldest batch, whose waiters the caller must then complete.
 func (r *Replica) popCommittedBatch() {
@@ -230,6 +247,6 @@ func (q *writeQueue) expireBatch() {
 		q.failBatch(ErrNotLeader)
 		return
 	}
-	q.admission.isStalled = true
+	q.admission.isStalled, q.lastExpired = true, q.batches.Peek().position
 	q.failBatch(ErrUncertain)
 }

@@ -12,6 +12,7 @@ import (
 
 // Replica is the part of *replica.Replica that sessions use.
 type Replica interface {
+	EffectsProposer
 	GetState() *kv.State
 	GetRoute() replica.Route
 	CheckLease() bool
@@ -55,6 +56,8 @@ type Options struct {
 	RequiresClientLease bool
 	// Counters is incremented by the sessions.
 	Counters *Counters
+	// RunInBackground calls job on another goroutine, and later calls complete on the replica's, outside its callbacks.
+	RunInBackground func(job, complete func())
 	// OnReply, unless nil, is called when the reply to a read or a write has entered the output.
 	OnReply func(isWrite bool, arrivalTime clock.Instant)
 }
@@ -85,6 +88,7 @@ type Group struct {
 	throttled fifo.Queue[*Session]
 	// meanThrottledSize is a moving average of the queue size with which they were throttled.
 	meanThrottledSize int
+	programs          programSchedule
 }
 
 // HandleRouteChange must be called at the start and whenever the replica's route changes.

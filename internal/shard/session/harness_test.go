@@ -40,6 +40,8 @@ type proposal struct {
 
 // harness is the Replica, Host and Connection of one session. It starts as a leader that holds a lease.
 type harness struct {
+	EffectsProposer // nil: the simulator runs programs on real replicas
+
 	t       *testing.T
 	group   Group
 	session Session

@@ -58,6 +58,8 @@ type Request struct {
 	// transaction is set if the request is a kv.OpTransaction. retainedSize is the memory of any transaction's steps.
 	transaction  *Transaction
 	retainedSize int
+	// program is set if the request is a Program. data is then never proposed.
+	program *programRun
 }
 
 const (

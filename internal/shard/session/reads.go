@@ -135,6 +135,9 @@ func (r *Request) PrepareApply() {
 	if r.transaction != nil && !r.isAbandoned && !r.session.isClosed {
 		r.session.group.Replica.GetState().ObserveTransaction(r.transaction)
 	}
+	if r.program != nil && len(r.program.Watches) > 0 {
+		r.session.group.Replica.GetState().ObserveTransaction(r.program)
+	}
 	if r.isAbandoned || r.previous == nil || r.session.isClosed || defect.ReadOvertaken {
 		return
 	}

@@ -103,6 +103,8 @@ type Session struct {
 	// isThrottled is true while nextWrite waits for admission, and isInThrottleQueue while Group.throttled holds the session.
 	isThrottled, isInThrottleQueue bool
 	backpressure                   backpressure
+	// isBlocked is true while programSchedule.blocked holds the session.
+	isBlocked bool
 
 	readWaits       []readWait
 	confirmed       confirmedReads

@@ -27,10 +27,11 @@ func (s *Session) holdThrottledWrite() bool {
 }
 
 // CountThrottled returns the number of sessions that wait for AdmitThrottledWrites.
-func (g *Group) CountThrottled() int { return g.throttled.GetLength() }
+func (g *Group) CountThrottled() int { return g.throttled.GetLength() + len(g.programs.reservations) }
 
 // AdmitThrottledWrites must follow the replica's Process, before any RunQueue can use the window that it opened.
 func (g *Group) AdmitThrottledWrites() {
+	g.resumeBlockedWrites()
 	for g.throttled.GetLength() > 0 {
 		s := *g.throttled.Peek()
 		previousSize := s.proposedSize

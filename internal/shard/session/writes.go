@@ -47,8 +47,11 @@ func (s *Session) runHeadWrite() bool {
 		return s.redirectOrHold()
 	case errors.Is(err, errNoReplySpace):
 		return false
-	case errors.Is(err, replica.ErrThrottled):
+	case errors.Is(err, replica.ErrThrottled), errors.Is(err, errBlocked):
 		return s.holdThrottledWrite()
+	case errors.Is(err, errProgramRefused):
+		s.answerHead(append(*s.output, s.queue.head.program.result.Reply...))
+		s.RestartTimeout()
 	case errors.Is(err, errOutOfMemory):
 		// Clients do not resend after OOM, so the writes behind this one, such as deletes, can proceed.
 		s.failHead(err.Error())
@@ -74,11 +77,21 @@ func (s *Session) proposePipelinedWrites(maxProposedSize int) {
 	}
 }
 
+func (g *Group) checkMemory(command []byte) error {
+	if err := g.Host.CheckMemory(command); err != nil {
+		return fmt.Errorf("%w %w", errOutOfMemory, err)
+	}
+	return nil
+}
+
 func (s *Session) proposeNextWrite() error {
 	g, r := s.group, s.nextWrite
+	if s.isBehindReservation() {
+		return s.blockNextWrite()
+	}
 	if !r.command.IsAllowedAtMemoryLimit {
-		if err := g.Host.CheckMemory(r.data); err != nil {
-			return fmt.Errorf("%w %w", errOutOfMemory, err)
+		if err := g.checkMemory(r.data); err != nil {
+			return err
 		}
 	}
 	if s.isHeldTooLong(r) {
@@ -96,11 +109,18 @@ func (s *Session) proposeNextWrite() error {
 			return errTransactionCost
 		}
 	}
+	if r.program != nil {
+		if err := s.runProgram(); err != nil {
+			return err
+		}
+		copySize = len(r.program.result.Reply)
+	}
 	replySize, hasSpace := s.findReplySpace(r, copySize)
 	if !hasSpace {
 		return errNoReplySpace
 	}
-	if err := g.Replica.ProposePipelinedCommand(r.data, s.proposedSize, r); err != nil {
+	size, err := s.proposeRequest(r)
+	if err != nil {
 		if errors.Is(err, replica.ErrThrottled) {
 			s.throttleWrites()
 		}
@@ -109,12 +129,20 @@ func (s *Session) proposeNextWrite() error {
 	g.HasReplicaInput = true
 	r.state = stateProposed
 	s.proposedCount++
-	s.largestProposalSize = max(s.largestProposalSize, len(r.data))
-	r.weight, r.reservedSize = len(r.data)+kv.ComputeCopyCost(copySize), replySize
+	s.largestProposalSize = max(s.largestProposalSize, size)
+	r.weight, r.reservedSize = size+kv.ComputeCopyCost(copySize), replySize
 	s.proposedSize += r.weight
 	s.reservedSize += r.reservedSize
 	s.skipNextWrite()
 	return nil
+}
+
+// proposeRequest returns the size of the command.
+func (s *Session) proposeRequest(r *Request) (size int, err error) {
+	if r.program != nil {
+		return len(r.program.effects), s.proposeEffects(r)
+	}
+	return len(r.data), s.group.Replica.ProposePipelinedCommand(r.data, s.proposedSize, r)
 }
 
 func (s *Session) endProposal(write *Request) {
