@@ -88,6 +88,8 @@ func (keys modelKeys) voidHold(c *modelCard, hold *modelHold) any {
 	switch hold.status {
 	case "held":
 		return keys.settleHold(c, hold, "voided", 0)
+	case "captured":
+		return keys.describeSettlement(c, hold, 0, 0)
 	case "":
 		hold.status = "voided"
 		return []any{"unknown", 0, 0, 0, []any{}}
@@ -96,8 +98,12 @@ func (keys modelKeys) voidHold(c *modelCard, hold *modelHold) any {
 }
 
 func (keys modelKeys) settleHold(c *modelCard, hold *modelHold, status string, settled int) any {
-	card, account := keys.getPaymentKeys()
 	hold.status, c.spent, c.held = status, c.spent+settled, c.held-holdAmount
+	return keys.describeSettlement(c, hold, settled, holdAmount)
+}
+
+func (keys modelKeys) describeSettlement(c *modelCard, hold *modelHold, settled, endedAmount int) any {
+	card, account := keys.getPaymentKeys()
 	available := c.listAvailable()
-	return []any{status, settled, holdAmount - settled, 0, [][]any{{card, settled, -holdAmount, available[0]}, {account, settled, -holdAmount, available[1]}}}
+	return []any{hold.status, settled, endedAmount - settled, 0, [][]any{{card, settled, -endedAmount, available[0]}, {account, settled, -endedAmount, available[1]}}}
 }
