@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
 )
 
@@ -35,16 +34,16 @@ func (f *copyFlags) newOptions(command *cobra.Command) (backup.Options, error) {
 	if f.concurrency < 1 {
 		return backup.Options{}, fmt.Errorf("--concurrency %d must be at least 1", f.concurrency)
 	}
-	cluster, err := f.loadCluster()
+	client, err := f.loadClient()
 	if err != nil {
 		return backup.Options{}, err
 	}
 	var copiedCount, printTime atomic.Int64
 	startTime := time.Now()
-	return backup.Options{Client: adminclient.NewClient(cluster), Logger: newLogger(command), Concurrency: f.concurrency, OnShardCopied: func() {
+	return backup.Options{Client: client, Logger: newLogger(command), Concurrency: f.concurrency, OnShardCopied: func() {
 		count, elapsed, last := copiedCount.Add(1), time.Since(startTime), printTime.Load()
 		if elapsed-time.Duration(last) >= copyProgressInterval && printTime.CompareAndSwap(last, int64(elapsed)) {
-			fmt.Fprintf(command.ErrOrStderr(), "copied %d of the cluster's %d shards\n", count, cluster.ShardCount)
+			fmt.Fprintf(command.ErrOrStderr(), "copied %d of the cluster's %d shards\n", count, client.GetCluster().ShardCount)
 		}
 	}}, nil
 }

@@ -21,39 +21,67 @@ import (
 
 // clusterFlags locate the cluster file for commands that talk to a running cluster.
 type clusterFlags struct {
-	clusterFile   string
-	dataDirectory string
+	clusterFile       string
+	dataDirectory     string
+	seeds             []string
+	securityDirectory string
 }
 
 func (f *clusterFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.clusterFile, "config", "", "cluster `FILE`")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "`DIR` of leasekv local, which contains the cluster file")
+	flags.StringSliceVar(&f.seeds, "seeds", nil, "`HOST:PORT` of gateways or nodes, instead of a cluster file")
+	flags.StringVar(&f.securityDirectory, "security-dir", "", "with --seeds, `DIR` that has ca.pem and the user's secret")
 }
 
 func (f *clusterFlags) getClusterFile() string {
 	return cmp.Or(f.clusterFile, supervisor.Directory(f.dataDirectory).GetClusterFile())
 }
 
+// loadClusterFile builds the cluster from the configuration document if the command has seeds.
 func (f *clusterFlags) loadClusterFile() (*topology.Cluster, error) {
-	if f.clusterFile == "" && f.dataDirectory == "" {
-		return nil, errors.New("--config FILE or --data-dir DIR is required")
+	switch hasFile := f.clusterFile != "" || f.dataDirectory != ""; {
+	case hasFile && (len(f.seeds) > 0 || f.securityDirectory != ""):
+		return nil, errors.New("--seeds and --security-dir replace --config and --data-dir")
+	case hasFile:
+		return topology.LoadCluster(f.getClusterFile())
+	case len(f.seeds) == 0:
+		return nil, errors.New("--seeds HOST:PORT, --config FILE or --data-dir DIR is required")
 	}
-	return topology.LoadCluster(f.getClusterFile())
+	client, err := adminclient.NewClientFromSeeds(context.Background(), f.seeds, f.securityDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return client.GetCluster(), nil
 }
 
-// loadCluster asks the nodes for newer members, unless the file is the one that leasekv local keeps current.
-func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
+// loadClient asks the nodes for newer members and their document, unless it has the files that leasekv local keeps current.
+func (f *clusterFlags) loadClient() (*adminclient.Client, error) {
 	cluster, err := f.loadClusterFile()
-	if err == nil {
-		err = adminclient.NewClient(cluster).CheckCredentials()
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && f.clusterFile != "" {
-		// If no node responds, the command itself reports that.
-		if cluster, err = adminclient.NewClient(cluster).DiscoverCluster(context.Background()); !errors.Is(err, adminclient.ErrOtherIncarnation) {
-			err = nil
-		}
+	client := adminclient.NewClient(cluster)
+	if err := client.CheckCredentials(); err != nil {
+		return nil, err
 	}
-	return cluster, err
+	if f.clusterFile == "" && f.dataDirectory != "" {
+		document, _ := supervisor.Directory(f.dataDirectory).GetDocumentCache().LoadDocument() // The supervisor replaces a damaged one.
+		return client.WithDocument(document)
+	}
+	// If no node responds, the command itself reports that.
+	if client, err = client.DiscoverClient(context.Background()); !errors.Is(err, adminclient.ErrOtherIncarnation) {
+		err = nil
+	}
+	return client, err
+}
+
+func (f *clusterFlags) loadCluster() (*topology.Cluster, error) {
+	client, err := f.loadClient()
+	if err != nil {
+		return nil, err
+	}
+	return client.GetCluster(), nil
 }
 
 // registerPlanFlags adds the flags that describe a new cluster. An omitted flag leaves its field

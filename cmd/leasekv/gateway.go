@@ -11,10 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/node/gateway"
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
@@ -70,6 +72,7 @@ To restart or upgrade it, start a second one with --replace. That one takes over
 			if supervisorFD != 0 {
 				options.Supervisor = os.NewFile(uintptr(supervisorFD), "supervisor")
 			}
+			source.shareUsers(command.Context(), options)
 			return gateway.Run(command.Context(), options)
 		},
 	}
@@ -125,10 +128,10 @@ func (f *gatewayFlags) configureFromSeeds(options *gateway.Options) (err error) 
 
 func (f *gatewayFlags) loadCluster() (*topology.Cluster, error) {
 	cluster, err := topology.LoadCluster(f.clusterFile)
-	if err != nil || f.membersFile == "" {
-		return cluster, err
+	if err != nil {
+		return nil, err
 	}
-	merged, err := cluster.MergeMembersFile(f.membersFile)
+	merged, _, err := supervisor.LoadMachineCluster(cluster, configuration.GetInheritedCache(), f.membersFile)
 	if err != nil {
 		return nil, err
 	}

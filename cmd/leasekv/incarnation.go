@@ -59,6 +59,9 @@ func checkOutsideDirectory(path, dataDirectory string) error {
 // newIncarnationSaver returns an adminclient.Client.SaveIncarnation. A file without an incarnation stays usable if it cannot be written.
 func (f *clusterFlags) newIncarnationSaver(command *cobra.Command) func(raft.HistoryID) error {
 	return func(incarnation raft.HistoryID) error {
+		if len(f.seeds) > 0 {
+			return nil
+		}
 		path := f.getClusterFile()
 		stored, err := f.loadClusterFile()
 		if err == nil && stored.Incarnation == incarnation {

@@ -17,7 +17,8 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Initialize a new cluster",
-		Long: `Initialize a new cluster and wait until every shard holds a lease.
+		Long: `Initialize a new cluster and wait until every shard holds a lease. Under leasekv machine,
+it also starts the configuration group.
 
 Every node must be running, and all members of a shard must be empty. Running init again
 resumes an interrupted run and leaves initialized shards unchanged.
@@ -42,6 +43,14 @@ incarnation to a file that has none.`,
 			fmt.Fprintf(command.OutOrStdout(), "initialized %d shards; %d were already initialized\n", shardCount, cluster.ShardCount-shardCount)
 			if err := client.WaitUntilServing(ctx); err != nil {
 				return err
+			}
+			// A cluster whose members have changed may have delayed steps, which only leasekv adopt voids.
+			if shardCount > 0 || cluster.SumRevisions() == 0 {
+				if _, err := adoptNewCluster(ctx, client); err != nil && shardCount > 0 {
+					return err
+				} else if err != nil {
+					command.PrintErrln(err)
+				}
 			}
 			return location.addMissingIncarnation(ctx, command, client)
 		},

@@ -50,7 +50,7 @@ a new identity file, nothing on it exposes outdated directories, so check that t
 // resetMachine returns a description of the files that it has deleted.
 func resetMachine(cluster *topology.Cluster, name, identityDirectory string, dataDirectory supervisor.Directory) (deleted string, err error) {
 	if dataDirectory != "" {
-		if cluster, err = cluster.MergeMembersFile(dataDirectory.GetMembersFile()); err != nil {
+		if cluster, _, err = supervisor.LoadMachineCluster(cluster, dataDirectory.GetDocumentCache(), dataDirectory.GetMembersFile()); err != nil {
 			return "", err
 		}
 	}

@@ -34,12 +34,12 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetVersionTemplate("leasekv {{.Version}}\n")
 	root.SetFlagErrorFunc(describeFlagError)
-	addCommandGroup(root, "Run a cluster:", newDemoCommand(), newLocalCommand(), newConfigCommand(), newMachineCommand(), newNodeCommand(), newGatewayCommand(), newInitCommand())
+	addCommandGroup(root, "Run a cluster:", newDemoCommand(), newLocalCommand(), newConfigCommand(), newMachineCommand(), newNodeCommand(), newGatewayCommand(), newInitCommand(), newAdoptCommand())
 	addCommandGroup(root, "Operate it:", newStatusCommand(), newTransferCommand(), newDrainCommand(), newRestartCommand(), newMemberCommand(),
-		newCertsCommand(), newUserCommand())
+		newSettingCommand(), newPlanCommand(), newCertsCommand(), newUserCommand())
 	addCommandGroup(root, "Load and protect its data:", newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newMarkRestoredCommand())
 	addCommandGroup(root, "Test it:", newBenchCommand(), newFaultCommand(), newChaosCommand(), newCheckCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersionCommand(), newGroupNodeCommand())
 	return root
 }
 
@@ -84,7 +84,7 @@ func executeRootCommand(ctx context.Context) (exitStatus int) {
 		// A closed output must not interrupt a server or a change of the cluster. It does end status --watch.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	}
-	if slices.Contains([]string{"node", "gateway", "machine", "local"}, command.Name()) {
+	if slices.Contains([]string{"node", supervisor.GroupNodeCommand, "gateway", "machine", "local"}, command.Name()) {
 		output := logqueue.NewWriter(os.Stderr)
 		defer output.WaitUntilEmpty(logFlushTimeout)
 		root.SetErr(output)

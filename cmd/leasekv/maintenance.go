@@ -26,7 +26,7 @@ func (f *operatorFlags) registerOperatorFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	f.registerFlags(flags)
 	flags.IntVar(&f.parallelism, "parallel", member.DefaultParallelism, "number of shards that change at one time")
-	flags.DurationVar(&f.timeout, "timeout", time.Hour, "when to give up; running the command again resumes it")
+	flags.DurationVar(&f.timeout, "timeout", time.Hour, "when to stop waiting; running the command again resumes it")
 }
 
 // runOperator keeps the file of --config current while operate runs, and then prints the machines.
@@ -41,8 +41,13 @@ func (f *operatorFlags) runOperator(command *cobra.Command, operate func(context
 	client := adminclient.NewClient(cluster)
 	operator, err := member.NewOperator(ctx, client, member.Options{
 		Parallelism: f.parallelism,
-		OnProgress:  func(line string) { fmt.Fprintln(command.OutOrStdout(), line) },
-		OnChange:    func(cluster *topology.Cluster) { saveErr = cluster.UpdateClusterFile(f.getClusterFile()) },
+		Command:     formatCommand(command),
+		OnProgress:  newLinePrinter(command),
+		OnChange: func(cluster *topology.Cluster) {
+			if len(f.seeds) == 0 {
+				saveErr = cluster.UpdateClusterFile(f.getClusterFile())
+			}
+		},
 	})
 	if err == nil {
 		err = operate(ctx, operator)

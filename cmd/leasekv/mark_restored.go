@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
@@ -48,6 +49,14 @@ func listNodeDirectories(path string) (paths []string, err error) {
 	for _, entry := range entries {
 		if nodeDirectoryPattern.MatchString(entry.Name()) {
 			paths = append(paths, filepath.Join(path, entry.Name()))
+		}
+	}
+	cache := supervisor.Directory(path).GetDocumentCache()
+	if document, _ := cache.LoadDocument(); document != nil {
+		for _, node := range document.Group.Nodes {
+			if _, err := os.Stat(cache.GetNodeDirectory(document, node.ID)); err == nil {
+				paths = append(paths, cache.GetNodeDirectory(document, node.ID))
+			}
 		}
 	}
 	if paths == nil {

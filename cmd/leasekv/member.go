@@ -35,8 +35,8 @@ func newMemberCommand() *cobra.Command {
 
 A MACHINE is the name of a known machine, or NAME=HOST[@ZONE] for a new one, on which
 "leasekv machine --join" must run. Each new node catches up as a learner before it votes.
-Running an interrupted command again resumes it. The cluster file given here is updated;
-the copies on the machines need no update. With zones, a change is refused if after any
+The change continues if the command ends, and running it again follows it; see leasekv plan.
+The cluster file given here is updated; the copies on the machines need no update. With zones, a change is refused if after any
 of its steps the loss of one zone would leave a shard without a majority.`,
 		Example: `  leasekv member grow --config cluster.toml m6=10.0.0.6 m7=10.0.0.7
   leasekv member move --config cluster.toml --from m2 m8=10.0.0.8
@@ -101,11 +101,14 @@ func (f *memberFlags) newClusterCommands() []*cobra.Command {
 			plan.ResumeChanges()
 			return nil
 		})
-	cancel := f.newPlanCommand("cancel", "Remove all learners", cobra.NoArgs,
-		func(plan *member.Plan, _ *topology.Cluster, _ []topology.Machine) error {
-			plan.CancelChanges()
-			return nil
-		})
+	cancel := &cobra.Command{
+		Use: "cancel", Short: "Cancel the plans that change members, and remove all learners", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
+				return operator.CancelChanges(ctx, f.applyFlags)
+			})
+		},
+	}
 	list := &cobra.Command{
 		Use: "list", Short: "Show the machines, and bring the cluster file up to date", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -153,10 +156,14 @@ func (f *memberFlags) newPlanCommand(usage, description string, checkArguments c
 func (f *memberFlags) applyChange(command *cobra.Command, fillPlan func(*member.Plan, *topology.Cluster) error) error {
 	return f.runOperator(command, func(ctx context.Context, operator *member.Operator) error {
 		return operator.ApplyChange(ctx, func(plan *member.Plan) error {
-			plan.BasePort, plan.KeepsLeaders, plan.AcceptsZoneRisk = cmp.Or(int(f.basePort), plan.BasePort), f.keepsLeaders, f.acceptsZoneRisk
+			f.applyFlags(plan)
 			return fillPlan(plan, operator.GetCluster())
 		})
 	})
+}
+
+func (f *memberFlags) applyFlags(plan *member.Plan) {
+	plan.BasePort, plan.KeepsLeaders, plan.AcceptsZoneRisk = cmp.Or(int(f.basePort), plan.BasePort), f.keepsLeaders, f.acceptsZoneRisk
 }
 
 func parseMachines(arguments []string, resolve func(topology.Machine) (topology.Machine, error)) ([]topology.Machine, error) {

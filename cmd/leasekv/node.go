@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node"
 	"github.com/bellhaven-pay/leasekv/internal/ops/monitor"
@@ -31,8 +32,9 @@ it without delay. Its admin port serves /metrics, /livez and /readyz.`,
 			options.AreFilesUnchanged = newFileChangeCheck(clusterFile)
 			base, err := topology.LoadCluster(clusterFile)
 			cluster := base
-			if err == nil && membersFile != "" {
-				cluster, err = cluster.MergeMembersFile(membersFile)
+			if cache := configuration.GetInheritedCache(); err == nil {
+				options.HasDocumentCache = cache != ""
+				cluster, options.Document, err = supervisor.LoadMachineCluster(base, cache, membersFile)
 			}
 			if err != nil {
 				return err

@@ -12,8 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/ops/backup"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
@@ -39,28 +41,17 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 			if err != nil {
 				return err
 			}
-			cluster, err := location.loadCluster()
+			client, err := location.loadClient()
 			if err != nil {
 				return err
 			}
-			if err := cluster.CheckShards(shards...); err != nil {
+			if err := client.GetCluster().CheckShards(shards...); err != nil {
 				return err
 			}
 			ctx, cancel := applyTimeout(command.Context(), timeout)
 			defer cancel()
-			client := adminclient.NewClient(cluster).WithPeerLayouts(ctx)
 			client.SaveIncarnation = location.newIncarnationSaver(command)
-			if options.StartsEmpty {
-				client = backup.AwaitPeerLayouts(ctx, client)
-			}
-			plans, err := backup.PlanRecovery(ctx, client, configured, shards, options)
-			if err == nil && isForced {
-				plans, err = backup.StartMissingVoters(ctx, client, configured, cluster, plans)
-			}
-			if err != nil {
-				return err
-			}
-			return runRecovery(ctx, command.OutOrStdout(), client, plans, isForced)
+			return recoverCommand{command.OutOrStdout(), configured, shards, options, isForced}.recoverCluster(ctx, client)
 		},
 	}
 	location.registerFlags(command.Flags())
@@ -72,11 +63,58 @@ Without it, nothing is modified, and the exit status is 1 if a shard needs recov
 	return command
 }
 
-func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Client, plans []backup.RecoveryPlan, isForced bool) error {
-	if plans = slices.DeleteFunc(plans, func(plan backup.RecoveryPlan) bool { return !plan.IsNeeded }); len(plans) == 0 {
-		fmt.Fprintln(output, "no shard needs recovery: each has an intact majority that responds")
-		return nil
+// recoverCommand holds the arguments of one leasekv recover.
+type recoverCommand struct {
+	output     io.Writer
+	configured *topology.Cluster
+	shards     []int
+	options    backup.RecoveryOptions
+	isForced   bool
+}
+
+// recoverCluster handles the configuration group first. Only an empty start depends on it, because a log names its own members.
+func (r recoverCommand) recoverCluster(ctx context.Context, client *adminclient.Client) error {
+	store, groupErr := adminclient.NewDocumentStore(client)
+	if groupErr != nil {
+		return r.recoverShards(ctx, client, nil)
 	}
+	if len(r.shards) == 0 || r.options.StartsEmpty {
+		store, groupErr = recoverGroup(ctx, r.output, store, r.isForced, r.options.RemovesUnreachable)
+	}
+	if groupErr != nil && (r.options.StartsEmpty && r.isForced || errors.Is(groupErr, adminclient.ErrAccessDenied)) {
+		return groupErr
+	}
+	err := r.recoverShards(ctx, store.GetClient(), groupErr)
+	if r.isForced && groupErr == nil && store.ConfirmDocument(ctx) == nil {
+		_ = reconciler.RecordLayouts(ctx, store) // The reconciler finds them later.
+	}
+	return err
+}
+
+// recoverShards fails with groupErr only if no shard needs recovery.
+func (r recoverCommand) recoverShards(ctx context.Context, client *adminclient.Client, groupErr error) error {
+	reported := client.GetCluster()
+	if client = client.WithPeerLayouts(ctx); r.options.StartsEmpty {
+		client = backup.AwaitPeerLayouts(ctx, client)
+	}
+	plans, err := backup.PlanRecovery(ctx, client, r.configured, r.shards, r.options)
+	if err == nil && r.isForced {
+		plans, err = backup.StartMissingVoters(ctx, client, r.configured, reported, plans)
+	}
+	if err != nil {
+		return err
+	}
+	if plans = slices.DeleteFunc(plans, func(plan backup.RecoveryPlan) bool { return !plan.IsNeeded }); len(plans) == 0 {
+		fmt.Fprintln(r.output, "no shard needs recovery: each has an intact majority that responds")
+		return groupErr
+	}
+	if groupErr != nil {
+		fmt.Fprintf(r.output, "%v.\n\n", groupErr)
+	}
+	return runRecovery(ctx, r.output, client, plans, r.isForced)
+}
+
+func runRecovery(ctx context.Context, output io.Writer, client *adminclient.Client, plans []backup.RecoveryPlan, isForced bool) error {
 	for index := range plans {
 		if err := printRecoveryPlan(output, &plans[index]); err != nil {
 			return err

@@ -42,7 +42,10 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			}
 			ctx, cancel := applyTimeout(command.Context(), flags.timeout)
 			defer cancel()
-			configured := options.Client
+			configured, err := readCurrentMembers(ctx, options.Client, source.Manifest, len(shards) == 0)
+			if err != nil {
+				return fmt.Errorf("nothing was modified, because the shards may have members that this command does not know: %w", err)
+			}
 			configured.SaveIncarnation = flags.newIncarnationSaver(command)
 			options.Client = configured.WithPeerLayouts(ctx)
 			if len(shards) > 0 && !allowsForeignBackup {
@@ -53,6 +56,9 @@ after it has its data. Restore never overwrites a key or a request ID.`,
 			startTime := time.Now()
 			if err = source.RestoreShards(ctx, options, shards); err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "restored in %v: the shards serve, and their members hold the data\n", measureElapsed(startTime))
+				if len(shards) == 0 || options.Client.GetDocument() == nil && isWhollyRestored(ctx, options.Client) {
+					err = restoreConfiguration(ctx, command, options.Client, source.Manifest.Configuration)
+				}
 			} else if errors.Is(err, backup.ErrHasData) {
 				err = errors.Join(err, configured.CheckStatedMembers(configured.WithPeerLayouts(ctx)))
 			}

@@ -25,11 +25,11 @@ fault, and the zones and machines that the cluster can lose right now.
 The exit status is 1 if a shard has no serving leader, or cannot commit writes.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := location.loadCluster()
+			client, err := location.loadClient()
 			if err != nil {
 				return err
 			}
-			ctx, output, client := command.Context(), command.OutOrStdout(), adminclient.NewClient(cluster)
+			ctx, output := command.Context(), command.OutOrStdout()
 			if isWatching {
 				return watchStatus(ctx, output, client, interval)
 			}

@@ -25,7 +25,7 @@ func printProblemTable(output io.Writer, groups []health.Problems) error {
 
 func printHealthSummary(output io.Writer, status adminclient.ClusterStatus) error {
 	err := printProblemTable(output, status.ListProblems().GroupByMachine())
-	fmt.Fprintf(output, "\n%s\n", strings.Join(status.ComputeTolerance().Describe(), "\n"))
+	fmt.Fprintf(output, "\n%s\n", strings.Join(append(status.ComputeTolerance().Describe(), status.Group.Describe()...), "\n"))
 	return err
 }
 

@@ -37,8 +37,7 @@ func watchStatus(ctx context.Context, output io.Writer, client *adminclient.Clie
 				return err
 			}
 		}
-		cluster, _ := client.DiscoverCluster(ctx) // If no node responds, the next overview says so.
-		client = client.WithCluster(cluster)
+		client, _ = client.DiscoverClient(ctx) // If no node responds, the next overview says so.
 		select {
 		case <-ctx.Done():
 			return nil
@@ -81,7 +80,7 @@ func formatOverview(overview *monitor.Overview) string {
 	}
 	var output bytes.Buffer
 	fmt.Fprintf(&output, "%s  %s; %d of %d nodes ready\n", overview.Time.Format(time.TimeOnly), overview.DescribeState(), overview.ReadyCount, overview.NodeCount)
-	fmt.Fprintln(&output, strings.Join(overview.Tolerance.Describe(), "\n"))
+	fmt.Fprintln(&output, strings.Join(append(overview.Tolerance.Describe(), overview.Group.Describe()...), "\n"))
 	_ = printProblemTable(&output, overview.Problems) // Writing to a bytes.Buffer cannot fail.
 	table := newTable(&output, "\nMACHINE\tREADY\tLEADERS\tREAD P99\tWRITE P99\tREADS/S\tWRITES/S")
 	for _, machine := range overview.Machines {

@@ -1,63 +1,141 @@
 package main
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
 func newUserCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "user",
 		Short: "Manage the users of a cluster",
-		Long: `Edit users.toml in the cluster's security_directory. The roles are read-only, read-write and admin.
-Secrets are generated, and written to NAME.secret in that directory.
-
-Copy users.toml to each machine. Running nodes load it within a second.`,
+		Long: `Change the users on all nodes and gateways. The roles are read-only, read-write and admin.
+Secrets are generated, and written to NAME.secret in the security directory, beside users.toml.
+Before init or adopt, or with --offline, only that file changes: copy it to each machine.`,
 	}
+	command.PersistentFlags().Bool("offline", false, "use only this host's users.toml, as after the loss of every admin secret")
 	type directory = security.Directory
-	withoutRole := func(edit func(directory, string) error) userEdit {
-		return func(d directory, name string, _ security.Role) error { return edit(d, name) }
+	withName := func(newEdit func(string) security.UserEdit) userEdit {
+		return func(_ directory, name string, _ security.Role) security.UserEdit { return newEdit(name) }
 	}
 	command.AddCommand(
-		newUserEditCommand("add NAME ROLE", "Create a user and its secret", 2, true, directory.AddUser),
-		newUserEditCommand("set-role NAME ROLE", "Change a role, also for open connections", 2, false, directory.SetRole),
-		newUserEditCommand("rotate NAME", "Create a new secret; the previous one stays valid", 1, true, withoutRole(directory.RotateSecret)),
-		newUserEditCommand("revoke-previous NAME", "End the validity of the previous secret", 1, false, withoutRole(directory.RevokePreviousSecret)),
-		newUserEditCommand("remove NAME", "Remove a user, and end its connections", 1, false, withoutRole(directory.RemoveUser)),
+		newUserEditCommand("add NAME ROLE", "Create a user and its secret", 2, true, directory.NewUserAddition),
+		newUserEditCommand("set-role NAME ROLE", "Change a role, also for open connections", 2, false,
+			func(_ directory, name string, role security.Role) security.UserEdit {
+				return security.NewRoleChange(name, role)
+			}),
+		newUserEditCommand("rotate NAME", "Create a new secret; the previous one stays valid", 1, true,
+			func(d directory, name string, _ security.Role) security.UserEdit { return d.NewSecretRotation(name) }),
+		newUserEditCommand("revoke-previous NAME", "End the validity of the previous secret", 1, false, withName(security.NewSecretRevocation)),
+		newUserEditCommand("remove NAME", "Remove a user, and end its connections", 1, false, withName(security.NewUserRemoval)),
 		newUserListCommand(),
 	)
 	return command
 }
 
-type userEdit func(directory security.Directory, name string, role security.Role) error
+type userEdit func(directory security.Directory, name string, role security.Role) security.UserEdit
 
 func newUserEditCommand(usage, summary string, argumentCount int, writesSecret bool, edit userEdit) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(argumentCount)}
-	return runWithSecurityDirectory(command, func(_ *topology.Cluster, directory security.Directory, arguments []string) (err error) {
+	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, arguments []string) (err error) {
 		var role security.Role
 		if len(arguments) > 1 {
 			if role, err = security.ParseRole(arguments[1]); err != nil {
 				return err
 			}
 		}
-		if err := edit(directory, arguments[0], role); err != nil {
+		client, err := findAdoptedCluster(command, cluster)
+		if err != nil {
 			return err
 		}
-		if printWrittenFiles(command, directory.GetUsersFile()); writesSecret {
-			printWrittenFiles(command, directory.GetSecretFile(arguments[0]))
+		secretFile := directory.GetSecretFile(arguments[0])
+		if client != nil {
+			err = keepSecretOnFailure(secretFile, func() error {
+				return editClusterUsers(command.Context(), command, client, edit(directory, arguments[0], role))
+			})
+		} else if err = directory.EditUsers(edit(directory, arguments[0], role)); err == nil {
+			printWrittenFiles(command, directory.GetUsersFile())
 		}
-		return nil
+		if err == nil && writesSecret {
+			printWrittenFiles(command, secretFile)
+		}
+		return err
 	})
+}
+
+// findAdoptedCluster returns nil if only the users file counts.
+func findAdoptedCluster(command *cobra.Command, cluster *topology.Cluster) (*adminclient.Client, error) {
+	if isOffline, _ := command.Flags().GetBool("offline"); isOffline {
+		return nil, nil
+	}
+	client, err := adminclient.NewClient(cluster).DiscoverClient(command.Context())
+	own, ownErr := adminapi.GetSecurityDirectory(cluster).ReadUsers()
+	switch {
+	case err != nil && ownErr == nil && own.IsShared():
+		return nil, fmt.Errorf("%w\nthe users are stored in the cluster; to use only this host's file, add --offline", err)
+	case err != nil && cluster.Incarnation != 0:
+		command.PrintErrln("no node accepts this command, so it uses only this host's users.toml")
+	case client.GetDocument() != nil:
+		return client, nil
+	}
+	return nil, nil
+}
+
+// keepSecretOnFailure puts the previous secret back if change fails, because the cluster may not know the new one.
+func keepSecretOnFailure(secretFile string, change func() error) error {
+	previous, readErr := os.ReadFile(secretFile)
+	err := change()
+	current, _ := os.ReadFile(secretFile)
+	if err == nil || readErr != nil || bytes.Equal(current, previous) {
+		return err
+	}
+	unconfirmedFile := secretFile + ".unconfirmed"
+	return errors.Join(err, fmt.Errorf("if leasekv user list shows the change, the new secret is in %s", unconfirmedFile),
+		vfs.ReplaceFile(unconfirmedFile, current, 0o600), vfs.ReplaceFile(secretFile, previous, 0o600))
+}
+
+func editClusterUsers(ctx context.Context, command *cobra.Command, client *adminclient.Client, edit security.UserEdit) error {
+	users, outdatedMachines, err := client.EditUsers(ctx, edit)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "stored the users in the cluster")
+	if len(outdatedMachines) > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "the machines that have not confirmed them (%s) get them when they return\n", strings.Join(outdatedMachines, ", "))
+	}
+	directory := adminapi.GetSecurityDirectory(client.GetCluster())
+	if err = directory.SaveUsers(users); err == nil {
+		printWrittenFiles(command, directory.GetUsersFile())
+	}
+	return err
 }
 
 func newUserListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the users", Args: cobra.NoArgs}
-	return runWithSecurityDirectory(command, func(_ *topology.Cluster, directory security.Directory, _ []string) error {
-		users, err := directory.ReadUsers()
+	return runWithSecurityDirectory(command, func(cluster *topology.Cluster, directory security.Directory, _ []string) error {
+		client, err := findAdoptedCluster(command, cluster)
+		if err != nil {
+			return err
+		}
+		readUsers := directory.ReadUsers
+		if client != nil {
+			readUsers = func() (*security.Users, error) {
+				return client.FindUsersInEffect(command.Context(), client.GetDocument())
+			}
+		}
+		users, err := readUsers()
 		if err != nil {
 			return err
 		}

@@ -21,14 +21,14 @@ type adminBackend struct{ node *node }
 
 func (b adminBackend) GetStatus(ctx context.Context) (adminapi.NodeStatus, error) {
 	n := b.node
-	status := adminapi.NodeStatus{InstanceID: instanceID, Identity: n.identity.getStatus()}
+	status := adminapi.NodeStatus{InstanceID: instanceID, Identity: n.identity.getStatus(), Configuration: n.documents.getStatus(n.documents.getHeld())}
 	var counterSets map[string]any
 	if err := n.loop.Call(ctx, func() {
 		status.Replica, status.Loop, status.Metrics = n.replica.GetStatus(), n.loop.GetStats(), n.meter.getMetrics()
 		status.IsStopping, status.IsDiskStalled = n.stopper != nil, n.diskMonitor.isStalled(time.Now())
 		status.Conditions, status.Metrics.Latencies = n.getConditions(), n.server.GetRecorder().Latencies
 		status.LeaderTenure = n.server.GetLeaderTenure()
-		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount, "memory_limit_bytes": uint64(n.options.Cluster.MemoryLimit)}
+		status.Counters = map[string]uint64{"peer_invalid_frames": n.network.invalidFrameCount, "memory_limit_bytes": uint64(n.members.view.Load().MemoryLimit)}
 		counterSets = map[string]any{"": n.server.GetTotalCounters(), "peer_": n.network.transport.GetCounters(), "hint_": n.network.gossip.GetCounters()}
 	}); err != nil {
 		return adminapi.NodeStatus{}, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -41,6 +42,9 @@ func (n *node) changeLayout(next topology.Layout) error {
 	}
 	if next.Revision.Number <= logged.Revision.Number {
 		return fmt.Errorf("revision %d is already in the log", logged.Revision.Number)
+	}
+	if err := configuration.CheckGroupEpoch(max(logged.GroupEpoch, n.documents.GetRevision().Epoch), next); err != nil {
+		return err
 	}
 	if next.FindNode(n.self.ID) == nil {
 		if err := n.replica.HandOver(raft.None); err != nil {

@@ -75,6 +75,9 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 }
 
 func (b adminBackend) AssignOrigin(ctx context.Context, request replica.OriginRequest) error {
+	if b.node.isGroupNode() {
+		request.Origin = b.node.options.Cluster.Incarnation
+	}
 	return b.runOperation(ctx, func(done func(error)) { b.node.replica.AssignOrigin(request, done) })
 }
 

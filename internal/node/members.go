@@ -20,6 +20,10 @@ type members struct {
 	view atomic.Pointer[topology.Cluster]
 	// origin is that of the node's data, for the same goroutines. It is nil while the node is empty.
 	origin atomic.Pointer[raft.HistoryID]
+	// committed is the newest layout that the node's own log has committed, for the same goroutines.
+	committed atomic.Pointer[topology.Layout]
+	// hasDocument is true if the view includes a configuration document.
+	hasDocument bool
 	// gossip spreads layouts as hints: Version is the revision and Data the encoded membership.
 	gossip        *hints.Gossip
 	gossipVersion uint64
@@ -42,7 +46,7 @@ type members struct {
 
 func newMembers(n *node) *members {
 	cluster := n.options.Cluster
-	m := &members{node: n, configured: cluster.GetMembers(n.self.Shard), logged: cluster.GetLayout(n.self.Shard), isCommitted: true}
+	m := &members{node: n, configured: cluster.GetMembers(n.self.Shard), logged: cluster.GetLayout(n.self.Shard), isCommitted: true, hasDocument: n.options.Document != nil}
 	m.view.Store(cluster)
 	m.gossip = hints.NewGossip(hints.Options{
 		ShardCount: cluster.ShardCount,
@@ -107,6 +111,7 @@ func (m *members) handleLoggedMembership(membership raft.Membership) {
 }
 
 func (m *members) publishLayout(layout topology.Layout) {
+	m.committed.Store(&layout)
 	m.gossip.PublishHint(layout.Shard, hints.Hint{
 		Leader: layout.PreferredLeader, Version: hints.Version(layout.Revision.Number), Data: string(raft.EncodeMembership(layout.GetMembership())),
 	})
@@ -116,6 +121,12 @@ func (m *members) publishLayout(layout topology.Layout) {
 func (m *members) adoptIncarnation() {
 	if view, incarnation := m.view.Load(), m.node.replica.GetHistory().Origin; view.Incarnation != incarnation && m.node.replica.GetRoute().Term > 0 {
 		m.view.Store(view.AdoptIncarnation(incarnation))
+		if m.hasDocument {
+			m.hasDocument = false
+			for peer := range m.node.network.connectionTimes {
+				m.gossip.HandleConnected(peer)
+			}
+		}
 	}
 }
 
@@ -141,10 +152,14 @@ func (m *members) adoptLayouts() {
 		}
 	}
 	if merged := view.ReplaceLayouts(layouts); merged != view {
-		m.view.Store(merged)
-		m.node.server.SetCluster(merged)
-		m.applyView()
+		m.setView(merged)
 	}
+}
+
+func (m *members) setView(view *topology.Cluster) {
+	m.view.Store(view)
+	m.node.server.SetCluster(view)
+	m.applyView()
 }
 
 // applyView adjusts the links and the ranking to the view. The first view contains this node and IDs

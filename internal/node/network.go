@@ -85,7 +85,9 @@ func (n *network) Send(message *raft.Message) {
 func (n *network) handleConnected(id raft.NodeID) {
 	n.batchReporter.sendReport(id)
 	n.gossip.HandleConnected(id)
-	n.node.members.gossip.HandleConnected(id)
+	if n.node.members.exchangesLayouts(id) {
+		n.node.members.gossip.HandleConnected(id)
+	}
 	n.connectionTimes[id] = time.Now()
 	n.forgetPeerHistory(id)
 	n.announceOrigin(id)
@@ -130,7 +132,9 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 	case transport.ChannelRaft:
 		err = n.receiveMessage(peer, payload)
 	case transport.ChannelLayouts:
-		err = n.receiveGossip(peer, channel, payload, n.node.members.gossip.ReceiveMessage)
+		if n.node.members.exchangesLayouts(peer) {
+			err = n.receiveGossip(peer, channel, payload, n.node.members.gossip.ReceiveMessage)
+		}
 	case transport.ChannelBatches:
 		err = n.batchReporter.receiveReport(peer, payload)
 	case transport.ChannelWitness:

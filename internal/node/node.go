@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
@@ -44,6 +45,10 @@ type Options struct {
 	Cluster       *topology.Cluster
 	ID            raft.NodeID
 	DataDirectory string
+	// Document, unless nil, is the configuration document that Cluster includes. A node of the configuration group needs one.
+	Document *configuration.Document
+	// HasDocumentCache is true if the node's supervisor stores documents.
+	HasDocumentCache bool
 	// HistoryFile, unless empty, keeps the machineRecord across reboots. It must be outside DataDirectory.
 	HistoryFile string
 	// IdentityFile, unless empty, is that of the machine. The caller has called its AcquireUse.
@@ -98,6 +103,7 @@ type node struct {
 	coalescer    *coalescer
 
 	members         *members
+	documents       *documentHolder
 	identity        *identityStore
 	epochStore      *epochStore
 	diskMonitor     *diskMonitor
@@ -137,7 +143,7 @@ func Run(ctx context.Context, options Options) error {
 // startComponents locks the directory and binds the ports before the replica exists, so that a node that
 // cannot run sends nothing. The admin server is last: its first reply means that the node is up.
 func (n *node) startComponents() error {
-	for _, step := range []func() error{n.openSecurity, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.startSharedLogClient, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.connectToService, n.startAdminServer} {
+	for _, step := range []func() error{n.openSecurity, n.openDocumentHolder, n.checkFileSystem, n.openIdentityStore, n.openStorage, n.startSharedLogClient, n.checkSettings, n.openEpochStore, n.openFaultInterceptor, n.bindPorts, n.startPlacer, n.startReplica, n.startMemoryMonitor, n.startDiskMonitor, n.connectToService, n.startAdminServer} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -208,6 +214,9 @@ func (n *node) bindPorts() error {
 	n.network = newNetwork(n)
 	if err := n.listenOnPort("peer", n.self.PeerPort, eventloop.PriorityPeer, n.network.transport.AcceptConnection); err != nil {
 		return err
+	}
+	if n.isGroupNode() {
+		return nil
 	}
 	return n.listenOnPort("client", n.self.ClientPort, eventloop.PriorityClient, func(conn *eventloop.Conn) eventloop.Handler { return n.server.AcceptConnection(conn) })
 }
@@ -288,6 +297,7 @@ func (n *node) startAdminServer() error {
 			Security:          n.security,
 			CheckIncarnation:  adminBackend{n}.checkCommandIncarnation,
 			Members:           adminBackend{n},
+			Configuration:     n.documents,
 			AreFilesUnchanged: n.options.AreFilesUnchanged,
 			NewMetricsHandler: n.options.NewMetricsHandler,
 			Logger:            n.logger,

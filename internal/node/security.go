@@ -16,6 +16,10 @@ func (n *node) openSecurity() (err error) {
 	if n.security, err = adminapi.OpenSecurityStore(cluster, n.self); err != nil {
 		return err
 	}
+	if document := n.options.Document; document != nil {
+		n.security.SetSharedUsers(document.Users)
+		n.security.ReloadFiles(n.logger)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n.closeFunctions = append(n.closeFunctions, func() error {
 		cancel()

@@ -67,6 +67,9 @@ func TestHTTPPortsEnforceRoles(t *testing.T) {
 				expected = map[bool]int{true: http.StatusUnauthorized, false: http.StatusForbidden}[role == security.RoleNone]
 			}
 			for _, sender := range list {
+				if sender.TLS == machine.TLS && test.method == "POST" && test.url == adminURL+"/v1/members" {
+					expected = test.statusCode // A supervisor runs the reconciler. machine is the last of its list.
+				}
 				if actual, body := sendHTTP(t, sender, test.method, test.url); actual != expected {
 					t.Errorf("%s %s with role %v: expected status %d, actual %d: %.100s", test.method, test.url, role, expected, actual, body)
 				}

@@ -40,6 +40,8 @@ type ConfigurationResponse struct {
 	Incarnation *raft.HistoryID `json:"incarnation,omitempty"`
 	// IsLeader is set only in the configuration group. With ?confirm, it proves that no newer revision was committed before the request.
 	IsLeader bool `json:"is_leader,omitempty"`
+	// HasLeader is true if the node is in the configuration group, and leads or follows.
+	HasLeader bool `json:"has_leader,omitempty"`
 }
 
 // NodeDetails holds the state that the reconciler compares with the document.

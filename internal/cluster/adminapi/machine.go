@@ -26,6 +26,8 @@ type MachineStatus struct {
 	Disk      DiskSpace `json:"disk"`
 	// Gateway is nil without gateway_port.
 	Gateway *GatewayStatus `json:"gateway,omitempty"`
+	// HasGroupLeader is nil without a configuration group.
+	HasGroupLeader *bool `json:"has_group_leader,omitempty"`
 	// Failures holds the last failure of each process that has had one.
 	Failures []ProcessFailure `json:"failures,omitempty"`
 }

@@ -58,11 +58,13 @@ func (d *Document) StartEpoch(recovery Recovery) (*Document, error) {
 		next.Plans = nil
 	}
 	for _, layout := range recovery.Layouts {
-		next.RecordLayout(layout.Shard, layout)
 		previous = max(previous, layout.GroupEpoch)
 	}
 	seconds := max(previous/epochsPerSecond+1, uint64(max(0, recovery.Now.Unix())))
 	next.Revision = Revision{Epoch: seconds*epochsPerSecond + recovery.Random%epochsPerSecond}
+	for _, layout := range recovery.Layouts {
+		next.RecordLayout(layout.Shard, layout)
+	}
 	if !defect.RecoveryReusesIDs {
 		next.LastNodeID += raft.NodeID(skippedPlanCount * len(next.Shards))
 	}

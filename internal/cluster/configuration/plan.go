@@ -218,18 +218,26 @@ func (d *Document) EndPlan(plan *Plan) {
 }
 
 // RecordLayout takes a layout that shard has committed, and reports whether it is newer than the recorded one.
+// A group that a recover has replaced ignores the layouts of its successor, whose IDs it would otherwise plan too.
 func (d *Document) RecordLayout(shard int, layout topology.Layout) bool {
 	recorded := d.FindLayout(shard)
-	if recorded == nil || layout.Revision.Number <= recorded.Revision.Number && !defect.OlderLayoutRecorded {
+	if recorded == nil || layout.GroupEpoch > d.Revision.Epoch || layout.Revision.Number <= recorded.Revision.Number && !defect.OlderLayoutRecorded {
 		return false
 	}
 	layout.Nodes = slices.Clone(layout.Nodes)
 	*recorded = layout
 	d.recordMachines(layout.Nodes)
 	d.recordNodeID(layout.GetLastNodeID())
-	for _, plan := range d.ListRunningPlans() {
-		if change := plan.FindChange(shard); change != nil {
+	for plan, change := range d.IterateChanges() {
+		if change.Shard == shard {
 			plan.advanceChange(change, layout)
+		}
+		// Only a delayed step from before this epoch can have taken a planned port.
+		for _, node := range change.ListNewNodes(*d.FindLayout(change.Shard)) {
+			if slices.ContainsFunc(layout.Nodes, node.SharesPort) && !plan.IsCancelled {
+				plan.AddProgress(0, fmt.Sprintf("%s has taken a port of node %d", FormatShard(shard), node.ID))
+				d.CancelPlan(plan)
+			}
 		}
 	}
 	return true

@@ -44,6 +44,9 @@ const (
 	SlowResponses   Kind = "slow_responses"
 	NoCommitQuorum  Kind = "no_commit_quorum"
 	MemoryLimit     Kind = "memory_limit"
+
+	ConfigurationDown Kind = "configuration_down"
+	ConfigurationNode Kind = "configuration_node"
 )
 
 // Class says what a problem means for an operator.
@@ -101,6 +104,8 @@ var definitions = []definition{
 	{NoLease, ClassShard, true, nil},
 	{NoCommitQuorum, ClassShard, false, nil},
 	{MemoryLimit, ClassShard, false, nil},
+	{ConfigurationDown, ClassShard, false, nil},
+	{ConfigurationNode, ClassDegraded, false, nil},
 }
 
 func (k Kind) getRank() int {

@@ -58,18 +58,18 @@ func TestUserLifecycle(t *testing.T) {
 		t.Error("expected only a hash in the users file, actual the secret")
 	}
 
-	require.NoError(t, directory.SetRole("app", security.RoleReadWrite))
-	require.NoError(t, directory.RotateSecret("app"))
-	assert.ErrorContains(t, directory.RotateSecret("app"), "revoke the previous one first")
+	require.NoError(t, directory.EditUsers(security.NewRoleChange("app", security.RoleReadWrite)))
+	require.NoError(t, directory.EditUsers(directory.NewSecretRotation("app")))
+	assert.ErrorContains(t, directory.EditUsers(directory.NewSecretRotation("app")), "revoke the previous one first")
 	expectRole(security.RoleReadWrite, "app", first)
-	require.NoError(t, directory.RevokePreviousSecret("app"))
+	require.NoError(t, directory.EditUsers(security.NewSecretRevocation("app")))
 	expectRole(security.RoleNone, "app", first)
 	expectRole(security.RoleReadWrite, "app", readSecret())
 
-	assert.ErrorContains(t, directory.RemoveUser("admin"), "at least one user must have the role admin")
-	require.NoError(t, directory.RemoveUser("app"))
+	assert.ErrorContains(t, directory.EditUsers(security.NewUserRemoval("admin")), "at least one user must have the role admin")
+	require.NoError(t, directory.EditUsers(security.NewUserRemoval("app")))
 	expectRole(security.RoleNone, "app", readSecret())
-	assert.ErrorContains(t, directory.RemoveUser("app"), "does not exist")
+	assert.ErrorContains(t, directory.EditUsers(security.NewUserRemoval("app")), "does not exist")
 }
 
 func TestPrivateFilesAreReadableOnlyByOwner(t *testing.T) {

@@ -7,9 +7,25 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
 )
 
-// AddUser creates a user, and writes its generated secret to GetSecretFile(name).
+// UserEdit changes users that nobody else holds yet.
+type UserEdit func(*Users) error
+
+// ApplyEdit also validates the result.
+func (u *Users) ApplyEdit(edit UserEdit) error {
+	if err := edit(u); err != nil {
+		return err
+	}
+	return u.validateUsers()
+}
+
+// AddUser is NewUserAddition for the users file.
 func (d Directory) AddUser(name string, role Role) error {
-	return d.editUsers(func(users *Users) error { return d.addUser(users, name, role) })
+	return d.EditUsers(d.NewUserAddition(name, role))
+}
+
+// NewUserAddition creates a user, and writes its generated secret to GetSecretFile(name).
+func (d Directory) NewUserAddition(name string, role Role) UserEdit {
+	return func(users *Users) error { return d.addUser(users, name, role) }
 }
 
 func (d Directory) addUser(users *Users, name string, role Role) error {
@@ -24,17 +40,17 @@ func (d Directory) addUser(users *Users, name string, role Role) error {
 	return err
 }
 
-// SetRole changes the role of a user.
-func (d Directory) SetRole(name string, role Role) error {
-	return d.editUser(name, func(user *User) error {
+// NewRoleChange changes the role of a user.
+func NewRoleChange(name string, role Role) UserEdit {
+	return newUserChange(name, func(user *User) error {
 		user.Role = role
 		return nil
 	})
 }
 
-// RotateSecret writes a new secret to GetSecretFile(name). The previous one is valid until RevokePreviousSecret.
-func (d Directory) RotateSecret(name string) error {
-	return d.editUser(name, func(user *User) error {
+// NewSecretRotation writes a new secret to GetSecretFile(name). The previous one is valid until NewSecretRevocation.
+func (d Directory) NewSecretRotation(name string) UserEdit {
+	return newUserChange(name, func(user *User) error {
 		if len(user.SecretHashes) == maxSecretCount {
 			return fmt.Errorf("user %q has %d secrets already: revoke the previous one first", name, maxSecretCount)
 		}
@@ -44,21 +60,21 @@ func (d Directory) RotateSecret(name string) error {
 	})
 }
 
-// RevokePreviousSecret keeps only the newest secret of a user.
-func (d Directory) RevokePreviousSecret(name string) error {
-	return d.editUser(name, func(user *User) error {
+// NewSecretRevocation keeps only the newest secret of a user.
+func NewSecretRevocation(name string) UserEdit {
+	return newUserChange(name, func(user *User) error {
 		user.SecretHashes = user.SecretHashes[:1]
 		return nil
 	})
 }
 
-// RemoveUser deletes a user from the users file.
-func (d Directory) RemoveUser(name string) error {
-	return d.editUsers(func(users *Users) error {
+// NewUserRemoval deletes a user.
+func NewUserRemoval(name string) UserEdit {
+	return func(users *Users) error {
 		_, err := users.findUser(name)
 		delete(users.byName, name)
 		return err
-	})
+	}
 }
 
 func (u *Users) findUser(name string) (User, error) {
@@ -69,18 +85,24 @@ func (u *Users) findUser(name string) (User, error) {
 	return user, nil
 }
 
-func (d Directory) editUser(name string, edit func(*User) error) error {
-	return d.editUsers(func(users *Users) error {
+func newUserChange(name string, edit func(*User) error) UserEdit {
+	return func(users *Users) error {
 		user, err := users.findUser(name)
 		if err == nil {
 			err = edit(&user)
 			users.byName[name] = user
 		}
 		return err
-	})
+	}
 }
 
-func (d Directory) editUsers(edit func(*Users) error) error {
+// SaveUsers replaces the users file.
+func (d Directory) SaveUsers(users *Users) error {
+	return d.runLocked(func() error { return d.writeUsers(users) })
+}
+
+// EditUsers applies edit to the users file.
+func (d Directory) EditUsers(edit UserEdit) error {
 	return d.runLocked(func() error {
 		users, err := d.ReadUsers()
 		if err != nil {
@@ -88,6 +110,9 @@ func (d Directory) editUsers(edit func(*Users) error) error {
 		}
 		if err := edit(users); err != nil {
 			return err
+		}
+		if users.IsShared() {
+			users.AdvanceRevision()
 		}
 		return d.writeUsers(users)
 	})

@@ -3,6 +3,7 @@ package adminserver
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
@@ -31,6 +32,9 @@ func (h *handler) authorizeRequest(writer http.ResponseWriter, request *http.Req
 	required, isListed := h.routeRoles[pattern]
 	if !isListed {
 		required = security.RoleAdmin
+	}
+	if slices.Contains(reconcilerPaths, request.URL.Path) && h.guard.IsFromMachine(request) {
+		required = security.RoleReadOnly
 	}
 	statusCode, err := h.guard.AuthorizeRequest(writer.Header(), request, required)
 	if err != nil {

@@ -58,6 +58,9 @@ func newHandler(options Options) *handler {
 	if options.Members != nil {
 		h.addMemberRoutes()
 	}
+	if options.Configuration != nil {
+		h.addConfigurationRoutes()
+	}
 	if options.EnableFaults {
 		h.routes.Handle("GET "+adminapi.FaultsPath, HandleQuery(h.Backend.GetFaults))
 		h.routes.Handle("POST "+adminapi.FaultsPath, HandleCommand(h.Backend.SetFaults))

@@ -66,6 +66,9 @@ func (h *handler) serveLayouts(writer http.ResponseWriter, request *http.Request
 		layouts = cluster.ListChangedLayouts()
 	}
 	response := adminapi.LayoutResponse{LayoutSet: cluster.NewLayoutSet(layouts), Origin: origin, RelayedOrigin: relayedOrigin}
+	if h.Configuration != nil {
+		response.DocumentRevision = h.Configuration.GetRevision()
+	}
 	if query.Has("peers") {
 		var err error
 		if response.PeerReport, err = h.Members.GetPeerReport(request.Context()); err != nil {

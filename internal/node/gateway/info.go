@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strings"
+
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
@@ -69,13 +71,21 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 	return []server.InfoSection{
 		{Title: "Replication", Fields: []server.InfoField{{"connected_slaves", 0}}},
 		{Title: "Gateway", Fields: []server.InfoField{
-			{"shard_count", len(b.shards)}, {"shards_without_leader", searchingCount},
+			{"shard_count", len(b.shards)}, {"shards_without_leader", searchingCount}, {"node_addresses", b.formatNodeAddresses()},
 			{"answered_reads", total.answeredReads}, {"answered_writes", total.answeredWrites},
 			{"refused_requests", total.refusedRequests}, {"uncertain_writes", total.uncertainWrites},
 			{"retries", total.retries}, {"repeated_reads", total.repeatedReads}, {"shared_reads", total.sharedReads},
 			{"link_reads", total.linkReads},
 		}},
 	}
+}
+
+// formatNodeAddresses lists the members of one shard, from which a command can learn the cluster.
+func (b *backend) formatNodeAddresses() string {
+	if len(b.shards) == 0 {
+		return ""
+	}
+	return strings.Join(b.table.Shards[0].Addresses, ",")
 }
 
 // ListSettings implements server.Backend.

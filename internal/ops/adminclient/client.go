@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/faultapi"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
@@ -25,6 +26,8 @@ const queryTimeout = 2 * time.Second
 // Client calls the admin servers of one cluster. It is safe for concurrent use.
 type Client struct {
 	cluster *topology.Cluster
+	// document, unless nil, is included in cluster.
+	document *configuration.Document
 	// pooled keeps its connections, because a TLS handshake costs far more than a status
 	// (journal/command-times.md). It is only for idempotent requests, which net/http repeats if a kept
 	// connection turns out to be broken. unpooled opens a connection for each request.

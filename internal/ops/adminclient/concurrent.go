@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 )
 
@@ -26,7 +27,10 @@ func AnnotateError(node topology.Node, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("node %d (shard %d, machine %s): %w", node.ID, node.Shard, node.Machine, err)
+	if configuration.IsGroupNode(node.ID) {
+		node.Shard = configuration.GroupShard
+	}
+	return fmt.Errorf("node %d (%s, machine %s): %w", node.ID, configuration.FormatShard(node.Shard), node.Machine, err)
 }
 
 func runConcurrently(count int, call func(index int) error) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
@@ -54,6 +55,9 @@ type clusterView struct {
 	origin  *raft.HistoryID
 	// relayedOrigin is LayoutResponse.RelayedOrigin.
 	relayedOrigin raft.HistoryID
+	// documentHolders lists the nodes that have a configuration document, the newest first. documentRevision is that of a single node.
+	documentHolders  []topology.Node
+	documentRevision configuration.Revision
 }
 
 func (c *Client) fetchNewerLayouts(ctx context.Context, node topology.Node) (clusterView, error) {
@@ -68,7 +72,11 @@ func (c *Client) fetchLayouts(ctx context.Context, node topology.Node, query str
 	// Release 0.3.0 states no LayoutSet.Incarnation.
 	response.Incarnation = *cmp.Or(response.Origin, new(cmp.Or(response.RelayedOrigin, response.Incarnation)))
 	cluster, err := c.cluster.MergeSet(response.LayoutSet)
-	return clusterView{cluster, response.Origin, response.RelayedOrigin}, err
+	view := clusterView{cluster: cluster, origin: response.Origin, relayedOrigin: response.RelayedOrigin, documentRevision: response.DocumentRevision}
+	if view.documentRevision.Epoch != 0 {
+		view.documentHolders = []topology.Node{node}
+	}
+	return view, err
 }
 
 // DiscoverCluster returns the client's cluster, merged with the layouts that running nodes know. If
@@ -155,13 +163,16 @@ func mergeMajorityViews(merged *topology.Cluster, views []clusterView) clusterVi
 	}
 	expected, err := counts.SelectOrigin()
 	var relayedOrigin raft.HistoryID
+	var documentHolders []topology.Node
+	slices.SortStableFunc(views, func(a, b clusterView) int { return b.documentRevision.Compare(a.documentRevision) })
 	for _, view := range views {
+		documentHolders = append(documentHolders, view.documentHolders...)
 		if err == nil && (view.origin == nil && expected == 0 || view.origin != nil && *view.origin == expected) {
 			merged = merged.MergeLayoutsOfIncarnation(cmp.Or(expected, view.relayedOrigin, view.cluster.Incarnation), view.cluster.ListChangedLayouts())
 			relayedOrigin = cmp.Or(relayedOrigin, view.relayedOrigin)
 		}
 	}
-	return clusterView{merged, &expected, relayedOrigin}
+	return clusterView{cluster: merged, origin: &expected, relayedOrigin: relayedOrigin, documentHolders: documentHolders}
 }
 
 // ChangeLayout asks leader to append next to its log. FetchShard shows when it is committed.

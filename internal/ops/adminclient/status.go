@@ -20,6 +20,8 @@ type ClusterStatus struct {
 	Shards      []ShardStatus  `json:"shards"`
 	// Machines is set by QueryHealth.
 	Machines []adminapi.MachineStatus `json:"machines,omitempty"`
+	// Group is set by QueryHealth, if the cluster has a configuration group.
+	Group *GroupStatus `json:"configuration_group,omitempty"`
 }
 
 // ShardStatus is the state of one shard.

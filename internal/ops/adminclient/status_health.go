@@ -21,8 +21,11 @@ func (c *Client) QueryHealth(ctx context.Context, getShards func(context.Context
 			queries.Go(func() { machines[index], _ = c.GetMachineStatus(ctx, machine.Name) })
 		}
 	}
+	var group *GroupStatus
+	queries.Go(func() { group = c.getGroupStatus(ctx) })
 	status := getShards(ctx)
 	queries.Wait()
+	status.Group = group
 	status.Machines = slices.DeleteFunc(machines, func(machine adminapi.MachineStatus) bool { return machine.Name == "" })
 	return status
 }
@@ -40,7 +43,7 @@ func (s ClusterStatus) ListProblems() (problems health.Problems) {
 			problems = append(problems, health.Problem{Kind: health.Conflict, Description: err.Error()})
 		}
 	}
-	return problems
+	return append(problems, s.Group.listProblems(problems)...)
 }
 
 // CountAvailable returns the numbers of shards that answer reads, and that commit writes.

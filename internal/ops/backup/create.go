@@ -64,6 +64,7 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 		err = manifest.setOrigin(origins)
 	}
 	if err == nil {
+		manifest.addConfiguration(ctx, options)
 		err = publishManifest(marker, manifest)
 	}
 	if err != nil {

@@ -20,6 +20,8 @@ import (
 const (
 	// Version 2 adds Manifest.Origin. The backup of a cluster without an origin has version 1.
 	oldestFormatVersion, formatVersion = 1, 2
+	// configurationFormatVersion adds Manifest.Configuration.
+	configurationFormatVersion = 3
 
 	manifestName = "manifest.json"
 	// incompleteName is the name of the manifest until everything else is durable.
@@ -37,6 +39,8 @@ type Manifest struct {
 	StartTime time.Time `json:"start_time"`
 	// Shards is indexed by shard.
 	Shards []ShardSummary `json:"shards"`
+	// Configuration is a result of configuration.EncodeDocument, or nil.
+	Configuration []byte `json:"configuration,omitempty"`
 	// Checksum is the SHA-256 digest of the compact JSON encoding with an empty Checksum.
 	Checksum string `json:"checksum"`
 }
@@ -86,8 +90,8 @@ func parseManifest(data []byte) (*Manifest, error) {
 	if err := json.Unmarshal(data, &header); err != nil {
 		return nil, err
 	}
-	if header.FormatVersion < oldestFormatVersion || header.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("format_version %d is not among the supported versions %d to %d", header.FormatVersion, oldestFormatVersion, formatVersion)
+	if header.FormatVersion < oldestFormatVersion || header.FormatVersion > configurationFormatVersion {
+		return nil, fmt.Errorf("format_version %d is not among the supported versions %d to %d", header.FormatVersion, oldestFormatVersion, configurationFormatVersion)
 	}
 	var manifest Manifest
 	if err := json.Unmarshal(data, &manifest); err != nil {

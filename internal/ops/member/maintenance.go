@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -54,6 +55,8 @@ func (o *Operator) UndoDrain(ctx context.Context, name string) error {
 	return o.ApplyChange(ctx, func(plan *Plan) error { return plan.DrainMachine(name, false) })
 }
 
+var errNoRedundancy = errors.New("it would lose its quorum")
+
 // RestartMachines restarts the nodes of the named machines, one machine at a time, and then returns
 // each shard to its preferred leader. A node's supervisor must start it again when it exits.
 // It resumes an unfinished call for the same machines.
@@ -68,7 +71,7 @@ func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 		groups, nodeCount = append(groups, nodes), nodeCount+len(nodes)
 		for _, node := range nodes {
 			if voterCount := o.GetCluster().GetLayout(node.Shard).CountVoters(); voterCount < 3 && !node.IsLearner {
-				return fmt.Errorf("shard %d has %d voters, so it would lose its quorum while node %d restarts", node.Shard, voterCount, node.ID)
+				return fmt.Errorf("shard %d has %d voters, so %w while node %d restarts", node.Shard, voterCount, errNoRedundancy, node.ID)
 			}
 		}
 	}
@@ -76,6 +79,9 @@ func (o *Operator) RestartMachines(ctx context.Context, names []string) error {
 	mark := adminapi.RestartMark{Command: fmt.Sprint(slices.Sorted(slices.Values(names)))}
 	restarted := o.findMarkedNodes(ctx, slices.Concat(groups...), mark)
 	for _, nodes := range groups {
+		if err := o.restartGroupNode(ctx, nodes[0].Machine); err != nil {
+			return err
+		}
 		if err := o.runLimited(ctx, len(nodes), func(ctx context.Context, index int) error {
 			return o.restartNode(ctx, nodes[index], mark, restarted[nodes[index].ID])
 		}); err != nil {

@@ -9,14 +9,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
 const (
-	// DefaultParallelism bounds the snapshots and the elections that a change causes at one time.
-	DefaultParallelism = 8
+	// DefaultParallelism is the usual Options.Parallelism.
+	DefaultParallelism = configuration.DefaultParallelism
 	waitReportInterval = 5 * time.Second
 	// returnTimeout is how long a command tries to move leadership to a preferred leader. After
 	// that, the shard's leader does so by itself once that node is stable.
@@ -38,6 +39,8 @@ var errPlanOutdated = fmt.Errorf("the plan is outdated: %w", ErrConcurrentChange
 type Options struct {
 	// Parallelism is the number of shards that change at one time.
 	Parallelism int
+	// Command is the configuration.Plan.Command of the change.
+	Command string
 	// OnProgress receives one line for each finished step and for each long wait.
 	OnProgress func(line string)
 	// OnChange, if set, receives the cluster after each step that changes it.
@@ -45,11 +48,22 @@ type Options struct {
 	OnChange func(cluster *topology.Cluster)
 }
 
+func (o Options) validate() error {
+	if o.Parallelism < 1 {
+		return fmt.Errorf("parallelism %d must be at least 1", o.Parallelism)
+	}
+	return nil
+}
+
 // Operator carries out plans and rolling restarts.
 type Operator struct {
 	options Options
 	// fileCluster is the cluster before the nodes' layouts were merged.
 	fileCluster *topology.Cluster
+	// store is nil in a cluster without a configuration group, where the operator makes the steps itself.
+	store *adminclient.DocumentStore
+	// onShardProgress, unless nil, replaces the lines that reportProgress passes to Options.OnProgress.
+	onShardProgress func(finishedCount, shard int, text string)
 
 	mutex                sync.Mutex // guards the following fields and the callbacks
 	client               *adminclient.Client
@@ -58,15 +72,18 @@ type Operator struct {
 
 // NewOperator learns the current layouts from the nodes, for which the client's cluster may be outdated.
 func NewOperator(ctx context.Context, client *adminclient.Client, options Options) (*Operator, error) {
-	if options.Parallelism < 1 {
-		return nil, fmt.Errorf("parallelism %d must be at least 1", options.Parallelism)
+	if err := options.validate(); err != nil {
+		return nil, err
 	}
-	cluster, err := client.DiscoverCluster(ctx)
+	discovered, err := client.DiscoverClient(ctx)
 	if err != nil {
 		return nil, err
 	}
-	o := &Operator{options: options, fileCluster: client.GetCluster(), client: client}
-	o.mergeCluster(cluster)
+	o := &Operator{options: options, fileCluster: client.GetCluster(), client: discovered}
+	o.store, _ = adminclient.NewDocumentStore(discovered) // It fails only without a document.
+	if options.OnChange != nil && discovered.GetCluster() != client.GetCluster() {
+		options.OnChange(discovered.GetCluster())
+	}
 	o.refreshLayouts(ctx)
 	return o, context.Cause(ctx)
 }
@@ -116,6 +133,9 @@ func (o *Operator) NewPlan(ctx context.Context) *Plan {
 	client := o.getClient()
 	getStatus := sync.OnceValue(func() adminclient.ClusterStatus { return client.GetClusterStatus(ctx) })
 	plan := NewPlan(client.GetCluster())
+	if document := client.GetDocument(); document != nil {
+		plan.reserveResources(document)
+	}
 	plan.isRunning = func(node topology.Node) bool {
 		return getStatus().Shards[node.Shard].Members[node.Replica].Status != nil
 	}
@@ -173,6 +193,10 @@ func (o *Operator) setStepCount(count int) {
 }
 
 func (o *Operator) reportProgress(finishedCount, shard int, text string) {
+	if o.onShardProgress != nil {
+		o.onShardProgress(finishedCount, shard, text)
+		return
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.doneCount += finishedCount
@@ -210,11 +234,7 @@ func (o *Operator) ApplyChange(ctx context.Context, fillPlan func(*Plan) error) 
 		return err
 	}
 	for planCount := 1; ; planCount++ {
-		plan := o.NewPlan(ctx)
-		if err := fillPlan(plan); err != nil {
-			return err
-		}
-		if err := o.ApplyPlan(ctx, plan); !errors.Is(err, errPlanOutdated) || planCount == maxPlanCount {
+		if err := o.attemptChange(ctx, fillPlan); !errors.Is(err, errPlanOutdated) || planCount == maxPlanCount {
 			return err
 		}
 		o.refreshLayouts(ctx)
@@ -222,7 +242,7 @@ func (o *Operator) ApplyChange(ctx context.Context, fillPlan func(*Plan) error) 
 }
 
 // ApplyPlan changes nothing if a shard that has to change has no leader, or would lose its quorum.
-// Otherwise it makes every step, and moves each changed shard to its preferred leader.
+// Otherwise it or the reconciler makes every step, and moves each changed shard to its preferred leader.
 func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	steps, err := plan.listSteps()
 	if err != nil {
@@ -237,8 +257,16 @@ func (o *Operator) ApplyPlan(ctx context.Context, plan *Plan) error {
 	}); err != nil {
 		return fmt.Errorf("refused, and nothing was changed: %w", err)
 	}
+	if o.store != nil {
+		if err := o.storePlan(ctx, plan, steps); err != nil {
+			return err
+		}
+	}
 	o.setStepCount(len(slices.Concat(steps...)))
 	return o.runLimited(ctx, len(steps), func(ctx context.Context, shard int) error {
+		if o.store != nil && len(steps[shard]) > 0 {
+			return nil
+		}
 		for _, next := range steps[shard] {
 			if err := o.applyStep(ctx, next); err != nil {
 				return err

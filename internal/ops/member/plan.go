@@ -1,5 +1,6 @@
 // Package member changes the members and the leaders of a running cluster. A Plan computes the
 // layout that each shard should have, and an Operator reaches it in steps that each keep a quorum.
+// With a configuration group, the command stores the plan there, and the reconciler makes the steps.
 // All progress is in the shards' logs, so an interrupted change resumes from any host.
 package member
 
@@ -33,6 +34,10 @@ type Plan struct {
 	// needsRevision holds the shards that get a step even if they seem to have their target.
 	needsRevision   map[int]bool
 	runningMachines []topology.Machine
+	// These record the arguments of SetZone and DrainMachine.
+	changedZones   map[string]string
+	drainedMachine string
+	isDrained      bool
 	// lastNodeID bounds the IDs that any shard had before this plan.
 	lastNodeID raft.NodeID
 	usedPorts  map[endpoint]bool
@@ -49,18 +54,25 @@ type endpoint struct {
 
 // NewPlan returns a plan for cluster, whose layouts must be current.
 func NewPlan(cluster *topology.Cluster) *Plan {
-	p := &Plan{BasePort: math.MaxUint16, cluster: cluster, usedPorts: map[endpoint]bool{}, isRunning: func(topology.Node) bool { return true }}
+	p := &Plan{BasePort: math.MaxUint16, cluster: cluster, usedPorts: map[endpoint]bool{}, changedZones: map[string]string{}, isRunning: func(topology.Node) bool { return true }}
 	p.hasZones, p.intermediateNodes, p.needsRevision = topology.HasZones(cluster.Machines), map[int][][]topology.Node{}, map[int]bool{}
 	for shard := range cluster.ShardCount {
 		p.targets = append(p.targets, cluster.GetLayout(shard))
 		p.lastNodeID = max(p.lastNodeID, p.targets[shard].GetLastNodeID())
 	}
 	for _, node := range cluster.Nodes {
+		p.BasePort = min(p.BasePort, slices.Min(node.ListPorts()))
+	}
+	p.reservePorts(cluster.Nodes)
+	return p
+}
+
+func (p *Plan) reservePorts(nodes []topology.Node) {
+	for _, node := range nodes {
 		for _, port := range node.ListPorts() {
-			p.BasePort, p.usedPorts[endpoint{topology.NormalizeHost(node.Host), port}] = min(p.BasePort, port), true
+			p.usedPorts[endpoint{topology.NormalizeHost(node.Host), port}] = true
 		}
 	}
-	return p
 }
 
 // ResolveMachine completes a machine of the cluster from its name. A new machine needs a Host, and a Zone if the cluster has zones.
@@ -106,25 +118,31 @@ func (p *Plan) resolveListenHost(machine topology.Machine, listenHost string) (t
 // ResumeChanges completes the changes that have begun: it promotes learners and removes the nodes that they replace.
 func (p *Plan) ResumeChanges() {
 	for shard := range p.targets {
-		for index := range p.targets[shard].Nodes {
-			p.targets[shard].Nodes[index].IsLearner = false
-		}
-		removeReplacedNodes(&p.targets[shard])
+		resumeChanges(&p.targets[shard])
 	}
+}
+
+func resumeChanges(layout *topology.Layout) {
+	for index := range layout.Nodes {
+		layout.Nodes[index].IsLearner = false
+	}
+	removeReplacedNodes(layout)
 }
 
 // CancelChanges removes the learners. A replacement that votes already is completed instead,
 // unless it is down and the node that it replaces runs.
 func (p *Plan) CancelChanges() {
 	for shard := range p.targets {
-		p.targets[shard].Nodes = slices.DeleteFunc(p.targets[shard].Nodes, func(node topology.Node) bool { return node.IsLearner || p.isFailedReplacement(node) })
-		removeReplacedNodes(&p.targets[shard])
+		cancelChanges(&p.targets[shard], p.isRunning)
 	}
 }
 
-func (p *Plan) isFailedReplacement(node topology.Node) bool {
-	replaced, found := p.cluster.FindNode(node.Replaces)
-	return found && !p.isRunning(node) && p.isRunning(replaced)
+func cancelChanges(layout *topology.Layout, isRunning func(topology.Node) bool) {
+	layout.Nodes = slices.DeleteFunc(slices.Clone(layout.Nodes), func(node topology.Node) bool {
+		replaced := layout.FindNode(node.Replaces)
+		return node.IsLearner || replaced != nil && !isRunning(node) && isRunning(*replaced)
+	})
+	removeReplacedNodes(layout)
 }
 
 func removeReplacedNodes(layout *topology.Layout) {
@@ -211,6 +229,7 @@ func (p *Plan) findNode(id raft.NodeID) (topology.Node, error) {
 
 // DrainMachine sets whether the nodes of the named machine are drained.
 func (p *Plan) DrainMachine(name string, isDrained bool) error {
+	p.drainedMachine, p.isDrained = name, isDrained
 	nodes, err := p.cluster.FindMachineNodes(name)
 	for _, node := range nodes {
 		p.targets[node.Shard].FindNode(node.ID).IsDrained = isDrained
@@ -286,7 +305,7 @@ func (p *Plan) computeShardSteps(shard int) (steps []step) {
 		if len(steps) == 0 {
 			steps = []step{{layout: current.GetNextRevision()}}
 		}
-		steps[0].description = "record the zones"
+		steps[0].description = zoneStepDescription
 	}
 	return steps
 }

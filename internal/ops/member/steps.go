@@ -1,12 +1,15 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
+
+const zoneStepDescription = "record the zones"
 
 // step is one entry in a shard's log.
 type step struct {
@@ -77,6 +80,9 @@ func (s *step) copyFlags(target topology.Layout) {
 		node := &layout.Nodes[index]
 		node.Replica = index
 		if planned := target.FindNode(node.ID); planned != nil {
+			if node.Zone != planned.Zone {
+				s.description = cmp.Or(s.description, zoneStepDescription)
+			}
 			node.IsDrained, node.Zone = planned.IsDrained, planned.Zone
 		}
 		if layout.FindNode(node.Replaces) == nil {

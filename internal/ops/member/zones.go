@@ -16,7 +16,7 @@ func (p *Plan) SetZone(name, zone string) error {
 	for _, node := range nodes {
 		p.targets[node.Shard].FindNode(node.ID).Zone = zone
 		// A cluster knows one zone for each machine, so it cannot tell which shards an interrupted command has reached.
-		p.needsRevision[node.Shard] = true
+		p.needsRevision[node.Shard], p.changedZones[name] = true, zone
 	}
 	return err
 }

@@ -27,6 +27,8 @@ func newMetricsHandler(collectors ...prometheus.Collector) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
+var configurationGroupUp = newGauge("configuration_group_up", "1 if the machine has heard of a leader of the configuration group within 10 s.")
+
 func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Collector {
 	return collector(func(output chan<- prometheus.Metric) {
 		status, problems := getStatus(), problemSet{}
@@ -34,6 +36,9 @@ func newMachineCollector(getStatus func() adminapi.MachineStatus) prometheus.Col
 		writer := metricWriter{output, []string{status.Name, "", ""}}
 		writer.writeDiskSpace(status.Disk) // A full disk ends the nodes, so they could not report it.
 		writer.writeGateway(status.Gateway)
+		if status.HasGroupLeader != nil {
+			writer.writeFlag(configurationGroupUp, *status.HasGroupLeader)
+		}
 		problems.addProblems("", health.ListMachineProblems(status))
 		problems.writeProblems(output)
 	})

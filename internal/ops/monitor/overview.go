@@ -31,6 +31,7 @@ type Overview struct {
 	Problems     []health.Problems
 	WorstProblem health.Kind
 	Tolerance    health.Tolerance
+	Group        *adminclient.GroupStatus
 	Machines     []MachineSummary
 	Shards       []ShardSummary
 }
@@ -97,7 +98,7 @@ func NewOverview(previous, current Sample) *Overview {
 			overview.Machines[index].Disk, overview.Machines[index].Gateway = machine.Disk, machine.Gateway
 		}
 	}
-	overview.Tolerance = current.Status.ComputeTolerance()
+	overview.Tolerance, overview.Group = current.Status.ComputeTolerance(), current.Status.Group
 	overview.ReadableCount, overview.WritableCount = current.Status.CountAvailable()
 	overview.Problems = current.Status.ListProblems().GroupByMachine()
 	for _, group := range slices.Backward(overview.Problems) {

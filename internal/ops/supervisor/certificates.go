@@ -35,6 +35,7 @@ func (s *supervisor) openGuard(ctx context.Context, cluster *topology.Cluster, n
 		return nil, err
 	}
 	logger := s.Logger.With("machine", node.Machine)
+	s.Directory.GetDocumentCache().ShareUsers(ctx, store, logger)
 	go store.WatchFiles(ctx, logger, func() {})
 	return httpguard.New(store, logger), nil
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/identityfile"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/node/fault"
@@ -121,18 +122,21 @@ func (s *supervisor) newNodeCommand(node topology.Node) *exec.Cmd {
 	if s.IsShardCountConfirmed {
 		command.Args = append(command.Args, "--confirm-shard-count")
 	}
+	if configuration.IsGroupNode(node.ID) {
+		command.Args = []string{s.Executable, GroupNodeCommand, "--config", s.clusterFile, "--id", strconv.FormatUint(uint64(node.ID), 10)}
+	}
 	if s.RecoveryID != "" {
 		command.Args = append(command.Args, "--recover="+s.RecoveryID, "--allow-empty-recovery")
 	}
-	if cpus, err := affinity.GetAllowed(); err == nil && affinity.NeedsPlacement(cpus, len(s.selectNodes(s.cluster.Load()))) {
+	if cpus, err := affinity.GetAllowed(); err == nil && !configuration.IsGroupNode(node.ID) && affinity.NeedsPlacement(cpus, len(s.selectNodes(s.cluster.Load()))) {
 		command.Args = append(command.Args, "--place-by-role")
 	}
-	if s.hasReservedCPUs {
+	if s.hasReservedCPUs && !configuration.IsGroupNode(node.ID) {
 		command.Args = append(command.Args, "--load-on-all-cpus")
 	}
 	// A node has one event loop, and each further P costs memory. An inherited value takes precedence.
 	command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
-	command.Env = append(command.Env, HistoryFileVariable+"="+s.Directory.GetHistoryFile(node.ID), identityfile.DirectoryVariable+"="+s.IdentityDirectory)
+	command.Env = append(command.Env, HistoryFileVariable+"="+s.Directory.GetHistoryFile(node.ID), identityfile.DirectoryVariable+"="+s.IdentityDirectory, s.Directory.formatCacheVariable())
 	command.ExtraFiles = []*os.File{s.lock}
 	if s.counterFile != nil {
 		affinity.PassCounterFile(command, s.counterFile)

@@ -21,7 +21,8 @@ import (
 // Directory is the path of a supervisor's data directory:
 //
 //	cluster.toml    the cluster file (RunLocal only)
-//	members.json    the layouts that have changed since the cluster was generated
+//	configuration/  the newest configuration document, and the directories of the group's nodes
+//	members.json    the changed layouts, while there is no document
 //	security/       certificates, users and secrets (RunLocal with TLS)
 //	init-pending    exists until every shard is prepared (RunLocal only)
 //	node-<id>/      the data directory of each node
@@ -114,7 +115,7 @@ func (d Directory) acquireLock(ctx context.Context) (*os.File, error) {
 var (
 	// uninitializedEntryPattern matches what RunLocal can have written before the cluster file.
 	uninitializedEntryPattern = regexp.MustCompile(`^(init-pending|(init-pending|cluster\.toml)\.\d+\.tmp)$`)
-	machineEntryPattern       = regexp.MustCompile(`^(logs|hold|history|security|service|members\.json|node-\d+|.*\.toml)$`)
+	machineEntryPattern       = regexp.MustCompile(`^(configuration|logs|hold|history|security|service|members\.json|node-\d+|.*\.toml)$`)
 )
 
 // checkEntries returns an error if the name of an entry does not match allowed, unless a new volume may have it.

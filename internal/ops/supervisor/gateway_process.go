@@ -41,6 +41,7 @@ func (s *supervisor) startGatewayProcess(ctx context.Context, machineName string
 	command := exec.Command(s.Executable, "gateway", "--config", s.clusterFile, "--members", s.Directory.GetMembersFile(),
 		"--machine", machineName, "--replace", "--supervisor-fd=3")
 	command.Args = append(command.Args, s.Directory.listServiceFlags(machineName)...)
+	command.Env = append(command.Environ(), s.Directory.formatCacheVariable())
 	// It does not inherit the lock of the directory, which a reloading supervisor must acquire again.
 	command.ExtraFiles = []*os.File{os.NewFile(uintptr(sockets[1]), "supervisor")}
 	startTime := time.Now()

@@ -28,11 +28,11 @@ type gatewayInputs struct {
 
 func (s *supervisor) readGatewayInputs(machineName string) (inputs gatewayInputs, err error) {
 	base, err := topology.LoadCluster(s.clusterFile)
-	if err != nil || base.GatewayPort == 0 {
+	if err != nil {
 		return inputs, err
 	}
-	cluster, err := base.MergeMembersFile(s.Directory.GetMembersFile())
-	if err != nil {
+	cluster, _, err := LoadMachineCluster(base, s.Directory.GetDocumentCache(), s.Directory.GetMembersFile())
+	if err != nil || cluster.GatewayPort == 0 {
 		return inputs, err
 	}
 	var executable syscall.Stat_t

@@ -84,7 +84,7 @@ func countIncarnations(ctx context.Context, client *adminclient.Client, nodes []
 
 func (s *nodeSet) adoptIncarnation(ctx context.Context, incarnation raft.HistoryID) error {
 	current := s.cluster.Load()
-	if current.Incarnation == 0 && current.SumRevisions() == 0 {
+	if current.Incarnation == 0 && current.SumRevisions() == 0 && s.document.Load() == nil {
 		s.cluster.Store(current.AdoptIncarnation(incarnation)) // No file has anything to correct.
 		return nil
 	}

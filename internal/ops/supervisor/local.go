@@ -44,9 +44,10 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 	if err != nil {
 		return err
 	}
-	cluster, isDamaged, err := options.mergeMembersFile(cluster)
+	cluster, document, isDamaged, err := options.loadStoredCluster(cluster)
+	s.document.Store(document)
 	if isDamaged { // The cluster file has the same layouts.
-		err = cluster.SaveMembersFile(s.Directory.GetMembersFile())
+		err = s.saveMembersFile(cluster)
 	}
 	if err != nil {
 		return err
@@ -64,7 +65,11 @@ func RunLocal(ctx context.Context, options Options, plan topology.Plan) error {
 			clock.SleepUntilDone(ctx, exitReportTimeout)
 			return fmt.Errorf("initialize: %w", err)
 		}
-		return s.waitUntilServing(ctx)
+		if err := s.waitUntilServing(ctx); err != nil {
+			return err
+		}
+		s.adoptLocalCluster(ctx)
+		return context.Cause(ctx)
 	})
 }
 

@@ -31,7 +31,14 @@ func (s *supervisor) getMachineStatus(machineName string) adminapi.MachineStatus
 	if runner, found := s.gateways.findRunner(machineName); found {
 		status.Gateway = runner.getStatus()
 	}
-	for _, node := range append(cluster.GetMachineNodes(machineName), topology.Node{ID: raft.None}) {
+	nodes := cluster.GetMachineNodes(machineName)
+	if document := s.document.Load(); document != nil {
+		const maxLeaderAge = 10 * time.Second
+		leaderTime := s.groupLeaderTime.Load()
+		status.HasGroupLeader = new(leaderTime != nil && time.Since(*leaderTime) < maxLeaderAge)
+		nodes = append(nodes, document.BuildGroup(cluster).GetMachineNodes(machineName)...)
+	}
+	for _, node := range append(nodes, topology.Node{ID: raft.None}) {
 		if value, found := s.failures.Load(processName{machineName, node.ID}); found {
 			failure := value.(processFailure)
 			status.Failures = append(status.Failures, adminapi.ProcessFailure{Node: node.ID, Cause: failure.cause, Age: time.Since(failure.time)})

@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
-	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 const (
@@ -30,8 +29,10 @@ func (d Directory) GetMembersFile() string { return d.joinPath(membersFileName) 
 // nodeSet starts and stops node processes as the members change.
 type nodeSet struct {
 	*supervisor
-	group         *errgroup.Group
-	stopFunctions map[raft.NodeID]context.CancelFunc
+	group              *errgroup.Group
+	stopFunctions      map[raft.NodeID]context.CancelFunc
+	groupStopFunctions map[groupNodeKey]context.CancelFunc
+	reconciler         *runningReconciler
 }
 
 // selectNodes returns the nodes of cluster that this supervisor runs.
@@ -64,58 +65,94 @@ func (s *nodeSet) followMembers(ctx context.Context) {
 	var lastWarningTime time.Time
 	selector := rand.Int()
 	for pollIndex := 0; ctx.Err() == nil; pollIndex++ {
-		current := s.cluster.Load()
-		client, nodes := s.client.WithCluster(current), s.selectNodes(current)
+		current, hasDocument := s.cluster.Load(), s.document.Load() != nil
+		nodes, interval := s.selectNodes(current), memberPollInterval
 		if pollIndex%2 == 1 || len(nodes) == 0 {
 			nodes = current.Nodes
 		}
 		polled := nodes[selector%len(nodes)]
-		next, polledOrigin, err := client.FetchClusterAndOrigin(ctx, polled)
-		// An empty node learns no layouts while its shard has no leader.
-		if err != nil || polledOrigin == nil || pollIndex%pollsPerSelection == 0 {
+		isUseful, err := true, error(nil)
+		if hasDocument {
+			interval = documentPollInterval
+		} else {
+			isUseful, err = s.pollLayouts(ctx, polled)
+		}
+		if isUseful {
+			var documentErr error
+			isUseful, documentErr = s.pollDocument(ctx, polled, !hasDocument || pollIndex%4 < 2, selector)
+			err = errors.Join(err, documentErr)
+		}
+		if !isUseful || pollIndex%pollsPerSelection == 0 {
 			selector = rand.Int()
 		}
-		if err == nil && polledOrigin != nil && *polledOrigin != current.Incarnation {
-			if next, err = current, s.updateIncarnation(ctx); s.cluster.Load() != current {
-				continue // The layouts of the new incarnation are not known yet.
-			}
-		} else if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
-			var isRelayed bool
-			// The recover behind relayed layouts may be abandoned, so only the machines that it needs store them.
-			if next, isRelayed, err = client.DiscoverRelayedCluster(ctx); isRelayed && !s.hasNewNode(next) {
-				next = current
-			}
-		} else if err != nil {
-			next, err = current, nil // The next poll asks another node.
-		} else if len(s.stopFunctions) == 0 {
-			var stated *adminclient.Client
-			if stated, err = client.DiscoverPeerLayouts(ctx, []topology.Node{polled}); stated.GetCluster() != current {
-				next = client.WithPeerLayouts(ctx).GetCluster()
-			}
-		}
-		if err == nil && next != current {
-			err = s.applyCluster(ctx, keepConfirmedLayouts(current, next))
+		if s.cluster.Load().Incarnation != current.Incarnation {
+			continue // The layouts of the new incarnation are not known yet.
 		}
 		err = errors.Join(err, s.updateIdleMonitor(ctx), s.startMonitors(ctx))
 		if err != nil && ctx.Err() == nil && time.Since(lastWarningTime) >= progressInterval {
 			lastWarningTime = time.Now()
 			s.Logger.Warn("cannot update the members", "cause", err)
 		}
-		clock.SleepUntilDone(ctx, memberPollInterval)
+		select {
+		case <-time.After(interval):
+		case <-s.pollRequests:
+		case <-ctx.Done():
+		}
 	}
+}
+
+// pollLayouts follows the members while the machine has no document. It reports whether polled responds and holds
+// data, because an empty node learns no layouts while its shard has no leader.
+func (s *nodeSet) pollLayouts(ctx context.Context, polled topology.Node) (hasData bool, err error) {
+	current := s.cluster.Load()
+	client := s.client.WithCluster(current)
+	next, polledOrigin, err := client.FetchClusterAndOrigin(ctx, polled)
+	if hasData = err == nil && polledOrigin != nil; hasData && *polledOrigin != current.Incarnation {
+		return true, s.updateIncarnation(ctx)
+	} else if err != nil && len(s.stopFunctions) == 0 || err == nil && next != current {
+		var isRelayed bool
+		// The recover behind relayed layouts may be abandoned, so only the machines that it needs store them.
+		if next, isRelayed, err = client.DiscoverRelayedCluster(ctx); isRelayed && !s.hasNewNode(next) {
+			next = current
+		}
+	} else if err != nil {
+		next, err = current, nil // The next poll asks another node.
+	} else if len(s.stopFunctions) == 0 {
+		var stated *adminclient.Client
+		if stated, err = client.DiscoverPeerLayouts(ctx, []topology.Node{polled}); stated.GetCluster() != current {
+			next = client.WithPeerLayouts(ctx).GetCluster()
+		}
+	}
+	if err == nil && next != current {
+		err = s.applyCluster(ctx, keepConfirmedLayouts(current, next))
+	}
+	return hasData, err
 }
 
 // applyCluster saves the layouts first, because a new node reads its own ports from them.
 func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) error {
-	err := cluster.SaveMembersFile(s.Directory.GetMembersFile())
-	if err == nil && s.machineName == "" {
-		err = errors.Join(cluster.UpdateClusterFile(s.clusterFile), issueCertificates(cluster))
+	err := s.saveMembersFile(cluster)
+	if err == nil {
+		err = s.updateLocalFiles(cluster)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		s.updateProcesses(ctx, cluster)
 	}
+	return err
+}
+
+// updateLocalFiles keeps the cluster file and the certificates of RunLocal current.
+func (s *supervisor) updateLocalFiles(cluster *topology.Cluster) error {
+	if s.machineName != "" {
+		return nil
+	}
+	return errors.Join(cluster.UpdateClusterFile(s.clusterFile), issueCertificates(cluster))
+}
+
+func (s *nodeSet) updateProcesses(ctx context.Context, cluster *topology.Cluster) {
 	s.cluster.Store(cluster)
 	s.startGateways(ctx)
+	s.updateGroupNodes(ctx)
 	nodes := s.selectNodes(cluster)
 	for id, stop := range s.stopFunctions {
 		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.ID == id }) {
@@ -133,5 +170,4 @@ func (s *nodeSet) applyCluster(ctx context.Context, cluster *topology.Cluster) e
 			s.startNode(ctx, node)
 		}
 	}
-	return nil
 }

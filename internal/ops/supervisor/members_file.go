@@ -5,18 +5,27 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 )
 
-// mergeMembersFile returns base if the file is damaged. It is only a copy of what the shards' logs hold.
-func (o Options) mergeMembersFile(base *topology.Cluster) (cluster *topology.Cluster, isDamaged bool, err error) {
-	cluster, err = base.MergeMembersFile(o.Directory.GetMembersFile())
-	if errors.Is(err, topology.ErrDamagedMembersFile) {
-		o.Logger.Warn("rebuilding a damaged members file", "path", o.Directory.GetMembersFile())
-		return base, true, nil
+// loadStoredCluster returns base if the stored file is damaged. It is only a copy of what other machines hold.
+func (o Options) loadStoredCluster(base *topology.Cluster) (cluster *topology.Cluster, document *configuration.Document, isDamaged bool, err error) {
+	cluster, document, err = LoadMachineCluster(base, o.Directory.GetDocumentCache(), o.Directory.GetMembersFile())
+	if errors.Is(err, topology.ErrDamagedMembersFile) || errors.Is(err, configuration.ErrInvalidDocument) {
+		o.Logger.Warn("rebuilding a damaged members file", "cause", err)
+		return base, nil, true, nil
 	}
-	return cluster, false, err
+	return cluster, document, false, err
+}
+
+// saveMembersFile stores the layouts of a machine that has no usable document.
+func (s *supervisor) saveMembersFile(cluster *topology.Cluster) error {
+	if err := cluster.SaveMembersFile(s.Directory.GetMembersFile()); err != nil {
+		return err
+	}
+	return s.discardDocument()
 }
 
 // rebuildMembersFile asks the other machines for the layouts. A machine that the cluster file lists starts
@@ -43,5 +52,5 @@ func (s *supervisor) rebuildMembersFile(ctx context.Context) error {
 // adoptMembers replaces the layouts before any node has started.
 func (s *supervisor) adoptMembers(current *topology.Cluster) error {
 	s.client, s.nodes = s.client.WithCluster(current), s.selectNodes(current)
-	return current.SaveMembersFile(s.Directory.GetMembersFile())
+	return s.saveMembersFile(current)
 }

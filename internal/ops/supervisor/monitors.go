@@ -53,7 +53,7 @@ func (s *supervisor) startMonitor(ctx context.Context, cluster *topology.Cluster
 	}
 	server, err := adminserver.StartHTTPServer(node.GetListenAddress(port), monitor.NewHandler(monitor.Options{
 		Machine:          topology.Machine{Name: node.Machine, Host: node.Host},
-		GetClient:        func() *adminclient.Client { return client.WithCluster(s.cluster.Load()) },
+		GetClient:        func() *adminclient.Client { return s.getClient(client) },
 		GetMachineStatus: func() adminapi.MachineStatus { return s.getMachineStatus(node.Machine) },
 		SetGatewayFaults: func(faults faultapi.GatewayFaults) error { return s.setGatewayFaults(node.Machine, faults) },
 		Guard:            guard,

@@ -11,9 +11,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
 	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -47,12 +49,18 @@ type supervisor struct {
 	// machineName is empty if the supervisor runs all machines.
 	machineName string
 	// nodes are those that it starts with, and cluster has the newest layouts.
-	nodes       []topology.Node
-	cluster     atomic.Pointer[topology.Cluster]
-	lock        *os.File
-	monitors    monitorSet
-	idleMonitor idleMonitor
-	gateways    gatewaySet
+	nodes   []topology.Node
+	cluster atomic.Pointer[topology.Cluster]
+	// document is nil in a cluster without a configuration group.
+	document atomic.Pointer[configuration.Document]
+	// groupLeaderTime is when a node of the configuration group last reported a leader, or nil.
+	groupLeaderTime atomic.Pointer[time.Time]
+	// These wake deliverDocuments and followMembers.
+	deliveryRequests, pollRequests chan struct{}
+	lock                           *os.File
+	monitors                       monitorSet
+	idleMonitor                    idleMonitor
+	gateways                       gatewaySet
 	// failures maps each processName to its last processFailure.
 	failures sync.Map
 	// counterFile holds the affinity.SharedCounters of the nodes. It is nil if it could not be created.
@@ -71,7 +79,7 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err != nil {
 		return err
 	}
-	cluster, isDamaged, err := options.mergeMembersFile(base)
+	cluster, document, isDamaged, err := options.loadStoredCluster(base)
 	if err != nil {
 		return err
 	}
@@ -98,7 +106,11 @@ func RunMachine(ctx context.Context, options Options, clusterFile, machineName s
 	if err := s.client.CheckCredentials(); err != nil {
 		return err
 	}
+	s.document.Store(document)
 	if err := s.applyIdentityFile(base); err != nil {
+		return err
+	}
+	if err := s.refreshDocument(ctx); err != nil {
 		return err
 	}
 	if isDamaged {
@@ -117,7 +129,7 @@ func newSupervisor(ctx context.Context, options Options) (*supervisor, error) {
 	}
 	options.Directory = Directory(path)
 	lock, err := options.Directory.acquireLock(ctx)
-	return &supervisor{Options: options, lock: lock, monitors: monitorSet{}}, err
+	return &supervisor{Options: options, lock: lock, monitors: monitorSet{}, deliveryRequests: make(chan struct{}, 1), pollRequests: make(chan struct{}, 1)}, err
 }
 
 // runNodes returns after every process has exited. finishStartup runs once all nodes respond.
@@ -141,7 +153,13 @@ func (s *supervisor) runNodes(ctx context.Context, finishStartup func(context.Co
 		s.counterFile = file
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}}
+	running := &nodeSet{supervisor: s, group: group, stopFunctions: map[raft.NodeID]context.CancelFunc{}, groupStopFunctions: map[groupNodeKey]context.CancelFunc{}}
+	running.updateGroupNodes(groupContext)
+	document := s.document.Load()
+	group.Go(func() error {
+		s.deliverDocuments(groupContext, document)
+		return nil
+	})
 	for _, node := range s.nodes {
 		running.startNode(groupContext, node)
 	}

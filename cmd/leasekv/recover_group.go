@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
+)
+
+// recoverGroup replaces a configuration group that has no leader, and returns the store of the group that serves afterwards.
+func recoverGroup(ctx context.Context, output io.Writer, store *adminclient.DocumentStore, isForced, removesUnreachable bool) (*adminclient.DocumentStore, error) {
+	recovery, err := reconciler.PlanGroupRecovery(ctx, store)
+	if err != nil || !recovery.IsNeeded {
+		return store, err
+	}
+	fmt.Fprintf(output, "The configuration group cannot elect a leader.\nA new group continues from revision %v, the newest that a responding machine holds.\n"+
+		"Its plans end, and any later change of settings or users is undone.\n\n", recovery.GetDocument().Revision)
+	if len(recovery.SilentMachines) > 0 && !removesUnreachable {
+		return store, fmt.Errorf("configuration group: machines that do not respond (%s) may hold a newer revision: start them, or add --remove-unreachable if they are permanently down",
+			strings.Join(recovery.SilentMachines, ", "))
+	}
+	if !isForced {
+		return store, errors.New("recovery is needed for the configuration group; nothing was modified: add --force to proceed")
+	}
+	recovered, err := recovery.StartEpoch(ctx)
+	if err != nil {
+		return store, err
+	}
+	fmt.Fprintln(output, describeGroup(recovered.GetClient().GetDocument()))
+	return recovered, nil
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/member"
+)
+
+func newSettingCommand() *cobra.Command {
+	var f operatorFlags
+	command := &cobra.Command{
+		Use:   "setting",
+		Short: "Show and change the settings of a running cluster",
+		Long: `Show and change the keys of the cluster file for all machines. A key that "set" has changed no
+longer depends on their files. If it needs new processes, the machines restart their nodes one
+after another. profile=NAME stands for the timing and the read mode of that profile.`,
+		Example: "  leasekv setting set --seeds db1:8280 memory_limit_mib=4096 request_id_retention=24h\n  leasekv setting set --seeds db1:8280 profile=fast",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	f.registerOperatorFlags(command)
+	command.AddCommand(
+		f.newStoreCommand("list", "Show the values that the nodes use", cobra.NoArgs, printSettings),
+		f.newStoreCommand("set KEY=VALUE...", "Change settings while the cluster serves", cobra.MinimumNArgs(1), f.changeSettings),
+	)
+	return command
+}
+
+func (f *operatorFlags) changeSettings(ctx context.Context, command *cobra.Command, store *adminclient.DocumentStore, _ *configuration.Document) error {
+	settings := topology.Settings{}
+	for _, argument := range command.Flags().Args() {
+		key, value, found := strings.Cut(argument, "=")
+		if !found {
+			return fmt.Errorf("argument %q must have the form KEY=VALUE", argument)
+		}
+		if value = strings.Trim(value, `"`); key != "profile" {
+			settings[key] = value
+		} else if profile, err := topology.ListProfileSettings(value); err != nil {
+			return err
+		} else {
+			maps.Copy(settings, profile)
+		}
+	}
+	err := member.ChangeSettings(ctx, store, settings, member.Options{Command: formatCommand(command), Parallelism: f.parallelism, OnProgress: newLinePrinter(command)})
+	if err != nil {
+		return err
+	}
+	return printSettings(ctx, command, store, store.GetClient().GetDocument())
+}
+
+// printSettings prints several rows for a key whose value differs between the machines.
+func printSettings(ctx context.Context, command *cobra.Command, store *adminclient.DocumentStore, document *configuration.Document) error {
+	nodes := store.GetClient().GetCluster().Nodes
+	responses, _ := store.GetClient().CollectDetails(ctx, nodes) // The table describes the nodes that respond.
+	table, shared := newTable(command.OutOrStdout(), "KEY\tVALUE\tSOURCE"), document.ListSettings(true)
+	for _, key := range slices.Sorted(maps.Keys(store.GetClient().GetCluster().ListSettings())) {
+		machines := map[string][]string{}
+		for _, node := range nodes {
+			if value, found := responses[node].Settings[key]; found && topology.IsChangeableSetting(key) && !slices.Contains(machines[value], node.Machine) {
+				machines[value] = append(machines[value], node.Machine)
+			}
+		}
+		for _, value := range slices.Sorted(maps.Keys(machines)) {
+			source := "cluster file"
+			if sharedValue, isShared := shared[key]; isShared && sharedValue == value {
+				source = "setting set"
+			} else if isShared {
+				source = "outdated"
+			}
+			if len(machines) > 1 {
+				source += " on " + strings.Join(machines[value], ", ")
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\n", key, cmp.Or(value, "-"), source)
+		}
+	}
+	return table.Flush()
+}

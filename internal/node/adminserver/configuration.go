@@ -1,0 +1,58 @@
+package adminserver
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+)
+
+// ConfigurationQuery holds the parameters of a GET of adminapi.ConfigurationPath.
+type ConfigurationQuery struct {
+	// Known is nil if the sender needs no document.
+	Known                               *configuration.Revision
+	IsConfirmed, HasDetails, OmitsUsers bool
+}
+
+// ConfigurationBackend is the part of a node that holds the configuration document. Backend's rules apply.
+type ConfigurationBackend interface {
+	GetRevision() configuration.Revision
+	GetConfiguration(ctx context.Context, query ConfigurationQuery) (adminapi.ConfigurationResponse, error)
+	OfferDocument(ctx context.Context, request adminapi.DocumentRequest) error
+	// StoreDocument returns nil once the configuration group has committed the document.
+	StoreDocument(ctx context.Context, request adminapi.DocumentRequest) error
+}
+
+// reconcilerPaths are open to a machine's certificate, because any supervisor may run the reconciler.
+var reconcilerPaths = []string{
+	adminapi.ConfigurationPath, adminapi.OfferPath, adminapi.MembersPath, adminapi.RebalancePath,
+	adminapi.QuorumPath, adminapi.ReleaseStopPath, adminapi.StopPath, adminapi.RestartMarkPath,
+}
+
+func (h *handler) addConfigurationRoutes() {
+	h.addRoute(security.RoleReadOnly, "GET "+adminapi.ConfigurationPath, http.HandlerFunc(h.serveConfiguration))
+	h.routes.Handle("POST "+adminapi.ConfigurationPath, HandleCommand(h.Configuration.StoreDocument))
+	h.routes.Handle("POST "+adminapi.OfferPath, HandleCommand(h.Configuration.OfferDocument))
+}
+
+func (h *handler) serveConfiguration(writer http.ResponseWriter, request *http.Request) {
+	values := request.URL.Query()
+	query := ConfigurationQuery{IsConfirmed: values.Has("confirm"), HasDetails: values.Has("details")}
+	if values.Has("epoch") {
+		query.Known = &configuration.Revision{}
+		if _, err := fmt.Sscan(values.Get("epoch")+" "+values.Get("index"), &query.Known.Epoch, &query.Known.Index); err != nil {
+			writeError(writer, http.StatusBadRequest, fmt.Errorf("epoch and index must be unsigned integers: %w", err))
+			return
+		}
+	}
+	if h.guard != nil && !h.guard.IsFromMachine(request) {
+		_, err := h.guard.AuthorizeRequest(http.Header{}, request, security.RoleReadWrite)
+		query.OmitsUsers = err != nil
+	}
+	HandleQuery(func(ctx context.Context) (adminapi.ConfigurationResponse, error) {
+		return h.Configuration.GetConfiguration(ctx, query)
+	})(writer, request)
+}

@@ -1,0 +1,104 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/adminapi"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
+)
+
+// usersTimeout bounds the wait for running nodes to apply new users.
+const usersTimeout = 3 * time.Second
+
+// EditUsers applies edit to the cluster's users, and returns the result and the machines that have not confirmed it.
+func (c *Client) EditUsers(ctx context.Context, edit security.UserEdit) (result *security.Users, outdatedMachines []string, err error) {
+	// edit may replace the file with the operator's own secret, which the cluster does not know yet.
+	current, err := c.getCredentials()
+	if err != nil {
+		return nil, nil, err
+	}
+	client := *c
+	client.getCredentials = func() (credentials.Credentials, error) { return current, nil }
+	store, err := NewDocumentStore(&client)
+	if err != nil {
+		return nil, nil, err
+	}
+	document, err := store.ReadDocument(ctx)
+	if err == nil { // An offer needs the role admin, so no other user overwrites a secret file.
+		_, err = store.GetClient().GetGroupClient().OfferDocument(ctx, []topology.Node{store.leader}, document)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if result, err = client.FindUsersInEffect(ctx, document); err != nil {
+		return nil, nil, err
+	}
+	if err := result.ApplyEdit(edit); err != nil {
+		return nil, nil, err
+	}
+	result.AdvanceRevision()
+	if err := store.UpdateDocument(ctx, func(next *configuration.Document) error {
+		if next.Users != document.Users && next.Users != string(result.Format()) {
+			return errors.New("another command has changed the users meanwhile: run this one again")
+		}
+		next.Users = string(result.Format())
+		return nil
+	}); err != nil {
+		return nil, nil, err
+	}
+	return result, store.GetClient().waitForUsers(ctx, result), nil
+}
+
+// FindUsersInEffect prefers the operator's file to users that a command has shared only if it was edited later, and a node uses it.
+func (c *Client) FindUsersInEffect(ctx context.Context, document *configuration.Document) (*security.Users, error) {
+	own, ownErr := adminapi.GetSecurityDirectory(c.cluster).ReadUsers()
+	stored, storedErr := security.ParseUsers([]byte(document.Users))
+	switch {
+	case storedErr != nil || ownErr == nil && !stored.IsShared():
+		return own, ownErr
+	case ownErr != nil || security.SelectUsers(own, document.Users) != own:
+		return stored, nil
+	}
+	for _, shard := range c.GetClusterStatus(ctx).Shards {
+		if slices.ContainsFunc(shard.Members, func(member MemberStatus) bool {
+			return member.Status != nil && member.Status.Security.Users == own.ComputeDigest()
+		}) {
+			return own, nil
+		}
+	}
+	return stored, nil
+}
+
+func (c *Client) waitForUsers(ctx context.Context, users *security.Users) (outdatedMachines []string) {
+	silent, _ := c.OfferDocument(ctx, c.cluster.Nodes, c.document)
+	ctx, cancel := context.WithTimeout(ctx, usersTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	digest := users.ComputeDigest()
+	_ = ForEachNode(c.cluster.Nodes, func(node topology.Node) error {
+		err := RetryUntilSuccess(ctx, func() error {
+			status, err := c.GetSecurityStatus(ctx, node)
+			if err == nil && status.Users != digest {
+				return errors.New("it has other users")
+			} else if slices.Contains(silent, node) {
+				return MarkPermanent(err)
+			}
+			return err
+		})
+		// A refusal shows that the node has applied a change of the operator's own user.
+		if err != nil && !errors.Is(err, ErrAccessDenied) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			outdatedMachines = append(outdatedMachines, node.Machine)
+		}
+		return nil
+	})
+	return slices.Compact(slices.Sorted(slices.Values(outdatedMachines)))
+}

@@ -1,0 +1,136 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+	"github.com/bellhaven-pay/leasekv/internal/ops/reconciler"
+)
+
+// ListExecutors returns the executors of the plans that this package makes.
+func ListExecutors() map[configuration.PlanKind]reconciler.Executor {
+	return map[configuration.PlanKind]reconciler.Executor{
+		configuration.KindMembers: ExecuteChanges, configuration.KindAttributes: ExecuteChanges, configuration.KindSettings: executeSettings,
+	}
+}
+
+// newPlanOperator returns an operator that writes its progress into the plan of run.
+func newPlanOperator(ctx context.Context, run *reconciler.Run, client *adminclient.Client) *Operator {
+	isGroup := configuration.IsGroupNode(client.GetCluster().Nodes[0].ID)
+	return &Operator{
+		client:  client,
+		options: Options{Parallelism: run.GetPlan().Parallelism, OnProgress: func(line string) { run.ReportProgress(ctx, 0, line) }},
+		onShardProgress: func(finishedCount, shard int, text string) {
+			if isGroup {
+				shard = configuration.GroupShard
+			}
+			run.ReportProgress(ctx, finishedCount, configuration.FormatShard(shard)+": "+text)
+		},
+	}
+}
+
+// ExecuteChanges is the reconciler.Executor of a plan's Changes.
+func ExecuteChanges(ctx context.Context, run *reconciler.Run) error {
+	plan, o := run.GetPlan(), newPlanOperator(ctx, run, run.GetClient())
+	listenHosts := o.fetchListenHosts(ctx)
+	err := o.runLimited(ctx, len(plan.Changes), func(ctx context.Context, index int) error {
+		return changeExecutor{run, plan.Changes[index].Shard, listenHosts}.executeChange(ctx)
+	})
+	if err != nil || plan.Kind != configuration.KindMembers {
+		return err
+	}
+	if run.GetClient().GetDocument().PlanGroupChange(func(string) bool { return true }) == nil {
+		return nil
+	}
+	running := newPlanOperator(ctx, run, run.GetClient()).fetchListenHosts(ctx)
+	return run.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
+		addGroupChange(document, plan, func(machine string) bool {
+			_, isRunning := running[machine]
+			return isRunning
+		})
+	})
+}
+
+// changeExecutor makes the steps of one shard, or of configuration.GroupShard.
+type changeExecutor struct {
+	run         *reconciler.Run
+	shard       int
+	listenHosts map[string]string
+}
+
+func (e changeExecutor) executeChange(ctx context.Context) error {
+	for {
+		client := e.run.GetClient()
+		document := client.GetDocument()
+		plan := e.run.FindPlan(document)
+		if plan.FindChange(e.shard) == nil {
+			return nil
+		}
+		if e.shard == configuration.GroupShard {
+			client = client.GetGroupClient()
+		}
+		stepContext, cancel := e.run.CancelWhen(ctx, func(next *configuration.Document) bool {
+			nextPlan := e.run.FindPlan(next)
+			return nextPlan.FindChange(e.shard) == nil || nextPlan.IsCancelled != plan.IsCancelled || next.FindLayout(e.shard).Revision != document.FindLayout(e.shard).Revision
+		})
+		err := e.executeStep(stepContext, newPlanOperator(ctx, e.run, client), document)
+		isObsolete := stepContext.Err() != nil && ctx.Err() == nil
+		if cancel(); err != nil && !isObsolete {
+			return err
+		}
+	}
+}
+
+func (e changeExecutor) executeStep(ctx context.Context, o *Operator, document *configuration.Document) error {
+	next, found := computeNextStep(document, e.run.FindPlan(document), e.shard, func(node topology.Node) bool {
+		_, err := o.getClient().GetStatus(ctx, node)
+		return err == nil
+	})
+	recorded := document.FindLayout(e.shard)
+	if !found {
+		if plan := e.run.FindPlan(document); e.shard != configuration.GroupShard && (plan.Kind == configuration.KindMembers || plan.DrainedMachine != "") {
+			if err := o.returnLeadership(ctx, e.shard); err != nil {
+				return err
+			}
+		}
+		return e.run.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
+			finishChange(document, plan, e.shard)
+		})
+	}
+	leader, committed, err := o.fetchCommittedLayout(ctx, recorded.Shard)
+	if err == nil && committed.Revision.Number <= recorded.Revision.Number {
+		if err = o.preserveAddresses(ctx, leader, []step{next}, e.listenHosts); err == nil {
+			err = o.applyStep(ctx, next)
+		}
+		if err == nil || errors.Is(err, ErrConcurrentChange) {
+			_, committed, err = o.fetchCommittedLayout(ctx, recorded.Shard)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if committed.Revision.Number <= recorded.Revision.Number {
+		return fmt.Errorf("%s: the log of its leader does not show revision %d yet", configuration.FormatShard(e.shard), next.layout.Revision.Number)
+	}
+	return e.run.UpdatePlan(ctx, func(document *configuration.Document, plan *configuration.Plan) {
+		recordStep(document, plan, e.shard, next, committed)
+	})
+}
+
+// fetchCommittedLayout waits for a leader. The layout is zero if the shard has never changed.
+func (o *Operator) fetchCommittedLayout(ctx context.Context, shard int) (leader topology.Node, layout topology.Layout, err error) {
+	err = o.waitUntil(ctx, shard, "a leader", func() (err error) {
+		if leader, err = o.getClient().FindLeader(ctx, shard); err != nil {
+			return err
+		}
+		response, err := o.getClient().FetchDetails(ctx, leader)
+		layout = *cmp.Or(response.Layout, &topology.Layout{})
+		return err
+	})
+	return leader, layout, err
+}

@@ -1,0 +1,157 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/cluster/configuration"
+	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/ops/adminclient"
+)
+
+const (
+	configurationDirectoryName = "configuration"
+	documentPollInterval       = memberPollInterval / 2
+	// documentFetchTimeout bounds the delay of a start while the other machines are down.
+	documentFetchTimeout = time.Second
+)
+
+// GetDocumentCache returns the path of the machine's copy of the configuration document.
+func (d Directory) GetDocumentCache() configuration.CacheFile {
+	return configuration.CacheFile(d.joinPath(configurationDirectoryName, "document"))
+}
+
+func (d Directory) formatCacheVariable() string {
+	return configuration.CacheVariable + "=" + string(d.GetDocumentCache())
+}
+
+// LoadMachineCluster returns base, the cluster file of a machine, with what its supervisor has stored: the document
+// in cache, or else the layouts in membersFile. Both paths may be empty.
+func LoadMachineCluster(base *topology.Cluster, cache configuration.CacheFile, membersFile string) (*topology.Cluster, *configuration.Document, error) {
+	document, err := cache.LoadDocument()
+	if err != nil {
+		return nil, nil, err
+	}
+	if document == nil {
+		cluster, err := base.MergeMembersFile(membersFile)
+		return cluster, nil, err
+	}
+	cluster, err := document.ApplyToCluster(base)
+	return cluster, document, err
+}
+
+// getClient returns a client with the newest cluster and document.
+func (s *supervisor) getClient(base *adminclient.Client) *adminclient.Client {
+	client, _ := base.WithCluster(s.cluster.Load()).WithDocument(s.document.Load()) // After an error it lacks only the document.
+	return client
+}
+
+// refreshDocument runs before any node has started, so that a machine that was down starts with the current members, settings and users.
+func (s *supervisor) refreshDocument(ctx context.Context) error {
+	known := s.document.Load()
+	if known == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, documentFetchTimeout)
+	defer cancel()
+	client, err := s.client.WithDocument(known)
+	if err != nil {
+		return err
+	}
+	store, err := adminclient.NewDocumentStore(client)
+	if err != nil {
+		return err
+	}
+	if _ = store.ConfirmDocument(ctx); store.GetClient() == client { // The nodes start without the group too.
+		return nil
+	}
+	cluster, document := store.GetClient().GetCluster(), store.GetClient().GetDocument()
+	if err := s.Directory.GetDocumentCache().SaveDocument(document); err != nil {
+		s.Logger.Warn("cannot store the configuration", "cause", err)
+		return nil
+	}
+	s.document.Store(document)
+	s.client, s.nodes = s.client.WithCluster(cluster), s.selectNodes(cluster)
+	return nil
+}
+
+// pollDocument asks the machine's own nodes of the group, or else another, and with asksShard also a node of a shard,
+// which may know a later epoch. It reports whether all have responded.
+func (s *nodeSet) pollDocument(ctx context.Context, shardNode topology.Node, asksShard bool, selector int) (haveResponded bool, err error) {
+	client := s.getClient(s.client)
+	known := client.GetDocument()
+	var nodes []topology.Node
+	if known != nil {
+		group := client.GetGroupClient().GetCluster()
+		if nodes = slices.Clone(s.selectNodes(group)); len(nodes) < len(group.Nodes) {
+			nodes = append(nodes, group.Nodes[selector%len(group.Nodes)])
+		}
+	}
+	if asksShard {
+		nodes = append(nodes, shardNode)
+	}
+	var mutex sync.Mutex
+	newest, leaderMachine, hasOtherIncarnation := known, "", false
+	pollErr := adminclient.ForEachNode(nodes, func(node topology.Node) error {
+		report, err := client.FetchNewerDocument(ctx, node, known.GetRevision())
+		mutex.Lock()
+		defer mutex.Unlock()
+		if newest.GetRevision().IsBefore(report.Document.GetRevision()) && report.Document.Incarnation == client.GetCluster().Incarnation {
+			newest = report.Document
+		}
+		if report.HasLeader {
+			s.groupLeaderTime.Store(new(time.Now()))
+		}
+		if report.IsLeader && (s.machineName == "" || s.machineName == node.Machine) {
+			leaderMachine = node.Machine
+		}
+		if node == shardNode && report.Incarnation != nil {
+			hasOtherIncarnation = *report.Incarnation != client.GetCluster().Incarnation
+		}
+		return err
+	})
+	if newest != known {
+		err = s.applyDocument(ctx, newest)
+	}
+	if hasOtherIncarnation && known != nil {
+		err = errors.Join(err, s.updateIncarnation(ctx))
+	}
+	return pollErr == nil, errors.Join(err, s.updateReconciler(ctx, leaderMachine))
+}
+
+// applyDocument saves the document first, because a new node reads its own ports from it.
+func (s *nodeSet) applyDocument(ctx context.Context, document *configuration.Document) error {
+	previous := s.cluster.Load()
+	cluster, err := document.ApplyToCluster(previous)
+	if err == nil {
+		err = s.Directory.GetDocumentCache().SaveDocument(document)
+	}
+	if err == nil && (!slices.Equal(cluster.Revisions, previous.Revisions) || len(cluster.Machines) != len(previous.Machines)) {
+		err = s.updateLocalFiles(cluster)
+	}
+	if err != nil {
+		return err
+	}
+	s.document.Store(document)
+	s.updateProcesses(ctx, cluster)
+	if cluster.GatewayPort != previous.GatewayPort {
+		for _, name := range cluster.GetMachineNames() {
+			s.gateways.requestUpdate(name)
+		}
+	}
+	select {
+	case s.deliveryRequests <- struct{}{}:
+	default:
+	}
+	return os.RemoveAll(s.Directory.GetMembersFile())
+}
+
+// discardDocument runs when the machine takes another incarnation.
+func (s *supervisor) discardDocument() error {
+	s.document.Store(nil)
+	return os.RemoveAll(string(s.Directory.GetDocumentCache()))
+}
