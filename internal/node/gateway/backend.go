@@ -109,7 +109,11 @@ func (b *backend) submitRequest(r *request) {
 	} else if index >= len(b.shards) {
 		index, r.cancelCause = 0, errSlotMapChanged
 	}
-	b.shards[index].selectRouter(r).SubmitRequest(routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain})
+	routed := routedRequest{Payload: r, StartTime: r.startTime, Class: r.class, IsUncertain: r.isUncertain}
+	if r.class.IsWrite() {
+		routed.Sender = uint32(r.session.id) | 1<<31
+	}
+	b.shards[index].selectRouter(r).SubmitRequest(routed)
 }
 
 func (b *backend) visitRouters(visit func(index int, router *router)) {

@@ -74,14 +74,11 @@ func (p *pipeline[P]) refuseLateWrites(now time.Duration) {
 	if !p.isCongested() {
 		return
 	}
-	for request := p.unsent.Peek(); request != nil; request = p.unsent.Peek() {
+	p.failOldestUnsent(func(request *Request[P]) bool {
 		timeout := p.getRetryTimeout(request.Class)
 		if request.Timeout != 0 {
 			timeout = min(timeout, request.Timeout)
 		}
-		if now-request.StartTime < timeout-min(timeout/4*3, maxCommitReserve) {
-			return
-		}
-		p.failRequest(p.unsent.Pop(), ErrOverloaded)
-	}
+		return now-request.StartTime >= timeout-min(timeout/4*3, maxCommitReserve)
+	}, ErrOverloaded)
 }

@@ -60,3 +60,27 @@ func TestWindowGrowsBackOnASlowLink(t *testing.T) {
 	require.Less(t, s.getMaxLatency(writes...), 500*time.Millisecond)
 	require.Equal(t, s.leader.roundTrip, writes[len(writes)-1].latency)
 }
+
+func TestBurstOfOtherSendersNeitherRefusesNorQueuesASteadyWrite(t *testing.T) {
+	s := newFakeShard(t, readDeadline)
+	s.leader.serviceTime = time.Millisecond
+	submitWrite := func(sender uint32) *fakeRequest {
+		s.requests = append(s.requests, &fakeRequest{startTime: s.now})
+		s.router.SubmitRequest(Request[int]{Payload: len(s.requests) - 1, StartTime: s.now, Class: DeduplicatedWrite, Sender: sender})
+		return s.requests[len(s.requests)-1]
+	}
+	var steady []*fakeRequest
+	for range 400 {
+		for index := range uint32(20) {
+			submitWrite(2 + index%4)
+		}
+		steady = append(steady, submitWrite(1))
+		s.runThrottledWrites(0, 10*time.Millisecond)
+	}
+	s.advanceClock(readDeadline)
+	require.Less(t, s.getMaxLatency(steady...), 250*time.Millisecond)
+	for _, write := range s.requests {
+		require.True(t, write.isEnded)
+	}
+	require.Empty(t, s.router.writes.backlog.bySender)
+}

@@ -26,7 +26,9 @@ type Request[P any] struct {
 	StartTime time.Duration
 	// Timeout, unless 0, is the time from StartTime for which the result of a write is awaited.
 	Timeout time.Duration
-	Class   Class
+	// Sender, unless 0, identifies one of the host's clients. The waiting requests of different senders take turns.
+	Sender uint32
+	Class  Class
 	// IsUncertain means that an earlier attempt of this write may have taken effect.
 	IsUncertain bool
 	hedgeID     hedgeID

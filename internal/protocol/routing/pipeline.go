@@ -30,8 +30,10 @@ type pipeline[P any] struct {
 
 	// unsent is ordered by start time. retries is unordered, bounded by the windows, and sent first.
 	unsent, retries fifo.Queue[Request[P]]
-	pendingCount    int // includes the requests in flight
-	resultCount     int
+	// backlog holds the requests with a Sender that found others waiting. They pass through unsent one at a time.
+	backlog      fairQueue[P]
+	pendingCount int // includes the requests in flight
+	resultCount  int
 
 	// replica, unless nil, takes the requests instead of the leader. Only reads have a replica or hedges.
 	replica *Connection[P]
@@ -69,11 +71,35 @@ func (p *pipeline[P]) initialize(router *Router[P], options PipelineOptions, rep
 
 func (p *pipeline[P]) isConnected() bool { return p.activeCount-p.dialingCount == p.ConnectionCount }
 
-func (p *pipeline[P]) hasQueued() bool { return p.unsent.GetLength()+p.retries.GetLength() > 0 }
+func (p *pipeline[P]) queueRequest(request Request[P]) {
+	if request.Sender != 0 && p.countUnsent() > 0 {
+		p.backlog.pushRequest(request)
+	} else {
+		p.unsent.Push(request)
+	}
+}
+
+// failOldestUnsent fails each sender's unsent requests up to the first that mustEnd rejects.
+func (p *pipeline[P]) failOldestUnsent(mustEnd func(*Request[P]) bool, cause error) {
+	trim := func(queue *fifo.Queue[Request[P]]) {
+		for queue.GetLength() > 0 && mustEnd(queue.Peek()) {
+			p.failRequest(queue.Pop(), cause)
+		}
+	}
+	trim(&p.unsent)
+	p.backlog.trimQueues(trim)
+}
+
+func (p *pipeline[P]) countUnsent() int { return p.unsent.GetLength() + p.backlog.length }
+
+func (p *pipeline[P]) hasQueued() bool { return p.countUnsent()+p.retries.GetLength() > 0 }
 
 func (p *pipeline[P]) selectQueue() *fifo.Queue[Request[P]] {
 	if p.retries.GetLength() > 0 {
 		return &p.retries
+	}
+	if p.unsent.GetLength() == 0 && p.backlog.length > 0 {
+		p.unsent.Push(p.backlog.popRequest())
 	}
 	return &p.unsent
 }
@@ -255,8 +281,6 @@ func (p *pipeline[P]) expireRequests() {
 			p.retries.Push(p.retries.Pop())
 		}
 	}
-	for p.unsent.GetLength() > 0 && mustEnd(p.unsent.Peek()) {
-		p.failRequest(p.unsent.Pop(), cause)
-	}
+	p.failOldestUnsent(mustEnd, cause)
 	p.refuseLateWrites(now)
 }

@@ -69,7 +69,7 @@ func (r *Router[P]) SubmitRequest(request Request[P]) {
 	}
 	p := r.selectPipeline(request.Class)
 	p.pendingCount++
-	p.unsent.Push(request)
+	p.queueRequest(request)
 	if request.Class == Read {
 		r.fallback.scheduleCheck()
 	}
@@ -77,7 +77,7 @@ func (r *Router[P]) SubmitRequest(request Request[P]) {
 }
 
 // CountUnsent returns the number of reads, or of writes, that have had no attempt yet.
-func (r *Router[P]) CountUnsent(class Class) int { return r.selectPipeline(class).unsent.GetLength() }
+func (r *Router[P]) CountUnsent(class Class) int { return r.selectPipeline(class).countUnsent() }
 
 // IsConnected reports whether all connections that Options asks for are open.
 func (r *Router[P]) IsConnected() bool { return r.reads.isConnected() && r.writes.isConnected() }
