@@ -16,6 +16,10 @@ const (
 	probesPerLease = 8
 	// acquisitionInterval is the shortest time between two probes without a lease.
 	acquisitionInterval = 25 * time.Millisecond
+	// latencyMarginFactor gives, from the latency of a probe, the part of a window that must remain for the reply to a read.
+	latencyMarginFactor = 2
+	// maxWindowFactor gives, from the shortest window, the one that a slow leader gets before it has reported a longer one.
+	maxWindowFactor = 8
 )
 
 // Probe is a CLIENT LEASE request.
@@ -29,12 +33,16 @@ type Probe struct {
 
 // Timer is the client's lease on one connection. The zero value is that of a new connection.
 type Timer struct {
-	// confirmedTime is the send time of the newest confirmed probe. The windows are those of its report.
+	// confirmedTime is the send time of the newest confirmed probe. The windows are those of the last report.
 	confirmedTime, window, minWindow time.Duration
-	// declinedUntil ends the quorum reads that follow a late reply.
-	declinedUntil time.Duration
-	lastProbe     Probe
-	hasSentProbe  bool
+	// Until declinedUntil, reads state no window up to declinedWindow, which a reply has missed.
+	declinedUntil, declinedWindow time.Duration
+	// latency is that of the last answered probe, or the wait since waitStart if that is longer. Both end at readTime,
+	// the last PrepareRead, so a connection that awaits each reply has none.
+	latency, waitStart, readTime time.Duration
+	isAwaitingReport             bool
+	lastProbe                    Probe
+	hasSentProbe                 bool
 	// pendingReport answered the oldest probe whose round is not known to be confirmed.
 	pendingReport    Report
 	pendingSendTime  time.Duration
@@ -44,23 +52,41 @@ type Timer struct {
 // PrepareRead returns the probe that must precede the next reads on the connection, if there is one.
 // The caller must read now from a monotonic clock after the calls that requested those reads began.
 func (t *Timer) PrepareRead(now time.Duration) (probe Probe, isDue bool) {
-	probe, interval := Probe{AcceptsLease: t.declinedUntil <= now && now < t.confirmedTime+t.window, sendTime: now}, acquisitionInterval
+	if t.readTime = now; t.isAwaitingReport {
+		t.latency = max(t.latency, now-t.waitStart)
+	}
+	probe, interval := t.selectProbe(now), acquisitionInterval
 	if probe.AcceptsLease {
-		interval, probe.Window = cmp.Or(t.minWindow, t.window)/probesPerLease, t.selectWindow(now)
+		interval = cmp.Or(t.minWindow, t.window) / probesPerLease
 	}
 	if t.hasSentProbe && probe.AcceptsLease == t.lastProbe.AcceptsLease && probe.Window == t.lastProbe.Window && now-t.lastProbe.sendTime < interval {
 		return Probe{}, false
 	}
-	t.lastProbe, t.hasSentProbe = probe, true
+	if t.lastProbe, t.hasSentProbe = probe, true; !t.isAwaitingReport {
+		t.isAwaitingReport, t.waitStart = true, now
+	}
 	return probe, true
 }
 
-// selectWindow prefers the shortest window, which every lease covers, while half of it remains for the replies.
-func (t *Timer) selectWindow(now time.Duration) time.Duration {
-	if t.minWindow == 0 || now < t.confirmedTime+t.minWindow/2 {
-		return t.minWindow
+// selectProbe prefers the shortest window, which every lease covers, while half of it remains. It states no window
+// that the replies would miss, because a quorum read is faster than a repeated one.
+func (t *Timer) selectProbe(now time.Duration) Probe {
+	isUsable := func(window, margin time.Duration) bool {
+		return now+max(margin, latencyMarginFactor*t.latency) < t.confirmedTime+window && (now >= t.declinedUntil || window > t.declinedWindow)
 	}
-	return t.window
+	switch {
+	case t.minWindow == 0:
+		return Probe{AcceptsLease: now < t.confirmedTime+t.window, sendTime: now}
+	case isUsable(t.minWindow, t.minWindow/2):
+		return Probe{AcceptsLease: true, Window: t.minWindow, sendTime: now}
+	case isUsable(t.window, 0):
+		return Probe{AcceptsLease: true, Window: t.window, sendTime: now}
+	}
+	// A leader that has turned slow is lengthening its promises, but its reports wait behind quorum reads.
+	if window := min(maxWindowFactor*t.minWindow, time.Hour); t.latency >= t.minWindow/probesPerLease && now >= t.declinedUntil && isUsable(window, 0) {
+		return Probe{AcceptsLease: true, Window: window, sendTime: now}
+	}
+	return Probe{sendTime: now}
 }
 
 // GetWindow returns the Window that applies to the reads of the last PrepareRead.
@@ -68,17 +94,24 @@ func (t *Timer) GetWindow() time.Duration { return t.lastProbe.Window }
 
 // AcceptReply reports whether a reply that has arrived by now is within the window of its read, which is not 0.
 // A later one is linearizable too, but a frozen leader may have produced it while a successor served. The caller
-// repeats that read, and gets quorum reads for one shortest window, so that the repetition cannot be late too.
+// repeats that read, and for one shortest window gets a longer window or quorum reads, so that the repetitions end.
 func (t *Timer) AcceptReply(window, now time.Duration) bool {
 	if now < t.confirmedTime+window {
 		return true
 	}
-	t.declinedUntil = now + t.minWindow
+	if now >= t.declinedUntil {
+		t.declinedWindow = 0
+	}
+	t.declinedUntil, t.declinedWindow = now+t.minWindow, max(t.declinedWindow, window)
 	return false
 }
 
 // HandleReport takes the reply to probe.
 func (t *Timer) HandleReport(probe Probe, report Report) {
+	t.latency, t.waitStart, t.isAwaitingReport = t.readTime-probe.sendTime, probe.sendTime, probe.sendTime < t.lastProbe.sendTime
+	if t.minWindow != 0 && report.MinWindow != 0 {
+		t.window = report.Duration // Any window is safe, because the node compares it with its current lease.
+	}
 	if !t.confirmPendingProbe(report) && report.Term != 0 && report.Term == t.pendingReport.Term {
 		return
 	}

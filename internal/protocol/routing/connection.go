@@ -95,6 +95,9 @@ func (c *Connection[P]) HandleReply(reply *resp.Reply) (request Request[P], hasR
 	case unordered.IsThrottled(reply):
 		c.reduceWindow()
 		return request, false
+	case unordered.IsQuorumBegin(reply), unordered.IsQuorumEnd(reply):
+		c.lease.isQuorumReply = unordered.IsQuorumBegin(reply)
+		return request, false
 	case unordered.IsResumed(reply):
 		if err := c.deferred.ResumeRequest(reply); err != nil {
 			c.HandleClose(err)

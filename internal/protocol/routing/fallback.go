@@ -34,6 +34,7 @@ type readFallback[P any] struct {
 	isScheduled bool
 	checkTime   time.Duration // at which the scheduled check is due
 	resultCount int           // reads.resultCount at the last check
+	resultTime  time.Duration // of the last check that found new results
 
 	candidates map[string]*Connection[P] // READONLY connections by address, including reads.replica
 	// probeCount and overdueCount count the probes and the checks since the current node became overdue.
@@ -86,7 +87,9 @@ func (f *readFallback[P]) checkReads() {
 		}
 	}
 	newResultCount := reads.resultCount - f.resultCount
-	f.resultCount = reads.resultCount
+	if f.resultCount = reads.resultCount; newResultCount > 0 {
+		f.resultTime = now
+	}
 	reads.hedges.budget += newResultCount
 	// The first dial is no stall. Otherwise clients that start together would dial every replica.
 	isStarting := reads.resultCount == 0 && !r.locator.IsSearching()
@@ -199,7 +202,9 @@ func (f *readFallback[P]) handleReplicaAnswer(c *Connection[P], latency time.Dur
 		return
 	}
 	// Reads cost a replica more than the leader, so a node that still answers is left only for an idle replica.
-	if f.detector.stallCount == 0 && latency > f.detector.interval/idleLatencyDivisor && !isPreferred {
+	// A lagging node answers in bursts, so it also counts if it has answered during a slow probe.
+	isAnswering := f.detector.stallCount == 0 || latency >= SuspicionTimeout && f.router.host.ReadClock()-f.resultTime < latency
+	if isAnswering && latency > f.detector.interval/idleLatencyDivisor && !isPreferred {
 		return
 	}
 	if current == nil && f.isOverloaded() && latency > minCheckInterval/idleLatencyDivisor && !f.isOutage() {

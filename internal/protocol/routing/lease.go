@@ -25,6 +25,8 @@ type connectionLease struct {
 	timer      clientlease.Timer
 	support    leaseSupport
 	isDisabled bool
+	// isQuorumReply is true between the markers that enclose the replies to quorum reads.
+	isQuorumReply bool
 	// arrivalTime, unless 0, was read after the replies up to the next HandleProgress had arrived.
 	arrivalTime time.Duration
 }
@@ -49,6 +51,9 @@ func (c *Connection[P]) prepareReads() (probe clientlease.Probe, isAcquiring boo
 }
 
 func (c *Connection[P]) isReplyInWindow(window time.Duration) bool {
+	if c.lease.isQuorumReply {
+		return true
+	}
 	if c.lease.arrivalTime == 0 {
 		c.lease.arrivalTime = c.router.host.ReadClock()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/clientlease"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 )
 
 func TestLeaseProbeFollowsTheFirstQuorumReadOfABacklog(t *testing.T) {
@@ -45,5 +46,51 @@ func TestReadIsRepeatedAsQuorumReadIfItsReplyMissesTheWindow(t *testing.T) {
 		s.submitRequest(Read)
 		s.advanceClock(time.Second)
 		require.Equal(t, expected, socket.commandNames, "delay %v", delay)
+	}
+}
+
+func TestLateReplyCountsOnlyBetweenQuorumMarkers(t *testing.T) {
+	const window = 40 * time.Millisecond
+	s := newFakeShard(t, time.Minute)
+	for _, node := range s.nodes {
+		node.isUnready = true
+	}
+	s.submitRequest(Read)
+	s.advanceClock(time.Second)
+	socket := s.leader.sockets[0]
+	socket.isBroken, socket.connection.lease = true, connectionLease{support: leaseSupported}
+	timer := &socket.connection.lease.timer
+	probe, _ := timer.PrepareRead(s.now)
+	timer.HandleReport(probe, clientlease.Report{Term: 1, NextRound: 1, ConfirmedRound: 1, Duration: window, MinWindow: window})
+
+	marked, unmarked := s.submitRequest(Read), s.submitRequest(Read)
+	s.advanceClock(2 * window)
+	socket.deliverFrame(resp.KindBulk, "report")
+	for _, marker := range []string{"QUORUM BEGIN", "QUORUM END"} {
+		socket.deliverFrame(resp.KindError, marker)
+		socket.deliverFrame(resp.KindBulk, "value")
+	}
+	require.True(t, marked.isEnded)
+	require.False(t, unmarked.isEnded)
+}
+
+func TestReadsStayOnALaggingLeaderWhileItsFollowersLagToo(t *testing.T) {
+	const lag = 300 * time.Millisecond
+	s := newFakeShard(t, time.Minute)
+	s.runReads(time.Second)
+	for _, follower := range s.nodes[1:] {
+		follower.roundTrip = 3 * lag // It queries lagging peers.
+	}
+	for range 40 {
+		for _, node := range s.nodes {
+			s.pauseNode(node, lag)
+		}
+		s.leader.busyUntil -= lag / 3
+		s.runReads(lag / 2)
+		s.leader.busyUntil += lag
+		s.runReads(lag / 2)
+	}
+	for _, follower := range s.nodes[1:] {
+		require.Zero(t, follower.requestCount)
 	}
 }

@@ -4,6 +4,7 @@
 //
 // After CLIENT UNORDERED, a read that must wait for a write gets the marker "-DEFERRED" in its position.
 // Later, the marker "-RESUMED n" precedes the reply to the nth deferred read of the connection, counted from 1.
+// If such a connection states a lease window, "-QUORUM BEGIN" and "-QUORUM END" enclose the replies that used no lease.
 // The markers are error frames, which no value can imitate, and which are alike in RESP2 and RESP3.
 package unordered
 
@@ -18,6 +19,24 @@ import (
 )
 
 const deferredMarker, resumedPrefix, throttledMarker = "DEFERRED", "RESUMED ", "THROTTLED"
+
+const quorumBeginMarker, quorumEndMarker = "QUORUM BEGIN", "QUORUM END"
+
+// AppendQuorumBegin appends the marker that precedes a run of replies to quorum reads. It answers no request.
+func AppendQuorumBegin(output []byte) []byte { return resp.AppendError(output, quorumBeginMarker) }
+
+// AppendQuorumEnd appends the marker that follows that run.
+func AppendQuorumEnd(output []byte) []byte { return resp.AppendError(output, quorumEndMarker) }
+
+// IsQuorumBegin reports whether frame is the result of AppendQuorumBegin.
+func IsQuorumBegin(frame *resp.Reply) bool {
+	return frame.Kind == resp.KindError && string(frame.Bytes) == quorumBeginMarker
+}
+
+// IsQuorumEnd reports whether frame is the result of AppendQuorumEnd.
+func IsQuorumEnd(frame *resp.Reply) bool {
+	return frame.Kind == resp.KindError && string(frame.Bytes) == quorumEndMarker
+}
 
 // AppendThrottled appends the marker that asks for fewer writes in flight. It answers no request.
 func AppendThrottled(output []byte) []byte { return resp.AppendError(output, throttledMarker) }

@@ -74,6 +74,9 @@ func (r *promiseRequest) updateDuration(now clock.Instant, timing *Timing, isSup
 // acknowledgements are cumulative. So a shorter request first lowers the promise of every earlier round, and the lease.
 func (c *Core) updatePromiseRequest() {
 	state, timing := c.leader, &c.config.Timing
+	if c.now.Raw >= state.heartbeatTime {
+		state.request.recordHeartbeat(c.now.Raw.Sub(state.heartbeatTime), timing)
+	}
 	isSupported := timing.IsAdaptive() && c.GetFeatureVersion() >= FeatureVersionAdaptivePromise
 	if state.request.updateDuration(c.now.Raw, timing, isSupported) && !defect.RoundKeepsOwnPromise {
 		for index := range state.sendTimes {

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/unordered"
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
 )
 
@@ -13,6 +14,8 @@ type leaseMode struct {
 	window time.Duration
 	// lastQuorumSequence is the last request that arrived before acceptsLease was set.
 	lastQuorumSequence uint64
+	// lastTimedSequence is the last request that arrived under an earlier window.
+	lastTimedSequence uint64
 }
 
 // SetLeaseReads sets whether the lease may cover the reads that are queued from now on.
@@ -25,7 +28,29 @@ func (s *Session) SetLeaseReads(isAccepted bool) {
 
 // SetLeaseWindow takes the client's bound on the time from its confirmed probe to the start of its reads, or 0 for
 // none. The reads that are already queued began earlier, so the bound holds for them too.
-func (s *Session) SetLeaseWindow(window time.Duration) { s.leaseMode.window = window }
+func (s *Session) SetLeaseWindow(window time.Duration) {
+	if s.leaseMode.window != 0 {
+		s.leaseMode.lastTimedSequence = s.queue.lastSequence
+	}
+	s.leaseMode.window = window
+}
+
+// serveQuorumReads is serveReads for reads that a majority has confirmed. It marks their replies if the client would
+// otherwise repeat those that miss its window.
+func (s *Session) serveQuorumReads(limits readLimits) (readCount int) {
+	if !s.deferred.isEnabled || s.leaseMode.window == 0 && s.queue.head.sequence > s.leaseMode.lastTimedSequence {
+		return s.serveReads(limits)
+	}
+	size := len(*s.output)
+	*s.output = unordered.AppendQuorumBegin(*s.output)
+	markedSize := len(*s.output)
+	if readCount = s.serveReads(limits); len(*s.output) == markedSize {
+		*s.output = (*s.output)[:size]
+	} else {
+		*s.output = unordered.AppendQuorumEnd(*s.output)
+	}
+	return readCount
+}
 
 // ResetLeaseReads restores the mode of a new session.
 func (s *Session) ResetLeaseReads() {

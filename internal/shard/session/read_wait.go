@@ -76,10 +76,11 @@ func (s *Session) waitOnLeader() bool {
 	if s.MayUseLease() {
 		waitForRead = Replica.WaitForRead
 	}
+	isLeased := s.holdsLease() // It precedes the call, so that false proves a quorum read.
 	if waitForRead(s.group.Replica, s) != nil {
 		return false
 	}
-	s.addReadWait(readWait{isLeased: s.holdsLease()})
+	s.addReadWait(readWait{isLeased: isLeased})
 	return true
 }
 
@@ -164,7 +165,11 @@ func (s *Session) serveWait(wait *confirmedWait, excludesPending bool) (readCoun
 	limits := s.getReadLimits()
 	limits.lastSequence, limits.excludesLeaderReads = wait.lastSequence, wait.excludesLeaderReads
 	limits.excludesPending = excludesPending && s.group.Replica.HasPendingEntries()
-	readCount = s.serveReads(limits)
+	if wait.isLeased {
+		readCount = s.serveReads(limits)
+	} else {
+		readCount = s.serveQuorumReads(limits)
+	}
 	s.group.countReads(readCount, wait.isLeased)
 	return readCount
 }
