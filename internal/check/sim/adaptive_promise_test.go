@@ -152,3 +152,18 @@ func TestRunningShardSwitchesItsTimingNodeByNode(t *testing.T) {
 		}
 	})
 }
+
+// A release ends the assumed promises, and the answers of all peers end the restart checks.
+func TestRestartedMajorityWritesSoonIfAllNodesRunAndTheLeaderReleases(t *testing.T) {
+	forEachShardWithTiming(t, newAdaptiveTiming(), func(c *cluster, leader *node) {
+		const downtime = 3 * time.Second
+		for _, n := range c.listOtherNodes(leader) {
+			n.endProcess(exitPowerLoss, downtime)
+		}
+		if c.random.drawBool(0.5) {
+			leader.endProcess(exitKill, downtime)
+		}
+		c.runFor(downtime)
+		require.Less(t, c.measureReplacement(nil, time.Minute), 2*time.Second, "seed %d", c.seed)
+	})
+}

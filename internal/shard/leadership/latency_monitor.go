@@ -26,10 +26,12 @@ type latencyMonitor struct {
 	// runTime is that of the last ApplyRules.
 	runTime clock.Instant
 	pauses  pauseHistory
+	// pauseOnset is the end of the first pause of the current series. A much longer pause begins a new series.
+	pauseOnset clock.Instant
 	// followers holds only those that are reporting.
 	followers map[raft.NodeID]latencyHistory
 	// A disk that is slow on every machine would hide slow links, so a return compares the round trips too.
-	ownRoundTrips, preferredRoundTrips latencyHistory
+	ownRoundTrips, targetRoundTrips latencyHistory
 	// ownDiskLatencies omits the round trips, which a snapshot on narrow links raises.
 	ownDiskLatencies latencyHistory
 	// The log grew to lastIndex at appendTime.
@@ -62,6 +64,9 @@ func (p *Policy) recordPause() {
 	windowStart := p.now.Raw.Add(-maxPausedTime * 3 / 2)
 	if p.leader.Pause > minSlowLatency {
 		state.pauses = state.pauses.removeBefore(min(windowStart, state.runTime.Add(-maxPausedTime/2)))
+		if similarTime, _ := state.pauses.measureTimeAbove(p.leader.Pause / 2); similarTime == 0 {
+			state.pauseOnset = p.now.Raw
+		}
 		state.pauses = append(state.pauses, pause{endTime: p.now.Raw, duration: p.now.Raw.Sub(state.runTime), delay: p.leader.Pause})
 	} else if count := len(state.pauses); count > 0 && state.pauses[count-1].endTime < windowStart {
 		state.pauses = nil
@@ -70,8 +75,8 @@ func (p *Policy) recordPause() {
 }
 
 func (p *Policy) sampleReports() {
-	state, preferredRoundTrips := &p.latencies, p.latencies.preferredRoundTrips
-	state.preferredRoundTrips = nil
+	state, targetRoundTrips := &p.latencies, p.latencies.targetRoundTrips
+	state.targetRoundTrips = nil
 	// A gap in the responses keeps the history, because this node's own links may be losing them.
 	reporters := slices.DeleteFunc(p.listVoters(), func(voter raft.VoterView) bool {
 		return voter.Latency == 0 || voter.LastResponse < p.now.Raw.Add(-latencyWindow)
@@ -82,8 +87,8 @@ func (p *Policy) sampleReports() {
 			continue
 		}
 		state.followers[voter.ID] = state.followers[voter.ID].appendSample(p.now.Raw, voter.Latency)
-		if voter.ID == p.core.GetPreferredLeader() {
-			state.preferredRoundTrips = preferredRoundTrips.appendSample(p.now.Raw, voter.MajorityRoundTrip)
+		if voter.ID == p.getReturnTarget() {
+			state.targetRoundTrips = targetRoundTrips.appendSample(p.now.Raw, voter.MajorityRoundTrip)
 		}
 	}
 }
@@ -104,11 +109,11 @@ func (p *Policy) selectLatencyRequest() raft.LatencyRequest {
 	own := p.latencies.own
 	pausedTime, _ := p.latencies.pauses.measureTimeAbove(minSlowLatency)
 	slowTime := max(own.measureTimeAbove(minSlowLatency), p.latencies.ownRoundTrips.measureTimeAbove(minSlowLatency), pausedTime)
-	switch preferred := p.core.GetPreferredLeader(); {
+	switch target := p.getReturnTarget(); {
 	case slowTime >= reportRequestDelay:
 		return raft.LatencyRequest{LeaderLatency: max(own.computeMean(), 1)}
-	case preferred != p.options.ID && preferred != raft.None && p.options.RebalanceDelay > 0:
-		return raft.LatencyRequest{LeaderLatency: max(own.computeMean(), 1), Follower: preferred}
+	case target != p.options.ID && target != raft.None && p.options.RebalanceDelay > 0:
+		return raft.LatencyRequest{LeaderLatency: max(own.computeMean(), 1), Follower: target}
 	}
 	return raft.LatencyRequest{}
 }
@@ -118,9 +123,9 @@ func (p *Policy) getSuccessorLimit() time.Duration {
 	return max(minSlowLatency, successorFactor*max(p.latencies.own.computeMean(), p.leader.DiskLatency))
 }
 
-// isPreferredLeaderFast reports whether the preferred leader has reported latencies that allow a return to it.
-func (p *Policy) isPreferredLeaderFast() bool {
+// isReturnTargetFast reports whether the target of a return has reported latencies that allow it.
+func (p *Policy) isReturnTargetFast() bool {
 	state := &p.latencies
-	return state.followers[p.core.GetPreferredLeader()].isMostlyWithin(p.getSuccessorLimit()) &&
-		state.preferredRoundTrips.isMostlyWithin(max(minSlowLatency, successorFactor*state.ownRoundTrips.computeMean()))
+	return state.followers[p.getReturnTarget()].isMostlyWithin(p.getSuccessorLimit()) &&
+		state.targetRoundTrips.isMostlyWithin(max(minSlowLatency, successorFactor*state.ownRoundTrips.computeMean()))
 }

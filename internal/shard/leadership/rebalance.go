@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -94,9 +95,13 @@ type balancer struct {
 	// preferred and isDrained are those of the last check.
 	preferred raft.NodeID
 	isDrained bool
+	// alternate, unless raft.None, replaces the preferred leader as the target of a return.
+	alternate raft.NodeID
 }
 
-func (b *balancer) restartChecks() { b.nextCheckTime, b.timer.readySince = beginning, clock.Never }
+func (b *balancer) restartChecks() {
+	b.nextCheckTime, b.timer.readySince, b.alternate = beginning, clock.Never, raft.None
+}
 
 // StopBalancing leaves the choice of a successor to the caller, whose process is about to exit.
 func (p *Policy) StopBalancing() { p.balancer.isStopped = true }
@@ -120,11 +125,32 @@ func (p *Policy) checkBalance() {
 		p.handOverFromDrained()
 		return
 	}
-	isReady := p.options.RebalanceDelay > 0 && p.isStableSuccessor(preferred) && p.isPreferredLeaderFast()
-	if state.timer.recordCheck(p.now.Raw, isReady) && p.startTransfer(preferred) == nil {
+	if alternate := p.findAlternateTarget(); alternate != state.alternate {
+		state.alternate, state.timer.readySince = alternate, clock.Never
+	}
+	target := p.getReturnTarget()
+	isReady := p.options.RebalanceDelay > 0 && p.isStableSuccessor(target) && p.isReturnTargetFast()
+	if state.timer.recordCheck(p.now.Raw, isReady) && p.startTransfer(target) == nil {
 		p.urgency = urgencyLow
 		p.reportHandover(EventReturnStarted)
 	}
+}
+
+// findAlternateTarget returns a voter in leader_zone if this node is outside it and the preferred leader is unavailable.
+func (p *Policy) findAlternateTarget() raft.NodeID {
+	if !p.core.IsRemote(p.options.ID) || p.isStableSuccessor(p.core.GetPreferredLeader()) {
+		return raft.None
+	}
+	for _, voter := range p.listSuccessors() {
+		if !p.core.IsRemote(voter.ID) && !p.core.IsAvoided(voter.ID) {
+			return voter.ID
+		}
+	}
+	return raft.None
+}
+
+func (p *Policy) getReturnTarget() raft.NodeID {
+	return cmp.Or(p.balancer.alternate, p.core.GetPreferredLeader())
 }
 
 // handOverFromDrained keeps no transfer open while no other node can be elected, because a transfer delays
@@ -154,7 +180,7 @@ func (p *Policy) ReturnLeadership(now clock.Reading) error {
 	if !p.observeLeader(now) || !p.isStableSuccessor(preferred) {
 		return fmt.Errorf("preferred leader %d is not caught up and stable", preferred)
 	}
-	if !p.isPreferredLeaderFast() && !p.latencies.followers[preferred].isMostlyWithin(maxRequestedReturnLatency) {
+	if isFast := p.getReturnTarget() == preferred && p.isReturnTargetFast(); !isFast && !p.latencies.followers[preferred].isMostlyWithin(maxRequestedReturnLatency) {
 		return fmt.Errorf("preferred leader %d is slow, or has not reported its latency", preferred)
 	}
 	return p.startTransfer(preferred)

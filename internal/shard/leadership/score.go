@@ -39,20 +39,25 @@ const (
 	advantageCommitting
 )
 
-// getMaxPausedTime is slowDuration for pauses. They lengthen adaptive promises, so such
-// a leader would otherwise stay longer than a failed one.
+// getMaxPausedTime is slowDuration for pauses, or less if a failed leader would be replaced sooner. Pauses
+// lengthen adaptive promises, so those need the lowest limit.
 func (p *Policy) getMaxPausedTime() time.Duration {
 	if p.options.Timing.IsAdaptive() {
 		return min(slowDuration, p.options.Timing.MinElectionTimeout*2/5)
 	}
-	return slowDuration
+	return min(slowDuration, p.options.Timing.ElectionTimeout)
 }
 
 // isPausing reports whether this node keeps pausing for more than limit. The longest pause counts half, and
 // a single one only if waiting for the end of a second would take longer than the replacement of a failed leader.
 func (p *Policy) isPausing(limit time.Duration) bool {
 	const margin = 300 * time.Millisecond
-	sum, longest := p.latencies.pauses.measureTimeAbove(limit)
+	pauses := p.latencies.pauses
+	// The pauses can outlast the reports which showed that the followers were slow too.
+	if len(pauses) == 0 || p.now.Raw.Sub(pauses[len(pauses)-1].endTime) > p.getMaxPausedTime() {
+		return false
+	}
+	sum, longest := pauses.measureTimeAbove(limit)
 	return sum > longest && sum-longest/2 >= p.getMaxPausedTime() || longest >= p.options.Timing.GetMinElectionTimeout()/2+margin
 }
 
@@ -76,8 +81,9 @@ func (p *Policy) computeAdvantage(voter raft.VoterView) advantage {
 	limit := p.computeSlowLimit(max(reports.computeMean(), voter.Latency))
 	// A report is up to one round trip old, so earlier ones may predate a slowdown of all nodes.
 	isStillSlow := reports.getSpan() >= minReportSpan && own.measureSuffixAbove(limit) >= min(minReportSpan+p.leader.RoundTrip, slowDuration)
+	followsOnset := voter.RoundSendTime >= p.latencies.pauseOnset || len(reports) > 0 && reports[0].time > p.latencies.pauseOnset
 	switch {
-	case p.isPausing(limit) && voter.RoundSendTime >= p.latencies.pauses[0].endTime:
+	case p.isPausing(limit) && followsOnset:
 		return advantageRunning
 	case isStillSlow && own.measureTimeAbove(limit) >= slowDuration:
 		return advantageFaster

@@ -117,12 +117,14 @@ func (p *Policy) handOver(isExcluded func(raft.VoterView) bool) error {
 func (p *Policy) computePenalty(voter raft.VoterView) int {
 	switch {
 	case p.core.IsAvoided(voter.ID) || voter.SharesSlowClock:
-		return 3
+		return 4
 	case p.options.GetConnectionAge(voter.ID) < stableConnectionAge:
-		return 2
+		return 3
 	case voter.RoundTrip > p.getSuccessorLimit() || voter.HasBacklog,
 		// The predecessor may share the cause of a stall.
 		p.stall.isOverdue && voter.ID == p.predecessor:
+		return 2
+	case p.core.IsRemote(voter.ID):
 		return 1
 	}
 	return 0

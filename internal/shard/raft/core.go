@@ -47,9 +47,8 @@ type Config struct {
 
 // Core is the consensus state of one node. It is not safe for concurrent use.
 type Core struct {
-	config Config
-	// avoided lists the nodes that rank last.
-	avoided []NodeID
+	config  Config
+	ranking ranking
 	random  *rand.Rand
 	// now is the clock reading of the call in progress.
 	now clock.Reading

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/defect"
@@ -112,36 +111,6 @@ func (c *Core) getElectionDeadline() clock.Instant {
 		return c.election.votedUntil.Add(c.scaleCurrentTimeout(backoffDivisor))
 	}
 	return c.election.votedUntil
-}
-
-// computePriority orders candidates with equal logs; lower is better. The hash spreads the
-// leaders of a failed machine over the others.
-func (c *Core) computePriority(id NodeID) uint64 {
-	hash := uint64(id) * 0x9e3779b97f4a7c15
-	priority := (hash^hash>>29)*0xbf58476d1ce4e5b9>>1 | 1
-	switch {
-	case slices.Contains(c.avoided, id) || c.hasAbandonedTerm(id):
-		return priority | 1<<63
-	case id == c.config.PreferredLeader:
-		return 0
-	}
-	return priority
-}
-
-// hasAbandonedTerm reports whether id has released the current term without naming a successor.
-// It is then loading its data or cut off, so the others must not wait for its campaign.
-func (c *Core) hasAbandonedTerm(id NodeID) bool {
-	return c.release.newest == Release{Leader: id, Term: c.state.Term}
-}
-
-func (c *Core) computeRank() int {
-	rank := 0
-	for _, member := range c.log.getMembership() {
-		if !member.IsLearner && c.computePriority(member.ID) < c.computePriority(c.config.ID) {
-			rank++
-		}
-	}
-	return rank
 }
 
 // getVoteTime returns the instant from which this node may vote for a log that ends at position.

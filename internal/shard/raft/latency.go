@@ -9,10 +9,13 @@ import (
 
 // The latency of a node is its round trip to a majority or the duration of one operation of its disk,
 // whichever is longer. A leader knows its round trip from its heartbeats. A follower sends pings, and
-// tests an idle disk, only while its leader asks for its latency. No rule of the core depends on the result.
+// tests an idle disk, only while its leader is late or asks for its latency. No rule of the core depends on the result.
 
 const (
 	pingInterval = 250 * time.Millisecond
+	// lateAppendDivisor gives, from the shortest adaptive promise, the lateness of an append that starts a follower's reports.
+	// A lagging leader's request would take as long as the rest of that promise.
+	lateAppendDivisor = 8
 	// latencyTestInterval is the longest time between two writes of a node that is being measured.
 	latencyTestInterval = time.Second
 	// maxLatency bounds the latencies in messages, and stands for a stalled disk.
@@ -93,7 +96,6 @@ type leaderLatency struct {
 
 // timeHeartbeat counts from the time at which the heartbeat was due, which includes a wait for the CPU.
 func (c *Core) timeHeartbeat() {
-	c.leader.request.recordHeartbeat(c.now.Raw.Sub(c.leader.heartbeatTime), &c.config.Timing)
 	if state := &c.leader.latency; !state.roundTrip.isRunning {
 		state.round, state.sendTime = c.leader.round, c.now.Raw
 		state.roundTrip.startOperation(min(c.leader.heartbeatTime, c.now.Raw))
@@ -132,6 +134,9 @@ type pingState struct {
 	// leaderLatency and requestTime describe the last append that asked for the latency.
 	leaderLatency time.Duration
 	requestTime   clock.Instant
+	// appendTime is the arrival of the last append, which had appendTerm. Until reportUntil, this node reports without a request.
+	appendTime, reportUntil clock.Instant
+	appendTerm              Term
 
 	roundTrip latencyMeter
 	// number identifies the running ping, which is sent again at sendTime until a majority has answered.
@@ -152,15 +157,21 @@ type pingState struct {
 }
 
 func (c *Core) acceptLatencyRequest(message *Message) {
-	wasRequested := c.isLatencyRequested()
-	if c.follower.isLatencyRequested = message.Latency != 0; message.Latency == 0 {
-		return
+	state, timing := &c.ping, &c.config.Timing
+	if timing.IsAdaptive() && state.appendTerm == message.Term && c.now.Raw.Sub(state.appendTime) > timing.HeartbeatInterval+timing.MinElectionTimeout/lateAppendDivisor {
+		state.reportUntil = c.now.Raw.Add(pingInterval)
 	}
-	state := &c.ping
-	state.leaderLatency, state.requestTime = message.Latency, c.now.Raw
-	if !wasRequested {
-		state.roundTrip, state.sendTime = latencyMeter{}, c.now.Raw
+	if state.appendTime, state.appendTerm = c.now.Raw, message.Term; message.Latency != 0 {
+		state.leaderLatency, state.requestTime = message.Latency, c.now.Raw
 	}
+	c.setLatencyRequested(message.Latency != 0 || c.now.Raw < state.reportUntil)
+}
+
+func (c *Core) setLatencyRequested(isRequested bool) {
+	if isRequested && !c.isLatencyRequested() {
+		c.ping.roundTrip, c.ping.sendTime = latencyMeter{}, c.now.Raw
+	}
+	c.follower.isLatencyRequested = isRequested
 }
 
 func (c *Core) isLatencyRequested() bool {
@@ -188,6 +199,8 @@ func (c *Core) advanceLatency() clock.Instant {
 	c.sendCheckAnswers()
 	if c.leader != nil {
 		c.sendChecks()
+	} else if c.config.Timing.IsAdaptive() && c.GetLeader() != None && c.now.Raw.Sub(c.ping.appendTime) >= c.getSilenceTimeout() {
+		c.setLatencyRequested(true)
 	}
 	if c.leader != nil || !c.isLatencyRequested() {
 		return c.getLatencyTestTime()

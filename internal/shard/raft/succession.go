@@ -1,25 +1,12 @@
 package raft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
 
 // This file holds what package leadership observes to decide when, and to whom, a leader hands over.
-
-// SetRanking replaces Config.PreferredLeader, and ranks the nodes in avoided last. The ranking only
-// orders candidates and transfer targets, so nodes that disagree about it are still safe.
-func (c *Core) SetRanking(preferred NodeID, avoided []NodeID) {
-	c.config.PreferredLeader, c.avoided = preferred, slices.Clone(avoided)
-}
-
-// GetPreferredLeader returns the node that ranks first, or None.
-func (c *Core) GetPreferredLeader() NodeID { return c.config.PreferredLeader }
-
-// IsAvoided reports whether SetRanking has ranked id last.
-func (c *Core) IsAvoided(id NodeID) bool { return slices.Contains(c.avoided, id) }
 
 // LeaderView is a leader's view of itself.
 type LeaderView struct {

@@ -46,6 +46,9 @@ func (r *Replica) SetRanking(preferred raft.NodeID, avoided []raft.NodeID) {
 	r.core.SetRanking(preferred, avoided)
 }
 
+// SetRemoteNodes ranks the nodes outside leader_zone behind those in it.
+func (r *Replica) SetRemoteNodes(remote []raft.NodeID) { r.core.SetRemoteNodes(remote) }
+
 // ListSuccessors returns the voters that could take over from this leader at once, best rank first.
 func (r *Replica) ListSuccessors() []raft.NodeID {
 	return r.policy.ListSuccessors(r.options.Clock.Now())
