@@ -3,6 +3,7 @@ package main_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -151,4 +152,32 @@ func TestSupervisorKeepsLayoutsThatTheRunningNodesShare(t *testing.T) {
 		require.NotContains(t, machine.GetOutput(), "from another init or restore")
 	}
 	original.startMachine("retired")
+}
+
+func TestMachineWithANodeOfAnEarlierInitPassesOnNoLayout(t *testing.T) {
+	d := newDeployment(t)
+	original, machines := d.client.GetCluster(), d.startMachinesByName()
+	listAddition := func(shard int) []string {
+		return []string{"member", "add", fmt.Sprint("--shard=", shard), fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--keep-leaders", "spare=127.0.0.1"}
+	}
+	d.runCommand("init")
+	d.startMachine("spare", "--join")
+	d.runCommand(listAddition(0)...)
+	d.moveDirectories(machines)
+	d.resetMachines()
+	// init refuses while that node is connected.
+	for _, id := range findProcesses(t, filepath.Join(d.directory, "spare", "node-")) {
+		require.NoError(t, exec.Command("sh", "-c", "kill -STOP "+id).Run())
+	}
+	require.NoError(t, os.WriteFile(d.clusterFile, original.Format(), 0o600))
+	d.startMachinesByName()
+	d.runCommand("init")
+
+	testcluster.RequireFailure(t, append(listAddition(1), "--timeout=5s", "--config", d.clusterFile)...)
+	for _, node := range original.Nodes {
+		actual, err := d.client.FetchCluster(t.Context(), node)
+		require.NoError(t, err)
+		require.Equal(t, original.GetLayout(0), actual.GetLayout(0))
+		require.Equal(t, original.GetLayout(1).ListVoters(), actual.GetLayout(1).ListVoters())
+	}
 }

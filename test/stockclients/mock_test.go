@@ -41,6 +41,8 @@ type mockNode struct {
 	sockets             sync.Map // the keys are net.Conn, and the value is true once a firewall discards its data
 	openSocketCount     atomic.Int64
 	discardedDebitCount atomic.Int64
+	// isLocal accepts debits without a CLIENT DEADLINE, because no network can delay them.
+	isLocal atomic.Bool
 }
 
 func startMockNode(t *testing.T, host string) *mockNode {
@@ -122,7 +124,7 @@ func (n *mockNode) serveConnection(socket net.Conn) {
 			if !hasRefused || !isDebit(command) {
 				result = n.executeCommand(command)
 			}
-			if hasDeadline = hasDeadline || slices.Contains(command, "DEADLINE") && command[2] != "0"; isDebit(command) && !hasDeadline {
+			if hasDeadline = hasDeadline || slices.Contains(command, "DEADLINE") && command[2] != "0"; isDebit(command) && !hasDeadline && !n.isLocal.Load() {
 				result = "-ERR this connection has no CLIENT DEADLINE\r\n"
 			}
 			if result == closeConnection {

@@ -36,12 +36,16 @@ func TestEveryDefectIsDetected(t *testing.T) {
 			isPlanted := defect.Switches[name]
 			defer func() { *isPlanted = false }()
 			*isPlanted = true
-			for _, scenario := range forkScenarios {
+			hasForkScenario := false
+			for scenarioName, scenario := range forkScenarios {
 				// No random seed forks a history. TestForkStopsAfterContact runs these seeds without the defect.
 				if slices.Contains(scenario.defects, name) {
-					require.NotNil(t, scenario.findViolation())
-					return
+					require.NotNil(t, scenario.findViolation(), scenarioName)
+					hasForkScenario = true
 				}
+			}
+			if hasForkScenario {
+				return
 			}
 			firstSeed := uint64(1)
 			if slices.Contains(adaptiveDefects, isPlanted) {
