@@ -8,7 +8,7 @@ The examples kept their own slot map, hedged, queued debits, cached host names a
 
 | Option | Verdict |
 |---|---|
-| One plain client and a retry loop | Enough behind a load balancer, and shown in the manual. Alone, it does not leave a silent machine |
+| One plain client and a retry loop | Enough with a gateway on the same host: the short examples, of 31 to 45 lines. Alone, it does not leave a silent machine |
 | One shared connection to each gateway | Not built: a read waits behind a held write, and closing a silent connection fails every other call |
 | A pool of exclusive connections, and a list of gateways | Chosen: about 95 lines in Python, 110 in JavaScript and 190 in Go |
 

@@ -19,5 +19,18 @@ Both sides check the other's user ID, because an abstract socket has no permissi
 
 ## TLS
 
-`crypto/tls` cannot export a session. Moving one would need our own record layer, or kernel TLS with keys from the key log. Keeping the old process as a TLS terminator would leave old code running without a bound.
-TLS connections are therefore closed, if possible while idle, and always after the replies to every request that was started. A busy TLS client without retries sees one lost connection in each upgrade.
+`crypto/tls` cannot export a session.
+
+| Option | Verdict |
+|---|---|
+| Close each connection while it is idle | The first version. A busy client without retries saw one lost connection in each upgrade |
+| Our own record layer, or kernel TLS with keys from the key log | Not built: it duplicates key updates and two protocol versions of a library that security depends on |
+| The old process relays the plaintext through a pair of Unix sockets | Chosen. The successor parses, authorizes and answers every request, and passes its end on in the next upgrade, so no chain forms |
+
+The price is an old process for as long as one of its connections lives, with two goroutines for each, and a second process on the path of their requests. That latency has not been measured.
+
+## A leader that lags
+
+A leader whose loop lagged by 300 ms held writes for over a second during a handover. The router closed the silent connection as soon as it knew the successor, one iteration before the refusals, so every `INCR` in flight ended `UNCERTAIN`.
+Waiting for 1.25 s of silence was too short, and a longer wait would delay the debits of a dead leader beyond their deadline. Watching the read connection failed too, because all clients were waiting for writes.
+The router now pings the node on a second connection, and waits only while that is answered. The test then passed 8 of 8 runs.

@@ -52,5 +52,5 @@ The first version, in single runs on a 32-vCPU host that other tests shared, at 
 The import used 166 s of CPU. A wrong guess was that collecting a small heap caused that: with collection only at 256 MiB, a million rows took
 9.7, 11.4 and 17.5 s of CPU against 10.3, 8.9 and 12.9.
 
-On four shared vCPUs, the importer spent 114 s of CPU on 10 million rows with limits: 31% to parse the file three times, and 22% to submit commands. Each of those runs on one goroutine, and a batch waits for the one before it.
-100 million keys in five minutes would need those to overlap; that is not built.
+On four shared vCPUs, the importer spent 114 s of CPU on 10 million rows with limits: 31% to parse the file three times, and 22% to submit commands. Each of those ran on one goroutine, and a batch waited for the one before it.
+Six batches now overlap, and keys that begin with a hash tag skip the patterns for spreadsheets. Together that took 2 million rows from 28 to 17 s, on three vCPUs with eight nodes (one run each).

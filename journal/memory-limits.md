@@ -35,3 +35,10 @@ directly, because each ancestor's limit has to be compared with that ancestor's 
 
 The supervisor took any kill after 100 ms for an operator's. A node with 8 million keys, killed 150 ms into each start, was started
 81 times in 20 s; now 13 times. The supervisor asks a restarted node whether it has loaded, since no fixed time fits every data size.
+
+## Settlements on a full shard
+
+A full shard refused `CAPTURE` and `VOID`, so held money could only expire. Both are now admitted if their target was approved.
+Admitting every `VOID` was rejected: applications void each refused authorization, and those IDs would keep the shard full.
+
+The first bound was twice the limit. A shard of 256 KiB with 3,202 holds on three keys reached it after 2,568 captures, so the bound is three times the limit.

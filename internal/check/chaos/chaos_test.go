@@ -123,14 +123,16 @@ func TestScenariosDetectPlantedDefects(t *testing.T) {
 		scenario string
 		expected history.Promise
 	}{
-		"lease-from-ack":        {"late-acks", history.P3},
-		"query-ignores-commits": {"stale-follower", history.P2},
-		"no-deduplication":      {"transfer", history.P7},
-		"void-does-not-block":   {"transfer", history.P8},
+		"lease-from-ack":         {"late-acks", history.P3},
+		"query-ignores-commits":  {"stale-follower", history.P2},
+		"no-deduplication":       {"transfer", history.P7},
+		"transaction-reads-late": {"transfer", history.P1},
+		"void-does-not-block":    {"transfer", history.P8},
 	} {
 		t.Run(defect, func(t *testing.T) {
 			options := newTestOptions(t)
 			options.Executable, options.Environment = executable, []string{"LEASEKV_DEFECT=" + defect}
+			options.UsesGateways = defect == "transaction-reads-late"
 			checkStatus(t, runAndCheck(t, test.scenario, options), history.Violated, test.expected)
 		})
 	}

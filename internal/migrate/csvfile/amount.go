@@ -43,6 +43,9 @@ func (o Options) checkAmountFormat() error {
 
 // parseAmount returns text as the integer that DEBIT accepts. It never rounds.
 func (o Options) parseAmount(text string) (string, error) {
+	if o.DecimalCount == 0 && len(text) <= spreadsheetDigitCount && isDigits(text) && text[0] != '0' {
+		return text, nil
+	}
 	digits, isNegative := strings.CutPrefix(strings.Replace(text, "\u2212", "-", 1), "-")
 	if !isNegative {
 		digits = strings.TrimPrefix(text, "+")

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A history that lacks a committed write must stop serving once it meets a holder, also during an upgrade from 0.3.0.
 
 Nodes 2 and 3 fork as in block_rollback_across_reboot, and then the holder, node 1, returns. In the variant old_holder, it runs
