@@ -45,6 +45,7 @@ type Server struct {
 	active         *activeLog
 	isCreating     bool
 	hasSubmissions bool
+	pacer          pacer
 	// loopLag is an injected fault.
 	loopLag time.Duration
 
@@ -136,6 +137,8 @@ func (s *Server) sumStatistics() service.Statistics {
 
 func (s *Server) processIteration() time.Duration {
 	time.Sleep(s.loopLag)
+	now, totals, sleep := time.Now(), s.sumStatistics(), eventloop.Forever
+	s.loop.SetTickPeriod(s.pacer.selectTickPeriod(now, totals.RecordCount, totals.OpenGrantCount))
 	if log := s.active; log != nil {
 		if s.hasSubmissions {
 			s.hasSubmissions = false
@@ -143,14 +146,18 @@ func (s *Server) processIteration() time.Duration {
 		}
 		// The write starts first, because waking nodes takes longer.
 		if !log.isWriting && log.service.HasRecords() {
-			s.writeBatch()
+			if delay := s.pacer.reserveSync(now); delay > 0 {
+				sleep = delay
+			} else {
+				s.writeBatch()
+			}
 		}
 	}
 	if s.active != nil {
 		s.active.service.FlushOutput()
 	}
 	s.links.FlushMessages()
-	return eventloop.Forever
+	return sleep
 }
 
 // linkReceiver implements machinelink.Receiver.

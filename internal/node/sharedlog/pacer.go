@@ -1,0 +1,44 @@
+package sharedlog
+
+import "time"
+
+// The measurements behind these values are in journal/service-process.md.
+var (
+	// loadWindow is the least time over which the rate of records is measured.
+	loadWindow = 50 * time.Millisecond
+	// Pacing needs minPacedRate records a second, of minPacedGrantCount nodes. With fewer,
+	// clients that wait for each reply could cause that rate, and would lose throughput.
+	minPacedRate       = 6000.0
+	minPacedGrantCount = 8
+	tickPeriod         = xx.D("X_TICK", 200)
+	syncInterval       = xx.D("X_SYNC", 600)
+)
+
+// pacer batches by time under load, which saves syncs, system calls and wake-ups. Otherwise it adds no delay.
+type pacer struct {
+	isOn              bool
+	windowStart       time.Time
+	windowRecordCount uint64
+	nextSyncTime      time.Time
+}
+
+// selectTickPeriod takes the totals of the service, and returns the argument of SetTickPeriod.
+func (p *pacer) selectTickPeriod(now time.Time, recordCount uint64, grantCount int) time.Duration {
+	if elapsed := now.Sub(p.windowStart); elapsed >= loadWindow {
+		p.isOn = grantCount >= minPacedGrantCount && float64(recordCount-p.windowRecordCount) >= minPacedRate*elapsed.Seconds()
+		p.windowStart, p.windowRecordCount = now, recordCount
+	}
+	if p.isOn {
+		return tickPeriod
+	}
+	return 0
+}
+
+// reserveSync returns 0 if a sync may begin now, and otherwise the time until it may.
+func (p *pacer) reserveSync(now time.Time) time.Duration {
+	if delay := p.nextSyncTime.Sub(now); p.isOn && delay > 0 {
+		return delay
+	}
+	p.nextSyncTime = now.Add(syncInterval)
+	return 0
+}
