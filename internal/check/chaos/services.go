@@ -49,7 +49,7 @@ func (s *script) waitForGrants(machineNames []string) {
 		for _, name := range machineNames {
 			before, after := previous[name], s.local.getServiceCounters(ctx, name)
 			hasRisen := func(counter string) bool { return before != nil && after[counter] > before[counter] }
-			if previous[name] = after; after["service_open_grants"] > 0 && hasRisen("service_records") {
+			if previous[name] = after; after["service_open_grants"] > 0 && hasRisen("service_records") && hasRisen("service_received_frames") {
 				activeCount++
 			}
 		}
