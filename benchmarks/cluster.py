@@ -175,7 +175,7 @@ class Usage:
     max_resident_bytes: int
     # The time for which this virtual machine's CPUs were runnable while its host ran something else.
     steal_seconds: float
-    # For each CPU, the time in which it was idle or withheld.
+    # For each CPU, the time in which it was idle. Withheld time counts as busy, unless it delayed a wake-up.
     unused_seconds: list[float]
     context_switch_count: int
 
@@ -195,7 +195,7 @@ def read_usage(process_ids: list[int]) -> Usage:
             process_seconds[process_id] = (int(fields[11]) + int(fields[12])) / tick_rate
             max_page_count = max(max_page_count, int(fields[21]))
     idle, iowait, steal = 3, 4, 7
-    unused_seconds = [sum(int(host_fields[f"cpu{cpu}"][index]) for index in (idle, iowait, steal)) / tick_rate for cpu in range(os.cpu_count() or 1)]
+    unused_seconds = [sum(int(host_fields[f"cpu{cpu}"][index]) for index in (idle, iowait)) / tick_rate for cpu in range(os.cpu_count() or 1)]
     resident_bytes, steal_seconds = max_page_count * os.sysconf("SC_PAGESIZE"), int(host_fields["cpu"][steal]) / tick_rate
     return Usage(wall_time, process_seconds, resident_bytes, steal_seconds, unused_seconds, int(host_fields["ctxt"][0]))
 

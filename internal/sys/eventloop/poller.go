@@ -16,6 +16,8 @@ const (
 	// saturated loop waits rarely.
 	busyWindow    = 32 * time.Millisecond
 	busyWaitCount = 32
+	// From frequentWaitCount waits within busyWindow, setting the timerfd for each costs more than its early expiries.
+	frequentWaitCount = 4
 	// maxBlockDuration bounds a raw wait, so that a loop without events returns to the idle mode.
 	maxBlockDuration = 10 * time.Millisecond
 	// A timeout passed to epoll_pwait2 starts and cancels a kernel timer in every wait. From
@@ -136,9 +138,9 @@ func (p *poller) waitInMode(events []unix.EpollEvent, now, timeout time.Duration
 	return p.eventCount, p.err
 }
 
-// armTimer makes timerFD expire within timeout. A busy loop keeps an earlier expiry, which costs it one more iteration.
+// armTimer makes timerFD expire within timeout. A loop that wakes often keeps an earlier expiry, which costs it one more iteration.
 func (p *poller) armTimer(now, timeout time.Duration) error {
-	if p.isBusy && now < p.timerDeadline && p.timerDeadline <= now+timeout+timerSlack {
+	if (p.isBusy || p.windowWaitCount >= frequentWaitCount) && now < p.timerDeadline && p.timerDeadline <= now+timeout+timerSlack {
 		return nil
 	}
 	p.timerDeadline = now + timeout
