@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/bellhaven-pay/leasekv/internal/node/localconn"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/sys/shm"
 )
@@ -20,6 +21,8 @@ func (n *node) connectToService() error {
 	if n.faults != nil {
 		n.reportFaults(n.faults.GetStatus().Settings)
 	}
+	listener := localconn.Listener{Address: n.self.GetClientAddress(), Loop: n.loop, Accept: n.server.AcceptConnection}
+	n.serviceAcceptors = append(n.serviceAcceptors, listener.AcceptService)
 	options := servicelink.Options{Directory: n.options.ServiceDirectory, Acceptors: n.serviceAcceptors, Logger: n.logger}
 	ctx, cancel := context.WithCancel(context.Background())
 	var client sync.WaitGroup

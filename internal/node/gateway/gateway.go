@@ -17,6 +17,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
 	"github.com/bellhaven-pay/leasekv/internal/cluster/topology"
+	"github.com/bellhaven-pay/leasekv/internal/node/localconn"
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/credentials"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
@@ -58,9 +59,12 @@ type Options struct {
 	// Supervisor, unless nil, is the connection of serveSupervisor.
 	Supervisor io.ReadWriteCloser
 	server.Settings
+
+	localDialer *localconn.Dialer
 }
 
 func (o *Options) applyDefaults() (err error) {
+	o.localDialer = &localconn.Dialer{}
 	o.Logger, o.MaxConnections = cmp.Or(o.Logger, slog.Default()), cmp.Or(o.MaxConnections, DefaultMaxConnections)
 	if o.RetryTimeout = cmp.Or(o.RetryTimeout, routing.DefaultRetryTimeout); o.RetryTimeout < time.Second || o.RetryTimeout > MaxRetryTimeout {
 		return fmt.Errorf("the retry timeout %v must be between 1s and %v", o.RetryTimeout, MaxRetryTimeout)

@@ -40,7 +40,7 @@ type nodeConnection struct {
 func (b *backend) DialServer(address string, finishDial func(*eventloop.Conn, credentials.Credentials, error) eventloop.Handler) {
 	go func() {
 		var login credentials.Credentials
-		address, err := b.hosts.resolveAddress(address)
+		resolved, err := b.hosts.resolveAddress(address)
 		if err == nil && b.options.GetCredentials != nil {
 			login, err = b.options.GetCredentials()
 		}
@@ -49,7 +49,13 @@ func (b *backend) DialServer(address string, finishDial func(*eventloop.Conn, cr
 				finishDial(nil, login, err)
 				return
 			}
-			b.loop.Dial(address, dialTimeout, eventloop.PriorityClient, func(socket *eventloop.Conn, err error) eventloop.Handler {
+			if fd, isLocal := b.options.localDialer.OpenSocket(address); isLocal {
+				if err := b.loop.AdoptLocalConn(fd, false, func(socket *eventloop.Conn) eventloop.Handler { return finishDial(socket, login, nil) }); err != nil {
+					finishDial(nil, login, err)
+				}
+				return
+			}
+			b.loop.Dial(resolved, dialTimeout, eventloop.PriorityClient, func(socket *eventloop.Conn, err error) eventloop.Handler {
 				if err != nil {
 					err = connectError{err}
 				}

@@ -28,7 +28,7 @@ func (g *gateway) startService(ctx context.Context) error {
 	if g.options.ServiceDirectory == "" {
 		return nil
 	}
-	options := servicelink.Options{Directory: g.options.ServiceDirectory, Acceptors: []servicelink.Acceptor{g.acceptTables}, Logger: g.options.Logger}
+	options := servicelink.Options{Directory: g.options.ServiceDirectory, Acceptors: []servicelink.Acceptor{g.acceptTables, g.options.localDialer.AcceptNode}, Logger: g.options.Logger}
 	if servicelink.IsLogEnabled() {
 		if err := g.startSharedLog(ctx); err != nil {
 			return err

@@ -12,12 +12,15 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/wire"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 	"github.com/bellhaven-pay/leasekv/internal/sys/shm"
 )
 
 const (
-	network       = "unixpacket"
-	retryInterval = 250 * time.Millisecond
+	network = "unixpacket"
+	// The delay between the attempts of a node doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
 )
 
 // Options are common to both sides.
@@ -33,24 +36,20 @@ func (o *Options) getAddress() *net.UnixAddr {
 	return &net.UnixAddr{Net: network, Name: fmt.Sprintf("@leasekv-service-%x", sha256.Sum256([]byte(o.Directory)))}
 }
 
-func waitForRetry(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(retryInterval):
-	}
-}
-
 // RunClient keeps node connected to whichever service process listens, until ctx is done. Its connections do not overlap.
 func RunClient(ctx context.Context, options Options, node raft.NodeID, owner *shm.Owner) {
 	hello := Message{Kind: kindHello, Payload: wire.AppendUint(nil, node), Files: []*os.File{owner.GetFile()}}
-	for ; ctx.Err() == nil; waitForRetry(ctx) {
+	for delay := time.Duration(0); ctx.Err() == nil; delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+		clock.SleepUntilDone(ctx, delay)
 		socket, err := net.DialUnix(network, nil, options.getAddress())
 		if err != nil {
 			continue
 		}
-		conn := &Conn{socket: socket}
+		conn, startTime := &Conn{socket: socket}, time.Now()
 		if err := conn.runConnection(ctx, func() error { return conn.SendMessage(hello) }, options.Acceptors); err != nil {
 			options.Logger.Warn("the connection to the machine service has failed", "error", err)
+		} else if time.Since(startTime) > maxRetryDelay {
+			delay = 0
 		}
 	}
 }
@@ -58,7 +57,7 @@ func RunClient(ctx context.Context, options Options, node raft.NodeID, owner *sh
 // RunServer waits until its predecessor has given up the address, and then accepts nodes until ctx is done.
 // It returns after the last Handler.HandleClose.
 func RunServer(ctx context.Context, options Options) {
-	for ; ctx.Err() == nil; waitForRetry(ctx) {
+	for ; ctx.Err() == nil; clock.SleepUntilDone(ctx, minRetryDelay) {
 		if listener, err := net.ListenUnix(network, options.getAddress()); err == nil {
 			acceptNodes(ctx, listener, options)
 		}
@@ -72,7 +71,7 @@ func acceptNodes(ctx context.Context, listener *net.UnixListener, options Option
 	for ctx.Err() == nil {
 		socket, err := listener.AcceptUnix()
 		if err != nil {
-			waitForRetry(ctx)
+			clock.SleepUntilDone(ctx, maxRetryDelay)
 			continue
 		}
 		conn := &Conn{socket: socket}

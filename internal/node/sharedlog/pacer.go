@@ -3,15 +3,15 @@ package sharedlog
 import "time"
 
 // The measurements behind these values are in journal/service-process.md.
-var (
+const (
 	// loadWindow is the least time over which the rate of records is measured.
 	loadWindow = 50 * time.Millisecond
 	// Pacing needs minPacedRate records a second, of minPacedGrantCount nodes. With fewer,
 	// clients that wait for each reply could cause that rate, and would lose throughput.
-	minPacedRate       = 6000.0
+	minPacedRate       = 6000
 	minPacedGrantCount = 8
-	tickPeriod         = xx.D("X_TICK", 200)
-	syncInterval       = xx.D("X_SYNC", 600)
+	tickPeriod         = 200 * time.Microsecond
+	syncInterval       = 600 * time.Microsecond
 )
 
 // pacer batches by time under load, which saves syncs, system calls and wake-ups. Otherwise it adds no delay.

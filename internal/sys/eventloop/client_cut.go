@@ -10,7 +10,9 @@ func (l *Loop) SetClientsCut(areCut bool) {
 	}
 	l.areClientsCut = areCut
 	for fd, source := range l.sources {
-		if source.priority == PriorityClient {
+		if source.applyCut != nil {
+			source.applyCut()
+		} else if source.priority == PriorityClient {
 			setPacketsDropped(fd, areCut)
 		}
 	}

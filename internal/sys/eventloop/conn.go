@@ -86,7 +86,7 @@ type Conn struct {
 
 	isDirty, isWriteBlocked                    bool
 	isPaused, isResumed, hasEndedInput         bool
-	hasBulkOutput                              bool
+	hasBulkOutput, isLocal                     bool
 	usesBudgets, isBulkReader, isInputDeferred bool
 	isInLargeConns, wasUsedSinceTrimmed        bool
 }
@@ -224,7 +224,7 @@ func (c *Conn) handleEvent(events uint32) {
 }
 
 func (c *Conn) canRead() bool {
-	return !c.isPaused && !c.isInputDeferred && !c.hasEndedInput && !c.isHandshakeRunning()
+	return !c.isPaused && !c.isInputDeferred && !c.hasEndedInput && !c.isHandshakeRunning() && (!c.isLocal || !c.loop.areClientsCut)
 }
 
 func (c *Conn) updateInterest() {
@@ -341,7 +341,7 @@ func (c *Conn) writeOutput(maxSize int) sendResult {
 		return sendFinished
 	}
 	hadOutput := c.CountUnsent() > 0 || c.hasTLSSession() && len(c.tls.output) > 0
-	if c.usesBudgets && c.relayAddress == nil {
+	if c.usesBudgets && c.relayAddress == nil && !c.isLocal {
 		c.watchReachability()
 	}
 	result, err := c.sendOutput(maxSize)

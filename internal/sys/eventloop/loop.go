@@ -60,6 +60,8 @@ type source struct {
 	handleEvent func(events uint32)
 	// release frees the descriptor when the loop stops. It is nil if the loop does not own it.
 	release func()
+	// applyCut follows SetClientsCut for a Unix socket, which has no packets to drop.
+	applyCut func()
 }
 
 // Loop is an event loop. The zero value is not usable; call New.
