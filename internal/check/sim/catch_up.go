@@ -45,10 +45,13 @@ func (c *cluster) drawCatchUpCase() catchUpCase {
 // limitLinks gives each link a delay and a rate. Messages queue behind each other, as on a TCP connection.
 func (c *cluster) limitLinks(rate float64, roundTrip time.Duration) {
 	var busyUntil [maxNodeCount + 1][maxNodeCount + 1]time.Duration
+	c.reserveLink = func(from, to raft.NodeID, size int) time.Duration {
+		busyUntil[from][to] = max(busyUntil[from][to], c.now) + computeTransferTime(size, rate)
+		return busyUntil[from][to] - c.now + roundTrip/2
+	}
 	c.interceptMessage = func(message *raft.Message, encoded []byte) bool {
 		from, to := message.From, message.To
-		busyUntil[from][to] = max(busyUntil[from][to], c.now) + computeTransferTime(len(encoded), rate)
-		c.scheduleTask(busyUntil[from][to]-c.now+roundTrip/2, func() { c.transmitMessage(&c.links[from][to], c.nodes[to-1], encoded) })
+		c.scheduleTask(c.reserveLink(from, to, len(encoded)), func() { c.transmitMessage(&c.links[from][to], c.nodes[to-1], encoded) })
 		return true
 	}
 }

@@ -42,12 +42,20 @@ var forkScenarios = map[string]forkScenario{
 	"immediate power loss of holders":   {5, (*fork).meetUncertainHolders, []string{"truncation-unsaved"}},
 }
 
+// serviceForkScenarios run with machine services, which acknowledge the erased write.
+var serviceForkScenarios = map[string]forkScenario{
+	"holders killed under grants":             {5, func(f *fork) { f.meetRestartedHolders(exitKill, 0) }, []string{"service-commit-unrecorded"}},
+	"power loss of idle holders under grants": {5, func(f *fork) { f.meetRestartedHolders(exitPowerLoss, 800*time.Millisecond) }, nil},
+}
+
 // findViolation returns the first violation of the scenario's seeds, or nil.
-func (s forkScenario) findViolation() *Violation {
+func (s forkScenario) findViolation() *Violation { return s.findViolationWith(Options{}) }
+
+func (s forkScenario) findViolationWith(options Options) *Violation {
 	for seed := range uint64(forkSeedCount) {
 		settings := drawSettings(seed)
 		settings.NodeCount, settings.RebalanceDelay = s.nodeCount, 0
-		c := newCluster(seed, settings, Options{})
+		c := newCluster(seed, settings, options)
 		violation := c.catchViolation(func() {
 			c.initializeShard()
 			c.checkConvergence()
@@ -63,6 +71,12 @@ func (s forkScenario) findViolation() *Violation {
 func TestForkStopsAfterContact(t *testing.T) {
 	for name, scenario := range forkScenarios {
 		t.Run(name, func(t *testing.T) { require.Nil(t, scenario.findViolation()) })
+	}
+	for name, scenario := range serviceForkScenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Nil(t, scenario.findViolationWith(Options{UsesService: true}))
+		})
 	}
 }
 
@@ -150,7 +164,15 @@ func (f *fork) eraseLastWrite(afterWrite func()) {
 	writers := drawPermutation(f.random, []*node{f.leader, f.followers[0], f.followers[1]})
 	target := writers[0]
 	f.holders, f.forked = writers[1:], append([]*node{target}, f.followers[2:]...)
+	f.requireCondition(f.runUntil(3*time.Second, func() bool { return !target.process.store.NamesGrant() }), "an idle node closes its grant")
 	image := target.disk.CaptureImage(dataDirectory)
+	if f.options.UsesService {
+		// The image names no grant, so it needs no image of the shared log.
+		for range 3 {
+			f.writeErasedKey()
+			f.runFor(f.settings.Timing.HeartbeatInterval + 150*time.Millisecond)
+		}
+	}
 	f.partitionSide(writers, never)
 	f.writeErasedKey()
 	target.endProcess(exitPowerLoss, never)

@@ -14,13 +14,14 @@ import (
 
 // serviceProcess is one start of a machine's service. It can be paused or killed between any two of its steps.
 type serviceProcess struct {
-	node        *node
-	volume      *vfs.Memory
-	log         *storage.SharedLog
-	service     *service.Service
-	commits     *grant.CommitTable
-	newestGrant grant.ID
-	awaited     awaitedRound
+	node          *node
+	volume        *vfs.Memory
+	log           *storage.SharedLog
+	service       *service.Service
+	commits       *grant.CommitTable
+	logBlockCount int64
+	newestGrant   grant.ID
+	awaited       awaitedRound
 	// inputs wait in the process's sockets.
 	inputs []func()
 	isBusy bool
@@ -38,10 +39,17 @@ func (n *node) getService() *serviceProcess {
 	return n.services[len(n.services)-1]
 }
 
+// largeLogBlockCount is a size of the shared log's files that no steady writes fill.
+const largeLogBlockCount = 64
+
 func (n *node) startService() {
-	c, s := n.cluster, &serviceProcess{node: n, volume: n.disk.GetServiceVolume()}
+	n.startServiceWithLog(drawElement[int64](n.cluster.random, 4, 16, largeLogBlockCount, 3*largeLogBlockCount))
+}
+
+func (n *node) startServiceWithLog(blockCount int64) {
+	c, s := n.cluster, &serviceProcess{node: n, logBlockCount: blockCount, volume: n.disk.GetServiceVolume()}
 	log, err := storage.CreateSharedLog(storage.SharedLogOptions{
-		FS: s.volume, ParentDirectory: "service", ID: c.random.Uint64() | 1, FileSize: drawElement[int64](c.random, 4, 16, 64, 192) * vfs.BlockSize,
+		FS: s.volume, ParentDirectory: "service", ID: c.random.Uint64() | 1, FileSize: blockCount * vfs.BlockSize,
 	})
 	if err != nil {
 		// An injected error has reached this process instead of its predecessor.

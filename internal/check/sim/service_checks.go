@@ -99,6 +99,13 @@ func (c *cluster) checkGrantsReopen() {
 		// Such a disk can be too slow for the timeout of a grant.
 		return
 	}
+	for _, n := range c.nodes {
+		if s := n.getService(); s != nil && s.logBlockCount < largeLogBlockCount {
+			n.startServiceWithLog(largeLogBlockCount)
+		}
+	}
+	// The reads that follow each write then wake the leader too.
+	usesRounds := c.settings.IsQuorumRead || c.settings.RequiresClientLease || c.settings.Timing.IsAdaptive()
 	var wakeCounts map[raft.NodeID]int
 	for w, deadline := (workload{cluster: c}), c.now+timeout; c.now < deadline; interval = min(2*interval, 100*time.Millisecond) {
 		leader := c.findLeader()
@@ -126,7 +133,8 @@ func (c *cluster) checkGrantsReopen() {
 				wakeCounts[n.id] = n.process.claims.wakeCount
 			}
 		}
-		if len(wakeCounts) == 1 && wakeCounts[leader.id] == writeCount && c.paths[pathServiceAck]-ackCount >= writeCount*len(voters) {
+		if len(wakeCounts) == 1 && (wakeCounts[leader.id] == writeCount || usesRounds && wakeCounts[leader.id] > writeCount) &&
+			c.paths[pathServiceAck]-ackCount >= writeCount*len(voters) {
 			c.countPath(pathGrantsReopened)
 			return
 		}

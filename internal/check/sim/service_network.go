@@ -42,10 +42,17 @@ func (s *serviceProcess) Send(from, to raft.NodeID, data []byte) {
 	if c.now < route.unreliableUntil && c.random.drawBool(route.duplicationProbability) {
 		receivers = append(receivers, receivers[0])
 	}
-	for _, receiver := range receivers {
-		if receiver != nil {
-			c.transmitInput(route, receiver, input{message: encoded, run: func() { receiver.receiveServiceMessage(from, encoded, isCorrupted) }})
+	transmit := func() {
+		for _, receiver := range receivers {
+			if receiver != nil {
+				c.transmitInput(route, receiver, input{message: encoded, run: func() { receiver.receiveServiceMessage(from, encoded, isCorrupted) }})
+			}
 		}
+	}
+	if c.reserveLink != nil {
+		c.scheduleTask(c.reserveLink(from, to, len(encoded)), transmit)
+	} else {
+		transmit()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 func TestMachineServiceKeepsPromises(t *testing.T) {
 	options := Options{UsesService: true}
 	report := Sweep{FirstSeed: 1, SeedCount: 300, WorkerCount: runtime.GOMAXPROCS(0), Options: options}.Run(t.Context())
+	report.Merge(Sweep{FirstSeed: FirstAdaptiveSeed, SeedCount: 100, WorkerCount: runtime.GOMAXPROCS(0), Options: options}.Run(t.Context()))
 	for _, violation := range report.Violations {
 		t.Errorf("%v\nreplay: go run ./cmd/leasekv-sim trace --service %d", violation, violation.Seed)
 	}

@@ -51,6 +51,8 @@ type sharedTable struct {
 	// runCount numbers the calls of RunQueue.
 	runCount             int
 	isPublicationCurrent bool
+	// hasUsedRound stops new reads until the node runs. The messages of each round would otherwise start the next.
+	hasUsedRound bool
 }
 
 // sharedRead is a request of a sharedTable.
@@ -128,12 +130,13 @@ func (t *sharedTable) runReads() {
 		}
 	}
 	t.runCount++
+	t.hasUsedRound = t.hasUsedRound && !t.isPublicationCurrent
 	for index, key := range modelKeys {
 		read := sharedRead{keyIndex: index, startVersion: c.observedVersion, startRunCount: t.runCount, window: sharedread.Untimed}
 		if t.lastProbe.AcceptsLease && (t.runCount+index)%2 == 0 {
 			read.window = t.lastProbe.Window
 		}
-		t.isQueued[index] = t.isQueued[index] || t.queue.AddRequest(t.reader, [][]byte{[]byte(key)}, read.window, read)
+		t.isQueued[index] = t.isQueued[index] || !t.hasUsedRound && t.queue.AddRequest(t.reader, [][]byte{[]byte(key)}, read.window, read)
 	}
 	t.queue.RunQueue()
 }
@@ -144,7 +147,7 @@ func (t *sharedTable) readClientClock() time.Duration {
 
 func (t *sharedTable) finishRead(read *sharedRead, result *sharedread.Result) {
 	isAnswered := result.Status == readlink.StatusAnswered
-	if read.probe != nil {
+	if t.hasUsedRound = t.hasUsedRound || result.IsQuorumRead; read.probe != nil {
 		if t.isProbing = false; isAnswered {
 			t.timer.HandleReport(*read.probe, result.Lease.Report)
 		}

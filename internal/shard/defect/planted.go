@@ -84,6 +84,8 @@ var (
 	ReadIgnoresServiceCommit bool
 	// ServiceAckRenewsLease counts a round that a machine service has answered as a promise.
 	ServiceAckRenewsLease bool
+	// ServiceCommitUnrecorded lets the machine service acknowledge a commit that a killed node's successor cannot find.
+	ServiceCommitUnrecorded bool
 	// SharedReadIgnoresService reads from shared memory without the commits that the machine service has announced.
 	SharedReadIgnoresService bool
 	// EarlierReaderRoundCounts confirms a read from shared memory with a round that was sent before its arrival.
@@ -289,6 +291,7 @@ var Switches = map[string]*bool{
 
 	"closed-grant-acknowledges":   &ClosedGrantAcknowledges,
 	"service-commit-unpublished":  &ServiceCommitUnpublished,
+	"service-commit-unrecorded":   &ServiceCommitUnrecorded,
 	"service-ignores-owner":       &ServiceIgnoresOwner,
 	"service-acks-before-sync":    &ServiceAcksBeforeSync,
 	"service-counts-unsynced":     &ServiceCountsUnsynced,

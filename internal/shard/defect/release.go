@@ -104,6 +104,7 @@ const (
 	LostSharedLogIgnored     = false
 	ClosedGrantAcknowledges  = false
 	ServiceCommitUnpublished = false
+	ServiceCommitUnrecorded  = false
 	ServiceIgnoresOwner      = false
 	ServiceAcksBeforeSync    = false
 	ServiceCountsUnsynced    = false

@@ -137,7 +137,9 @@ func (s *Service) publishCommit(g *openGrant, commit raft.Index) bool {
 	}
 	if commitAck := min(commit, g.syncedIndex); commitAck > g.commitAck {
 		g.commitAck = commitAck
-		s.options.Log.RecordCommit(g.commitSlot, g.terms.ID, commitAck)
+		if !defect.ServiceCommitUnrecorded {
+			s.options.Log.RecordCommit(g.commitSlot, g.terms.ID, commitAck)
+		}
 	}
 	return g.grantor.IsAlive() || defect.ServiceIgnoresOwner
 }
