@@ -44,6 +44,12 @@ func TestEveryDefectIsDetected(t *testing.T) {
 					hasForkScenario = true
 				}
 			}
+			for scenarioName, scenario := range serviceForkScenarios {
+				if slices.Contains(scenario.defects, name) {
+					require.NotNil(t, scenario.findViolationWith(Options{UsesService: true}), scenarioName)
+					hasForkScenario = true
+				}
+			}
 			if hasForkScenario {
 				return
 			}
