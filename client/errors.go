@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
 
+	"github.com/bellhaven-pay/leasekv/internal/protocol/feedstream"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 )
 
@@ -43,6 +45,10 @@ var (
 	ErrWrongKeys = errors.New("the hold has other limits")
 	// ErrNoVoid reports a Void of a request that cannot be reversed.
 	ErrNoVoid = errors.New("the request cannot be voided")
+	// ErrFeedTrimmed reports that records after a cursor of the change feed are no longer retained.
+	ErrFeedTrimmed = errors.New("the feed no longer has the records after the cursor")
+	// ErrFeedHistory reports a cursor from another shard or cluster, or of a record that a recover or restore has discarded.
+	ErrFeedHistory = errors.New("the cursor is from another history")
 )
 
 // UnknownOutcomeError reports a write that may or may not take effect.
@@ -80,8 +86,10 @@ var decidedErrors = map[string]error{
 // Unwrap returns the cause that belongs to the error code, such as ErrNoKey, or nil if there is none.
 func (e *ServerError) Unwrap() error {
 	code, _, _ := strings.Cut(e.Message, " ")
-	return decidedErrors[code]
+	return cmp.Or(decidedErrors[code], feedErrors[code])
 }
+
+var feedErrors = map[string]error{feedstream.CodeTrimmed: ErrFeedTrimmed, feedstream.CodeHistory: ErrFeedHistory}
 
 type notExecutedError struct{ cause error }
 

@@ -25,8 +25,13 @@ func FormatPrefix(incarnation string, shard int) string {
 	return fmt.Sprintf("feed:%s:%d:", incarnation, shard)
 }
 
-// MapKeys returns the stream key of each shard that owns a slot. Its hash tag is the lowest number that hashes to that shard.
-func MapKeys(incarnation string, findOwner func(slot int) int) map[int]string {
+// FormatKey returns a stream key of shard. tag must hash to one of its slots.
+func FormatKey(incarnation string, shard int, tag string) string {
+	return FormatPrefix(incarnation, shard) + "{" + tag + "}"
+}
+
+// ListKeys returns the stream key of each shard that owns a slot. Its hash tag is the lowest number that hashes to that shard.
+func ListKeys(incarnation string, findOwner func(slot int) int) (sorted []string) {
 	keys := map[int]string{}
 	for index := range slot.Count {
 		if index == 0 || findOwner(index) != findOwner(index-1) {
@@ -36,16 +41,10 @@ func MapKeys(incarnation string, findOwner func(slot int) int) map[int]string {
 	for number, missingCount := 0, len(keys); missingCount > 0; number++ {
 		tag := strconv.Itoa(number)
 		if shard := findOwner(slot.ComputeSlot([]byte(tag))); keys[shard] == "" {
-			keys[shard] = FormatPrefix(incarnation, shard) + "{" + tag + "}"
+			keys[shard] = FormatKey(incarnation, shard, tag)
 			missingCount--
 		}
 	}
-	return keys
-}
-
-// ListKeys returns the values of MapKeys in the order of the shards.
-func ListKeys(incarnation string, findOwner func(slot int) int) (sorted []string) {
-	keys := MapKeys(incarnation, findOwner)
 	for _, shard := range slices.Sorted(maps.Keys(keys)) {
 		sorted = append(sorted, keys[shard])
 	}
