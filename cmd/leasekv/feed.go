@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-pay/leasekv/client"
+	"github.com/bellhaven-pay/leasekv/internal/sys/textfile"
+	"github.com/bellhaven-pay/leasekv/internal/sys/vfs"
+)
+
+const checkpointInterval = time.Second
+
+var feedStarts = map[string]string{"beginning": client.FeedBeginning, "oldest": client.FeedOldest, "end": client.FeedEnd}
+
+// feedPrinter holds the flags and the state of leasekv feed.
+type feedPrinter struct {
+	clusterFlags
+	checkpointPath, start string
+	exitsAtEnd            bool
+
+	output     io.Writer
+	checkpoint checkpointFile
+	// isChanged is true if the checkpoint differs from the file, which was written at saveTime.
+	isChanged bool
+	saveTime  time.Time
+}
+
+type checkpointFile struct {
+	Cursors client.FeedCheckpoint `json:"cursors"`
+}
+
+func newFeedCommand() *cobra.Command {
+	var p feedPrinter
+	command := &cobra.Command{
+		Use:   "feed",
+		Short: "Print every change of a running cluster as a line of JSON",
+		Long: `Print every change of a running cluster as a line of JSON, in each shard's order.
+
+With --checkpoint, the next run continues after the printed records. After a crash it can repeat
+those of the last second, with the same id. The command waits for unavailable shards, and fails
+if records after the checkpoint are no longer retained or were lost in a recover or restore.`,
+		Example: "  leasekv feed --config cluster.toml --checkpoint feed.json >> changes.jsonl",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			p.output = command.OutOrStdout()
+			return p.runFeed(command.Context())
+		},
+	}
+	flags := command.Flags()
+	p.registerFlags(flags)
+	flags.StringVar(&p.checkpointPath, "checkpoint", "", "`FILE` that records the position in each shard")
+	flags.StringVar(&p.start, "from", "oldest", "`POSITION` without a checkpoint: oldest (retained), beginning (fails if records were trimmed) or end")
+	flags.BoolVar(&p.exitsAtEnd, "exit-at-end", false, "exit once every write that was acknowledged before the start is printed")
+	return command
+}
+
+func (p *feedPrinter) runFeed(ctx context.Context) error {
+	if feedStarts[p.start] == "" {
+		return fmt.Errorf("--from %q must be oldest, beginning or end", p.start)
+	}
+	cluster, err := p.loadCluster()
+	if err = errors.Join(err, p.loadCheckpoint()); err != nil {
+		return err
+	}
+	store, err := dialCluster(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if p.isChanged = p.checkpoint.Cursors == nil; p.isChanged {
+		if p.checkpoint.Cursors, err = store.NewFeedCheckpoint(ctx, feedStarts[p.start]); err != nil {
+			return err
+		}
+	}
+	if err := p.saveCheckpoint(); err != nil {
+		return err
+	}
+	if err = p.printRecords(ctx, store); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !p.exitsAtEnd {
+		err = nil
+	}
+	return errors.Join(err, p.saveCheckpoint())
+}
+
+func (p *feedPrinter) printRecords(ctx context.Context, store *client.Client) error {
+	startTime, completeShards := time.Now(), map[int]bool{}
+	for batch, err := range store.FollowFeed(ctx, p.checkpoint.Cursors) {
+		if err == nil {
+			err = p.printBatch(&batch)
+		}
+		if batch.CompleteTime.After(startTime) {
+			completeShards[batch.Shard] = true
+		}
+		if err != nil || p.exitsAtEnd && len(completeShards) >= store.CountShards() {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *feedPrinter) printBatch(batch *client.FeedBatch) error {
+	var lines []byte
+	for _, entry := range batch.Entries {
+		lines = fmt.Appendf(lines, "{\"shard\":%d,\"id\":%q,%s\n", batch.Shard, entry.ID, entry.Data[1:])
+	}
+	if _, err := p.output.Write(lines); err != nil {
+		return err
+	}
+	if p.checkpoint.Cursors[batch.Shard] != batch.Cursor {
+		p.checkpoint.Cursors[batch.Shard], p.isChanged = batch.Cursor, true
+	}
+	if time.Since(p.saveTime) < checkpointInterval {
+		return nil
+	}
+	return p.saveCheckpoint()
+}
+
+func (p *feedPrinter) loadCheckpoint() error {
+	data, err := os.ReadFile(p.checkpointPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(textfile.TrimByteOrderMark(data), &p.checkpoint)
+	}
+	if err == nil && len(p.checkpoint.Cursors) == 0 {
+		err = errors.New("it has no cursors")
+	}
+	if err != nil {
+		return fmt.Errorf("--checkpoint %s is not a checkpoint of leasekv feed: %w", p.checkpointPath, err)
+	}
+	return nil
+}
+
+// saveCheckpoint first makes the output durable, if that is a file.
+func (p *feedPrinter) saveCheckpoint() error {
+	if p.checkpointPath == "" || !p.isChanged {
+		return nil
+	}
+	p.isChanged, p.saveTime = false, time.Now()
+	if file, isFile := p.output.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	data, err := json.Marshal(p.checkpoint)
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(p.checkpointPath, append(data, '\n'), 0o600)
+}
