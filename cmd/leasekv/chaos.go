@@ -100,7 +100,7 @@ func newChaosCommand() *cobra.Command {
 		Use:   "chaos SCENARIO...",
 		Short: "Run a cluster under load and faults, and check the promises",
 		Long: `Start a cluster on this host for each scenario, inject its faults under load, record what
-clients see, and check the promises P1 to P8. The name "all" selects every standard scenario.`,
+clients see, and check the promises P1 to P9. The name "all" selects every standard scenario.`,
 		Example: "  leasekv chaos list\n  leasekv chaos f3-machine --profile fast\n  leasekv chaos random --shards 64 --duration 30m\n  leasekv chaos soak --shards 64 --duration 60m",
 		Args:    cobra.MinimumNArgs(1),
 		RunE:    f.runScenarios,

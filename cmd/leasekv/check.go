@@ -20,7 +20,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "check DIR",
 		Short:   "Check a history of leasekv chaos against the promises",
-		Long:    "Check a history of leasekv chaos against the promises P1 to P8, and write DIR/timeline.html.",
+		Long:    "Check a history of leasekv chaos against the promises P1 to P9, and write DIR/timeline.html.",
 		Example: "  leasekv check chaos-results/f3-machine",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: rejectExplicitZeros,

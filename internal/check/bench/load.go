@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -145,7 +146,7 @@ func (a *apportioner) takeShare(fraction float64) int {
 func (l *Load) Run(ctx context.Context) (*Result, error) {
 	l.startTime = time.Now()
 	close(l.started)
-	startCPUTime := getCPUTime()
+	startCPUTime, finishConsumer := getCPUTime(), l.startFeedConsumer(ctx)
 	err := l.runPhase(PhaseLoad, func() error {
 		group, ctx := errgroup.WithContext(ctx)
 		for _, current := range l.drivers {
@@ -156,7 +157,8 @@ func (l *Load) Run(ctx context.Context) (*Result, error) {
 	l.Stop()
 	result := l.collectResult()
 	result.CPUCores = (getCPUTime() - startCPUTime).Seconds() / l.getTime().Seconds()
-	if err == nil {
+	feed, feedErr := finishConsumer()
+	if result.Feed, err = feed, cmp.Or(err, feedErr); err == nil {
 		err = l.runPhase(PhaseReadBack, func() (err error) {
 			if result.ReadBackKeyCount, err = l.readBackKeys(ctx); err != nil {
 				return fmt.Errorf("read-back: %w", err)

@@ -125,6 +125,9 @@ type Options struct {
 	// ClientCount Go clients share the requests of DriverClient at random. 0 means 1.
 	ClientCount int `json:"client_count,omitempty"`
 
+	// FollowsFeed adds a consumer of the whole change feed.
+	FollowsFeed bool `json:"feed,omitempty"`
+
 	// SeriesInterval is the resolution of the Timeline.
 	SeriesInterval time.Duration `json:"series_interval_ns"`
 	// MinGap is the duration of the shortest read gap that is recorded.
@@ -187,6 +190,7 @@ func (o *Options) Validate() error {
 	require(len(o.Gateways) > 0 || !o.IsGatewayByShard, "gateways", o.Gateways, "set with gateway-by-shard")
 	require(len(o.Gateways) == 0 || o.Driver == DriverLoop, "gateways", o.Gateways, "empty with driver %q", o.Driver)
 	require(!o.IsDirect || o.Driver == DriverLoop && len(o.Gateways) == 0, "direct", o.IsDirect, "false with gateways or driver %q", DriverClient)
+	require(!o.FollowsFeed || o.Store == nil, "feed", o.FollowsFeed, "false with another store")
 	require(slices.Contains(workloads, o.Workload), "workload", o.Workload, "one of %v", workloads)
 	require(!o.hasHolds() || o.ValueSize == 0 && o.Store == nil, "workload", o.Workload, "%q with value-size or another store", WorkloadDebit)
 	require(o.CardsPerAccount >= 1 && o.CardsPerAccount <= MaxKeyCount, "cards-per-account", o.CardsPerAccount, "from 1 to %d", MaxKeyCount)

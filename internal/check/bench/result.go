@@ -38,6 +38,8 @@ type Result struct {
 	CPUCores float64 `json:"cpu_cores"`
 	// ExpiryDuration runs from the first deadline of WorkloadExpire to the last answer in which a hold was open.
 	ExpiryDuration time.Duration `json:"expiry_duration_ns,omitzero"`
+	// Feed is nil without Options.FollowsFeed.
+	Feed *FeedResult `json:"feed,omitzero"`
 
 	// The remaining fields include the warm-up.
 	Timeline      *Timeline              `json:"-"`

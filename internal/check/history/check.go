@@ -26,6 +26,7 @@ const (
 // tally counts the evidence.
 type tally struct {
 	keys, reads, writes, probeAnswers, followerAnswers, probeRefusals, repeatedDebits, payments int
+	feedRecords, redeliveries                                                                   int
 	excludedProbes                                                                              map[Promise]int
 }
 
@@ -78,9 +79,13 @@ func (c *shardChecker) addFinding(promise Promise, status Status, instant time.D
 }
 
 func (r *Report) checkShard(shard int, operations []Operation, timeout time.Duration) {
+	deliveries, operations := separateDeliveries(operations)
 	c := &shardChecker{report: r, shard: shard, operations: operations, timeout: timeout, totals: tally{excludedProbes: map[Promise]int{}}}
 	c.checkKeys()
 	c.checkPayments()
+	if r.Run.HasFeedConsumer {
+		c.checkFeed(deliveries)
+	}
 	c.checkServingIntervals()
 	c.checkExclusions()
 	longestGap := c.checkReadGaps()
@@ -103,6 +108,8 @@ func (r *Report) checkShard(shard int, operations []Operation, timeout time.Dura
 	r.totals.probeRefusals += counts.probeRefusals
 	r.totals.repeatedDebits += counts.repeatedDebits
 	r.totals.payments += counts.payments
+	r.totals.feedRecords += counts.feedRecords
+	r.totals.redeliveries += counts.redeliveries
 	for promise, count := range counts.excludedProbes {
 		r.totals.excludedProbes[promise] += count
 	}
@@ -187,6 +194,7 @@ func (r *Report) summarizeEvidence() {
 	r.setEvidence(P6, diskFaultCount > 0, "%d replaced directories; %d probes of nodes that lacked writes", diskFaultCount, totals.excludedProbes[P6])
 	r.setEvidence(P7, totals.repeatedDebits > 0, "%d repeated request IDs on sampled keys, %d on others", totals.repeatedDebits, run.Load.DuplicateCount)
 	r.setEvidence(P8, totals.payments > 0, "%d commands on sampled cards and accounts", totals.payments)
+	r.setEvidence(P9, totals.feedRecords > 0, "%d records of sampled keys; %d redelivered after restarts of the consumer", totals.feedRecords, totals.redeliveries)
 	r.setEvidence(Validity, true, "%d injected faults", len(run.Faults))
 	r.setEvidence(Expectations, len(expectations) > 0, "%d expectations", len(expectations))
 	if !run.HasServingIntervals {

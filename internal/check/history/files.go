@@ -180,7 +180,7 @@ func parseOperations(source io.Reader, expectedCount int) ([]Operation, error) {
 
 func (o *Operation) validateFields() error {
 	switch {
-	case !slices.Contains([]Command{Get, Swap, CompareAndSwap, Create, Debit, Pay}, o.Command):
+	case !slices.Contains([]Command{Get, Swap, CompareAndSwap, Create, Debit, Pay, Consume}, o.Command):
 		return fmt.Errorf("unknown command %q", o.Command)
 	case !slices.Contains([]Outcome{Answered, Refused, Unknown, Invalid}, o.Outcome):
 		return fmt.Errorf("unknown outcome %q", o.Outcome)
@@ -188,6 +188,8 @@ func (o *Operation) validateFields() error {
 		return fmt.Errorf("start_ns %d must be from 0 to end_ns %d", o.Start, o.End)
 	case (o.Command == Pay) != (o.Payment != nil):
 		return fmt.Errorf("command is %q, and payment must be present only for %q", o.Command, Pay)
+	case (o.Command == Consume) != (o.Record != nil):
+		return fmt.Errorf("command is %q, and record must be present only for %q", o.Command, Consume)
 	case o.Payment != nil:
 		return o.Payment.Validate()
 	}

@@ -1,5 +1,5 @@
 // Package history stores what clients saw during a fault test, and checks it against the promises
-// P1 to P8. The checks are a function of the stored files alone and use no knowledge of the protocol.
+// P1 to P9. The checks are a function of the stored files alone and use no knowledge of the protocol.
 //
 // A history is a directory with run.json and one file of operations for each shard.
 package history
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-pay/leasekv/client"
 	"github.com/bellhaven-pay/leasekv/internal/check/bench"
 	"github.com/bellhaven-pay/leasekv/internal/check/ledger"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
@@ -33,6 +34,8 @@ type Run struct {
 	HasQuorumProbes bool `json:"has_quorum_probes"`
 	// HasLeaseReadCounts means that the read mode uses leases, and that probes set FollowsLeaseRead.
 	HasLeaseReadCounts bool `json:"has_lease_read_counts"`
+	// HasFeedConsumer means that the records of the sampled keys are among the operations.
+	HasFeedConsumer bool `json:"has_feed_consumer,omitzero"`
 	// HasServingIntervals is false for nodes on other hosts, and for quorum reads.
 	HasServingIntervals bool          `json:"has_serving_intervals"`
 	Faults              []Fault       `json:"faults"`
@@ -52,6 +55,8 @@ type Shard struct {
 	ServingIntervals []ServingInterval `json:"serving_intervals"`
 	// OperationCount reveals a shortened or exchanged operations file.
 	OperationCount int `json:"operation_count"`
+	// IsFeedComplete means that the consumer reached the end of the feed after the final reads.
+	IsFeedComplete bool `json:"is_feed_complete,omitzero"`
 }
 
 // Node identifies one replica.
@@ -147,6 +152,8 @@ const (
 	Debit Command = "debit"
 	// Pay is any command of package ledger. Key names a group of keys, which may hold a value twice.
 	Pay Command = "pay"
+	// Consume is no request, but the delivery of a record of the change feed.
+	Consume Command = "consume"
 )
 
 // Outcome is what the client learned about an Operation.
@@ -177,6 +184,9 @@ type Operation struct {
 	// Payment and its Reply are set for Pay.
 	Payment *ledger.Command `json:"payment,omitzero"`
 	Reply   ledger.Reply    `json:"reply,omitzero"`
+	// Record and RecordID are set for Consume.
+	Record   *client.FeedRecord `json:"record,omitzero"`
+	RecordID string             `json:"record_id,omitzero"`
 	// Node is set for a probe, which reads from that node directly.
 	Node raft.NodeID `json:"node,omitzero"`
 	// IsReadOnly marks a probe on a connection that has sent READONLY.

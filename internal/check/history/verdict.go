@@ -25,6 +25,7 @@ const (
 	P6 Promise = "P6"
 	P7 Promise = "P7"
 	P8 Promise = "P8"
+	P9 Promise = "P9"
 	// Validity requires enough traffic, faults that took effect, and a scenario that ran to its end.
 	Validity Promise = "test"
 	// Expectations requires the scenario's own assertions.
@@ -42,6 +43,7 @@ var promiseTitles = []Verdict{
 	{Promise: P6, Title: "a bad disk catches up first"},
 	{Promise: P7, Title: "a debit is applied once"},
 	{Promise: P8, Title: "money is conserved"},
+	{Promise: P9, Title: "the feed has every change"},
 	{Promise: Validity, Title: "the test is valid"},
 	{Promise: Expectations, Title: "its expectations hold"},
 }

@@ -38,6 +38,7 @@ type checker struct {
 	transactions transactionChecker
 	programs     programChecker
 	payments     paymentChecker
+	feed         feedChecker
 	// corrupted is the node whose state a fault has changed, until it is repaired. Its replies are still checked.
 	corrupted *node
 	// hasForked is true after a rollback outside the fault model, which permits conflicts and overlapping leases.
@@ -189,6 +190,9 @@ func (c *cluster) checkState(n *node) {
 	}
 	if status.StateHash != expected.stateHash {
 		c.reportViolation(CheckEqualState, "%v and %v have different state hashes at index %d", n, expected.hashSource, expected.Index)
+	}
+	if c.settings.FeedCapacity > 0 {
+		c.checkFeed(n, expected)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/shard/copycheck"
 	"github.com/bellhaven-pay/leasekv/internal/shard/identity"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -213,6 +214,8 @@ func (n *node) startProcess() {
 		SharedReads:       p.newSharedReadHost(),
 		OnRouteChange:     p.handleRouteChange,
 		FileCheckInterval: c.settings.FileCheckInterval,
+		FeedCapacity:      c.settings.FeedCapacity,
+		GetWallTime:       func() kv.WallTime { return kv.WallTime(c.now.Milliseconds()) },
 	})
 	p.startSessions()
 	n.connectToService()

@@ -71,6 +71,7 @@ func listRequiredPaths() []Path {
 	paths = append(paths, divergencePaths...)
 	paths = append(paths, leadershipPaths...)
 	paths = append(paths, transactionPaths...)
+	paths = append(paths, feedPaths...)
 	paths = append(paths, programPaths...)
 	paths = append(paths, listPaymentPaths()...)
 	for _, injected := range faults {

@@ -85,6 +85,7 @@ func Run(seed uint64, options Options) Result {
 		result.ResumeTime = c.checkReadsResume()
 		c.checkConvergence()
 		c.checkHoldsExpire()
+		c.checkExpiriesAreReported()
 		if options.UsesService {
 			c.checkGrantsReopen()
 		}

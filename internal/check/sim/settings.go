@@ -31,6 +31,7 @@ type settings struct {
 	// These sizes are small, so that compaction and snapshot transfer happen constantly.
 	SegmentSize, SnapshotLogSize       int64
 	RetainedLogSize, SnapshotChunkSize int
+	FeedCapacity                       int64
 
 	ChangesMembership bool
 	// RequiresClientLease adds clients that time the lease, and freezes beyond max_clock_pause.
@@ -59,6 +60,7 @@ func drawSettings(seed uint64) settings {
 		RebalanceDelay:    drawElement(random, 0, timing.ElectionTimeout/2, 3*timing.ElectionTimeout),
 
 		RequiresClientLease: random.drawBool(0.15),
+		FeedCapacity:        drawElement[int64](random, 6<<10, 16<<10),
 	}
 	if seed >= FirstAdaptiveSeed {
 		drawn.enableAdaptivePromise()

@@ -70,6 +70,9 @@ func WriteReport(output io.Writer, result *bench.Result) {
 	if o.Workload == bench.WorkloadExpire {
 		fmt.Fprintf(output, "expiry:    the last open hold was seen %s after the first deadline\n", FormatLatency(result.ExpiryDuration))
 	}
+	if feed := result.Feed; feed != nil {
+		fmt.Fprintf(output, "feed:      %d records; lag p50 %s, p99 %s, max %s\n", feed.RecordCount, FormatLatency(feed.Lag.P50), FormatLatency(feed.Lag.P99), FormatLatency(feed.Lag.Max))
+	}
 	WriteChecks(output, result)
 }
 
