@@ -170,14 +170,18 @@ func (m *members) applyView() {
 		n.replica.MarkRemoved()
 		n.logger.Warn("this node has been removed from its shard, and only redirects clients", "revision", layout.Revision.Number)
 	}
-	var drained []raft.NodeID
+	var drained, remote []raft.NodeID
 	for _, member := range layout.Nodes {
 		if member.IsDrained {
 			drained = append(drained, member.ID)
 		}
+		if m.view.Load().IsOutsideLeaderZone(member) {
+			remote = append(remote, member.ID)
+		}
 	}
 	m.publishOrigin()
 	n.replica.SetRanking(layout.PreferredLeader, drained)
+	n.replica.SetRemoteNodes(remote)
 	m.updatePeers()
 }
 

@@ -9,6 +9,14 @@ import (
 // CanLead reports whether the node, which may be nil, can be a preferred leader.
 func CanLead(node *Node) bool { return node != nil && !node.IsLearner && !node.IsDrained }
 
+// IsOutsideLeaderZone reports whether the cluster has a leader_zone, and node is not in the zone of its preferred leader.
+// That leader is replicated, so nodes whose files name different zones still agree.
+func (c *Cluster) IsOutsideLeaderZone(node Node) bool {
+	return c.LeaderZone != "" && slices.ContainsFunc(c.GetShardNodes(node.Shard), func(other Node) bool {
+		return other.ID == c.GetPreferredLeader(node.Shard) && other.Zone != node.Zone
+	})
+}
+
 // leaderSpread assigns the preferred leaders of layouts to machines.
 type leaderSpread struct {
 	layouts    []Layout
