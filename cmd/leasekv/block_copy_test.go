@@ -14,7 +14,7 @@ import (
 
 func TestCopyRecoversIfAPeerHasHeardLaterBatchesOfTheOriginal(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
-	holder, copied, witness := cluster.Topology.Nodes[0], cluster.Topology.Nodes[1], cluster.Topology.Nodes[2]
+	holder, copied, third := cluster.Topology.Nodes[0], cluster.Topology.Nodes[1], cluster.Topology.Nodes[2]
 	killNode := func(node topology.Node) {
 		require.NoError(t, cluster.Faults.KillAndHold(testcluster.NewContext(t), []topology.Node{node}))
 	}
@@ -28,12 +28,12 @@ func TestCopyRecoversIfAPeerHasHeardLaterBatchesOfTheOriginal(t *testing.T) {
 	}
 	waitUntilHealthy(t, cluster.Admin)
 	rollBack := captureSegments(t, cluster.Directory.GetNodeDirectory(copied.ID))
-	killNode(witness)
+	killNode(third)
 	writeKey(t, cluster.Admin, 0, "after the copy")
 	killNode(holder)
 	// On the new connection, the report of the original precedes its appends and its vote. Either node can win the election.
-	releaseNodes(t, cluster, witness)
-	waitForStatus(witness, func(status replica.Status) bool { return status.Leader == copied.ID || status.Leader == witness.ID })
+	releaseNodes(t, cluster, third)
+	waitForStatus(third, func(status replica.Status) bool { return status.Leader == copied.ID || status.Leader == third.ID })
 	removeBootRecords(t, cluster.Admin, copied)
 	killNode(copied)
 

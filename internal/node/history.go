@@ -53,7 +53,7 @@ func (n *network) receiveGossip(peer raft.NodeID, channel transport.Channel, pay
 		n.recordPeerOrigin(sender, remote)
 	}
 	if !found || sender.Shard != n.node.self.Shard {
-		remote.InitRecordHash, remote.Settings.FounderHash = 0, 0
+		remote.InitRecordHash, remote.Settings.InitialMembersHash = 0, 0
 	}
 	if channel == transport.ChannelHints && local.Origin == 0 && n.node.replica.GetRoute().Term == 0 {
 		// A sender without an origin would match, and its epochs would suspend the shards of a later init.

@@ -64,7 +64,7 @@ func (c *testCluster) createHistory(history raft.History) (directory string) {
 	}
 	c.findServingNode(c.topology.GetShardNodes(0), "OK", "SET", "b", c.directory)
 	if history.Origin == 0 {
-		c.waitForWitnesses(1)
+		c.waitForStoredEpoch(1)
 	}
 	return c.directory
 }
@@ -86,13 +86,13 @@ func (c *testCluster) waitForSuspension(cause string, members ...topology.Node) 
 	c.waitForStatuses("the node is suspended: "+cause, members, func(status replica.Status) bool { return strings.Contains(status.ExclusionCause, cause) })
 }
 
-// waitForWitnesses waits until the peers of shard 0 have stored its epoch.
-func (c *testCluster) waitForWitnesses(epoch raft.Epoch) {
+// waitForStoredEpoch waits until the peers of shard 0 have stored its epoch.
+func (c *testCluster) waitForStoredEpoch(epoch raft.Epoch) {
 	for _, member := range c.topology.GetShardNodes(0) {
 		for _, id := range hints.ListOverlayPeers(c.topology, member.ID) {
 			peer, _ := c.topology.FindNode(id)
 			path := filepath.Join(c.getOptions(peer).DataDirectory, storage.ShardHistoriesName)
-			c.waitUntil("the witness has stored the epoch", func() bool { return node.ReadFirstWitnessedEpoch(path) == epoch })
+			c.waitUntil("the peer has stored the epoch", func() bool { return node.ReadFirstStoredEpoch(path) == epoch })
 		}
 	}
 }
@@ -137,7 +137,7 @@ func TestMachineRecordSuspendsDirectoriesFromBeforeARestore(t *testing.T) {
 }
 
 // The other shard has a leader, and one member of this shard remembers one, or still leads.
-func TestRunningNodesOfAnEarlierInitDoNotOutweighTheMachineRecordsOfAMajority(t *testing.T) {
+func TestRunningNodesOfAnEarlierInitDoNotOverrideTheMachineRecordsOfAMajority(t *testing.T) {
 	for name, histories := range map[string][2]raft.History{
 		"two origins":      {{Origin: 1}, {Origin: 2}},
 		"two init records": {{InitRecordHash: 1}, {InitRecordHash: 2}},
@@ -169,7 +169,7 @@ func TestRunningNodesOfAnEarlierInitDoNotOutweighTheMachineRecordsOfAMajority(t 
 	}
 }
 
-func TestWitnessesSuspendAMajorityOfAnotherInitWithoutAnOrigin(t *testing.T) {
+func TestOtherShardsSuspendAMajorityOfAnotherInitWithoutAnOrigin(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, topology.NewFastTiming(), false)
 	majority := c.topology.Nodes[:2]
@@ -183,7 +183,7 @@ func TestWitnessesSuspendAMajorityOfAnotherInitWithoutAnOrigin(t *testing.T) {
 	c.findServingNode(c.topology.GetShardNodes(0), current, "GET", "b")
 }
 
-func TestWitnessSuspendsARevertedShardWithoutAnOriginUntilRecover(t *testing.T) {
+func TestAnotherShardSuspendsARevertedShardWithoutAnOriginUntilRecover(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2, topology.NewFastTiming(), false)
 	members, history := c.topology.GetShardNodes(0), raft.History{InitRecordHash: 1}
@@ -191,21 +191,21 @@ func TestWitnessSuspendsARevertedShardWithoutAnOriginUntilRecover(t *testing.T) 
 	c.restartNodes(t.TempDir(), false, members...)
 	c.startEpoch(0, 7, raft.History{})
 	c.directory = directory
-	c.waitForWitnesses(7)
+	c.waitForStoredEpoch(7)
 	c.restartNodes(directory, true, c.topology.Nodes...)
 	c.waitForSuspension("has had a leader in epoch 7", members...)
 	c.startEpoch(0, 8, history)
 	c.findServingNode(members, directory, "GET", "b")
 }
 
-func TestInventoryHoldsTheWitnessedEpochAfterARestart(t *testing.T) {
+func TestInventoryHoldsTheStoredEpochAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2, topology.NewFastTiming(), false)
-	directory, witnesses := c.createHistory(raft.History{InitRecordHash: 1}), c.topology.GetShardNodes(1)
+	directory, otherNodes := c.createHistory(raft.History{InitRecordHash: 1}), c.topology.GetShardNodes(1)
 	c.stopNodes(c.topology.Nodes...)
-	c.restartNodes(directory, true, witnesses...)
-	c.waitForLeader(witnesses...)
-	inventory, err := c.admin.GetInventory(c.ctx, witnesses[0])
+	c.restartNodes(directory, true, otherNodes...)
+	c.waitForLeader(otherNodes...)
+	inventory, err := c.admin.GetInventory(c.ctx, otherNodes[0])
 	require.NoError(t, err)
-	require.Equal(t, raft.Epoch(1), inventory.LeaderEpochs[0], "a restore of shard 0 must exceed the witnessed epoch")
+	require.Equal(t, raft.Epoch(1), inventory.LeaderEpochs[0], "a restore of shard 0 must exceed the stored epoch")
 }

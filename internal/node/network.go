@@ -137,7 +137,7 @@ func (n *network) receiveFrame(peer raft.NodeID, channel transport.Channel, payl
 		}
 	case transport.ChannelBatches:
 		err = n.batchReporter.receiveReport(peer, payload)
-	case transport.ChannelWitness:
+	case transport.ChannelHistories:
 		err = n.receiveGossip(peer, channel, payload, n.node.historyTracker.shardHistories.receiveReport)
 	default:
 		err = n.receiveGossip(peer, channel, payload, n.gossip.ReceiveMessage)

@@ -18,7 +18,7 @@ func (n *network) announceOrigin(peer raft.NodeID) {
 }
 
 func (n *network) recordPeerOrigin(peer topology.Node, history raft.History) {
-	// Without an origin, only the report of a witness confirms anything.
+	// Without an origin, only the report of another shard confirms anything.
 	isConfirmation := history.Origin != 0
 	if peer.Shard != n.node.self.Shard && history.Origin == n.node.replica.GetHistory().Origin && isConfirmation {
 		n.node.replica.ConfirmOrigin()

@@ -11,8 +11,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
 )
 
-// checkReplicaCount covers a cluster file with a later revision of the shard, which does not list the founders.
-// Where the founders do not reveal the original value, it expects the one with which the directory has run.
+// checkReplicaCount covers a cluster file with a later revision of the shard, which does not list the initial members.
+// Where the initial members do not reveal the original value, it expects the one with which the directory has run.
 func (n *node) checkReplicaCount() error {
 	cluster, shard, state := n.options.Cluster, n.self.Shard, n.store.GetHardState()
 	file, recorded := n.newRecordFile(filepath.Join(n.options.DataDirectory, storage.ReplicaCountName)), 0
@@ -20,15 +20,15 @@ func (n *node) checkReplicaCount() error {
 		recorded, err = decodeRecord(data, func(reader *wire.Reader) int { return int(reader.ReadBounded(topology.MaxReplicaCount)) })
 		return err
 	})
-	actual, founderHash := cluster.ReplicaCount, state.History.Settings.FounderHash
+	actual, membersHash := cluster.ReplicaCount, state.History.Settings.InitialMembersHash
 	expected, advice := recorded, fmt.Sprintf(", or delete %s if this node has run with an edited value", file.path)
-	if inferred := cmp.Or(cluster.InferReplicaCount(shard, founderHash), len(n.store.GetInitRecord())); founderHash != 0 && inferred != 0 {
+	if inferred := cmp.Or(cluster.InferReplicaCount(shard, membersHash), len(n.store.GetInitRecord())); membersHash != 0 && inferred != 0 {
 		expected, advice = inferred, ""
 	}
 	if replica.AreSettingsFixed(state) && expected != 0 && actual != expected {
 		return fmt.Errorf("%w: replica_count is %d instead of %d; undo the edit, because only leasekv member changes members%s", replica.ErrSettingsChanged, actual, expected, advice)
 	}
-	isInferable := cluster.HasGeneratedFounders(shard, cmp.Or(cluster.GetFixedSettings(shard).FounderHash, founderHash))
+	isInferable := cluster.HasGeneratedInitialMembers(shard, cmp.Or(cluster.GetFixedSettings(shard).InitialMembersHash, membersHash))
 	if recorded != actual && (recorded != 0 || !isInferable) {
 		file.storeContent(encodeRecord(wire.AppendUint(nil, actual)))
 	}

@@ -13,7 +13,7 @@ import (
 // In a cluster without an incarnation, nothing in the logs links a shard to the others of its init. So each node
 // stores the history in which the shards of its peers have had a leader, and reports it back to them.
 
-// historyReport is the payload of transport.ChannelWitness.
+// historyReport is the payload of transport.ChannelHistories.
 type historyReport struct {
 	// sender is unknown while the sender has no leader. receiver is what it has stored for the receiver's shard.
 	sender, receiver identity.History
@@ -58,7 +58,7 @@ func (s *shardHistories) sendReport(id raft.NodeID) {
 	if tracker.hasLeader {
 		report.sender = tracker.own.History
 	}
-	n.network.sendGossip(id, transport.ChannelWitness, identity.AppendHistory(identity.AppendHistory(nil, report.sender), report.receiver))
+	n.network.sendGossip(id, transport.ChannelHistories, identity.AppendHistory(identity.AppendHistory(nil, report.sender), report.receiver))
 }
 
 func (s *shardHistories) sendReports() {

@@ -8,8 +8,8 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 )
 
-// ReadFirstWitnessedEpoch returns the epoch of shard 0 in the file of a shardHistories, or 0.
-func ReadFirstWitnessedEpoch(path string) raft.Epoch {
+// ReadFirstStoredEpoch returns the epoch of shard 0 in the file of a shardHistories, or 0.
+func ReadFirstStoredEpoch(path string) raft.Epoch {
 	data, _ := os.ReadFile(path)
 	reader := wire.NewReader(data)
 	reader.ReadUint() // recordVersion

@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/ops/supervisor"
 )
 
-func TestFoundersAndLaterNodesRefuseAnEditedReplicaCount(t *testing.T) {
+func TestInitialMembersAndLaterNodesRefuseAnEditedReplicaCount(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	testcluster.RequireSuccess(t, "member", "add", "--data-dir="+string(cluster.Directory), fmt.Sprint("--base-port=", testcluster.ReservePorts(t, 1)), "--shard=0", "m4=127.0.0.1")
@@ -36,7 +36,7 @@ func TestReplicaCountCanBeEditedAfterAFailedInit(t *testing.T) {
 	clusterFile := filepath.Join(t.TempDir(), "cluster.toml")
 	require.NoError(t, os.WriteFile(clusterFile, cluster.Format(), 0o600))
 	machine := startMachine(t, clusterFile, "m1")
-	// This first step of init stores the hash of both founders.
+	// This first step of init stores the hash of both initial members.
 	_, err = adminclient.NewClient(cluster).ProposeOrigin(testcluster.NewContext(t), cluster.Nodes[0])
 	require.NoError(t, err)
 	require.NoError(t, machine.Stop())
@@ -53,7 +53,7 @@ func TestReplicaCountCanBeEditedAfterAFailedInit(t *testing.T) {
 
 func TestNodesThatCannotInferReplicaCountRefuseAnEdit(t *testing.T) {
 	t.Parallel()
-	for name, revision := range map[string]uint64{"removed founder with a custom ID": 0, "no founder hash": 1} {
+	for name, revision := range map[string]uint64{"removed initial member with a custom ID": 0, "no hash of the initial members": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, err := topology.GenerateCluster(topology.Plan{ShardCount: 1, ReplicaCount: 1, Profile: topology.ProfileFixedSecond, BasePort: testcluster.ReservePorts(t, 2)})

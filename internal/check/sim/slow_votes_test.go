@@ -55,7 +55,7 @@ func TestSlowDiskOfFirstCandidateDoesNotPreventElection(t *testing.T) {
 	}
 }
 
-func TestContenderOnSlowLinksDelaysNoElection(t *testing.T) {
+func TestCandidateOnSlowLinksDelaysNoElection(t *testing.T) {
 	forEachFastShard(t, func(c *cluster, slow *node) {
 		c.cutLinks(c.scaleTimeout(1.2), func(_, _ *node) bool { return true })
 		c.cutLinks(c.scaleTimeout(2.5), func(from, to *node) bool { return from != slow && to != slow })

@@ -13,7 +13,7 @@ func (c *Cluster) GetFixedSettings(shard int) raft.FixedSettings {
 	if c.Revisions[shard].Number > 0 {
 		return settings
 	}
-	settings.FounderHash = computeFounderHash(c.listSortedIDs(shard))
+	settings.InitialMembersHash = computeInitialMembersHash(c.listSortedIDs(shard))
 	return settings
 }
 
@@ -25,7 +25,7 @@ func (c *Cluster) listSortedIDs(shard int) (ids []raft.NodeID) {
 	return ids
 }
 
-func computeFounderHash(sortedIDs []raft.NodeID) raft.HistoryID {
+func computeInitialMembersHash(sortedIDs []raft.NodeID) raft.HistoryID {
 	var encoded []byte
 	for _, id := range sortedIDs {
 		encoded = wire.AppendUint(encoded, id)
@@ -33,25 +33,25 @@ func computeFounderHash(sortedIDs []raft.NodeID) raft.HistoryID {
 	return raft.ComputeHistoryID(encoded)
 }
 
-func computeGeneratedFounderHash(shard, count int) raft.HistoryID {
+func computeGeneratedInitialMembersHash(shard, count int) raft.HistoryID {
 	ids := make([]raft.NodeID, count)
 	for replica := range ids {
 		ids[replica] = raft.NodeID(1 + shard*count + replica)
 	}
-	return computeFounderHash(ids)
+	return computeInitialMembersHash(ids)
 }
 
-// HasGeneratedFounders reports whether founderHash is that of shard in a generated cluster with c.ReplicaCount.
-func (c *Cluster) HasGeneratedFounders(shard int, founderHash raft.HistoryID) bool {
-	return founderHash == computeGeneratedFounderHash(shard, c.ReplicaCount)
+// HasGeneratedInitialMembers reports whether membersHash is that of shard in a generated cluster with c.ReplicaCount.
+func (c *Cluster) HasGeneratedInitialMembers(shard int, membersHash raft.HistoryID) bool {
+	return membersHash == computeGeneratedInitialMembersHash(shard, c.ReplicaCount)
 }
 
-// InferReplicaCount returns the number of founders that gives shard founderHash, or 0 if it is unknown. The candidates are
-// the IDs of a generated cluster, and the shard's lowest IDs, which are the founders until one of them is removed.
-func (c *Cluster) InferReplicaCount(shard int, founderHash raft.HistoryID) int {
+// InferReplicaCount returns the number of initial members that gives shard membersHash, or 0 if it is unknown. The candidates are
+// the IDs of a generated cluster, and the shard's lowest IDs, which are the initial members until one of them is removed.
+func (c *Cluster) InferReplicaCount(shard int, membersHash raft.HistoryID) int {
 	memberIDs := c.listSortedIDs(shard)
 	for count := 1; count <= MaxReplicaCount; count++ {
-		if computeGeneratedFounderHash(shard, count) == founderHash || count <= len(memberIDs) && computeFounderHash(memberIDs[:count]) == founderHash {
+		if computeGeneratedInitialMembersHash(shard, count) == membersHash || count <= len(memberIDs) && computeInitialMembersHash(memberIDs[:count]) == membersHash {
 			return count
 		}
 	}

@@ -59,7 +59,7 @@ func FuzzDecodeHello(f *testing.F) {
 // nothing may remain of the connection once it has ended.
 func FuzzSession(f *testing.F) {
 	stream := appendFrame(nil, channelHello, appendHello(nil, hello{versions: supportedVersions, sender: newIdentity(2), receiver: 1}))
-	for _, channel := range []Channel{ChannelRaft, ChannelHints, ChannelLayouts, ChannelWitness, channelRefusal, channelHello} {
+	for _, channel := range []Channel{ChannelRaft, ChannelHints, ChannelLayouts, ChannelHistories, channelRefusal, channelHello} {
 		f.Add(AppendFrame(bytes.Clone(stream), channel, []byte("payload"), supportedVersions.highest))
 	}
 	node := startNode(f, newIdentity(1))

@@ -27,7 +27,7 @@ const (
 	ChannelLayouts
 	// channelAck has no payload (liveness.go).
 	channelAck
-	ChannelWitness
+	ChannelHistories
 	ChannelBatches
 )
 

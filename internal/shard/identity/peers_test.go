@@ -39,7 +39,7 @@ func TestStoredHistoryIsReplacedOnlyForALaterEpoch(t *testing.T) {
 		"first leader":            {History{}, newHistory(1, 0), newHistory(1, 0)},
 		"no leader":               {newHistory(1, 0), History{}, newHistory(1, 0)},
 		"another init":            {newHistory(1, 0), newHistory(2, 0), newHistory(1, 0)},
-		"a founder leads":         {newHistory(0, 0), newHistory(1, 0), newHistory(1, 0)},
+		"an initial member leads": {newHistory(0, 0), newHistory(1, 0), newHistory(1, 0)},
 		"restore":                 {newHistory(1, 0), newHistory(0, 5), newHistory(1, 5)},
 		"earlier epoch":           {newHistory(0, 5), newHistory(1, 0), newHistory(0, 5)},
 		"recover of another init": {newHistory(1, 0), newHistory(2, 5), newHistory(2, 5)},

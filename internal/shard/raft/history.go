@@ -60,9 +60,9 @@ type History struct {
 // FixedSettings holds the values of the cluster file that must not change once a shard has data.
 type FixedSettings struct {
 	ShardCount int `json:"shard_count"`
-	// FounderHash covers the node IDs of the shard at revision 0, which no log entry records.
+	// InitialMembersHash covers the node IDs of the shard at revision 0, which no log entry records.
 	// It is 0 for a node that knows only later revisions.
-	FounderHash HistoryID `json:"founder_hash,omitzero"`
+	InitialMembersHash HistoryID `json:"founder_hash,omitzero"`
 }
 
 // areConflicting reports whether both values are known and differ.
@@ -76,7 +76,7 @@ func (s FixedSettings) CheckMatch(expected FixedSettings) error {
 	switch {
 	case areConflicting(s.ShardCount, expected.ShardCount):
 		return fmt.Errorf("shard_count is %d instead of %d", s.ShardCount, expected.ShardCount)
-	case areConflicting(s.FounderHash, expected.FounderHash):
+	case areConflicting(s.InitialMembersHash, expected.InitialMembersHash):
 		return errors.New("the nodes of the shard have other IDs, or replica_count differs")
 	}
 	return nil
@@ -113,7 +113,7 @@ func AppendHistory(buffer []byte, history History) []byte {
 		buffer = wire.AppendUint(buffer, id)
 	}
 	buffer = wire.AppendUint(buffer, history.AncestorLimit)
-	return wire.AppendUint(wire.AppendUint(buffer, history.Settings.ShardCount), history.Settings.FounderHash)
+	return wire.AppendUint(wire.AppendUint(buffer, history.Settings.ShardCount), history.Settings.InitialMembersHash)
 }
 
 // ReadHistory reads a value of AppendHistory.
@@ -122,6 +122,6 @@ func ReadHistory(reader *wire.Reader) History {
 	return History{
 		Origin: readID(), InitRecordHash: readID(), BackupSource: readID(), EpochID: readID(),
 		AncestorLimit: Epoch(reader.ReadUint()),
-		Settings:      FixedSettings{ShardCount: int(reader.ReadBounded(math.MaxInt32)), FounderHash: readID()},
+		Settings:      FixedSettings{ShardCount: int(reader.ReadBounded(math.MaxInt32)), InitialMembersHash: readID()},
 	}
 }

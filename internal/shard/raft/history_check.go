@@ -88,8 +88,8 @@ func (c *Core) adoptHistory(remote History, epoch Epoch) {
 		remote.EpochID, remote.AncestorLimit = local.EpochID, local.AncestorLimit
 	}
 	if remote.Origin != 0 {
-		// A node that joined later learns the founders only from its peers.
-		c.state.History.Settings.FounderHash = cmp.Or(local.Settings.FounderHash, remote.Settings.FounderHash)
+		// A node that joined later learns the initial members only from its peers.
+		c.state.History.Settings.InitialMembersHash = cmp.Or(local.Settings.InitialMembersHash, remote.Settings.InitialMembersHash)
 	}
 	c.enterHistory(remote, epoch)
 }
@@ -110,7 +110,7 @@ func (c *Core) enterHistory(history History, epoch Epoch) {
 func (c *Core) GetHistory() History {
 	history := c.state.History
 	history.Settings = FixedSettings{
-		ShardCount: c.config.Settings.ShardCount, FounderHash: cmp.Or(c.config.Settings.FounderHash, history.Settings.FounderHash),
+		ShardCount: c.config.Settings.ShardCount, InitialMembersHash: cmp.Or(c.config.Settings.InitialMembersHash, history.Settings.InitialMembersHash),
 	}
 	return history
 }

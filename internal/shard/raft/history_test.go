@@ -72,7 +72,7 @@ func TestEmptyNodeRefusesLeaderWithOtherShardCount(t *testing.T) {
 }
 
 func TestHistoryEncodingIsStable(t *testing.T) {
-	history := History{Origin: 1, InitRecordHash: 2, BackupSource: 3, EpochID: 4, AncestorLimit: 5, Settings: FixedSettings{ShardCount: 6, FounderHash: 7}}
+	history := History{Origin: 1, InitRecordHash: 2, BackupSource: 3, EpochID: 4, AncestorLimit: 5, Settings: FixedSettings{ShardCount: 6, InitialMembersHash: 7}}
 	encoded := AppendHistory(nil, history)
 	require.Equal(t, []byte{1, 2, 3, 4, 5, 6, 7}, encoded)
 	reader := wire.NewReader(encoded)

@@ -284,7 +284,7 @@ func (r *Replica) Process() time.Duration {
 func (r *Replica) completeRequests() bool {
 	waiterCount := r.reads.GetLength() + r.writes.waiters.GetLength()
 	r.measureRoundTrip()
-	r.excusePause(r.now)
+	r.restartTimeoutAfterPause(r.now)
 	r.applyCommitted()
 	r.expireWrites()
 	r.completeReads()

@@ -54,9 +54,9 @@ func (r *Replica) checkLoadedSettings(hardState raft.HardState, state *kv.State)
 	if hardState.History.Settings.ShardCount != 0 || settings.ShardCount == 0 {
 		return CheckStoredSettings(hardState, settings)
 	}
-	founderCount := len(r.options.Store.GetInitRecord())
-	if settings.FounderHash != 0 && hardState.Term > 0 && founderCount > 0 && founderCount != len(r.options.Members) {
-		return wrapSettingsError(fmt.Errorf("replica_count is %d instead of %d", len(r.options.Members), founderCount))
+	initialCount := len(r.options.Store.GetInitRecord())
+	if settings.InitialMembersHash != 0 && hardState.Term > 0 && initialCount > 0 && initialCount != len(r.options.Members) {
+		return wrapSettingsError(fmt.Errorf("replica_count is %d instead of %d", len(r.options.Members), initialCount))
 	}
 	err := checkKeySlots(state, r.options.Shard, settings.ShardCount)
 	if r.options.IsShardCountConfirmed && errors.Is(err, errShardCountUnconfirmed) {

@@ -37,13 +37,13 @@ type diskProgress struct {
 // GetTimeSinceProgress returns the time since the shard last advanced toward a commit.
 func (r *Replica) GetTimeSinceProgress() time.Duration {
 	now := r.options.Clock.Now().Raw
-	r.excusePause(now)
+	r.restartTimeoutAfterPause(now)
 	return max(0, now.Sub(r.writes.progress.getTimeoutStart()))
 }
 
-// excusePause restarts the timeout of a leader that has not run for half of it, and so could not commit. It does
+// restartTimeoutAfterPause restarts the timeout of a leader that has not run for half of it, and so could not commit. It does
 // so once between two advances, or a lagging leader without a majority would never answer.
-func (r *Replica) excusePause(now clock.Instant) {
+func (r *Replica) restartTimeoutAfterPause(now clock.Instant) {
 	if progress := &r.writes.progress; now.Sub(progress.wakeTime) >= r.options.RequestTimeout/2 && !progress.hasExcusedPause && r.core.IsLeader() && r.writes.waiters.GetLength() > 0 {
 		progress.lastTime, progress.hasExcusedPause = now, true
 	}
