@@ -31,6 +31,19 @@ type clientCaller struct {
 	clients [operationCount][]*client.Client
 }
 
+// borrowedCaller uses the clients of another Load, and leaves them open.
+type borrowedCaller struct{ caller }
+
+func (borrowedCaller) closeCaller() {}
+
+// UseClientsOf makes l send through the clients of source, which must outlive it. Both need DriverClient. Call it before Run.
+func (l *Load) UseClientsOf(source *Load) {
+	for index, w := range l.workers {
+		l.drivers[index].closeConnections()
+		l.drivers[index] = &callDriver{worker: w, caller: borrowedCaller{source.drivers[0].(*callDriver).caller}}
+	}
+}
+
 func dialClientCaller(ctx context.Context, options *Options, table *routing.Table) (*clientCaller, error) {
 	s := &clientCaller{}
 	for range max(options.ClientCount, 1) {

@@ -140,13 +140,16 @@ func (s *script) separateZones(roundTrip time.Duration) {
 
 // runSecondLoad runs another checked load on keys of its own. The result is nil after an error.
 func (s *script) runSecondLoad(options bench.Options) (result *bench.Result) {
-	options.KeyPrefix, options.KeyCount = "other:", max(options.KeyCount/100, 1)
+	options.KeyPrefix, options.KeyCount, options.ClientCount = "other:", max(options.KeyCount/100, 1), 1
 	s.runStep("run the second load", func(ctx context.Context) error {
 		load, err := bench.PrepareLoad(ctx, options)
 		if err != nil {
 			return err
 		}
 		defer load.Close()
+		if options.Driver == bench.DriverClient {
+			load.UseClientsOf(s.load)
+		}
 		if result, err = load.Run(ctx); err != nil {
 			return err
 		}
