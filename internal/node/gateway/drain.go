@@ -32,6 +32,8 @@ func (g *gateway) beginDrain(ctx context.Context, schedule drainSchedule) {
 	g.cancelService()
 	g.listener.Close()
 	g.postToWorkers(func(w *worker) {
+		w.isDraining = true
+		w.cancelMove()
 		w.loop.NewTimer(w.server.EndConnections).Reset(schedule.busyTimeout)
 		w.repeatTask(schedule.idleTimeout, w.server.CloseIdleConnections)
 	})

@@ -16,6 +16,8 @@ type counters struct {
 	sharedReads uint64
 	// linkReads arrived over read links. They are no part of answeredReads.
 	linkReads uint64
+	// movedConnections have left for another worker.
+	movedConnections uint64
 }
 
 func (c *counters) countAnswer(class routing.Class) {
@@ -30,10 +32,11 @@ func (c *counters) countAnswer(class routing.Class) {
 type statistics struct {
 	connections server.Counters
 	requests    counters
+	load        float64
 }
 
 func (w *worker) publishStatistics() *statistics {
-	current := &statistics{w.server.GetCounters(), w.backend.counters}
+	current := &statistics{w.server.GetCounters(), w.backend.counters, w.load}
 	current.requests.linkReads = w.backend.local.linkReadCount
 	w.published.Store(current)
 	return current
@@ -53,6 +56,7 @@ func (g *gateway) sumStatistics(caller *worker) (total statistics) {
 		total.requests.repeatedReads += share.requests.repeatedReads
 		total.requests.sharedReads += share.requests.sharedReads
 		total.requests.linkReads += share.requests.linkReads
+		total.requests.movedConnections += share.requests.movedConnections
 	}
 	return total
 }
@@ -75,7 +79,7 @@ func (b *backend) ListInfoSections() []server.InfoSection {
 			{"answered_reads", total.answeredReads}, {"answered_writes", total.answeredWrites},
 			{"refused_requests", total.refusedRequests}, {"uncertain_writes", total.uncertainWrites},
 			{"retries", total.retries}, {"repeated_reads", total.repeatedReads}, {"shared_reads", total.sharedReads},
-			{"link_reads", total.linkReads},
+			{"link_reads", total.linkReads}, {"moved_connections", total.movedConnections},
 		}},
 	}
 }

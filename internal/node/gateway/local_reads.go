@@ -43,9 +43,11 @@ type readWaiter struct {
 
 // incomingLink is the read link of a Go client or of another gateway.
 type incomingLink struct {
-	client server.Client
-	socket *eventloop.Conn
-	isUsed bool // is in usedLinks
+	local           *localReads
+	unansweredCount int
+	client          server.Client
+	socket          *eventloop.Conn
+	isUsed          bool // is in usedLinks
 }
 
 func newLocalReads() *localReads {
@@ -96,18 +98,23 @@ func (l *localReads) addRead(waiter readWaiter, command []byte, window time.Dura
 }
 
 // OpenLink implements server.LinkBackend. The sender has verified the identity of the node that its token names.
-func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn) func(*readlink.Request) {
-	l, link := b.local, &incomingLink{client: client, socket: socket}
-	return func(r *readlink.Request) {
-		if table := l.tablesByToken[r.Token]; table == nil {
-			link.sendReply(r.Tag, readlink.StatusUnavailable, nil)
-		} else if !l.addRead(readWaiter{table: table, link: link, tag: r.Tag, operation: r.Operation}, r.Command, r.Window) {
-			link.sendReply(r.Tag, readlink.StatusDeclined, nil)
-		}
+func (b *backend) OpenLink(client server.Client, socket *eventloop.Conn) server.Link {
+	return &incomingLink{local: b.local, client: client, socket: socket}
+}
+
+func (link *incomingLink) HandleRequest(r *readlink.Request) {
+	link.unansweredCount++
+	if table := link.local.tablesByToken[r.Token]; table == nil {
+		link.sendReply(r.Tag, readlink.StatusUnavailable, nil)
+	} else if !link.local.addRead(readWaiter{table: table, link: link, tag: r.Tag, operation: r.Operation}, r.Command, r.Window) {
+		link.sendReply(r.Tag, readlink.StatusDeclined, nil)
 	}
 }
 
+func (link *incomingLink) IsIdle() bool { return link.unansweredCount == 0 }
+
 func (link *incomingLink) sendReply(tag readlink.Tag, status readlink.Status, payload []byte) {
+	link.unansweredCount--
 	if status == readlink.StatusAnswered && link.socket.CountUnsent() >= readlink.MaxUnsentSize {
 		status, payload = readlink.StatusDeclined, nil
 	}

@@ -17,6 +17,8 @@ const (
 // and wake-ups, but would limit the throughput of clients that wait for each reply (journal/read-links.md).
 type pacer struct {
 	last loadSample
+	// rate is that of the requests in the interval before last, per second.
+	rate float64
 	isOn bool
 	// unpacedRate is the request rate before the first paced interval, and 0 after it.
 	unpacedRate float64
@@ -38,7 +40,7 @@ func (w *worker) updateTickPeriod() {
 // selectPeriod returns the tick period, or 0, until the next call.
 func (p *pacer) selectPeriod(sample loadSample) time.Duration {
 	rate := float64(sample.requestCount-p.last.requestCount) / max(sample.time-p.last.time, 1).Seconds()
-	switch p.last = sample; {
+	switch p.last, p.rate = sample, rate; {
 	case !p.isOn:
 		p.isOn, p.unpacedRate = rate >= minPacedRate && sample.time >= p.resumeTime, rate
 	case rate < minRateFraction*p.unpacedRate:

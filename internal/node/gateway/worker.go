@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +15,7 @@ type worker struct {
 	backend *backend
 	server  *server.Server
 	pacer   pacer
+	balancer
 	// loopLag is an injected fault.
 	loopLag time.Duration
 
@@ -38,16 +37,23 @@ func (g *gateway) addWorker(bootID string) error {
 	w.repeatTask(routing.MonitorInterval, func() {
 		w.backend.checkTimeouts()
 		w.updateTickPeriod()
+		w.updateLoad(w.pacer.rate)
 		w.connectionCount.Store(int64(w.publishStatistics().connections.ConnectedClients))
+		g.beginMove(w)
 	})
+	loop.ObserveIterations(w.recordIteration)
 	return loop.DisableParking()
 }
 
 func (w *worker) processIteration() time.Duration {
 	time.Sleep(w.loopLag)
+	w.continueMove()
 	w.backend.local.runQueue()
 	w.backend.runSessions()
 	if sleep := w.server.Process(); w.backend.scheduled.GetLength() == 0 {
+		if w.move != nil {
+			sleep = min(sleep, moveInterval)
+		}
 		return min(sleep, w.backend.local.getMaxSleep())
 	}
 	return 0
@@ -69,15 +75,6 @@ func (g *gateway) postToWorkers(task func(w *worker)) {
 	for _, w := range g.workers {
 		w.loop.Post(func() { task(w) })
 	}
-}
-
-// assignConnection returns the worker with the fewest connections.
-func (g *gateway) assignConnection() *worker {
-	w := slices.MinFunc(g.workers, func(left, right *worker) int {
-		return cmp.Compare(left.connectionCount.Load(), right.connectionCount.Load())
-	})
-	w.connectionCount.Add(1)
-	return w
 }
 
 // acceptConnection is the accept function of the listener.

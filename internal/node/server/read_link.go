@@ -11,15 +11,21 @@ import (
 
 // LinkBackend is a Backend that serves read links.
 type LinkBackend interface {
-	// OpenLink returns the function that takes the requests of a link. It appends each reply to socket.Output, at
-	// once or before a later client.FinishCallback.
-	OpenLink(client Client, socket *eventloop.Conn) func(*readlink.Request)
+	OpenLink(client Client, socket *eventloop.Conn) Link
+}
+
+// Link takes the requests of one read link.
+type Link interface {
+	// HandleRequest appends the reply to the socket's Output, at once or before a later Client.FinishCallback.
+	HandleRequest(request *readlink.Request)
+	// IsIdle reports whether all requests are answered.
+	IsIdle() bool
 }
 
 // readLink is the state of a connection that carries frames instead of commands.
 type readLink struct {
-	handleRequest func(*readlink.Request)
-	request       readlink.Request
+	Link
+	request readlink.Request
 }
 
 func runClientReadLink(c *connection, arguments [][]byte) error {
@@ -34,7 +40,7 @@ func runClientReadLink(c *connection, arguments [][]byte) error {
 	case !c.session.IsEmpty() || c.mode != modeNormal || c.transaction != nil:
 		return errors.New("CLIENT READLINK needs a connection without unanswered requests or a transaction")
 	}
-	c.link = &readLink{handleRequest: backend.OpenLink(c, c.socket)}
+	c.link = &readLink{Link: backend.OpenLink(c, c.socket)}
 	c.addReply(resp.AppendSimpleString(nil, "OK"))
 	return nil
 }
@@ -47,7 +53,7 @@ func (c *connection) parseFrames(input []byte) (consumed int) {
 			break
 		}
 		consumed += size
-		c.link.handleRequest(&c.link.request)
+		c.link.HandleRequest(&c.link.request)
 	}
 	return consumed
 }
