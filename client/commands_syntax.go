@@ -19,7 +19,8 @@ type commandSyntax struct {
 // describeCommand accepts at least two arguments. It leaves their validation to the server.
 func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
 	switch string(arguments[0]) {
-	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL", "OUTCOME", "BALANCE", "HOLDS":
+	case "GET", "MGET", "EXISTS", "STRLEN", "TYPE", "TTL", "PTTL", "OUTCOME", "BALANCE", "HOLDS", "GETRANGE", "EXPIRETIME", "PEXPIRETIME",
+		"HGET", "HMGET", "HEXISTS", "HSTRLEN", "HLEN", "HGETALL", "HKEYS", "HVALS", "HSCAN", "HRANDFIELD":
 		return commandSyntax{class: routing.Read, keyIndex: 1}, nil
 	case "DEBIT", "CREDIT", "VOID", "SETLIMIT":
 		return commandSyntax{class: routing.DeduplicatedWrite, keyIndex: 1, requestIDIndex: 3}, nil
@@ -34,8 +35,14 @@ func describeCommand[T resp.Text](arguments []T) (commandSyntax, error) {
 		return commandSyntax{class: routing.DeduplicatedWrite, keyIndex: 2, requestIDIndex: keyCount + otherArgumentCount - 1}, nil
 	case "SET":
 		return describeSet(arguments), nil
-	case "SETNX", "SETEX", "PSETEX", "MSET", "DEL", "UNLINK", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST":
+	case "SETNX", "SETEX", "PSETEX", "MSET", "DEL", "UNLINK", "DELIFEQ", "INCR", "INCRBY", "DECR", "DECRBY", "EXPIRE", "PEXPIRE", "PERSIST",
+		"EXPIREAT", "PEXPIREAT", "GETDEL", "GETEX", "GETSET", "MSETNX", "APPEND", "SETRANGE", "INCRBYFLOAT", "RENAME", "RENAMENX", "COPY",
+		"HSET", "HMSET", "HSETNX", "HDEL", "HINCRBY", "HINCRBYFLOAT":
 		return commandSyntax{class: routing.PlainWrite, keyIndex: 1}, nil
+	case "EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO":
+		if len(arguments) > 3 {
+			return commandSyntax{class: routing.PlainWrite, keyIndex: 3}, nil
+		}
 	}
 	return commandSyntax{}, newArgumentError("%.32q is not the upper-case name of a command with a key", string(arguments[0]))
 }

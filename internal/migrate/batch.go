@@ -91,7 +91,7 @@ type executor struct {
 	timeout time.Duration
 	// appendArguments appends the command for record, or nothing to skip it.
 	appendArguments func(arguments [][]byte, record *Record) [][]byte
-	// handleReply runs concurrently for different indexes. The reply to the BALANCE of a value that is no integer is zero.
+	// handleReply runs concurrently for different indexes. The reply is zero if the key has another type, or is no integer for BALANCE.
 	handleReply func(index int, reply client.Reply)
 }
 
@@ -113,7 +113,7 @@ func (e executor) executeAll(ctx context.Context, records []Record) error {
 			}
 			pending.Add(1)
 			finishCommand := client.HandlerFunc(func(reply client.Reply, err error) {
-				if isNotInteger(err) {
+				if isOtherType(err) {
 					err = nil
 				}
 				if failures[index] = err; err == nil {
@@ -140,9 +140,9 @@ func (e executor) executeAll(ctx context.Context, records []Record) error {
 	})
 }
 
-func isNotInteger(err error) bool {
+func isOtherType(err error) bool {
 	refusal, isReply := errors.AsType[*client.ServerError](err)
-	return isReply && strings.HasPrefix(refusal.Message, "ERR value is not an integer")
+	return isReply && (strings.HasPrefix(refusal.Message, "ERR value is not an integer") || strings.HasPrefix(refusal.Message, "WRONGTYPE"))
 }
 
 // selectFailure prefers an error that a retry does not change, such as OOM or NOPERM.

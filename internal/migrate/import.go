@@ -120,6 +120,9 @@ func (r *importRun) createKeys(ctx context.Context, totalCount int64) error {
 			if isExpired || record.Unsupported != "" {
 				return arguments
 			}
+			if record.IsHash {
+				return record.appendHashCreation(arguments, ttl)
+			}
 			if arguments = append(arguments, wordSet, []byte(record.Key), []byte(record.Value), wordNX); ttl > 0 {
 				arguments = append(arguments, wordPX, strconv.AppendInt(nil, ttl, 10))
 			}
@@ -152,6 +155,9 @@ func (r *importRun) compareKeys(ctx context.Context, totalCount int64) error {
 				if record.Unsupported != "" {
 					return arguments
 				}
+				if record.IsHash {
+					return append(arguments, []byte("HGETALL"), []byte(record.Key))
+				}
 				if record.Limit != "" {
 					return append(arguments, wordBalance, []byte(record.Key))
 				}
@@ -181,7 +187,7 @@ func (r *importRun) compareValue(record *Record, stored client.Reply) Outcome {
 	switch _, isExpired := r.computeTTL(record); {
 	case isExpired:
 		return OutcomeExpired
-	case stored.Kind == client.KindNull:
+	case stored.Kind == client.KindNull, record.IsHash && stored.Kind != 0 && stored.Count == 0:
 		return OutcomeMissing
 	case !record.matchesReply(stored):
 		return OutcomeDifferent
@@ -189,8 +195,11 @@ func (r *importRun) compareValue(record *Record, stored client.Reply) Outcome {
 	return OutcomeEqual
 }
 
-// matchesReply reports whether the reply to a GET or a BALANCE shows the value and the limit of r.
+// matchesReply reports whether the reply to a GET, a BALANCE or an HGETALL shows the value and the limit of r.
 func (r *Record) matchesReply(reply client.Reply) bool {
+	if r.IsHash {
+		return r.matchesFields(reply)
+	}
 	if reply.Kind != client.KindArray {
 		return reply.Kind == client.KindBulk && string(reply.Bytes) == r.Value
 	}

@@ -16,6 +16,8 @@ import (
 // Record is one key of a source.
 type Record struct {
 	Key, Value string
+	// IsHash means that Value is a kv.Hash.
+	IsHash bool
 	// Limit, unless empty, is the limit of a balance whose available amount is Value.
 	Limit string
 	// ExpiryTime is zero if the key does not expire, or if TTL is set. TTL counts from the first start of the import.

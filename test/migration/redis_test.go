@@ -55,7 +55,7 @@ func TestImportFromSecuredStandaloneServer(t *testing.T) {
 	pipeline.MSet(ctx, expected)
 	pipeline.Set(ctx, "daily", "5", time.Hour)
 	pipeline.Set(ctx, "oversized", strings.Repeat("a", 1<<20+1), 0)
-	pipeline.HSet(ctx, "profile", "name", "a")
+	pipeline.SAdd(ctx, "profile", "name", "a")
 	pipeline.Copy(ctx, "daily", "other", 3, false)
 	_, err := pipeline.Exec(ctx)
 	require.NoError(t, err)
@@ -67,7 +67,7 @@ func TestImportFromSecuredStandaloneServer(t *testing.T) {
 	f.writeFile("password", password+"\r\n")
 	f.requireImportFailure("db0, db3", arguments...)
 	arguments[0] += "/0"
-	f.requireImportFailure(`key "profile": its type is hash`, arguments...)
+	f.requireImportFailure(`key "profile": its type is set`, arguments...)
 	require.Zero(t, f.countKeys())
 
 	f.requireImport(fmt.Sprintf("%d equal, 0 different, 0 missing, 0 expired, 2 unsupported", len(expected)+1), append(arguments, "--skip-unsupported")...)

@@ -51,10 +51,18 @@ func dialServer(t *testing.T, address string) net.Conn {
 }
 
 // exchangePipeline returns the encoded replies to commands, whose arguments are separated by spaces.
-func exchangePipeline(t *testing.T, connection net.Conn, commands ...string) (replies []string) {
+func exchangePipeline(t *testing.T, connection net.Conn, commands ...string) []string {
+	var arguments [][]string
+	for _, command := range commands {
+		arguments = append(arguments, strings.Fields(command))
+	}
+	return exchangeCommands(t, connection, arguments...)
+}
+
+func exchangeCommands(t *testing.T, connection net.Conn, commands ...[]string) (replies []string) {
 	var output, input []byte
 	for _, command := range commands {
-		output = resp.AppendCommand(output, strings.Fields(command)...)
+		output = resp.AppendCommand(output, command...)
 	}
 	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
 	_, err := connection.Write(output)

@@ -35,6 +35,8 @@ var (
 		{"VOID @card delayed timeout", "[unknown 0 0 0 []]"},
 		{"SETLIMIT @account 15 lower", "[15 0 20 -5]"},
 		{"SET @other 1 NX ID create", ledger.OK},
+		{"HMSET @profile tier 2", ledger.OK},
+		{"EVAL return(redis.call('hget',KEYS[1],'tier')) 1 @profile", "2"},
 	}
 	upgradedExchanges = []exchange{
 		{"DEBIT @card 30 old", "[1 70]"},
@@ -122,7 +124,7 @@ func (p *paymentChecker) requireRefusals() {
 	p.requireReplies(unchangedBalances)
 }
 
-// requireUpgraded may be repeated, because every write has a request ID.
+// requireUpgraded may be repeated, because every write has a request ID or is idempotent.
 func (p *paymentChecker) requireUpgraded() {
 	p.requireReplies(newWrites...)
 	p.requireReplies(upgradedExchanges...)

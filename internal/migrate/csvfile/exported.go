@@ -23,13 +23,21 @@ const (
 	HoldHeader = "first_key,hold_id,charged_key,unit,held,settled,expires_at,leasekv_encoding\n"
 
 	encodingBase64 = "base64"
+	// encodingHash marks a value of formatHash. A space and encodingBase64 may follow.
+	encodingHash = "hash"
 )
 
 // FormatRow returns the fields of a record. balance is nil unless the value is an integer. The checksum proves to an
 // import that no program has altered the fields.
 func FormatRow(record migrate.Record, balance *kv.Balance) []string {
 	fields := []string{record.Key, record.Value, "", "", ""}
+	if record.IsHash {
+		fields[1] = formatHash(kv.Hash(record.Value))
+	}
 	encoding := encodeFields(fields[:2])
+	if record.IsHash {
+		encoding = strings.TrimSpace(encodingHash + " " + encoding)
+	}
 	if balance != nil {
 		fields[2], fields[4] = strconv.FormatInt(balance.Limit, 10), strconv.FormatInt(balance.Held, 10)
 		if spent, isValid := balance.ComputeSpent(); isValid {
@@ -80,13 +88,27 @@ func computeChecksum(fields ...string) string {
 
 // decodeExported completes record, whose Key, Value and Limit are the fields of a row of FormatRow.
 func decodeExported(record *migrate.Record, held, encoding, checksum string) error {
-	switch {
-	case checksum != "" && checksum != computeChecksum(record.Key, record.Value, record.Limit, held, encoding):
+	if checksum != "" && checksum != computeChecksum(record.Key, record.Value, record.Limit, held, encoding) {
 		return errors.New("the row has changed since the export; if that is intended, clear its leasekv_checksum")
+	}
+	encoding, record.IsHash = strings.CutPrefix(encoding, encodingHash)
+	if err := decodeFields(record, strings.TrimSpace(encoding)); err != nil || !record.IsHash {
+		return err
+	}
+	if record.Limit != "" || held != "" {
+		return errors.New("a hash has no limit or held amount")
+	}
+	hash, err := parseHash(record.Value)
+	record.Value = string(hash)
+	return err
+}
+
+func decodeFields(record *migrate.Record, encoding string) error {
+	switch {
 	case encoding == "":
 		return nil
 	case encoding != encodingBase64:
-		return fmt.Errorf("leasekv_encoding must be empty or %s", encodingBase64)
+		return fmt.Errorf("leasekv_encoding must be empty or %s, after an optional %s", encodingBase64, encodingHash)
 	}
 	for _, field := range []*string{&record.Key, &record.Value} {
 		decoded, err := base64.URLEncoding.DecodeString(*field)

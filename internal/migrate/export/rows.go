@@ -53,6 +53,7 @@ func (w *rowWriter) convertTime(logTime raft.LogTime) time.Time {
 func (w *rowWriter) writeKey(stored *kv.Record) error {
 	w.part.KeyCount++
 	record := migrate.Record{Key: string(stored.Key), Value: string(stored.Value), ExpiryTime: w.convertTime(stored.Time)}
+	record.IsHash = stored.GetType() == kv.TypeHash
 	balance, isInteger := stored.GetBalance()
 	if !isInteger {
 		return w.keyRows.Write(csvfile.FormatRow(record, nil))

@@ -102,6 +102,7 @@ func (p *page) describeKeys(ctx context.Context, keys []string) error {
 		return err
 	}
 	now := time.Now()
+	var otherIndexes []int
 	for index, key := range keys {
 		const missingKeyTTL, maxMilliseconds = -2, 1 << 43
 		if ttls[index].Val() == missingKeyTTL {
@@ -112,18 +113,14 @@ func (p *page) describeKeys(ctx context.Context, keys []string) error {
 		if ttl >= 0 {
 			record.ExpiryTime = now.Add(ttl)
 		}
-		if isWrongType(sizes[index].Err()) {
-			name, err := p.primary.Type(ctx, key).Result()
-			if err != nil {
-				return err
-			}
-			record.Unsupported = "its type is " + name
-		} else if err := migrate.CheckLimits(len(key), size, ttl); err != nil {
+		if err := migrate.CheckLimits(len(key), size, ttl); err != nil {
 			record.Unsupported = err.Error()
+		} else if isWrongType(sizes[index].Err()) {
+			otherIndexes = append(otherIndexes, len(p.records))
 		}
 		p.records, p.valueSizes = append(p.records, record), append(p.valueSizes, size)
 	}
-	return nil
+	return p.describeOtherTypes(ctx, otherIndexes)
 }
 
 // CheckRecords implements migrate.Source.
@@ -173,9 +170,11 @@ func (s *Source) ReadRecords(ctx context.Context, start migrate.Position, visit 
 
 // fetchValues returns those of records that still exist, with their values.
 func fetchValues(ctx context.Context, primary *redis.Client, records []migrate.Record) ([]migrate.Record, error) {
-	pipeline, values := primary.Pipeline(), make([]*redis.StringCmd, len(records))
+	pipeline, values := primary.Pipeline(), make([]redis.Cmder, len(records))
 	for index, record := range records {
-		if record.Unsupported == "" {
+		if record.Unsupported == "" && record.IsHash {
+			values[index] = queueHashRead(ctx, pipeline, record.Key)
+		} else if record.Unsupported == "" {
 			values[index] = pipeline.Get(ctx, record.Key)
 		}
 	}
@@ -184,9 +183,15 @@ func fetchValues(ctx context.Context, primary *redis.Client, records []migrate.R
 	}
 	existing := records[:0]
 	for index, record := range records {
-		if value := values[index]; value == nil {
-			existing = append(existing, record)
-		} else if record.Value = value.Val(); value.Err() == nil {
+		exists := true
+		switch value := values[index].(type) {
+		case *redis.StringCmd:
+			record.Value, exists = value.Val(), value.Err() == nil
+		case *redis.StringSliceCmd:
+			hash, _ := encodeHash(value.Val())
+			record.Value, exists = string(hash), len(hash) > 0
+		}
+		if exists {
 			existing = append(existing, record)
 		}
 	}

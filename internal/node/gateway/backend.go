@@ -120,6 +120,7 @@ func (b *backend) visitRouters(visit func(index int, router *router)) {
 	for index, shard := range b.shards {
 		visit(index, shard.main.router)
 		visit(index, shard.bulk.router)
+		visit(index, shard.scripts.router)
 		visit(index, shard.quorum.router)
 	}
 }
@@ -157,6 +158,7 @@ func (b *backend) adoptTable(table *routing.Table) {
 	for index, shard := range table.Shards {
 		if shards[index].main == nil {
 			shards[index] = shardRoutes{main: b.newShardRoute(shard, false), bulk: b.newShardRoute(shard, false), quorum: b.newShardRoute(shard, true)}
+			shards[index].scripts = b.newShardRoute(shard, false)
 			shards[index].main.router.UseLinks(b)
 		}
 	}

@@ -40,6 +40,8 @@ type request struct {
 	weight int
 
 	requiresQuorum, hasStarted, isAnswered bool
+	// isScript is server.DataRequest.IsScript.
+	isScript bool
 	// isUncertain is routing.Request.IsUncertain when a router last returned the request.
 	isUncertain bool
 	// isOutOfOrder is true if the write could not be sent when a router last asked.

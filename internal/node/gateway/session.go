@@ -67,7 +67,7 @@ func (s *session) QueueRequest(source *server.DataRequest) error {
 	if r.data = resp.AppendCommand(r.data, source.Arguments...); len(r.data) > resp.MaxRequestSize {
 		return fmt.Errorf("%w: request has %d bytes, the maximum request size is %d", resp.ErrLimit, len(r.data), resp.MaxRequestSize)
 	}
-	if r.filterReply = source.FilterReply; source.IsDeduplicated() {
+	if r.filterReply, r.isScript = source.FilterReply, source.IsScript(); source.IsDeduplicated() {
 		r.class = routing.DeduplicatedWrite
 	} else if source.IsWrite() {
 		r.class = routing.PlainWrite
@@ -186,7 +186,7 @@ func (s *session) admitRequests() {
 
 // mayAdmit keeps the reads of whole shards in order with the writes of all slots.
 func (s *session) mayAdmit(r *request) bool {
-	if r.class.IsWrite() && s.keylessCount > 0 || r.slot >= slot.Count && s.writeCount > 0 {
+	if r.class.IsWrite() && s.keylessCount > 0 || !r.class.IsWrite() && r.slot >= slot.Count && s.writeCount > 0 {
 		return false
 	}
 	return s.admittedWeight < windowSize && (r == s.head || s.hasReplySpace())

@@ -25,12 +25,16 @@ type shardRoute struct {
 type shardRoutes struct {
 	// bulk keeps large transfers from delaying the other clients of a connection, and leaves them the node's write reserve.
 	main, bulk, quorum *shardRoute
+	// scripts keeps a slow script from delaying the other clients' debits.
+	scripts *shardRoute
 }
 
 func (s shardRoutes) selectRouter(r *request) *router {
 	switch {
 	case r.requiresQuorum && !r.class.IsWrite():
 		return s.quorum.router
+	case r.queue.hasScripts:
+		return s.scripts.router
 	case r.queue.isBulk:
 		return s.bulk.router
 	}

@@ -20,8 +20,8 @@ type slotQueue struct {
 	routedCount int
 	// isInterrupted is true from the return of an unanswered request until the routers have none left.
 	isInterrupted bool
-	// isBulk selects one router for all the requests that are routed together.
-	isBulk bool
+	// isBulk and hasScripts select one router for all the requests that are routed together.
+	isBulk, hasScripts bool
 	// lastSent is the write of the newest attempt, until it is answered.
 	lastSent *request
 	// connection carries lastSent.
@@ -69,6 +69,7 @@ func (q *slotQueue) startRequests() {
 		q.routedCount++
 		if r == q.head {
 			q.lastSent, q.connection, q.source, q.isBulk = nil, nil, nil, r.session.isBulk(r.class)
+			q.hasScripts = r.isScript
 		}
 		r.session.backend.routeRequest(r)
 	}
@@ -78,7 +79,7 @@ func (q *slotQueue) mayStart(r *request) bool {
 	if s := r.session; r.isPostponed {
 		return r == s.head && !s.client.IsOutputFull()
 	}
-	return r.class.IsWrite() == q.head.class.IsWrite()
+	return r.class.IsWrite() == q.head.class.IsWrite() && (!r.isScript || r == q.head || q.hasScripts)
 }
 
 // maySend reports whether the write r keeps its order on the active connection of its shard. A connection

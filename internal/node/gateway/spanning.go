@@ -6,6 +6,7 @@ import (
 
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/protocol/routing"
 	"github.com/bellhaven-pay/leasekv/internal/protocol/slot"
 )
 
@@ -27,30 +28,38 @@ type part struct {
 	arguments [][]byte
 }
 
-// queueSpanningRead handles a read that has no keys, or keys of several slots.
+// queueSpanningRead handles a request that has no keys, or a read of several slots.
 func (s *session) queueSpanningRead(source *server.DataRequest) error {
 	if len(source.Keys) == 0 && s.backend.table == nil {
 		return server.NewCodedError("TRYAGAIN " + errNoSlotMap.Error())
+	}
+	if source.MergeReplies != nil {
+		s.queueForAllShards(source, source.MergeReplies)
+		return nil
 	}
 	switch source.GetName() {
 	case "mget":
 		parts, partIndexes := splitBySlot(source)
 		s.queueParts(source, parts, func(replies []resp.Reply) []byte { return interleaveElements(replies, partIndexes) })
-	case "exists":
+	case "exists", "touch":
 		parts, _ := splitBySlot(source)
-		s.queueParts(source, parts, sumIntegers)
+		s.queueParts(source, parts, server.SumIntegers)
 	case "dbsize":
-		parts := make([]part, len(s.backend.shards))
-		for index := range parts {
-			parts[index] = part{slot.Count + index, source.Arguments}
-		}
-		s.queueParts(source, parts, sumIntegers)
+		s.queueForAllShards(source, server.SumIntegers)
 	case "scan":
 		return s.queueScan(source)
 	default:
 		return server.ErrCrossSlot
 	}
 	return nil
+}
+
+func (s *session) queueForAllShards(source *server.DataRequest, mergeReplies func([]resp.Reply) []byte) {
+	parts := make([]part, len(s.backend.shards))
+	for index := range parts {
+		parts[index] = part{slot.Count + index, source.Arguments}
+	}
+	s.queueParts(source, parts, mergeReplies)
 }
 
 // splitBySlot also returns the index in parts of each key.
@@ -73,6 +82,9 @@ func (s *session) queueParts(source *server.DataRequest, parts []part, mergeRepl
 	for _, part := range parts {
 		r := s.newRequest(part.slot, source.Version)
 		r.data, r.merger, r.filterReply = resp.AppendCommand(r.data, part.arguments...), m, source.FilterReply
+		if source.IsWrite() {
+			r.class, r.isScript = routing.DeduplicatedWrite, source.IsScript()
+		}
 		s.pushRequest(r)
 	}
 }
@@ -99,14 +111,6 @@ func (m *merger) addPart(s *session, reply []byte) (merged []byte, isComplete bo
 		replies[index], _, _ = resp.ParseReply(encoding) // It was parsed when it arrived.
 	}
 	return m.mergeReplies(replies), true
-}
-
-func sumIntegers(replies []resp.Reply) []byte {
-	var sum int64
-	for _, reply := range replies {
-		sum += reply.Integer
-	}
-	return resp.AppendInteger(nil, sum)
 }
 
 // interleaveElements returns an array with the next element of arrays[index] for each of arrayIndexes.

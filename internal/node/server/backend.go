@@ -80,12 +80,18 @@ type DataRequest struct {
 	// FilterReply, unless nil, appends the reply in place of append(output, reply...). It runs once, after the
 	// replies before it, unless QueueRequest returns an error or the session closes.
 	FilterReply func(output, reply []byte) []byte
+	// MergeReplies, unless nil, makes a gateway send the request to every shard. It returns the reply for theirs, if none is an error.
+	MergeReplies func(replies []resp.Reply) []byte
 
 	command *command
 	// write is nil for a read.
 	write *kv.Command
 	// transaction is set for EXECBATCH.
 	transaction *session.Transaction
+	// program is set for a script, and replaces a transaction that has one. On a gateway it has no steps.
+	program *scriptProgram
+	// answerOnNode, unless nil, returns the reply to a request that needs no replica.
+	answerOnNode func(*NodeServer) []byte
 }
 
 // NoSlot is a value of DataRequest.Slot.
@@ -99,5 +105,17 @@ func (r *DataRequest) IsWrite() bool { return r.write != nil }
 
 // IsDeduplicated reports whether the request is a write that takes effect once, however often it is sent.
 func (r *DataRequest) IsDeduplicated() bool {
-	return r.write != nil && (r.command.hasRequestID || len(r.write.RequestID) > 0)
+	return r.write != nil && (r.command.hasRequestID || len(r.write.RequestID) > 0 || r.MergeReplies != nil || r.command.evalName == "eval_ro")
+}
+
+// IsScript reports whether the request is a write that can delay the later writes of its connection for long.
+func (r *DataRequest) IsScript() bool { return r.program != nil }
+
+// SumIntegers is a value of DataRequest.MergeReplies.
+func SumIntegers(replies []resp.Reply) []byte {
+	var sum int64
+	for _, reply := range replies {
+		sum += reply.Integer
+	}
+	return resp.AppendInteger(nil, sum)
 }

@@ -38,7 +38,8 @@ func answerQuit(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 
 func answerReset(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 	c.endTransaction()
-	c.version, c.name, c.pinnedIncarnation = resp.Version2, "", ""
+	c.setClient("", resp.Version2)
+	c.pinnedIncarnation = ""
 	c.deadlineMilliseconds, c.refusesLease = 0, false
 	c.setFollowerReads(false)
 	c.session.ResetLeaseReads()
@@ -110,8 +111,7 @@ func (c *connection) applyHello(version []byte, options [][]byte) error {
 	if c.pending != nil {
 		return errNotAuthenticated
 	}
-	c.name = name
-	c.version = resp.Version(version[0] - '0')
+	c.setClient(name, resp.Version(version[0]-'0'))
 	return nil
 }
 
@@ -126,7 +126,7 @@ func answerSetName(c *connection, output []byte, arguments [][]byte) ([]byte, er
 	if err := checkClientName(arguments[2]); err != nil {
 		return nil, err
 	}
-	c.name = string(arguments[2])
+	c.setClient(string(arguments[2]), c.version)
 	return resp.AppendSimpleString(output, "OK"), nil
 }
 
@@ -139,7 +139,7 @@ func answerClientID(c *connection, output []byte, _ [][]byte) ([]byte, error) {
 }
 
 func answerClientInfo(c *connection, output []byte, _ [][]byte) ([]byte, error) {
-	return resp.AppendBulk(output, fmt.Sprintf("id=%d addr=%s name=%s db=0 resp=%d\n", c.id, c.socket.GetRemoteAddress(), c.name, c.version)), nil
+	return resp.AppendBulk(output, c.describeClient().appendLine(nil)), nil
 }
 
 func appendTextField(output []byte, name, value string) []byte {

@@ -135,7 +135,7 @@ func (c *command) appendDescription(output []byte) []byte {
 	flag := "fast"
 	if c.read != nil || c.role == roleFeed {
 		flag = "readonly"
-	} else if c.parseWrite != nil {
+	} else if c.parseWrite != nil || c.isScript() {
 		flag = "write"
 	}
 	output = resp.AppendInteger(resp.AppendBulk(resp.AppendArrayHeader(output, 10), c.name), int64(c.arity))

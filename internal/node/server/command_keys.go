@@ -11,6 +11,8 @@ type keyPositions struct {
 	// isCounted means that the argument before first is the number of keys. last is then first: one key suffices
 	// for routing, and the flag movablekeys would make redis-py send COMMAND GETKEYS before each request.
 	isCounted bool
+	// minCount is the lowest value of that number.
+	minCount int64
 	// followsStreams replaces the other fields in XREAD.
 	followsStreams bool
 }
@@ -18,10 +20,12 @@ type keyPositions struct {
 var (
 	streamKeys    = keyPositions{followsStreams: true}
 	singleKey     = keyPositions{first: 1, last: 1, step: 1}
+	twoKeys       = keyPositions{first: 1, last: 2, step: 1}
 	allKeys       = keyPositions{first: 1, last: -1, step: 1}
 	keyValuePairs = keyPositions{first: 1, last: -1, step: 2}
-	countedKeys   = keyPositions{first: 2, last: 2, step: 1, isCounted: true}
-	functionKeys  = keyPositions{first: 3, last: 3, step: 1, isCounted: true}
+	countedKeys   = keyPositions{first: 2, last: 2, step: 1, isCounted: true, minCount: 1}
+	scriptKeys    = keyPositions{first: 3, last: 3, step: 1, isCounted: true}
+	functionKeys  = keyPositions{first: 3, last: 3, step: 1, isCounted: true, minCount: 1}
 )
 
 func (p keyPositions) appendKeys(keys, arguments [][]byte) ([][]byte, error) {
@@ -31,7 +35,7 @@ func (p keyPositions) appendKeys(keys, arguments [][]byte) ([][]byte, error) {
 	}
 	last := p.last
 	if p.isCounted {
-		count, err := parseBoundedInteger("numkeys", arguments[p.first-1], 1, int64(len(arguments)-p.first))
+		count, err := parseBoundedInteger("numkeys", arguments[p.first-1], p.minCount, int64(len(arguments)-p.first))
 		if err != nil {
 			return keys, err
 		}

@@ -42,6 +42,8 @@ func describePaymentError(result *kv.Result) string {
 		return fmt.Sprintf("BADVALUE key %d: %v", result.Integer+1, errNotInteger)
 	case kv.ResultHeld:
 		return heldMessage
+	case kv.ResultWrongType:
+		return errWrongType.Error()
 	case kv.ResultNoHold:
 		return fmt.Sprintf("NOHOLD %v is the status of hold_id", result.Payment.Status)
 	case kv.ResultOtherKeys:

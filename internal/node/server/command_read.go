@@ -3,7 +3,6 @@ package server
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
@@ -11,11 +10,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
-// Units of expiry arguments and replies.
-const (
-	seconds      = time.Second
-	milliseconds = time.Millisecond
-)
+type readFunc = func(output []byte, state *kv.State, r *session.Request) []byte
 
 const (
 	largeReplySize  = 256 << 10
@@ -27,8 +22,11 @@ var errReplyTooLarge = fmt.Errorf("%w: the maximum reply size is %d bytes", resp
 // In the functions below, r.Arguments excludes the command name. A read that appends nothing has been deferred.
 
 func readGet(output []byte, state *kv.State, r *session.Request) []byte {
-	value, found := state.GetValue(r.Arguments[0])
-	return appendValue(output, r.Version, value, found)
+	value, keyType := state.GetTypedValue(r.Arguments[0])
+	if keyType == kv.TypeHash {
+		return appendError(output, errWrongType)
+	}
+	return appendValue(output, r.Version, value, keyType == kv.TypeString)
 }
 
 func readMGet(output []byte, state *kv.State, r *session.Request) []byte {
@@ -76,29 +74,15 @@ func readExists(output []byte, state *kv.State, r *session.Request) []byte {
 }
 
 func readLength(output []byte, state *kv.State, r *session.Request) []byte {
+	if state.GetType(r.Arguments[0]) == kv.TypeHash {
+		return appendError(output, errWrongType)
+	}
 	size, _ := state.GetValueSize(r.Arguments[0])
 	return resp.AppendInteger(output, int64(size))
 }
 
 func readType(output []byte, state *kv.State, r *session.Request) []byte {
-	if _, found := state.GetValueSize(r.Arguments[0]); found {
-		return resp.AppendSimpleString(output, "string")
-	}
-	return resp.AppendSimpleString(output, "none")
-}
-
-func newTTLReader(unit time.Duration) func([]byte, *kv.State, *session.Request) []byte {
-	return func(output []byte, state *kv.State, r *session.Request) []byte {
-		ttl, found := state.GetTTL(r.Arguments[0])
-		switch {
-		case !found:
-			return resp.AppendInteger(output, -2)
-		case ttl == kv.NoTTL:
-			return resp.AppendInteger(output, -1)
-		}
-		// Expiry times are rounded up to a millisecond, and the reply must not exceed the TTL that was set.
-		return resp.AppendInteger(output, int64(ttl.Truncate(milliseconds).Round(unit)/unit))
-	}
+	return resp.AppendSimpleString(output, state.GetType(r.Arguments[0]).String())
 }
 
 func readKeyCount(output []byte, state *kv.State, _ *session.Request) []byte {

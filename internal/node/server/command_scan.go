@@ -20,19 +20,23 @@ const (
 	maxScanCost  = 1 << 20
 	// matchStepCost converts that product to the unit of a quota.
 	matchStepCost = 16
+	// maxHashScanCost bounds the same product for HSCAN, which cannot return early.
+	maxHashScanCost = 4 * maxScanCost
 )
+
+var errHashScanCost = fmt.Errorf("%w: the size of the pattern times that of the fields exceeds %d", resp.ErrLimit, maxHashScanCost)
 
 type scanOptions struct {
 	cursor  uint64
 	count   int
 	pattern []byte
-	// matchesType is false if TYPE names anything but string, the only type.
-	matchesType bool
+	// typeName is nil without TYPE.
+	typeName []byte
 }
 
 func parseScanOptions(arguments [][]byte) (scanOptions, error) {
 	cursor, err := strconv.ParseUint(string(arguments[0]), 10, 64)
-	options := scanOptions{cursor: cursor, count: defaultScanCount, pattern: []byte("*"), matchesType: true}
+	options := scanOptions{cursor: cursor, count: defaultScanCount, pattern: []byte("*")}
 	if err != nil {
 		return options, errors.New("invalid cursor")
 	}
@@ -43,7 +47,7 @@ func parseScanOptions(arguments [][]byte) (scanOptions, error) {
 		case isKeyword(rest[0], "match"):
 			options.pattern = rest[1]
 		case isKeyword(rest[0], "type"):
-			options.matchesType = isKeyword(rest[1], "string")
+			options.typeName = rest[1]
 		case isKeyword(rest[0], "count"):
 			count, isValid := resp.ParseInteger(rest[1])
 			if !isValid || count < 1 {
@@ -73,7 +77,7 @@ func readScan(output []byte, state *kv.State, r *session.Request) []byte {
 	var keyCount, cost int
 	visitKey := func(key []byte) {
 		cost += len(key) * len(options.pattern)
-		if options.matchesType && matchGlob(options.pattern, key) {
+		if matchGlob(options.pattern, key) && (options.typeName == nil || isKeyword(options.typeName, state.GetType(key).String())) {
 			encodedKeys = resp.AppendBulk(encodedKeys, key)
 			keyCount++
 		}

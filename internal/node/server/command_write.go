@@ -1,60 +1,29 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 )
 
-// MaxTTL keeps the expiry time of a key within an int64 of nanoseconds.
-const (
-	maxTTLYears = 100
-	MaxTTL      = maxTTLYears * 365 * 24 * time.Hour
+type (
+	writeParser = func(write *kv.Command, arguments [][]byte) error
+	resultFunc  = func(output []byte, version resp.Version, result *kv.Result) []byte
 )
 
-type writeParser = func(write *kv.Command, arguments [][]byte) error
-
-// parseTTL parses an expiry argument of the named command. It returns 0 for a value that is not positive.
-func parseTTL(commandName, argument []byte, unit time.Duration) (time.Duration, error) {
-	count, isValid := resp.ParseInteger(argument)
-	// Around this bound, Redis finds that the expiry time overflows.
-	maxCount := math.MaxInt64 / 2 / unit.Milliseconds()
-	switch {
-	case !isValid:
-		return 0, errNotInteger
-	case count > maxCount || count < -maxCount:
-		return 0, newExpireTimeError(commandName)
-	case count > int64(MaxTTL/unit):
-		return 0, fmt.Errorf("%w: %d exceeds the maximum of %d years", newExpireTimeError(commandName), count, maxTTLYears)
+func parseInteger(argument []byte) (int64, error) {
+	if value, isValid := resp.ParseInteger(argument); isValid {
+		return value, nil
 	}
-	return time.Duration(max(count, 0)) * unit, nil
+	return 0, errNotInteger
 }
 
-func parsePositiveTTL(commandName, argument []byte, unit time.Duration) (time.Duration, error) {
-	ttl, err := parseTTL(commandName, argument, unit)
-	if err == nil && ttl == 0 {
-		return 0, newExpireTimeError(commandName)
-	}
-	return ttl, err
-}
-
-func newExpireTimeError(commandName []byte) error {
-	return fmt.Errorf("invalid expire time in '%s' command", bytes.ToLower(commandName))
-}
-
-// setOptions holds the arguments of SET that are parsed last. As in Redis, EX or PX may be repeated, and
-// only the last TTL counts or has to be valid.
-type setOptions struct {
-	ttlText []byte
-	// ttlUnit is 0 without EX or PX.
-	ttlUnit time.Duration
-}
+// setOptions holds the arguments of SET that are parsed last.
+type setOptions struct{ expiryOption }
 
 func parseSet(write *kv.Command, arguments [][]byte) (err error) {
 	write.Op, write.Values = kv.OpSet, append(write.Values, arguments[2])
@@ -66,8 +35,15 @@ func parseSet(write *kv.Command, arguments [][]byte) (err error) {
 		}
 		options = options[size:]
 	}
-	if deferred.ttlUnit != 0 {
-		write.TTL, err = parsePositiveTTL([]byte("set"), deferred.ttlText, deferred.ttlUnit)
+	if !deferred.isSet() {
+		return nil
+	}
+	// The TTL would differ when the request is resent.
+	if deferred.format.isAbsolute && write.Op == kv.OpSetOnce {
+		return errors.New("ID cannot be combined with EXAT or PXAT: use EX or PX")
+	}
+	if write.TTL, err = deferred.parseTTL([]byte("set")); write.TTL == 0 {
+		write.Op = kv.OpSetExpired
 	}
 	return err
 }
@@ -81,10 +57,8 @@ func (o *setOptions) parseOption(write *kv.Command, options [][]byte) (size int,
 		return 1, setCondition(write, kv.ConditionIfAbsent)
 	case isKeyword(name, "xx"):
 		return 1, setCondition(write, kv.ConditionIfPresent)
-	case isKeyword(name, "keepttl") && o.ttlUnit == 0:
+	case isKeyword(name, "keepttl") && !o.isSet():
 		write.KeepsTTL = true
-	case isKeyword(name, "exat") || isKeyword(name, "pxat"):
-		return 0, errors.New("EXAT and PXAT are not supported, because expiry does not use the wall clock: use EX or PX")
 	case len(options) > 1:
 		return 2, o.parseValueOption(write, name, options[1])
 	default:
@@ -107,11 +81,7 @@ func (o *setOptions) parseValueOption(write *kv.Command, name, value []byte) err
 	case isKeyword(name, "id") && write.Op != kv.OpSetOnce:
 		write.Op, write.RequestID = kv.OpSetOnce, value
 		return checkRequestID("request_id", value)
-	case isKeyword(name, "ex") && o.ttlUnit != milliseconds && !write.KeepsTTL:
-		o.ttlText, o.ttlUnit = value, seconds
-	case isKeyword(name, "px") && o.ttlUnit != seconds && !write.KeepsTTL:
-		o.ttlText, o.ttlUnit = value, milliseconds
-	default:
+	case write.KeepsTTL || !o.acceptOption(name, value):
 		return errSyntax
 	}
 	return nil
@@ -130,17 +100,17 @@ func parseSetNX(write *kv.Command, arguments [][]byte) error {
 	return parseSet(write, arguments)
 }
 
-func newSetExParser(unit time.Duration) writeParser {
+func newSetExParser(format timeFormat) writeParser {
 	return func(write *kv.Command, arguments [][]byte) (err error) {
 		write.Op, write.Values = kv.OpSet, append(write.Values, arguments[3])
-		write.TTL, err = parsePositiveTTL(arguments[0], arguments[2], unit)
+		write.TTL, err = format.parsePositiveTime(arguments[0], arguments[2])
 		return err
 	}
 }
 
 func parseMSet(write *kv.Command, arguments [][]byte) error {
 	if len(arguments)%2 == 0 {
-		return newArityError("mset")
+		return newArityError(findCommand(arguments[0]).name)
 	}
 	write.Op = kv.OpMSet
 	for index := 2; index < len(arguments); index += 2 {
@@ -177,13 +147,13 @@ func newIncrementParser(sign int64) writeParser {
 	}
 }
 
-func newExpireParser(unit time.Duration) writeParser {
+func newExpireParser(format timeFormat) writeParser {
 	return func(write *kv.Command, arguments [][]byte) (err error) {
 		write.Op = kv.OpExpire
 		if write.ExpireFlags, err = parseExpireFlags(arguments[3:]); err != nil {
 			return err
 		}
-		write.TTL, err = parseTTL(arguments[0], arguments[2], unit)
+		write.TTL, err = format.parseTTL(arguments[0], arguments[2])
 		return err
 	}
 }
@@ -238,7 +208,15 @@ func parseAmountAndID(write *kv.Command, op kv.Op, amountText, requestID []byte)
 	return nil
 }
 
-// appendIntegerResult is appendResult for a command with repliesWithInteger.
+// appendStatusResult is appendResult, but turns an integer into OK.
+func appendStatusResult(output []byte, version resp.Version, result *kv.Result) []byte {
+	if result.Kind == kv.ResultInteger {
+		return resp.AppendSimpleString(output, "OK")
+	}
+	return appendResult(output, version, result)
+}
+
+// appendIntegerResult is appendResult, but turns OK and Nil into 1 and 0.
 func appendIntegerResult(output []byte, version resp.Version, result *kv.Result) []byte {
 	if result.Kind == kv.ResultOK || result.Kind == kv.ResultNil {
 		return appendFlag(output, result.Kind == kv.ResultOK)
@@ -262,16 +240,15 @@ func appendResult(output []byte, version resp.Version, result *kv.Result) []byte
 		return resp.AppendBulk(output, result.Value)
 	case kv.ResultDecision:
 		return resp.AppendInteger(appendFlag(resp.AppendArrayHeader(output, 2), result.IsApproved), result.Integer)
-	case kv.ResultNotInteger:
-		return appendError(output, errNotInteger)
-	case kv.ResultOverflow:
-		return appendError(output, errOverflow)
 	case kv.ResultNoKey:
 		return resp.AppendError(output, "NOKEY the key does not exist")
 	case kv.ResultIDConflict:
 		return resp.AppendError(output, "IDCONFLICT request_id was already used on this key with another command, amount or option")
 	case kv.ResultHeld:
 		return resp.AppendError(output, heldMessage)
+	}
+	if err := resultErrors[result.Kind]; err != nil {
+		return appendError(output, err)
 	}
 	return appendError(output, fmt.Errorf("the state machine refused the command with result kind %d", result.Kind))
 }

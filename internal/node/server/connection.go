@@ -315,4 +315,5 @@ func (c *connection) HandleClose(err error) {
 	c.trackMemory()
 	c.server.counters.ConnectedClients--
 	delete(c.server.connections, c)
+	c.unregisterClient()
 }

@@ -30,6 +30,8 @@ func (c *connection) runCommand(arguments [][]byte) error {
 		return c.queueInTransaction(command, arguments)
 	case command.run != nil:
 		return command.run(c, arguments)
+	case command.isScript():
+		return c.queueScript(command, arguments)
 	case command.answer == nil:
 		return c.queueDataCommand(command, arguments)
 	}

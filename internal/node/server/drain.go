@@ -74,7 +74,8 @@ func (s *Server) AdoptConnection(loop *eventloop.Loop, fd int, encodedState []by
 			return nil
 		}
 		c := s.addConnection(socket)
-		c.version, c.name, c.deadlineMilliseconds, c.refusesLease = state.version, state.name, state.deadlineMilliseconds, state.refusesLease
+		c.setClient(state.name, state.version)
+		c.deadlineMilliseconds, c.refusesLease = state.deadlineMilliseconds, state.refusesLease
 		c.pinnedIncarnation, c.mode, c.transaction = state.pinnedIncarnation, state.mode, state.transaction
 		c.adoptRelay(state.relay)
 		c.session.SetLeaseReads(!c.refusesLease)

@@ -56,11 +56,11 @@ func (c *connection) appendGetReplies(input []byte) (output []byte, consumed, re
 			state.PrefetchKeys(batch.keys[:requestCount])
 		}
 		for index, key := range batch.keys[:requestCount] {
-			value, found := state.GetValue(key)
-			if len(output) >= maxOutputSize || !s.ownsKey(key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
+			value, keyType := state.GetTypedValue(key)
+			if keyType == kv.TypeHash || len(output) >= maxOutputSize || !s.ownsKey(key) || hasPendingEntries && s.replica.IsKeyPending(key) || c.DeferBulkRead(len(value)) {
 				return output, consumed, readCount
 			}
-			output = appendValue(output, c.version, value, found)
+			output = appendValue(output, c.version, value, keyType == kv.TypeString)
 			s.traffic.recorder.RecordKey(traffic.Read, key)
 			consumed += batch.sizes[index]
 			readCount++

@@ -19,7 +19,6 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
-	"github.com/bellhaven-pay/leasekv/internal/shard/session"
 	"github.com/bellhaven-pay/leasekv/internal/sys/eventloop"
 )
 
@@ -37,8 +36,6 @@ type proposal struct {
 
 // fakeReplica lets a test decide the outcome and the time of every commit, confirmation and lease check.
 type fakeReplica struct {
-	session.EffectsProposer // nil: test/redisclients runs scripts on real nodes
-
 	failedFollowers []raft.NodeID
 	state           *kv.State
 	route           replica.Route

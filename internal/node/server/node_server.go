@@ -69,6 +69,8 @@ type NodeServer struct {
 	slotMaps   slotMapCache
 	getBatch   getBatch
 	traffic    trafficMeter
+
+	scriptRunners scriptRunners
 	// linkToken is 0 without Options.SharedReads.
 	linkToken readlink.ProcessToken
 }
@@ -91,6 +93,7 @@ func New(options Options) *NodeServer {
 		ID: options.ID, Shard: s.self.shard, IsQuorumRead: options.Cluster.IsQuorumRead, RequestTimeout: options.Cluster.RequestTimeout,
 		RequiresClientLease: options.Cluster.RequiresClientLease, Address: s.self.address, NodeCount: len(s.directory.nodes),
 		Replica: options.Replica, Host: sessionHost{s}, Counters: &s.counters.Counters, OnReply: s.traffic.addReply,
+		RunInBackground: s.scriptRunners.runInBackground,
 	}
 	if options.Security != nil {
 		s.SetSecurity(options.Security)

@@ -73,6 +73,13 @@ func (n *nodeSession) QueueRequest(request *DataRequest) error {
 
 func (n *nodeSession) queueInShard(request *DataRequest, keySlot int) error {
 	s, c, command := n.server, n.connection, request.command
+	if request.answerOnNode != nil {
+		c.addReply(request.answerOnNode(s))
+		return nil
+	}
+	if request.program != nil {
+		return n.queueProgram(request, keySlot)
+	}
 	if request.transaction != nil {
 		return n.QueueTransaction(request.transaction, request.Version, keySlot)
 	}

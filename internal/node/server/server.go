@@ -116,10 +116,11 @@ func (s *Server) addConnection(socket *eventloop.Conn) *connection {
 	s.counters.ConnectedClients++
 	s.counters.AcceptedConnections++
 	id := s.counters.AcceptedConnections*uint64(s.settings.Share.Count) + uint64(s.settings.Share.Index)
-	c := &connection{server: s, socket: socket, id: id, version: resp.Version2, role: roleAdmin}
+	c := &connection{server: s, socket: socket, id: id, role: roleAdmin}
 	c.session = s.backend.OpenSession(c, socket)
 	c.node, _ = c.session.(*nodeSession)
 	s.connections[c] = struct{}{}
+	c.setClient("", resp.Version2)
 	return c
 }
 

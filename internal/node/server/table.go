@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/bellhaven-pay/leasekv/internal/cluster/security"
@@ -20,7 +21,7 @@ const (
 	roleAdmin   = security.RoleAdmin
 )
 
-// command is a row of the command table. Exactly one of answer, run, read, parseWrite, subcommands and callsFunction is set;
+// command is a row of the command table. Exactly one of answer, run, read, parseWrite, subcommands, callsFunction and evalName is set;
 // answer may also accompany subcommands, for a request that names none.
 type command struct {
 	name string
@@ -40,7 +41,9 @@ type command struct {
 	// onQueued, unless nil, runs if the answer has to wait for earlier requests.
 	onQueued func(c *connection)
 	// read appends the reply to r. It has no side effects, because its reply may be discarded.
-	read func(output []byte, state *kv.State, r *session.Request) []byte
+	read readFunc
+	// readsPayments is true if read uses request IDs or holds, and isStateless if answer ignores the connection.
+	readsPayments, isStateless bool
 	// readsOnlyValues is session.Command.ReadsOnlyValues.
 	readsOnlyValues bool
 	// isSummedOverShards is true if clients add up the replies of all masters.
@@ -50,6 +53,8 @@ type command struct {
 	subcommands []command
 	// callsFunction executes the command that the first argument names, which must have isFunction.
 	callsFunction, isFunction bool
+	// evalName is set if the command runs a script. It names the variant that takes the source.
+	evalName string
 
 	isAllowedUnauthenticated bool
 	isAllowedAtMemoryLimit   bool
@@ -59,8 +64,8 @@ type command struct {
 	allowedModes connectionMode
 	// hasRequestID is true if every outcome is remembered.
 	hasRequestID bool
-	// repliesWithInteger turns the results OK and Nil into 1 and 0.
-	repliesWithInteger bool
+	// appendResult, unless nil, replaces the usual reply to a write.
+	appendResult resultFunc
 
 	// execution is the result of describeExecution.
 	execution session.Command
@@ -70,8 +75,8 @@ func (c *command) describeExecution() session.Command {
 	execution := session.Command{AppendRead: c.read, ReadsOnlyValues: c.readsOnlyValues, Cost: c.cost, IsAllowedAtMemoryLimit: c.isAllowedAtMemoryLimit}
 	execution.IsKeyless = c.read != nil && c.keys == keyPositions{}
 	switch {
-	case c.repliesWithInteger:
-		execution.AppendResult = appendIntegerResult
+	case c.appendResult != nil:
+		execution.AppendResult = c.appendResult
 	case c.hasRequestID:
 		execution.AppendResult = appendRememberedResult
 	case c.parseWrite != nil:
@@ -91,10 +96,13 @@ func init() {
 		{name: "get", arity: 2, role: roleRead, keys: singleKey, read: readGet, readsOnlyValues: true},
 		{name: "mget", arity: -2, role: roleRead, keys: allKeys, read: readMGet, readsOnlyValues: true},
 		{name: "exists", arity: -2, role: roleRead, keys: allKeys, read: readExists, readsOnlyValues: true},
+		{name: "touch", arity: -2, role: roleRead, keys: allKeys, read: readExists, readsOnlyValues: true},
 		{name: "strlen", arity: 2, role: roleRead, keys: singleKey, read: readLength, readsOnlyValues: true},
 		{name: "type", arity: 2, role: roleRead, keys: singleKey, read: readType, readsOnlyValues: true},
-		{name: "ttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(seconds)},
-		{name: "pttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(milliseconds)},
+		{name: "ttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(relativeSeconds)},
+		{name: "pttl", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(relativeMilliseconds)},
+		{name: "expiretime", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(unixSeconds)},
+		{name: "pexpiretime", arity: 2, role: roleRead, keys: singleKey, read: newTTLReader(unixMilliseconds)},
 		{name: "scan", arity: -2, role: roleRead, cost: scanCost, read: readScan},
 		{name: "dbsize", arity: 1, role: roleRead, read: readKeyCount, isSummedOverShards: true},
 		{name: "feeds", arity: 1, role: roleFeed, cost: scanCost, answer: answerFeeds},
@@ -102,9 +110,9 @@ func init() {
 		{name: "xread", arity: -4, role: roleFeed, keys: streamKeys, run: runStreamRead},
 
 		{name: "set", arity: -3, role: roleWrite, keys: singleKey, parseWrite: parseSet},
-		{name: "setnx", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseSetNX, repliesWithInteger: true},
-		{name: "setex", arity: 4, role: roleWrite, keys: singleKey, parseWrite: newSetExParser(seconds)},
-		{name: "psetex", arity: 4, role: roleWrite, keys: singleKey, parseWrite: newSetExParser(milliseconds)},
+		{name: "setnx", arity: 3, role: roleWrite, keys: singleKey, parseWrite: parseSetNX, appendResult: appendIntegerResult},
+		{name: "setex", arity: 4, role: roleWrite, keys: singleKey, parseWrite: newSetExParser(relativeSeconds)},
+		{name: "psetex", arity: 4, role: roleWrite, keys: singleKey, parseWrite: newSetExParser(relativeMilliseconds)},
 		{name: "mset", arity: -3, role: roleWrite, keys: keyValuePairs, parseWrite: parseMSet},
 		{name: "del", arity: -2, role: roleWrite, keys: allKeys, parseWrite: parseDel, isAllowedAtMemoryLimit: true},
 		{name: "unlink", arity: -2, role: roleWrite, keys: allKeys, parseWrite: parseDel, isAllowedAtMemoryLimit: true},
@@ -113,8 +121,10 @@ func init() {
 		{name: "incrby", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newIncrementParser(1)},
 		{name: "decr", arity: 2, role: roleWrite, keys: singleKey, parseWrite: newIncrementParser(-1)},
 		{name: "decrby", arity: 3, role: roleWrite, keys: singleKey, parseWrite: newIncrementParser(-1)},
-		{name: "expire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(seconds), isAllowedAtMemoryLimit: true},
-		{name: "pexpire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(milliseconds), isAllowedAtMemoryLimit: true},
+		{name: "expire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(relativeSeconds), isAllowedAtMemoryLimit: true},
+		{name: "pexpire", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(relativeMilliseconds), isAllowedAtMemoryLimit: true},
+		{name: "expireat", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(unixSeconds), isAllowedAtMemoryLimit: true},
+		{name: "pexpireat", arity: -3, role: roleWrite, keys: singleKey, parseWrite: newExpireParser(unixMilliseconds), isAllowedAtMemoryLimit: true},
 		{name: "persist", arity: 2, role: roleWrite, keys: singleKey, parseWrite: parsePersist, isAllowedAtMemoryLimit: true},
 		{name: "debit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseDebit, isFunction: true, hasRequestID: true},
 		{name: "credit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseCredit, isFunction: true, hasRequestID: true},
@@ -123,15 +133,17 @@ func init() {
 		{name: "void", arity: -4, role: roleWrite, keys: singleKey, parseWrite: parseVoid, isFunction: true, hasRequestID: true},
 		{name: "setlimit", arity: 4, role: roleWrite, keys: singleKey, parseWrite: parseSetLimit, isFunction: true, hasRequestID: true},
 		{name: "balance", arity: 2, role: roleRead, keys: singleKey, read: readBalance, readsOnlyValues: true, isFunction: true},
-		{name: "outcome", arity: 3, role: roleRead, keys: singleKey, read: readOutcome, isFunction: true},
-		{name: "holds", arity: 3, role: roleRead, keys: singleKey, cost: scanCost, read: readHolds, isFunction: true},
+		{name: "outcome", arity: 3, role: roleRead, keys: singleKey, read: readOutcome, readsPayments: true, isFunction: true},
+		{name: "holds", arity: 3, role: roleRead, keys: singleKey, cost: scanCost, read: readHolds, readsPayments: true, isFunction: true},
 		{name: "fcall", arity: -4, role: roleWrite, keys: functionKeys, callsFunction: true},
 		{name: "fcall_ro", arity: -4, role: roleRead, keys: functionKeys, callsFunction: true},
 
 		{name: "hello", arity: -1, answer: answerHello, isAllowedUnauthenticated: true},
 		{name: "auth", arity: -2, answer: answerAuth, isAllowedUnauthenticated: true},
-		{name: "ping", arity: -1, answer: answerPing},
-		{name: "echo", arity: 2, answer: answerPing},
+		{name: "ping", arity: -1, answer: answerPing, isStateless: true},
+		{name: "echo", arity: 2, answer: answerPing, isStateless: true},
+		{name: "time", arity: 1, answer: answerTime, isStateless: true},
+		newSlowLogCommand(),
 		{name: "quit", arity: -1, answer: answerQuit, isAllowedUnauthenticated: true, allowedModes: allModes},
 		{name: "reset", arity: 1, answer: answerReset, allowedModes: allModes},
 		{name: "select", arity: 2, answer: answerSelect},
@@ -152,6 +164,7 @@ func init() {
 			{name: "setname", arity: 3, answer: answerSetName},
 			{name: "setinfo", arity: 4, answer: answerSetInfo},
 			{name: "info", arity: 2, answer: answerClientInfo},
+			{name: "list", arity: -2, role: roleAdmin, cost: scanCost, answer: answerClientList},
 			{name: "lease", arity: -3, answer: answerClientLease, onQueued: refreshClientLease},
 			{name: "deadline", arity: 3, answer: answerClientDeadline},
 			{name: "incarnation", arity: -2, run: runClientIncarnation},
@@ -179,6 +192,7 @@ func init() {
 			{name: "get", arity: -3, role: roleAdmin, cost: formattingCost, answer: answerConfigGet},
 		}},
 	}
+	commands = slices.Concat(commands, listStringCommands(), listHashCommands(), listEvalCommands(), listScriptCommands())
 	for index := range commands {
 		commands[index].execution = commands[index].describeExecution()
 		commandsByName[commands[index].name] = &commands[index]

@@ -12,7 +12,7 @@ func TestEveryCommandHasOneHandlerAndItsRole(t *testing.T) {
 		row := &commands[index]
 		require.Same(t, row, findCommand([]byte(row.name)))
 		handlerCount := 0
-		for _, isSet := range []bool{row.answer != nil || row.subcommands != nil, row.run != nil, row.read != nil, row.parseWrite != nil, row.callsFunction} {
+		for _, isSet := range []bool{row.answer != nil || row.subcommands != nil, row.run != nil, row.read != nil, row.parseWrite != nil, row.callsFunction, row.isScript()} {
 			if isSet {
 				handlerCount++
 			}
@@ -21,7 +21,7 @@ func TestEveryCommandHasOneHandlerAndItsRole(t *testing.T) {
 		if row.read != nil {
 			require.Equal(t, roleRead, row.role, row.name)
 		}
-		require.Equal(t, row.parseWrite != nil || row.name == "fcall", row.role == roleWrite, row.name)
+		require.Equal(t, row.parseWrite != nil || row.name == "fcall" || row.evalName == "eval", row.role == roleWrite, row.name)
 		if row.isFunction {
 			require.LessOrEqual(t, row.role, commandsByName["fcall"].role, row.name)
 		}

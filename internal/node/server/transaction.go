@@ -95,7 +95,11 @@ func (c *connection) queueInTransaction(command *command, arguments [][]byte) er
 		if err := c.locateKeys(command, arguments); err != nil {
 			return err
 		}
-		if c.node == nil && c.server.request.Slot == NoSlot {
+		if c.node == nil && command.isScript() {
+			if err := expandScript(command, arguments, t.dataCommands); err != nil {
+				return err
+			}
+		} else if c.node == nil && c.server.request.Slot == NoSlot {
 			return codedError(fmt.Sprintf("CROSSSLOT '%s' reads all slots, and a transaction has one", command.name))
 		}
 	}

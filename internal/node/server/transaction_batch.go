@@ -24,10 +24,25 @@ func (c *connection) queueBatch(arguments [][]byte, filter session.ReplyFilter) 
 		pair := cloneArguments(arguments[index : index+2])
 		batch.transaction.AddWatch(kv.Watch{Key: pair[0], Revision: pair[1]})
 	}
+	if err := visitBatchSteps(arguments[1], func(step [][]byte) error { return c.addBatchStep(&batch, step) }); err != nil {
+		return err
+	}
+	if batch.Slot, err = findSlot(batch.Keys); err != nil {
+		return err
+	}
+	c.SpendQuota(len(arguments[1]))
+	if batch.program != nil {
+		return c.queueProgram(&batch, batch.program)
+	}
+	return c.session.QueueRequest(&batch)
+}
+
+// visitBatchSteps calls visit with the arguments of each of commands, until it returns an error.
+func visitBatchSteps(commands []byte, visit func(arguments [][]byte) error) (err error) {
 	var parser resp.RequestParser
 	var stepArguments [][]byte
 	var size int
-	for commands, stepCount := arguments[1], 0; len(commands) > 0; commands = commands[size:] {
+	for stepCount := 0; len(commands) > 0; commands = commands[size:] {
 		if stepCount++; stepCount > maxTransactionCommands {
 			return errTransactionSize
 		}
@@ -37,15 +52,11 @@ func (c *connection) queueBatch(arguments [][]byte, filter session.ReplyFilter) 
 		if stepArguments, size, err = parser.ParseRequest(commands, stepArguments); err != nil || len(stepArguments) == 0 {
 			return errMalformedBatch
 		}
-		if err := c.addBatchStep(&batch, stepArguments); err != nil {
+		if err := visit(stepArguments); err != nil {
 			return err
 		}
 	}
-	if batch.Slot, err = findSlot(batch.Keys); err != nil {
-		return err
-	}
-	c.SpendQuota(len(arguments[1]))
-	return c.session.QueueRequest(&batch)
+	return nil
 }
 
 // addBatchStep returns an error only if the whole batch must fail.
@@ -54,7 +65,7 @@ func (c *connection) addBatchStep(batch *DataRequest, arguments [][]byte) error 
 	if err != nil {
 		return err
 	}
-	if command.read == nil && command.parseWrite == nil {
+	if command.read == nil && command.parseWrite == nil && !command.isScript() {
 		return fmt.Errorf("%w, but has '%s'", errMalformedBatch, command.name)
 	}
 	if err := c.locateKeys(command, arguments); err != nil {
@@ -62,6 +73,10 @@ func (c *connection) addBatchStep(batch *DataRequest, arguments [][]byte) error 
 	}
 	step := &c.server.request
 	batch.Keys = append(batch.Keys, step.Keys...)
+	if command.isScript() {
+		batch.program = c.newProgram()
+		return nil
+	}
 	if command.read != nil {
 		batch.transaction.AddRead(&command.execution, cloneArguments(arguments[1:]))
 		return nil

@@ -40,6 +40,9 @@ type transactionStep struct {
 // AddWatch makes the transaction conditional.
 func (t *Transaction) AddWatch(watch kv.Watch) { t.logged.Watches = append(t.logged.Watches, watch) }
 
+// GetWatches returns the arguments of AddWatch.
+func (t *Transaction) GetWatches() []kv.Watch { return t.logged.Watches }
+
 // AddRead adds a read. arguments excludes the command name.
 func (t *Transaction) AddRead(command *Command, arguments [][]byte) {
 	t.steps = append(t.steps, transactionStep{command: command, arguments: arguments})

@@ -1,0 +1,120 @@
+package script
+
+import (
+	"strconv"
+	"strings"
+
+	lua "github.com/yuin/gopher-lua"
+)
+
+// buildBaseLibrary omits everything that loads code, prints, or reaches an environment.
+func (e *Engine) buildBaseLibrary(state *lua.LState) *lua.LTable {
+	return copyFunctions(state, newLibrary(state, map[string]lua.LGFunction{
+		"pcall": e.callProtected, "xpcall": e.callWithHandler, "rawset": e.setRawField, "setmetatable": e.setMetatable,
+		"tonumber": convertArgumentToNumber, "tostring": convertArgumentToString, "unpack": e.unpackList,
+	}), lua.OpenBase, "_VERSION", "assert", "error", "getmetatable", "ipairs", "next", "pairs", "rawequal", "rawget", "select", "type")
+}
+
+// runProtected calls the first value of the stack with the others. It leaves true and the results, or false and the error.
+// The call gets a state of its own, because at an error the library detaches all closures of a state from their variables.
+func (e *Engine) runProtected(state *lua.LState) (hasSucceeded bool) {
+	if state.CheckAny(1); e.protectedDepth == maxProtectedDepth {
+		state.RaiseError("pcall is nested more than %d times", maxProtectedDepth)
+	}
+	if e.protectedDepth++; e.protectedDepth == len(e.states) {
+		added, cancel := state.NewThread()
+		cancel()
+		added.SetContext(&e.budget)
+		e.states = append(e.states, added)
+	}
+	inner := e.states[e.protectedDepth]
+	defer func() {
+		inner.SetTop(0)
+		e.protectedDepth--
+	}()
+	state.XMoveTo(inner, state.GetTop())
+	err := inner.PCall(inner.GetTop()-1, lua.MultRet, nil)
+	if state.Push(lua.LBool(err == nil)); err == nil {
+		inner.XMoveTo(state, inner.GetTop())
+		return true
+	}
+	state.Push(getErrorValue(err))
+	e.chargeMemory(state, firstElementSize+len(lua.LVAsString(state.Get(2))))
+	return false
+}
+
+func (e *Engine) callProtected(state *lua.LState) int {
+	// As in Redis, the error of a command is caught as its message.
+	if !e.runProtected(state) {
+		if message, isError := getStringField(state.Get(2), "err"); isError {
+			state.Replace(2, lua.LString(message))
+		}
+	}
+	return state.GetTop()
+}
+
+func (e *Engine) callWithHandler(state *lua.LState) int {
+	handler := state.CheckAny(2)
+	if state.SetTop(1); !e.runProtected(state) {
+		state.Insert(handler, 2)
+		state.Call(1, 1)
+	}
+	return state.GetTop()
+}
+
+func (e *Engine) setRawField(state *lua.LState) int {
+	table := state.CheckTable(1)
+	e.prepareAssignment(state, table, state.CheckAny(2))
+	state.RawSet(table, state.Get(2), state.CheckAny(3))
+	return pushValue(state, table)
+}
+
+func (e *Engine) setMetatable(state *lua.LState) int {
+	table := state.CheckTable(1)
+	state.CheckTypes(2, lua.LTNil, lua.LTTable)
+	if e.checkWritable(state, table); state.GetMetaField(table, "__metatable") != lua.LNil {
+		state.RaiseError("cannot change a protected metatable")
+	}
+	table.Metatable = state.Get(2)
+	return pushValue(state, table)
+}
+
+func convertArgumentToNumber(state *lua.LState) int {
+	number, isNumber := convertToNumber(state.CheckAny(1))
+	if base := checkOptionalInteger(state, 2, 10); base < 2 || base > 36 {
+		state.ArgError(2, "base out of range")
+	} else if base != 10 {
+		text := strings.TrimSpace(checkString(state, 1))
+		if base == 16 {
+			text = strings.TrimPrefix(text, "0x")
+		}
+		integer, err := strconv.ParseUint(text, base, 64)
+		number, isNumber = lua.LNumber(integer), err == nil
+	}
+	if !isNumber {
+		return pushValue(state, lua.LNil)
+	}
+	return pushValue(state, number)
+}
+
+func convertArgumentToString(state *lua.LState) int {
+	if text, isString := convertToString(state.CheckAny(1)); isString {
+		return pushValue(state, lua.LString(text))
+	}
+	return pushValue(state, state.ToStringMeta(state.Get(1)))
+}
+
+func (e *Engine) unpackList(state *lua.LState) int {
+	const maxCount = 8000
+	table := state.CheckTable(1)
+	first, last := checkOptionalInteger(state, 2, 1), checkOptionalInteger(state, 3, table.Len())
+	count := max(last-first+1, 0)
+	if count > maxCount {
+		state.RaiseError("too many results to unpack")
+	}
+	e.chargeMemory(state, count)
+	for index := first; index <= last; index++ {
+		state.Push(table.RawGet(lua.LNumber(index)))
+	}
+	return count
+}

@@ -1,0 +1,251 @@
+package script
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	lua "github.com/yuin/gopher-lua"
+	"github.com/yuin/gopher-lua/ast"
+)
+
+// The library has no limit on memory. So each operator that allocates is replaced, before compilation, by a call of a
+// function of operators.go, which charges the budget. No source can spell their names.
+const (
+	concatName = "(concat)"
+	assignName = "(assign)"
+	extendName = "(extend)"
+	chargeName = "(charge)"
+)
+
+// maxSyntaxDepth bounds the stack and the time of the compiler.
+const maxSyntaxDepth = 400
+
+type rewriter struct{ depth int }
+
+func (r *rewriter) enterNode(node ast.PositionHolder) (leave func()) {
+	if r.depth++; r.depth > maxSyntaxDepth {
+		panic(fmt.Sprintf("%s:%d: chunk has more than %d syntax levels", chunkName, node.Line(), maxSyntaxDepth))
+	}
+	return func() { r.depth-- }
+}
+
+func copyPosition[T ast.PositionHolder](node T, source ast.PositionHolder) T {
+	node.SetLine(source.Line())
+	node.SetLastLine(max(source.Line(), source.LastLine()))
+	return node
+}
+
+func newName(name string, position ast.PositionHolder) ast.Expr {
+	return copyPosition(&ast.IdentExpr{Value: name}, position)
+}
+
+func limitToOneValue(expression ast.Expr) {
+	switch node := expression.(type) {
+	case *ast.FuncCallExpr:
+		node.AdjustRet = true
+	case *ast.Comma3Expr:
+		node.AdjustRet = true
+	}
+}
+
+// newCall passes and returns exactly one value for each expression.
+func newCall(name string, position ast.PositionHolder, arguments ...ast.Expr) ast.Expr {
+	limitToOneValue(arguments[len(arguments)-1])
+	return copyPosition(&ast.FuncCallExpr{Func: newName(name, position), Args: arguments, AdjustRet: true}, position)
+}
+
+func newCallStatement(name string, position ast.PositionHolder, arguments ...ast.Expr) ast.Stmt {
+	return copyPosition(&ast.FuncCallStmt{Expr: newCall(name, position, arguments...)}, position)
+}
+
+func (r *rewriter) rewriteBlock(statements []ast.Stmt) (rewritten []ast.Stmt) {
+	for _, statement := range statements {
+		rewritten = append(rewritten, r.rewriteStatement(statement)...)
+	}
+	return rewritten
+}
+
+func (r *rewriter) rewriteStatement(statement ast.Stmt) []ast.Stmt {
+	defer r.enterNode(statement)()
+	switch node := statement.(type) {
+	case *ast.AssignStmt:
+		r.rewriteList(node.Lhs)
+		r.rewriteList(node.Rhs)
+		statement = expandAssignment(node)
+	case *ast.FuncDefStmt:
+		return r.rewriteStatement(convertDefinition(node))
+	case *ast.LocalAssignStmt:
+		// The parser sets the last line only for "local function", whose name is visible in its body.
+		if node.LastLine() != 0 {
+			function := node.Exprs[0].(*ast.FunctionExpr)
+			function.Stmts = r.rewriteBlock(function.Stmts)
+			return []ast.Stmt{node, newCallStatement(chargeName, node, newName(node.Names[0], node))}
+		}
+		r.rewriteList(node.Exprs)
+	case *ast.FuncCallStmt:
+		r.rewriteExpressions(&node.Expr)
+	case *ast.DoBlockStmt:
+		node.Stmts = r.rewriteBlock(node.Stmts)
+	case *ast.WhileStmt:
+		r.rewriteExpressions(&node.Condition)
+		exit := copyPosition(&ast.IfStmt{Condition: node.Condition, Else: []ast.Stmt{copyPosition(&ast.BreakStmt{}, node)}}, node)
+		node.Condition, node.Stmts = copyPosition(&ast.TrueExpr{}, node), append([]ast.Stmt{newLoopStart(node), exit}, r.rewriteBlock(node.Stmts)...)
+	case *ast.RepeatStmt:
+		r.rewriteExpressions(&node.Condition)
+		node.Stmts = append([]ast.Stmt{newLoopStart(node)}, r.rewriteBlock(node.Stmts)...)
+	case *ast.IfStmt:
+		r.rewriteExpressions(&node.Condition)
+		node.Then, node.Else = r.rewriteBlock(node.Then), r.rewriteBlock(node.Else)
+	case *ast.NumberForStmt:
+		r.rewriteExpressions(&node.Init, &node.Limit, &node.Step)
+		convertToNumbers(&node.Init, &node.Limit, &node.Step)
+		node.Stmts = r.rewriteBlock(node.Stmts)
+	case *ast.GenericForStmt:
+		r.rewriteList(node.Exprs)
+		node.Stmts = r.rewriteBlock(node.Stmts)
+	case *ast.GotoStmt:
+		panic(fmt.Sprintf("%s:%d: Lua 5.1 has no goto", chunkName, node.Line()))
+	case *ast.ReturnStmt:
+		r.rewriteList(node.Exprs)
+	}
+	return []ast.Stmt{statement}
+}
+
+// newLoopStart returns a statement without effect. The library miscompiles a loop whose first instruction is a jump.
+func newLoopStart(loop ast.Stmt) ast.Stmt {
+	return copyPosition(&ast.LocalAssignStmt{Names: []string{"(loop start)"}}, loop)
+}
+
+// convertToNumbers adds 0 to the bounds of a loop. Lua accepts a string there, such as ARGV[1], and the library does not.
+func convertToNumbers(expressions ...*ast.Expr) {
+	for _, expression := range expressions {
+		if operand := *expression; operand != nil {
+			*expression = copyPosition(&ast.ArithmeticOpExpr{Operator: "+", Lhs: operand, Rhs: copyPosition(&ast.NumberExpr{Value: "0"}, operand)}, operand)
+		}
+	}
+}
+
+// convertDefinition returns the assignment that "function name() end" stands for.
+func convertDefinition(node *ast.FuncDefStmt) ast.Stmt {
+	target := node.Name.Func
+	if target == nil {
+		target = copyPosition(&ast.AttrGetExpr{Object: node.Name.Receiver, Key: copyPosition(&ast.StringExpr{Value: node.Name.Method}, node)}, node)
+		node.Func.ParList.Names = slices.Insert(node.Func.ParList.Names, 0, "self")
+	}
+	return copyPosition(&ast.AssignStmt{Lhs: []ast.Expr{target}, Rhs: []ast.Expr{node.Func}}, node)
+}
+
+// expandAssignment evaluates all operands into new variables before it assigns any. The library itself would
+// compile "a, b = b, a" as two assignments in sequence.
+func expandAssignment(node *ast.AssignStmt) ast.Stmt {
+	operands := copyPosition(&ast.LocalAssignStmt{}, node)
+	addVariable := func() ast.Expr {
+		operands.Names = append(operands.Names, fmt.Sprintf("(operand %d)", len(operands.Names)))
+		return newName(operands.Names[len(operands.Names)-1], node)
+	}
+	for _, target := range node.Lhs {
+		if field, isField := target.(*ast.AttrGetExpr); isField {
+			operands.Exprs = append(operands.Exprs, field.Object, field.Key)
+			field.Object, field.Key = addVariable(), addVariable()
+		}
+	}
+	operands.Exprs = append(operands.Exprs, node.Rhs...)
+	statements := []ast.Stmt{operands}
+	for _, target := range node.Lhs {
+		if field, isField := target.(*ast.AttrGetExpr); isField {
+			statements = append(statements, newCallStatement(assignName, node, field.Object, field.Key, addVariable()))
+		} else {
+			statements = append(statements, copyPosition(&ast.AssignStmt{Lhs: []ast.Expr{target}, Rhs: []ast.Expr{addVariable()}}, node))
+		}
+	}
+	slices.Reverse(statements[1:])
+	return copyPosition(&ast.DoBlockStmt{Stmts: statements}, node)
+}
+
+func (r *rewriter) rewriteList(expressions []ast.Expr) {
+	for index := range expressions {
+		r.rewriteExpressions(&expressions[index])
+	}
+}
+
+func (r *rewriter) rewriteExpressions(expressions ...*ast.Expr) {
+	for _, expression := range expressions {
+		if *expression != nil {
+			*expression = r.rewriteExpression(*expression)
+		}
+	}
+}
+
+func (r *rewriter) rewriteExpression(expression ast.Expr) ast.Expr {
+	defer r.enterNode(expression)()
+	switch node := expression.(type) {
+	case *ast.StringConcatOpExpr:
+		var operands []ast.Expr
+		for next := node; next != nil; next, _ = expression.(*ast.StringConcatOpExpr) {
+			operands, expression = append(operands, next.Lhs), next.Rhs
+		}
+		operands = append(operands, expression)
+		r.rewriteList(operands)
+		return newCall(concatName, node, operands...)
+	case *ast.TableExpr:
+		return r.rewriteConstructor(node)
+	case *ast.FunctionExpr:
+		node.Stmts = r.rewriteBlock(node.Stmts)
+		return newCall(chargeName, node, node)
+	case *ast.NumberExpr:
+		if number, isValid := parseNumber(node.Value); isValid { // The library would read 010 as 8.
+			node.Value = strconv.FormatFloat(float64(number), 'g', -1, 64)
+		}
+	case *ast.AttrGetExpr:
+		r.rewriteExpressions(&node.Object, &node.Key)
+	case *ast.FuncCallExpr:
+		r.rewriteExpressions(&node.Func, &node.Receiver)
+		r.rewriteList(node.Args)
+	case *ast.LogicalOpExpr:
+		r.rewriteExpressions(&node.Lhs, &node.Rhs)
+	case *ast.RelationalOpExpr:
+		r.rewriteExpressions(&node.Lhs, &node.Rhs)
+	case *ast.ArithmeticOpExpr:
+		r.rewriteExpressions(&node.Lhs, &node.Rhs)
+	case *ast.UnaryMinusOpExpr:
+		r.rewriteExpressions(&node.Expr)
+	case *ast.UnaryNotOpExpr:
+		r.rewriteExpressions(&node.Expr)
+	case *ast.UnaryLenOpExpr:
+		r.rewriteExpressions(&node.Expr)
+	}
+	return expression
+}
+
+func newNumber(number int, position ast.PositionHolder) ast.Expr {
+	return copyPosition(&ast.NumberExpr{Value: strconv.Itoa(number)}, position)
+}
+
+func (r *rewriter) rewriteConstructor(node *ast.TableExpr) ast.Expr {
+	var keyed, listed []*ast.Field
+	for _, field := range node.Fields {
+		if r.rewriteExpressions(&field.Key, &field.Value); field.Key == nil {
+			listed = append(listed, field)
+			continue
+		}
+		if _, isName := field.Key.(*ast.StringExpr); !isName {
+			field.Key = newCall(chargeName, node, field.Key)
+		}
+		limitToOneValue(field.Value) // The library would append further values to the list.
+		keyed = append(keyed, field)
+	}
+	charged := newCall(chargeName, node, node, newNumber(len(keyed), node))
+	if len(listed) < lua.FieldsPerFlush {
+		return charged
+	}
+	// The library overwrites a full block of elements if a key or a call follows it.
+	last := listed[len(listed)-1]
+	if last != node.Fields[len(node.Fields)-1] {
+		limitToOneValue(last.Value)
+	}
+	node.Fields = slices.Concat(keyed, listed[:len(listed)-1])
+	limitToOneValue(listed[len(listed)-2].Value)
+	arguments := []ast.Expr{charged, newNumber(len(listed), node), last.Value}
+	return copyPosition(&ast.FuncCallExpr{Func: newName(extendName, node), Args: arguments, AdjustRet: true}, node)
+}

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/bellhaven-pay/leasekv/internal/protocol/resp"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
+	"github.com/bellhaven-pay/leasekv/internal/shard/session"
+)
+
+// A gateway sends SCRIPT LOAD and FLUSH to every shard as SHARDSCRIPT, which a follower redirects to its leader. Cluster
+// clients send SCRIPT to every node themselves, so there a follower changes only its cache.
+const shardScriptName = "shardscript"
+
+func listScriptCommands() []command {
+	return []command{
+		{name: "script", arity: -2, role: roleRead, subcommands: []command{
+			{name: "load", arity: 3, role: roleWrite, run: runScriptLoad},
+			{name: "flush", arity: -2, role: roleWrite, run: runScriptFlush},
+			{name: "exists", arity: -3, role: roleRead, run: runScriptExists},
+			{name: "kill", arity: 2, role: roleRead, answer: answerScriptKill},
+		}},
+		{name: shardScriptName, arity: -2, role: roleRead, subcommands: []command{
+			{name: "load", arity: 3, role: roleWrite, run: runScriptLoad, isInternal: true},
+			{name: "flush", arity: -2, role: roleWrite, run: runScriptFlush, isInternal: true},
+		}},
+	}
+}
+
+func runScriptLoad(c *connection, arguments [][]byte) error {
+	eval := commandsByName["eval"]
+	loaded, err := findScript(eval, arguments[2])
+	if err != nil {
+		return err
+	}
+	program := c.newProgram()
+	program.steps = []programStep{{command: eval, script: loaded, arguments: [][]byte{[]byte("script"), []byte(loaded.Digest)}}}
+	program.write, program.writeReply = &kv.Command{Op: kv.OpStoreScript, Expected: loaded.Source}, resp.AppendBulk(nil, loaded.Digest)
+	return c.queueScriptChange(arguments, program, func(output, reply []byte) []byte {
+		if reply[0] == byte(resp.KindError) {
+			scriptCache.RemoveScript(loaded.Digest)
+		}
+		return append(output, reply...)
+	})
+}
+
+func runScriptFlush(c *connection, arguments [][]byte) error {
+	if len(arguments) > 3 || len(arguments) == 3 && !isKeyword(arguments[2], "sync") && !isKeyword(arguments[2], "async") {
+		return errSyntax
+	}
+	scriptCache.RemoveAll()
+	program := c.newProgram()
+	program.write, program.writeReply = &kv.Command{Op: kv.OpFlushScripts}, resp.AppendSimpleString(nil, "OK")
+	return c.queueScriptChange(arguments, program, nil)
+}
+
+func (c *connection) queueScriptChange(arguments [][]byte, program *scriptProgram, filter session.ReplyFilter) error {
+	request := DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, FilterReply: filter, command: commandsByName[shardScriptName]}
+	switch {
+	case c.node == nil:
+		arguments[0], request.write, request.program = []byte(shardScriptName), &programWrite, program
+		request.MergeReplies = func([]resp.Reply) []byte { return program.writeReply }
+		return c.session.QueueRequest(&request)
+	case !isKeyword(arguments[0], shardScriptName) && c.node.server.hasOtherLeader():
+		c.addReply(program.writeReply)
+		return nil
+	}
+	return c.queueProgram(&request, program)
+}
+
+var scriptExistsCommand = command{name: "script", execution: session.Command{AppendRead: readScriptExists, IsKeyless: true}}
+
+func runScriptExists(c *connection, arguments [][]byte) error {
+	var areCached []bool
+	for _, digest := range arguments[2:] {
+		areCached = append(areCached, scriptCache.FindScript(normalizeDigest(digest)) != nil)
+	}
+	mergeReplies := func(replies []resp.Reply) []byte {
+		output := resp.AppendArrayHeader(nil, len(areCached))
+		for _, isCached := range areCached {
+			var flags []int64
+			for index := range replies {
+				flags = append(flags, replies[index].PopElement().Integer)
+			}
+			output = appendFlag(output, isCached || !slices.Contains(flags, 0))
+		}
+		return output
+	}
+	return c.session.QueueRequest(&DataRequest{Arguments: arguments, Slot: NoSlot, Version: c.version, MergeReplies: mergeReplies, command: &scriptExistsCommand})
+}
+
+func readScriptExists(output []byte, state *kv.State, r *session.Request) []byte {
+	output = resp.AppendArrayHeader(output, len(r.Arguments)-1)
+	for _, argument := range r.Arguments[1:] {
+		digest := normalizeDigest(argument)
+		output = appendFlag(output, state.HasScript(digest) || scriptCache.FindScript(digest) != nil)
+	}
+	return output
+}
+
+// answerScriptKill has nothing to stop, because a script never blocks the server, and its budget ends it.
+func answerScriptKill(*connection, []byte, [][]byte) ([]byte, error) {
+	return nil, codedError("NOTBUSY No scripts in execution right now.")
+}
