@@ -19,6 +19,40 @@ func TestNodeWithASuspectedRollbackSupportsNoRequester(t *testing.T) {
 	}
 }
 
+// exchangeRequest returns the response of core to request, once everything that it wrote is durable.
+func exchangeRequest(core *Core, now clock.Reading, request Message) (response Message, found bool) {
+	core.TakeMessages()
+	request.To = 1
+	core.HandleMessage(now, &request)
+	if _, isDue := core.TakeWrite(now); isDue {
+		core.CompleteWrite()
+	}
+	core.AdvanceTimers(now)
+	for _, message := range core.TakeMessages() {
+		if message.Type == request.Type+1 && message.To == request.From {
+			return message, true
+		}
+	}
+	return Message{}, false
+}
+
+// isGranted repeats request once, as a candidate does, because the first can start a test of the disk.
+func isGranted(core *Core, now clock.Reading, request Message) bool {
+	exchangeRequest(core, now, request)
+	response, found := exchangeRequest(core, now, request)
+	return found && !response.IsRejected
+}
+
+// reportsSupport reports whether the answer to a probe says that core could vote.
+func reportsSupport(core *Core, now clock.Reading) bool {
+	response, found := exchangeRequest(core, now, Message{Type: MessageProbe, From: 2, Term: 1})
+	return found && !response.IsStalled
+}
+
+func newPreVote(requester preVoteRequester) Message {
+	return Message{Type: MessagePreVote, From: requester.id, Term: 2, Position: requester.position, Precedence: requester.precedence}
+}
+
 func TestOnlyAnElectableRequesterBlocksThoseAfterIt(t *testing.T) {
 	older, newer := Position{Index: 5, Term: 1}, Position{Index: 4, Term: 2}
 	requester := preVoteRequester{id: 2, position: older, precedence: successorPrecedence - 2}
@@ -33,7 +67,9 @@ func TestOnlyAnElectableRequesterBlocksThoseAfterIt(t *testing.T) {
 		"unelectable":           {preVoteRequester{id: 3, position: newer, precedence: unelectablePrecedence}, false},
 		"no precedence":         {preVoteRequester{id: 3, position: newer, precedence: unknownPrecedence}, false},
 	} {
-		require.Equal(t, test.expected, test.peer.isBlocking(requester), name)
+		core, now := newLeaderlessCore()
+		exchangeRequest(core, now, newPreVote(test.peer))
+		require.Equal(t, test.expected, !isGranted(core, now, newPreVote(requester)), name)
 	}
 }
 
@@ -46,19 +82,19 @@ func TestVoteIsReservedForFirstRequesterWhateverMessageRaisesTheTerm(t *testing.
 		messages     []Message
 		expectedVote NodeID
 	}{
-		"the vote request raises the term":            {[]Message{preVote}, None},
-		"a response raises the term":                  {[]Message{preVote, response}, None},
-		"the pre-vote follows the response":           {[]Message{response, preVote}, None},
-		"the preVoteRequester asks for the next term": {[]Message{preVote, response, laterPreVote}, 3},
-		"no preVoteRequester":                         {[]Message{response}, 3},
+		"the vote request raises the term":     {[]Message{preVote}, None},
+		"a response raises the term":           {[]Message{preVote, response}, None},
+		"the pre-vote follows the response":    {[]Message{response, preVote}, None},
+		"the requester asks for the next term": {[]Message{preVote, response, laterPreVote}, 3},
+		"no requester":                         {[]Message{response}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			core, now := newLeaderlessCore()
 			for _, message := range test.messages {
 				core.HandleMessage(now, &message)
 			}
-			core.HandleMessage(now, &Message{Type: MessageVote, From: 3, To: 1, Term: 2, Precedence: preVote.Precedence - 1})
-			require.Equal(t, test.expectedVote, core.state.Vote)
+			require.Equal(t, test.expectedVote == 3, isGranted(core, now, Message{Type: MessageVote, From: 3, Term: 2, Precedence: preVote.Precedence - 1}))
+			require.Equal(t, test.expectedVote == None, isGranted(core, now, Message{Type: MessageVote, From: 2, Term: 2, Precedence: preVote.Precedence}))
 		})
 	}
 }
@@ -79,10 +115,10 @@ func newLeaderlessCore() (*Core, clock.Reading) {
 
 func TestVoterThatWaitsOnStoppedClockSupportsNobody(t *testing.T) {
 	core, now := newLeaderlessCore()
-	core.promise.until = now.Raw.Add(time.Second)
-	require.True(t, core.canSupportRequesters())
+	exchangeRequest(core, now, Message{Type: MessageAppend, From: 3, Term: 1, Round: 1, Duration: time.Second})
+	require.True(t, reportsSupport(core, now))
 	core.ReportClockState(true)
-	require.False(t, core.canSupportRequesters())
+	require.False(t, reportsSupport(core, now))
 }
 
 func TestVoterWithStoppedClockIsBlockedByNoRequester(t *testing.T) {
@@ -90,8 +126,8 @@ func TestVoterWithStoppedClockIsBlockedByNoRequester(t *testing.T) {
 	core.HandleMessage(now, &Message{Type: MessagePreVote, From: 2, To: 1, Term: 1, Precedence: successorPrecedence})
 	core.ReportClockState(true)
 	core.AdvanceTimers(now)
-	require.True(t, core.canSupportRequesters())
-	require.True(t, core.isFirstRequester(preVoteRequester{id: 3, precedence: unelectablePrecedence + 1}))
+	require.True(t, reportsSupport(core, now))
+	require.True(t, isGranted(core, now, newPreVote(preVoteRequester{id: 3, precedence: unelectablePrecedence + 1})))
 }
 
 func TestCandidateThatHasTurnedSlowYieldsToAFasterPeer(t *testing.T) {
@@ -147,7 +183,7 @@ func TestVoterGrantsNoPreVoteForARoundTripAfterItsVoteIsSent(t *testing.T) {
 	}
 }
 
-func TestRequesterIsSlowIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T) {
+func TestRequesterYieldsToAWorseRankIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]bool{1600 * time.Millisecond: false, 1970 * time.Millisecond: true} {
 		core, now := newLeaderlessCore()
 		for _, peer := range []NodeID{2, 3} {
@@ -155,6 +191,7 @@ func TestRequesterIsSlowIfItsFirstWriteWouldExceedAnElectionTimeout(t *testing.T
 			answer.setProbeTime(now.Raw.Add(-roundTrip))
 			core.HandleMessage(now, &answer)
 		}
-		require.Equal(t, expected, core.describeOwnRequester().isSlow(), "round trip %v", roundTrip)
+		lastRanked := newPreVote(preVoteRequester{id: 3, precedence: slowPrecedenceOffset})
+		require.Equal(t, expected, isGranted(core, now, lastRanked), "round trip %v", roundTrip)
 	}
 }
