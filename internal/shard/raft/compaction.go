@@ -168,7 +168,7 @@ func (c *Core) AdoptSnapshot(snapshot SnapshotMetadata) {
 // true, the caller replaces its state too. It returns false if the log has reached the snapshot.
 func (c *Core) InstallSnapshot(snapshot SnapshotMetadata, senderTerm Term) bool {
 	c.delegation.closeGrant()
-	if c.leader != nil || c.election.isCandidate || c.log.containsPosition(snapshot.Position) {
+	if c.leader != nil || c.election.hasCandidacy() || c.log.containsPosition(snapshot.Position) {
 		return false
 	}
 	c.log.recordTruncation(c.log.commit)

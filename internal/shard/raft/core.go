@@ -237,7 +237,8 @@ func (c *Core) ConsumeGrant(now clock.Reading) {
 
 // ReportConnected resends at once whatever peer may have missed while it had no connection.
 func (c *Core) ReportConnected(peer NodeID) {
-	c.release.resendTime, c.election.resendTime, c.contact.probeTime = 0, 0, 0
+	c.release.resendTime, c.contact.probeTime = 0, 0
+	c.election.resendRequests()
 	if c.leader != nil {
 		if progress := c.leader.findProgress(peer); progress != nil {
 			progress.needsHeartbeat = true
@@ -272,7 +273,8 @@ func (c *Core) CompleteWrite() {
 		c.failInvariant("CompleteWrite was called without a write in flight")
 	}
 	c.isWriting, c.stableState = false, c.writingState
-	c.log.stable, c.election.awaitsDiskTest = c.log.writing, false
+	c.log.stable = c.log.writing
+	c.election.completeDiskTest()
 }
 
 // IsStateDurable reports whether the current HardState is on stable storage.

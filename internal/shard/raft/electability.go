@@ -113,7 +113,7 @@ func (c *Core) handleCheck(message *Message, nonce checkNonce) {
 // acceptCheck relays a direct check, and queues this node's answer in place of an earlier one to requester.
 func (c *Core) acceptCheck(requester NodeID, nonce checkNonce) {
 	if nonce.kind == checkKindDirect {
-		if requester != c.follower.leader || c.clockStop.isActive || c.election.isDisabled {
+		if requester != c.follower.leader || c.clockStop.isActive || !c.election.mayCampaign() {
 			return
 		}
 		for _, member := range c.log.getMembership() {
@@ -135,7 +135,7 @@ func (c *Core) sendCheckAnswers() {
 	case c.now.Raw < c.getRestartVoteTime(Position{Term: math.MaxInt64}):
 		c.ping.checkAnswers = nil
 	case !c.diskLatency.hasCompletedSince(c.now.Raw.Add(-c.scaleCurrentTimeout(checkIntervalDivisor))):
-		c.election.awaitsDiskTest = true
+		c.election.requestDiskTest()
 	default:
 		for _, answer := range c.ping.checkAnswers {
 			c.sendMessage(answer)

@@ -55,17 +55,17 @@ func newPreVote(requester preVoteRequester) Message {
 
 func TestOnlyAnElectableRequesterBlocksThoseAfterIt(t *testing.T) {
 	older, newer := Position{Index: 5, Term: 1}, Position{Index: 4, Term: 2}
-	requester := preVoteRequester{id: 2, position: older, precedence: successorPrecedence - 2}
+	requester := preVoteRequester{id: 3, position: older, precedence: successorPrecedence - 2}
 	for name, test := range map[string]struct {
 		peer     preVoteRequester
 		expected bool
 	}{
-		"newer log":             {preVoteRequester{id: 3, position: newer, precedence: requester.precedence - 1}, true},
-		"better rank":           {preVoteRequester{id: 3, position: older, precedence: requester.precedence + 1}, true},
-		"equal rank, lower ID":  {preVoteRequester{id: 1, position: older, precedence: requester.precedence}, true},
-		"equal rank, higher ID": {preVoteRequester{id: 3, position: older, precedence: requester.precedence}, false},
-		"unelectable":           {preVoteRequester{id: 3, position: newer, precedence: unelectablePrecedence}, false},
-		"no precedence":         {preVoteRequester{id: 3, position: newer, precedence: unknownPrecedence}, false},
+		"newer log":             {preVoteRequester{id: 4, position: newer, precedence: requester.precedence - 1}, true},
+		"better rank":           {preVoteRequester{id: 4, position: older, precedence: requester.precedence + 1}, true},
+		"equal rank, lower ID":  {preVoteRequester{id: 2, position: older, precedence: requester.precedence}, true},
+		"equal rank, higher ID": {preVoteRequester{id: 4, position: older, precedence: requester.precedence}, false},
+		"unelectable":           {preVoteRequester{id: 4, position: newer, precedence: unelectablePrecedence}, false},
+		"no precedence":         {preVoteRequester{id: 4, position: newer, precedence: unknownPrecedence}, false},
 	} {
 		core, now := newLeaderlessCore()
 		exchangeRequest(core, now, newPreVote(test.peer))

@@ -23,7 +23,7 @@ func (c *Core) checkInvariants() {
 		c.failInvariant("the term is below the durable term %d", c.stableState.Term)
 	case c.state.Term == c.stableState.Term && c.stableState.Vote != None && c.state.Vote != c.stableState.Vote:
 		c.failInvariant("the vote has changed from node %d to node %d", c.stableState.Vote, c.state.Vote)
-	case c.election.isCandidate && (c.state.Vote != c.config.ID || c.state.IsRecovering):
+	case c.election.hasCandidacy() && (c.state.Vote != c.config.ID || c.state.IsRecovering):
 		c.failInvariant("a candidate has the hard state %+v", c.state)
 	}
 	if c.leader != nil {

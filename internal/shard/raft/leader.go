@@ -2,8 +2,6 @@ package raft
 
 import (
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
 )
@@ -64,7 +62,7 @@ func (l *leaderState) findProgress(id NodeID) *progress {
 	return nil
 }
 
-func (c *Core) becomeLeader() {
+func (c *Core) becomeLeader(result electionResult) {
 	timing, cause := c.config.Timing, c.GetElectionCause()
 	c.election.cancelCampaign()
 	c.restart = nil
@@ -74,7 +72,7 @@ func (c *Core) becomeLeader() {
 		firstIndex:      c.log.getLastIndex() + 1,
 		followsTransfer: cause == CauseTransfer,
 		quorum:          quorumCheck{time: c.now.Raw},
-		request:         newPromiseRequest(c.now.Raw.Sub(c.election.candidacyStart)),
+		request:         newPromiseRequest(result.duration),
 		progressTime:    c.now.Raw,
 		heartbeatTime:   c.now.Raw.Add(timing.HeartbeatInterval),
 		logClock:        logClock{start: c.log.getEntry(c.log.getLastIndex()).Time, reading: c.now},
@@ -86,10 +84,11 @@ func (c *Core) becomeLeader() {
 	} else {
 		c.appendEntry(EntryEmpty, nil)
 	}
-	if c.election.isUnverified {
+	if result.isUnverified {
 		c.recordUnverifiedTerm()
 	}
 	c.emitEvent(EventElectionWon, None)
+	c.rewindFollowers(result.peerLogs)
 }
 
 // ProposeEntry appends an entry of commands, or an empty entry if data is empty, and returns its
@@ -165,22 +164,4 @@ func (c *Core) updateCommit() {
 		c.log.advanceCommit(index)
 	}
 	c.updateConfirmed()
-}
-
-// computeQuorumValue returns the highest value that a majority of the current voters has
-// reached. Learners and recovering nodes never count (L9).
-func computeQuorumValue[T Index | Round | time.Duration | clock.Instant](c *Core, own T, getValue func(*progress) T) T {
-	var buffer [MaxMemberCount]T
-	values := append(buffer[:0], own)[:c.countOwnVote()]
-	for _, follower := range c.leader.followers {
-		if follower.isCounted() {
-			values = append(values, getValue(follower))
-		}
-	}
-	quorum := c.log.getMembership().CountQuorum()
-	if len(values) < quorum {
-		return 0
-	}
-	slices.Sort(values)
-	return values[len(values)-quorum]
 }

@@ -28,10 +28,13 @@ const (
 	signalCount
 )
 
-// peerHealth holds the raw time at which each signal was last seen, or beginning.
+// peerHealth is a row of the peerTable.
 type peerHealth struct {
-	id    NodeID
+	id NodeID
+	// times holds the raw time at which each signal was last seen, or beginning. They outlast terms.
 	times [signalCount]clock.Instant
+	// follower is valid while this node leads and has a progress of the peer, which points to it.
+	follower followerHealth
 }
 
 func (p *peerHealth) hasSignal(signal peerSignal, since clock.Instant) bool {
@@ -39,29 +42,38 @@ func (p *peerHealth) hasSignal(signal peerSignal, since clock.Instant) bool {
 }
 
 // peerTable has a row for each recent sender, also for one that is no member.
-type peerTable []peerHealth
+type peerTable []*peerHealth
 
 func (t peerTable) findPeer(id NodeID) *peerHealth {
 	for index := range t {
 		if t[index].id == id {
-			return &t[index]
+			return t[index]
 		}
 	}
 	return nil
 }
 
-// addPeer evicts the peer that has been silent for the longest, if the table is full.
-func (t *peerTable) addPeer(id NodeID) *peerHealth {
-	if len(*t) == 2*MaxMemberCount {
-		slices.SortFunc(*t, func(a, b peerHealth) int { return cmp.Compare(slices.Max(b.times[:]), slices.Max(a.times[:])) })
-		*t = (*t)[:len(*t)-1]
+// ensurePeer returns the row of id. If the table is full, a new row replaces the non-member that has been silent for the longest.
+func (c *Core) ensurePeer(id NodeID) *peerHealth {
+	if peer := c.peers.findPeer(id); peer != nil {
+		return peer
 	}
-	peer := peerHealth{id: id}
+	if len(c.peers) == 2*MaxMemberCount {
+		getLastUse := func(peer *peerHealth) clock.Instant {
+			if _, isMember := c.log.getMembership().FindMember(peer.id); isMember {
+				return clock.Never
+			}
+			return slices.Max(peer.times[:])
+		}
+		slices.SortFunc(c.peers, func(a, b *peerHealth) int { return cmp.Compare(getLastUse(b), getLastUse(a)) })
+		c.peers = c.peers[:len(c.peers)-1]
+	}
+	peer := &peerHealth{id: id}
 	for signal := range peer.times {
 		peer.times[signal] = beginning
 	}
-	*t = append(*t, peer)
-	return &(*t)[len(*t)-1]
+	c.peers = append(c.peers, peer)
+	return peer
 }
 
 func (t peerTable) hasSignal(id NodeID, signal peerSignal, since clock.Instant) bool {
@@ -87,10 +99,7 @@ func (t peerTable) listHeardPeers(since clock.Instant) (ids []NodeID) {
 
 // setSignal records that the peer id shows signal now, or that it no longer does.
 func (c *Core) setSignal(id NodeID, signal peerSignal, isShown bool) {
-	peer := c.peers.findPeer(id)
-	if peer == nil {
-		peer = c.peers.addPeer(id)
-	}
+	peer := c.ensurePeer(id)
 	if peer.times[signal] = beginning; isShown {
 		peer.times[signal] = c.now.Raw
 	}
@@ -99,7 +108,7 @@ func (c *Core) setSignal(id NodeID, signal peerSignal, isShown bool) {
 // countSignals returns the number of other voters that have shown signal at or after since.
 func (c *Core) countSignals(signal peerSignal, since clock.Instant) (voterCount int) {
 	for index := range c.peers {
-		if peer := &c.peers[index]; peer.hasSignal(signal, since) && c.log.getMembership().IsVoter(peer.id) {
+		if peer := c.peers[index]; peer.hasSignal(signal, since) && c.log.getMembership().IsVoter(peer.id) {
 			voterCount++
 		}
 	}
@@ -126,9 +135,11 @@ type followerHealth struct {
 	loopDelay                          loopDelay
 }
 
-func (c *Core) newFollowerHealth() followerHealth {
-	return followerHealth{
+func (c *Core) resetFollowerHealth(id NodeID) *followerHealth {
+	peer := c.ensurePeer(id)
+	peer.follower = followerHealth{
 		lastResponse: beginning, lastSync: beginning, lag: lagProbe{index: c.log.commit, startTime: c.now.Raw, syncedTime: beginning},
 		syncProbe: syncProbe{startTime: c.now.Raw}, loopDelay: loopDelay{checkTime: c.now.Raw},
 	}
+	return &peer.follower
 }

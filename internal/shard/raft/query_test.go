@@ -42,7 +42,7 @@ func TestInheritedCommitIsPendingBeforeLeaderSendsAMessage(t *testing.T) {
 	core := network.nodes[1].core
 	last := core.log.getLastPosition()
 	network.deliverMessage(&Message{Type: MessageQueryResponse, From: 3, To: 2, Term: last.Term, Committed: last, Generation: core.GetGeneration(3)})
-	core.becomeLeader()
+	core.becomeLeader(electionResult{})
 	_, commit := core.GetUnappliedRange()
 	require.Equal(t, last.Index, commit)
 }

@@ -14,7 +14,8 @@ func (c *Core) beginRecovery() {
 	}
 	c.delegation.closeGrant()
 	c.state.IsRecovering = true
-	c.restart, c.follower.recoveryIndex, c.election.pendingGrant.To = nil, 0, None
+	c.restart, c.follower.recoveryIndex = nil, 0
+	c.election.dropPendingGrant()
 	c.renewNonce()
 	c.emitEvent(EventAcknowledgedEntriesLost, c.follower.leader)
 }

@@ -97,7 +97,7 @@ func (c *Core) acceptCommitted(message *Message) {
 		c.mergeEntries(message.From, message.Entries)
 		if c.log.getLastPosition() != last {
 			// A vote counts only for the log that it was granted to.
-			c.election.isCandidate = false
+			c.election.withdrawCandidacy()
 			c.emitEvent(EventEntriesRelayed, message.From)
 		}
 		c.log.advanceCommit(message.Position.Index + Index(len(message.Entries)))

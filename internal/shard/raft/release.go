@@ -53,14 +53,7 @@ func (c *Core) learnRelease(release Release) {
 	if release.Term < c.state.Term || release.Successor == None {
 		return
 	}
-	if release.Successor == c.config.ID {
-		c.election.isSuccessor, c.election.waitUntil = true, 0
-		return
-	}
-	// If the successor cannot win, every other node campaigns before the one that wanted to leave.
-	if c.postponeCampaign(); release.Leader == c.config.ID {
-		c.election.waitUntil = c.election.waitUntil.Add(c.scaleCurrentTimeout(backoffDivisor))
-	}
+	c.scheduleCampaign(release)
 }
 
 func (c *Core) handleReleaseResponse(message *Message) {

@@ -47,7 +47,7 @@ type progress struct {
 
 	route route
 
-	followerHealth
+	*followerHealth
 
 	isRecovering  bool
 	recoveryNonce uint64
@@ -70,7 +70,7 @@ func (c *Core) newProgress(id NodeID) progress {
 	last := c.log.getLastIndex()
 	return progress{
 		id: id, isLearner: !c.log.getMembership().IsVoter(id), sent: last, windowStart: last,
-		needsHeartbeat: true, lastProgress: c.now.Raw, followerHealth: c.newFollowerHealth(),
+		needsHeartbeat: true, lastProgress: c.now.Raw, followerHealth: c.resetFollowerHealth(id),
 	}
 }
 

@@ -145,7 +145,7 @@ func (c *Core) mergeCopy(peer NodeID, entries []Entry) {
 		check.firstCopiedIndex = min(cmp.Or(check.firstCopiedIndex, entries[0].Index), entries[0].Index)
 	}
 	// A vote counts only for the log that it was granted to.
-	c.election.isCandidate = false
+	c.election.withdrawCandidacy()
 	c.contact.probeTime = 0
 	c.emitEvent(EventEntriesCopied, peer)
 }

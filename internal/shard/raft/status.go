@@ -57,7 +57,7 @@ func (c *Core) GetStatus() Status {
 		role = RoleLoading
 	case c.leader != nil:
 		role = RoleLeader
-	case c.election.isCandidate:
+	case c.election.hasCandidacy():
 		role = RoleCandidate
 	}
 	var knownCommit Position

@@ -30,8 +30,8 @@ func (c *Core) getTermGap(position Position) Term {
 }
 
 // chooseCampaignTerm returns the term for which a node that has won its pre-vote campaigns, and whether it is unverified.
-func (c *Core) chooseCampaignTerm() (term Term, isUnverified bool) {
-	gap := max(min(c.election.termGap, 2*minTermGap), c.getTermGap(c.log.getLastPosition()))
+func (c *Core) chooseCampaignTerm(requiredGap Term) (term Term, isUnverified bool) {
+	gap := max(min(requiredGap, 2*minTermGap), c.getTermGap(c.log.getLastPosition()))
 	// The second half of an epoch's terms is reserved for consecutive ones.
 	if c.state.Term%epochSpan >= epochSpan/2 {
 		return c.state.Term + 1, gap > 0

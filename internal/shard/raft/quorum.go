@@ -1,0 +1,40 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-pay/leasekv/internal/sys/clock"
+)
+
+// countOwnVote returns what this node adds to a quorum: 1, or 0 if it is not a voter (L9).
+func (c *Core) countOwnVote() int {
+	if c.log.getMembership().IsVoter(c.config.ID) {
+		return 1
+	}
+	return 0
+}
+
+// hasQuorum reports whether this node and those added to peers at or after since are a majority.
+func (c *Core) hasQuorum(peers nodeTimes, since clock.Instant) bool {
+	membership := c.log.getMembership()
+	return c.countOwnVote()+peers.countVoters(membership, since) >= membership.CountQuorum()
+}
+
+// computeQuorumValue returns the highest value that a majority of the current voters has
+// reached. Learners and recovering nodes never count (L9).
+func computeQuorumValue[T Index | Round | time.Duration | clock.Instant](c *Core, own T, getValue func(*progress) T) T {
+	var buffer [MaxMemberCount]T
+	values := append(buffer[:0], own)[:c.countOwnVote()]
+	for _, follower := range c.leader.followers {
+		if follower.isCounted() {
+			values = append(values, getValue(follower))
+		}
+	}
+	quorum := c.log.getMembership().CountQuorum()
+	if len(values) < quorum {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)-quorum]
+}
