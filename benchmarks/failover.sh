@@ -26,7 +26,13 @@ measure_group() {
 		measure_both_paths --profile default --events "$zone_events"
 		;;
 	slow-leaders) for profile in fast default; do measure_both_paths --profile "$profile" --events machine-lags,repeated-pauses; done ;;
-	lag) for profile in fast default; do measure_both_paths --profile "$profile" --events all-lag,cut-under-lag; done ;;
+	lag)
+		# The window of one client's connection holds fewer reads than a shard receives in a lagging round trip.
+		for profile in fast default; do
+			measure_events --profile "$profile" --events all-lag,cut-under-lag --clients 16
+			measure_events --profile "$profile" --events all-lag,cut-under-lag --gateways
+		done
+		;;
 	steady) measure_both_paths --profile fast --events no-fault --trials 60 ;;
 	zones) measure_both_paths --profile fast --leader-zone z1 --events zones-1ms,zones-30ms ;;
 	burst) measure_both_paths --profile fast --events burst ;;

@@ -46,7 +46,35 @@ A client that always stated the reported window would get quorum reads whenever 
   needed 2 s. Storing the short duration would avoid that, and is one of the unsafe variants. The fixed timing remains as `fixed-1s`, which most tests use.
 - A leader that freezes for more than 0.7 of the promise can answer timed reads that began before a successor's first write. They are linearizable, but overlap its lease in the nodes' records. The client discards them.
 - A pause of 1 s causes an election.
-- When all nodes begin to lag by 300 ms, the replies in flight miss the short window and are repeated, although most were quorum reads. At 5,000 reads/s, 2,330 missed a deadline of 2 s, against 92 by default.
-  Announcing the longer window earlier gained nothing (2,766 and 3,325), and was undone. A reply that says whether the lease covered it would avoid the repetition; that was not built.
 
 The first Spin model, with four rounds, two restarts and a free choice of the disk image, did not finish in 150 s. Three rounds, one restart and the oldest image take 816,462 states.
+
+## The onset of lag
+
+When all nodes began to lag by 300 ms, lease reads stopped for 3 to 6 s. The node accounts for only 1.5 s: its lease of 294 ms ends within the first iteration, two late heartbeats
+raise the request, and their round trip takes four iterations. The rest was the client. One shard at its peak load with 16 clients, 13 s of lag, worst of two or three trials on three shared CPUs:
+
+| Change, added to those above | Reads over 2 s, of about 100,000 | The leader's quorum reads |
+|---|---|---|
+| None | 9,864 | 28% |
+| The request rises one iteration sooner; the client takes a longer window from any report, and avoids one that its replies would miss | 3,131 | 18% |
+| Markers enclose quorum replies, which are no longer repeated; reads do not move to followers that lag as much | 736 | 21% |
+| **A client with slow probes states a longer window before the node offers it** | 1,370 | 2.3% |
+| The default timing, before and after the change for followers | 1,398 and 0 | 0.1% |
+
+The last step works because a report waits behind the quorum reads that it would end, and any window is safe to state. It was measured with windows of 2, 4 and 8 times the shortest.
+Replies still missed their windows, so only the longest was kept; 64 shards then had 1.8% quorum reads. Announcing the window earlier from the node had gained nothing.
+
+Raising the request at the first late heartbeat would save another 300 ms. It was not built: a leader that fails just after one delay would hold promises of 10 s.
+
+After a cut under that lag, a successor took 13.8 s, against 13.5 s by default (one trial each, before these changes). Both then have promises of 10 s.
+
+## Restarts, reconsidered
+
+A restarted majority already writes within 2 s if all nodes run and the last leader can release. The two remaining cases have no safe shortcut:
+
+| Option | Why not |
+|---|---|
+| Store the duration, and sync before a longer promise | A rollback forgets it. The sync also adds iterations to the onset of lag |
+| Count the assumed promise from the boot | It needs proof that no process ran in this boot. A rollback restores an old boot ID, and a new container loses `/dev/shm` |
+| End the restart check once a majority of the others has answered | Two nodes that were rolled back to before a term, and its absent leader, are the majority behind a lease of which nobody else knows |

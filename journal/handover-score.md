@@ -32,7 +32,8 @@ Simulated seconds until a successor acknowledged a write, worst of 12 seeds. The
 
 In 6,000 runs with a slow leader or a faulty minority, neither policy missed a time limit. The old one held 10,651 terms and the new one 10,660.
 
-On real processes, pauses of 2 s and 3.4 s ended the leadership after 4.1 s and 6.9 s. `fixed-1s` keeps the limit of 2.4 s, and took 3.3 s with pauses of 340 ms. The limit of `fast` was not tried there.
+On real processes, pauses of 2 s and 3.4 s ended the leadership after 4.1 s and 6.9 s.
+With the timing of `fixed-1s` and pauses of 340 ms, 0.3.0 kept its leader for all 15 s of three trials, and a limit of 2.4 s replaced it after 2.9 s. The limit is now at most one election timeout, which takes 1.5 s in the simulator.
 
 ## What failed
 
@@ -43,8 +44,11 @@ On real processes, pauses of 2 s and 3.4 s ended the leadership after 4.1 s and 
 | One report allowed a release | The prompt first report arrived just after a partition healed | The reports must have begun 400 ms earlier |
 | A slow majority allowed a release | A leader that had only lost its majority gave up its lease early | The link to that voter must be slow too |
 | Any fast report counted against a pausing leader | A lag on all nodes met reports from before it | The report must answer a round sent after the first pause |
+| That first pause was the oldest in a window of 600 ms | At 64 shards, a lagging machine failed 1,444 debits. An answer takes two iterations of a lagging leader, so it never counted, and the rule of 2.4 s applied. On an idle host it often takes one | The first pause of the whole series counts. With the next row, no debit failed, and the slowest took 1.4 s instead of 3.1 s |
+| Followers reported only on request | A lagging leader was replaced after 1.27 s in the simulator, and a dead one after 1.07 s | With `fast`, a late or missing heartbeat starts the reports: 0.98 s |
+| Pauses counted until the last was 3.6 s old | A handover 3.5 s after a lag of all nodes, when the followers' slow reports had just expired | The last pause must be recent |
 
 ## Peer health
 
-Seven sets of nodes with times became the signals of `peerTable`, and the leader's probes, reports and checks of a follower became `followerHealth`. They remain two types,
-because the signals must outlast terms and cover nodes that are no members, while the measurements must end with the term.
+Seven sets of nodes with times became the signals of `peerTable`, and the leader's probes, reports and checks of a follower became `followerHealth`. Both are in one row for each peer.
+The signals outlast terms and cover nodes that are no members, while a leader resets the measurements.

@@ -38,7 +38,12 @@ Bulk loads through one Go client are no slower. Seconds, in three alternating ru
 | 50,000 of 1,000 bytes | 1.3, 1.6, 1.7 | 1.2, 1.5, 1.2 |
 | 256 of 250 KB | 1.2, 1.4, 1.5 | 1.1, 1.6, 1.0 |
 
+## Behind a gateway
+
+A gateway's clients share one window, so each waited for the backlog of all. Writes that find others waiting now enter a queue for their client, and the queues take turns.
+In the router's simulation, four senders at twice the capacity leave a fifth below 250 ms, with no refusal. The gateway knows no client's deadline, so it refuses only by its retry timeout.
+
 ## Open
 
-- The steady client's read p99 during the burst is still about 180 ms. All five nodes share one CPU here, and admission allows 125 ms of backlog.
-- Stock clients that connect to nodes get no markers. Behind a gateway they share its window, in the order of arrival.
+- The steady client's read p99 during the burst is still about 180 ms for the key that it debits. For a key that nobody writes it was 41-64 ms at three times the capacity, against 10 ms without the burst. All five nodes share one CPU here, and admission allows 125 ms of backlog.
+- Stock clients that connect to nodes get no markers.

@@ -35,3 +35,8 @@ and DNS needs the same port on all hosts anyway. It lies inside the ports that w
 - Ties by the order of the file left one of 18 machines with 19 nodes, where the mean is 17.8. Ties now go to the zone with the most machines at that count.
 - A fixed order makes the same machines share all their shards. One machine was then the only voter in the leader zone for 21 of 64 shards, and led them all. The last tie is now broken by a hash of the shard.
 - `member remove` during an interrupted replacement was accepted, because the voter that was about to leave still counted. The result is now judged without it.
+
+## Failover within the leader zone
+
+Voters outside the zone rank behind those in it, in elections and handovers. Delaying them further, like drained nodes, would add E/10 to the loss of the whole zone, and a newer log would still win.
+So a leader outside the zone instead returns to any voter in it after `rebalance_delay`, while the preferred leader is down.
