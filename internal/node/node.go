@@ -23,6 +23,7 @@ import (
 	"github.com/bellhaven-pay/leasekv/internal/node/server"
 	"github.com/bellhaven-pay/leasekv/internal/node/servicelink"
 	"github.com/bellhaven-pay/leasekv/internal/node/sharedlog"
+	"github.com/bellhaven-pay/leasekv/internal/shard/kv"
 	"github.com/bellhaven-pay/leasekv/internal/shard/raft"
 	"github.com/bellhaven-pay/leasekv/internal/shard/replica"
 	"github.com/bellhaven-pay/leasekv/internal/shard/storage"
@@ -264,6 +265,8 @@ func (n *node) startReplica() error {
 		IsShardCountConfirmed: n.options.IsShardCountConfirmed,
 		RebalanceDelay:        cluster.RebalanceDelay,
 		GetConnectionAge:      n.network.getConnectionAge,
+		FeedCapacity:          cluster.ComputeFeedCapacity(),
+		GetWallTime:           func() kv.WallTime { return kv.WallTime(time.Now().UnixMilli()) },
 		GetRetention:          func() time.Duration { return n.server.ComputeRetention() },
 	})
 	n.historyTracker = newHistoryTracker(n)

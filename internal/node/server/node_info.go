@@ -15,11 +15,14 @@ func (s *NodeServer) ListInfoSections() []InfoSection {
 	bootID, _ := vfs.ReadBootID() // A gateway takes an empty one for its own.
 	return []InfoSection{
 		{"Server", []InfoField{{"data_dir", s.options.DataDirectory}, {"gateway_port", gatewayPort}, {"read_link_token", s.linkToken}, {"admin_port", self.AdminPort}}},
-		{"Memory", []InfoField{{"used_memory", status.MemoryBytes}, {"maxmemory", s.options.Cluster.MemoryLimit}}},
+		{"Memory", []InfoField{
+			{"used_memory", status.MemoryBytes + status.Feed.RetainedBytes}, {"used_memory_feed", status.Feed.RetainedBytes}, {"maxmemory", s.options.Cluster.MemoryLimit},
+		}},
 		{"Stats", []InfoField{
 			{"lease_reads", counters.LeaseReads}, {"quorum_reads", counters.QuorumReads}, {"refused_reads", counters.RefusedReads},
 			{"applied_writes", counters.AppliedWrites}, {"refused_writes", counters.RefusedWrites},
 			{"uncertain_writes", counters.UncertainWrites}, {"redirects", counters.Redirects},
+			{"feed_records", status.Feed.RecordCount}, {"feed_retained_records", status.Feed.RetainedCount},
 			{"hint_messages_sent", hintCounters.SentMessages}, {"hint_bytes_sent", hintCounters.SentBytes},
 			{"hint_messages_received", hintCounters.ReceivedMessages}, {"hint_messages_retried", hintCounters.RetriedMessages},
 		}},
