@@ -15,12 +15,13 @@ import (
 // adaptiveDefects have no effect without min_election_timeout.
 var adaptiveDefects = []*bool{
 	&defect.WindowUnchecked, &defect.DelayedAppendShortens, &defect.NonceUnchecked, &defect.RoundKeepsOwnPromise, &defect.ShortPromiseStored,
+	&defect.SharedReadIgnoresWindow,
 }
 
 // serviceDefects have no effect without Options.UsesService.
 var serviceDefects = []*bool{
 	&defect.SharedLeaseKept, &defect.SharedReadIgnoresLock, &defect.SharedReadIgnoresPending,
-	&defect.SharedReadIgnoresExpiry, &defect.SharedReadIgnoresStop, &defect.SharedReadIgnoresOwner,
+	&defect.SharedReadIgnoresExpiry, &defect.SharedReadIgnoresStop, &defect.SharedReadIgnoresOwner, &defect.SharedReadIgnoresMode, &defect.SharedReadIgnoresWindow,
 	&defect.GrantUnnamed, &defect.PublishBeforeSync, &defect.CheckpointOmitsEntries,
 	&defect.SharedRecordsDropped, &defect.SharedBootRecordIgnored, &defect.LostSharedLogIgnored,
 	&defect.ClosedGrantAcknowledges, &defect.ServiceCommitUnpublished, &defect.ServiceIgnoresOwner, &defect.ServiceAcksBeforeSync,

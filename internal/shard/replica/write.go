@@ -171,7 +171,13 @@ func (r *Replica) getBatchInterval() time.Duration {
 // batch, so that the caller need not wake up for them. It is 0 if they are likely to fill that batch.
 func (r *Replica) GetBatchDelay() time.Duration {
 	queue := &r.writes
-	if queue.openCount == 0 || max(queue.lastSize, len(queue.open)+queue.openCopyWeight) >= fullBatchSize/2 {
+	switch {
+	case max(queue.lastSize, len(queue.open)+queue.openCopyWeight) >= fullBatchSize/2 || r.isBatchDelegated():
+		return 0
+	case r.core.IsCommitDelegated():
+		// The next confirmation usually ends this delay.
+		return max(queue.lastTime.Add(pipelineDelay).Sub(max(r.now, queue.lastTime)), 0)
+	case queue.openCount == 0:
 		return 0
 	}
 	return max(queue.lastTime.Add(r.getBatchInterval()).Sub(max(r.now, queue.lastTime)), 0)
